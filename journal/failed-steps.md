@@ -15,6 +15,9 @@ A script's error is a value, and travels the path that results take. So it is sa
 
 Errors that may be the machine's, such as a full disk or a failed allocation, are still raised. A published failure is final, and a fault must never cost a replica. They are told apart by LAMMPS's wording, in `failures.py`.
 
+The further reductions in `md` cost less than the noise of a busy machine. For 1,500 timesteps of 5,324 copper atoms with `thermo 20`, on 2 × 2 cores, 0.7.0 took 1.8, 2.8 and 2.5 s, and this design 2.5, 2.7 and 2.2 s.
+They were not timed over a real network.
+
 ## How to fail after the last step
 
 | Option | Why not |

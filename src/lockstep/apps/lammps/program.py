@@ -146,8 +146,8 @@ def _on_one_node(
         return stepping.publish(replicas[replica], step, backlog)
 
     def simulate(step: lockstep.SimulationStep) -> None:
-        names = (*stepping.STATE, *stepping.SEEN, "report", *upgrade.BLOCKS)
-        before = {name: step.previous(name) for name in names if name in step.names}
+        names = (*stepping.STATE, "report", *upgrade.BLOCKS)
+        before: dict[str, Any] = {name: step.previous(name) for name in names if name in step.names}
         has_ended = "state" in before and before["state"].value is None
         has_work = not has_ended or bool(before["backlog"].value)
         ending = before["report"].value if has_ended else Report(None, 0, {})
@@ -165,6 +165,8 @@ def _on_one_node(
         else:
             if "state" in before and not stepping.can_load(before["state"].value):
                 before |= {name: step.previous(name) for name in replay.BLOCKS}
+            if seen := {name: step.previous(name) for name in stepping.SEEN if name in step.names}:
+                before[stepping.LAST_SEEN] = seen
             is_wide = replicas[step.partition].threads > 1
             made = tasks[is_wide](step.partition, step.number, before)
             blocks = dict(zip(stepping.BLOCKS, made, strict=True))

@@ -43,6 +43,9 @@ _LOOKED_AT = ("renumbered", "report", *SEEN, "jumps")
 BLOCKS = (*STATE, "outputs", STARTS, *_LOOKED_AT)
 PIECES = "pieces"
 
+LAST_SEEN = "last seen"
+"""The blocks in `SEEN` of the step before, which a step keeps if it fails."""
+
 _MINIMISING = "minimising"
 _LASTING = ("timestep", QUIT, FAILED)
 _THREADS_GROWTH = 4
@@ -205,7 +208,7 @@ class _Live(Interpreter):
 
 
 def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[Any]:
-    """The blocks in `BLOCKS`, from those in `STATE` and `SEEN` and the last report."""
+    """The blocks in `BLOCKS`, from those in `STATE`, `LAST_SEEN` and the last report."""
     with image.session(replica.files, lockstep.cores()) as instance:
         remarks: dict[str, Any] = {}
         # The node that declared the task has judged by its own build, which may not be this one's.
@@ -214,7 +217,7 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
             remarks = replay.judge(replica.script, saved, before, replica.replay_may_differ)
         live, ahead = _resume(instance, replica, step, before)
         stepper = Stepper(instance, replica, live.cursor, ahead, stays=False)
-        blocks = stepper.take(step, before, wants_state=True)
+        blocks = stepper.take(step, {**before, **before.get(LAST_SEEN, {})}, wants_state=True)
     blocks["report"].values.update(remarks)
     pieces = [*before.get("backlog", ()), *blocks[PIECES]]
     blocks["backlog"], blocks["outputs"] = publish(replica, step, pieces)
