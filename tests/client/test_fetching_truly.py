@@ -9,13 +9,23 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 import lockstep
-from lockstep.client import access, checkpoint, collect, inline, leader, remote, stores
+from lockstep.client import (
+    access,
+    checkpoint,
+    collect,
+    inline,
+    leader,
+    remote,
+    results_first,
+    stores,
+)
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.feed import Feed
 from lockstep.client.leader import Leader, Unreachable
-from lockstep.output import folder
+from lockstep.output import folder, snapshots
 from lockstep.output.output import Output
 from lockstep.protocol import client as ask
 from lockstep.protocol.bulk import Damaged
@@ -433,3 +443,26 @@ def test_an_inline_run_leaves_alone_the_folder_of_a_run_without_results(cluster,
     with pytest.raises(lockstep.LockstepError, match="may have saved steps"):
         list(inline.write_inline(program, out))
     assert folder.read_provenance(out).run == run.id
+
+
+def test_a_checkpoint_waits_for_a_follower_s_last_snapshot(cluster, tmp_path, monkeypatch, caplog):
+    run, out = finished(cluster, model(tmp_path, 1, 3, "keep_last=True")), tmp_path / "out"
+    run.fetch(out)
+    (last := snapshots.path_of(out, 2)).unlink()
+    monkeypatch.setattr(results_first, "PATIENCE_S", 0)
+    with ThreadPoolExecutor() as pool, Output(out):  # It has every line, and then it is killed.
+        writing = pool.submit(run.checkpoint, tmp_path / "saved", out)
+        eventually(lambda: writing.done() or "has yet to write the last snapshot" in caplog.text)
+    assert writing.result().is_dir() and last.exists()
+
+
+def test_a_checkpoint_beside_a_follower_fails_while_later_results_may_exist(
+    cluster, tmp_path, monkeypatch
+):
+    run, out = finished(cluster, model(tmp_path, 1, 3)), tmp_path / "out"
+    run.fetch(out)
+    doubtful = structs.replace(run.status(), incomplete="node-000 may know of later results")
+    monkeypatch.setattr(run, "status", lambda: doubtful)
+    monkeypatch.setattr(results_first, "PATIENCE_S", 0)
+    with Output(out), pytest.raises(lockstep.LockstepError, match="may know of later results"):
+        run.checkpoint(tmp_path / "saved", out)

@@ -9,6 +9,7 @@ import lockstep
 from lockstep.client import access, collect, feed, kept
 from lockstep.cluster import admin
 from lockstep.output import folder
+from lockstep.output.output import Output
 from lockstep.protocol import homes
 from lockstep.protocol.record import Kind
 from tests.faults.lab import Lab, Shape
@@ -199,8 +200,13 @@ def test_a_follower_goes_past_a_gap_and_then_follows_the_running_run(loss, tmp_p
     assert [n for gap in gaps for n in range(gap["first"], gap["last"] + 1)] == loss.steps
 
 
-def test_homes_with_empty_disks_withhold_nothing_and_no_checkpoint(loss, tmp_path):
+def test_homes_with_empty_disks_withhold_nothing_and_no_checkpoint(loss, tmp_path, caplog):
     empty_the_homes(loss)
     loss.fetch_fails("is gone: no node has a good copy")
     loss.check_survivors()
     assert loss.run.checkpoint(tmp_path / "saved", loss.out).is_dir()
+    assert "is gone: no node has a good copy" in (warning := caplog.messages[-1])
+    caplog.clear()
+    with Output(loss.out):  # As a follower holds it.
+        assert loss.run.checkpoint(tmp_path / "beside", loss.out).is_dir()
+    assert warning in caplog.messages

@@ -6,6 +6,7 @@ import math
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 from lockstep.bundle.manifest import Manifest
@@ -116,15 +117,7 @@ class Collector:
 
     def require_all(self) -> None:
         """Raises `Incomplete` if the folder lacks anything that this run has published."""
-        out, first = self._output.path, self.status.record.first_result
-        lacking = [gap.reason for gap in self._output.gaps if gap.last >= first]
-        lacking += [why for step, why in snapshots.losses(out).items() if step >= first]
-        if lacking:
-            more = f"`lockstep verify` lists all {len(lacking):,} gaps. " if lacking[1:] else ""
-            raise Incomplete(
-                f"{lacking[0]}. {more}Everything else is in {out}. "
-                "If the nodes come back with their disks, fetch again"
-            )
+        require_whole(self._output.path, self.status.record.first_result)
 
     def _read_feed(self) -> bool:
         """Returns False at a gap to go past."""
@@ -277,6 +270,16 @@ class Collector:
 
 def _named(gap: Gap) -> NamedGap:
     return NamedGap(gap.steps.start, gap.steps.stop - 1, str(gap))
+
+
+def require_whole(out: Path, first: int) -> None:
+    """Raises `Incomplete` if the folder went past a result or a snapshot, from step `first` on."""
+    if lacking := snapshots.all_losses(out, first):
+        more = f"`lockstep verify` lists all {len(lacking):,} gaps. " if lacking[1:] else ""
+        raise Incomplete(
+            f"{lacking[0]}. {more}Everything else is in {out}. "
+            "If the nodes come back with their disks, fetch again"
+        )
 
 
 def require_finished(record: RunRecord) -> None:

@@ -14,9 +14,8 @@ from typing import Any
 
 from msgspec import structs
 
-from lockstep import durable
 from lockstep.bundle.manifest import Manifest
-from lockstep.client import access, checkpoint, collect, continuing, exports, stores
+from lockstep.client import access, checkpoint, collect, continuing, exports, results_first, stores
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import Collector, Incomplete, Observer
 from lockstep.client.feed import TICK_S, Feed, Unconfirmed
@@ -27,7 +26,7 @@ from lockstep.errors import LockstepError, whole_number
 from lockstep.net.vault_client import Unavailable
 from lockstep.output import folder
 from lockstep.output.file_errors import own_errors
-from lockstep.output.output import InUse, Output
+from lockstep.output.output import Output
 from lockstep.protocol import client as ask
 from lockstep.protocol.bulk import TRACE_LOGS
 from lockstep.protocol.client import ClusterStatus, RunStatus
@@ -39,7 +38,6 @@ log = logging.getLogger(__name__)
 
 Place = str | os.PathLike[str]
 
-_CLAIM_S = 5.0  # For a follower that has just opened its folder to put the run's name in it.
 _SETTLE_S = 30.0  # Longer than the leader waits for a holder that it can do without.
 
 
@@ -291,33 +289,9 @@ class Run:
         If silent nodes may have something that those lack, it writes the state and then raises.
         """
         results = Path(path) / "results" if out is None else Path(out)
-
-        def fetch() -> None:
-            try:
-                self.fetch(results)
-            except Incomplete as error:  # That is all the more reason to save the run's state.
-                log.warning("%s", error)
-
-        def complete_results(step: int) -> None:
-            deadline = time.monotonic() + _CLAIM_S
-            while True:
-                try:
-                    return fetch()
-                except InUse:  # A follower of this run is about to get there.
-                    owner = folder.read_provenance(results)
-                    if owner and owner.run == self.id:
-                        if max(folder.last_step(results), owner.first_step - 1) >= step:
-                            break
-                    elif time.monotonic() > deadline:
-                        whose = f", with the results of run {owner.run}" if owner else ""
-                        raise InUse(
-                            f"another Lockstep process is writing to {results}{whose}: "
-                            "choose another folder"
-                        ) from None
-                time.sleep(TICK_S)
-            with suppress(FileNotFoundError):  # The follower may not have done so yet.
-                return durable.sync(results / folder.RESULTS)
-
+        complete_results = functools.partial(
+            results_first.complete, results, self.fetch, self.status
+        )
         complete_results(-1)  # Refuses a wrong folder while the run still runs.
         if not pause and not (record := self.status().record).phase.stopped:
             written = checkpoint.write_running(self._leader, self.id, Path(path), complete_results)
