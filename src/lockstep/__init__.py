@@ -30,6 +30,7 @@ if TYPE_CHECKING:
     from lockstep.model.gang import Gang as Gang
     from lockstep.model.gang import Rank as Rank
     from lockstep.model.gang import RankStep as RankStep
+    from lockstep.model.gang import include_folder as include_folder
     from lockstep.model.parallel import parallel_map as parallel_map
     from lockstep.model.parallel import show_progress as show_progress
     from lockstep.model.program import Grid as Grid
@@ -61,7 +62,7 @@ _MODULES = {
     "errors": ["LockstepError", "ProgramError", "RunFailed"],
     "model.builder": ["Block"],
     "model.context": ["cores", "empty", "progress", "sleep"],
-    "model.gang": ["Gang", "Rank", "RankStep"],
+    "model.gang": ["Gang", "Rank", "RankStep", "include_folder"],
     "model.parallel": ["parallel_map", "show_progress"],
     "model.program": ["Grid", "Program", "ring"],
     "model.publishing": ["File"],

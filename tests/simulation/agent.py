@@ -14,6 +14,7 @@ from lockstep.protocol.record import Member
 from tests.promises.history import Granted
 from tests.simulation import controller
 from tests.simulation.clock import Shell
+from tests.simulation.gangs import GangPool
 from tests.simulation.halos import HaloLinks
 from tests.simulation.workers import Pool
 
@@ -53,6 +54,9 @@ class Agent(Shell):
     def tell(self, event):
         self.node.handle(event, self.now)
 
+    def reaches(self, other):
+        return self._network.joins(self, other)
+
     def on_answer(self, request, reply):
         self.tell(events.VaultAnswered(request, reply))
         self.wake()
@@ -84,7 +88,10 @@ class Agent(Shell):
                     if link := self._peers.get(peer):
                         link.close(lose_unsent=True)
                 case effects.StartProgram(run):
-                    self.pools[run] = Pool(self, run, self._world.programs[run])
+                    program = self._world.programs[run]
+                    self.pools[run] = (GangPool if effect.spec.is_gang else Pool)(
+                        self, run, program
+                    )
                 case effects.StopProgram(run):
                     if pool := self.pools.pop(run, None):
                         pool.stop()
@@ -93,8 +100,11 @@ class Agent(Shell):
                         pool.suspend(suspended)
                 case effects.Log(text):
                     self.log.append(text)
-                case effects.SettleAgain():
-                    self.after(0.001, self.wake)
+                case effects.TellLauncher(run):
+                    if pool := self.pools.get(run):
+                        pool.tell_launcher(effect)
+                case effects.SettleAgain(after_s):
+                    self.after(after_s + 0.001, self.wake)
                 case _:
                     raise AssertionError(f"the simulated shell cannot perform {effect}")
         self.halos.follow(self.node.boards())

@@ -90,6 +90,10 @@ class Program:
     flaw: str = ""  # "crashes", "raises" or "stalls", in partition 0 of `flawed_step`.
     flawed_step: int = 2
 
+    @property
+    def identity(self):
+        return {}
+
     def unfold(self, request):
         if request.side is Side.ANALYSIS:
             return self._analyse(request.step, request.partition)

@@ -11,6 +11,7 @@ from lockstep.protocol.record import Phase
 from tests.promises.checkers import RESUME_S, p5_cut_off
 from tests.promises.history import Ended
 from tests.simulation.faults import FAULTS
+from tests.simulation.gangs import GangProgram
 from tests.simulation.program import Program
 from tests.simulation.verdict import judge
 from tests.simulation.world import World
@@ -52,6 +53,18 @@ def shuffle(seed, nodes=None, faults=None):
         return [each if random.random() < 2 / 3 else random.choice([*rates]) for each in owners]
 
     with mock.patch.object(Balancer, "rebalance", rebalance):
+        return play(seed, nodes, faults)
+
+
+def gangs(seed, nodes=None, faults=None):
+    """Like `play`, but every simulation is a gang."""
+
+    def gang(*arguments, flaw="", **options):
+        state_bytes = (1000, 10**8, 10**9)[seed % 3]
+        flaw = flaw.replace("stalls", "raises")
+        return GangProgram(*arguments, flaw=flaw, state_bytes=state_bytes, **options)
+
+    with mock.patch(f"{__name__}.Program", gang):
         return play(seed, nodes, faults)
 
 

@@ -19,6 +19,7 @@ from lockstep.client import seeded
 from lockstep.client.packing import Source, factory_of, run_name, with_arguments
 from lockstep.errors import Ended, LockstepError, ProgramError
 from lockstep.model import context, symbols, tracebacks
+from lockstep.model.gang import Gang
 from lockstep.model.pairing import check_pairing
 from lockstep.model.program import Program
 from lockstep.node.boards import shared_board
@@ -153,7 +154,7 @@ class _Runner(context.Context):
     def __init__(self, program: Program, is_loaded: bool) -> None:
         """A program that `is_loaded` as on a node also names its code as there."""
         self._program, self._is_loaded, self._symbols = program, is_loaded, symbols.Table()
-        self._board = shared_board(1)
+        self._board = shared_board(program.partitions if isinstance(program.simulate, Gang) else 1)
         self._board.limit(memory_bytes())
         self._seat = WorkerHandle(self._board.seat(0))
         self._heap = Heap(self._board.source)
@@ -163,18 +164,32 @@ class _Runner(context.Context):
         self.empty = self._heap.empty  # type: ignore[method-assign]
 
     def results(self) -> Generator[Result, None, None]:
-        nothing: Pieces = {partition: {} for partition in range(self._program.partitions)}
+        with contextlib.closing(self._snapshots()) as simulated:
+            yield from self._results(simulated)
+
+    def _snapshots(self) -> Generator[Pieces, None, None]:
+        if isinstance(self._program.simulate, Gang):
+            from lockstep.client import inline_gang  # It loads a library.
+
+            yield from inline_gang.snapshots(self._program, self._board)
+            return
+        pieces: Pieces = {partition: {} for partition in range(self._program.partitions)}
+        pieces = self._step(Side.SIMULATION, START, pieces, {})
+        for step in range(self._program.steps):
+            yield (pieces := self._step(Side.SIMULATION, step, pieces, {}))
+
+    def _results(self, simulated: Iterator[Pieces]) -> Iterator[Result]:
+        carries: Pieces = {partition: {} for partition in range(self._program.partitions)}
         # One thread, as in a worker: the digits of a threaded sum depend on the count.
         with threadpoolctl.threadpool_limits(1):
             self._program.warm_up()
             if self._is_loaded:
                 self._symbols = sealing.table_of(self._program)
-            pieces, carries = self._step(Side.SIMULATION, START, nothing, {}), nothing
         libraries = threadpoolctl.ThreadpoolController()
         for step in range(self._program.steps):
             with libraries.limit(limits=1):
                 try:
-                    pieces = self._pieces = self._step(Side.SIMULATION, step, pieces, {})
+                    pieces = self._pieces = next(simulated)
                 except Ended:
                     if step == 0:
                         raise

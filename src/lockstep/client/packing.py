@@ -28,6 +28,8 @@ from lockstep.bundle.manifest import (
     Manifest,
     read_manifest,
 )
+from lockstep.client import rank_count
+from lockstep.client.rank_count import Offer
 from lockstep.errors import LockstepError, ProgramError, require_utf8
 from lockstep.net.checked_files import file_digest
 from lockstep.output.file_errors import own_errors
@@ -198,14 +200,16 @@ def differences(
 
 
 @own_errors()
-def pack(source: "Source | Packed", earlier: Manifest | None = None) -> Packed:
-    with packing(source, earlier) as wait:
+def pack(
+    source: "Source | Packed", earlier: Manifest | None = None, offer: Offer | None = None
+) -> Packed:
+    with packing(source, earlier, offer) as wait:
         return wait()
 
 
 @contextmanager
 def packing(
-    source: "Source | Packed", earlier: Manifest | None = None
+    source: "Source | Packed", earlier: Manifest | None = None, offer: Offer | None = None
 ) -> Iterator[Callable[[], Packed]]:
     """Begins to pack, and gives a function that waits for the bundle.
 
@@ -228,14 +232,14 @@ def packing(
 
         if not isinstance(source, program.Program):
             raise ProgramError(f"a program is a lockstep.Program, a factory or a path: {source!r}")
-        packed = Packed(_name_of(source.simulate), OpenFile())
+        packed = Packed(_name_of(getattr(source.simulate, "main", source.simulate)), OpenFile())
         with Path(packed.file).open("wb") as output:
             objects.pack(source, output)
         yield lambda: packed
         return
     command = [sys.executable, "-P", "-m", __name__, str(path)]
     with tempfile.TemporaryFile() as given, Path(packed.file).open("wb") as output:
-        pickle.dump((path, earlier), given)
+        pickle.dump((path, earlier, offer or Offer()), given)
         given.seek(0)
         child = subprocess.Popen(command, stdin=given, stdout=output)
     with child:
@@ -258,7 +262,7 @@ def _child() -> int:
         os.dup2(2, 1)  # What the program prints must not mix with the bundle.
         from lockstep.bundle.bundle import pack_file
 
-        source, earlier = pickle.load(sys.stdin.buffer)
+        source, earlier, rank_count.offer = pickle.load(sys.stdin.buffer)
         try:
             if isinstance(source, Path):
                 pack_file(source, output, earlier)

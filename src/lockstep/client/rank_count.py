@@ -1,12 +1,39 @@
 """How many ranks a gang gets."""
 
-from lockstep.bundle.loading import earlier_identity
+from collections.abc import Sequence
+from typing import NamedTuple
+
 from lockstep.errors import ProgramError, whole_number
 from lockstep.node.cpus import usable_cpus
-from lockstep.protocol.gang import RANKS
+from lockstep.protocol.client import ClusterStatus
+from lockstep.protocol.gang import RANKS, spares_among
+from lockstep.protocol.policy import Policy
 
-offered: int | None = None
-"""The cores of the run whose program is being packed."""
+
+class Offer(NamedTuple):
+    """What the run whose program is being packed has for a gang."""
+
+    ranks: int = 0
+    is_final: bool = False  # The run exists, with so many.
+
+    @classmethod
+    def of_nodes(cls, cores: Sequence[int], policy: Policy) -> "Offer":
+        rooms = sorted(min(each, policy.simulation_cores or each) for each in cores if each)
+        return cls(sum(rooms[: len(rooms) - spares_among(len(rooms))]))
+
+    @classmethod
+    def of_cluster(cls, status: ClusterStatus, policy: Policy, nodes_max: int) -> "Offer":
+        """An even share beside the runs that are there, unless the run names its nodes."""
+        cores = sorted((each.cores for each in status.nodes if each.state == "up"), reverse=True)
+        if nodes_max:
+            return cls.of_nodes(cores[:nodes_max], policy)
+        runs = 1 + sum(each.record.phase.active for each in status.runs)
+        if len(cores) >= runs:
+            return cls.of_nodes(cores[: len(cores) // runs], policy)
+        return cls(max(1, cls.of_nodes(cores, policy).ranks // runs))
+
+
+offer = Offer()
 
 
 def rank_count(at_most: int | None = None) -> int:
@@ -14,9 +41,11 @@ def rank_count(at_most: int | None = None) -> int:
 
     The count is recorded, so the nodes get the same, and so does a resume on other cores.
     """
+    from lockstep.bundle.loading import earlier_identity  # It imports NumPy.
+
     if at_most is not None and whole_number("at_most", at_most) < 1:
         raise ProgramError(f"a gang needs at least one rank, not {at_most}")
     if recorded := earlier_identity().get(RANKS):
         return int(recorded)
-    cores = offered or len(usable_cpus())
-    return min(cores, int(at_most or cores))
+    ranks = offer.ranks or len(usable_cpus())
+    return ranks if offer.is_final else min(ranks, int(at_most or ranks))

@@ -22,6 +22,7 @@ from lockstep.client.feed import TICK_S, Feed, Unconfirmed
 from lockstep.client.leader import Leader, Unreachable, warn_of_wait
 from lockstep.client.logs import read_log, save_logs
 from lockstep.client.packing import Packed, Source, differences, pack, with_arguments
+from lockstep.client.rank_count import Offer
 from lockstep.errors import LockstepError, whole_number
 from lockstep.net.vault_client import Unavailable
 from lockstep.output import folder
@@ -92,7 +93,8 @@ class Cluster:
         chosen = Policy.parse(policy)
         origin = None if checkpoint is None else Checkpoint.find(Path(checkpoint))
         if program is not None:
-            packed = pack(program, origin.program().manifest if origin else None)
+            offer = Offer.of_cluster(self.status(), chosen, nodes_max)
+            packed = pack(program, origin.program().manifest if origin else None, offer)
         elif origin:
             packed = origin.program()
         else:
@@ -235,7 +237,7 @@ class Run:
         if program is not None:
             before = self._program()
             manifest = before.manifest if before and record.published >= 0 else None
-            packed = pack(program, manifest)
+            packed = pack(program, manifest, Offer(old.partitions, is_final=True))
             _check_continues(packed.spec(), old, record.published)
             if not accept_changed_inputs:
                 self._check_inputs(record, packed, manifest)

@@ -269,8 +269,8 @@ class Pool:
             self._host.wake()
         elif isinstance(message, work.Marked) and worker.rows:
             self._tell(events.TaskMarked(self._run, worker.rows[0], message))
-        elif isinstance(message, work.Fenced) and worker.rows:
-            self._tell(events.RanksFenced(self._run, worker.rows[0], message.data))
+        elif isinstance(message, work.Fenced | work.Unanswered) and worker.rows:
+            self._tell(events.FromLauncher(self._run, worker.rows[0], message))
             self._host.wake()
         elif isinstance(message, work.Reply) and worker.rows and self._accepts(worker, message):
             self._on_reply(worker, worker.rows.popleft(), message)

@@ -38,7 +38,8 @@ class Trail(Struct, frozen=True, array_like=True):
 
     def blob(self) -> Blob:
         """It has no bytes but its form, so an agent can read it."""
-        return Blob(FORM_LITERAL + msgspec.msgpack.encode(self), -1, 0, 0)
+        form = FORM_LITERAL + msgspec.msgpack.encode(self)
+        return Blob(form, -1, 0, 0, xxhash.xxh3_128_digest(b""))
 
 
 def state_of(piece: Piece) -> Piece:
@@ -51,6 +52,15 @@ def with_earlier_state(blobs: Piece, digest: bytes, step: int, before: Piece) ->
     """The piece of a step without a state. Like any other, it is enough to go on from."""
     state = {STATE + name: blob for name, blob in state_of(before).items()}
     return blobs | state | {TRAIL: Trail.of(step - 1, before).then(digest).blob()}
+
+
+def spares_among(nodes: int) -> int:
+    """One core with two ranks halves a gang's speed, so a large one keeps some nodes' worth free."""
+    return 1 + nodes // 64 if nodes >= 16 else 0
+
+
+def with_spares(nodes: int) -> int:
+    return max(each for each in range(nodes, 2 * nodes + 1) if each - spares_among(each) <= nodes)
 
 
 def rings(ranks: int, rows: int) -> list[range]:

@@ -12,6 +12,7 @@ from lockstep.protocol.result import Receipt
 LEAVING_S = 30.0
 """When one rank has left its gang's `main`, the others have so long to do the same."""
 LEFT_ALONE = "rank {} has left main(), and other ranks have not"
+LEFT_AT_ONCE = "the ranks have left main() without ending a step"
 
 
 class Message(Struct, tag=True, array_like=True):
@@ -67,6 +68,12 @@ class Fenced(Message):
     """From a launcher, its ranks' part of a fence. To one, the parts of all nodes."""
 
     data: bytes
+
+
+class Unanswered(Message):
+    """From a launcher: these of its gang's nodes do not acknowledge what its ranks send."""
+
+    nodes: list[int]
 
 
 class Dismiss(Message):
@@ -134,7 +141,7 @@ class Nudge(Message):
 
 
 Reply = Called | Unfolded | Served | Turned | Raised
-FromWorker = Reply | Marked | Nudge | Fenced
+FromWorker = Reply | Marked | Nudge | Fenced | Unanswered
 
 
 class Fork(Message):

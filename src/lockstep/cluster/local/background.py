@@ -69,7 +69,8 @@ class LocalRun:
         self._summary: dict[str, Any] = {}
         self._error: BaseException | None = None
         # An object is packed in the caller's thread, which has its libraries' settings.
-        source = program if isinstance(program, str | os.PathLike) else pack(program)
+        is_file = isinstance(program, str | os.PathLike)
+        source = program if is_file else pack(program, None, options.offer(out))
         threading.Thread(target=self._work, args=(source, options), name="lockstep").start()
         self._await_more_than(-1)
         if self._written is None:

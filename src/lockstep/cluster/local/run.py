@@ -13,6 +13,7 @@ from lockstep.client.collect import Collector, Observer, Progress
 from lockstep.client.leader import Leader
 from lockstep.client.logs import save_logs
 from lockstep.client.packing import Packed, Source, differences, packing
+from lockstep.client.rank_count import Offer
 from lockstep.client.remote import Run
 from lockstep.cluster.admin import ACCESS_FILE, forget_others
 from lockstep.cluster.local.local import LocalCluster
@@ -68,6 +69,13 @@ class Options:
             raise LockstepError("only virtual cores can be slowed: add --virtual-cores")
         return LocalShape(nodes, cores, virtual, last_cores)
 
+    def offer(self, out: Path) -> Offer:
+        """Stand-in machines share the cores of one, so none is left as a spare."""
+        if earlier := continuing.manifest_of(out):
+            return Offer(earlier.partitions, is_final=True)
+        cores = Options(nodes=self.nodes, cores=self.cores).shape(len(usable_cpus())).node_cores
+        return Offer(sum(Offer.of_nodes([each], self.policy).ranks for each in cores))
+
 
 @own_errors()
 def run_local(
@@ -79,7 +87,8 @@ def run_local(
     stop: threading.Event,
 ) -> dict[str, Any]:
     """Returns the summary once every step is in the folder, or once `stop` has ended the run."""
-    with packing(source, continuing.manifest_of(out)) as packed, Output(out) as output:
+    earlier = continuing.manifest_of(out)
+    with packing(source, earlier, options.offer(out)) as packed, Output(out) as output:
         shape = options.shape(len(usable_cpus()), lambda: packed().manifest.partitions)
         if output.last:  # A refusal, or a run that is complete, needs no cluster.
             _check_continues(output, packed())

@@ -57,6 +57,7 @@ class Checkpoints:
         Also returns the checkpoints that are of no use, each with what is wrong with it.
         """
         unused, flaws = dict[Path, str](), list[LockstepError]()
+        program = file if packed.spec().is_gang else packed  # Only now are its cores known.
         last = continuing.steps_of(self.out, packed) - 1
         for path in sorted(checkpoint.saved_in(self.path), key=lambda p: _step_of(p) == repeating):
             if _step_of(path) == last == folder.last_step(self.out):
@@ -66,7 +67,7 @@ class Checkpoints:
                 origin = _load(path)
                 self._require_leads_to(origin, jobs)
                 accept = accept_changed_inputs
-                run = cluster.submit(packed, checkpoint=path, accept_changed_inputs=accept)
+                run = cluster.submit(program, checkpoint=path, accept_changed_inputs=accept)
             except Damaged as error:
                 unused[path] = "damaged"
                 flaws.append(error)
@@ -81,7 +82,7 @@ class Checkpoints:
                 f"backup, or move {self.path} away to begin at step 0"
             )
         # What was packed for a folder with results lacks the inputs that only step 0 reads.
-        run = cluster.submit(file if continuing.manifest_of(self.out) else packed)
+        run = cluster.submit(file if continuing.manifest_of(self.out) else program)
         self.say(f"Run {run.id} begins at step 0, as there is no checkpoint.")
         return run, None, unused
 

@@ -109,10 +109,10 @@ class TaskMarked:
 
 
 @dataclass(slots=True)
-class RanksFenced:
+class FromLauncher:
     run: str
     row: int
-    data: bytes
+    message: work.Fenced | work.Unanswered
 
 
 Event = (
@@ -132,5 +132,5 @@ Event = (
     | WorkerReplied
     | WorkerDied
     | TaskMarked
-    | RanksFenced
+    | FromLauncher
 )

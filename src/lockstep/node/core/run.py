@@ -47,7 +47,7 @@ from lockstep.protocol.graph import START, Side
 from lockstep.protocol.knots import Waits
 from lockstep.protocol.peer import PeerMessage, Returned
 from lockstep.protocol.record import Copy, Key, Member, Phase, RunRecord
-from lockstep.protocol.work import Dismiss
+from lockstep.protocol.work import Dismiss, Fenced, Unanswered
 
 TRIES_MAX = 4
 """How many workers a task, or the loading of a program, may kill."""
@@ -343,9 +343,9 @@ class Run:
         lanes = self.attempt.lanes if self.attempt else []
         return item.lane in lanes and not item.lane.board.broken
 
-    def on_ranks_fenced(self, item: Item | None, data: bytes) -> None:
+    def on_launcher(self, item: Item | None, message: Fenced | Unanswered) -> None:
         if isinstance(item, GangTurn) and self.attempt and self.attempt.gang:
-            self.attempt.gang.on_fence(item, data)
+            self.attempt.gang.on_launcher(item, message)
 
     def on_crashed(self, item: Item, cause: str | None) -> None:
         """`cause` is None for a task that was only waiting in the worker that died."""

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from lockstep import linux
+from lockstep import linux, preload
 from lockstep.model.gang import Rank, RankStep
 from lockstep.worker.gang import baton
 
@@ -39,7 +39,9 @@ def execute(
     for fd in fds:
         os.set_inheritable(fd, True)
     with baton.kept():  # Only one of the two processes is ever awake.
-        variables = os.environ | {"LOCKSTEP_RANK": " ".join(map(str, given))}
+        variables = (
+            os.environ | preload.environment() | {"LOCKSTEP_RANK": " ".join(map(str, given))}
+        )
         child = subprocess.Popen(command, close_fds=False, env=variables)
         theirs.close()
         request = ours.recv(_REQUEST.size)

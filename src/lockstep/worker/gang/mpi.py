@@ -15,6 +15,7 @@ from pathlib import Path
 from lockstep.worker.gang.baton import native
 
 _OTHER_LAUNCHERS = re.compile(r"PMI_|PMIX_(?!MCA_)|SLURM_STEP_?ID$")
+_OF_LONE_RANKS = ("MPIR_CVAR_CH4_NETMOD", "UCX_TLS")
 _SIOCGIFADDR = 0x8915
 
 _ALWAYS = {
@@ -36,6 +37,8 @@ _ALWAYS = {
 # As the process began, since a program may change it while it loads.
 _entries = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
 _of_node = dict(entry.partition("=")[::2] for entry in _entries)
+if _of_node.get("UCX_TLS") == "self":  # For a lone rank, in the process that started this node.
+    _of_node = {name: value for name, value in _of_node.items() if name not in _OF_LONE_RANKS}
 
 
 def settings(hosts: list[str], own: str) -> dict[str, str]:
@@ -53,8 +56,7 @@ def settings(hosts: list[str], own: str) -> dict[str, str]:
 def set_up(variables: dict[str, str]) -> None:
     """In a rank, before its `main`."""
     for name in [*os.environ]:
-        is_for_one_rank = name in ("MPIR_CVAR_CH4_NETMOD", "UCX_TLS") and name not in _of_node
-        if is_for_one_rank or _OTHER_LAUNCHERS.match(name):
+        if (name in _OF_LONE_RANKS and name not in _of_node) or _OTHER_LAUNCHERS.match(name):
             del os.environ[name]
     os.environ.update(variables)
 

@@ -107,7 +107,8 @@ class RankProcess(Rank):
         self._child = 0  # A process that runs in this one's place.
         self._child_uses_mpi = False
         self._launcher: Channel[Any] = Channel(link, Codec(Begin | dict[str, str]))
-        self._board = Attachment(attach.source, attach.address)
+        # In an inline run it has inherited the board.
+        self._board = attach.address and Attachment(attach.source, attach.address)
         self._heap = Heap(attach.source)
         self._hosts, self._node = launch.hosts, launch.node
         self.restored = self._restored = _Restored(self._heap, launch.states[seat])

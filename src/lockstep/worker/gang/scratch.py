@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -39,6 +40,14 @@ class Scratch:
         self._janitor.kill()
         self._janitor.stdin.close()
         self._janitor.wait()
+
+
+def remove_segments(pid: int) -> None:
+    """Those of a process's MPICH, if it lacks the library that puts them in the gang's folder."""
+    with contextlib.suppress(OSError):
+        maps = Path(f"/proc/{pid}/maps").read_text(errors="replace")
+        for name in re.findall(rf"(?m){_ROOT}/mpich_\w+$", maps):
+            Path(name).unlink(missing_ok=True)
 
 
 def _claim(path: Path) -> int | None:

@@ -1,4 +1,4 @@
 """Decides which nodes compute each partition, and which hold its copies.
 
-In reading order: planner, balance, costs, geometry, replicas, home_pairs.
+In reading order: planner, balance, gangs, costs, geometry, replicas, home_pairs.
 """

@@ -2,14 +2,14 @@
 
 import itertools
 import operator
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 from msgspec import structs
 
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.membership.speeds import too_slow
-from lockstep.controller.core.placement import balance, home_pairs, memory
+from lockstep.controller.core.placement import balance, gangs, home_pairs, memory
 from lockstep.controller.core.placement.costs import Costs
 from lockstep.controller.core.placement.geometry import Geometry
 from lockstep.controller.core.placement.replicas import (
@@ -28,17 +28,20 @@ _PLACED_AHEAD = 2
 _LONG_STEP_S = 2.0  # Such a step hides the saving of the one before it.
 _SHORT_STEP_S = 0.1  # Such steps need the whole lag limit to hide their commits.
 _RESTLESS_STEPS = 16
+_GANG_REST_STEPS = 8  # Between two moves on the same nodes.
 _TABLES_MAX = 8  # Layouts and restores in one record. Each has two bytes for each partition.
 
 
 class Planner:
     def __init__(self, membership: Membership, partitions: int) -> None:
         self.costs = Costs(partitions)
+        self.granted: Callable[[str], int | None] = lambda node: None  # The run's cores there.
         self._membership = membership
         self._balancer: balance.Balancer | None = None
         self._clocks: dict[str, float] = {}  # Also of nodes that have gone.
         self._benched: frozenset[str] = frozenset()
         self._fitted: frozenset[str] | None = None  # The nodes that the last layout was made for.
+        self._away: set[str] = set()  # They have left a gang, and have yet to get ranks again.
         self._changes_seen = -1
         self._moved_at = -_RESTLESS_STEPS  # The first step of the last move.
         self._housed: object = None  # What the homes were last found right for.
@@ -88,6 +91,14 @@ class Planner:
     def must_replace_keepers(self, record: RunRecord) -> bool:
         return not self._membership.draining.isdisjoint(record.keepers)
 
+    def returned_to_gang(self, record: RunRecord, has_loaded: Callable[[str], bool]) -> str:
+        """No rank can be shipped, and a move takes some steps. So such a node gets a recovery."""
+        if not record.spec.is_gang:
+            return ""
+        self._away.update(record.plan.away)
+        back = (name for name in sorted(self._away) if name in record.plan.crew)
+        return next((f"{name} is back" for name in back if has_loaded(name)), "")
+
     def with_homes(self, record: RunRecord) -> RunRecord:
         """Follows the membership and the latest layout."""
         if not home_pairs.are_needed(record):
@@ -106,11 +117,12 @@ class Planner:
         """One layout for all of a new generation. Survivors keep their partitions."""
         self.costs.on_recovery()
         balancer, (costs, rates) = self.balancer_of(record), self._measure(record, crew)
-        if record.plan.layouts:
-            old = record.plan.layout(record.saved)
-            owners, partners = balancer.repair(_owners(old, record), costs, rates), old.partner_of
+        old = record.plan.layout(record.saved) if record.plan.layouts else None
+        before, partners = (_owners(old, record), old.partner_of) if old else ([], {})
+        if record.spec.is_gang:
+            owners = self._of_gang(record, before, crew)
         else:
-            owners, partners = balancer.cut((), costs, rates), {}
+            owners = (balancer.repair if old else balancer.cut)(before, costs, rates)
         owners = list(self._within_memory(record, owners, owners, costs, rates))
         # A node that got nothing has its share once the run is under way.
         self._fitted = frozenset(owners)
@@ -186,7 +198,11 @@ class Planner:
         before = _owners(last, record)
         owners: Sequence[str] = before
         balancer, (costs, rates) = self.balancer_of(record), self._measure(record, ready)
-        if rates.keys() - (self._fitted or set(last.nodes)):
+        if record.spec.is_gang:
+            is_settled = step >= self._moved_at + _GANG_REST_STEPS
+            if is_settled or self._fitted != rates.keys() or set(last.nodes).difference(ready):
+                owners = self._of_gang(record, before, ready)
+        elif rates.keys() - (self._fitted or set(last.nodes)):
             owners = balancer.cut(before, costs, rates)
         elif set(last.nodes) - rates.keys():
             owners = balancer.repair(before, costs, rates)
@@ -207,6 +223,16 @@ class Planner:
             return ()
         self._moved_at = step
         return (structs.replace(layout, early_steps=held_from - step),)
+
+    def _of_gang(self, record: RunRecord, before: Sequence[str], crew: Sequence[str]) -> list[str]:
+        policy, cores, speeds = record.spec.policy, {}, {}
+        for name in crew:
+            node, granted = self._membership.up[name], self.granted(name)
+            count = node.cores if granted is None else max(granted, 1)
+            cores[name] = min(count, policy.simulation_cores or count)
+            speeds[name] = node.report.speed * self._clocks[name] if self._steers(record) else 1.0
+        returned, self._away = self._away.intersection(crew), self._away.difference(crew)
+        return gangs.place(record.spec.partitions, before, cores, speeds, returned)
 
     def _awaits_room(self, record: RunRecord, ready: Sequence[str]) -> bool:
         """Partitions leave a node only once enough of the crew has loaded to hold them."""

@@ -12,6 +12,7 @@ from lockstep.controller.core.membership.nodes import NodeState
 from lockstep.controller.core.metrics.totals import Accounts
 from lockstep.controller.core.sharing import fair_share, packing
 from lockstep.controller.core.sharing.fair_share import Demand
+from lockstep.protocol.gang import with_spares
 from lockstep.protocol.record import SNAPSHOTS_IN_MEMORY, Phase, RunRecord
 
 ALLOCATE_EVERY_S = 0.5
@@ -203,7 +204,8 @@ class Queue:
             return 0.0
         if record.phase is Phase.RUNNING and record.saved >= max(record.last_step - 1, 0):
             return 0.0
-        return min(self._appetites[record.id].cores, room.cores_max(record))
+        ranks = record.spec.partitions * record.spec.is_gang  # Those that share a core do not show.
+        return min(max(ranks, self._appetites[record.id].cores), room.cores_max(record))
 
     def _admit(
         self, records: list[RunRecord], wants: Mapping[str, float], room: "_Room"
@@ -270,7 +272,10 @@ class _Room:
 
     def ceiling(self, record: RunRecord) -> int:
         spec = record.spec
-        return min(self.nodes, spec.nodes_max or max(spec.partitions, spec.nodes_min))
+        most = spec.partitions
+        if spec.is_gang:  # Its ranks spread over all its nodes, and each link slows them.
+            most = max(with_spares(math.ceil(most / self.node_cores)), self.floor(record))
+        return min(self.nodes, spec.nodes_max or max(most, spec.nodes_min))
 
     def cores_max(self, record: RunRecord) -> int:
         return sum(self._largest_first[: self.ceiling(record)])

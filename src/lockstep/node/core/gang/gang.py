@@ -108,9 +108,8 @@ class Gang:
         self._lane = self._simulation.lane
         self._out = out
         self._made = made
-        self._fences = Fences(
-            here, lambda node, fence: send(node, fence, self.record.last_credited)
-        )
+        self._send_reliably = send
+        self._fences = Fences(here, self._send)
         self._courtesy = sharing.Courtesy()
         self._pieces: defaultdict[int, dict[int, Piece]] = defaultdict(dict)
         self._stint: _Stint | None = None
@@ -140,11 +139,17 @@ class Gang:
     def on_peer(self, fence: Fence) -> None:
         self._fences.receive(fence)
 
-    def on_fence(self, item: GangTurn, data: bytes) -> None:
-        """This node's ranks have entered a fence of their MPI library."""
-        if (stint := self._stint) and (name := item.turn.launcher) in self.launchers:
+    def on_launcher(self, item: GangTurn, message: work.Fenced | work.Unanswered) -> None:
+        if not (stint := self._stint) or (name := item.turn.launcher) not in self.launchers:
+            return
+        if isinstance(message, work.Unanswered):
+            # If the agents' link breaks too, the run recovers. A fence that is not open is ignored.
+            for at, node in enumerate(stint.layout.nodes):
+                if at in message.nodes and node != self._here:
+                    self._send(node, structs.replace(self._part("", b"", Figures()), is_total=True))
+        else:
             stint.fences += 1
-            part = self._part(f"{name} fence {stint.fences}", data, Figures())
+            part = self._part(f"{name} fence {stint.fences}", message.data, Figures())
             self._fences.enter(stint.layout.nodes, part, functools.partial(self._fenced, name))
 
     def on_turned(self, item: GangTurn, reply: work.Turned, now: float) -> None:
@@ -230,7 +235,8 @@ class Gang:
             return False
         spare = max(0, sum(owned[tenant] for tenant in analysis.family) - rows)
         busy = running[analysis.tenant] - analysis.short.idle - spare
-        wait_s = self._courtesy.wait_s(analysis.waiting, busy, rows, stint.figures.turn_s, now)
+        limit_s = sharing.patience_s(self.record, stint.figures.turn_s)
+        wait_s = self._courtesy.wait_s(analysis.waiting, busy, rows, limit_s, now)
         if wait_s:
             self._out.append(SettleAgain(wait_s))
         return wait_s == 0
@@ -267,7 +273,7 @@ class Gang:
         elif figures.left >= 0 and figures.ended >= 0:
             self.fail(work.LEFT_ALONE.format(figures.left))
         elif figures.left >= 0:
-            self.fail("its ranks have left main() without ending a step", is_end=stint.step > 0)
+            self.fail(work.LEFT_AT_ONCE, is_end=stint.step > 0)
         return figures.differs >= 0 or figures.left >= 0
 
     def _begin_step(self, stint: _Stint, order: Order) -> None:
@@ -317,6 +323,9 @@ class Gang:
 
     def _fenced(self, launcher: str, total: Fence) -> None:
         self._out.append(TellLauncher(self.record.id, launcher, work.Fenced(total.data)))
+
+    def _send(self, node: str, fence: Fence) -> None:
+        self._send_reliably(node, fence, self.record.last_credited)
 
     def _part(self, key: str, data: bytes, figures: Figures) -> Fence:
         return Fence(self.record.id, self.record.generation, [], key, data, figures)

@@ -2,11 +2,20 @@
 
 from collections.abc import Mapping, Sequence
 
+from lockstep.node.core.scheduling.priority import is_overdue
 from lockstep.node.core.scheduling.ready_queue import ReadyQueue, Tenant
 from lockstep.protocol.policy import Policy
+from lockstep.protocol.record import RunRecord
 
 _PATIENCE = 0.01
 """Of a step: for so long, cores may idle so that the last tasks of an analysis need not wait."""
+
+
+_OVERDUE_S = 3.0
+
+
+def patience_s(record: RunRecord, step_s: float) -> float:
+    return max(_PATIENCE * step_s, _OVERDUE_S * is_overdue(record))
 
 
 def rows_for(
@@ -23,7 +32,9 @@ class Courtesy:
     def __init__(self) -> None:
         self._until: float | None = None
 
-    def wait_s(self, waiting: int, busy: int, rows: int, step_s: float, now: float) -> float | None:
+    def wait_s(
+        self, waiting: int, busy: int, rows: int, limit_s: float, now: float
+    ) -> float | None:
         """For how much longer the gang holds back. None means until something else happens.
 
         The analysis has `waiting` tasks, and runs on `busy` of the `rows` that the gang wants.
@@ -31,7 +42,7 @@ class Courtesy:
         if waiting or 2 * busy > rows:
             return None
         if self._until is None:
-            self._until = now + _PATIENCE * step_s
+            self._until = now + limit_s
             return self._until - now
         return None if now < self._until else 0.0
 

@@ -1,0 +1,38 @@
+"""Runs a gang's ranks as children of the calling process, for an inline run."""
+
+import contextlib
+import secrets
+from collections.abc import Generator
+
+from lockstep.board import Board
+from lockstep.errors import Ended, ProgramError
+from lockstep.model.program import Program
+from lockstep.protocol import work
+from lockstep.protocol.gang import Launch, Piece
+from lockstep.protocol.layout import pack_indices
+from lockstep.worker.gang.launcher import Launcher
+
+
+def snapshots(program: Program, board: Board) -> Generator[dict[int, Piece], None, None]:
+    """Each step's pieces. The board has a row for each rank."""
+    name, ranks = secrets.token_hex(8), [*range(program.partitions)]
+    launch = Launch(pack_indices(0 for _ in ranks), ["localhost"], 0, 0, [{} for _ in ranks])
+    turn = work.Turn(name, 0, True, False, launch, ranks, [*map(board.seat, ranks)])
+    attach = work.Attach(board.source, 0, -1)
+    with contextlib.closing(Launcher(lambda: program, attach, turn, bytes)) as launcher:
+        for turn.step in range(-1, program.steps):
+            if isinstance(reply := launcher.turn(turn), work.Raised):
+                raise ProgramError(f"the gang failed in step {max(turn.step, 0)}:\n{reply.error}")
+            if turn.launch:
+                turn.launch = None
+                continue
+            pieces = {
+                r: each.blobs for r, each in enumerate(reply.reports) if each.blobs is not None
+            }
+            if not pieces:
+                raise Ended(work.LEFT_AT_ONCE)
+            if left := sorted({*ranks} - pieces.keys()):
+                raise ProgramError(work.LEFT_ALONE.format(left[-1]))
+            for rank, piece in pieces.items():
+                board.claim(rank, [*piece.values()])
+            yield pieces

@@ -1,0 +1,81 @@
+"""Decides which node runs each rank of a gang. See journal/gang-cores.md.
+
+Ranks wait for each other all the time, so a step lasts as long as the slowest core needs for its
+ranks. That is the gang's *pace*: 1 if each has a healthy core to itself.
+"""
+
+import heapq
+import itertools
+import math
+import statistics
+from collections import Counter, defaultdict
+from collections.abc import Collection, Mapping, Sequence
+
+_SLOW_BELOW, _WELL_ABOVE = 0.7, 0.85  # Of the median speed. Smaller differences are mostly noise.
+_GAIN_MIN = 1.2  # A move starts all ranks again.
+
+
+def place(
+    count: int,
+    before: Sequence[str],
+    cores: Mapping[str, int],
+    speeds: Mapping[str, float],
+    returned: Collection[str] = (),
+) -> list[str]:
+    """Fills all nodes evenly, so that each has its part of the analysis and of the spare cores.
+
+    As few ranks move as can. The nodes that have `returned` get some, even if others then have none.
+    """
+    loads, usual = Counter(before), statistics.median_high(speeds.values())
+    speeds = {
+        name: each / usual if each < usual * (_SLOW_BELOW if loads[name] else _WELL_ABOVE) else 1.0
+        for name, each in speeds.items()
+    }
+    pace, rooms = _best_pace(count, cores, speeds)
+    empty = {name for name in rooms if not loads[name] and speeds[name] == 1}
+    is_owed = empty if len(loads) < count else empty.intersection(returned)
+    if before and _pace(loads, cores, speeds) < _GAIN_MIN * pace and not is_owed:
+        return list(before)
+    shares = Counter[str]()
+    in_turn = sorted(+rooms, key=lambda name: (name not in returned, -loads[name], -rooms[name]))
+    emptiest = [(0.0, at, name) for at, name in enumerate(in_turn)]
+    for _ in range(count):
+        _, at, name = emptiest[0]
+        shares[name] += 1
+        heapq.heapreplace(emptiest, (shares[name] / rooms[name], at, name))
+    owners = _staying(before, shares) or [""] * count
+    heirs = (shares - loads).elements()  # In rows, since consecutive ranks are mostly neighbours.
+    return [owner or next(heirs) for owner in owners]
+
+
+def _pace(loads: Counter[str], cores: Mapping[str, int], speeds: Mapping[str, float]) -> float:
+    return max(
+        math.ceil(ranks / cores[name]) / speeds[name] if name in cores else math.inf
+        for name, ranks in loads.items()
+    )
+
+
+def _best_pace(
+    count: int, cores: Mapping[str, int], speeds: Mapping[str, float]
+) -> tuple[float, Counter[str]]:
+    """With how many ranks each node can take at that pace."""
+    pace, total, rooms = 0.0, 0, Counter(dict.fromkeys(cores, 0))
+    layers = sorted((1 / speeds[name], 1, name) for name in cores)
+    while total < count or layers[0][0] <= pace:
+        pace, depth, name = layers[0]
+        rooms[name] += cores[name]
+        total += cores[name]
+        heapq.heapreplace(layers, ((depth + 1) / speeds[name], depth + 1, name))
+    return pace, rooms
+
+
+def _staying(before: Sequence[str], rooms: Counter[str]) -> list[str]:
+    """Each node keeps its longest rows of consecutive ranks. The others get no owner."""
+    rows: defaultdict[str, list[list[int]]] = defaultdict(list)
+    for name, ranks in itertools.groupby(range(len(before)), before.__getitem__):
+        rows[name].append([*ranks])
+    owners = [""] * len(before)
+    for name, its in rows.items():
+        for rank in [*itertools.chain(*sorted(its, key=len, reverse=True))][: rooms[name]]:
+            owners[rank] = name
+    return owners

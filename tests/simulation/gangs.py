@@ -1,0 +1,156 @@
+"""The ring of `program` as a gang, with launchers that mirror `lockstep.worker.gang`."""
+
+import pickle
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+from lockstep.node.core import events
+from lockstep.protocol import work
+from lockstep.protocol.gang import RANKS, STATE, RankReport, rings
+from lockstep.protocol.graph import FORM_LITERAL, Side, digest_of
+from lockstep.protocol.layout import unpack_indices
+from tests.simulation.program import Program, _mix, value_of
+from tests.simulation.workers import Pool, Worker
+
+_POLL_S = 0.02
+
+
+@dataclass(frozen=True)
+class GangProgram(Program):
+    state_bytes: int = 100_000_000  # As the cores see it.
+    launch_s: float = 0.2
+    # By a gang's name: its launchers. Through these its ranks reach each other.
+    wires: dict = field(default_factory=lambda: defaultdict(dict))
+    mishaps: set = field(default_factory=set)
+    turns: list = field(default_factory=list)  # Those that rank 0 has ended.
+
+    @property
+    def identity(self):
+        return {RANKS: str(self.partitions)}
+
+    def content(self, form):
+        return b"" if form.startswith(FORM_LITERAL) else super().content(form)
+
+
+class Launcher(Worker):
+    def __init__(self, agent, launch):
+        super().__init__()
+        self.agent, self.launch, self.step = agent, launch, launch.first_step
+        ranks = [r for r, node in enumerate(unpack_indices(launch.owners)) if node == launch.node]
+        self.states = {
+            rank: value_of(state["image"]) if self.step else _mix(rank, [])[0]
+            for rank, state in zip(ranks, launch.states, strict=True)
+        }
+        self.sent = {}  # By step: the states from which it began.
+        self.is_dead = False
+        self.began_at = self.looked_at = 0.0
+
+
+class GangPool(Pool):
+    def execute(self, effect):
+        if not isinstance(turn := effect.message, work.Turn):
+            super().execute(effect)
+            return
+        agent, program = self._agent, self._program
+        if turn.launch:
+            assert turn.launcher not in self.workers
+            self.workers[turn.launcher] = Launcher(agent, turn.launch)
+            program.wires[turn.launcher][turn.launch.node] = self.workers[turn.launcher]
+        launcher = self.workers.get(turn.launcher)
+        if launcher is None or launcher.is_dead:
+            agent.after(0, agent.tell, events.WorkerDied(self._run, effect.rows[0], "was killed"))
+            agent.after(0, agent.wake)
+            return
+        assert launcher.effect is None and launcher.step == turn.step
+        launcher.effect, launcher.began_at = effect, agent.clock.now
+        agent.host.occupy(len(effect.rows))
+        if turn.launch:
+            agent.after(program.launch_s, self._enter_fence, launcher, effect)
+            return
+        launcher.sent[turn.step] = launcher.states
+        costs = [program.cost_s(Side.SIMULATION, turn.step, rank) for rank in launcher.states]
+        ring_s = max(sum(costs[at] for at in ring) for ring in rings(len(costs), len(effect.rows)))
+        agent.after(ring_s / agent.host.speed / agent.host.clock, self._step, launcher, effect)
+
+    def tell_launcher(self, effect):
+        if (launcher := self.workers.get(effect.launcher)) is None or launcher.is_dead:
+            return
+        if isinstance(effect.message, work.Dismiss):
+            self._agent.after(0.01, self.kill, launcher, None)
+            self._agent.after(0.01, self._agent.wake)
+        else:
+            everyone = [*range(len(launcher.launch.hosts))]
+            assert sorted(map(int, effect.message.data.split())) == everyone
+            self._agent.after(0.01, self._turned, launcher, [RankReport() for _ in launcher.states])
+
+    def kill(self, worker, blame="was killed"):
+        worker.is_dead = True
+        super().kill(worker, blame)
+
+    def _enter_fence(self, launcher, effect):
+        if launcher.effect is effect:
+            self._from_launcher(launcher, work.Fenced(b"%d " % launcher.launch.node))
+
+    def _from_launcher(self, launcher, message):
+        self._agent.tell(events.FromLauncher(self._run, launcher.effect.rows[0], message))
+        self._agent.wake()
+
+    def _step(self, launcher, effect):
+        agent, program, turn = self._agent, self._program, effect.message
+        if launcher.effect is not effect:
+            return
+        is_awake = self._suspended_at is None and launcher.stalled_until <= agent.clock.now
+        is_flawed = program.flaw and turn.step == program.flawed_step and 0 in launcher.states
+        heard = self._hear(launcher, turn) if is_awake else {}
+        if is_awake and is_flawed:
+            errors = {"crashes": work.Raised("rank 0 died of a segmentation fault", tries=4)}
+            self._reply(launcher, errors.get(program.flaw, work.Raised("ValueError: the flaw")))
+        elif heard is None:
+            self._reply(launcher, work.Raised("MPI: connection reset", tries=2))
+        elif len(heard) < program.partitions:
+            agent.after(_POLL_S, self._step, launcher, effect)
+        else:
+            reports = [self._advance(turn, rank, heard) for rank in launcher.states]
+            states = (value_of(each.blobs["state"]) for each in reports)
+            launcher.states = dict(zip(launcher.states, states, strict=True))
+            launcher.step += 1
+            if not turn.is_replay:
+                agent.host.worked(self._run, Side.SIMULATION)
+            self._turned(launcher, reports)
+
+    def _hear(self, launcher, turn):
+        """The states that have reached it. A dead rank mostly hangs the others, or else is None."""
+        agent, heard = self._agent, {}
+        looks = agent.clock.now > max(launcher.began_at, launcher.looked_at) + 2
+        for node, other in self._program.wires[turn.launcher].items():
+            if not agent.reaches(other.agent):
+                if looks:
+                    launcher.looked_at = agent.clock.now
+                    self._from_launcher(launcher, work.Unanswered([node]))
+            elif turn.step in other.sent:
+                heard |= other.sent[turn.step]
+            elif (other.is_dead or not other.agent.alive) and self._random.random() < 0.05:
+                return None
+        return heard
+
+    def _advance(self, turn, rank, states):
+        program = self._program
+        inputs = [states[rank], *(states[each] for each in program._around(rank))]
+        differs = turn.is_replay and "replays differ" in program.mishaps
+        noise = [] if program.deterministic and not differs else [self._random.getrandbits(60)]
+        [state] = _mix(0, program._chunks(inputs + noise))
+        blobs = {"state": program._blob(state, True), "parent": program._blob(states[rank], True)}
+        digest = digest_of(turn.step, rank, blobs)
+        if turn.wants_state:
+            blobs[STATE + "image"] = image = pickle.loads(pickle.dumps(blobs["state"]))
+            image.nbytes = program.state_bytes
+        cpu_s = program.cost_s(Side.SIMULATION, turn.step, rank) / self._agent.host.clock
+        return RankReport(blobs, digest, cpu_s=cpu_s)
+
+    def _turned(self, launcher, reports):
+        if effect := launcher.effect:
+            turn_s = self._agent.clock.now - launcher.began_at
+            wall_s = turn_s * len(effect.rows)
+            usage = work.Usage(wall_s, wall_s * self._agent.host.speed, 0.0)
+            self._program.turns.extend([effect.message] * (0 in launcher.states))
+            self._reply(launcher, work.Turned(reports, usage, turn_s, True))

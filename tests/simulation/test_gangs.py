@@ -1,0 +1,142 @@
+"""Gangs in the seeded simulation. `python -m tests.simulation --gangs --seeds N` replays one."""
+
+from collections import Counter
+
+import pytest
+
+from lockstep.node.core.gang.schedule import REPLAY_S_MAX
+from lockstep.protocol.record import Phase
+from tests.simulation import faults
+from tests.simulation.gangs import GangProgram
+from tests.simulation.scenario import gangs
+from tests.simulation.stories import RUN, Story
+from tests.simulation.verdict import judge
+from tests.simulation.world import World
+
+
+class GangStory(Story):
+    def __init__(self, nodes=4, ranks=8, costs_s=(0.5, 0.1), steps=40, policy="auto", **options):
+        World.__init__(self, 0, cores=[2] * nodes)
+        self.program = GangProgram(ranks, steps, lambda side, *_: costs_s[side], **options)
+        self.submit(RUN, self.program, policy, nodes_min=nodes)
+
+    @property
+    def loads(self):
+        return {node: len(its) for node, its in self.record.plan.layouts[-1].partitions_of.items()}
+
+    def new_steps(self):
+        return [turn for turn in self.program.turns if not (turn.launch or turn.is_replay)]
+
+    def leave_out_states(self, count):
+        self.run_until(lambda: sum(not turn.wants_state for turn in self.new_steps()) == count)
+        return self
+
+    def step_s(self, first, last):
+        times = self.audit.published_at[RUN]
+        return (times[last] - times[first]) / (last - first)
+
+
+@pytest.mark.parametrize("first", range(0, 30, 10))
+def test_the_promises_hold(first):
+    outcomes = {seed: gangs(seed)[1] for seed in range(first, first + 10)}
+    assert {seed: problems for seed, problems in outcomes.items() if problems} == {}
+
+
+def test_a_large_state_is_left_out_only_after_a_trial_and_within_the_time_for_a_replay():
+    story = GangStory(steps=60)
+    story.finish()
+    turns = story.program.turns
+    first_left_out = turns.index(next(t for t in story.new_steps() if not t.wants_state))
+    assert sum(turn.is_replay for turn in turns[:first_left_out]) == 2
+    with_state = [turn.step for turn in story.new_steps() if turn.wants_state]
+    longest = max(b - a - 1 for a, b in zip(with_state, with_state[1:], strict=False))
+    assert REPLAY_S_MAX / 2 < longest * 0.5 <= REPLAY_S_MAX and with_state[-1] == 59
+
+
+@pytest.mark.parametrize("options", [{"deterministic": False}, {"state_bytes": 1000}])
+def test_every_step_has_a_state_if_replays_differ_or_states_are_cheap(options):
+    story = GangStory(**options).reach(30)
+    story.begin(faults.kill_node, 3, story.hosts[1])
+    story.finish()
+    assert all(turn.wants_state for turn in story.new_steps())
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [faults.kill_worker, faults.kill_fork_server, faults.destroy_machine, faults.cancel_run],
+)
+def test_a_recovery_replays_from_the_last_state(fault):
+    story = GangStory(costs_s=(0.5, 0.001)).leave_out_states(4)
+    story.wait(0.2)
+    before = len(story.program.turns)
+    story.begin(fault, 3)
+    story.finish()
+    assert sum(turn.is_replay for turn in story.program.turns[before:]) > 2
+
+
+def test_a_replay_that_differs_stops_the_run_and_publishes_nothing_of_its_own():
+    story = GangStory().leave_out_states(3)
+    expected = story.program.expected()
+    story.program.mishaps.add("replays differ")
+    story.hosts[1].stop()
+    story.run_until(lambda: story.record.phase is Phase.FAILED)
+    story.wait(5)
+    assert "did not repeat" in story.record.error
+    lines = story.readers[RUN][0].lines
+    assert [line.content for line in lines] == expected[: story.record.saved + 1]
+
+
+def test_a_spare_takes_a_lost_machine_s_ranks_and_no_other_rank_moves():
+    story = GangStory(nodes=20, ranks=38, state_bytes=1000, steps=30).reach(10)
+    before, lost = story.record.plan.layouts[-1], story.holders(6)[0]
+    story.begin(faults.destroy_machine, 0, lost)
+    story.finish()
+    after = story.record.plan.layouts[-1]
+    assert [r for r in range(38) if before.owner(r) != after.owner(r)] == [6, 7]
+    assert set(story.loads.values()) == {2}
+    assert max(story.step_s(step, step + 1) for step in range(29)) < 10
+    assert story.step_s(2, 10) > 0.85 * story.step_s(20, 28)
+
+
+def test_ranks_share_cores_while_a_node_is_away_and_go_back_to_it():
+    story = GangStory(steps=80, state_bytes=1000).reach(5)
+    before = story.record.plan.layouts[-1].partitions_of
+    story.begin(faults.cut_from_all, 10, story.hosts[2])
+    story.wait(9)
+    assert sorted(story.loads.values()) == [2, 3, 3]
+    story.wait(20)
+    assert story.record.plan.layouts[-1].partitions_of.keys() == before.keys()
+    assert set(story.loads.values()) == {2}
+    story.finish()
+
+
+def test_a_cut_between_two_nodes_that_only_the_ranks_link_is_found():
+    story = GangStory(nodes=6, ranks=10, policy="lend", state_bytes=1000).reach(5)
+    one, other = (story.holders(rank)[0].machine for rank in (2, 6))
+    story.network.cut([(one, other), (other, one)])
+    story.reach(39)
+
+
+def test_a_gang_leaves_a_node_at_half_speed():
+    story = GangStory(nodes=5, state_bytes=1000).reach(3)
+    (slow := story.holders(2)[0]).speed = 0.5
+    story.finish()
+    assert slow.name not in story.loads and story.record.totals.recoveries == 0
+    assert story.step_s(30, 39) < 0.7
+
+
+def test_two_gangs_share_the_cores_of_the_same_nodes():
+    story = GangStory(state_bytes=1000, steps=60).reach(3)
+    story.submit("other", other := GangProgram(8, 30, lambda *_: 0.3, state_bytes=1000))
+    story.reach(30)
+    assert story.audit.published["other"] > 10
+    story.finish()
+    launches = Counter(bool(turn.launch) for turn in story.program.turns + other.turns)
+    assert launches[True] <= 8
+
+
+@pytest.mark.parametrize(("flaw", "recoveries"), [("raises", 0), ("crashes", 3)])
+def test_a_bad_rank_fails_its_run_after_the_steps_before(flaw, recoveries):
+    story = GangStory(flaw=flaw)
+    assert judge(story) == []
+    assert (story.record.phase, story.record.totals.recoveries) == (Phase.FAILED, recoveries)
