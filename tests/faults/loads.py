@@ -5,6 +5,7 @@ random            the same, but every attempt at a step gives other bytes
 peak, hot         the same, but always at peak cost and with no slow analysis
 gated             short steps that the test can hold up; no step or analysis repeats its bytes
 md, dot           molecular dynamics, and tasks that call numpy.dot
+gang              three MPI ranks, with a state that is saved only in some steps
 """
 
 import itertools
@@ -41,6 +42,11 @@ def write(load, folder, scale=1.0, free=False, steps=STEPS):
     folder.mkdir(parents=True, exist_ok=True)
     if load == "gated":
         (folder / "gates.txt").write_text(str(folder))
+    if load == "gang":
+        settings = {"ranks": 3, "steps": steps if free else 10**6}
+        settings |= {} if free else {"round_s": 0.02, "state_bytes": 8 << 20}
+        (folder / "settings.json").write_text(json.dumps(settings))
+        return Path(shutil.copy(Path(__file__).parents[1] / "gang/ring.py", folder))
     if load in ("dot", "gated"):
         return Path(shutil.copy(Path(__file__).parent / "programs" / f"{load}.py", folder))
     path = folder / f"{load}.toml"

@@ -37,6 +37,8 @@ client_killed+everything_killed@publishing,uneven,etcd,shared,1s,0
 node_wiped+leader_killed@saving,md,sqlite,1s,0
 cut_from_a_peer+workers_killed@publishing,md,etcd,5s,0
 leader_frozen+agent_killed@any_time,dot,sqlite,3s,0
+machine_dead@any_time,gang,sqlite,5s,0
+cut_from_a_peer+workers_killed@publishing,gang,sqlite,5s,0
 """
 
 SCENARIOS = [*_alone(), *map(Scenario.parse, _OTHERS.split())]

@@ -1,5 +1,6 @@
 """Gangs in the seeded simulation. `python -m tests.simulation --gangs --seeds N` replays one."""
 
+import itertools
 from collections import Counter
 
 import pytest
@@ -49,7 +50,7 @@ def test_a_large_state_is_left_out_only_after_a_trial_and_within_the_time_for_a_
     first_left_out = turns.index(next(t for t in story.new_steps() if not t.wants_state))
     assert sum(turn.is_replay for turn in turns[:first_left_out]) == 2
     with_state = [turn.step for turn in story.new_steps() if turn.wants_state]
-    longest = max(b - a - 1 for a, b in zip(with_state, with_state[1:], strict=False))
+    longest = max(b - a - 1 for a, b in itertools.pairwise(with_state))
     assert REPLAY_S_MAX / 2 < longest * 0.5 <= REPLAY_S_MAX and with_state[-1] == 59
 
 

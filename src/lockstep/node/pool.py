@@ -18,7 +18,7 @@ from pathlib import Path
 from lockstep import linux, preload
 from lockstep.net.frames import Codec, frame
 from lockstep.net.link import Link
-from lockstep.node import children
+from lockstep.node import children, silence
 from lockstep.node.config import NodeConfig
 from lockstep.node.core import events
 from lockstep.node.core.effects import Execute, StartProgram, TellLauncher
@@ -82,6 +82,7 @@ class Worker:
         self.thread: linux.Thread | None = None  # Once it is forked, on a real core.
         self.fate: str | None = None
         self.rows: deque[int] = deque()  # Of the tasks that it has been given, in order.
+        self.hosts: list[str] = []  # Of a launcher: those of its gang's nodes.
         self.source: Source | None = None  # The board that it has been told to use.
 
     def falls_asleep(self) -> bool:
@@ -106,7 +107,7 @@ class Pool:
         self._placed: dict[Place, Worker] = {}
         self._outbox: defaultdict[Worker, list[work.ToWorker | work.ToLauncher]] = defaultdict(list)
         self._unasked: deque[tuple[work.Fork, socket.socket]] = deque()
-        self._forks_asked = 0
+        self._forks_asked = self._timeouts = 0
         self._loaded = self._stopping = self._suspended = False
         self._last_words = ""
         self._server_fate: str | None = None
@@ -142,6 +143,7 @@ class Pool:
             message.seat = board.seat(row)
         elif isinstance(message, work.Turn):
             message.seats = [*map(board.seat, effect.rows)]
+            worker.hosts = message.launch.hosts if message.launch else worker.hosts
             message.is_pinned = not self._host.config.virtual
         self._outbox[worker].append(message)
 
@@ -173,6 +175,15 @@ class Pool:
         for worker in self._workers.values():
             if worker.pid and worker.rows and now - self._row(worker.rows[0]).started_at > 1:
                 yield worker.pid
+                if len(set(worker.hosts)) > 1 and self._timeouts < (count := silence.timeouts()):
+                    self._timeouts = count
+                    self._host.tasks.create_task(self._look_for_cuts(worker))
+
+    async def _look_for_cuts(self, launcher: Worker) -> None:
+        nodes = await asyncio.to_thread(silence.unanswered, launcher.hosts)
+        if nodes and launcher.rows:
+            self._tell(events.FromLauncher(self._run, launcher.rows[0], work.Unanswered(nodes)))
+            self._host.wake()
 
     def _place_of(self, effect: Execute) -> int:
         """Which worker is to do it."""
@@ -269,7 +280,7 @@ class Pool:
             self._host.wake()
         elif isinstance(message, work.Marked) and worker.rows:
             self._tell(events.TaskMarked(self._run, worker.rows[0], message))
-        elif isinstance(message, work.Fenced | work.Unanswered) and worker.rows:
+        elif isinstance(message, work.Fenced) and worker.rows:
             self._tell(events.FromLauncher(self._run, worker.rows[0], message))
             self._host.wake()
         elif isinstance(message, work.Reply) and worker.rows and self._accepts(worker, message):

@@ -55,7 +55,7 @@ def with_earlier_state(blobs: Piece, digest: bytes, step: int, before: Piece) ->
 
 
 def spares_among(nodes: int) -> int:
-    """One core with two ranks halves a gang's speed, so a large one keeps some nodes' worth free."""
+    """One core with two ranks halves a gang's speed, so a large one leaves some cores free."""
     return 1 + nodes // 64 if nodes >= 16 else 0
 
 

@@ -71,7 +71,7 @@ class Fenced(Message):
 
 
 class Unanswered(Message):
-    """From a launcher: these of its gang's nodes do not acknowledge what its ranks send."""
+    """What an agent finds out for a launcher: these of its gang's nodes acknowledge nothing."""
 
     nodes: list[int]
 
@@ -141,7 +141,7 @@ class Nudge(Message):
 
 
 Reply = Called | Unfolded | Served | Turned | Raised
-FromWorker = Reply | Marked | Nudge | Fenced | Unanswered
+FromWorker = Reply | Marked | Nudge | Fenced
 
 
 class Fork(Message):

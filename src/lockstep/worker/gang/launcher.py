@@ -22,7 +22,7 @@ from lockstep.protocol import work
 from lockstep.protocol.gang import RankReport, rings
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute
-from lockstep.worker.gang import baton, silence
+from lockstep.worker.gang import baton
 from lockstep.worker.gang.pmi import Aborted, Pmi
 from lockstep.worker.gang.pmix import Pmix
 from lockstep.worker.gang.rank import (
@@ -70,7 +70,6 @@ class Launcher:
         attach: work.Attach,
         first: work.Turn,
         fence: Callable[[bytes], bytes],
-        on_silence: Callable[[list[int]], None] = lambda nodes: None,
     ) -> None:
         """`fence` gives some bytes to all nodes, and returns those of all."""
         assert first.launch is not None
@@ -86,7 +85,6 @@ class Launcher:
         self._pmi = Pmi(first.launcher, hosts, self.selector, fence)
         self._pmix: Pmix | None = None
         self._name, self._fence = first.launcher, fence
-        self._on_silence = on_silence
         self._batons = baton.Batons(len(self._ranks))
         self._scratch = Scratch(first.launcher)
         self._folder = self._scratch.path / f"node-{first.launch.node}"
@@ -195,8 +193,6 @@ class Launcher:
             if time.monotonic() >= look_at:
                 look_at = time.monotonic() + _WATCH_EVERY_S
                 self._look_for_lost_ranks()
-                if not self._is_on_one_host and (nodes := silence.unanswered(self._launch.hosts)):
-                    self._on_silence(nodes)
                 looks_since_leaving += bool(self._left)
                 if looks_since_leaving * _WATCH_EVERY_S > work.LEAVING_S:
                     raise _Failed(work.Raised(work.LEFT_ALONE.format(self._left[0]), tries=2))

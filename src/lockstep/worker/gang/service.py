@@ -43,9 +43,7 @@ class Service:
             return work.Raised("the process that starts its ranks was killed", tries=KILLS_MAX)
         try:
             if self._launcher is None:
-                self._launcher = Launcher(
-                    self._program, attach, turn, self._fence, self._on_silence
-                )
+                self._launcher = Launcher(self._program, attach, turn, self._fence)
                 self._launcher.selector.register(self._link, selectors.EVENT_READ, self._next)
             return self._launcher.turn(turn)
         except Exception as error:
@@ -56,9 +54,6 @@ class Service:
         answer = self._next()
         assert isinstance(answer, work.Fenced)
         return answer.data
-
-    def _on_silence(self, nodes: list[int]) -> None:
-        self._link.sendall(frame(work.Unanswered(nodes)))
 
     def _next(self) -> work.ToLauncher:
         """Within a turn, nothing comes unasked but a dismissal."""

@@ -24,7 +24,7 @@ def place(
 ) -> list[str]:
     """Fills all nodes evenly, so that each has its part of the analysis and of the spare cores.
 
-    As few ranks move as can. The nodes that have `returned` get some, even if others then have none.
+    As few ranks move as can. The nodes that have `returned` get some, even from a node with one.
     """
     loads, usual = Counter(before), statistics.median_high(speeds.values())
     speeds = {

@@ -10,6 +10,14 @@ from pathlib import Path
 _RETRIES_MIN = 2
 
 
+def timeouts() -> int:
+    """How often TCP has waited in vain on this host. It is far quicker than `unanswered`."""
+    with contextlib.suppress(OSError, ValueError):
+        names, counts, *_ = map(str.split, Path("/proc/net/netstat").read_text().splitlines())
+        return int(counts[names.index("TCPTimeouts")])
+    return 0
+
+
 def unanswered(hosts: Sequence[str]) -> list[int]:
     """The indices of those to which TCP keeps sending the same bytes."""
     silent = set()
