@@ -63,10 +63,20 @@ def test_every_link_leads_somewhere(page):
 
 def test_the_reference_has_every_public_name():
     text = "".join(
-        (ROOT / "docs/reference" / page).read_text() for page in ("programs.md", "gangs.md", "python.md")
+        (ROOT / "docs/reference" / page).read_text()
+        for page in ("programs.md", "gangs.md", "python.md")
     )
     names = [*dir(lockstep), *inspect.signature(lockstep.Program).parameters]
-    for kind in ("Rank", "RankStep", "Block", "Grid", "SimulationStep", "AnalysisStep", "Cluster", "LocalRun"):
+    for kind in (
+        "Rank",
+        "RankStep",
+        "Block",
+        "Grid",
+        "SimulationStep",
+        "AnalysisStep",
+        "Cluster",
+        "LocalRun",
+    ):
         members = inspect.getmembers(getattr(lockstep, kind), inspect.isfunction)
         names += [name for name, _ in members if not name.startswith("_")]
     assert [name for name in names if not re.search(rf"[`.]{name}\b", text)] == []

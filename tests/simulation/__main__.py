@@ -13,7 +13,7 @@ from tests.promises import history
 from tests.simulation.faults import FAULTS
 from tests.simulation.ordering import give_orders
 from tests.simulation.resting import rest
-from tests.simulation.scenario import heal, play, shuffle
+from tests.simulation.scenario import gangs, heal, play, shuffle
 from tests.simulation.storage import store
 
 
@@ -80,6 +80,9 @@ def main():
         action="store_const",
         const=give_orders,
         help="judge users' orders among restores of the ledger",
+    )
+    parser.add_argument(
+        "--gangs", dest="play", action="store_const", const=gangs, help="simulate with gangs"
     )
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--history", help="with one seed: the file to save its history in")

@@ -96,6 +96,7 @@ class World:
             policy=Policy.parse(policy),
             snapshot_bytes=size,
             nodes_min=nodes_min,
+            identity=program.identity,
         )
         self.programs[run] = program
         self.note(Begun, run, program.partitions)

@@ -93,8 +93,8 @@ class Node:
                 self._on_tick(now)
             case events.TaskMarked():
                 self._on_marked(self.runs[event.run], event.row, event.mark)
-            case events.RanksFenced(name, row, data):
-                self.runs[name].on_ranks_fenced(self.table.row(name, row).item, data)
+            case events.FromLauncher(name, row, word):
+                self.runs[name].on_launcher(self.table.row(name, row).item, word)
             case events.SpeedProbed():
                 self.speedometer.on_probed(event.seconds, event.share, event.clock)
             case events.ControllerLost():

@@ -75,6 +75,7 @@ class Coordinator:
         self.accounts = Accounts(record.totals, context.unix_offset_s, record.open_core_s)
         self.audience = Broadcaster(membership, context.term.epoch)
         self.planner = Planner(membership, record.spec.partitions)
+        self.planner.granted = self._granted
         self.mender: Repairer | None = None
         self.suspension = Suspension(membership, record, now)
         self.setbacks = Setbacks()
@@ -257,6 +258,9 @@ class Coordinator:
             record = split_brain.stop(ours.keepers[0], ours, record)
         return orders.obey(self.orders, record)
 
+    def _granted(self, node: str) -> int | None:
+        return split.cores if (split := self.accounts.splits.get(node)) else None
+
     def _new_generation(self, now: float) -> _Generation:
         return _Generation(InventoryRound(self._membership, self._context.term, now))
 
@@ -379,7 +383,9 @@ class Coordinator:
             self._generation.trouble = self._generation.trouble or self._loss(record, now)
             self._checked = -1 if self._membership.warming_up(now) else self._membership.changes
             self._generation.followed = None
-        if trouble := self._generation.trouble or self.suspension.trouble(record, now):
+        has_loaded = functools.partial(crews.has_loaded, accounts=self.accounts)
+        trouble = self._generation.trouble or self.planner.returned_to_gang(record, has_loaded)
+        if trouble := trouble or self.suspension.trouble(record, now):
             if error := self.setbacks.add(record, trouble, self._generation.own_trouble, now):
                 return edits.give_up(error, record)
             self._context.out.append(Note(f"run {record.id} recovers: {trouble}"))
