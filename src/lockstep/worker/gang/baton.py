@@ -10,9 +10,8 @@ import numpy as np
 
 from lockstep import linux, preload
 
-_SEAT = np.dtype(  # As in `native.c`.
-    {"names": ["may_run", "is_parked", "next", "is_pinned"], "formats": ["i4"] * 4, "itemsize": 64}
-)
+_FIELDS = ["may_run", "is_parked", "next", "is_pinned", "process", "is_asleep", "giver"]
+_SEAT = np.dtype({"names": _FIELDS, "formats": ["i4"] * 7, "itemsize": 64})  # As in `native.c`.
 
 native = ctypes.CDLL(preload.library(), use_errno=True)
 
@@ -28,6 +27,7 @@ class Batons:
         """Wakes the first seat of each ring. All must be parked."""
         for ring in rings:
             self._seats["next"][ring] = ring[1:] + ring[:1]
+            self._seats["giver"][ring] = ring
             self._seats["is_parked"][ring] = False
             self._seats["is_pinned"][ring] = is_pinned
         for ring in rings:

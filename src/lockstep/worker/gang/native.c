@@ -34,7 +34,8 @@ typedef struct {  // `baton.py` lays out the rings.
     _Atomic int32_t may_run, is_parked;
     int32_t next, is_pinned;
     int32_t process;  // Of those that the rank has started, the one that now speaks for it.
-    int32_t padding[11];
+    _Atomic int32_t is_asleep;
+    int32_t giver, padding[9];
 } Seat;
 
 static Seat *seats, *mine;
@@ -68,8 +69,18 @@ void lockstep_baton_give(Seat *seat) {
     syscall(SYS_futex, &seat->may_run, FUTEX_WAKE, 1);
 }
 
+static void give_on(void) {
+    Seat *next = successor();
+    next->giver = mine - seats;
+    lockstep_baton_give(next);
+}
+
 void lockstep_baton_await(void) {
+    mine->is_asleep = 1;
     while (!mine->may_run) syscall(SYS_futex, &mine->may_run, FUTEX_WAIT, 0, NULL);
+    // The kernel often preempts the giver as it wakes this rank, and both would then want the core.
+    while (!seats[mine->giver].is_asleep && !seats[mine->giver].may_run) syscall(SYS_sched_yield);
+    mine->is_asleep = 0;
     taken_ns = now_ns();
     lockstep_baton_allow(1);
 }
@@ -79,7 +90,7 @@ void lockstep_baton_park(void) {
     lockstep_baton_allow(0);
     mine->is_parked = 1;
     mine->may_run = 0;
-    if (successor() != mine) lockstep_baton_give(successor());
+    if (successor() != mine) give_on();
 }
 
 static void pass(int signal) {
@@ -87,7 +98,7 @@ static void pass(int signal) {
     int error = errno;
     lockstep_baton_allow(0);
     mine->may_run = 0;
-    lockstep_baton_give(successor());
+    give_on();
     lockstep_baton_await();
     errno = error;
 }
