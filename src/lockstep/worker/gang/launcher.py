@@ -13,7 +13,7 @@ import time
 import traceback
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
 from lockstep import linux
 from lockstep.model.program import Program
@@ -35,6 +35,8 @@ from lockstep.worker.gang.rank import (
     death_of,
 )
 from lockstep.worker.gang.scratch import Scratch, remove_segments
+
+T = TypeVar("T")
 
 _WATCH_EVERY_S = 1.0
 _STOPPED_LOOKS_MAX = 3
@@ -209,7 +211,7 @@ class Launcher:
 
     def _read_report(self, child: _Child) -> None:
         try:
-            message = child.link.receive()
+            message = receive(child.link.socket, child.link.codec)
         except OSError:
             self._mourn(child)
         if isinstance(message, NeedsPmix):
@@ -259,6 +261,20 @@ class Launcher:
             for thread in linux.threads_below(child.pid) if child.pid else ():
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(thread, number)
+
+
+def receive(link: socket.socket, codec: Codec[T]) -> T:
+    """Reads no more than one message, so that the socket shows whether another waits."""
+
+    def take(nbytes: int) -> bytearray:
+        data = bytearray()
+        while len(data) < nbytes:
+            if not (more := link.recv(nbytes - len(data))):
+                raise ConnectionResetError
+            data += more
+        return data
+
+    return codec.read(take)
 
 
 def _last_words(child: _Child) -> str:

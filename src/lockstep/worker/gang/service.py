@@ -9,7 +9,7 @@ from lockstep.model.program import Program
 from lockstep.net.frames import Codec, frame
 from lockstep.protocol import work
 from lockstep.worker import execute
-from lockstep.worker.gang.launcher import Launcher
+from lockstep.worker.gang.launcher import Launcher, receive
 from lockstep.worker.gang.rank import KILLS_MAX
 
 
@@ -58,18 +58,9 @@ class Service:
     def _next(self) -> work.ToLauncher:
         """Within a turn, nothing comes unasked but a dismissal."""
         try:
-            request = self._codec.read(self._read)
+            request = receive(self._link, self._codec)
         except ConnectionError:
             raise _Dismissed from None
         if isinstance(request, work.Dismiss):
             raise _Dismissed
         return request
-
-    def _read(self, nbytes: int) -> bytearray:
-        """No more than that, so that the socket shows whether another message waits."""
-        data = bytearray()
-        while len(data) < nbytes:
-            if not (more := self._link.recv(nbytes - len(data))):
-                raise ConnectionResetError
-            data += more
-        return data
