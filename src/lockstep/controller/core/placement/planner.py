@@ -200,7 +200,7 @@ class Planner:
         balancer, (costs, rates) = self.balancer_of(record), self._measure(record, ready)
         if record.spec.is_gang:
             is_settled = step >= self._moved_at + _GANG_REST_STEPS
-            if is_settled or self._fitted != rates.keys() or set(last.nodes).difference(ready):
+            if is_settled or self._fitted != frozenset(rates) or set(last.nodes).difference(ready):
                 owners = self._of_gang(record, before, ready)
         elif rates.keys() - (self._fitted or set(last.nodes)):
             owners = balancer.cut(before, costs, rates)
