@@ -40,6 +40,7 @@ trials move JAX's precision through the order of imports. Each is only a candida
 
 The price: an object whose tasks use a cache that the script has filled, as by `run_inline`, is now refused. `_ready = True` and `_rate = 5` look alike.
 Sealing takes 0.08 to 0.12 s for the examples of `md` and LAMMPS.
+Packing an object with one small module takes 0.47 to 0.50 s, against 0.31 to 0.37 s in 0.7.0.
 
 ## Wrong guesses
 

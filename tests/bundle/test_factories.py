@@ -7,6 +7,7 @@ import pytest
 
 import lockstep
 from tests.bundle.test_same_program_everywhere import on_a_node, python
+from tests.client.test_shared_cluster import running
 
 PARAMS = """
 RATE, _factor, _KINDS = 1, 1, {}
@@ -81,6 +82,26 @@ def test_it_gives_the_same_inline_and_on_a_node(folder, top):
 def test_a_setting_outside_it_is_refused(folder, setting, name):
     with pytest.raises(AssertionError, match=f"differs in .*{name}. Give such a value"):
         script(folder, f"import decimal{DEFINED}{GUARD}\n    {setting}{BOTH}")
+
+
+def test_so_is_one_of_a_module_that_it_imports_itself(folder):
+    text = "import lockstep, params; params.RATE = 2\ndef build():\n    import params\n"
+    text += "    return lockstep.Program(simulate=id, analyse=id, partitions=1, steps=params.RATE)"
+    with pytest.raises(AssertionError, match=r"differs in params.RATE"):
+        script(folder, text + "\nnext(lockstep.run_inline(build))")
+
+
+def grown(rate, steps=1):
+    return lockstep.Program(
+        simulate=id, analyse=lambda step: step.publish("x", rate), partitions=1, steps=steps
+    )
+
+
+def test_a_cluster_takes_it_and_resumes_with_it(tmp_path):
+    with running(tmp_path / "state", 2):
+        (run := lockstep.connect().submit(grown, rate=5)).wait()
+        run.resume(functools.partial(grown, rate=6, steps=2))
+        assert [each["x"] for each in run] == [5, 6]
 
 
 def test_its_arguments_tell_runs_apart(folder):

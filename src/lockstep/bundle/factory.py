@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 from typing import IO, Any
 
-from lockstep.bundle import bundle, library_settings, loading, sending
+from lockstep.bundle import bundle, library_settings, loading, reloading, sending
 from lockstep.bundle.imports import MAIN_GUARD, script_name
 from lockstep.bundle.manifest import Manifest
 from lockstep.bundle.reach import Reach, State
@@ -47,8 +47,16 @@ class Factory:
         call = loading.unpickled(entry.content)
         entry.digest = sending.digest(call, loading.origin.inputs, entry.content)
         fresh = Reach(None, state).digests
+
+        def note(name: str) -> None:
+            fresh.update(each for each in Reach(None, state).digests.items() if each[0][0] == name)
+
+        reloading.watchers.append(note)
+        try:
+            program = loading.built(call)
+        finally:
+            reloading.watchers.remove(note)
         lost = [at for at, each in state.digests.items() if fresh.get(at, each) != each]
-        program = loading.built(call)
         after = Reach(None, state).digests if lost else {}
         names = [".".join(at) for at in lost if at[0] in state.modules and after[at] == fresh[at]]
         libraries = (self._settings.keys() & sys.modules.keys()) - library_settings.changed().keys()

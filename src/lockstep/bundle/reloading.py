@@ -2,7 +2,7 @@
 
 import importlib
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
@@ -10,12 +10,20 @@ from types import CodeType, ModuleType
 
 from lockstep.bundle.imports import APP_PACKAGES, Imports
 
+watchers: list[Callable[[str], object]] = []
+"""Each is told the name of an own module as its import ends."""
+
 
 class SourceLoader(SourceFileLoader):
     """Never takes cached bytecode, which misses an edit of equal length within a second."""
 
     def get_code(self, fullname: str) -> CodeType:
         return self.source_to_code(self.get_data(self.path), self.path)
+
+    def exec_module(self, module: ModuleType) -> None:
+        super().exec_module(module)
+        for watch in watchers:
+            watch(self.name)
 
 
 class _Finder:

@@ -8,6 +8,7 @@ import contextlib
 import gc
 import io
 import sys
+import warnings
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from itertools import filterfalse
@@ -46,7 +47,7 @@ def table_of(program: Program, bundle: Path | None = None) -> symbols.Table:
 
     classes, places, known = live_classes(), None, Known()
     defined = [*classes, *Task.alive, *(f for f in gc.get_objects() if type(f) is FunctionType)]
-    unnamed = [*filter(pickling.is_unnamed, classes), *filterfalse(pickling.has_name, Task.alive)]
+    unnamed = [*filter(_is_unnamed, classes), *filterfalse(pickling.has_name, Task.alive)]
     # A loop leaves its last definition in a variable, whose name thus only tells an order.
     for alike in _grouped((each for each in defined if each.__module__ in own), _source).values():
         unnamed += alike if len(alike) > 1 and any(map(pickling.has_name, alike)) else []
@@ -66,6 +67,13 @@ def table_of(program: Program, bundle: Path | None = None) -> symbols.Table:
     table.moved = _unique(filter(is_users, classes), label) | variables
     table.is_sealed = True
     return table
+
+
+def _is_unnamed(kind: type) -> bool:
+    """A library may answer the search for a class with a warning or an error."""
+    with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+        return pickling.is_unnamed(kind)
+    return False
 
 
 def _source(value: Any) -> str:
