@@ -19,6 +19,9 @@ for `box_vectors`. The rehearsal runs no timesteps, and so never sees a shear: i
 A wrong guess: coordination differed from `compute coord/atom` for a sheared box, and that looked like our fault. But
 `fix deform` moves the box after LAMMPS has placed its ghosts. On timesteps at which the box rests, the two agree exactly.
 
+`md` itself still has no tilts. It takes a triclinic script whose tilts are under 1e-14 of the box and that has nothing to tilt
+it, and writes the zeros into its files. The 17 scripts of the spreading tests gave LAMMPS's files in that form too.
+
 ## Pieces whose atoms lie anywhere
 
 | Option | Outcome |

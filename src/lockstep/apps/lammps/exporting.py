@@ -21,6 +21,10 @@ from lockstep.apps.lammps.gang import pieces
 from lockstep.apps.lammps.stepping import Report
 from lockstep.apps.md import exporting
 
+_TOO_OLD = (
+    "would lack some of the atoms' values, which releases before 0.8.0 did not save for export: "
+    "resume the run for a step, and export that"
+)
 _PART_BYTES = 4 << 20
 _CLEARANCE = 1e-4  # Of a length, as LAMMPS leaves it at an `s` face.
 
@@ -50,14 +54,13 @@ def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
     report: Report = piece.get("last report") or piece["report"]
     if not (box := report.box) or not (kinds := report.kinds):
         why = report.values.get("not_analysed", "the script did not run in it")
+        if report.values.get("atoms") and whole_state.BLOCK not in piece:
+            raise LockstepError(f"{name} {_TOO_OLD}")
         raise LockstepError(f"step {stored.step} has no atoms to write: {why}")
     blocks = {name: piece[name] for name in atoms.BLOCKS} | piece.get("per_atom", {})
     lacks_masses = any(map(math.isnan, kinds.masses)) and (is_data or snapshot.MASSES not in blocks)
     if lacks_masses or (is_data and kinds.atom_style != "atomic"):
-        raise LockstepError(
-            f"{name} would lack some of the atoms' values, which releases before 0.8.0 did not "
-            "save for export: resume the run for a step, and export that"
-        )
+        raise LockstepError(f"{name} {_TOO_OLD}")
     origin, lengths, tilts = _enclosing(box, piece[snapshot.POSITIONS])
     header = Header(
         timestep=report.timestep,

@@ -80,7 +80,7 @@ def find_bonds(
 ) -> tuple[Bonds, int]:
     """Also counts the partners that its atoms name, and that are not within reach."""
     owned = len(ids)
-    if not owned or bonded_to.dtype.kind == "f":  # What a snapshot lacks is NaN.
+    if not owned or np.isnan(bonded_to).all():  # The snapshot may lack them.
         return Bonds(np.empty(0, int), np.empty(0, int), np.empty((0, 3))), 0
     named = int((bonded_to >= 0).sum())
     if filled := [each for each in borders if len(each[0])]:
