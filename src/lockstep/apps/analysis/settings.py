@@ -85,14 +85,19 @@ def value_at(step: int, value: float | Schedule[float]) -> float:
     return float(np.interp(step, steps, values))
 
 
-class ViewSettings(Struct, forbid_unknown_fields=True, frozen=True):
+class _LaterKeys(Struct, frozen=True, kw_only=True):
+    """Stored pickles give a struct's fields by position, and keywords come after all of those."""
+
+    bond_radius: Annotated[float, Meta(ge=0, le=1e9)] | None = None
+
+
+class ViewSettings(_LaterKeys, forbid_unknown_fields=True, frozen=True):
     frame_every: Every = 1
     width: Pixels = 640
     height: Pixels = 480
     samples: Literal[1, 2, 4, 8] = 4
     camera: CameraSettings = field(default_factory=CameraSettings)
     radius: Length | list[Length] | None = None
-    bond_radius: Annotated[float, Meta(ge=0, le=1e9)] | None = None
     occlusion_distance: Length | None = None
     colour: str | None = None
     colour_map: str | Annotated[list[str], Meta(min_length=2)] | None = None
@@ -112,7 +117,6 @@ class ViewSettings(Struct, forbid_unknown_fields=True, frozen=True):
 class AnalysisSettings(ViewSettings, forbid_unknown_fields=True, frozen=True):
     views: Annotated[dict[str, dict[str, Any]], Meta(max_length=64)] = field(default_factory=dict)
 
-    longest_bond: Length | None = None
     rdf_bins: Annotated[int, Meta(ge=0, le=100_000)] = 100
     rdf_distance: Length | None = None
     clusters: bool = True
@@ -125,6 +129,7 @@ class AnalysisSettings(ViewSettings, forbid_unknown_fields=True, frozen=True):
     measure: str | list[str] = field(default_factory=list)
     total: str | list[str] = field(default_factory=list)
     reach: Annotated[float, Meta(ge=0, le=1e9)] | None = None
+    longest_bond: Length | None = None
 
 
 def settings_of_views(settings: AnalysisSettings) -> dict[str, AnalysisSettings]:
