@@ -34,11 +34,17 @@ PreemptType=preempt/partition_prio
 PreemptMode=REQUEUE
 SlurmdParameters=config_overrides
 SchedulerParameters=batch_sched_delay=0,sched_interval=2,bf_interval=2
+TopologyPlugin=topology/tree
 MailProg=/bin/true
 ReturnToService=2
 NodeName=n[1-3] NodeAddr=10.0.0.[1-3] CPUs=1 RealMemory=4000
 PartitionName=all Nodes=ALL Default=YES State=UP
 PartitionName=urgent Nodes=ALL PriorityTier=2 State=UP
+"""
+TOPOLOGY = """\
+SwitchName=odd Nodes=n[1,3]
+SwitchName=even Nodes=n2
+SwitchName=spine Switches=odd,even
 """
 BOOT = """\
 set -e
@@ -72,6 +78,7 @@ class Site(contextlib.ExitStack):
         self.disk.mkdir()
         (folder / "sys").mkdir()
         (folder / "slurm.conf").write_text(CONFIGURATION.format(folder=folder))
+        (folder / "topology.conf").write_text(TOPOLOGY)
         names = "".join(f"10.0.0.{name[1]} {name}\n" for name in HOSTS)
         (folder / "hosts").write_text(f"127.0.0.1 localhost\n10.0.0.100 login\n{names}")
         (folder / "key").write_bytes(os.urandom(64))

@@ -1,12 +1,13 @@
 import pytest
 
 from lockstep.cluster.etcd_program import find_etcd
-from lockstep.cluster.hosts.hosts import divide, read_cluster_file
+from lockstep.cluster.hosts.hosts import read_cluster_file
+from lockstep.cluster.launch import prepare
 from lockstep.errors import LockstepError
-from lockstep.net.authority import Authority
 from lockstep.net.credentials import Role
 
 FOUR = 'hosts = ["a", "b", "c", "d"]\ndata = "/data"\n'
+TWELVE = f'hosts = {[f"n{number}" for number in range(1, 13)]}\ndata = "/data"\n'
 
 
 @pytest.fixture
@@ -14,7 +15,7 @@ def shares(tmp_path):
     def read(text):
         (tmp_path / "lab.toml").write_bytes(text.encode())
         cluster = read_cluster_file(tmp_path / "lab.toml")
-        return {share.name: share for share in divide(cluster, Authority(tmp_path / "authority"))}
+        return {share.name: share for share in prepare(cluster, tmp_path / "lab.state")}
 
     return read
 
@@ -31,6 +32,22 @@ def test_a_new_host_changes_no_other_share(shares):
     before = shares(FOUR)
     after = shares("\ufeff" + FOUR.replace('"d"', '"d", "e"').replace("\n", "\r\n"))
     assert after.pop("e") and after == before
+
+
+def test_the_control_hosts_are_far_apart(shares):
+    assert shares(TWELVE)["n2"].controllers == ["n1:7400", "n5:7400", "n9:7400"]
+
+
+def test_the_control_hosts_are_in_three_racks(shares):
+    found = shares(FOUR + '[racks]\nleft = ["a", "c"]\nmiddle = ["b"]\nright = ["d"]')
+    assert found["c"].controllers == ["a:7400", "b:7400", "d:7400"]
+    assert [each.rack for each in found.values()] == ["left", "middle", "left", "right"]
+
+
+def test_a_cluster_keeps_its_control_hosts_and_is_told_of_better_ones(shares, caplog):
+    before = shares(TWELVE + 'control = ["n1", "n2", "n3"]')
+    assert shares(TWELVE) == before
+    assert "control = ['n1', 'n5', 'n9']" in caplog.text
 
 
 def test_an_existing_etcd_needs_no_member(shares):
@@ -54,6 +71,10 @@ def test_two_hosts_have_one_member(shares):
         ('hosts = ["a", "-v"]\ndata = "/data"', "a wrong value in hosts"),
         ('hosts = ["a", "localhost"]\ndata = "/data"', "cannot reach a loopback"),
         (FOUR + 'control = ["z"]', "z, which is not in `hosts`"),
+        (FOUR + '[racks]\nx = ["a", "b"]\ny = ["c"]', "d has a node, and is in none"),
+        (FOUR + '[racks]\nx = ["a", "b"]\ny = ["b", "c", "d"]', "b is in `racks` twice"),
+        (FOUR + '[racks]\nx = ["a", "b"]\ny = ["c", "d", "z"]', "z, which is not in `hosts`"),
+        (FOUR + '[racks]\nx = ["a", "b", "c", "d"]', "cannot take its second copies"),
         (FOUR + 'ledger = "sqlite:x"', "a wrong value in ledger"),
         (FOUR + "[host.a]\nslowdown = 4", "only virtual cores can be slowed"),
         (FOUR + "virtual_cores = true\n[host.a]\nslowdown = 0.5", "a wrong value in host"),

@@ -31,6 +31,14 @@ def lost_to_slurm(slurm, job):
     return slurm("env", f"SLURM_JOB_ID={job}", sys.executable, "-c", script)
 
 
+def test_the_racks_are_the_leaf_switches(slurm):
+    script = "from lockstep.cluster.slurm.allocation import describe; "
+    script += f"found = describe('{slurm.disk}', False, None, len); "
+    script += "print(found.cluster.racks, found.without(['n2']).cluster.racks)"
+    found = slurm("salloc", "--quiet", "--nodes=3", sys.executable, "-c", script)
+    assert found == "{'spine.odd': ['n1', 'n3'], 'spine.even': ['n2']} {}"
+
+
 def test_jobs_go_on_after_a_preemption_a_cancel_and_a_failed_host(slurm, tmp_path):
     batch = Batch(tmp_path)
 

@@ -147,9 +147,11 @@ class Lab:
         address, port = self.endpoint(name)
         issue, number = self.authority.issue, int(name[1:])
         if name in self.nodes:
+            machine = number // self.shape.nodes_per_machine
             return "node", {
                 "name": name,
                 "machine": self.host[name],
+                "rack": f"row-{machine % 2}-rack-{machine}",  # So h0 and h1 are mates, and so on.
                 "data": self.disk(name),
                 "credential": issue(Role.NODE, name),
                 "controllers": self.detours.get(name) or self._endpoints(self.controllers),

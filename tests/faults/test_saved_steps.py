@@ -195,22 +195,24 @@ def test_with_both_keepers_lost_fetch_names_the_gone_steps_and_gets_the_rest(tmp
     with trial:
         lab = trial.lab
         hold(trial, step=step)
-        drained = trial.record.keepers[0]  # The first two are partners, and hold the same pieces.
-        admin.drain(operator := access.find(lab.access), drained, wait=False)
-        while drained in trial.record.plan.holders:
-            assert step < 26, "the move"
+        # Keepers are mates, which hold the same pieces. A stand-in stays when the mate returns.
+        with lab.down(former := trial.record.keepers[0]):
+            trial.replace_disk(former)
+            trial.until("another keeper", lambda: former not in trial.record.keepers)
+        trial.until("its program", lambda: catalogue.children(trial, former, "worker"))
+        while former not in trial.record.plan.layouts[-1].all_holders:
+            assert step < 24, "the move"
             step = hold(trial, step=step + 1)
         step = hold(trial, step=step + 6)
         assert homes.spread_through(trial.record) < 0
-        admin.drain(operator, drained)
-        lost = {drained, *trial.record.keepers}
+        lost = set(trial.record.keepers)
         layout = trial.record.plan.layout(step - 1)
         assert not any(lost.issuperset(pair) for pair in layout.partner_of.items())
         with lab.down(*lost):
             for node in lost:
                 trial.replace_disk(node)
         trial.release("simulation")
-        trial.settle(set(lab.nodes) - {drained})
+        trial.settle()
 
         fetch = ("fetch", trial.run.id, out := tmp_path / "again", "--cluster", lab.access)
         complaint = rig.lockstep(*fetch, check=False).stderr

@@ -33,7 +33,9 @@ class Agent(Shell):
         me = Member(host.name, host.machine, incarnation, host.machine, port, port + 1)
         board = functools.partial(Board, clock=lambda: self.now)
         cpus = tuple(range(host.cores))
-        hardware = Hardware(cpus, _MEMORY_BYTES, controller.VERSION, make_board=board)
+        hardware = Hardware(
+            cpus, _MEMORY_BYTES, controller.VERSION, make_board=board, rack=host.rack
+        )
         self.node = Node(me, hardware, vault.opened)
         self._probe_noise = random.Random(incarnation)
         self._probe_bias = self._probe_noise.uniform(0.95, 1.05)

@@ -15,6 +15,7 @@ class Host:
     def __init__(self, world, name, machine, cores):
         self.name = name
         self.machine = machine
+        self.rack = ""
         self.cores = cores
         self.speed = 1.0  # The share of its cores that other processes leave to it.
         self.clock = 1.0  # A slow CPU shows in CPU time too, so no task reveals it.

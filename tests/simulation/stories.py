@@ -14,7 +14,7 @@ class Story(World):
     """By default the analysis is the bottleneck, so the run sits at the lag limit."""
 
     def __init__(self, nodes=4, costs_s=(0.1, 0.4), policy="static:1", seed=0, **options):
-        super().__init__(seed, cores=[2] * nodes)
+        super().__init__(seed, cores=[2] * nodes, racks=options.pop("racks", None))
         nodes_min = options.pop("nodes_min", nodes)
         options = {"partitions": nodes, "steps": 30, "deterministic": False} | options
         program = Program(cost_s=lambda side, step, partition: costs_s[side], **options)

@@ -156,7 +156,9 @@ def test_after_a_power_cut_a_run_waits_for_a_machine_that_stays_off(costs_s, see
     story.wait(30)
     steps = f"every step from {story.record.published + 1} on"
     assert story.reason.startswith(off.name) and steps in story.reason
-    assert risks(story, off) == [f"{steps} in run {RUN}"]
+    results = f"its share of the results of steps 0 to {story.record.published} and "
+    results *= off.name in story.record.keepers
+    assert risks(story, off) == [f"{results}{steps} in run {RUN}"]
     story.spawn(story.request(client.Drain(off.name, give_up=True)))
     story.wait(12)
     assert story.record.phase is not Phase.RECOVERING, story.reason

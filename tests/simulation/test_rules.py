@@ -402,7 +402,7 @@ def test_rule_17_a_returning_node_gets_tasks_of_both_programs_at_once(policy, st
 
 def test_rule_17_an_overdue_shipped_task_is_run_by_its_owner():
     story = Story(policy="auto", partitions=2, tasks=16, costs_s=(1, 1)).reach(3)
-    idle = [host for host in story.hosts if host.name not in story.record.plan.holders]
+    idle = [host for host in story.hosts if host.name not in story.record.plan.owners]
     assert idle and story.record.totals.tasks_shipped
     generation = story.record.generation
     for host in idle:

@@ -101,7 +101,8 @@ def test_a_node_that_has_copies_but_no_record_is_sent_it():
     story.wait(2)
     assert RUN not in stranger.disk.records
     stranger.agent.on_vault(DiskChanged(Disk(1 << 50, unrecorded=(RUN, "unknown"))))
-    story.wait(2)
+    with mock.patch("lockstep.vault.service._differs", return_value=False):  # Or it corrects that.
+        story.wait(2)
     assert stranger.disk.records == {RUN: story.record}
 
 

@@ -16,8 +16,13 @@ from tests.simulation.users import BUNDLE_DIGEST, Client, Owner, Reader
 
 
 class World:
-    def __init__(self, seed, cores, controllers=3):
-        """`cores` has an entry for each node, and each gets a machine of its own."""
+    def __init__(self, seed, cores, controllers=3, racks=None):
+        """`cores` has an entry for each node, and each gets a machine of its own.
+
+        `racks` gives a machine's rack from its number. By default each has its own, in an order
+        that makes mates of the machines 0 and 1, 2 and 3, and so on.
+        """
+        self.racks = racks or (lambda number: f"row-{number % 2}-rack-{number}")
         self.clock = Clock(seed)
         self.random = self.clock.random
         self.history = []
@@ -50,6 +55,7 @@ class World:
 
     def add_node(self, machine, cores):
         host = Host(self, f"node-{len(self.hosts)}", machine, cores)
+        host.rack = self.racks([*self.machines, machine].index(machine))
         self.hosts.append(host)
         host.start()
         return host

@@ -28,7 +28,7 @@ from lockstep.cluster.admin import (
     exchange_revocations,
     forget_others,
 )
-from lockstep.cluster.hosts import probe, remote
+from lockstep.cluster.hosts import hosts, probe, remote
 from lockstep.cluster.hosts.hosts import ClusterFile, Share, divide, read_cluster_file
 from lockstep.cluster.launch_record import Launch, recall
 from lockstep.cluster.local import local_data
@@ -195,14 +195,24 @@ def _names(nodes: int) -> set[str]:
 
 
 def _keep_control(cluster: ClusterFile, state: Path, warn: Warn) -> ClusterFile:
-    """By default a third host is a control host, which the two that run know nothing of."""
-    before = len(controllers_of(state))
-    if cluster.control or not 0 < before < len(cluster.hosts[:3]):
+    """Control hosts stay, as users' access files name them. A new one waits for a stop."""
+    named = {address: name for name, address in hosts.first_ports(cluster).items()}
+    before = controllers_of(state)
+    kept = [named[address] for address in before if address in named]
+    if cluster.control or not kept:
         return cluster
-    if not (answers(state) or ((last := recall(state)) and last.running(last.shares))):
-        return cluster
-    warn(f"{few(cluster.hosts[before:3])} will be a control host only after the next stop.")
-    return structs.replace(cluster, control=cluster.hosts[:before])
+    control, best = hosts.control_hosts(cluster, kept), hosts.control_hosts(cluster)
+    if len(kept) == len(before) < len(control) and (
+        answers(state) or ((last := recall(state)) and last.running(last.shares))
+    ):
+        warn(f"{few(control[len(kept) :])} will be a control host only after the next stop.")
+        control = kept
+    elif hosts.count_apart(cluster, control) < hosts.count_apart(cluster, best):
+        warn(
+            f"The control hosts {few(control)} may share a rack, whose loss would halt all runs: "
+            f"stop the cluster, and add `control = {best}` to its file."
+        )
+    return structs.replace(cluster, control=control)
 
 
 def _require_stopped(state: Path, shares: list[Share]) -> None:

@@ -35,7 +35,7 @@ class Layout(Struct, frozen=True, dict=True):
     owners: bytes  # For each partition, an index into `nodes`.
     partners: tuple[str, ...]  # For each of `nodes`, who holds its second copies; "" for nobody.
     early_steps: int = 0  # They compute from so many steps before `first_step`.
-    arbiter: str = ""  # On a third machine, if the holders are on two. It votes, and holds nothing.
+    arbiter: str = ""  # It votes from a third rack, if one rack has a holder of every piece.
     cores: int = 0  # Of the nodes that were fit to work when it was made.
 
     @functools.cached_property

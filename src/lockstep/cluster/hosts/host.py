@@ -218,6 +218,7 @@ def _services(share: Share, folder: Path) -> list[Service]:
             {
                 "name": share.name,
                 "machine": f"stand-in-{share.name}" if share.stand_in else None,
+                "rack": share.rack or None,
                 "data": folder / "node",
                 "controllers": ",".join(share.controllers),
                 "host": share.address,

@@ -2,8 +2,10 @@
 
 import hashlib
 import ipaddress
+import itertools
 import sys
 from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -14,7 +16,8 @@ from lockstep.errors import LockstepError, ProgramError
 from lockstep.model.settings import read_settings, read_toml
 from lockstep.net.authority import Authority
 from lockstep.net.credentials import Role, roots_in
-from lockstep.net.tls import format_address
+from lockstep.net.tls import Address, format_address
+from lockstep.protocol.racks import BURDEN_MAX, Place, Racks, overfull
 
 SHARE_FORMAT = 1
 PORTS_PER_HOST = 10
@@ -23,6 +26,7 @@ CONTROLLER_PORT, ETCD_PORT, NODE_PORT, VAULT_PORT = 0, 1, 4, 5
 
 _Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
 _Address = Annotated[str, Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9_.:-]*\Z")]
+_Rack = Annotated[str, Meta(pattern=r"^[^\x00-\x1f]+\Z")]
 _Folder = Annotated[str, Meta(pattern=r"^[/~$]")]
 _Port = Annotated[int, Meta(ge=1024, le=65_000)]
 _Cores = Annotated[int, Meta(ge=0)]
@@ -44,6 +48,7 @@ class ClusterFile(Struct, forbid_unknown_fields=True, kw_only=True):
     hosts: Annotated[list[_Name], Meta(min_length=1)]
     data: _Folder
     control: list[_Name] = []
+    racks: dict[_Rack, list[_Name]] = {}
     ledger: Annotated[str, Meta(pattern="^etcd://")] | None = None
     port: _Port = 7400
     cores: _Cores | None = None
@@ -53,6 +58,9 @@ class ClusterFile(Struct, forbid_unknown_fields=True, kw_only=True):
     stand_in: bool = False
     virtual_cores: bool = False
     host: dict[str, Host] = {}
+
+    def rack_of(self) -> dict[str, str]:
+        return {name: rack for rack, names in self.racks.items() for name in names}
 
 
 class Share(Struct, kw_only=True):
@@ -74,6 +82,7 @@ class Share(Struct, kw_only=True):
     credentials: dict[Role, str]
     slowdown: float | UnsetType = UNSET
     revoked: list[str] = []
+    rack: str = ""
 
     def has_settings_of(self, other: "Share") -> bool:
         """A host that runs learns of revocations from the leader."""
@@ -126,22 +135,48 @@ def read_share(content: bytes) -> Share:
     return share
 
 
+def control_hosts(cluster: ClusterFile, kept: Sequence[str] = ()) -> list[str]:
+    """By default three in different racks, beginning with those `kept` or with the first host."""
+    if cluster.control:
+        return cluster.control
+    racks, chosen = _racks(cluster), list(kept or cluster.hosts[:1])
+    while len(chosen) < 3 and (name := racks.away_from(chosen[::-1], 1 / 3)):
+        chosen.append(name)
+    return [*kept, *sorted(chosen[len(kept) :], key=cluster.hosts.index)]
+
+
+def count_apart(cluster: ClusterFile, names: Sequence[str]) -> int:
+    """How many pairs of these hosts share no rack."""
+    return sum(itertools.starmap(_racks(cluster).are_apart, itertools.combinations(names, 2)))
+
+
+def first_ports(cluster: ClusterFile) -> dict[str, Address]:
+    found: dict[str, Address] = {}
+    sharing: Counter[str] = Counter()
+    for name in cluster.hosts:
+        host = cluster.host.get(name, Host())
+        address = host.address or name
+        found[name] = (address, host.port or cluster.port + PORTS_PER_HOST * sharing[address])
+        sharing[address] += 1
+    return found
+
+
 def divide(cluster: ClusterFile, authority: Authority) -> list[Share]:
     hosts = {name: cluster.host.get(name, Host()) for name in cluster.hosts}
-    control = cluster.control or cluster.hosts[:3]
+    control = control_hosts(cluster)
     _check(cluster, hosts, control)
     # Two members would stop at the loss of either, which is worse than one.
     members = [] if cluster.ledger else control[: 3 if len(control) >= 3 else 1]
     shares: dict[str, Share] = {}
-    sharing: Counter[str] = Counter()
+    ports, rack_of = first_ports(cluster), cluster.rack_of()
     revoked = sorted(authority.revoked())
     for name, host in hosts.items():
-        address = host.address or name
+        address, port = ports[name]
         plays = {Role.NODE: host.node, Role.CONTROLLER: name in control, Role.ETCD: name in members}
         shares[name] = Share(
             name=name,
             address=address,
-            port=host.port or cluster.port + PORTS_PER_HOST * sharing[address],
+            port=port,
             data=host.data or cluster.data,
             cores=cluster.cores if host.cores is None else host.cores,
             cpus=host.cpus,
@@ -160,8 +195,8 @@ def divide(cluster: ClusterFile, authority: Authority) -> list[Share]:
             },
             slowdown=host.slowdown,
             revoked=revoked,
+            rack=rack_of.get(name, ""),
         )
-        sharing[address] += 1
     for share in shares.values():
         share.controllers = [shares[name].at(CONTROLLER_PORT) for name in control]
         share.etcd_members = [shares[name].at(ETCD_PORT) for name in members]
@@ -169,11 +204,28 @@ def divide(cluster: ClusterFile, authority: Authority) -> list[Share]:
     return list(shares.values())
 
 
+def _racks(cluster: ClusterFile) -> Racks:
+    rack_of = cluster.rack_of()
+    places = {name: Place(name, rack_of.get(name, "")) for name in cluster.hosts}
+    return Racks(places, places)
+
+
+def _check_racks(rack_of: dict[str, str], nodes: list[str]) -> None:
+    if left_out := [name for name in nodes if name not in rack_of]:
+        raise LockstepError(f"{left_out[0]} has a node, and is in none of the `racks`")
+    if rack := overfull(rack_of[name] for name in nodes):
+        raise LockstepError(
+            f"rack {rack} has more than {BURDEN_MAX} times as many nodes as all others, which "
+            "cannot take its second copies: name smaller groups, or leave `racks` out"
+        )
+
+
 def _check(cluster: ClusterFile, hosts: dict[str, Host], control: list[str]) -> None:
-    for key, names in (("hosts", cluster.hosts), ("control", control)):
+    racked = [name for names in cluster.racks.values() for name in names]
+    for key, names in (("hosts", cluster.hosts), ("control", control), ("racks", racked)):
         if twice := [name for name, count in Counter(names).items() if count > 1]:
             raise LockstepError(f"{twice[0]} is in `{key}` twice")
-    if unknown := [name for name in (*control, *cluster.host) if name not in hosts]:
+    if unknown := [name for name in (*control, *cluster.host, *racked) if name not in hosts]:
         raise LockstepError(f"the cluster file speaks of {unknown[0]}, which is not in `hosts`")
     if not cluster.virtual_cores and any(host.slowdown for host in hosts.values()):
         raise LockstepError("only virtual cores can be slowed: add `virtual_cores = true`")
@@ -181,5 +233,7 @@ def _check(cluster: ClusterFile, hosts: dict[str, Host], control: list[str]) -> 
         raise LockstepError(
             "a cluster needs nodes on at least 2 hosts, because every step is saved on two"
         )
+    if cluster.racks:
+        _check_racks(cluster.rack_of(), [name for name, host in hosts.items() if host.node])
     if len({is_loopback(host.address or name) for name, host in hosts.items()}) > 1:
         raise LockstepError("other hosts cannot reach a loopback address: give its real name")

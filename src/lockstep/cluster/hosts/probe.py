@@ -51,6 +51,7 @@ class Answer(Struct, frozen=True, kw_only=True):
     sees: str = ""  # A host whose data is on the same file system.
     left: Left = Left()
     occupied: bool = False  # Whether a cluster has used the host's folder in `data`.
+    switch: str = ""  # The one that it is plugged into, if Slurm knows.
 
 
 @dataclass
@@ -146,6 +147,7 @@ def answer(probe: Probe) -> Answer:
         sees=sees,
         left=left,
         occupied=(data / probe.name).exists(),
+        switch=_leaf_switch(),
     )
 
 
@@ -155,6 +157,12 @@ def file_system(path: Path) -> str:
     mounts = [line.split()[1:3] for line in Path("/proc/mounts").read_text().splitlines()]
     above = [mount for mount in reversed(mounts) if place.is_relative_to(mount[0])]
     return max(above, key=lambda mount: len(mount[0]), default=("", "unknown"))[1]
+
+
+def _leaf_switch() -> str:
+    """Slurm gives each task a path such as `spine.leaf3.n7`, and `switch.switch.node`."""
+    levels = os.environ.get("SLURM_TOPOLOGY_ADDR_PATTERN", "").count(".")
+    return ".".join(os.environ.get("SLURM_TOPOLOGY_ADDR", "").split(".")[:levels])
 
 
 def _shares(data: Path, mark: Path) -> bool:

@@ -1,7 +1,7 @@
 """Turns a Slurm allocation into a cluster file, by asking its hosts."""
 
 import secrets
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 
 from msgspec import structs
@@ -10,6 +10,7 @@ from lockstep.cluster.hosts import probe, remote
 from lockstep.cluster.hosts.hosts import ClusterFile, Host, is_loopback
 from lockstep.cluster.hosts.left_data import Left, LeftData
 from lockstep.errors import LockstepError
+from lockstep.protocol.racks import overfull
 from lockstep.words import few
 
 _FAILED_SHARE_MAX = 0.05
@@ -41,7 +42,9 @@ class Allocation:
     def without(self, names: Collection[str]) -> "Allocation":
         host = {name: each for name, each in self.cluster.host.items() if name not in names}
         left = {name: each for name, each in self.left.items() if name not in names}
-        return Allocation(structs.replace(self.cluster, hosts=list(host), host=host), left)
+        racks = _racks({n: rack for n, rack in self.cluster.rack_of().items() if n in host})
+        cluster = structs.replace(self.cluster, hosts=list(host), host=host, racks=racks)
+        return Allocation(cluster, left)
 
     def delete(self, left: LeftData) -> None:
         """A host that misses this is cleared by the next job that gets it."""
@@ -85,9 +88,18 @@ def describe(
             address = answer.address
         hosts[name] = Host(address=address or answer.hostname)
     cluster.hosts, cluster.host = list(hosts), hosts
+    cluster.racks = _racks({name: answer.switch for name, answer in found.answers.items()})
     if left is not None and any(answer.occupied for answer in found.answers.values()):
         cluster.data = _unused(cluster.data)
     return Allocation(cluster, {name: answer.left for name, answer in found.answers.items()})
+
+
+def _racks(switches: Mapping[str, str]) -> dict[str, list[str]]:
+    """There are none if one switch has nearly all hosts: the rest could not take its copies."""
+    racks: dict[str, list[str]] = {}
+    for name, switch in switches.items() if overfull(switches.values()) is None else ():
+        racks.setdefault(switch or "unknown", []).append(name)
+    return racks
 
 
 def _unused(data: str) -> str:

@@ -196,7 +196,8 @@ class ClientApi:
             record = structs.replace(record, admitted_as=self._registry.next_serial())
             run = self._registry.add(record, None, now)
             # Now, since the nodes that were just counted may be evicted before the edit's turn.
-            kept = self._with_live_keepers(run, run.record)
+            # The next submission counts these keepers, also if it comes before that commit.
+            kept = run.record = self._with_live_keepers(run, run.record)
             self._edit(link, run, lambda _: kept)
 
     def _can_keep(self, record: RunRecord, now: float) -> bool:

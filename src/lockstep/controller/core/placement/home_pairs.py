@@ -4,14 +4,16 @@ Each change of a pair moves data, so pairs stay while they can. Like partners, t
 fixed couples of machines, so that few double failures lose anything.
 """
 
+import itertools
 from collections import Counter
 from collections.abc import Mapping
 
 from msgspec import structs
 
-from lockstep.controller.core.membership.nodes import Membership, machines
+from lockstep.controller.core.membership.nodes import Membership
 from lockstep.protocol.control import Disk, Meter, Search
-from lockstep.protocol.record import LAG_STEPS_MAX, Homes, Member, RunRecord
+from lockstep.protocol.racks import Racks
+from lockstep.protocol.record import LAG_STEPS_MAX, Homes, RunRecord
 
 STRIPE_STEPS = 16
 
@@ -24,16 +26,16 @@ def are_needed(record: RunRecord) -> bool:
     return bool(record.plan.homes.pairs or record.spec.keep_every or published >= STRIPE_STEPS)
 
 
-def arrange(record: RunRecord, stores: Mapping[str, Member]) -> Homes:
-    """Spreads them over the run's nodes, and replaces those that are not among `stores`."""
+def arrange(record: RunRecord, racks: Racks) -> Homes:
+    """Spreads them over the run's nodes, and replaces those that cannot store or share a rack."""
     old, layout = record.plan.homes, record.plan.layouts[-1]
-    if machines(stores.values()) < 2 or (record.degraded and not old.pairs):
+    if racks.machines(racks.stores) < 2 or (record.degraded and not old.pairs):
         return old
     pairs = old.pairs
     # Another number of pairs moves nearly everything, so it comes only with twice the nodes.
     if len(layout.nodes) >= 2 * len(pairs) and not record.degraded:
         pairs = tuple(layout.partner_of.items())
-    pairs = _reseat(pairs, [name for name in stores if name in layout.all_holders], stores)
+    pairs = _reseat(pairs, [name for name in racks.stores if name in layout.all_holders], racks)
     if pairs == old.pairs:
         return old
     seated = {name for pair in pairs for name in pair}
@@ -124,21 +126,32 @@ def _is_exhausted(
     return current and source not in search.failed
 
 
-def _reseat(pairs: Pairs, wanted: list[str], stores: Mapping[str, Member]) -> Pairs:
-    """A seat changes hands if its node cannot serve, or has two more than one of `wanted`."""
+def _reseat(pairs: Pairs, wanted: list[str], racks: Racks) -> Pairs:
+    """A seat changes hands if its node cannot serve, or has two more than its heir would."""
     seats = [list(pair) for pair in pairs]
     burden = Counter(name for pair in pairs for name in pair)
-    least = min((burden[name] for name in wanted), default=len(seats))
+
+    def seat(pair: list[str], side: int, heir: str) -> None:
+        burden[pair[side]] -= 1
+        burden[heir] += 1
+        pair[side] = heir
+
     for pair in seats:
-        for side, name in enumerate(pair):
-            mate = stores[pair[1 - side]].machine if pair[1 - side] in stores else None
-            serves = name in stores and stores[name].machine != mate
-            if serves and burden[name] < least + 2:
-                continue
-            heirs = [each for each in wanted if stores[each].machine != mate]
-            heirs = heirs or [each for each in stores if stores[each].machine != mate]
-            heir = min(heirs, key=burden.__getitem__)
-            if not serves or (heir in wanted and burden[heir] + 2 <= burden[name]):
-                pair[side] = heir
-                burden.update({name: -1, heir: 1})
+        if racks.may_pair(*pair) or racks.may_pair(*pair[::-1]):
+            continue
+        if not any(name in racks.stores for name in pair):
+            seat(pair, 0, min(wanted or racks.stores, key=burden.__getitem__))
+        side = int(pair[0] in racks.stores)
+        seat(pair, side, racks.partner(pair[1 - side]))
+    # Mates come first, so a node that returns mends its own couple.
+    for pair, side in itertools.product(seats, (1, 0)):
+        if burden[heir := racks.partner(pair[1 - side])] + 2 <= burden[pair[side]]:
+            seat(pair, side, heir)
+    # Another heir splits a couple, which is worth it only if it has no seat, or three fewer.
+    least = min((burden[name] for name in wanted), default=0)
+    for pair, side in itertools.product(seats, (1, 0)):
+        if burden[pair[side]] >= (least + 3 if least else 2):
+            heirs = (name for name in wanted if burden[name] == least)
+            apart = (name for name in heirs if racks.are_apart(name, pair[1 - side]))
+            seat(pair, side, next(apart, pair[side]))
     return tuple((one, other) for one, other in seats)

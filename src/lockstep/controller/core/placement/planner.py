@@ -76,20 +76,31 @@ class Planner:
         )
 
     def with_keepers(self, record: RunRecord, preferred: Sequence[str] = ()) -> RunRecord:
-        wishes = (*record.keepers, *record.archives, *preferred)
-        keepers = choose_keepers(wishes, self._membership.stores()) or record.keepers
+        racks, holding = self._membership.racks(), (*record.keepers, *record.archives)
+        keepers = choose_keepers(holding, racks, preferred) or record.keepers
         archives = tuple(dict.fromkeys((*keepers, *record.archives)))
         replaced = record.plan.homes.pairs and set(keepers) != set(record.keepers)
         if not record.archives:
-            arbiter = choose_arbiter(keepers, preferred, self._membership.stores())
-            record = self.amend(record, arbiter=arbiter)
+            record = self.amend(record, arbiter=choose_arbiter([keepers], (), racks))
         record = structs.replace(record, keepers=keepers, archives=archives)
         if replaced:
             return self.amend(record, homes=home_pairs.refill(record, record.plan.homes))
         return record
 
     def must_replace_keepers(self, record: RunRecord) -> bool:
-        return not self._membership.draining.isdisjoint(record.keepers)
+        """Whether one is away or draining, or both are in one rack."""
+        keepers, membership = record.keepers, self._membership
+        fit = len(keepers) == 2 and membership.racks().may_pair(*keepers)
+        return not (fit and membership.draining.isdisjoint(keepers))
+
+    def must_replace_holders(self, record: RunRecord) -> bool:
+        """For a stopped run: whether another layout would better outlast the loss of a rack."""
+        layout, racks = record.plan.layouts[-1], self._membership.racks()
+        pairs = (pair for each in record.plan.layouts for pair in each.partner_of.items())
+        if not all(itertools.starmap(racks.may_pair, pairs)):
+            return True
+        arbiter = choose_arbiter(layout.partner_of.items(), [layout.arbiter], racks)
+        return arbiter not in ("", layout.arbiter)
 
     def returned_to_gang(self, record: RunRecord, has_loaded: Callable[[str], bool]) -> str:
         """No rank can be shipped, and a move takes some steps. So such a node gets a recovery."""
@@ -105,7 +116,7 @@ class Planner:
             return record
         plan = record.plan
         if self._housed != (self._membership.changes, plan.layouts[-1], plan.homes.pairs):
-            homes = home_pairs.arrange(record, self._membership.stores())
+            homes = home_pairs.arrange(record, self._membership.racks())
             if homes is not plan.homes:
                 return self.amend(record, homes=homes)
             self._housed = (self._membership.changes, plan.layouts[-1], homes.pairs)
@@ -125,7 +136,7 @@ class Planner:
             owners = (balancer.repair if old else balancer.cut)(before, costs, rates)
         owners = list(self._within_memory(record, owners, owners, costs, rates))
         # A node that got nothing has its share once the run is under way.
-        self._fitted = frozenset(owners)
+        self._fitted, self._changes_seen = frozenset(owners), -1
         layout = self._layout(record, START, owners, partners, rates)
         record = self.with_keepers(record, layout.holders(0))
         reach = max((each.step for each in restores), default=-1)
@@ -137,7 +148,7 @@ class Planner:
         """One layout for a stopped run. Nodes that can still store keep what they have."""
         stores, count = self._membership.stores(), record.spec.partitions
         if not record.plan.layouts:
-            keepers = choose_keepers(record.keepers, stores)
+            keepers = choose_keepers(record.keepers, self._membership.racks())
             owners = [keepers[each * len(keepers) // count] for each in range(count)]
             partners = dict(zip(keepers, reversed(keepers), strict=True))
             first = self._layout(record, START, owners, partners, ())
@@ -217,7 +228,8 @@ class Planner:
         if owners == before and self._changes_seen == self._membership.changes:
             return ()
         self._changes_seen = self._membership.changes
-        layout = self._layout(record, held_from, owners, last.partner_of, rates)
+        # No step of this layout has copies yet, so every node can go back to its mate for free.
+        layout = self._layout(record, held_from, owners, {}, rates)
         same = owners == before and layout.partner_of == last.partner_of
         if (same and layout.arbiter == last.arbiter) or "" in layout.partners:
             return ()
@@ -317,13 +329,13 @@ class Planner:
         workers: Iterable[str],
     ) -> Layout:
         index = {name: at for at, name in enumerate(dict.fromkeys(owners))}
-        members = {name: self._membership.up[name].member for name in index}
-        stores = self._membership.stores()
-        chosen = choose_partners(list(members.values()), stores, partners)
+        members = [self._membership.up[name].member for name in index]
+        racks = self._membership.racks()
+        chosen = choose_partners(members, self._membership.stores(), partners, racks)
         # The loss of an arbiter costs a recovery, so a node that the run needs anyway is best.
         last = record.plan.layouts[-1] if record.plan.layouts else record.plan
         needed = (last.arbiter, *record.keepers, *record.plan.crew)
-        arbiter = choose_arbiter((*index, *chosen), needed, stores | members)
+        arbiter = choose_arbiter(list(zip(index, chosen, strict=True)), needed, racks)
         indices = pack_indices(index[name] for name in owners)
         cores = sum(self._membership.up[name].cores for name in workers)
         return Layout(step, tuple(index), indices, chosen, arbiter=arbiter, cores=cores)

@@ -1,62 +1,62 @@
-"""Chooses who keeps second copies and results: always on another machine."""
+"""Chooses a run's partners, keepers and arbiter, so that it outlasts the loss of any one rack."""
 
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
+from lockstep.protocol.racks import Place, Racks
 from lockstep.protocol.record import Member
 
 
 def choose_partners(
-    owners: Sequence[Member], stores: Mapping[str, Member], old: Mapping[str, str]
+    owners: Sequence[Member],
+    stores: Mapping[str, Member],
+    old: Mapping[str, str],
+    racks: Racks | None = None,
 ) -> tuple[str, ...]:
-    """Pairs machines, so that of all double failures only those within a pair lose data.
+    """An `old` partner keeps its copies, unless it is due to get another owner's.
 
-    A partner stays while it can. A machine without one borrows the least burdened.
+    Without `racks`, the stores are the whole cluster.
     """
-    partners = {
-        owner.name: partner.name
-        for owner in owners
-        if (partner := stores.get(old.get(owner.name, ""))) and partner.machine != owner.machine
-    }
-    paired = {o.machine: stores[partners[o.name]].machine for o in owners if o.name in partners}
-    burden = Counter(partners.values())
-    backing = Counter(paired.values())
-    nodes_of: defaultdict[str, list[str]] = defaultdict(list)
-    for member in stores.values():
-        nodes_of[member.machine].append(member.name)
-    working = dict.fromkeys(owner.machine for owner in owners if owner.machine in nodes_of)
-    single = [machine for machine in working if machine not in paired]
-    for one, other in zip(single[::2], single[1::2], strict=False):
-        paired[one], paired[other] = other, one
-        backing.update((one, other))
-    for owner in owners:
-        if owner.name in partners:
-            continue
-        if owner.machine not in paired:
-            others = [machine for machine in nodes_of if machine != owner.machine]
-            if not others:
-                continue
-            paired[owner.machine] = min(others, key=lambda m: (m not in working, backing[m]))
-            backing[paired[owner.machine]] += 1
-        partners[owner.name] = min(nodes_of[paired[owner.machine]], key=burden.__getitem__)
-        burden[partners[owner.name]] += 1
-    return tuple(partners.get(owner.name, "") for owner in owners)
+    racks = racks or Racks({name: Place(each.machine) for name, each in stores.items()}, stores)
+    partners = {owner.name: racks.partner(owner.name) for owner in owners}
+    busy = set(partners.values())
+    for owner in partners:
+        if (kept := old.get(owner, "")) not in busy and racks.may_pair(owner, kept):
+            partners[owner] = kept
+            busy.add(kept)
+    return tuple(partners.values())
 
 
-def choose_keepers(preferred: Iterable[str], stores: Mapping[str, Member]) -> tuple[str, ...]:
-    """The first two on distinct machines, or one if there is only one machine."""
-    by_machine: dict[str, str] = {}
-    for names in (preferred, stores):
-        for name in names:
-            if name in stores and len(by_machine) < 2:
-                by_machine.setdefault(stores[name].machine, name)
-    return tuple(by_machine.values())
+def choose_keepers(
+    holding: Sequence[str], racks: Racks, preferred: Iterable[str] = ()
+) -> tuple[str, ...]:
+    """Two stores, of those `holding` copies if possible. With only one machine, there is one."""
+    for first in (*holding, *preferred, *racks.stores):
+        if first in racks.stores:
+            second = next((n for n in holding if racks.may_pair(first, n)), racks.partner(first))
+            return (first, second) if second else (first,)
+    return ()
 
 
 def choose_arbiter(
-    holders: Iterable[str], preferred: Iterable[str], stores: Mapping[str, Member]
+    pairs: Collection[tuple[str, ...]], preferred: Iterable[str], racks: Racks
 ) -> str:
-    """A node on a third machine, if the holders are on just two and there is one."""
-    taken = {stores[name].machine for name in holders if name in stores}
-    names = (name for name in (*preferred, *stores) if name in stores and len(taken) == 2)
-    return next((name for name in names if stores[name].machine not in taken), "")
+    """A node in a third rack, unless the loss of any one rack leaves some pair of holders whole.
+
+    Without a third rack, it is as far from the holders as it can be.
+    """
+    first = min(pairs)
+    if len(first) < 2 or not all(map(all, pairs)):
+        return ""
+
+    def is_apart(name: str) -> bool:
+        return all(racks.are_apart(name, holder) for holder in first)
+
+    if any(all(map(is_apart, pair)) for pair in pairs):
+        return ""
+    farthest = racks.away_from(first, 1 / 4)
+    for name in (*preferred, farthest):
+        if name in racks.stores and is_apart(name):
+            return name
+    holders = [name for pair in pairs for name in pair]
+    adds_a_vote = farthest and racks.machines((*holders, farthest)) > racks.machines(holders)
+    return farthest if adds_a_vote else ""

@@ -34,7 +34,7 @@ def plan(
     lost_step: int | None,
 ) -> Salvage:
     """`lost_step` is one that the run can never pass, or None while it waits for silent nodes."""
-    stores, sources = membership.stores(), leaving(record, membership)
+    racks, sources = membership.racks(), leaving(record, membership)
     freed, orders = set(sources), defaultdict[str, list[tuple[Key, str]]](list)
     # By step and partition: who will have sent a piece by the time that the next step's are sent.
     senders = dict[tuple[int, int], Set[str]]()
@@ -59,7 +59,7 @@ def plan(
                 continue
             senders[at] = {held[0]}
         staying = [name for name in holders if name in record.plan.holders]
-        for heir in choose_keepers((*staying, *record.keepers), stores):
+        for heir in choose_keepers((*staying, *record.keepers), racks):
             if heir not in staying:
                 orders[held[0]].append((key, heir))
     return Salvage(dict(orders), frozenset(freed))

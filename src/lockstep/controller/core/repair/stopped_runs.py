@@ -14,7 +14,6 @@ from lockstep.controller.core.commit import with_saved
 from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.placement.home_pairs import archived
 from lockstep.controller.core.placement.planner import Planner
-from lockstep.controller.core.placement.replicas import choose_arbiter
 from lockstep.controller.core.recovery.round import InventoryRound, describe
 from lockstep.controller.core.repair import drain, shortage
 from lockstep.protocol.control import Duplicate, Duplicated
@@ -39,6 +38,7 @@ class Repairer:
         self._freed: frozenset[str] | None = None  # Set once they have been told to.
         self._retry_at = 0.0
         self._hopeless = False
+        self._well_placed: tuple[int, int] | None = None  # For this membership and plan.
         self._tended: tuple[int, int] | None = (
             None  # The homes were right for this membership and plan.
         )
@@ -89,9 +89,7 @@ class Repairer:
             return not stores.keys() >= _voters(record) and machines(stores.values()) > 1
         interrupted = record.plan.restores or record.generation > record.attempt
         in_vain = any(shortage.failed_searches(record, membership))
-        # With votes on only two machines, it would wait for either one after a change of leader.
-        arbiter = choose_arbiter(record.plan.layouts[-1].voters, (), stores)
-        needed = doubtful or interrupted or in_vain or record.degraded or arbiter
+        needed = doubtful or interrupted or in_vain or self._is_misplaced(record)
         return not record.settled or (bool(needed) and machines(stores.values()) > 1)
 
     def begin(self, record: RunRecord, now: float) -> RunRecord:
@@ -150,6 +148,13 @@ class Repairer:
             if not message.complete:  # The record still has the draining node.
                 self._round = None
 
+    def _is_misplaced(self, record: RunRecord) -> bool:
+        """Every stopped run is asked each second, so the answer is kept."""
+        state = (self._membership.changes, record.plan.serial)
+        if self._well_placed != state and not self._planner.must_replace_holders(record):
+            self._well_placed = state
+        return self._well_placed != state
+
     def _may_return(self, names: Iterable[str], now: float) -> bool:
         """The longest absence counts, or nodes that go in turn would put off all repair."""
         absent = (name for name in names if name not in self._membership.up)
@@ -160,8 +165,8 @@ class Repairer:
         membership, planner = self._membership, self._planner
         if self._may_return(record.keepers, now):
             return planner.amend(record)  # The other may be looking for results, at old addresses.
-        staying = [n for n in record.keepers if n in membership.up and n not in membership.draining]
-        if len(staying) == 2 and archived(record, membership) >= record.published:
+        is_level = archived(record, membership) >= record.published
+        if is_level and not planner.must_replace_keepers(record):
             return record
         kept = planner.with_keepers(record)
         changed = len(kept.keepers) == 2 and set(kept.keepers) != set(record.keepers)
