@@ -37,6 +37,7 @@ class Layout(Struct, frozen=True, dict=True):
     early_steps: int = 0  # They compute from so many steps before `first_step`.
     arbiter: str = ""  # It votes from a third rack, if one rack has a holder of every piece.
     cores: int = 0  # Of the nodes that were fit to work when it was made.
+    reserve: str = ""  # A drained node that votes for want of an arbiter. It may go at any time.
 
     @functools.cached_property
     def _owners(self) -> Sequence[int]:
@@ -53,7 +54,7 @@ class Layout(Struct, frozen=True, dict=True):
     @functools.cached_property
     def voters(self) -> frozenset[str]:
         """The nodes that a recovery asks whether the run has gone on since."""
-        return self.all_holders.union(filter(None, [self.arbiter]))
+        return self.all_holders.union(filter(None, [self.arbiter, self.reserve]))
 
     @functools.cached_property
     def partitions_of(self) -> dict[str, list[int]]:

@@ -167,6 +167,7 @@ class Plan(Struct, frozen=True, dict=True):
     # They have left the crew, and finish the tasks that were shipped to them. With the revision
     # that told them so, and the last step to which such a task can belong.
     finishing: dict[str, tuple[int, int]] = {}
+    vacated: tuple[str, ...] = ()  # Drained holders whose copies have all reached other nodes.
 
     @functools.cached_property
     def member(self) -> dict[str, Member]:
@@ -185,8 +186,13 @@ class Plan(Struct, frozen=True, dict=True):
     def holders(self) -> frozenset[str]:
         """The nodes that the run cannot lose without a recovery."""
         sources = (restore.nodes for restore in self.restores)
-        placed = (layout.voters for layout in self.layouts)
+        placed = (layout.voters - {layout.reserve} for layout in self.layouts)
         return self.owners.union(*placed, *sources, self.heirs)
+
+    @functools.cached_property
+    def voters(self) -> frozenset[str]:
+        """The nodes that a recovery asks whether the run has gone on since."""
+        return self.holders.union(*(layout.voters for layout in self.layouts))
 
     def layout(self, step: int) -> Layout:
         for layout in reversed(self.layouts):
