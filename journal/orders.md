@@ -35,7 +35,8 @@ One register holds every run's latest resume, pause and cancel, the drains, the 
 | The whole spec in the register | Up to 16 kB for each run in every hello, and the program would still lie on keepers that the backup does not name. Not built. |
 | No run recovers until the register is read | One line, but the loss of half a cluster with its leader would stop the small runs on the other half. Instead a new spec waits while silent nodes would be enough to run the old one. |
 | No drain without a quorum | Built first. An existing test showed why it is wrong: with three machines of six silent, a drain is what rescues a piece's only copy. |
-| **What takes away acts at once, and is confirmed later. What puts back waits.** | Chosen. A drain without a version stays in the ledger alone. If a later leader finds a decision that it did not know, it yields, as it was never confirmed. |
+| No `--undo` without a quorum | Built next. A test on real processes took a give-up back after the last machine had died too, which is when that matters most. |
+| **Only a resume and a delete wait. Any other order acts at once, and is confirmed later.** | Chosen. A drain without a version stays in the ledger alone. If a later leader finds a decision that it did not know, it yields, as it was never confirmed. |
 
 ## Costs and limits
 

@@ -123,7 +123,7 @@ def test_a_stop_just_after_a_change_of_leader_is_not_repeated_by_a_later_restore
 @pytest.mark.parametrize(
     "request_", [client.Cancel(RUN), client.Drain("node-0"), client.Revoke("0A")], ids=type
 )
-def test_what_takes_away_acts_at_once_and_is_confirmed_only_by_a_quorum(request_):
+def test_an_order_acts_at_once_and_is_confirmed_only_by_a_quorum(request_):
     story = held(nodes=5)
     switch_off(story, story.hosts[2:], 15)
     assert not call(story, request_)

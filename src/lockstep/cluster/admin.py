@@ -150,7 +150,7 @@ def drain(
             f"good, run `lockstep drain --give-up {node}`. "
             f"That puts {'; '.join(known.at_risk)} at risk."
         )
-    leader.call(request)
+    _order(leader, request)
     told, tell_at = "", time.monotonic() + _TELL_EVERY_S
     while draining and wait and present:
         nodes = {each.member.name: each for each in leader.survey().nodes}
@@ -173,9 +173,7 @@ def give_up(operator: Access, node: str) -> list[str]:
     known = _status_of(leader, node)
     if known is not None and known.state != "silent":
         raise LockstepError(f"{node} is {known.state}, not silent: drain it without --give-up")
-    status = leader.call(Drain(node, give_up=True))
-    if isinstance(status, ClusterStatus) and (absent := status.absent_voters):
-        log.warning("That is confirmed only once enough of %s are back or given up.", few(absent))
+    _order(leader, Drain(node, give_up=True))
     return known.at_risk if known else []
 
 
@@ -208,6 +206,12 @@ def forget_others(leader: Leader, status: ClusterStatus, names: Collection[str])
         leader.call(Unlist(gone))
         return leader.survey()
     return status
+
+
+def _order(leader: Leader, request: Drain) -> None:
+    status = leader.call(request)
+    if isinstance(status, ClusterStatus) and (absent := status.absent_voters):
+        log.warning("That is confirmed only once enough of %s are back or given up.", few(absent))
 
 
 def _status_of(leader: Leader, node: str) -> NodeStatus | None:

@@ -249,11 +249,10 @@ class ClientApi:
             revoked = frozenset((request.serial, *request.others))
             self._registrar.enter(OrderRegister(revoked=revoked))
             self._registrar.confirm(functools.partial(self._confirmed, link))
-        elif request.give_up and request.draining:  # It may be one of several that a quorum needs.
+        elif request.give_up or request.node in self._membership.given_up:
+            # That changes who counts for a quorum, so the reply only names those that one lacks.
             self._registrar.drain(request)
             self._registrar.confirm(lambda absent, now: self._administered(link, now))
-        elif not request.draining and (absent := self._registrar.absent()):
-            self._reply(link, NotNow(f"no drain can be undone yet, {_lacking(absent)}", leads=True))
         else:
             self._registrar.drain(request)
             self._registrar.confirm(functools.partial(self._confirmed, link))

@@ -113,11 +113,12 @@ class Registrar:
     def drain(self, request: Drain) -> None:
         gone = request.give_up and not self._membership.is_linked(request.node)
         drained = Service.GIVEN_UP if gone else Service.DRAINING
-        if request.draining and self.unheard():  # To give voters up may be the way to a quorum.
+        service = drained if request.draining else Service.IN_SERVICE
+        if self.unheard():  # To give voters up may be the only way to a quorum.
             self._own.add(request.node)
-            self._propose(request.node, drained)
+            self._propose(request.node, service)
         else:
-            self._decide(request.node, drained if request.draining else Service.IN_SERVICE)
+            self._decide(request.node, service)
 
     def forget(self, nodes: Iterable[str]) -> None:
         self._forgotten, self._is_due = self._forgotten.union(nodes), True
