@@ -5,7 +5,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 from lockstep.errors import ProgramError
 from lockstep.protocol.gang import HIDDEN, STATE
@@ -89,6 +89,10 @@ class Rank(ABC):
         while step := self.begin_step():
             yield step
             self.end_step()
+
+    @abstractmethod
+    def finish(self, rest: Callable[[], object]) -> NoReturn:
+        """Calls `rest` in place of what is left of `main`: for a callback that must not return."""
 
     @abstractmethod
     def begin_step(self) -> RankStep | None:

@@ -16,7 +16,15 @@ _STYLE_PLACES = {
     **dict.fromkeys(("atom_style", "min_style", "run_style", "kspace_style", "pair_style"), 1),
     **{f"{kind}_style": 1 for kind in ("bond", "angle", "dihedral", "improper")},
 }
-_BUILT_IN = ("bond_write", "box", "reset_atom_ids", "reset_ids", "reset_mol_ids")
+_BUILT_IN = (
+    "bond_write",
+    "box",
+    "package",
+    "suffix",
+    "reset_atom_ids",
+    "reset_ids",
+    "reset_mol_ids",
+)
 """Further commands that LAMMPS does not list as styles."""
 _CATEGORIES = {"min_style": "minimize", "run_style": "integrate"}
 _VARIANT = re.compile(r"/(omp|opt|gz)$")
@@ -48,7 +56,7 @@ _NEVER = {
     **dict.fromkeys(
         (
             *("python", "variable python", "pair_style python", "fix python/invoke"),
-            *("fix python/move", "plugin", "fix external", "fix colvars"),
+            *("fix python/move", "plugin", "package gpu", "fix external", "fix colvars"),
         ),
         "it keeps state outside LAMMPS, where a snapshot cannot save it. Run it in plain LAMMPS",
     ),
@@ -84,6 +92,8 @@ def features_of(words: list[str], lammps: Any) -> list[str]:
     name, place = words[0], _STYLE_PLACES.get(words[0])
     if name == "write_dump" and len(words) > 2:
         return [name, f"dump {_VARIANT.sub('', words[2])}"]
+    if name in ("package", "suffix") and "gpu" in words[1:3]:
+        return ["package gpu"]
     if place is None:
         return [name]
     styles = words[place : place + 1]

@@ -5,6 +5,7 @@ LAMMPS evaluates everything. Only the flow of control is kept here, in a `Cursor
 
 import contextlib
 import itertools
+import math
 import re
 from collections.abc import Collection, Iterator
 from pathlib import Path
@@ -15,7 +16,7 @@ from msgspec import Struct, field
 from lockstep import LockstepError, ProgramError
 from lockstep.apps.lammps import atoms, commands, shell
 from lockstep.apps.lammps.columns import Columns
-from lockstep.apps.lammps.image import Instance, Span, ascii_name, ranks
+from lockstep.apps.lammps.image import Instance, Span, ascii_name, gist, ranks
 from lockstep.apps.lammps.script import (
     Line,
     is_label,
@@ -68,6 +69,7 @@ class Cursor(Struct):
     loops: list[Loop] = []  # The innermost last. Each has a line `_NEXT_TURN` in `pending`.
     is_preparing: bool = False  # Its first run is still to come.
     min_style: str = "cg"
+    has_suffix: bool = False  # The script's own, such as `opt`.
 
     def lines_left(self) -> list[Line]:
         return [*itertools.chain(*self.pending), *(loop.line for loop in self.loops)]
@@ -173,8 +175,19 @@ class Interpreter:
                 cursor.skip_jump |= not all(self.lammps.has_id("variable", v) for v in variables)
             case ["shell", *rest]:
                 shell.perform(rest, self.instance.files)
+            case ["suffix", style, *_] if self._heeds_suffix(style):
+                self.execute(words)
+                cursor.has_suffix = True
+            case ["processors", *grid] if not _fits(grid[:3], ranks.count()):
+                self.execute([words[0], *_loosened(grid[:3]), *words[4:]])
             case _ if not _is_ignored(plain):
                 self.execute(words)
+
+    def _heeds_suffix(self, style: str) -> bool:
+        """Outside a gang, the runtime's `omp` styles serve in place of `opt`."""
+        if style in ("on", "off"):
+            return self.cursor.has_suffix
+        return style != "omp" and (style != "opt" or ranks.count() > 1)
 
     def quit(self, status: int = 0) -> None:
         self.status = status
@@ -308,6 +321,17 @@ def _words_of(run: Run, options: dict[str, str]) -> list[str]:
     return ["run", str(run.last - run.first), *itertools.chain(*options.items())]
 
 
+def _fits(grid: list[str], count: int) -> bool:
+    """Whether the numbers of `processors` allow so many ranks."""
+    given = max(1, math.prod(int(each) for each in grid if each.isdecimal()))
+    return count % given == 0 if "*" in grid else count == given
+
+
+def _loosened(grid: list[str]) -> list[str]:
+    """An axis that the script does not divide stays whole, unless all would."""
+    return [each if each == "1" and {*grid} != {"1"} else "*" for each in grid]
+
+
 def _is_ignored(words: list[str]) -> bool:
     """By LAMMPS. Threads are the runtime's to choose."""
     match words:
@@ -321,22 +345,19 @@ def _is_ignored(words: list[str]) -> bool:
 @contextlib.contextmanager
 def blamed_on(line: Line, when: str = "") -> Iterator[None]:
     """Names the script's line in an error. LAMMPS raises a plain `Exception` for its own."""
+    ranks.blame.append(f"{line}: {when}")
     try:
         yield
     except UnicodeDecodeError as error:  # Its message quotes what LAMMPS has garbled.
-        message = _gist(error.object.decode(errors="replace"))
+        message = gist(error.object.decode(errors="replace"))
         raise ProgramError(f"{line}: {when}{message}; LAMMPS garbles all but ASCII") from None
-    except ranks.Aborted as error:
-        raise ranks.Aborted(f"{line}: {when}{_gist(str(error))}") from None
     except Exception as error:
         if not is_from_lammps(error) and not isinstance(error, LockstepError):
             raise
-        raise ProgramError(f"{line}: {when}{_gist(str(error))}") from None
+        raise ProgramError(f"{line}: {when}{gist(str(error))}") from None
+    finally:
+        ranks.blame.pop()
 
 
 def is_from_lammps(error: Exception) -> bool:
     return type(error) is Exception or type(error).__module__ == "lammps.core"
-
-
-def _gist(message: str) -> str:
-    return " ".join(message.partition("Last input line")[0].split())

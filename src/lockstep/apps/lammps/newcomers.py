@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.failures import InDoubt
-from lockstep.apps.lammps.image import Instance
+from lockstep.apps.lammps.image import Instance, ranks
 
 _ADDING = ("deposit", "pour", "gcmc", "append/atoms", "bond/react", "charge/regulation")
 _SPARE_GROUPS = 6  # Some fixes make groups of their own as a run begins.
@@ -38,8 +38,9 @@ class Watch:
         count = self._lammps.extract_setting("nlocal")
         masks = self._lammps.numpy.extract_atom("mask")[:count] if count else np.empty(0, int)
         masks, mark = masks.view(np.uint32), self._mark
-        if self._is_marked and not (is_old := masks & mark != 0).all():
-            old = atoms.read(self._lammps, "id")[is_old].astype(np.int64)
+        if self._is_marked and ranks.anywhere(not (masks & mark).all()):
+            is_old = atoms.read_all(self._lammps, "mask").view(np.uint32) & mark != 0
+            old = atoms.read_all(self._lammps, "id")[is_old].astype(np.int64)
             self.stayers = old if self.stayers is None else np.intersect1d(self.stayers, old)
         masks[:] = masks | mark if is_marked else masks & ~mark
         self._is_marked = is_marked
@@ -56,13 +57,10 @@ def watched(instance: Instance, features: Collection[str], is_needed: bool) -> I
         raise InDoubt(NO_ROOM)
     watch = Watch(lammps, bits[-1])
     watch.mark(True)
-    first = instance.timestep
-    if "restart" in features:  # Such a file holds the groups. One that the set-up opens is a dump.
-        instance.files.on_binary = lambda opens: watch.mark(not opens or instance.timestep <= first)
     try:
-        yield watch
+        with instance.around_restarts(watch.mark):  # Such a file holds the groups.
+            yield watch
     finally:
-        instance.files.on_binary = None
         if bits[-1] not in free_bits(lammps):  # A fix has taken it, with all atoms in it.
             raise InDoubt(NO_ROOM)
     watch.mark(False)

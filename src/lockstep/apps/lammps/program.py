@@ -34,6 +34,7 @@ from lockstep.apps.lammps import (
     stepping,
     upgrade,
 )
+from lockstep.apps.lammps.gang.pieces import GRID
 from lockstep.apps.lammps.gang.program import as_gang
 from lockstep.apps.lammps.rehearsal import Request, Sample, Survey, survey_all
 from lockstep.apps.lammps.single_partition import Solo
@@ -247,7 +248,8 @@ def _analyse(
     solo.publish_all(({} if report.time is None else {"time": report.time}) | report.values)
     for name, follow in (("renumbered", renumbering.renumber), ("jumps", jumps.move_origins)):
         if follows_atoms and name in step.names and step.snapshot(name).value is not None:
-            solo.replace_carried(ORIGINS, follow(carried_origins(alone), step.snapshot(name)))
+            changes = solo.broadcast(step.snapshot(name))
+            solo.replace_carried(ORIGINS, follow(carried_origins(alone), changes))
             solo.replace_carried(CHANGES, None)
     if box := report.box:
         system = as_reported(analysis.system, box, report)
@@ -257,7 +259,11 @@ def _analyse(
             if any(map(math.isnan, system.masses)):
                 names += (per_atom.MASSES,) * (per_atom.MASSES in analysis.needs)
             solo.add_to_snapshot({name: per_atom.pick(found, name, ids) for name in names})
-        analysis.declare_in(alone, system, report.timestep, report.time)
+        declare = analysis.declare_in
+        if solo.partitions > 1:
+            grid = lockstep.Grid(step.snapshot(GRID).value)
+            declare, system = analysis.declare_anywhere, dataclasses.replace(system, grid=grid)
+        declare(alone, system, report.timestep, report.time)
     else:
         step.carry(ORIGINS, carried_origins(alone))
     solo.publish_all(files)

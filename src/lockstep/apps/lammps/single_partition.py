@@ -65,11 +65,8 @@ class Solo:
         self._published.append(block)
 
     def finish(self) -> None:
-        self._step.publish_all(label_replicas(self._step.gather((self._published, self.outlook))))
-
-    def abstain(self) -> None:
-        """In place of `finish`, for a partition whose replica another one analyses."""
-        self._step.publish_all(label_replicas(self._step.gather(None)))
+        own = None if self.partition else (self._published, self.outlook)
+        self._step.publish_all(label_replicas(self._step.gather(own)))
 
 
 @lockstep.task

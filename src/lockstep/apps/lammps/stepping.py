@@ -236,11 +236,16 @@ class Stepper:
         stays: bool,
     ) -> None:
         self._instance, self._replica, self._stays = instance, replica, stays
-        self._cursor, self._ahead = cursor, ahead
+        self._cursor, self._ahead, self._has_failed = cursor, ahead, False
+        self._pieces: list[Piece] = []  # Of the present step.
 
     @classmethod
     def staying(cls, instance: Instance, replica: Replica, saved: Mapping[str, Any]) -> "Stepper":
         """From the blocks `pages` and `state`, or without any from the script's start."""
+        if saved and saved["state"] is None:
+            stepper = cls(instance, replica, Cursor([]), None, stays=True)
+            stepper._has_failed = True
+            return stepper
         live, ahead = _resume(instance, replica, 0, saved)
         return cls(instance, replica, live.cursor, ahead, stays=True)
 
@@ -258,22 +263,26 @@ class Stepper:
         live.may_be_kept = wants_state
         last: Report = before.get("report") or Report(None, 0, {})
         live.seen = unseen = _without_atoms(last.idle())
-        pieces: list[Piece] = []
+        self._pieces = []
         try:
-            return self._take(live, step, pieces, wants_state)
+            return self._take(live, step, self._pieces, wants_state)
         except ProgramError as error:
-            if not failures.is_of_the_script(error):
-                raise
-            ending = {"timestep": self._instance.timestep, FAILED: str(error)}
-        live.quit()
-        self._cursor, self._ahead, live.cursor.run = live.cursor, None, None
-        blocks = dict(zip(_LOOKED_AT, live.seen, strict=True))
-        if live.seen is unseen:
-            blocks |= {name: before[name] for name in SEEN if name in before} | {"report": last}
-        report = blocks["report"]
-        blocks["report"] = structs.replace(report, values=report.values | ending)
-        blocks[PIECES] = pieces + self._instance.files.take_pieces()
-        return blocks | (self.state() if wants_state and self._stays else {})
+            if live.seen is unseen:
+                return self.fail(error, before)
+            blocks = dict(zip(_LOOKED_AT, live.seen, strict=True))
+            return blocks | self.fail(error, blocks)
+
+    def fail(self, error: ProgramError, seen: Mapping[str, Any]) -> dict[str, Any]:
+        """Ends the script within a step, and returns that step's blocks."""
+        if not failures.is_of_the_script(error):
+            raise error
+        self._cursor, self._ahead, self._has_failed = Cursor([]), None, True
+        last: Report = seen.get("report") or Report(None, 0, {})
+        values = last.values | {"timestep": self._instance.timestep, FAILED: str(error)}
+        blocks = dict(zip(_LOOKED_AT, _without_atoms(last), strict=True))
+        blocks |= {name: seen[name] for name in SEEN if name in seen}
+        pieces = self._pieces + self._instance.files.take_pieces()
+        return blocks | {"report": structs.replace(last, values=values), PIECES: pieces}
 
     def _take(
         self, live: _Live, step: int, pieces: list[Piece], wants_state: bool
@@ -313,7 +322,9 @@ class Stepper:
         return blocks
 
     def state(self) -> dict[str, Any]:
-        """The blocks `pages` and `state`, between two steps."""
+        """The blocks `pages` and `state`, between two steps. A script that has failed has none."""
+        if self._has_failed:
+            return {}
         live = _live(self._instance, self._cursor, self._replica)
         return _Bookmark(live, self._replica).blocks(self._ahead)
 

@@ -6,9 +6,9 @@ import os
 import shutil
 import socket
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 from msgspec import Struct
 
@@ -123,18 +123,26 @@ class RankProcess(Rank):
 
     def run(self, program: Program, wiring: dict[str, str]) -> None:
         """Never returns. Its MPI library keeps its links until the launcher ends the process."""
-        gang, context.current, pid = program.simulate, context.Context(), os.getpid()
+        gang, context.current = program.simulate, context.Context()
         assert isinstance(gang, Gang)
         self._checks_mpi, self._may_replay = gang.mpi and self.count > 1, gang.replay
         self._steps_left = program.steps - self.first_step
-        last: FromRank | None = None
-        try:
+
+        def main() -> None:
             if gang.mpi:
                 if mpi.in_use():
                     raise ProgramError(_TOO_EARLY)
                 mpi.set_up(mpi.settings(self._hosts, self._hosts[self._node]) | wiring)
                 self._join_pmix(mpi.pmix_for())
             gang.main(self)
+
+        self.finish(main)
+
+    def finish(self, rest: Callable[[], object]) -> NoReturn:
+        pid = os.getpid()
+        last: FromRank | None = None
+        try:
+            rest()
         except executable.Died as death:
             last = death_of(self.number, *death.args)
         except BaseException as error:

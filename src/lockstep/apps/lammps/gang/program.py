@@ -3,18 +3,21 @@
 import dataclasses
 import functools
 import itertools
+import re
 from collections.abc import Callable, Sequence
 from typing import Any
 
 import lockstep
-from lockstep.apps.lammps import stepping, whole_state
-from lockstep.apps.lammps.gang import pieces, rank
+from lockstep.apps.lammps import stepping
+from lockstep.apps.lammps.gang import rank, teams
 from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.single_partition import Solo
 from lockstep.apps.lammps.stepping import PIECES, Replica
 
 RANKS = "ranks of a replica"
 """In the identity of a gang's run."""
+
+_BY_THE_CLOCK = re.compile(r"\bweight\s+time\b")  # Of `balance`, so no replay would be exact.
 
 Analyse = Callable[[lockstep.AnalysisStep, Solo, int], None]
 """Declares the analysis of the replica with that number."""
@@ -32,32 +35,25 @@ def as_gang(
 
     def analyse(step: lockstep.AnalysisStep) -> None:
         members = rank.members_of(step.partition, step.partitions, len(replicas))
-        names = [name for name in step.names if name not in (PIECES, whole_state.BLOCK)]
-        step.send("piece", {name: step.snapshot(name) for name in names}, members[0])
-        step.send("files", step.snapshot(PIECES), members[0])
-        solo, number = Solo(step), step.partition // each
-        if step.partition != members[0]:
-            return solo.abstain()
-        found, files = ([step.receive(key, m) for m in members] for key in ("piece", "files"))
-        backlog, outputs = publish_files(number, step.number, step.carried("backlog"), files)
+        team, number = teams.team_of(step, members), step.partition // each
+        files = team.gather(step.snapshot(PIECES))
+        outputs: Any = {}
+        backlog: Any = []
+        if not team.partition:
+            backlog, outputs = publish_files(number, step.number, step.carried("backlog"), files)
         step.carry("backlog", backlog)
-        solo.add_to_snapshot(
-            {name: join(found, name) for name in names} | {"outputs": outputs, "backlog": backlog}
-        )
-        return analyse_replica(step, solo, number)
+        team.add_to_snapshot({"outputs": outputs, "backlog": backlog})
+        analyse_replica(step, team, number)
 
+    scripts = (lines for each in replicas for lines in each.survey.names.scripts.values())
+    is_exact = not any(_BY_THE_CLOCK.search(line.text) for line in itertools.chain(*scripts))
     return dataclasses.replace(
         program,
-        simulate=lockstep.Gang(functools.partial(rank.main, replicas=replicas)),
+        simulate=lockstep.Gang(functools.partial(rank.main, replicas=replicas), replay=is_exact),
         analyse=analyse,
         partitions=each * len(replicas),
         identity={**program.identity, RANKS: str(each)},
     )
-
-
-@lockstep.task
-def join(found: list[dict[str, Any]], name: str) -> Any:
-    return pieces.Joined(found)[name]
 
 
 def _without_echoes(of_ranks: list[list[Piece]]) -> list[Piece]:

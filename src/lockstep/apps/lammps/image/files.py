@@ -89,8 +89,6 @@ class Files:
         self._elsewhere: set[str] = set()  # Those that they have told.
         self._has_news = False
         self.misread: str | None = None  # One of those that this rank has tried to read.
-        self.on_binary: Callable[[bool], None] | None = None
-        """Hears when LAMMPS opens a binary file to write it, and when it closes that."""
 
     def open(self, name: str, mode: str, program: str | None = None) -> int:
         free = (self._base + STREAM_BYTES * slot for slot in range(STREAMS_MAX))
@@ -111,8 +109,6 @@ class Files:
                 Path(local).parent.mkdir(parents=True, exist_ok=True)
                 shutil.copyfile(self._inputs[plain_name(name)], local)
                 self._taken[local] = Path(local).stat().st_size
-        if self.on_binary and mode == "wb":
-            self.on_binary(True)
         return self._open_at(address, Stream(name, mode, program), mode)
 
     def open_pipe(self, command: str, mode: str) -> int:
@@ -195,8 +191,6 @@ class Files:
         if stream is None:  # It is from `tmpfile`, or LAMMPS closes it for the second time.
             is_ours = 0 <= address - self._base < STREAM_BYTES * STREAMS_MAX
             return -1 if is_ours else int(libc.fclose(handle))
-        if self.on_binary and stream.mode == "wb":
-            self.on_binary(False)
         self._note_misreading(address, stream)
         failed = libc.fflush(handle) if stream.writes else 0
         libc.setvbuf(handle, None, _UNBUFFERED, 0)  # Frees its buffer.

@@ -28,15 +28,15 @@ class Recipe(Struct):
 
 
 class Handles:
-    def __init__(self, mpi: Mpi, native: ctypes.CDLL, world: int, none: int) -> None:
+    def __init__(self, mpi: Mpi, world: int, none: int) -> None:
         """`none` is what LAMMPS takes for MPI_COMM_NULL."""
         self._mpi, self._none, self._serial = mpi, none, 0
         self._recipes: dict[int, Recipe] = {}  # By their slots.
         self._made = (c_size_t * _SLOTS)(world)
-        self._real = CFUNCTYPE(c_size_t, c_size_t)(("real_handle", native))
-        c_size_t.in_dll(native, "made_handles").value = ctypes.addressof(self._made)
-        c_size_t.in_dll(native, "first_made").value = WORLD
-        c_size_t.in_dll(native, "made_count").value = _SLOTS
+        self._real = CFUNCTYPE(c_size_t, c_size_t)(("real_handle", mpi.native))
+        mpi.variable("made_handles").value = ctypes.addressof(self._made)
+        mpi.variable("first_made").value = WORLD
+        mpi.variable("made_count").value = _SLOTS
 
     def callbacks(self) -> dict[str, Any]:
         """C functions that take the place of MPI's."""
@@ -92,6 +92,7 @@ class Handles:
         return WORLD + slot
 
     def _derive(self, name: str, parent: int, *rest: Any) -> int:
+        self._mpi.call("Barrier", parent, heeds_alarm=True)  # The next call cannot.
         made = self._mpi.get(name, self._real(parent), *rest[:-1])
         rest[-1][0] = (
             self._none if made == self._mpi.no_communicator else self._stand_in(made, "Comm")

@@ -65,6 +65,7 @@ _METHODS = {
     "6Modify15setup_pre_forceEi": "pre_force",
     "6Finish3endEi": "finish",
     "6Thermo6headerEv": "thermo_header",
+    f"12WriteRestart5writeERK{_STRING}": "write_restart",
     f"5Input3oneERK{_STRING}": "command",
     **{
         f"{len(style)}{style.title()}{method}": f"{style}_{name}"
@@ -72,7 +73,9 @@ _METHODS = {
         for method, name in (("5setupEi", "setup"), ("3runEi", "run"), ("7cleanupEv", "cleanup"))
     },
 }
-_ORDERED = {
+_REPLACED_IN_RANKS = {"MPI_Wait": "wait", "MPI_Sendrecv": "send_and_receive"}
+_WRAPPED_IN_RANKS = {
+    "MPI_Waitall": "wait_all",
     "MPI_Waitany": "wait_any",
     "_ZN9LAMMPS_NS9Irregular11create_atomEiPiS1_i": "plan_atoms",
     "_ZN9LAMMPS_NS9Irregular11create_dataEiPii": "plan_data",
@@ -172,11 +175,10 @@ class Hooked:
         if not self.has_mpi:
             return
         self.lammps_mpi_init()
-        mpi = Mpi(self._original)
+        mpi = Mpi(self._original, self.native)
         world = mpi.communicator_of(members)
-        ranks.join(mpi, world)
         none = self._stand_ins.get("ompi_mpi_comm_null", mpi.no_communicator)
-        self.handles = Handles(mpi, self.native, world, none)
+        self.handles = Handles(mpi, world, none)
         for name in self._lammps.imports():
             if name.startswith("MPI_") and hasattr(self.native, f"hook_{name}"):
                 self._lammps.redirect(name, address_of(self._original[name]))
@@ -186,10 +188,11 @@ class Hooked:
         }
         for name, callback in self._rank_callbacks.items():
             self._lammps.redirect(name, address_of(callback))
-        c_void_p.in_dll(self.native, "no_request").value = mpi.no_request
-        c_void_p.in_dll(self.native, "real_MPI_Wait").value = address_of(self._original.MPI_Wait)
-        for name, hook in _ORDERED.items():
+        for name, hook in _WRAPPED_IN_RANKS.items():
             self._wrap(self._lammps, name, hook)
+        for name, hook in _REPLACED_IN_RANKS.items():
+            self._lammps.redirect(name, address_of(self.native[f"hook_{hook}"]))
+        ranks.join(mpi, world)
 
     def _refusing(self, name: str, failure: int) -> Any:
         def refuse() -> int:

@@ -21,7 +21,7 @@ from lockstep import ProgramError
 from lockstep.apps.lammps import library
 from lockstep.apps.lammps.image import handles, hooks, ranks, running
 from lockstep.apps.lammps.image.files import LAB, Files, ReadLater, SavedFiles
-from lockstep.apps.lammps.image.relocated import words_at
+from lockstep.apps.lammps.image.relocated import address_of, words_at
 
 _PAGE_BYTES = 4096
 _PRESENT_OR_SWAPPED = np.uint64(62)  # The two highest bits of an entry of /proc/self/pagemap.
@@ -205,6 +205,17 @@ class Instance:
                 update.whichflag = 1
             yield
 
+    @contextlib.contextmanager
+    def around_restarts(self, hear: Callable[[bool], None]) -> Iterator[None]:
+        """Meanwhile every rank hears False before LAMMPS writes a restart file, and True after."""
+        slot = ctypes.c_void_p.in_dll(self._hooked.native, "around_restart")
+        slot.value = address_of(callback := ctypes.CFUNCTYPE(None, ctypes.c_bool)(hear))
+        try:
+            yield
+        finally:
+            slot.value = None
+            del callback
+
     def expand(self, text: str, amid: running.Span | None = None) -> str:
         """Substitutes variables, as if the run `amid` were still going on."""
         with self.as_if_running(amid):
@@ -291,6 +302,11 @@ class Instance:
         self.lammps = _interface()(ptr=capsule)
 
 
+def gist(message: str) -> str:
+    """Of an error of LAMMPS."""
+    return " ".join(message.partition("Last input line")[0].split())
+
+
 def _pages_in_use(heap: NDArray[np.int64]) -> NDArray[np.int64]:
     """Most of the heap may never have been touched, and reading that would take seconds."""
     scale = mmap.PAGESIZE // _PAGE_BYTES
@@ -310,8 +326,11 @@ def _interface() -> Any:
     """LAMMPS's Python class, on the relocated library in place of the one that it loads."""
     module, lib = library.load(), property(lambda _: hooks.hooked(), lambda *_: None)
 
-    def last_error(lammps: Any) -> BaseException:
+    def last_error(lammps: Any) -> Any:
         error = module.lammps._lammps_exception.fget(lammps)
-        return ranks.Aborted(error.message) if type(error) is module.MPIAbortException else error
+        if type(error) is not module.MPIAbortException:
+            return error
+        ranks.fail(gist(error.message))
+        return Exception(error.message)
 
     return type("lammps", (module.lammps,), {"lib": lib, "_lammps_exception": property(last_error)})

@@ -26,37 +26,79 @@ static uintptr_t real(uintptr_t handle) {
 
 uintptr_t real_handle(uintptr_t handle) { return real(handle); }
 
-// There are at most twelve arguments, and `h` marks the handles among them.
+// A rank waits for each request together with the alarm, by which another says that it has failed.
+// From then on, alarm.py does the waiting.
+
+uintptr_t no_request, no_status, alarm_request;
+int (*real_wait_any)(int, void *, int *, void *), (*real_wait_all)(int, void *, void *);
+int (*wait_after_alarm)(void *, void *);
+
+int hook_wait(void *request, void *status) {
+    uintptr_t both[2];
+    int index;
+    if (read_handle(request) == no_request) return real_wait_any(1, request, &index, status);
+    if (alarm_request == no_request) return wait_after_alarm(request, status);
+    memcpy(both, request, handle_bytes);
+    memcpy((char *)both + handle_bytes, &alarm_request, handle_bytes);
+    int error = real_wait_any(2, both, &index, status);
+    if (index == 1) return alarm_request = no_request, wait_after_alarm(request, status);
+    return memcpy(request, both, handle_bytes), error;
+}
+
+int hook_wait_all(int count, char *requests, void *statuses) {
+    if ((uintptr_t)statuses != no_status) return real_wait_all(count, requests, statuses);
+    for (int at = 0; at < count; at++) hook_wait(requests + at * handle_bytes, statuses);
+    return 0;
+}
+
+// There are at most twelve arguments, of which `h` marks the handles and `s` a status. Where
+// `begin_MPI_...` is set, it is the function's twin that returns a request in place of waiting.
+
 #define TWELVE(F) F(0), F(1), F(2), F(3), F(4), F(5), F(6), F(7), F(8), F(9), F(10), F(11)
 #define WORD(i) uintptr_t a##i
 #define REAL(i) (kinds[i] == 'h' ? real(a##i) : a##i)
-#define MPI(name, signature)                     \
-    int (*real_MPI_##name)(TWELVE(WORD));        \
-    int hook_MPI_##name(TWELVE(WORD)) {          \
-        static const char kinds[12] = signature; \
-        return real_MPI_##name(TWELVE(REAL));    \
+#define GIVEN(i) given[i]
+typedef int Function(TWELVE(WORD));
+
+static int begin_and_wait(Function *begin, uintptr_t *given, const char *kinds) {
+    size_t last = strcspn(kinds, "s");
+    uintptr_t request, status = kinds[last] ? given[last] : no_status;
+    given[last] = (uintptr_t)&request;
+    return begin(TWELVE(GIVEN)) ?: hook_wait(&request, (void *)status);
+}
+
+#define MPI(name, signature)                                                         \
+    Function *real_MPI_##name, *begin_MPI_##name;                                    \
+    int hook_MPI_##name(TWELVE(WORD)) {                                              \
+        static const char kinds[13] = signature;                                     \
+        if (!begin_MPI_##name) return real_MPI_##name(TWELVE(REAL));                 \
+        return begin_and_wait(begin_MPI_##name, (uintptr_t[]){TWELVE(REAL)}, kinds); \
     }
 
-MPI(Abort, "h") MPI(Allgather, "..h..hh") MPI(Allgatherv, "..h...hh") MPI(Allreduce, "...hhh")
+MPI(Abort, "h.") MPI(Allgather, "..h..hh") MPI(Allgatherv, "..h...hh") MPI(Allreduce, "...hhh")
 MPI(Alltoall, "..h..hh") MPI(Alltoallv, "...h...hh") MPI(Barrier, "h") MPI(Bcast, "..h.h")
-MPI(Cart_create, "h") MPI(Comm_c2f, "h") MPI(Comm_group, "h") MPI(Comm_rank, "h")
-MPI(Comm_size, "h") MPI(Gather, "..h..h.h") MPI(Gatherv, "..h...h.h") MPI(Get_count, ".h")
-MPI(Iprobe, "..h") MPI(Irecv, "..h..h") MPI(Isend, "..h..h") MPI(Probe, "..h") MPI(Recv, "..h..h")
-MPI(Reduce, "...hh.h") MPI(Reduce_scatter, "...hhh") MPI(Rsend, "..h..h") MPI(Scan, "...hhh")
-MPI(Scatter, "..h..h.h") MPI(Scatterv, "...h..h.h") MPI(Send, "..h..h")
-MPI(Sendrecv, "..h....h..h") MPI(Type_contiguous, ".h") MPI(Type_create_resized, "h")
-MPI(Type_create_subarray, ".....h") MPI(Type_size, "h")
+MPI(Cart_create, "h.....") MPI(Comm_c2f, "h") MPI(Comm_group, "h.") MPI(Comm_rank, "h.")
+MPI(Comm_size, "h.") MPI(Gather, "..h..h.h") MPI(Gatherv, "..h...h.h") MPI(Get_count, ".h.")
+MPI(Iprobe, "..h.s") MPI(Irecv, "..h..h.") MPI(Isend, "..h..h.") MPI(Probe, "..hs")
+MPI(Recv, "..h..hs") MPI(Reduce, "...hh.h") MPI(Reduce_scatter, "...hhh") MPI(Rsend, "..h..h")
+MPI(Scan, "...hhh") MPI(Scatter, "..h..h.h") MPI(Scatterv, "...h..h.h") MPI(Send, "..h..h")
+MPI(Sendrecv, "..h....h..hs") MPI(Type_contiguous, ".h.") MPI(Type_create_resized, "h...")
+MPI(Type_create_subarray, ".....h.") MPI(Type_size, "h.")
+
+int hook_send_and_receive(TWELVE(WORD)) {
+    uintptr_t request;
+    hook_MPI_Irecv(a5, a6, a7, a8, a9, a10, (uintptr_t)&request, 0, 0, 0, 0, 0);
+    hook_MPI_Send(a0, a1, a2, a3, a4, a10, 0, 0, 0, 0, 0, 0);
+    return hook_wait(&request, (void *)a11);
+}
 
 // LAMMPS adds up and stores what other ranks send in the order of its arrival. A replay needs one
 // order, so requests complete by their index, and `Irregular` always sorts its senders.
 
-uintptr_t no_request;
-int (*real_MPI_Wait)(void *, void *), (*real_wait_any)(int, char *, int *, void *);
-
 int hook_wait_any(int count, char *requests, int *index, void *status) {
     for (*index = 0; *index < count; ++*index) {
         char *request = requests + *index * handle_bytes;
-        if (read_handle(request) != no_request) return real_MPI_Wait(request, status);
+        if (read_handle(request) != no_request) return hook_wait(request, status);
     }
     return real_wait_any(count, requests, index, status);
 }

@@ -19,13 +19,18 @@ _CONSTANTS = {  # Open MPI's symbol for each, and MPICH's number.
     "ompi_mpi_int64_t": 0x4C00083A,
     "ompi_mpi_op_sum": 0x58000003,
 }
+_BLOCKING = (
+    *("Allgather", "Allgatherv", "Allreduce", "Alltoall", "Alltoallv", "Barrier", "Bcast"),
+    *("Gather", "Gatherv", "Recv", "Reduce", "Reduce_scatter", "Rsend", "Scan", "Scatter"),
+    *("Scatterv", "Send"),
+)
 
 
 class Mpi:
     """Handles are plain numbers here, whether the library takes them as `int` or as pointers."""
 
-    def __init__(self, lammps: ctypes.CDLL) -> None:
-        self._library = lammps
+    def __init__(self, lammps: ctypes.CDLL, native: ctypes.CDLL) -> None:
+        self._library, self.native = lammps, native
         self.handle: Any = c_size_t
         if hasattr(lammps, "ompi_mpi_comm_world"):
             values = [address_of(lammps[name]) for name in _CONSTANTS]
@@ -34,11 +39,25 @@ class Mpi:
         else:
             raise ProgramError("this LAMMPS has neither Open MPI nor an MPI that is like MPICH")
         self.world, self.no_communicator, self.no_request, self.byte, self.int64, self.sum = values
+        self.no_status, self.any_source = (0, -1) if self.handle is c_size_t else (1, -2)
+        self.variable("no_request").value = self.no_request
+        self.variable("no_status").value = self.no_status
 
-    def call(self, name: str, *arguments: Any) -> None:
+    def variable(self, name: str) -> c_size_t:
+        """One of mpi.c."""
+        return c_size_t.in_dll(self.native, name)
+
+    def never_block(self) -> None:
+        """From now on mpi.c begins each call that would block, and does the waiting itself."""
+        for name in _BLOCKING:
+            twin = self._library[f"MPI_I{name.lower()}"]
+            self.variable(f"begin_MPI_{name}").value = address_of(twin)
+
+    def call(self, name: str, *arguments: Any, heeds_alarm: bool = False) -> None:
         """Takes numbers, arrays and ctypes's pointers. MPI ends the process at an error."""
         plain = (each.ctypes.data if isinstance(each, np.ndarray) else each for each in arguments)
-        function = getattr(self._library, f"MPI_{name}")
+        library, prefix = (self.native, "hook_") if heeds_alarm else (self._library, "")
+        function = getattr(library, f"{prefix}MPI_{name}")
         function(*(c_size_t(each) if isinstance(each, int) else each for each in plain))
 
     def get(self, name: str, *arguments: Any, kind: Any = None) -> int:

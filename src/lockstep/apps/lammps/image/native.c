@@ -312,6 +312,16 @@ int hook_min_freedoms(void *self) { return heap->box_freedoms = real_min_freedom
 void hook_min_setup(void *self, int flag) { if (sets_up()) real_min_setup(self, flag); }
 void hook_min_cleanup(void *self) { if (cleans_up()) real_min_cleanup(self); }
 
+// A restart file holds the atoms' groups, among which newcomers.py keeps a mark of its own.
+
+void (*real_write_restart)(void *, void *), (*around_restart)(int has_written);
+
+void hook_write_restart(void *self, void *name) {
+    if (around_restart) around_restart(0);
+    real_write_restart(self, name);
+    if (around_restart) around_restart(1);
+}
+
 // Between the parts of `run ... every`, LAMMPS counts as running. Its library takes no command
 // in that state, so the flag is raised only once the command has been accepted.
 

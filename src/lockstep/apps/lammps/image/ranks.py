@@ -5,35 +5,42 @@ Every rank makes the same calls of this module in the same order.
 
 import ctypes
 import pickle
-from typing import Any, NamedTuple, TypeVar
+from collections.abc import Callable
+from typing import Any, NamedTuple, NoReturn, TypeVar
 
 import numpy as np
 
 from lockstep import ProgramError
+from lockstep.apps.lammps.image.alarm import Alarm
 from lockstep.apps.lammps.image.mpi import Mpi
 
 Value = TypeVar("Value")
 _MESSAGE_BYTES = 1 << 30  # MPI counts in `int`.
 
 
-class Aborted(BaseException):
-    """An error of this rank alone. The others wait in MPI, so nothing may catch it and go on."""
-
-
 class _Joined(NamedTuple):
     mpi: Mpi
-    world: int
     number: int
     size: int
+    world: int
+    spare: int  # A communicator on which no call is ever left unfinished.
+    alarm: Alarm
 
 
 _joined: _Joined | None = None
+
+when_torn: Callable[[str], NoReturn]
+"""Takes over on every rank after an error of only some, whose message it gets. LAMMPS is then
+amid a call of MPI, whose buffers lie on the stack, and so must never go on or unwind."""
+blame: list[str] = []
+"""What is being executed, for that message. The last one counts."""
 
 
 def join(mpi: Mpi, world: int) -> None:
     global _joined
     number, size = (mpi.get(name, world, kind=ctypes.c_int) for name in ("Comm_rank", "Comm_size"))
-    _joined = _Joined(mpi, mpi.get("Comm_dup", world), number, size)
+    own, spare = (mpi.get("Comm_dup", world) for _ in range(2))
+    _joined = _Joined(mpi, number, size, own, spare, Alarm(mpi, world, number, size, fail))
 
 
 def number() -> int:
@@ -44,9 +51,23 @@ def count() -> int:
     return _joined.size if _joined else 1
 
 
-def own_error(message: str) -> BaseException:
-    """For what other ranks may not have met."""
-    return Aborted(message) if count() > 1 else ProgramError(message)
+def fail(message: str = "") -> None:
+    """For an error that other ranks may not have met. It returns only if all have met the same."""
+    global _joined
+    if not _joined:
+        return
+    (before := _joined).alarm.sound()
+    _joined = _joined._replace(world=_joined.spare)
+    told = broadcast([*dict.fromkeys(gather(message and "".join([*blame[-1:], message])))])
+    _joined.alarm.reset()
+    if len(told) > 1:
+        when_torn(next(filter(None, told)))
+    _joined = before
+
+
+def own_error(message: str) -> ProgramError:
+    fail(message)
+    return ProgramError(message)
 
 
 def total(own: int, of_gang: bool = False) -> int:
@@ -55,7 +76,9 @@ def total(own: int, of_gang: bool = False) -> int:
         return own
     mpi, numbers = _joined.mpi, np.array([own, 0], np.int64)
     among = mpi.world if of_gang else _joined.world
-    mpi.call("Allreduce", numbers, numbers[1:], 1, mpi.int64, mpi.sum, among)
+    mpi.call(
+        "Allreduce", numbers, numbers[1:], 1, mpi.int64, mpi.sum, among, heeds_alarm=not of_gang
+    )
     return int(numbers[1])
 
 
@@ -97,6 +120,16 @@ def _receive(name: str, *source: int, after: tuple[Any, ...] = ()) -> Any:
 
 def _move(array: Any, name: str, peer: tuple[int, ...], after: tuple[Any, ...] = ()) -> None:
     assert _joined is not None
+    mpi, world = _joined.mpi, _joined.world
     for start in range(0, array.nbytes, _MESSAGE_BYTES):
         part = array.view(np.uint8)[start : start + _MESSAGE_BYTES]
-        _joined.mpi.call(name, part, len(part), _joined.mpi.byte, *peer, _joined.world, *after)
+        mpi.call(
+            name,
+            part,
+            len(part),
+            mpi.byte,
+            *peer,
+            world,
+            *after,
+            heeds_alarm=world != _joined.spare,
+        )
