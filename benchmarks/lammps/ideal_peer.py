@@ -18,12 +18,14 @@ from pathlib import Path
 from typing import NamedTuple
 
 import click
+import numpy as np
 
 from benchmarks.lammps import on_ranks
 from lockstep.apps.lammps import library
 from lockstep.output.meter import read_timings
 
-_AGREEMENT = 1e-3  # Plain MPI adds up in another order, and chaos follows.
+_AGREEMENT = (1e-6, 0.05)
+"""Of the temperature after the first and the last step. Plain MPI adds up in another order."""
 _START_STEPS = 4  # With the replay by which a run proves itself.
 
 
@@ -93,11 +95,11 @@ def _write(job: Job, folder: Path, cores: int, steps: int) -> None:
         shutil.copy(path, folder)
 
 
-def _lammps(folder: Path, cpus: list[int]) -> tuple[float, float]:
-    """The seconds in its loop, and the last total energy."""
+def _lammps(folder: Path, cpus: list[int]) -> tuple[float, list[float]]:
+    """The seconds in its loop, and the temperature after each step."""
     on_ranks.mpiexec(folder, "in.job", len(cpus), "-bind-to", f"user:{','.join(map(str, cpus))}")
-    found = re.search(r"(\S+) *\nLoop time of (\S+)", (folder / "log.lammps").read_text())
-    return float(found[2]), float(found[1])
+    found = re.search(r"(?s)TotEng\s+(.*)\nLoop time of (\S+)", (folder / "log.lammps").read_text())
+    return float(found[2]), [*map(float, re.findall(r"\n +\d+ +(\S+)", found[1]))]
 
 
 def _lockstep(folder: Path, shape: tuple[int, int], out: Path) -> bytes:
@@ -120,11 +122,12 @@ def main(jobs: tuple[str, ...], shape: tuple[int, int], repeats: int, steps: int
         with tempfile.TemporaryDirectory(prefix="lockstep-gang-") as scratch:
             _write(JOBS[name], folder := Path(scratch), len(cpus), steps)
             for out in (folder / f"out-{repeat}" for repeat in range(repeats)):
-                peer_s, energy = _lammps(folder, cpus)
+                peer_s, theirs = _lammps(folder, cpus)
                 outputs.add(lines := _lockstep(folder, shape, out))
-                last = json.loads(lines.splitlines()[-1])["TotEng"]
-                if abs(last / energy - 1) > _AGREEMENT or len(outputs) > 1:
-                    raise click.ClickException(f"{name} ends with {last}, and LAMMPS with {energy}")
+                own = [json.loads(each)["Temp"] for each in lines.splitlines()]
+                errors = abs(np.divide(own, theirs) - 1)[[0, -1]]
+                if any(errors > _AGREEMENT) or len(outputs) > 1:
+                    raise click.ClickException(f"{name} has {own}, and LAMMPS {theirs}")
                 ours = json.loads((out / "summary.json").read_text())
                 ideal_s = peer_s + ours["spent"]["analysis"] / len(cpus)
                 visible_s = [each.visible_s for each in read_timings(out)][_START_STEPS - 1 : -1]

@@ -17,7 +17,7 @@ from unittest import mock
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import build, library
+from lockstep.apps.lammps import build, failures, library
 from lockstep.client import inline_gang
 from lockstep.protocol import gang, work
 from lockstep.protocol.layout import pack_indices
@@ -58,14 +58,17 @@ def unbroken(script: Path, ranks: int, seconds: float = 300) -> differential.Out
         return differential.Outcome({}, differential.written_in(folder))
 
 
-def results(program: lockstep.Program, restarts: int = 4) -> Iterator[dict[str, Any]]:
-    with mock.patch.object(inline_gang, "snapshots", lambda *given: _snapshots(*given, restarts)):
-        yield from lockstep.run_inline(program)
-
-
 def run(script: Path, ranks: int, restarts: int = 4, **settings: Any) -> list[dict[str, Any]]:
+    """Also those of a run that fails. No LAMMPS may have run in this process, for ranks fork."""
     table = {"input": str(script), "ranks": ranks, "analysis": {"frame_every": 0}} | settings
-    return list(results(build(table), restarts))
+    results: list[dict[str, Any]] = []
+    with mock.patch.object(inline_gang, "snapshots", lambda *given: _snapshots(*given, restarts)):
+        try:
+            results += lockstep.run_inline(build(table))
+        except lockstep.LockstepError:
+            if not (results and failures.RUN_FAILED in results[-1]):
+                raise
+    return results
 
 
 def _snapshots(program: lockstep.Program, board: Any, restarts: int) -> Iterator[dict[int, Any]]:

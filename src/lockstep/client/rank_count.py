@@ -36,10 +36,11 @@ class Offer(NamedTuple):
 offer = Offer()
 
 
-def rank_count(at_most: int | None = None) -> int:
+def rank_count(at_most: int | None = None, *, inline: int | None = None) -> int:
     """For a gang's `partitions`: one rank for each of the run's cores. Call it while loading.
 
     The count is recorded, so the nodes get the same, and so does a resume on other cores.
+    It is `inline`, or else this machine's cores, where no cluster is known, as in an inline run.
     """
     from lockstep.bundle.loading import earlier_identity  # It imports NumPy.
 
@@ -47,5 +48,5 @@ def rank_count(at_most: int | None = None) -> int:
         raise ProgramError(f"a gang needs at least one rank, not {at_most}")
     if recorded := earlier_identity().get(RANKS):
         return int(recorded)
-    ranks = offer.ranks or len(usable_cpus())
+    ranks = offer.ranks or inline or len(usable_cpus())
     return ranks if offer.is_final else min(ranks, int(at_most or ranks))

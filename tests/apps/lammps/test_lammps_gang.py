@@ -1,16 +1,17 @@
 """Scripts on several ranks, which are killed after every step: against mpiexec, and one process."""
 
+import multiprocessing
 import re
+from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 import pytest
 
 import lockstep
 from benchmarks.lammps import differential, on_ranks
-from lockstep.apps.lammps import build
 from tests.apps.lammps import comparing, random_molecules
 from tests.apps.lammps import test_lammps_files_and_loops as files_and_loops
-from tests.apps.lammps.test_lammps_failures import ESCAPE, GAS, until_failure
+from tests.apps.lammps.test_lammps_failures import ESCAPE, GAS
 from tests.apps.lammps.test_lammps_on_one_node import CLUSTER, command
 
 pytest.importorskip("lammps")
@@ -24,35 +25,51 @@ SLAB = (
     "pair_style lj/cut 2.5; pair_coeff * * 1 1; variable u atom sin(7*x+3*y+z); "
     "velocity all set v_u 0 v_u units box; compute k all ke/atom; fix 1 all nve; thermo 7"
 )
+CHANGES = (
+    "region top block INF INF INF INF 4.2 9; delete_atoms region top; set atom * image 1 0 0; "
+    "displace_atoms all move 0 0 $(2*v_s); region high block 2 3 1 3 11 13; "
+    "fix 2 all deposit 2 1 6 1 region high near 1 vz -1 -1"
+)
+DIVIDES = "variable f atom 0/(1-(step=={})*(z>14)); fix 2 all addforce v_f 0 0"
 ANALYSIS = {"width": 64, "height": 48, "msd": True, "colour": "c_k", "structures": True}
+
+
+@pytest.fixture(scope="module")
+def apart():
+    """Calls a function in a process whose MPI no earlier test has started."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        yield lambda *given, **named: pool.submit(*given, **named).result()
+
+
+@pytest.fixture
+def run(apart, tmp_path):
+    def run(script, ranks, **keys):
+        (path := tmp_path / "in.test").write_text(script.replace("; ", "\n"))
+        return apart(on_ranks.run, path, ranks, timesteps_per_step=10, **keys)
+
+    return run
 
 
 @pytest.mark.parametrize(
     "name",
     ["handles of MPI", "restarts in parts", "a table", "deleted and copied", "halt at 22, soft"],
 )
-def test_files_and_loops_are_those_of_mpiexec(name, write):
+def test_files_and_loops_are_those_of_mpiexec(name, write, apart):
     path = write(f"{files_and_loops.COUNT}; {SCRIPTS[name]}")
-    found = differential.joined(on_ranks.run(path, 2, timesteps_per_step=10))
-    assert differential.differences(on_ranks.unbroken(path, 2), found, 1e-11) == []
+    found = differential.joined(apart(on_ranks.run, path, 2, timesteps_per_step=10))
+    assert differential.differences(on_ranks.unbroken(path, 2, 60), found, 1e-11) == []
 
 
 @pytest.mark.parametrize("seed", [0, 1])
-def test_charged_molecules_in_a_tilted_box_have_the_bytes_of_mpiexec(seed, tmp_path):
-    assert random_molecules.differences(seed, tmp_path) == []
+def test_charged_molecules_in_a_tilted_box_have_the_bytes_of_mpiexec(seed, tmp_path, apart):
+    assert apart(random_molecules.differences, seed, tmp_path) == []
 
 
 @pytest.mark.parametrize("variables", [{"s": 1}, {"s": [1, 2]}])
-def test_the_analysis_is_that_of_one_process(variables, tmp_path):
-    changes = (
-        "region top block INF INF INF INF 4.2 9; delete_atoms region top; set atom * image 1 0 0"
-    )
-    script = f"{SLAB}; run 15; {changes}; displace_atoms all move 0 0 $(4*v_s); run 15"
-    (tmp_path / "in.test").write_text(script.replace("; ", "\n"))
-    table = {"input": str(tmp_path / "in.test"), "timesteps_per_step": 10}
-    table |= {"variables": variables, "analysis": ANALYSIS}
-    alone = [*lockstep.run_inline(build(table | {"threads": 1}))]
-    together = [*on_ranks.results(build(table | {"ranks": 3}))]
+def test_the_analysis_is_that_of_one_process(variables, run, machines, tmp_path):
+    keys = {"variables": variables, "analysis": ANALYSIS}
+    together = run(f"processors 1 1 7; {SLAB}; run 15; {CHANGES}; run 15", 3, **keys)
+    alone = machines.run(tmp_path / "in.test", timesteps_per_step=10, threads=1, **keys)
     for expected, found in zip(alone, together, strict=True):
         assert found.keys() == expected.keys()
         for name, value in expected.items():
@@ -60,36 +77,27 @@ def test_the_analysis_is_that_of_one_process(variables, tmp_path):
                 assert found[name] == pytest.approx(value, rel=1e-9), name
 
 
-def test_an_error_of_all_ranks_publishes_what_was_written(tmp_path):
-    program = comparing.load(tmp_path, f"{GAS.format(5)}; {ESCAPE}; fix 1 all nve; run 50", ranks=2)
-    assert until_failure(program, r"line 14 \(run 50\): ERROR: Lost") == ([*range(0, 13, 2)],) * 2
+@pytest.mark.parametrize(
+    ("mishap", "words", "last"),
+    [(ESCAPE, "ERROR: Lost atoms", 12), (DIVIDES.format(15), "ERROR on proc 2: Divide by 0", 14)],
+)
+def test_an_error_of_any_rank_publishes_its_line_and_the_files(mishap, words, last, run):
+    results = run(f"{GAS.format(5)}; {mishap}; fix 1 all nve; run 50", 3)
+    assert re.search(rf"line 1\d \(run 50\): {words}", results[-1]["run_failed"])
+    frames = re.findall(rb"TIMESTEP\n(\d+)", differential.joined(results).files["one.dump"])
+    assert [*map(int, frames)] == [*range(0, last + 1, 2)]
 
 
-def test_an_error_of_one_rank_does_so_too(tmp_path):
-    """The others wait in MPI, and rank 0 has the files."""
-    fails = "variable f atom 0/(1-(step==15)*(x>12)*(y>12)*(z>12)); fix 2 all addforce v_f 0 0"
-    program = comparing.load(tmp_path, f"{GAS.format(5)}; {fails}; fix 1 all nve; run 50", ranks=3)
-    words = r"line 15 \(run 50\): ERROR on proc 2: Divide by 0"
-    assert until_failure(program, words) == ([*range(0, 15, 2)],) * 2
-
-
-def test_an_error_of_one_rank_leaves_the_other_replica_running(tmp_path):
-    fails = "variable f atom 0/(1-(step==$t)*(z>12)); fix 2 all addforce v_f 0 0"
-    script, results = f"{GAS.format(5)}; {fails}; fix 1 all nve; run 50", []
-    program = comparing.load(tmp_path, script, ranks=2, **{"variables.t": [15, 99]})
-    with pytest.raises(lockstep.LockstepError, match=r"replica 0, t = 15: .* proc 1: Divide"):
-        results += on_ranks.results(program, restarts=2)
+def test_an_error_of_one_rank_leaves_the_other_replica_running(run):
+    script = f"{GAS.format(5)}; {DIVIDES.format('$t')}; fix 1 all nve; run 50"
+    results = run(script, 2, restarts=3, variables={"t": [15, 99]})
+    assert re.search("replica 0, t = 15: .* proc 1: Divide", results[-1]["run_failed"])
     assert [each["replica1.timestep"] for each in results] == [10, 20, 30, 40, 50]
 
 
-def test_a_column_that_fails_only_between_the_scripts_lines_is_no_error(write):
-    path = write("variable a equal 1/(step-20); thermo_style custom step v_a; thermo 7; run 35")
-    assert [each["Step"] for each in on_ranks.run(path, 3, timesteps_per_step=10)] == [
-        10,
-        14,
-        30,
-        35,
-    ]
+def test_a_column_that_fails_only_between_the_scripts_lines_is_no_error(run):
+    script = f"{SLAB}; variable a equal 1/(step-20); thermo_style custom step v_a; run 35"
+    assert [each["Step"] for each in run(script, 3, restarts=0)] == [10, 14, 30, 35]
 
 
 def test_a_gang_on_two_nodes_resumes_exports_and_joins_its_files(tmp_path):

@@ -394,6 +394,7 @@ STAYING = [  # A script's last lines, and the one that keeps it on one node.
     (HALF + "fix 3 half setforce 0 0 0\nfix 2 all langevin 1 1 1 1\n" + RUN, "fix 2 all lang"),
     ("compute t all temp/com\nfix 2 all nvt temp 1 1 1\nfix_modify 2 temp t\n" + RUN, "fix_m"),
     ("pair_modify tail yes\n" + RUN, "pair_modify tail"),
+    ("neigh_modify every 2\n" + RUN, "run"),
     ("neigh_modify exclude type 1 2\n" + RUN, "neigh_modify exclude"),
     ("compute m all msd\nthermo_style custom c_m[4]\n" + RUN, "thermo_style custom c_m"),
     ("variable a equal -temp^2\nthermo_style custom temp v_a\n" + RUN, "thermo_st"),

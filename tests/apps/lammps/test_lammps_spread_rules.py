@@ -308,11 +308,11 @@ def has_ended(process):
         "fix 1 all nve; fix 2 all deform 1 x erate 0.1; run 10",
         "neighbor 0.5 bin; fix 1 all npt temp 900 900 0.1 y 0 0 1 z 0 0 1; "
         "fix 2 all deform 1 x erate 0.4; run 61; fix 3 all balance 11 1 shift x 5 1; run 24",
-        "neigh_modify every 2 delay 8; neighbor 0.6 bin; fix 1 all nve; restart 25 a.restart "
+        "neighbor 0.6 bin; fix 1 all nve; restart 25 a.restart "
         "b.restart; fix 2 all deform 1 x vel -2 z trate 0.3 units box; run 60; variable c atom "
         "2*c_c; write_dump all custom end.dump id c_c; set group all vx v_c; run 7",
     ],
-    ids=["without a rebuild", "with several", "with delayed and forced ones"],
+    ids=["without a rebuild", "with several", "with forced ones"],
 )
 def test_centrosymmetry_at_a_face_under_tension_is_that_of_serial_lammps(script, tmp_path):
     dump = "dump d all custom 7 a.dump id c_c fx"

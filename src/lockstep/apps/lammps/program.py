@@ -1,4 +1,4 @@
-"""Makes a program of a run file. Unless its script is `spread`, each partition is a replica."""
+"""Makes a program of a run file. Its script is `spread`, runs as a `gang`, or is a task a step."""
 
 import dataclasses
 import hashlib
@@ -23,6 +23,7 @@ from lockstep.apps.lammps import (
     atoms,
     columns,
     failures,
+    image,
     inputs,
     jumps,
     newcomers,
@@ -35,7 +36,7 @@ from lockstep.apps.lammps import (
     upgrade,
 )
 from lockstep.apps.lammps.gang.pieces import GRID
-from lockstep.apps.lammps.gang.program import as_gang
+from lockstep.apps.lammps.gang.program import RANKS, as_gang
 from lockstep.apps.lammps.rehearsal import Request, Sample, Survey, survey_all
 from lockstep.apps.lammps.single_partition import Solo
 from lockstep.apps.lammps.stepping import Replica, Report
@@ -45,6 +46,9 @@ from lockstep.errors import Ended
 Value = str | int | float
 _BYTES_PER_ATOM = 80  # The analysis's arrays.
 _ATOMS_PER_THREAD = 500
+_ATOMS_PER_RANK, _ATOMS_OF_A_GANG_MIN = 250, 1000
+_PARTLY_SERIAL = ("fix gcmc", "fix widom", "fix sgcmc", "fix pimd", "fix pimd/nvt")
+"""With some of their options, LAMMPS refuses several ranks."""
 _SHOWN_LAST = (*stepping.SEEN, "sample", "last report")
 _OPEN_STEPS = 1_000_000
 """The most steps of a script whose length depends on its results. The run ends when it does."""
@@ -53,7 +57,7 @@ _MINIMISED_PER_STEP = 2_000_000
 _SKIPPED = ("the box is tilted", "the system has two dimensions")
 """Why a release before 0.8.0 did not analyse a step, nor note where its atoms began."""
 _WAS_SKIPPED = "follows a skipped analysis"
-_SPREAD = "change what the run's first line names, so that it runs across nodes"
+_MORE_RANKS = "start a new run with more `ranks`"
 _MORE_REPLICAS = "run more replicas at once, in [variables]"
 
 
@@ -75,7 +79,7 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
     settings = lockstep.read_settings(table, Settings)
     variables, earlier = _variables_of_replicas(settings), lockstep.earlier_identity()
     if earlier and not spread.is_spread(earlier):  # A run goes on where it began.
-        return _on_one_node(settings, variables, "")
+        return _on_lammps(settings, variables, "")
     try:
         return spread.build(_job(settings, variables))
     except spread.Obstacle as obstacle:
@@ -83,8 +87,8 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
             raise ProgramError(
                 f"this run is spread over nodes, and cannot go on: {obstacle}"
             ) from None
-        why = f"{settings.input} stays on one node: {obstacle}"
-    return _on_one_node(settings, variables, why)
+        why = str(obstacle)
+    return _on_lammps(settings, variables, why)
 
 
 def _job(settings: Settings, variables: list[dict[str, str]]) -> spread.Job:
@@ -105,14 +109,17 @@ def _job(settings: Settings, variables: list[dict[str, str]]) -> spread.Job:
     )
 
 
-def _on_one_node(
-    settings: Settings, variables: list[dict[str, str]], description: str
-) -> lockstep.Program:
+def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) -> lockstep.Program:
+    """`why` says for a new run what keeps md from doing its timesteps."""
     lockstep.input_file(settings.input)
     earlier = lockstep.earlier_identity()
     is_open = "open length" in earlier or not earlier  # A run of 0.4.0 keeps its steps.
     replicas = _replicas(settings, variables, is_open)
     surveys = [each.survey for each in replicas]
+    description = why and f"{settings.input} stays on one node: {why}"
+    if ranks := _ranks_of_each(settings, surveys):
+        replicas = [msgspec.structs.replace(each, threads=1) for each in replicas]
+        description = why and f"{settings.input} runs on {ranks} of LAMMPS's own MPI ranks: {why}"
     open_at = next(filter(None, (each.open_at for each in surveys if is_open)), None)
     cut = (e.survey.features.get("minimize") for e in replicas if e.minimised_per_step is not None)
     open_at = open_at or next(cut, None)
@@ -179,7 +186,7 @@ def _on_one_node(
         for name, block in blocks.items():
             step.save(name, block)
 
-    wider = _MORE_REPLICAS if len(replicas) > 1 else _SPREAD
+    wider = _MORE_REPLICAS if len(replicas) > 1 else _MORE_RANKS
 
     def analyse(step: lockstep.AnalysisStep, solo: Solo, replica: int) -> None:
         _analyse(step, solo, analyses[replica], replicas, replica)
@@ -210,7 +217,7 @@ def _on_one_node(
         },
         snapshot_bytes=sum(each.memory_bytes + each.atoms * _BYTES_PER_ATOM for each in surveys),
     )
-    return as_gang(program, replicas, settings.ranks, analyse) if settings.ranks else program
+    return as_gang(program, replicas, ranks, analyse) if ranks else program
 
 
 @lockstep.task
@@ -320,7 +327,7 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
             replay_may_differ=settings.replay_may_differ,
             survey=survey,
             timesteps_per_step=settings.timesteps_per_step,
-            threads=1 if settings.ranks else settings.threads or _useful_threads(survey),
+            threads=settings.threads or _useful_threads(survey),
             has_set_threads=settings.threads is not None,
             last_step=length - 1,
             may_stop_early=settings.steps is not None,
@@ -347,6 +354,21 @@ def _most_steps(survey: Survey, iterations_per_step: int, is_open: bool) -> int:
     if iterations_per_step:
         return survey.steps + min(survey.iterations // iterations_per_step + 1, _OPEN_STEPS)
     return max(survey.steps, 1)
+
+
+def _ranks_of_each(settings: Settings, surveys: list[Survey]) -> int:
+    """In a gang. It is 0 where each step of a replica is a task, which needs no MPI."""
+    if settings.ranks and settings.threads:
+        raise ProgramError("each of `ranks` has one thread: remove `threads`")
+    if settings.ranks and not image.has_mpi():
+        raise ProgramError("this LAMMPS was built without MPI: remove `ranks`")
+    if (earlier := lockstep.earlier_identity()) or settings.ranks:
+        return settings.ranks or int(earlier.get(RANKS, 0))
+    is_serial = not (image.has_mpi() and surveys[0].features.keys().isdisjoint(_PARTLY_SERIAL))
+    if settings.threads or len(surveys) > 1 or is_serial or surveys[0].atoms < _ATOMS_OF_A_GANG_MIN:
+        return 0
+    count = lockstep.rank_count(surveys[0].atoms // _ATOMS_PER_RANK, inline=1)
+    return count if count > 1 else 0
 
 
 def _useful_threads(survey: Survey) -> int:
@@ -392,7 +414,7 @@ def _analysis_of(survey: Survey, settings: Settings, replicas: int) -> Analysis:
     )
     if VIRIALS in analysis.needs:
         raise ProgramError(
-            f"{settings.input} stays on one node, where [analysis] has no stresses of its own. "
+            f"{settings.input} runs on LAMMPS, where [analysis] has no stresses of its own. "
             "Define a `compute stress/atom`, and name its columns, such as c_stress[1]"
         )
     if survey.may_tilt:

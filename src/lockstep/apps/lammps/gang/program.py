@@ -38,9 +38,9 @@ def as_gang(
         team, number = teams.team_of(step, members), step.partition // each
         files = team.gather(step.snapshot(PIECES))
         outputs: Any = {}
-        backlog: Any = []
+        backlog: Any = step.carried("backlog")
         if not team.partition:
-            backlog, outputs = publish_files(number, step.number, step.carried("backlog"), files)
+            backlog, outputs = publish_files(number, step.number, backlog, files)
         step.carry("backlog", backlog)
         team.add_to_snapshot({"outputs": outputs, "backlog": backlog})
         analyse_replica(step, team, number)

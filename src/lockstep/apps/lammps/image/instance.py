@@ -330,7 +330,6 @@ def _interface() -> Any:
         error = module.lammps._lammps_exception.fget(lammps)
         if type(error) is not module.MPIAbortException:
             return error
-        ranks.fail(gist(error.message))
-        return Exception(error.message)
+        return Exception(ranks.fail(gist(error.message)))
 
     return type("lammps", (module.lammps,), {"lib": lib, "_lammps_exception": property(last_error)})

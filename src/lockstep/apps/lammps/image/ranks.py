@@ -5,6 +5,8 @@ Every rank makes the same calls of this module in the same order.
 
 import ctypes
 import pickle
+import re
+import sys
 from collections.abc import Callable
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
@@ -29,7 +31,7 @@ class _Joined(NamedTuple):
 
 _joined: _Joined | None = None
 
-when_torn: Callable[[str], NoReturn]
+when_torn: Callable[[str], NoReturn] = sys.exit
 """Takes over on every rank after an error of only some, whose message it gets. LAMMPS is then
 amid a call of MPI, whose buffers lie on the stack, and so must never go on or unwind."""
 blame: list[str] = []
@@ -51,23 +53,25 @@ def count() -> int:
     return _joined.size if _joined else 1
 
 
-def fail(message: str = "") -> None:
-    """For an error that other ranks may not have met. It returns only if all have met the same."""
+def fail(message: str = "") -> str:
+    """For an error that other ranks may not have met. It returns only if all have."""
     global _joined
     if not _joined:
-        return
+        return message
     (before := _joined).alarm.sound()
-    _joined = _joined._replace(world=_joined.spare)
-    told = broadcast([*dict.fromkeys(gather(message and "".join([*blame[-1:], message])))])
-    _joined.alarm.reset()
-    if len(told) > 1:
-        when_torn(next(filter(None, told)))
+    _joined, common = before._replace(world=before.spare), re.sub(r" on proc \d+", "", message)
+    told = gather((common, message and "".join([*blame[-1:], message])))
+    first = next((full for _, full in told if full), "")
+    is_torn, first = broadcast((any(each != common for each, _ in told), first))
+    before.alarm.reset()
+    if is_torn:
+        when_torn(first)
     _joined = before
+    return common
 
 
 def own_error(message: str) -> ProgramError:
-    fail(message)
-    return ProgramError(message)
+    return ProgramError(fail(message))
 
 
 def total(own: int, of_gang: bool = False) -> int:

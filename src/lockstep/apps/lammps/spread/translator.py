@@ -46,6 +46,7 @@ _SET_UP = {
 }
 _ATOM_STYLES = ("atomic", "charge", "bond", "angle", "molecular", "full")
 _PLAIN_QUOTES = str.maketrans("\u2018\u2019\u201c\u201d", "''\"\"")  # As LAMMPS reads them.
+_MISSING_PAIRS = "under `neigh_modify every` or `delay`, LAMMPS may miss pairs that md would find"
 _FOLLOWING = (
     "{}: a compute looks across a face that `fix deform` moves, so md follows when LAMMPS would "
     "rebuild its lists. With `neigh_modify every 1 delay 0 check no` the run is much faster"
@@ -154,6 +155,8 @@ class Translator(Interpreter):
             raise Obstacle.at(run.line, f"md takes at most {_RUNS_MAX} runs")
         if keyword := next((key for key in run.options if key != "post"), None):
             raise Obstacle.at(run.line, f"md has no equivalent of the keyword {keyword}")
+        if self.defined.lists["every"] != "1" or self.defined.lists["delay"] not in ("0", "1"):
+            raise Obstacle.at(run.line, _MISSING_PAIRS)
         vocabulary.begin_run()
         active, timesteps = [*self.defined.fixes.values()], run.last - run.first
         stage = fixes.stage_of(active, timesteps * dt)
@@ -190,8 +193,6 @@ class Translator(Interpreter):
         self.runs.append(made)
         for name in (name for name, fix in self.defined.fixes.items() if fix.began is None):
             self.defined.fixes[name] = self.defined.fixes[name]._replace(began=run.first)
-        if self.defined.lists["every"] != "1" or self.defined.lists["delay"] not in ("0", "1"):
-            self.notes["Neighbour lists are rebuilt when needed, whatever neigh_modify says"] = None
 
     def _add_reports(self, run: plan.Run, box_changes: bool) -> Watched:
         vocabulary, thermo, log, line = (
