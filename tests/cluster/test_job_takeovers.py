@@ -29,7 +29,7 @@ LATE = """(case "$*" in *note-attempts*)
 CUT_OFF = """
 import runpy
 from lockstep.client import kept
-from lockstep.cluster import takeover
+from lockstep.cluster.slurm import takeover
 
 class Cut:
     refusals = 6
