@@ -13,6 +13,7 @@ from tests.simulation import faults
 from tests.simulation.ordering import call, give_orders
 from tests.simulation.stories import RUN, Story
 from tests.simulation.test_backups import order, restore, restored_before_its_nodes, status_of
+from tests.simulation.world import World
 
 
 def held(**options):
@@ -172,6 +173,20 @@ def test_an_operator_gets_a_quorum_back_by_striking_off_the_dead(forgets):
     restore(story, {})
     assert call(story, client.Drain("node-0"), 10)
     assert forgets or draining(story) == {"node-0", *(host.name for host in dead)}
+
+
+def test_a_dead_voter_that_a_lost_ledger_does_not_list_can_be_given_up():
+    world = World(0, cores=[2] * 4)
+    world.clock.run_for(6)
+    for host in world.hosts[2:]:
+        host.stop()
+    world.spawn(faults.kill_controllers(world, 1))
+    world.spawn(faults.lose_ledger(world, 0.5))
+    assert not call(world, client.Revoke("0A"), 10)
+    assert [each.state for each in call(world, client.Survey()).nodes].count("silent") == 2
+    for host in world.hosts[2:]:
+        assert isinstance(call(world, client.Drain(host.name, give_up=True)), client.ClusterStatus)
+    assert call(world, client.Revoke("0A"))
 
 
 def test_a_new_program_waits_for_nodes_that_could_go_on_with_the_old_one():

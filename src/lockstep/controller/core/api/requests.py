@@ -13,7 +13,7 @@ from lockstep.controller.core.api.tombstones import Tombstones
 from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.effects import Close, LinkId, Tell
 from lockstep.controller.core.membership.admin import Registrar
-from lockstep.controller.core.membership.known_nodes import KnownNodes
+from lockstep.controller.core.membership.known_nodes import Known, KnownNodes
 from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.runs import edits, orders
 from lockstep.controller.core.runs.coordinator import Coordinator, Edit
@@ -257,10 +257,14 @@ class ClientApi:
             self._registrar.drain(request)
             self._registrar.confirm(functools.partial(self._confirmed, link))
 
+    def _listed(self) -> dict[str, Known]:
+        """A lost ledger may not know a voter that orders wait for, which must be struck off."""
+        return {name: Known(name, 0) for name in self._registrar.absent()} | self._census.nodes()
+
     def _is_known(self, node: str) -> bool:
         plans = (run.record.plan for run in self._registry.runs.values())
         named = node in self._membership.nodes or node in self._membership.draining
-        named = named or node in self._census.nodes()
+        named = named or node in self._listed()
         return named or any(node in plan.member or node in plan.away for plan in plans)
 
     def _confirmed(self, link: LinkId, absent: list[str], now: float) -> None:
@@ -310,7 +314,7 @@ class ClientApi:
             status = client.ClusterStatus(
                 self._name,
                 self._context.term.epoch,
-                statuses.of_nodes(self._census.nodes(), self._membership, runs),
+                statuses.of_nodes(self._listed(), self._membership, runs),
                 [self._status(run, now) for run in runs],
                 sorted(self._registrar.revoked),
                 self._registrar.absent(),
