@@ -109,11 +109,11 @@ class WriteBatch:
         if rules.is_fenced(latest, self._generation):
             self.verdicts[index] = Verdict.FENCED
         elif not self._is_obsolete(manifest.key) and not self._store.holds(manifest):
+            urgency = rules.urgency(latest, manifest.key)
             try:
-                urgency = rules.urgency(latest, manifest.key)
                 self._slots[index] = self._store.reserve(manifest, urgency)
-            except OSError as error:
-                self._fail(index, error)
+            except OSError as error:  # A record may have come meanwhile, and made it more urgent.
+                self._fail(index, error, urgency)
 
     def _write(self, index: int, chunk: Chunk) -> None:
         began = threads.now()
@@ -124,12 +124,12 @@ class WriteBatch:
             self._fail(index, error)
         self.writing_s += threads.now() - began
 
-    def _fail(self, index: int, error: OSError) -> None:
+    def _fail(self, index: int, error: OSError, urgency: rules.Urgency | None = None) -> None:
         run, key = self._run, self._manifests[index].key
         if rules.is_fenced(run.latest, self._generation):
             self._drop(index, Verdict.FENCED)
         elif is_full(error):
-            run.space.refuse(run.id, rules.urgency(run.latest, key))
+            run.space.refuse(run.id, rules.urgency(run.latest, key) if urgency is None else urgency)
             self._drop(index, Verdict.FULL)
         elif error.errno == errno.EAGAIN:
             self._drop(index, Verdict.FULL)
