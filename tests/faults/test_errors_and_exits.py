@@ -69,7 +69,7 @@ def named_shared_memory(processes):
     ("how", "words"),
     [
         ("raise", ["failing.py", "in count", "ValueError: the cell is too hot"]),
-        ("crash", ["Segmentation fault", "4 times"]),
+        ("crash", ["Segmentation fault", "4 times", "It also failed on machine"]),
     ],
 )
 def test_a_failing_task_is_named_and_nothing_saved_is_lost(tmp_path, how, words):
@@ -78,7 +78,8 @@ def test_a_failing_task_is_named_and_nothing_saved_is_lost(tmp_path, how, words)
     assert status == 1, stderr
     assert all(word in stderr for word in ("task count", "step 5", "partition 2", *words)), stderr
     assert len(lines(out)) == 5, lines(out)
-    assert len((tmp_path / "tries").read_text()) <= 5, "it was tried too often"
+    machines = 1 + ("It also failed on machine" in stderr)
+    assert len((tmp_path / "tries").read_text()) <= 5 * machines, "it was tried too often"
     eventually(lambda: not started_here())
 
     misbehave(tmp_path, "crash once")

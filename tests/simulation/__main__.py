@@ -14,6 +14,7 @@ from tests.simulation.faults import FAULTS
 from tests.simulation.ordering import give_orders
 from tests.simulation.resting import rest
 from tests.simulation.scenario import gangs, heal, play, shuffle
+from tests.simulation.sickness import sicken
 from tests.simulation.storage import store
 
 
@@ -83,6 +84,13 @@ def main():
     )
     parser.add_argument(
         "--gangs", dest="play", action="store_const", const=gangs, help="simulate with gangs"
+    )
+    parser.add_argument(
+        "--sick",
+        dest="play",
+        action="store_const",
+        const=sicken,
+        help="also make one node sick",
     )
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--history", help="with one seed: the file to save its history in")

@@ -100,6 +100,9 @@ class Agent(Shell):
                 case effects.SuspendProgram(run, suspended):
                     if pool := self.pools.get(run):
                         pool.suspend(suspended)
+                case effects.EndTask(run, row):
+                    if pool := self.pools.get(run):
+                        pool.end_task(row)
                 case effects.Log(text):
                     self.log.append(text)
                 case effects.TellLauncher(run):

@@ -46,6 +46,12 @@ def code_of(call):
     return pickle.loads(call.call)
 
 
+def miscomputed(call):
+    """What a faulty processor makes of a call."""
+    extra = [Blob(pickle.dumps(1), -1, 0, 0)] * (code_of(call).function is _mix)
+    return msgspec.structs.replace(call, inputs=[*call.inputs, *extra])
+
+
 def _load(blob):
     if blob.form.startswith(FORM_LITERAL):
         return blob.form.removeprefix(FORM_LITERAL)

@@ -154,9 +154,11 @@ def test_no_result_is_stored_while_a_node_far_from_partition_0_has_a_bad_file(
     monkeypatch.setattr(vouching, "_FAN_IN", 2)
     story = Story(nodes=7, costs_s=(0.02, 0.4), steps=4, deterministic=True).reach(0)
     story.begin(faults.kill_controllers, 4)
-    rot(story.holders(partition)[0])
+    rot(owner := story.holders(partition)[0])
+    spoilt = owner.agent.node.runs[RUN].attempt.analysis.computed_through() + 1
     story.wait(3)
-    assert misled and {key.step for host in story.hosts for key in host.disk.results} == {0}
+    stored = {key.step for host in story.hosts for key in host.disk.results}
+    assert misled and spoilt <= story.record.saved and stored == {*range(spoilt)}
     story.finish()
 
 

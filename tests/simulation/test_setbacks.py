@@ -49,7 +49,7 @@ def test_a_finished_step_starts_the_count_again():
 def test_a_run_that_keeps_killing_its_nodes_outlasts_a_burst_and_then_fails():
     story = with_long_steps()
     strike(story, restart_a_holder, 40, 5)
-    name = story.holders()[0].name  # The leader hears of its restart or of its broken link first.
+    name = story.victim.name  # The leader hears of its restart or of its broken link first.
     causes = (f"{name} is gone or has restarted", f"lost its link to {name}")
     assert story.record.phase.active and any(cause in story.reason for cause in causes)
     strike(story, restart_a_holder, 90, 8)

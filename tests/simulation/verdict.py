@@ -110,6 +110,10 @@ def _close(world, run):
     for failed in world.audit.failures[run]:
         if not _is_excused(world, failed, program):
             yield f"{run} failed: {failed.error}"
+    for doubt in record.doubts:
+        erred = [name in world.erring for name in doubt.nodes]
+        if not (all(erred) if doubt.outvoted else any(erred)):
+            yield f"{run} accuses a sound node: {doubt}"
     if record.phase is Phase.FINISHED and program.flaw:
         yield f"{run} finished, although its program {program.flaw}"
 

@@ -3,8 +3,8 @@
 from lockstep.board import WorkerHandle, pack
 from lockstep.node.core import events
 from lockstep.protocol.graph import Side
-from lockstep.protocol.work import Called, Raised, Serve, Served, Unfold, Unfolded, Usage
-from tests.simulation.program import code_of
+from lockstep.protocol.work import Call, Called, Raised, Serve, Served, Unfold, Unfolded, Usage
+from tests.simulation.program import code_of, miscomputed
 
 _UNFOLD_S = 0.0005
 _LINGER_S = 0.0005
@@ -14,6 +14,7 @@ class Worker:
     def __init__(self):
         self.effect = None  # The `Execute` that it is busy with.
         self.seat = None
+        self.fate = ""  # Of its task, on a sick host.
         self.stalled_until = 0.0
         self.due = 0.0  # When its task ends, unless it is suspended again.
 
@@ -54,6 +55,11 @@ class Pool:
                 self._agent.host.occupy(len(worker.effect.rows) * (-1 if suspended else 1))
                 worker.due += 0.0 if suspended else now - since
 
+    def end_task(self, row):
+        if worker := self.workers.get(row):
+            self.kill(worker)
+            self._agent.after(0.001, self._agent.wake)
+
     def kill_server(self):
         if not self._stopped:
             self._stopped = True
@@ -80,7 +86,10 @@ class Pool:
         cost_s *= self._random.uniform(0.9, 1.1) / self._agent.host.clock
         usage = Usage(cost_s / self._agent.host.speed, cost_s, cost_s)
         worker.due = self._agent.clock.now + usage.wall_s
-        self._agent.after(usage.wall_s, self._end, worker, effect, message, usage)
+        ailment = self._agent.host.ailment
+        worker.fate = ailment(code_of(message)) if ailment and isinstance(message, Call) else ""
+        if worker.fate != "hangs":
+            self._agent.after(usage.wall_s, self._end, worker, effect, message, usage)
 
     def _end(self, worker, effect, message, usage):
         agent = self._agent
@@ -94,20 +103,24 @@ class Pool:
             agent.after(wait_s, self._end, worker, effect, message, usage)
         elif isinstance(message, Unfold):
             self._reply(worker, Unfolded(pack(self._program.unfold(message))))
+        elif worker.fate == "dies":
+            self.kill(worker)
+            agent.wake()
         elif (flaw := code_of(message).flaw) == "crashes":
             self.kill(worker, "died of a segmentation fault")
             agent.wake()
         elif flaw == "raises":
             self._reply(worker, Raised("ValueError: the flaw"))
         else:
-            outputs, receipt = self._program.call(message, self._random)
-            side = Side(worker.seat.where()[0]) if worker.seat else effect.side
+            call = miscomputed(message) if worker.fate == "errs" else message
+            outputs, receipt = self._program.call(call, self._random)
+            side = Side(at[0]) if (at := worker.seat and worker.seat.where()) else effect.side
             agent.host.worked(self._run, side)
-            if worker.seat is None:
+            if worker.seat and worker.seat.finish(outputs, usage):
+                agent.wake()
+            if worker.seat is None or worker.seat.is_relieved:
                 self._reply(worker, Called(outputs, usage, receipt))
                 return
-            if worker.seat.finish(outputs, usage):
-                agent.wake()
             agent.halos.flush()
             agent.after(_LINGER_S * worker.seat.idle, self._go_on, worker, effect)
 

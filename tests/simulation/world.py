@@ -44,6 +44,7 @@ class World:
         self.replaced_disks = set()  # The names of the nodes whose disks were emptied or put back.
         self.restarted = set()  # The names of the nodes that have.
         self.damaged = set()  # And of those with a copy that went bad.
+        self.erring = set()  # And of those that have computed wrong numbers.
         self.victim = None  # The last host that a fault struck.
         self.retired = None  # A host that was drained for good.
         self.retired_in_calm = False

@@ -73,12 +73,13 @@ def cluster_text(status: ClusterStatus) -> str:
         f"{plain(status.leader)} leads, in epoch {status.epoch}. {len(up)} of "
         f"{count(len(status.nodes), 'node')} up, with {count(sum(n.cores for n in up), 'core')}."
     ]
-    shown = sorted(status.nodes, key=lambda node: (node.state == "up", node.speed))[:_NODE_ROWS_MAX]
+    shown = sorted(status.nodes, key=lambda node: (_state(node) == "up", node.speed))
+    del shown[_NODE_ROWS_MAX:]
     rows = [
         (
             node.member.name,
             node.member.machine,
-            node.state,
+            _state(node),
             "{}+{}/{}".format(*node.granted, node.cores),
             f"{node.busy:.0%}",
             f"{node.speed:.2f}",
@@ -92,8 +93,13 @@ def cluster_text(status: ClusterStatus) -> str:
         lines.append(_table([heads, *rows]) + (f"\nand {hidden} more (--json)" if hidden else ""))
     if refused := [node for node in status.nodes if node.state == "refused"]:
         lines.append(plain(f"{refused[0].member.name} is refused, since {refused[0].reason}."))
+    lines += [plain(f"{n.member.name} is {each}.") for n in status.nodes for each in n.aside]
     live = [run for run in status.runs if not run.record.phase.stopped]
     return "\n\n".join([*lines, runs_table(live) if live else "No run is queued or running."])
+
+
+def _state(node: NodeStatus) -> str:
+    return "set aside" if node.aside and node.state == "up" else node.state
 
 
 def _table(rows: Iterable[Sequence[object]]) -> str:

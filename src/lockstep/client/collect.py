@@ -20,7 +20,7 @@ from lockstep.client.packing import Packed
 from lockstep.durable import replace_file
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.net.vault_client import Unavailable
-from lockstep.output import folder, histories, snapshots, versions
+from lockstep.output import doubts, folder, histories, snapshots, versions
 from lockstep.output.folder import LocalShape, NamedGap, Provenance
 from lockstep.output.meter import Meter
 from lockstep.output.output import Output
@@ -69,6 +69,7 @@ class Collector:
         self._feed: Feed | None = None
         self._line = b""
         self._described = _programs(status.record)
+        self._doubts: object = []
 
     def collect(self, observe: Observer, stop: Callable[[], bool]) -> None:
         """Call `require_all` afterwards."""
@@ -92,6 +93,7 @@ class Collector:
         joins = output.seal_at(began) if (output.path / folder.FORKED).exists() else None
         extended = joins is not None and (chain is None or joins.previous == chain.hex())
         histories.note_fork(output, self.status.record, extended)
+        self._note_doubts()
 
     @property
     def phase(self) -> Phase:
@@ -225,6 +227,11 @@ class Collector:
         self._append(batch[start:])
         self._wait("")
 
+    def _note_doubts(self) -> None:
+        if self._doubts != (found := self.status.record.steps_in_doubt):
+            self._doubts = found
+            doubts.note(self._output.path, self.status.record)
+
     def _wait(self, trouble: str) -> None:
         if not self._go_on(trouble):
             raise Stopped
@@ -241,6 +248,7 @@ class Collector:
             self.status, trouble = self._feed.status, trouble or self._feed.trouble
         output = self._output
         output.require_in_place()
+        self._note_doubts()
         known = output.provenance.versions if output.provenance else ()
         manifest = known[-1].manifest if known else None
         self._observe(Progress(self.status, output.next_step, trouble, self._line, manifest))

@@ -152,6 +152,8 @@ class Agent:
             case effects.SuspendProgram():
                 if pool := self._pools.get(effect.run):
                     pool.suspend(effect.suspended)
+            case effects.EndTask() if effect.run in self._pools:
+                self._pools[effect.run].end_task(effect.row)
             case effects.Log():
                 log.warning("%s", effect.text)
             case effects.TellLauncher():

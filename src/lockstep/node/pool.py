@@ -28,6 +28,7 @@ from lockstep.node.core.scheduling.ready_queue import (
     GangTurn,
     Item,
     OwnTask,
+    Rerun,
     StolenTask,
     Unfolding,
     WorkerLease,
@@ -150,6 +151,10 @@ class Pool:
     def tell_launcher(self, effect: TellLauncher) -> None:
         if worker := self._placed.get(effect.launcher):
             self._outbox[worker].append(effect.message)
+
+    def end_task(self, row: int) -> None:
+        for worker in [each for each in self._workers.values() if [*each.rows] == [row]]:
+            worker.link.close()
 
     def flush(self) -> None:
         while self._outbox:
@@ -337,8 +342,9 @@ def _answers(item: Item, row: int, reply: work.Reply) -> bool:
         case work.Served():
             return isinstance(item, WorkerLease) and item.lane.board.running(row) is None
         case work.Called(outputs):
-            own = isinstance(item, OwnTask) and len(outputs) == item.job.outputs
-            return own or isinstance(item, StolenTask)
+            task = item.task if isinstance(item, WorkerLease) else item
+            own = isinstance(task, OwnTask) and len(outputs) == task.job.outputs
+            return own or isinstance(item, StolenTask | Rerun)
         case work.Unfolded(graph):
             if not isinstance(item, Unfolding) or graph.given.keys() - {
                 *item.piece,

@@ -9,7 +9,7 @@ import msgspec
 from msgspec import Struct
 
 from lockstep.errors import LockstepError
-from lockstep.output import folder, snapshots
+from lockstep.output import doubts, folder, snapshots
 from lockstep.output.file_errors import own_errors
 from lockstep.output.folder import NamedGap, Seal
 from lockstep.protocol import result
@@ -24,6 +24,9 @@ class Verdict(Struct, frozen=True):
     steps: int  # Lines in results.jsonl.
     steps_planned: int
     problems: list[str]  # The first hundred. Without any, the folder is sound.
+    doubts: list[
+        str
+    ] = []  # Nodes disagreed on these steps. If one was outvoted, that is a problem.
 
 
 @own_errors()
@@ -39,7 +42,9 @@ def verify(path: str | os.PathLike[str]) -> Verdict:
     promised = folder.read_summary(out).get("steps", 0)
     problems = itertools.islice(_problems(out, provenance.first_step, promised), PROBLEMS_MAX)
     steps = sum(1 for _ in folder.whole_lines(out / folder.RESULTS))
-    return Verdict(provenance.first_step, steps, provenance.steps, list(problems))
+    in_doubt = doubts.read(out)
+    found = [*(str(each) for each in in_doubt if each.outvoted), *problems]
+    return Verdict(provenance.first_step, steps, provenance.steps, found, [*map(str, in_doubt)])
 
 
 def _problems(out: Path, expected: int, promised: int) -> Iterator[str]:

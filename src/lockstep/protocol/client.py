@@ -173,6 +173,7 @@ class NodeStatus(Struct, frozen=True):
     reason: str = ""  # While it is draining: which run still needs it, and why.
     at_risk: list[str] = []  # While it is silent: the runs and steps that giving it up may cost.
     forgotten: bool = False  # It is listed only because a run waits for it.
+    aside: list[str] = []  # For each probation: from what, why, and when it is tried again.
 
 
 class ClusterStatus(Message, frozen=True):

@@ -96,6 +96,7 @@ class Meter(Struct, frozen=True, array_like=True):
     held: int = 0  # While it is stuck: `Board.held`.
     waits: Waits | None = None  # While it is stuck, once a `Widen` has asked for it.
     inspected: list[int] = []  # The steps of each `Inspect` that has found its files good.
+    compared: int = 0  # It was found to compute like its peers, after all steps before this.
 
 
 class Search(Struct, frozen=True, array_like=True):
@@ -236,6 +237,27 @@ class Fatal(Message, frozen=True):
     error: str
     is_end: bool = False  # No failure: the program says that it has only those steps.
     has_inputs: bool = False  # Which another node may have computed from a bad file.
+    retry: str = ""  # If the machine may be to blame: what failed, in the same words on any other.
+
+
+class Hung(Message, frozen=True):
+    """A task does not end here, although it has elsewhere."""
+
+    run: str
+    generation: int
+    lost_s: float
+
+
+class Disagreement(Message, frozen=True):
+    """The same task on the same inputs has other outputs on these nodes, time after time."""
+
+    run: str
+    generation: int
+    nodes: tuple[str, ...]
+    task: str
+    worked_from: int  # The first step that any of them has had a part in.
+    outvoted: bool  # Otherwise they differ from each other, and no side has a majority.
+    is_steady: bool  # They never agreed in between.
 
 
 class Thrift(IntEnum):
@@ -279,20 +301,8 @@ class KeptOrders(Message, frozen=True):
     revision: int
 
 
-FromNode = (
-    Present
-    | Hello
-    | Outranked
-    | Recalled
-    | Report
-    | Progress
-    | Inventory
-    | Fatal
-    | Broken
-    | Duplicated
-    | Reached
-    | KeptOrders
-)
+AboutRun = Progress | Inventory | Fatal | Hung | Disagreement | Broken | Duplicated
+FromNode = Present | Hello | Outranked | Recalled | Report | AboutRun | Reached | KeptOrders
 
 
 # From a controller.

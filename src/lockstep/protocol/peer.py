@@ -104,8 +104,46 @@ class Returned(Message):
     pace: Pace = Pace()
 
 
+class Repeat(Message):
+    """Asks for another run of a task, whose inputs are the blobs."""
+
+    id: int
+    side: Side
+    step: int
+    name: str
+    call: Call | None  # None takes the request back.
+    age_s: float | None  # Of its first run. If that has ended, only a digest is wanted.
+
+
+class Signature(Struct, array_like=True):
+    """What a comparison must know of a node."""
+
+    processor: str
+    worked_from: int | None = None  # The first step of the run in which it has had a part.
+
+
+class Repeated(Message):
+    """Answers `Repeat`. Without `usage`, the task failed or was refused."""
+
+    id: int
+    usage: Usage | None = None
+    digest: bytes = b""
+    signature: Signature | None = None
+
+
 PeerMessage = (
-    Want | Handover | PieceStored | Vouch | Fence | Offer | Steal | Volunteer | Shipment | Returned
+    Want
+    | Handover
+    | PieceStored
+    | Vouch
+    | Fence
+    | Offer
+    | Steal
+    | Volunteer
+    | Shipment
+    | Returned
+    | Repeat
+    | Repeated
 )
 
 

@@ -8,6 +8,7 @@ from typing import NamedTuple
 from msgspec import Struct, structs
 
 from lockstep.protocol.deletions import Serial
+from lockstep.protocol.doubts import Doubt
 from lockstep.protocol.gang import RANKS
 from lockstep.protocol.layout import Layout, Topology, unpack_indices
 from lockstep.protocol.orders import RunOrders
@@ -306,6 +307,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     keeping: tuple[tuple[int, int], ...] = ()  # From which step on each `keep_every` has held.
     keepers: tuple[str, ...] = ()  # The nodes that keep the latest results, and the program.
     archives: tuple[str, ...] = ()  # Every node that ever did.
+    compared: int = 0  # All owners were found to compute alike, after all steps before this.
+    doubts: tuple[Doubt, ...] = ()
     totals: Totals = Totals()
     open_core_s: float = 0.0  # Work of this generation that a recovery would throw away.
     plan: Plan = Plan()
@@ -358,6 +361,11 @@ class RunRecord(Struct, frozen=True, kw_only=True):
         """The nodes to which a running run sends results and kept pieces."""
         homes = self.plan.homes.nodes if self.spec.keep_every and not self.degraded else ()
         return (*self.keepers, *homes)
+
+    @property
+    def steps_in_doubt(self) -> list[Doubt]:
+        """Without those whose nodes were found out before any step of theirs was saved."""
+        return [d for d in self.doubts if d.first <= (self.reach if d.last is None else d.last)]
 
     def tombstone(self) -> "RunRecord":
         """The record of the run once it is deleted."""

@@ -26,6 +26,7 @@ class Call(Message):
     hashed: list[int]
     cpus: list[int] | None = None  # For a wide task: all the cores that it holds.
     seat: int = 0  # Where it gets memory.
+    is_quiet: bool = False  # It has run before, and what it prints is in the log.
 
 
 class Unfold(Message):
@@ -128,6 +129,7 @@ class Raised(Message):
     out_of_memory: bool = False
     is_end: bool = False  # It is `errors.Ended`.
     tries: int = 1  # Of a gang: the run fails when this has happened so often in one step.
+    may_be_local: bool = False  # The machine's disks, mounts or limits may be to blame.
 
 
 class Marked(Message):

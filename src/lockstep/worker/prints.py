@@ -2,7 +2,9 @@
 
 import contextlib
 import io
+import os
 import sys
+from collections.abc import Iterator
 from typing import Any
 
 _streams: list[io.TextIOWrapper] = []
@@ -27,6 +29,21 @@ def take_over() -> None:
         )
         for fd in (1, 2)
     ]
+
+
+@contextlib.contextmanager
+def muted() -> Iterator[None]:
+    logs = {fd: os.dup(fd) for fd in (1, 2)}
+    with io.FileIO(os.devnull, "w") as nowhere:
+        for fd in logs:
+            os.dup2(nowhere.fileno(), fd)
+    try:
+        yield
+    finally:
+        flush()
+        for fd, log in logs.items():
+            os.dup2(log, fd)
+            os.close(log)
 
 
 def flush() -> None:

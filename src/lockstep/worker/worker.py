@@ -1,5 +1,6 @@
 """A worker: runs one run's tasks on one core, and sleeps whenever it holds no row."""
 
+import errno
 import math
 import os
 import socket
@@ -20,6 +21,7 @@ from lockstep.worker.agent_link import Line
 from lockstep.worker.values import Heap
 
 _ERROR_CHARS_MAX = 8000
+_OF_MACHINES = {errno.EIO, errno.ESTALE, errno.ENOMEM, errno.ENOSPC, errno.EROFS, errno.ENFILE}
 _SPIN_S = 0.005
 """Waking a core takes up to 100 µs. Longer than a tick, so that links need no timer to be set."""
 
@@ -54,7 +56,8 @@ class Worker(context.Context):
                 reply = self._handle(request)
             except BaseException as error:  # sys.exit() in a task is its failure, too.
                 kinds = isinstance(error, MemoryError), isinstance(error, Ended)
-                reply = work.Raised(_describe(error), *kinds)
+                may_be_local = isinstance(error, OSError) and error.errno in _OF_MACHINES
+                reply = work.Raised(_describe(error), *kinds, may_be_local=may_be_local)
             prints.flush()
             if has_threads:
                 threads.wait_for_others()  # The reply gives up the core.
@@ -98,6 +101,9 @@ class Worker(context.Context):
             graph = execute.unfold_piece(self._heap, self._program, *where, request.piece, cores)
             return work.Unfolded(pack(graph))
         seat = WorkerHandle(request.seat)
+        if request.is_quiet:
+            with prints.muted():
+                return self._reply_to(request, seat)
         if request.cpus is None:
             return self._reply_to(request, seat)
         self.cores = len(request.cpus)
@@ -107,12 +113,14 @@ class Worker(context.Context):
         finally:
             self.cores = 1
 
-    def _serve(self, request: work.Serve) -> work.Served:
+    def _serve(self, request: work.Serve) -> work.Served | work.Called:
         spin_s = 0.0 if self._cpu is None else _SPIN_S
         self._seat = WorkerHandle(request.seat, spin_s, self._arrivals)
         spans: list[work.Span] = []
         while self._runner.serve(self._seat, spans if request.traced else None):
             self._agent.tell(work.Nudge())
+        if self._seat.is_relieved:
+            return work.Called(*self._runner.unfiled, self._runner.receipt)
         return work.Served(spans)
 
     def _reply_to(self, request: work.Call, seat: WorkerHandle) -> work.Called:

@@ -7,6 +7,7 @@ from lockstep.controller.core.api.tombstones import DELETIONS_KEY, Tombstones
 from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.effects import Close, LinkId
 from lockstep.controller.core.membership.admin import SETTINGS_KEY, Registrar
+from lockstep.controller.core.membership.health_key import HEALTH_KEY, HealthKey
 from lockstep.controller.core.membership.known_nodes import CENSUS_KEY, KnownNodes
 from lockstep.controller.core.membership.nodes import Membership, NodeState
 from lockstep.controller.core.runs.registry import RunRegistry
@@ -29,6 +30,7 @@ class Leader:
         self.membership = Membership(context, version, present_at, now)
         self._census = KnownNodes(context, self.membership, ledger.get(CENSUS_KEY))
         self.registrar = Registrar(context, self.membership, self._census, ledger.get(SETTINGS_KEY))
+        self._health = HealthKey(context, self.membership.health, ledger.get(HEALTH_KEY))
         self.registry = RunRegistry(context, self.membership, self._census, now)
         self._tombstones = Tombstones(
             context, self.membership, self.registry, ledger.get(DELETIONS_KEY)
@@ -52,13 +54,7 @@ class Leader:
             case control.Report() if message.nonce > node.report.nonce:
                 self.membership.reported(node, message, now)
                 self._on_report(node, message, may_grant, now)
-            case (
-                control.Progress()
-                | control.Inventory()
-                | control.Fatal()
-                | control.Broken()
-                | control.Duplicated()
-            ):
+            case _ if isinstance(message, control.AboutRun):
                 if run := self.registry.runs.get(message.run):
                     run.on_node(node.member.name, message, now)
                     self.registry.touch(run)
@@ -78,6 +74,7 @@ class Leader:
         self.membership.tick(now)
         self.registrar.tick(now)
         self._census.tick(now)
+        self._health.tick(now)
         self._tombstones.tick(now)
         self.registry.tick(now)
         self.desk.tick(now)

@@ -28,6 +28,7 @@ from lockstep.node.core.scheduling.ready_queue import (
     Item,
     OwnTask,
     ReadyQueue,
+    Rerun,
     StolenTask,
     Tenant,
     Unfolding,
@@ -35,7 +36,11 @@ from lockstep.node.core.scheduling.ready_queue import (
 )
 from lockstep.node.core.scheduling.speed import Speedometer
 from lockstep.node.core.scheduling.steps import Pipeline, Stage
+from lockstep.node.core.stealing.comparisons import Comparisons
+from lockstep.node.core.stealing.overdue import Overdue
 from lockstep.node.core.stealing.rejoin import Rejoin
+from lockstep.node.core.stealing.reruns import Reruns
+from lockstep.node.core.stealing.sampling import Sampling
 from lockstep.node.core.stealing.shipping import Ring, Shipping
 from lockstep.protocol import peer
 from lockstep.protocol.control import Progress
@@ -61,6 +66,7 @@ class Attempt:
         board: Board,
         record: RunRecord,
         ring: Ring,
+        sampling: Sampling,
         lookahead: MemoryWindow,
         checks: FileChecks,
         held: dict[Key, Copy],
@@ -88,6 +94,9 @@ class Attempt:
         self.gang: Gang | None = None
         if record.spec.is_gang:
             self.gang = Gang(here, record, self.pipelines, out, self._send_reliably, self._made)
+        self.reruns = Reruns(here, record, self.lanes, sampling.signature, self._send, checks.after)
+        self.overdue = Overdue(self.reruns, self.pipelines)
+        self.comparisons = Comparisons(sampling, self.reruns, hardware.memory_bytes, checks.hold)
         self.reserve = Backfill(cores)
         self._deadline = Deadline()
         self.waits = Waits(board, self.pipelines)
@@ -99,6 +108,7 @@ class Attempt:
         self._out = out
         self._part_done = part_done
         self._checks = checks
+        self._sampling = sampling
         self._returning: set[StolenTask] = set()  # Done, and waiting for a check.
         self._pieces: dict[tuple[int, int], Blobs] = {}  # By the step and partition they start.
         self._carries: dict[tuple[int, int], Blobs] = {}
@@ -124,6 +134,7 @@ class Attempt:
         self.vouching.forget_through(record.published)
         self.shipping.update(record)
         self.homecoming.update(record)
+        self.reruns.update(record)
         if self.gang:
             self.gang.record = record
         if record.saved >= 0:
@@ -174,7 +185,7 @@ class Attempt:
 
     def ready_for(self, node: str, message: peer.PeerMessage) -> bool:
         """A peer may have heard of a credit or a newcomer first. Its messages wait for ours."""
-        if isinstance(message, peer.Want):
+        if isinstance(message, peer.Want | peer.Repeat):
             return node in self.record.plan.member
         return not isinstance(message, peer.Volunteer) or node in self.record.plan.crew
 
@@ -200,6 +211,8 @@ class Attempt:
             case peer.Shipment():
                 self.homecoming.on_shipment(message)
                 self.shipping.on_shipment(node, message)
+            case peer.Repeat() | peer.Repeated():
+                self.reruns.on_peer(node, message)
             case peer.Returned(usage=usage):
                 if (item := self.shipping.on_returned(message)) and usage:
                     usage.cost_s *= message.pace.clock / self.shipping.pace.clock  # As if run here.
@@ -215,17 +228,23 @@ class Attempt:
             assert isinstance(item, Unfolding)
             self.pipelines[item.lane.side].graphs.keep(item, reply.graph)
             self._add_graph(item, reply.graph)
+        elif isinstance(item, Rerun):
+            self.reruns.on_ended(item, reply)
         elif isinstance(item, OwnTask):
+            self.comparisons.on_done(item, reply)
             if reply.receipt is not None:
                 self._receipts[item.step] = reply.receipt
             self.pipelines[item.lane.side].finish(item, reply.outputs, reply.usage)
         else:
             assert isinstance(item, StolenTask)
             self._returning.add(item)
-            self._checks.after(functools.partial(self._give_back, item, reply))
+            self.comparisons.on_done(item, reply)
+            give_back = functools.partial(self._give_back, item, reply)
+            self._checks.after_step(item.lane.side, item.step, give_back)
 
     def collect(self, now: float) -> None:
         """Acts on what has happened on the board, whether through the agent or a worker."""
+        self.comparisons.tick(self.shipping.pace.load_s, now)
         self._chores.do_some()
         while self.gang and self.gang.turned:
             self.gang.on_turned(*self.gang.turned.pop(), now)
@@ -339,6 +358,7 @@ class Attempt:
 
     def _give_back(self, guest: StolenTask, reply: Called) -> None:
         self._returning.remove(guest)
+        self._sampling.note_work(guest.step)
         self.shipping.give_back(guest, reply.outputs, reply.usage)
         ended = self.analysis.computed_through() >= self.record.last_step
         self.has_news |= ended and not self.shipping.guests  # No report may follow.
@@ -412,6 +432,7 @@ class Attempt:
     def _add_graph(self, item: Unfolding, graph: Packed) -> None:
         pipeline, at = self.pipelines[item.lane.side], (item.step, item.partition)
         part = pipeline.add(pipeline.stages[item.step], item.partition, graph, item.piece)
+        self.comparisons.on_unfolded(part, pipeline.stages[item.step].partitions)
         self._unposted.append(part)
         if pipeline is self.analysis:
             # So a result proves that its step was saved, to a recovery that has no other proof.

@@ -79,6 +79,14 @@ class SuspendProgram:
 
 
 @dataclass(slots=True)
+class EndTask:
+    """Kills the worker on a row. Its task is reported as crashed, unless it has just ended."""
+
+    run: str
+    row: int
+
+
+@dataclass(slots=True)
 class SettleAgain:
     """Long work is done in slices, so that other events get their turn in between."""
 
@@ -120,6 +128,7 @@ Effect = (
     | StartProgram
     | StopProgram
     | SuspendProgram
+    | EndTask
     | SettleAgain
     | TellLauncher
     | Log

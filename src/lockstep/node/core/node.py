@@ -65,8 +65,8 @@ class Node:
         self._report_at = 0.0
         self._reported_cpu_s: dict[Run, Amounts] = {}
         self._ticked_at: float | None = None
-        for record in opened.records:
-            self._add_run(record)
+        for record in opened.records:  # An earlier process may have worked for any of their steps.
+            self._add_run(record).sampling.signature.worked_from = 0
 
     def handle(self, event: events.Event, now: float) -> None:
         match event:
@@ -138,6 +138,9 @@ class Node:
                 if run.program == "loaded":
                     works = self._turns.may_work(run.record.id)
                     attempt.trade(self.table.idle(lanes) if works else 0, now)
+                attempt.reruns.has_free_core = self.table.held_by(run.record.id) < len(
+                    self.table.rows
+                )
                 attempt.note_waste(len(self.table.free), now)
                 limit = attempt.limit() if run.program == "loaded" else Use.RECOVERY
                 attempt.waits.observe(self.table, limit)
@@ -253,7 +256,7 @@ class Node:
             self.speedometer.add(reply.usage)
         if item.lane.traced:
             run.logs.row_done(item, row, reply, now, held_s, self._hardware.unix_offset_s)
-        ended = item.end(row) if isinstance(item, WorkerLease) else item
+        ended = run.on_ended(item.end(row) if isinstance(item, WorkerLease) else item)
         if isinstance(ended, OwnTask) and isinstance(reply, Called):
             run.memo.keep(ended, reply.outputs, reply.usage)
         if ended is None or run.attempt is None or not run.is_current(ended):
@@ -261,14 +264,15 @@ class Node:
         if ended is item:
             run.attempt.waits.finished(item, reply, held_s)
         if isinstance(reply, Raised):
-            run.on_raised(ended, reply.error, reply.out_of_memory, reply.is_end, reply.tries)
+            kinds = (reply.out_of_memory, reply.is_end, reply.tries, reply.may_be_local)
+            run.on_raised(ended, reply.error, *kinds)
         else:
             assert not isinstance(reply, Served)
             run.attempt.on_done(ended, reply)
 
     def _on_crashed(self, run: Run, row: int, cause: str | None, now: float) -> None:
         item, _ = self.table.release(run.record.id, row, now)
-        ended = item.end(row) if isinstance(item, WorkerLease) else item
+        ended = run.on_ended(item.end(row) if isinstance(item, WorkerLease) else item)
         if ended is not None and run.is_current(ended):
             run.story.note(ended.step, f"the worker of {ended.name} {cause or 'ended'}", now)
             run.on_crashed(ended, cause)
@@ -403,6 +407,8 @@ class Node:
         long_tasks = self._long_tasks.look(self.table, now)
         self._tell_leader(control.Report(nonce, speed, meters, *state, long_tasks, clock))
         self._probe_speed()
+        for seen in self._long_tasks.overdue(self.table, speed):
+            self.runs[seen.run].on_overdue(seen)
         for run in self._live:
             run.logs.flush()
 
@@ -443,7 +449,7 @@ class Node:
         held = 0 if stuck is None else attempt.board.held()
         waits = None if stuck is None else run.waits()
         figures = (*head, simulated, gauges, counters, in_flight, stuck, record.revision, processor)
-        return Meter(*figures, self._spent(run, now), held, waits, inspected)
+        return Meter(*figures, self._spent(run, now), held, waits, inspected, run.sampling.compared)
 
     def _spent(self, run: Run, now: float) -> Spent:
         """The node's runs count equal parts of its services' time."""

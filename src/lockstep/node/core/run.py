@@ -13,6 +13,7 @@ from lockstep.node.core.effects import (
     AskVault,
     CarryHalos,
     Effect,
+    EndTask,
     SettleAgain,
     StartProgram,
     StopProgram,
@@ -21,23 +22,34 @@ from lockstep.node.core.effects import (
 from lockstep.node.core.gang.gang import Failure
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.metrics.logs import RunLogs
+from lockstep.node.core.metrics.long_tasks import Sighting
 from lockstep.node.core.metrics.story import Story
 from lockstep.node.core.replication.file_checks import FileChecks
 from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.repair import Duplication, Rebuild
 from lockstep.node.core.scheduling.memo import Memo
 from lockstep.node.core.scheduling.partition_graph import waits_on
-from lockstep.node.core.scheduling.ready_queue import GangTurn, Item, OwnTask, StolenTask, Unfolding
+from lockstep.node.core.scheduling.ready_queue import (
+    GangTurn,
+    Item,
+    OwnTask,
+    Rerun,
+    StolenTask,
+    Unfolding,
+)
+from lockstep.node.core.stealing.sampling import Sampling
 from lockstep.node.core.stealing.shipping import Ring
 from lockstep.protocol import vault
 from lockstep.protocol.bulk import describe
 from lockstep.protocol.control import (
     Broken,
+    Disagreement,
     Duplicate,
     Duplicated,
     Fatal,
     FromNode,
     Holding,
+    Hung,
     Inspect,
     Inventory,
     Thrift,
@@ -56,7 +68,7 @@ _ERROR_END_CHARS = 16_000
 _ALTERATIONS_MAX = 3
 _READ_ONLY = "A program must not write to its own files: let it copy one, and change the copy."
 
-_News = Inventory | Fatal | Broken | Duplicated
+_News = Inventory | Fatal | Disagreement | Broken | Duplicated
 """What is repeated to a new leader."""
 
 
@@ -77,6 +89,7 @@ class Run:
         self.story = Story()
         self.memo = Memo(hardware.memory_bytes)
         self.lookahead = MemoryWindow(hardware.memory_bytes)
+        self.sampling = Sampling(hardware.processor)
         self.program: Literal["absent", "unpacking", "loading", "loaded"] = "absent"
         self.busy_s = self.paused_s = 0.0
         self.inspected: set[int] = set()  # For its meter.
@@ -125,11 +138,12 @@ class Run:
             self._altered_in, self._tells_waits = None, False
             self._gang_failures.clear()
             self.lookahead = MemoryWindow(self._hardware.memory_bytes)
-        if not record.phase.active or record.spec != old.spec:
+        if not record.phase.active or (record.spec, record.doubts) != (old.spec, old.doubts):
             self.memo = Memo(self._hardware.memory_bytes)
         if not record.phase.active or record.spec.bundle != old.spec.bundle:
             self._checks.request = None
         self.memo.follow(record)
+        self.sampling.follow(old, record, self.active and self._me.name in record.plan.workers)
         self._recorded_s = self.busy_s
         if fresh:
             self._duplication = None
@@ -163,6 +177,8 @@ class Run:
             if self.memo.finish_some(self.attempt.pipelines):
                 self._out.append(SettleAgain())
             self._checks.ask()
+            while self.attempt.comparisons.found:
+                self._announce(self.attempt.comparisons.found.pop())
             if fault := self.attempt.board.fault:
                 if not (self.attempt.board.is_arena_full and self._retreats()):
                     self.fail(START, f"the run cannot go on on {self._me.name}: {fault}")
@@ -235,6 +251,7 @@ class Run:
         if self.attempt:
             self.story.mishap(f"the link to {peer.name} broke", now)
             self.attempt.shipping.lost(peer.name, now)
+            self.attempt.reruns.lost(peer.name)
             mended = peer not in self.attempt.relied_on and self.attempt.vouching.repeat_to(peer)
             if not mended and peer.name in self.record.plan.holders:
                 self._announce(Broken(self.record.id, self.record.generation, peer.name))
@@ -318,9 +335,9 @@ class Run:
         if self.program == "loading":  # Or else the shell has yet to stop it.
             self.program = "loaded"
 
-    def on_program_failed(self, error: str, what: str = "does not load") -> None:
+    def on_program_failed(self, error: str, what: str = "does not load", retry: str = "") -> None:
         self.program = "absent"
-        self.fail(START, f"the program {what} on {self._me.name}: {error}")
+        self.fail(START, f"the program {what} on {self._me.name}: {error}", retry=retry)
 
     def on_program_died(self, cause: str) -> None:
         what = "keeps dying" if self.program == "loaded" else "does not load"
@@ -328,7 +345,7 @@ class Run:
         self._load_crashes += 1
         if self._load_crashes >= TRIES_MAX:
             self._load_crashes = 0
-            self.on_program_failed(f"its process {cause}, {TRIES_MAX} times", what)
+            self.on_program_failed(f"its process {cause}, {TRIES_MAX} times", what, "the program")
         else:
             self._manage_program()
 
@@ -347,13 +364,31 @@ class Run:
         if isinstance(item, GangTurn) and self.attempt and self.attempt.gang:
             self.attempt.gang.on_launcher(item, message)
 
+    def on_overdue(self, seen: Sighting) -> None:
+        """With each report, for as long as the task runs."""
+        record, task = self.record, seen.task()
+        if task is None or (self._hardware.virtual and record.spec.sleeping):
+            return
+        if task.is_moot or task.is_obsolete(record):
+            self._out.append(EndTask(record.id, seen.row.index))
+            if not isinstance(task, Rerun):
+                self._tell_leader(Hung(record.id, record.generation, seen.untold_s()))
+        elif self.attempt and isinstance(task, OwnTask) and self.is_current(task):
+            self.attempt.overdue.on_overdue(task, seen.ran_s)
+
+    def on_ended(self, item: Item | None) -> Item | None:
+        """A task has left its row. Returns it, unless its outcome no longer matters."""
+        if item is not None and self.attempt:
+            self.attempt.overdue.on_ended(item)
+        return None if item is None or item.is_moot else item
+
     def on_crashed(self, item: Item, cause: str | None) -> None:
         """`cause` is None for a task that was only waiting in the worker that died."""
         item.crashed(to_blame=cause is not None)
         if isinstance(item, GangTurn):
             self.on_raised(item, f"its launcher {cause or 'has ended'}", tries=TRIES_MAX)
-        elif isinstance(item, StolenTask) or item.crashes >= TRIES_MAX:
-            self.on_raised(item, f"its worker {cause}, {TRIES_MAX} times")
+        elif isinstance(item, StolenTask | Rerun) or item.crashes >= TRIES_MAX:
+            self.on_raised(item, f"its worker {cause}, {TRIES_MAX} times", may_be_local=True)
         else:
             item.lane.push(item)
 
@@ -364,8 +399,13 @@ class Run:
         out_of_memory: bool = False,
         is_end: bool = False,
         tries: int = 1,
+        may_be_local: bool = False,
     ) -> None:
+        """If the cause `may_be_local` to this machine, the task gets another."""
         assert self.attempt is not None
+        if isinstance(item, Rerun):
+            self.attempt.reruns.on_ended(item, None)
+            return
         if isinstance(item, StolenTask):
             self.attempt.shipping.give_back(item, [], None)
             return
@@ -391,9 +431,14 @@ class Run:
         when = "at the start" if item.step == START else f"in step {item.step}"
         where = f"{when}, partition {partition}, on {self._me.name}"
         is_end = is_end and item.lane.side is Side.SIMULATION and item.step > 0
-        self.fail(item.step, f"{what} failed {where}:\n{error}", is_end, has_inputs=True)
+        retry = f"{what} of partition {partition}" * may_be_local
+        self.fail(
+            item.step, f"{what} failed {where}:\n{error}", is_end, has_inputs=True, retry=retry
+        )
 
-    def fail(self, step: int, error: str, is_end: bool = False, has_inputs: bool = False) -> None:
+    def fail(
+        self, step: int, error: str, is_end: bool = False, has_inputs: bool = False, retry: str = ""
+    ) -> None:
         """A program reads its files from this disk, so the disk is heard before it is blamed."""
         if len(error) > 2 * _ERROR_END_CHARS:  # It goes into the ledger.
             error = f"{error[:_ERROR_END_CHARS]}\n[...]\n{error[-_ERROR_END_CHARS:]}"
@@ -401,7 +446,7 @@ class Run:
         if all(step < each.step for each in known):
             record = self.record
             self._failures.append(
-                Fatal(record.id, record.generation, step, error, is_end, has_inputs)
+                Fatal(record.id, record.generation, step, error, is_end, has_inputs, retry)
             )
             self._out.append(AskVault(vault.Check(self._failures[-1])))
 
@@ -425,7 +470,8 @@ class Run:
             self._announce(Broken(self.record.id, self.record.generation, cause=cause))
         else:
             error = f"the gang failed in step {step}, on {self._me.name}:\n{error}"
-            self.fail(step, error, failure.is_end, has_inputs=True)
+            retry = "the gang" * (failure.tries == TRIES_MAX)
+            self.fail(step, error, failure.is_end, has_inputs=True, retry=retry)
 
     def _retreats(self) -> bool:
         if how := self.lookahead.retreat(has_stalled=self._tells_waits):
@@ -521,6 +567,7 @@ class Run:
                 self.board,
                 start,
                 self._ring,
+                self.sampling,
                 self.lookahead,
                 self._checks,
                 self._held,

@@ -4,7 +4,7 @@ from collections.abc import Container, Mapping
 
 from msgspec import structs
 
-from lockstep.controller.core.diagnosis import summary
+from lockstep.controller.core.diagnosis import probation, summary
 from lockstep.controller.core.membership.known_nodes import Known
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.recovery.round import failed_of_a_loss
@@ -116,6 +116,7 @@ def _of_node(
         report.grants_refused,
         [run.record.id for run in here],
         reason,
+        aside=probation.of_node(name, membership),
     )
 
 

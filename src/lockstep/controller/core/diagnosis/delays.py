@@ -68,8 +68,8 @@ def no_result(record: RunRecord, accounts: Accounts, cause: str, now: float) -> 
         )
         cause = f"it waits for the {stage} of step {step}, with {_busy(accounts)} busy"
     step_s = accounts.step_s()
-    usual = f", where a step took {_duration(step_s)}" if step_s else ""
-    return f"no result for {_duration(accounts.waited_s(now))}{usual}: {cause}"
+    usual = f", where a step took {duration(step_s)}" if step_s else ""
+    return f"no result for {duration(accounts.waited_s(now))}{usual}: {cause}"
 
 
 def _busy(accounts: Accounts) -> str:
@@ -89,14 +89,14 @@ def _owners(record: RunRecord, accounts: Accounts) -> frozenset[str]:
 def _describe(task: LongTask, node: str) -> str:
     step = "the start" if task.step == START else f"step {task.step}"
     partition = "shipped" if task.partition is None else f"partition {task.partition}"
-    usual = f", where {_duration(task.usual_s)} is usual" if task.late and task.usual_s else ""
+    usual = f", where {duration(task.usual_s)} is usual" if task.late and task.usual_s else ""
     return (
         f"{task.side} task {task.name} ({step}, {partition}, on {node}) "
-        f"has run for {_duration(task.age_s)}{usual}"
+        f"has run for {duration(task.age_s)}{usual}"
     )
 
 
-def _duration(seconds: float) -> str:
+def duration(seconds: float) -> str:
     if seconds < 1:
         return f"{max(1, round(seconds * 1000))} ms"
     if seconds < 120:

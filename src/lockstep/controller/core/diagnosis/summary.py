@@ -1,6 +1,6 @@
 """Answers "why is my run slow?" in one line."""
 
-from lockstep.controller.core.diagnosis import delays
+from lockstep.controller.core.diagnosis import delays, probation
 from lockstep.controller.core.diagnosis.bottleneck import WELL_USED, Bottleneck
 from lockstep.controller.core.membership.nodes import Membership, NodeState
 from lockstep.controller.core.repair import shortage
@@ -17,7 +17,8 @@ _QUIET_S = 3 * REPORT_EVERY_S
 def reason(run: Coordinator, membership: Membership, now: float) -> str:
     short = shortage.describe(run.record, membership, now)
     setbacks = run.setbacks.describe(run.record) if run.record.phase.active else ""
-    return "; ".join(filter(None, (_state(run, membership, now), setbacks, short)))
+    sick = (*probation.of_run(run.record, membership), *map(str, run.record.steps_in_doubt))
+    return "; ".join(filter(None, (_state(run, membership, now), setbacks, short, *sick)))
 
 
 def _state(run: Coordinator, membership: Membership, now: float) -> str:

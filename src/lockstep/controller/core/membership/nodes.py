@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.effects import LinkId, Note, Tell
+from lockstep.controller.core.membership.health import RECOVERY_S, Case, Health, Symptom
 from lockstep.protocol.control import REPORT_EVERY_S, Disk, Hello, Probe, Report, Revoked, ToNode
 from lockstep.protocol.racks import Place, Racks
 from lockstep.protocol.record import Member
@@ -18,6 +19,12 @@ _STRIKE_MEMORY_S = 30.0
 _DISK_STRIKES = 3
 _DISK_REST_S = 20.0  # A run on two machines waits for it, and has 30 s to go on after a heal.
 _PROBE_EVERY_S = 0.5
+_ASIDE_SHARE = 3  # One in so many nodes. If more seem sick, the cause is not theirs.
+
+_CUT_OFF = Symptom("it was out of reach")
+_RESTARTED = Symptom("it keeps restarting", 0.8 * RECOVERY_S)  # Once may be its repair.
+_LINK_LOST = Symptom("its links keep breaking", 0.4 * RECOVERY_S)
+_DISK_FAILED = Symptom("its disk keeps failing", 0.8 * RECOVERY_S, 60.0)
 
 
 @dataclass
@@ -31,6 +38,7 @@ class NodeState:
     reported_at: float | None = None
     late_s: float = 0.0  # The recent mean, beyond the time between two reports.
     silent: bool = False
+    is_excused: bool = False  # It fell silent together with a large part of the cluster.
     cut_from: str | None = None  # It is set aside until it and this peer reach each other.
     probed: set[tuple[str, str]] = field(default_factory=set)  # Who has reached whom since then.
     may_swap: bool = False  # Nothing says that it is more to blame for the cut than that peer.
@@ -60,11 +68,16 @@ class Membership:
         self.up: dict[str, NodeState] = {}  # The nodes that runs may use, in order of name.
         self.draining: frozenset[str] = frozenset()
         self.given_up: frozenset[str] = frozenset()  # Those of `draining` that are gone for good.
-        self.changes = 0  # Counts changes of `up` and `draining`.
+        self.health = Health()
+        # Those of `up` that are on probation. They serve what they hold, and get nothing more.
+        self.aside: dict[str, Case] = {}
+        self.changes = 0  # Counts changes of `up`, `draining` and the probations.
         self.late_s = 0.0  # Of the median node.
         self.places: dict[str, Place] = {}  # Of every node that is not forgotten.
         self._racks: tuple[object, Racks] | None = None
         self._expected = 0  # The most nodes that any record names.
+        self._required = (0, 0)  # The nodes and the memory that some run cannot do without.
+        self._health_changes = 0
         self._present_at = present_at
         self._names: dict[LinkId, str] = {}
         self._context = context
@@ -112,7 +125,7 @@ class Membership:
 
     def stores(self) -> dict[str, Member]:
         """The nodes that may be given copies. Draining ones serve only as a last resort."""
-        members = {name: node.member for name, node in self.up.items()}
+        members = {name: node.member for name, node in self.up.items() if name not in self.aside}
         willing = {name: each for name, each in members.items() if name not in self.draining}
         return willing if machines(willing.values()) > 1 else members
 
@@ -123,6 +136,39 @@ class Membership:
             places = self.places | {name: node.place for name, node in self.up.items()}
             self._racks = (state, Racks(places, stores))
         return self._racks[1]
+
+    def workers(self) -> dict[str, NodeState]:
+        """The nodes that may be given partitions. Draining ones serve only as a last resort."""
+        usable = {n: node for n, node in self.up.items() if node.cores and n not in self.aside}
+        return {name: node for name, node in usable.items() if name not in self.draining} or usable
+
+    def barred(self, run: str, memory_bytes: int = 0) -> dict[str, Case]:
+        """The nodes that get none of a run's tasks. It keeps the memory that it needs."""
+        if not (cases := self.health.on_probation(run)):
+            return {}
+        rest, barred = self.workers(), dict[str, Case]()
+        for case in (each for each in cases if each.node not in barred):
+            others = [node.hello.memory_bytes for name, node in rest.items() if name != case.node]
+            is_own = case.run == run
+            is_spare = others and sum(others) >= memory_bytes
+            is_rare = is_own or len(barred) < len(self.up) // _ASIDE_SHARE
+            if (is_own and case.is_grave) or (is_spare and is_rare):
+                barred[case.node] = case
+                rest.pop(case.node, None)
+        return barred
+
+    def charge(self, name: str, symptom: Symptom, run: str = "") -> None:
+        """With `run`, only that run's tasks have shown it. A draining node is being seen to."""
+        if run or name not in self.draining:
+            before = self.health.cases.get((name, run), Case(name)).left_s
+            self.health.charge(name, symptom, len(self.nodes), run)
+            if run and self.health.cases[name, run].left_s and not before:
+                self._context.out.append(Note(f"{name} is set aside for run {run}: {symptom.why}"))
+
+    def require(self, nodes: int, memory_bytes: int) -> None:
+        """No node stays aside that a run needs to have so many, with so much memory."""
+        self._stale |= bool(self.aside) and self._required != (nodes, memory_bytes)
+        self._required = nodes, memory_bytes
 
     def tell(self, name: str, message: ToNode) -> None:
         """A node that is refused still serves its copies, so it must know whom to turn away."""
@@ -147,6 +193,8 @@ class Membership:
             return False
         if not (self.nodes or self.warming_up(now)):
             self._first_hello_at = now
+        if old is not None and not old.is_excused:
+            self.charge(name, _RESTARTED)
         report = Report(0, 1.0, [], Disk(hello.disk_bytes))
         self.nodes[name] = NodeState(hello, link, now, report, greeted_at=now, usable_at=now)
         self._names[link] = name
@@ -180,7 +228,9 @@ class Membership:
     def heard(self, node: NodeState, now: float) -> None:
         node.heard_at = now
         if node.silent:
-            node.silent = False
+            if not node.is_excused:
+                self.charge(node.member.name, _CUT_OFF)
+            node.silent = node.is_excused = False
             self._changed(f"{node.member.name} is back")
         if not self.trouble(node.member.name):
             node.usable_at = now
@@ -194,6 +244,8 @@ class Membership:
         node.reported_at = now
         self.heard(node, now)
         if report.disk_failing != old.disk_failing:
+            if old.disk_failing:
+                self.charge(node.member.name, _DISK_FAILED)
             state = "fails" if report.disk_failing else "works again"
             self._changed(f"the disk of {node.member.name} {state}")
 
@@ -248,6 +300,7 @@ class Membership:
                 aside.probed.add((name, peer))
                 if (peer, name) in aside.probed:
                     self._take_back(aside)
+                    self.charge(aside.member.name, _LINK_LOST)
 
     def tick(self, now: float) -> None:
         stalled_s, self._ticked_at = now - self._ticked_at, now
@@ -259,6 +312,7 @@ class Membership:
             self._began_at += stalled_s * self.warming_up(now - stalled_s)
             for node in self.nodes.values():
                 node.heard_at = min(now, node.heard_at + stalled_s)
+        self.health.tick(min(stalled_s, _PROBE_EVERY_S), self.up)
         deadline = now - self.silence_s
         if self.warming_up(now) and self._rest_are_silent(deadline):
             self._began_at -= self.silence_s
@@ -272,21 +326,25 @@ class Membership:
                 self._evict(node)
             if node.resting_until and now > node.resting_until:
                 node.resting_until = 0.0
+                self.charge(name, _DISK_FAILED)
                 self._changed(f"{name} may try its disk again")
             if node.cut_from is not None and probing and not self._stale:
                 self._probe(node, self.nodes[node.cut_from])
 
     def settle(self) -> None:
-        if self._stale:
+        if self._stale or self._health_changes != self.health.changes:
             self._stale = False
             self.changes += 1
             names = sorted(self.nodes, key=lambda name: (len(name), name))
             self.up = {name: self.nodes[name] for name in names if not self.trouble(name)}
+            self._choose_aside()
+            self._health_changes = self.health.changes
 
     def validate(self) -> None:
         usable = {name: node for name, node in self.nodes.items() if not self.trouble(name)}
         assert self._stale or self.up == usable, "a change of the usable nodes was not counted"
         assert self.given_up <= self.draining
+        assert self.aside.keys() <= self.up.keys()
         for name, node in self.nodes.items():
             assert node.link is None or self._names[node.link] == name
             assert node.cut_from is None or node.cut_from in self.nodes.keys() - {name}
@@ -303,6 +361,25 @@ class Membership:
         if node.resting_until or node.report.disk_failing:
             return "disk failing"
         return ""
+
+    def _choose_aside(self) -> None:
+        """The worst of those on probation, as far as they can be spared. The rest are pardoned."""
+        before, self.aside = self.aside, {}
+        rest = {name: node for name, node in self.up.items() if name not in self.draining}
+        for case in (each for each in self.health.on_probation() if each.node in self.up):
+            others = [node for name, node in rest.items() if name != case.node]
+            if len(self.aside) < len(self.up) // _ASIDE_SHARE and self._suffice(others):
+                self.aside[case.node] = case
+                rest.pop(case.node, None)
+                if case.node not in before:
+                    self._context.out.append(Note(f"{case.node} is set aside: {case.why}"))
+            elif not self.is_gathering(self._ticked_at):
+                self.health.pardon(case.node)
+
+    def _suffice(self, nodes: list[NodeState]) -> bool:
+        memory = [node.hello.memory_bytes for node in nodes if node.cores]
+        enough = len(memory) >= max(1, self._required[0]) and sum(memory) >= self._required[1]
+        return enough and machines(node.member for node in nodes) > 1
 
     def _probe(self, node: NodeState, peer: NodeState) -> None:
         """Links fail by machine, so a peer that is out itself is replaced by one beside it."""
@@ -333,6 +410,10 @@ class Membership:
 
     def _evict(self, node: NodeState) -> None:
         node.silent = True
+        since = node.heard_at - self.silence_s
+        fallen = [each for each in self.nodes.values() if each.silent and each.heard_at > since]
+        for each in fallen if len(fallen) > max(1, len(self.nodes) // _ASIDE_SHARE) else ():
+            each.is_excused = True
         self._changed(f"{node.member.name} is evicted: it is silent")
 
     def _changed(self, why: str) -> None:

@@ -29,6 +29,7 @@ _LONG_STEP_S = 2.0  # Such a step hides the saving of the one before it.
 _SHORT_STEP_S = 0.1  # Such steps need the whole lag limit to hide their commits.
 _RESTLESS_STEPS = 16
 _GANG_REST_STEPS = 8  # Between two moves on the same nodes.
+_GANG_WAIT_S = 12.0  # For a node that has relapsed. It must run a rank within 30 s of its return.
 _TABLES_MAX = 8  # Layouts and restores in one record. Each has two bytes for each partition.
 
 
@@ -108,6 +109,7 @@ class Planner:
             return ""
         self._away.update(record.plan.away)
         back = (name for name in sorted(self._away) if name in record.plan.crew)
+        back = (name for name in back if not self._is_kept_out(record, name))
         return next((f"{name} is back" for name in back if has_loaded(name)), "")
 
     def with_homes(self, record: RunRecord) -> RunRecord:
@@ -131,7 +133,7 @@ class Planner:
         old = record.plan.layout(record.saved) if record.plan.layouts else None
         before, partners = (_owners(old, record), old.partner_of) if old else ([], {})
         if record.spec.is_gang:
-            owners = self._of_gang(record, before, crew)
+            owners = self._of_gang(record, before, [*rates])
         else:
             owners = (balancer.repair if old else balancer.cut)(before, costs, rates)
         owners = list(self._within_memory(record, owners, owners, costs, rates))
@@ -212,7 +214,7 @@ class Planner:
         if record.spec.is_gang:
             is_settled = step >= self._moved_at + _GANG_REST_STEPS
             if is_settled or self._fitted != frozenset(rates) or set(last.nodes).difference(ready):
-                owners = self._of_gang(record, before, ready)
+                owners = self._of_gang(record, before, [*rates])
         elif rates.keys() - (self._fitted or set(last.nodes)):
             owners = balancer.cut(before, costs, rates)
         elif set(last.nodes) - rates.keys():
@@ -306,11 +308,19 @@ class Planner:
         if record.spec.policy.moves:
             self._benched = self._spared(record, too_slow(speeds, self._benched), crew)
         cores = {name: node.cores for name, node in nodes.items() if name not in self._benched}
+        cores = {n: each for n, each in cores.items() if not self._is_kept_out(record, n)} or cores
         if not self._steers(record):  # An idle CPU says too little of its speed under load.
             return [1.0] * record.spec.partitions, cores
         runs = max(1.0, sum(len(node.report.meters) for node in nodes.values()) / len(nodes))
         rates = {name: count * speeds[name] / runs for name, count in cores.items()}
         return self.costs.on_reference(self._clocks), rates
+
+    def _is_kept_out(self, record: RunRecord, name: str) -> bool:
+        """By its probation. No rank can be shipped, so a gang cuts that short where it may."""
+        case = self._membership.aside.get(name)
+        if case and record.spec.is_gang and not case.is_grave:
+            return case.is_relapse and case.term_s - case.left_s < _GANG_WAIT_S
+        return case is not None
 
     def _spared(
         self, record: RunRecord, slow: frozenset[str], crew: Sequence[str]

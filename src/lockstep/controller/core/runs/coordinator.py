@@ -24,15 +24,25 @@ from lockstep.controller.core.recovery.round import InventoryRound, describe
 from lockstep.controller.core.recovery.suspension import Suspension
 from lockstep.controller.core.repair import retention
 from lockstep.controller.core.repair.stopped_runs import Repairer
-from lockstep.controller.core.runs import crews, edits, invariants, orders
+from lockstep.controller.core.runs import crews, doubts, edits, invariants, orders
 from lockstep.controller.core.runs.broadcast import Broadcaster
 from lockstep.controller.core.runs.failures import Failures
+from lockstep.controller.core.runs.retrials import Retrials
 from lockstep.controller.core.runs.setbacks import Setbacks
 from lockstep.controller.core.runs.stalls import StallWatch
 from lockstep.controller.core.runs.stored import RecordEntry
 from lockstep.controller.core.sharing import queue
 from lockstep.protocol import control, lineage
-from lockstep.protocol.control import Broken, Duplicated, Fatal, Inventory, Meter, Progress
+from lockstep.protocol.control import (
+    Broken,
+    Disagreement,
+    Duplicated,
+    Fatal,
+    Hung,
+    Inventory,
+    Meter,
+    Progress,
+)
 from lockstep.protocol.graph import Side
 from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.record import RECORD_FORMAT, Mark, Phase, RunRecord
@@ -85,6 +95,7 @@ class Coordinator:
         self._entry = RecordEntry(context, record.id, stored)
         self._edits: deque[tuple[Edit, Callable[[str, float], None]]] = deque()
         self._stalls = StallWatch()
+        self._retrials = Retrials(membership)
         self._checked = -1  # The membership's changes, when the run's members were last found well.
         self._generation = self._new_generation(now)
         if record.phase.active:
@@ -171,9 +182,7 @@ class Coordinator:
         if self.exists:
             self.audience.welcome(node, self.record)
 
-    def on_node(
-        self, node: str, message: Progress | Inventory | Fatal | Broken | Duplicated, now: float
-    ) -> None:
+    def on_node(self, node: str, message: control.AboutRun, now: float) -> None:
         record = self.record
         if message.generation != record.generation:
             return
@@ -188,11 +197,15 @@ class Coordinator:
                 self.accounts.caught_up(node, message.unrecorded_s)
                 self.accounts.spend(node, message.spent, now)
                 self._generation.steps.add(record, node, message, now)
-            case Fatal(has_inputs=True) if record.phase.active:
-                self._generation.failures.add(message, record.plan.holders)
-                self._generation.failures.ask(now, self._inspect)
             case Fatal():
-                self._believe(message)
+                self._on_fatal(node, message, now)
+            case Hung() if record.phase.active:
+                self._leave(self._retrials.on_hung(node, message, record))
+            case Disagreement():
+                self.edit(functools.partial(doubts.noted, message))
+                if message.outvoted:
+                    doubts.bar(message, record, self._membership)
+                    self._leave(f"{few(message.nodes)} computed wrong numbers")
             case Broken() if record.phase.active:
                 self._on_broken(node, message, now)
 
@@ -270,6 +283,20 @@ class Coordinator:
         if inherited is None or not self.record.phase.active:
             return False
         return theirs > inherited or theirs.generation > inherited.generation
+
+    def _on_fatal(self, node: str, message: Fatal, now: float) -> None:
+        record = self.record
+        if (failure := self._retrials.judge(node, message, record)) is None:
+            self._leave(f"a task keeps failing on {node}")
+        elif failure.has_inputs and record.phase.active:
+            self._generation.failures.add(failure, record.plan.holders)
+            self._generation.failures.ask(now, self._inspect)
+        else:
+            self._believe(failure)
+
+    def _leave(self, trouble: str) -> None:
+        """If there is any, the run goes on from its last saved step without a sick node."""
+        self._generation.trouble = self._generation.trouble or trouble
 
     def _on_broken(self, node: str, message: Broken, now: float) -> None:
         generation, membership, peer = self._generation, self._membership, message.peer
@@ -367,7 +394,7 @@ class Coordinator:
             error = describe(record, found.lost)
             record = edits.fail(Fatal(record.id, record.generation, found.lost.step, error), record)
         record = found.applied(self.planner.afresh(record, crew, found.restores))
-        record = record.with_program_noted()
+        record = doubts.closed(record.with_program_noted())
         if record.stop_after is not None and not record.error:  # A pause publishes all it saved.
             saved = record.saved if record.degraded else record.reach
             record = structs.replace(record, stop_after=max(record.stop_after, saved))
@@ -411,6 +438,10 @@ class Coordinator:
         for name in sorted(record.plan.holders.union(record.writes_to)):
             if self._membership.is_lost(record.plan.member[name], now):
                 return f"{name} is gone or has restarted"
+        for name, case in self._membership.aside.items():
+            holds = any(name in layout.all_holders for layout in record.plan.layouts)
+            if case.is_grave and (holds or name in record.writes_to):
+                return f"{name} is set aside"
         if record.degraded and machines(self._membership.stores().values()) > 1:
             return "a second machine is there"
         return ""
@@ -433,7 +464,7 @@ class Coordinator:
             self.planner.learn(record, Side.ANALYSIS, works)
         if record is before:
             return record
-        record = self._place(record)
+        record = doubts.with_compared(self._place(record), self.accounts.meters)
         if have_holders_reported(record):  # From this attempt, so no later one has fenced them.
             record = structs.replace(record, confirmed_in=self._context.term.epoch)
         return retention.release(record, self._membership)
@@ -512,6 +543,7 @@ class Coordinator:
             if record.plan.serial != old.plan.serial or not record.phase.active:
                 self.accounts.keep_splits(record.plan.workers if record.phase.active else set())
             self._generation.steps.forget_through(record)
+            self._retrials.follow(record)
             self.audience.announce(old if self.exists else None, record)
             self.exists = True
             self.on_commit(old, now)

@@ -1,6 +1,6 @@
 """Keeps a plan's crew in step with the one that the queue wants, and with the nodes that are up."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.metrics.totals import Accounts
@@ -11,6 +11,14 @@ from lockstep.words import few
 
 def present(wanted: Sequence[str], membership: Membership) -> tuple[str, ...]:
     return tuple(name for name in wanted if name in membership.up)
+
+
+def with_guests(record: RunRecord, crew: Sequence[str], aside: Set[str]) -> Sequence[str]:
+    """A node on probation stays with its runs, for shipped tasks. Its loss costs no recovery."""
+    plan = record.plan
+    guests = sorted(aside & {*plan.crew, *plan.away}) if aside and record.phase.active else []
+    room = max(0, record.spec.nodes_max - len(crew)) if record.spec.nodes_max else None
+    return [*crew, *guests[:room]] if crew else crew
 
 
 def follow(

@@ -8,11 +8,12 @@ from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.membership.known_nodes import KnownNodes
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.repair import shortage
+from lockstep.controller.core.runs import crews, slow_disks
 from lockstep.controller.core.runs.coordinator import Coordinator
 from lockstep.controller.core.sharing import queue, rota
 from lockstep.protocol.deletions import Serial
 from lockstep.protocol.orders import RunOrders
-from lockstep.protocol.record import Phase, RunRecord
+from lockstep.protocol.record import SNAPSHOTS_IN_MEMORY, Phase, RunRecord
 from lockstep.words import few
 
 _STOPPED_EVERY_S = 1.0
@@ -34,7 +35,7 @@ class RunRegistry:
         self._orders: Mapping[Serial, RunOrders] = {}
         self._touched: dict[str, Coordinator] = {}
         self._allocated: tuple[int, bool] | None = None
-        self._stopped_at = self._allocate_at = now
+        self._stopped_at = self._allocate_at = self._disks_at = now
         # A term's holder is random, so not even a restored ledger gives a serial out twice.
         self._series = f"{context.term.holder}-{round(now * 1000):x}"
         self._numbers = itertools.count()
@@ -103,6 +104,10 @@ class RunRegistry:
         self._touched[run.record.id] = run
 
     def tick(self, now: float) -> None:
+        if now >= self._disks_at:
+            self._disks_at = max(now, self._disks_at + slow_disks.LOOK_EVERY_S)
+            records = (run.record for run in self.open.values())
+            slow_disks.look([r for r in records if r.phase is Phase.RUNNING], self._membership)
         everything = now >= self._stopped_at
         if everything:
             self._stopped_at = now + _STOPPED_EVERY_S
@@ -153,13 +158,17 @@ class RunRegistry:
             name: run.record.plan.workers for name, run in runs.items() if run.record.phase.active
         }
         self.ranks = rota.ranks(workers, now + self._context.unix_offset_s)
-        crews = {run_id: run.crew for run_id, run in runs.items() if run.record.phase.active}
+        seated = {run_id: run.crew for run_id, run in runs.items() if run.record.phase.active}
         if membership.warming_up(now) and any(
-            n not in membership.nodes for c in crews.values() for n in c
+            n not in membership.nodes for c in seated.values() for n in c
         ):
             return  # The runs keep their nodes until those have had time to say hello.
-        usable = {name: node for name, node in membership.up.items() if node.cores}
-        willing = {name: node for name, node in usable.items() if name not in membership.draining}
+        memory = {run_id: _memory_bytes(run) for run_id, run in runs.items()}
+        least = (r.record.spec.nodes_min for r in runs.values() if r.record.phase is Phase.QUEUED)
+        nodes_min = max((each for each in least if each <= len(membership.up)), default=0)
+        membership.require(nodes_min, max(memory.values(), default=0))
+        membership.settle()
+        barred = {run_id: membership.barred(run_id, memory[run_id]).keys() for run_id in runs}
         too_large = self._too_large_for_now()
         entrants = [
             queue.Candidate(
@@ -168,14 +177,17 @@ class RunRegistry:
                 run.crew,
                 run.planner.costs.measured_bytes,
                 run.awaits_machines or bool(shortage.lost_program(run.record, membership)),
+                barred[run_id],
             )
             for run_id, run in runs.items()
             if run_id not in too_large
         ]
-        chosen = self.queue.allocate(entrants, willing or usable, now)
+        chosen = self.queue.allocate(entrants, membership.workers(), now)
         for run_id, run in runs.items():
             rationed = too_large.get(run_id) or self.queue.rationed.get(run_id, "")
-            run.assign(chosen.get(run_id, ()), rationed)
+            aside = membership.aside.keys() - barred[run_id] - membership.draining
+            crew = crews.with_guests(run.record, chosen.get(run_id, ()), aside)
+            run.assign(crew, rationed)
             self.touch(run)
 
     def _too_large_for_now(self) -> dict[str, str]:
@@ -190,6 +202,11 @@ class RunRegistry:
             if away and (lack := queue.refusal(record, list(here.values()))):
                 reasons[record.id] = f"waiting for {few(away)} to be in service: {lack}"
         return reasons
+
+
+def _memory_bytes(run: Coordinator) -> int:
+    measured = run.planner.costs.measured_bytes or 0
+    return max(run.record.spec.snapshot_bytes, measured) * SNAPSHOTS_IN_MEMORY
 
 
 def _is_open(phase: Phase) -> bool:

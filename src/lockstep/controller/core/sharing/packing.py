@@ -22,6 +22,7 @@ class PackingRequest:
     kept: Set[str] = frozenset()  # Those of them that it must not leave.
     moves: bool = False  # Its policy takes its work off a slow node.
     trades: bool = True  # Not once it has nodes, until this leader has seen it save a step.
+    barred: Set[str] = frozenset()
 
 
 def slow_nodes(nodes: Mapping[str, NodeState]) -> frozenset[str]:
@@ -115,7 +116,9 @@ class _Seating:
         for name in on_offer:
             if (added := cores(name) - cores(small)) > 0 and name not in crew:
                 loss = -sum(relief(other, -added) for other in self._tenants[name])
-                if (gain := relief(run, added) - _WORTH_A_TRADE * loss) > 0:
+                moves = [(run, name), *((other, small) for other in self._tenants[name])]
+                allowed = all(self._may_enter(*move) for move in moves)
+                if allowed and (gain := relief(run, added) - _WORTH_A_TRADE * loss) > 0:
                     gains[name] = gain
         for large in sorted(gains, key=lambda name: (-gains[name], cores(name))):
             other_fits = not self._tenants[large] or self._is_as_roomy(small, large)
@@ -136,7 +139,7 @@ class _Seating:
     def _replace(self, run: str, slow: str) -> None:
         """A run's planner compares only the run's own nodes, which may all be slow."""
         idle = (n for n in self._nodes if not self._tenants[n] and n not in self._slow)
-        roomy = (name for name in idle if self._is_as_roomy(name, slow))
+        roomy = (n for n in idle if self._is_as_roomy(n, slow) and self._may_enter(run, n))
         if target := next((name for name in roomy if self._fits(run, name)), None):
             self._leave(run, slow)
             self._enter(run, target)
@@ -159,8 +162,11 @@ class _Seating:
                 self._enter(run, target)
 
     def _best(self, run: str, count: int, among: Iterable[str]) -> list[str]:
-        others = (name for name in among if name not in self._crews[run])
+        others = (name for name in among if self._may_enter(run, name))
         return heapq.nsmallest(count, others, lambda n: (not self._fits(run, n), self._rank(n)))
+
+    def _may_enter(self, run: str, name: str) -> bool:
+        return name not in self._crews[run] and name not in self._parties[run].barred
 
     def _rank(self, name: str) -> tuple[float, int, int]:
         return self._pressure(name), len(self._tenants[name]), self._order[name]

@@ -4,7 +4,7 @@ import heapq
 import math
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 
 from lockstep import words
@@ -63,6 +63,7 @@ class Candidate:
     crew: Sequence[str]
     step_bytes: int | None = 0  # Of its snapshot and carried state, once this leader has seen one.
     is_blocked: bool = False  # It waits for silent machines, or for a program that is lost.
+    barred: Set[str] = frozenset()  # The nodes that must get none of its tasks.
 
 
 class Queue:
@@ -108,7 +109,10 @@ class Queue:
                 self.rationed[run] = (
                     f"held to its fair share of {words.count(max(round(share), 1), 'core')}"
                 )
-        held = {each.record.id: [n for n in each.crew if n in nodes] for each in entrants}
+        barred = {each.record.id: each.barred for each in entrants}
+        held = {
+            e.record.id: [n for n in e.crew if n in nodes and n not in e.barred] for e in entrants
+        }
         healed = self._welcome_back(entrants, held, nodes, now)
         sizes = {r.id: _size(r, fair[r.id], len(held[r.id]), room) for r in admitted}
         if room.node_cores < 2:
@@ -138,6 +142,7 @@ class Queue:
                 healed[r.id],
                 r.spec.policy.moves,
                 r.id not in unmeasured,
+                barred[r.id],
             )
             for r in admitted
         }
@@ -176,7 +181,7 @@ class Queue:
             }
             seats = seats | dict.fromkeys((*absent, *each.record.plan.away), now + _HEALED_S)
             self._seats[run] = {name: until for name, until in seats.items() if now < until}
-            back = [name for name in self._seats[run] if name in nodes]
+            back = [name for name in self._seats[run] if name in nodes and name not in each.barred]
             healed[run] = set(back[: each.record.spec.nodes_max or None])
             held[run].extend(sorted(healed[run].difference(held[run])))
         self._had = unheard

@@ -16,6 +16,7 @@ from lockstep.node.core.scheduling.ready_queue import (
     Item,
     OwnTask,
     ReadyQueue,
+    Rerun,
     Unfolding,
     WorkerLease,
 )
@@ -164,6 +165,8 @@ class Waits:
 
 
 def _use_of(item: Item) -> Use:
+    if type(item) is Rerun and item.is_check:
+        return Use.WORKER_OVERHEAD
     return Use.UNFOLDING if type(item) is Unfolding else Use(item.lane.side)
 
 

@@ -1,50 +1,98 @@
-"""Finds the tasks that have held their cores for seconds, so that a hung one can be named."""
+"""Finds the tasks that have held their cores for seconds, and those of them that are overdue."""
 
 from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
 
 from msgspec import structs
 
 from lockstep.node.core.scheduling.core_table import CoreTable, Row
-from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, Unfolding, WorkerLease
+from lockstep.node.core.scheduling.ready_queue import (
+    Item,
+    OwnTask,
+    Rerun,
+    StolenTask,
+    Unfolding,
+    WorkerLease,
+)
 from lockstep.protocol.control import LONG_TASK_S, LongTask
+
+
+@dataclass
+class Sighting:
+    """One task, for as long as it runs on its row."""
+
+    row: Row
+    item: Item
+    name: str
+    step: int
+    partition: int | None
+    began_at: float
+    serial: int = 0  # Of a task that a worker took from the board.
+    age_s: float = 0.0
+    ran_s: float = 0.0  # Of its age: it was not suspended.
+    told_s: float = 0.0
+
+    @property
+    def run(self) -> str:
+        return self.item.lane.tenant[0]
+
+    def task(self) -> Item | None:
+        """The agent takes charge of a task from the board, unless that has just ended."""
+        item = self.item
+        return item.relieve(self.row.index, self.serial) if isinstance(item, WorkerLease) else item
+
+    def untold_s(self) -> float:
+        """How long it has run since the last call."""
+        before_s, self.told_s = self.told_s, self.ran_s
+        return self.ran_s - before_s
 
 
 class LongTaskWatch:
     """A worker on a shift takes tasks without a word, so their ages count from the first look."""
 
     def __init__(self) -> None:
-        self._seen_at: dict[tuple[float, int, object], float] = {}
+        self._seen: dict[tuple[Item, float], Sighting] = {}
 
     def look(self, table: CoreTable, now: float) -> list[LongTask]:
         """For each run, the task that is furthest beyond its usual time."""
-        before, self._seen_at = self._seen_at, {}
+        before, self._seen = self._seen, {}
         by_run: defaultdict[str, list[LongTask]] = defaultdict(list)
-        partition: int | None
         for row in table.taken():
-            if isinstance(item := row.item, WorkerLease):
-                if (running := item.lane.board.running(row.index)) is None:
-                    continue
-                _, step, partition, _, name = running
-                key = (row.started_at, row.index, running)
-                began = self._seen_at[key] = before.get(key, now)
-            elif item is not None:
-                step, partition, name, began = (
-                    item.step,
-                    _partition(item),
-                    item.name,
-                    row.started_at,
-                )
-            else:
+            assert row.item is not None
+            key = row.item, row.started_at
+            if (seen := _sight(row, row.item, before.get(key), now)) is None:
                 continue
-            if now - began >= LONG_TASK_S:
-                run, side = item.lane.tenant
-                times = (now - began, _usual_s(item, row, name, partition))
-                cores = 0 if table.has_suspended(run) else len(row.rows)
-                by_run[run].append(LongTask(run, side, name, step, partition, *times, cores))
+            seen.ran_s += (now - seen.began_at - seen.age_s) * (not table.has_suspended(seen.run))
+            self._seen[key], seen.age_s = seen, now - seen.began_at
+            if seen.age_s >= LONG_TASK_S:
+                cores = 0 if table.has_suspended(seen.run) else len(row.rows)
+                about = (*seen.item.lane.tenant, seen.name, seen.step, seen.partition)
+                by_run[seen.run].append(LongTask(*about, seen.age_s, _usual_s(seen), cores))
         return [
             structs.replace(max(tasks, key=LongTask.rank), cores=sum(each.cores for each in tasks))
             for tasks in by_run.values()
         ]
+
+    def overdue(self, table: CoreTable, speed: float) -> Iterator[Sighting]:
+        """As of the last look. A second run of a task is overdue once nobody waits for it."""
+        for seen in (each for each in self._seen.values() if not table.has_suspended(each.run)):
+            item = seen.item
+            if isinstance(item, OwnTask | StolenTask | WorkerLease):
+                if seen.ran_s * speed > item.lane.predictor.overdue_s(_kind(seen)):
+                    yield seen
+            elif isinstance(item, Rerun) and item.is_moot and seen.age_s >= LONG_TASK_S:
+                yield seen
+
+
+def _sight(row: Row, item: Item, last: Sighting | None, now: float) -> Sighting | None:
+    if not isinstance(item, WorkerLease):
+        return last or Sighting(row, item, item.name, item.step, _partition(item), row.started_at)
+    if (running := item.lane.board.running(row.index)) is None:
+        return last if item.task else None
+    _, step, partition, serial, name = running
+    is_same = last is not None and last.serial == serial
+    return last if is_same else Sighting(row, item, name, step, partition, now, serial)
 
 
 def _partition(item: Item) -> int | None:
@@ -53,8 +101,12 @@ def _partition(item: Item) -> int | None:
     return item.part.partition if isinstance(item, OwnTask) else None
 
 
-def _usual_s(item: Item, row: Row, name: str, partition: int | None) -> float | None:
-    predictor, kind = item.lane.predictor, item.job.kind if isinstance(item, OwnTask) else name
-    if partition is None or kind not in predictor.output_bytes:
+def _kind(seen: Sighting) -> str:
+    return seen.item.job.kind if isinstance(seen.item, OwnTask) else seen.name
+
+
+def _usual_s(seen: Sighting) -> float | None:
+    predictor, kind = seen.item.lane.predictor, _kind(seen)
+    if seen.partition is None or kind not in predictor.output_bytes:
         return None
-    return predictor.cost_s(kind, partition) / len(row.rows)
+    return predictor.cost_s(kind, seen.partition) / len(seen.row.rows)

@@ -9,7 +9,7 @@ from lockstep.node.core.effects import AskVault, Effect
 from lockstep.node.core.replication.file_checks import FileChecks
 from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.protocol import homes
-from lockstep.protocol.graph import Blob
+from lockstep.protocol.graph import Blob, Side
 from lockstep.protocol.record import LAG_STEPS_MAX, Copy, Key, Kind, RunRecord
 from lockstep.protocol.uses import Use
 from lockstep.protocol.vault import Load, Read, Reply, Send, Write
@@ -71,6 +71,8 @@ class Copies:
 
     def delay(self, step: int) -> Use | None:
         """Which of this node's copies a step waits for."""
+        if any(self._checks.is_held(side, step) for side in Side):
+            return None
         waits = (use for use in (Use.WAIT_DISK, Use.WAIT_COPY) if self._unconfirmed[use, step] > 0)
         return next(waits, None)
 
@@ -102,7 +104,9 @@ class Copies:
         if is_checked:
             self._begin(key, holders, blobs)
         else:
-            self._checks.after(functools.partial(self._begin, key, holders, blobs))
+            side = Side.SIMULATION if key.kind is Kind.PIECE else Side.ANALYSIS
+            begin = functools.partial(self._begin, key, holders, blobs)
+            self._checks.after_step(side, key.step, begin)
 
     def is_saving(self, key: Key) -> bool:
         return key in self._saving

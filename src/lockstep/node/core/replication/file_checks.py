@@ -5,9 +5,11 @@ needs a piece from each of its owners, so what they sent each other meanwhile ne
 a task fails on it. A result needs no such piece, and is left to `vouching`.
 """
 
+import functools
 from collections.abc import Callable
 
 from lockstep.node.core.effects import AskVault, Effect
+from lockstep.protocol.graph import Side
 from lockstep.protocol.vault import Verify
 
 
@@ -21,13 +23,36 @@ class FileChecks:
         self._covered: list[Callable[[], None]] = []
         self._waiting: list[Callable[[], None]] = []
         self._failed = False
+        self._holds: list[tuple[Side, int]] = []
+        self._held: list[tuple[Side, int, Callable[[], None]]] = []
 
     @property
     def busy(self) -> bool:
-        return bool(self._covered or self._waiting)
+        return bool(self._covered or self._waiting or self._holds)
 
     def after(self, then: Callable[[], None]) -> None:
         self._waiting.append(then)
+
+    def after_step(self, side: Side, step: int, then: Callable[[], None]) -> None:
+        """Like `after`, and also waits for the holds on that step and those before it."""
+        if self.is_held(side, step):
+            self._held.append((side, step, then))
+        else:
+            self.after(then)
+
+    def is_held(self, side: Side, step: int) -> bool:
+        return any(side is held and first <= step for held, first in self._holds)
+
+    def hold(self, side: Side, step: int) -> Callable[[], None]:
+        """While one of a step's tasks is compared with other nodes'. Returns what ends that."""
+        self._holds.append((side, step))
+        return functools.partial(self._release, side, step)
+
+    def _release(self, side: Side, step: int) -> None:
+        self._holds.remove((side, step))
+        held, self._held = self._held, []
+        for each in held:
+            self.after_step(*each)
 
     def vouch(self, then: Callable[[], None]) -> None:
         """Like `after`, for a node that may have loaded no program."""
@@ -55,3 +80,4 @@ class FileChecks:
 
     def end_attempt(self) -> None:
         self._covered, self._waiting, self._failed = [], [], False
+        self._holds, self._held = [], []

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 
 from lockstep.node.core.replication.copies import Copies
 from lockstep.node.core.replication.file_checks import FileChecks
-from lockstep.protocol.graph import Blob
+from lockstep.protocol.graph import Blob, Side
 from lockstep.protocol.peer import PeerMessage, Vouch
 from lockstep.protocol.record import Kind, Member
 
@@ -57,7 +57,7 @@ class Vouching:
         if result is not None:
             self._steps[step].result = result
         if is_last:
-            self._checks.after(functools.partial(self._checked, step))
+            self._checks.after_step(Side.ANALYSIS, step, functools.partial(self._checked, step))
 
     def on_vouch(self, node: str, step: int) -> None:
         if step > self._copies.record.published and node not in self._steps[step].heard:

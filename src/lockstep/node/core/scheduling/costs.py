@@ -12,9 +12,10 @@ SHIP_BYTE_S = 2.5e-9
 
 SHIPPABLE_FROM_S = 0.002
 _SMOOTHING = 0.3
-_FADING = 0.9
+_FADING, _MOST_FADING = 0.9, 0.998
 _NAMES_MAX = 4096
 _TRUSTED_FRACTION = 0.1
+_OVERDUE_S, _OVERDUE_FACTOR, _OVERDUE_UNKNOWN_S = 1.5, 8, 15.0
 
 
 class Predictor:
@@ -23,11 +24,17 @@ class Predictor:
     def __init__(self) -> None:
         self._by_partition: dict[tuple[str, int], float] = {}
         self._by_name: dict[str, float] = {}
+        self._most_by_name: dict[str, float] = {}
         self.output_bytes: dict[str, int] = {}
         self.longest_s = 0.0  # Of its recent tasks.
 
     def cost_s(self, name: str, partition: int) -> float:
         return self._by_partition.get((name, partition)) or self._by_name.get(name, UNKNOWN_TASK_S)
+
+    def overdue_s(self, name: str) -> float:
+        """From which age on a task is far beyond the longest of its name, on a core of its own."""
+        most_s = self._most_by_name.get(name)
+        return _OVERDUE_UNKNOWN_S if most_s is None else _OVERDUE_S + _OVERDUE_FACTOR * most_s
 
     def shippable_bytes(self, name: str, cost_s: float) -> int:
         """Up to how many bytes of inputs, shipping a task costs less than running it."""
@@ -43,13 +50,14 @@ class Predictor:
 
     def learn(self, name: str, partition: int, cost_s: float, output_bytes: int) -> None:
         if len(self._by_partition) > _NAMES_MAX:  # Names that hold a step number never repeat.
-            for table in (self._by_partition, self._by_name, self.output_bytes):
+            for table in (self._by_partition, self._by_name, self._most_by_name, self.output_bytes):
                 table.clear()
         old = self._by_partition.get((name, partition), cost_s)
         self._by_name[name] = self._by_partition[name, partition] = old + _SMOOTHING * (
             cost_s - old
         )
         self.output_bytes[name] = output_bytes
+        self._most_by_name[name] = max(cost_s, self._most_by_name.get(name, 0.0) * _MOST_FADING)
         self.longest_s = max(cost_s, _FADING * self.longest_s)
 
 

@@ -6,7 +6,7 @@ decides, nor on whether the tasks that it does repeat come out the same. See jou
 
 import weakref
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 import xxhash
@@ -146,7 +146,11 @@ class Memo:
 
 def _digest(partition: int, call: Call) -> bytes:
     state = xxhash.xxh3_128(b"%d %d %a %a" % (partition, call.turn, call.hashed, call.call))
-    for blob in call.inputs:
+    return hash_blobs(state, call.inputs)
+
+
+def hash_blobs(state: xxhash.xxh3_128, blobs: Iterable[Blob]) -> bytes:
+    for blob in blobs:
         state.update(b"|%a %d %d|" % (blob.form, blob.rows, blob.nbytes))
         if board_of(blob):  # Or else the form is all that there is.
             state.update(bytes_of(blob))

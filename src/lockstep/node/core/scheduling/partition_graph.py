@@ -32,6 +32,7 @@ class Part:
         self.flow = flow
         self.partition = partition
         self.counts = graph.counts
+        self.awaited: set[str] = set()
         self._carried, self._kept, self._result = graph.carried, graph.kept, graph.result
         routes = [*map(flow.route, graph.targets)]
         where, tail = (
@@ -45,6 +46,11 @@ class Part:
             self._digest[graph.given[DIGEST]] = Blob(digest, -1, 0, 0)
         self.posting = PostedGraph(flow.board, self, graph, where, tail, routes, given)
         flow.parts[partition] = self
+
+    def await_next(self, name: str) -> None:
+        """Its next task of this name runs on this node, and the agent sees the outputs."""
+        self.awaited.add(name)
+        self.posting.await_next(name)
 
     def post(self, words: int) -> tuple[int, bool]:
         """Lets some more of its tasks run. Returns how many words that took, and if it was all."""

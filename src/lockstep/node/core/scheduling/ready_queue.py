@@ -10,7 +10,7 @@ from lockstep.board import Board, Job, Queue
 from lockstep.node.core.scheduling.costs import Predictor
 from lockstep.node.core.scheduling.partition_graph import Part
 from lockstep.protocol.graph import Blob, Side
-from lockstep.protocol.peer import Shipped
+from lockstep.protocol.peer import Repeat, Shipped
 from lockstep.protocol.record import RunRecord
 from lockstep.protocol.work import Call, Serve, Turn, Unfold, Work
 
@@ -32,10 +32,24 @@ def sizes_of(blobs: Iterable[Blob]) -> dict[object, int]:
     return {identity(blob): blob.nbytes for blob in blobs}
 
 
+def _is_done(side: Side, step: int, record: RunRecord) -> bool:
+    return max(step, 0) <= (record.saved, record.published)[side]
+
+
 class Item:
     """Something that needs a core."""
 
-    __slots__ = ("crashes", "lane", "name", "predicted_s", "priority", "ship_s", "step", "wide")
+    __slots__ = (
+        "crashes",
+        "is_moot",
+        "lane",
+        "name",
+        "predicted_s",
+        "priority",
+        "ship_s",
+        "step",
+        "wide",
+    )
 
     def __init__(
         self, lane: "ReadyQueue", name: str, predicted_s: float, priority: Priority
@@ -48,9 +62,13 @@ class Item:
         self.ship_s = math.inf  # What running it on another node would cost.
         self.wide = False
         self.crashes = 0
+        self.is_moot = False  # It still runs, and nobody needs its outputs.
 
     def message(self) -> Work | Turn:
         raise NotImplementedError
+
+    def is_obsolete(self, record: RunRecord) -> bool:
+        return _is_done(self.lane.side, self.step, record)
 
     def crashed(self, to_blame: bool) -> None:
         self.crashes += to_blame
@@ -77,7 +95,7 @@ class Unfolding(Item):
 
 
 class OwnTask(Item):
-    __slots__ = ("job", "part", "taken_back")
+    __slots__ = ("inputs", "job", "part", "taken_back")
 
     def __init__(self, lane: "ReadyQueue", job: Job) -> None:
         self.job = job
@@ -87,6 +105,10 @@ class OwnTask(Item):
         self.wide = job.wide
         self.taken_back = False  # Only at home can it fail its run.
         self.ship_s = self.price(job.input_bytes)
+        self.inputs: Sequence[Blob] = ()  # Held for its worker, if another may end the task.
+        if job.kind in self.part.awaited:
+            self.part.awaited.remove(job.kind)
+            self.keep_at_home()
 
     @property
     def is_untried(self) -> bool:
@@ -142,18 +164,46 @@ class GangTurn(Item):
         return self.turn
 
 
+class Rerun(Item):
+    """Another run of a task, for a node that waits for it.
+
+    It passes for brief, so that it gets the next core of either program.
+    """
+
+    __slots__ = ("asker", "call", "id", "is_check", "side")
+
+    def __init__(self, lane: "ReadyQueue", asker: str, order: Repeat) -> None:
+        assert order.call is not None
+        name = f"rerun of {order.name} (for {asker})"
+        super().__init__(lane, name, 0.0, (-1, -1))
+        self.side = order.side
+        self.step = order.step
+        self.asker = asker
+        self.id = order.id
+        self.is_check = order.age_s is None
+        self.call = order.call
+        self.call.inputs = order.blobs
+
+    def is_obsolete(self, record: RunRecord) -> bool:
+        return _is_done(self.side, self.step, record)
+
+    def message(self) -> Call:
+        return self.call
+
+
 class WorkerLease(Item):
     """A row's worker takes short tasks from the board by itself, for as long as it may.
 
     Where the programs lend each other cores, it takes those of both, and `lane` follows.
     """
 
-    __slots__ = ("idle_before_s", "seat")
+    __slots__ = ("idle_before_s", "seat", "task")
 
     def __init__(self, lane: "ReadyQueue") -> None:
         super().__init__(lane, "short tasks", lane.short.predicted_s, lane.short.priority)
         self.seat = 0
         self.idle_before_s = 0.0
+        self.task: OwnTask | None = None  # The last, once the agent has taken charge of it.
 
     def message(self) -> Serve:
         return Serve(self.seat, self.lane.traced)
@@ -161,10 +211,15 @@ class WorkerLease(Item):
     def follow(self, lane: "ReadyQueue") -> None:
         self.lane = lane
 
+    def relieve(self, row: int, serial: int) -> OwnTask | None:
+        if job := self.lane.board.relieve(row, serial):
+            self.task = OwnTask(self.lane.siblings[job.part.flow.side], job)
+        return self.task
+
     def end(self, row: int) -> OwnTask | None:
         """The task that the worker left unfinished."""
         job = self.lane.board.unseat(row)
-        return None if job is None else OwnTask(self.lane.siblings[job.part.flow.side], job)
+        return self.task if job is None else OwnTask(self.lane.siblings[job.part.flow.side], job)
 
 
 class ReadyQueue:
@@ -239,6 +294,11 @@ class ReadyQueue:
         self.ready_s = self.ready_s - item.predicted_s if self.heap else 0.0
         self.shippable -= item.ship_s < math.inf
         return item
+
+    def discard(self, item: Item) -> None:
+        for each in [self.pop() for _ in range(len(self.heap))]:
+            if each is not item:
+                self.push(each)
 
     def recall(self, count: int, urgent: bool) -> None:
         """Moves short tasks from the board to `heap`, if some are worth shipping."""

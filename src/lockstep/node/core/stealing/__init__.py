@@ -1,4 +1,4 @@
 """Runs a node's tasks on other nodes.
 
-In reading order: shipping, rejoin.
+In reading order: shipping, rejoin, reruns, overdue, sampling, comparisons.
 """

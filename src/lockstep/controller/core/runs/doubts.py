@@ -1,0 +1,43 @@
+"""Keeps a run's list of the steps that a node which computes wrong numbers may have spoilt."""
+
+from collections.abc import Mapping
+
+from msgspec import structs
+
+from lockstep.controller.core.membership.health import Symptom
+from lockstep.controller.core.membership.nodes import Membership
+from lockstep.protocol.control import Disagreement, Meter
+from lockstep.protocol.doubts import Doubt
+from lockstep.protocol.record import RunRecord
+
+_TERM_S = 24 * 3600.0  # Such a fault does not heal, and each new try puts steps in doubt.
+
+
+def bar(found: Disagreement, record: RunRecord, membership: Membership) -> None:
+    symptom = Symptom("it computes other numbers than its peers", term_s=_TERM_S, is_grave=True)
+    for name in found.nodes:
+        membership.charge(name, symptom, record.id)
+        membership.health.confirm(name, record.id, record.user)
+
+
+def noted(found: Disagreement, record: RunRecord) -> RunRecord:
+    """A fault that comes and goes may have passed every earlier comparison."""
+    if any(each.nodes == found.nodes and each.last is None for each in record.doubts):
+        return record
+    first = max(found.worked_from, record.first_result, record.compared * found.is_steady)
+    doubt = Doubt(found.nodes, found.task[:200], found.outvoted, first)
+    return structs.replace(record, doubts=(*record.doubts, doubt))
+
+
+def closed(record: RunRecord) -> RunRecord:
+    """As a recovery ends: the outvoted nodes have no part in any later step."""
+    ended = (
+        structs.replace(each, last=record.reach) if each.outvoted and each.last is None else each
+        for each in record.doubts
+    )
+    return structs.replace(record, doubts=tuple(ended))
+
+
+def with_compared(record: RunRecord, meters: Mapping[str, Meter]) -> RunRecord:
+    steps = (meters[name].compared if name in meters else 0 for name in record.plan.owners)
+    return structs.replace(record, compared=max(record.compared, min(steps)))

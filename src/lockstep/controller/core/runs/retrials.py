@@ -1,0 +1,63 @@
+"""Takes a run off a node on which its tasks die or hang. Only a second machine can fail the run."""
+
+from msgspec import structs
+
+from lockstep.controller.core.membership.health import Symptom
+from lockstep.controller.core.membership.nodes import Membership
+from lockstep.protocol.control import Fatal, Hung
+from lockstep.protocol.record import RunRecord
+from lockstep.words import few
+
+_FAILURES_MAX = 3  # In one step. A program may kill its workers in every partition.
+_TERM_S = 120.0
+
+
+class Retrials:
+    """Of one run, across its generations."""
+
+    def __init__(self, membership: Membership) -> None:
+        self._membership = membership
+        self._failures: dict[tuple[int, str], Fatal] = {}  # By generation and machine.
+        self._barred: dict[str, int] = {}  # By node: the step in which it failed.
+
+    def judge(self, node: str, failure: Fatal, record: RunRecord) -> Fatal | None:
+        """Returns the failure if it counts. Otherwise the run must recover without the machine."""
+        if not (failure.retry and record.phase.active) or failure.step > record.last_step:
+            return failure
+        membership, machine = self._membership, self._membership.nodes[node].member.machine
+        self._failures.setdefault((failure.generation, machine), failure)
+        in_step = {at: each for at, each in self._failures.items() if each.step == failure.step}
+        tried = {at[1] for at, each in in_step.items() if each.retry == failure.retry} | {machine}
+        workers, barred = membership.workers(), membership.barred(record.id)
+        others = {each.member.machine for name, each in workers.items() if name not in barred}
+        if len(tried) > 1 or len(in_step) >= _FAILURES_MAX or others <= {machine}:
+            self._acquit(record)
+            also = f"\nIt also failed on machine {few(sorted(tried - {machine}))}."
+            return structs.replace(failure, error=failure.error + also * (len(tried) > 1))
+        symptom = Symptom("a task keeps failing there", term_s=_TERM_S)
+        for name in (n for n, each in membership.up.items() if each.member.machine == machine):
+            self._barred[name] = max(failure.step, 0)
+            membership.charge(name, symptom, record.id)
+        return None
+
+    def on_hung(self, node: str, hung: Hung, record: RunRecord) -> str:
+        """Returns why the run cannot wait until the node's partitions have moved, if so."""
+        is_relapse = node in self._membership.barred(record.id) and node not in record.plan.crew
+        self._membership.charge(node, Symptom("tasks hang there", hung.lost_s, _TERM_S), record.id)
+        return f"tasks keep hanging on {node}" if is_relapse and node in record.plan.owners else ""
+
+    def follow(self, record: RunRecord) -> None:
+        """A step that other nodes have finished shows that its program was not to blame."""
+        if record.error or not record.phase.active:
+            self._acquit(record)
+            self._failures.clear()
+        for name in [name for name, step in self._barred.items() if step <= record.published]:
+            del self._barred[name]
+            self._membership.health.confirm(name, record.id, record.user)
+        self._failures = {
+            at: each for at, each in self._failures.items() if max(each.step, 0) > record.published
+        }
+
+    def _acquit(self, record: RunRecord) -> None:
+        while self._barred:
+            self._membership.health.pardon(self._barred.popitem()[0], record.id)

@@ -1,0 +1,180 @@
+"""Finds a node that computes wrong numbers, by running the same task on several machines.
+
+Nothing of a step is stored while one of its tasks is being compared. A task may be random, so a
+node is called wrong only if it is outvoted many times, and no other ever is.
+"""
+
+import functools
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from lockstep.node.core.scheduling.costs import SHIP_BYTE_S
+from lockstep.node.core.scheduling.partition_graph import Part
+from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask
+from lockstep.node.core.stealing.reruns import Reruns, digest_of
+from lockstep.node.core.stealing.sampling import Sample, Sampling
+from lockstep.protocol.control import Disagreement
+from lockstep.protocol.graph import Side
+from lockstep.protocol.peer import Repeated
+from lockstep.protocol.work import Call, Called
+
+_PANEL = 5  # So two nodes with the same fault do not outvote a sound one.
+_VOTES = 16  # A random task passes for a wrong node once in 30,000 times at worst.
+_TIES = 4
+_HANDLING_S = 0.002  # Of the two agents.
+_PATIENCE_S, _PATIENCE_TASKS = 5.0, 5
+_MEMORY_SHARE = 1 / 32
+_BYTES_MAX = 1 << 28  # The agent hashes them.
+_ALWAYS_S, _RUN_SHARE = 1.0, 0.01  # A longer task is compared only if the run is long enough.
+
+
+@dataclass(eq=False)
+class _Trial:
+    task: Item
+    name: str
+    call: Call
+    sample: Sample
+    cost_s: float
+    release: Callable[[], None]
+    spares: list[str]  # The peers that have not been asked.
+    digests: dict[str, bytes]  # Of this vote, by node.
+    before: dict[str, bytes] = field(default_factory=dict)  # Of the vote before.
+    worked_from: dict[str, int] = field(default_factory=dict)
+    asked: dict[str, int] = field(default_factory=dict)
+    votes: int = 0
+    due: float = 0.0
+
+
+class Comparisons:
+    """For one generation."""
+
+    def __init__(
+        self,
+        sampling: Sampling,
+        reruns: Reruns,
+        memory_bytes: int,
+        hold: Callable[[Side, int], Callable[[], None]],
+    ) -> None:
+        """`hold` keeps back what is made for a step, and returns what lets it go."""
+        self.found: list[Disagreement] = []  # For the run to take.
+        self._sampling = sampling
+        self._reruns = reruns
+        self._bytes_max = min(memory_bytes * _MEMORY_SHARE, _BYTES_MAX)
+        self._hold = hold
+        self._trials: dict[tuple[Side, str], _Trial] = {}
+        self._now = self._step_s = 0.0
+        sampling.retake()
+
+    def tick(self, step_s: float, now: float) -> None:
+        """A step takes this node `step_s`, as far as that is known."""
+        self._now, self._step_s = now, step_s
+        for trial in [each for each in self._trials.values() if each.asked and each.due < now]:
+            late, trial.asked = trial.asked, {}
+            self._reruns.cancel(late.values())
+            trial.spares.clear()  # The step has waited long enough.
+            self._count(trial)
+
+    def on_unfolded(self, part: Part, partitions: list[int]) -> None:
+        """`partitions` are all that this node has in that step."""
+        flow = part.flow
+        self._sampling.note_work(flow.step)
+        sample = self._sampling.begin(flow.side, flow.step, self._reruns.record, self._now)
+        if self._is_possible():
+            self._sampling.choose(sample, part, partitions)
+        else:
+            sample.is_whole = False
+
+    def on_done(self, task: OwnTask | StolenTask, reply: Called) -> None:
+        """Before its outputs go anywhere."""
+        side, record, sampling = task.lane.side, self._reruns.record, self._sampling
+        sample = sampling.begin(side, task.step, record, self._now)
+        name = task.job.kind if isinstance(task, OwnTask) else task.name
+        if not sampling.wants(sample, name) or (side, name) in self._trials:
+            return
+        if not self._is_possible():
+            return
+        call = task.message()
+        nbytes = sum(blob.nbytes for blob in (*call.inputs, *reply.outputs))
+        cost_s = reply.usage.wall_s + nbytes * SHIP_BYTE_S + _HANDLING_S
+        run_s = (record.spec.steps - task.step) * max(cost_s, self._step_s)
+        is_dear = nbytes > self._bytes_max or cost_s > max(_ALWAYS_S, _RUN_SHARE * run_s)
+        # The digits of a wide task may depend on its cores.
+        if is_dear or task.wide or (isinstance(task, OwnTask) and task.job.builtin):
+            sample.taken.add(name)
+            sample.cost_s += _HANDLING_S
+            return
+        peers = self._reruns.peers()
+        first = sample.number % len(peers)
+        own = {self._reruns.here: digest_of(reply.outputs)}
+        about = (task, name, call, sample, cost_s, self._hold(side, task.step))
+        trial = self._trials[side, name] = _Trial(*about, peers[first:] + peers[:first], own)
+        sample.cost_s += cost_s
+        self._count(trial)
+
+    def _is_possible(self) -> bool:
+        return bool(self._reruns.peers()) and not self._reruns.record.spec.sleeping
+
+    def _ask(self, trial: _Trial, nodes: list[str]) -> None:
+        longest_s = max(trial.cost_s, *(e.predictor.longest_s for e in trial.task.lane.siblings))
+        trial.due = self._now + _PATIENCE_S + _PATIENCE_TASKS * longest_s
+        trial.asked |= dict.fromkeys(nodes, -1)  # This node may answer at once.
+        for node in nodes:
+            answer = functools.partial(self._on_answer, trial, node)
+            number = self._reruns.ask(node, trial.task, trial.call, answer, None)
+            if node in trial.asked:
+                trial.asked[node] = number
+
+    def _on_answer(self, trial: _Trial, node: str, answer: Repeated) -> None:
+        del trial.asked[node]
+        # Libraries choose their code by the processor, and the last digits follow.
+        if answer.signature and answer.signature.processor == self._sampling.signature.processor:
+            trial.digests[node] = answer.digest
+            first = answer.signature.worked_from
+            trial.worked_from[node] = self._reruns.record.spec.steps if first is None else first
+        if not trial.asked:
+            self._count(trial)
+
+    def _count(self, trial: _Trial) -> None:
+        """Everyone who was asked has answered, or never will."""
+        tally = Counter(trial.digests.values())
+        lacking = (2 if len(tally) < 2 else _PANEL) - len(trial.digests)
+        if lacking > 0 and trial.spares:
+            nodes, trial.spares = trial.spares[:lacking], trial.spares[lacking:]
+            self._ask(trial, nodes)
+        elif len(tally) < 2:
+            trial.sample.is_whole &= len(trial.digests) > 1 and not trial.votes
+            self._close(trial)
+        else:
+            self._judge(trial, *tally.most_common(1)[0])
+
+    def _judge(self, trial: _Trial, usual: bytes, count: int) -> None:
+        """They differ, and so many have the `usual` digest."""
+        digests, outvoted = trial.digests, self._sampling.outvoted[trial.task.lane.side, trial.name]
+        has_majority = 2 * count > len(digests)
+        odd = frozenset(node for node in digests if digests[node] != usual or not has_majority)
+        steady = digests.keys() - odd if has_majority else odd
+        outvoted[odd] += 1
+        trial.votes += 1
+        wavers = any(trial.before.get(node, digests[node]) != digests[node] for node in steady)
+        if wavers or len(outvoted) > 1 or (count == 1 and len(digests) > 2):
+            self._give_up(trial)
+        elif outvoted[odd] < (_VOTES if has_majority or trial.cost_s < 0.1 else _TIES):
+            trial.before, trial.digests, trial.spares = digests, {}, []
+            self._ask(trial, [*digests])
+        else:
+            record, is_steady = self._reruns.record, trial.votes == outvoted[odd]
+            since = min(trial.worked_from.get(node, 0) for node in odd)
+            about = (tuple(sorted(odd)), trial.name, since, has_majority, is_steady)
+            self.found.append(Disagreement(record.id, record.generation, *about))
+            if not has_majority:  # Otherwise the step is held until the recovery.
+                self._give_up(trial)
+
+    def _give_up(self, trial: _Trial) -> None:
+        self._sampling.leave_out(trial.task.lane.side, trial.name)
+        self._close(trial)
+
+    def _close(self, trial: _Trial) -> None:
+        del self._trials[trial.task.lane.side, trial.name]
+        trial.sample.taken.add(trial.name)
+        trial.release()

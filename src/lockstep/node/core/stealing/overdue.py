@@ -1,0 +1,62 @@
+"""Also starts an overdue task elsewhere, and takes the outputs of whichever run ends first.
+
+Only another run can tell a hung task from a long one, so none is ended before its outputs are
+there. See journal/hung-tasks.md.
+"""
+
+import functools
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from lockstep.node.core.scheduling.ready_queue import Item, OwnTask
+from lockstep.node.core.scheduling.steps import Pipeline
+from lockstep.node.core.stealing.reruns import Reruns
+from lockstep.protocol.peer import Repeated
+
+_AFTER_REFUSAL, _AFTER_START = 1.15, 3.0  # The task's age at the next try, over that at this one.
+_RIVALS_MAX = 2
+
+
+@dataclass
+class _Race:
+    rivals: set[int] = field(default_factory=set)
+    tries: int = 0
+    next_age_s: float = 0.0
+
+
+class Overdue:
+    """For one generation."""
+
+    def __init__(self, reruns: Reruns, pipelines: Sequence[Pipeline]) -> None:
+        self._reruns = reruns
+        self._pipelines = pipelines
+        self._races: dict[Item, _Race] = {}
+
+    def on_overdue(self, task: OwnTask, age_s: float) -> None:
+        """Call it again and again. Only a node with nothing else to start takes the task."""
+        if task.wide or task.job.builtin:
+            return
+        race = self._races.setdefault(task, _Race())
+        if age_s < race.next_age_s or len(race.rivals) >= _RIVALS_MAX:
+            return
+        nodes = [*self._reruns.peers(), self._reruns.here]
+        node, call = nodes[race.tries % len(nodes)], task.message()
+        race.tries, race.next_age_s = race.tries + 1, age_s * _AFTER_START
+        task.inputs = call.inputs
+        answer = functools.partial(self._on_answer, task, age_s)
+        number = self._reruns.ask(node, task, call, answer, age_s)
+        if self._reruns.awaits(number):
+            race.rivals.add(number)
+
+    def on_ended(self, task: Item) -> None:
+        if race := self._races.pop(task, None):
+            self._reruns.cancel(sorted(race.rivals))
+
+    def _on_answer(self, task: OwnTask, age_s: float, answer: Repeated) -> None:
+        if answer.usage is None or len(answer.blobs) != task.job.outputs:
+            self._races[task].rivals.discard(answer.id)
+            self._races[task].next_age_s = age_s * _AFTER_REFUSAL
+        else:
+            self.on_ended(task)
+            task.is_moot = True
+            self._pipelines[task.lane.side].finish(task, answer.blobs, answer.usage)

@@ -1,0 +1,104 @@
+"""Chooses the tasks on which a node is compared with others. See journal/comparing-nodes.md.
+
+A sample is one task of each name. The first is taken when the node joins the run. The later ones
+fall on steps that are multiples of a power of two, so that all nodes lose their time together.
+"""
+
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from lockstep.node.core.scheduling.partition_graph import Part
+from lockstep.protocol.graph import Side
+from lockstep.protocol.peer import Signature
+from lockstep.protocol.record import RunRecord
+
+_SHARE = 0.004  # Of the wall time, for each of the two programs, if all cores wait for a sample.
+_NAMES_MAX = 32  # In one sample. Names that hold a step's number never repeat.
+
+
+@dataclass
+class Sample:
+    step: int
+    began_at: float
+    vouches_before: int  # No task of an earlier step than this ran after it began.
+    number: int = 0
+    cost_s: float = 0.0
+    is_whole: bool = True  # Each of its comparisons had an outcome.
+    taken: set[str] = field(default_factory=set)  # This and the next are by task name.
+    awaited_in: dict[str, int] = field(default_factory=dict)
+
+
+class Sampling:
+    """For one run on one node, across its attempts."""
+
+    def __init__(self, processor: str) -> None:
+        self.signature = Signature(processor)
+        self.samples: dict[Side, Sample] = {}  # The latest.
+        self._unrepeatable: set[str] = set()  # The tasks whose outputs differ from run to run.
+        self.outvoted = defaultdict[tuple[Side, str], Counter[frozenset[str]]](Counter)
+        self._vouched: dict[Side, int] = {}
+
+    @property
+    def compared(self) -> int:
+        """The node computed like its peers after it had done its part of all steps before this."""
+        return min((self._vouched.get(side, 0) for side in self.samples), default=0)
+
+    def follow(self, old: RunRecord, record: RunRecord, works: bool) -> None:
+        if not works or (old.doubts, old.spec.bundle) != (record.doubts, record.spec.bundle):
+            for table in (self.samples, self._unrepeatable, self.outvoted, self._vouched):
+                table.clear()
+        for side, sample in self.samples.items():
+            if sample.is_whole and max(sample.step, 0) <= record.published:
+                self._vouched[side] = sample.vouches_before
+
+    def note_work(self, step: int) -> None:
+        """Other nodes may now use what this one has computed for a step."""
+        first = self.signature.worked_from
+        self.signature.worked_from = max(0, step if first is None else min(first, step))
+
+    def begin(self, side: Side, step: int, record: RunRecord, now: float) -> Sample:
+        """The node is to work for a step. Returns the sample to which that belongs."""
+        last = self.samples.get(side)
+        if last is None or _is_due(last, step, record, now):
+            self.samples[side] = Sample(
+                step, now, record.published + 1, last.number + 1 if last else 0
+            )
+        return self.samples[side]
+
+    def wants(self, sample: Sample, name: str) -> bool:
+        is_known = name in sample.taken or name in self._unrepeatable
+        return not is_known and len(sample.taken) < _NAMES_MAX
+
+    def choose(self, sample: Sample, part: Part, partitions: list[int]) -> None:
+        """Has the wanted tasks come to the agent. Partitions take turns, as some may be empty."""
+        step = part.flow.step
+        has_turn = (
+            part.partition == partitions[(sample.number + step - sample.step) % len(partitions)]
+        )
+        for name in part.counts:
+            last = sample.awaited_in.get(name)
+            is_first = last is None and not sample.number
+            if (has_turn or is_first) and last != step and self.wants(sample, name):
+                sample.awaited_in[name] = step
+                part.await_next(name)
+
+    def leave_out(self, side: Side, name: str) -> None:
+        """The task is random, or depends on where it runs."""
+        if len(self._unrepeatable) > _NAMES_MAX**2:
+            self._unrepeatable.clear()
+        self._unrepeatable.add(name)
+        self.outvoted.pop((side, name), None)
+
+    def retake(self) -> None:
+        """A new attempt has none of the tasks that the last one awaited."""
+        for sample in self.samples.values():
+            sample.awaited_in.clear()
+
+
+def _is_due(last: Sample, step: int, record: RunRecord, now: float) -> bool:
+    if step <= last.step or record.published < max(last.step, 0):
+        return False
+    step_s = max(now - last.began_at, 1e-6) / (step - last.step)
+    period = 1 << math.ceil(math.log2(max(1.0, last.cost_s / (_SHARE * step_s))))
+    return step - last.step >= period and not step % period

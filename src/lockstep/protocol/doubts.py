@@ -1,0 +1,22 @@
+"""The steps of a run in which a node that computes wrong numbers may have had a part."""
+
+from msgspec import Struct
+
+from lockstep.words import few, span
+
+
+class Doubt(Struct, frozen=True):
+    nodes: tuple[str, ...]
+    task: str  # The one on which they differed.
+    outvoted: bool  # Otherwise they differ from each other, and nothing says who is right.
+    first: int
+    last: int | None = None  # Once the run has gone on without them.
+
+    def __str__(self) -> str:
+        steps = span(range(self.first, (self.last or 0) + 1))
+        steps = f"the steps from {self.first} on" if self.last is None else steps
+        if self.outvoted:
+            what = f"{few(self.nodes)} computed task {self.task} otherwise than the other machines"
+            return f"in doubt: {steps}, and what follows from that, since {what}"
+        what = f"{few(self.nodes)} differ on task {self.task}, and no further machine can judge"
+        return f"in doubt: {steps}, since {what}"

@@ -1,0 +1,59 @@
+"""Nodes that neither work nor die. They are not in `FAULTS`, so that its seeds stay as they are."""
+
+from tests.simulation.faults.script import changed, cut_links, everyone_in, links_between
+from tests.simulation.scenario import build
+from tests.simulation.verdict import judge
+
+
+def _ail(world, lasts_s, host, fate, share):
+    world.log(f"on {host.name}, a task {fate} at a chance of {share}")
+    with changed(host, "ailment", lambda code: fate * (world.random.random() < share)):
+        yield lasts_s
+
+
+def kill_workers(world, lasts_s, host, share=1.0):
+    yield from _ail(world, lasts_s, host, "dies", share)
+
+
+def hang_tasks(world, lasts_s, host, share=1.0):
+    yield from _ail(world, lasts_s, host, "hangs", share)
+
+
+def miscompute(world, lasts_s, host, share=1.0):
+    world.erring.add(host.name)
+    yield from _ail(world, lasts_s, host, "errs", share)
+
+
+def crawl_disk(world, lasts_s, host, share=1.0):
+    with changed(host.drive, "write_s", 3 * share):
+        yield lasts_s
+
+
+def flap(world, lasts_s, host, share=1.0):
+    end = world.clock.now + lasts_s
+    while world.clock.now < end:
+        yield from cut_links(world, 4, links_between(world, [host.machine], everyone_in(world)))
+        yield min(10 / share, end - world.clock.now + 4)
+
+
+def sicken(seed, nodes=None, faults=None):
+    """Like `play`, and one node is sick for a while besides."""
+    world = build(seed, nodes, faults)
+    random = world.random
+    ailment = random.choice([kill_workers, hang_tasks, miscompute, crawl_disk, flap])
+    script = ailment(
+        world, random.choice([5, 20, 45]), random.choice(world.hosts), random.choice([0.1, 0.5, 1])
+    )
+    world.spawn(_counted(world, script, random.choice([0, random.uniform(0, 10)])))
+    world.clock.run_for(0.001)
+    problems = judge(world)
+    if ailment is miscompute:  # A short run may end before its next sample.
+        problems = [each for each in problems if "differs from a run without faults" not in each]
+    return world, problems
+
+
+def _counted(world, script, delay_s):
+    world.faults, world.faults_begun = world.faults + 1, world.faults_begun + 1
+    yield delay_s
+    yield from script
+    world.faults -= 1
