@@ -465,12 +465,16 @@ class Run:
         """Ranks are tried again all together, by a recovery."""
         step, error = failure.step, failure.error
         self._gang_failures[step] += 1
-        if self._gang_failures[step] < failure.tries:
+        may_move = failure.tries == TRIES_MAX  # Then another machine gets half of the tries.
+        tries = (
+            failure.tries // 2 if may_move and len(self.record.plan.holders) > 2 else failure.tries
+        )
+        if self._gang_failures[step] < tries:
             cause = f"lost its gang in step {step}: {error.splitlines()[0]:.200}"
             self._announce(Broken(self.record.id, self.record.generation, cause=cause))
         else:
             error = f"the gang failed in step {step}, on {self._me.name}:\n{error}"
-            retry = "the gang" * (failure.tries == TRIES_MAX)
+            retry = "the gang" * may_move
             self.fail(step, error, failure.is_end, has_inputs=True, retry=retry)
 
     def _retreats(self) -> bool:
