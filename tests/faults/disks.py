@@ -15,6 +15,7 @@ import xxhash
 from lockstep.file_system import LOCAL
 from lockstep.protocol.bulk import Manifest
 from lockstep.protocol.record import RunRecord
+from lockstep.vault.store.piece_store import resolved
 from lockstep.vault.util.files import Register
 
 _HEAD_BYTES, _ALIGNMENT = 512, 64
@@ -100,5 +101,5 @@ def _entries(path, fd):
         packed = os.pread(fd, length, offset + _ENTRY.size)
         start = offset + _ENTRY.size + length
         if whole and xxhash.xxh3_64_intdigest(packed) == checksum:
-            yield Found(msgspec.msgpack.decode(packed, type=Manifest), path, start)
+            yield Found(resolved(msgspec.msgpack.decode(packed, type=Manifest)), path, start)
         offset = start + nbytes + -(start + nbytes) % _ALIGNMENT

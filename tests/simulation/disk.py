@@ -93,6 +93,9 @@ class Disk(Volume):
     def on_change(self, path):
         if path.endswith(".segment"):
             self._note(path, self._read_segment(path))
+        elif path.endswith(".block"):
+            for each in [each for each in self.inodes if each.endswith(".segment")]:
+                self.on_change(each)
         elif path.endswith(".db"):
             self._note(path, self._read_archive(path))
         elif self.inodes.get(path) is FOLDER:
@@ -140,7 +143,23 @@ class Disk(Volume):
             found = {manifest.key: manifest for manifest, _, _ in _entries(inode.durable)}
             inode.parsed = inode.durable, found, _salt(inode.durable)
         _, found, salt = inode.parsed
-        return found if found and _salt(inode.data) == salt else {}
+        if not found or _salt(inode.data) != salt:
+            return {}
+        return {key: whole for key, each in found.items() if (whole := self._whole(path, each))}
+
+    def _whole(self, segment, manifest):
+        """With the blocks that lie in files of their own. None unless those are on the disk."""
+        key, blobs = manifest.key, {}
+        for name, reference in manifest.blobs.items():
+            if reference.form.startswith(b"@"):
+                blob = blobs[name] = msgspec.msgpack.decode(
+                    reference.form[1:], type=type(reference)
+                )
+                file = f"{key.generation}-{key.partition}-{blob.digest.hex()}.block"
+                inode = self.durable(f"{segment.rpartition('/')[0]}/{file}")
+                if inode is None or xxhash.xxh3_128_digest(inode.durable) != blob.digest:
+                    return None
+        return Manifest(key, manifest.blobs | blobs) if blobs else manifest
 
     def _read_archive(self, path):
         inode = self.durable(path)

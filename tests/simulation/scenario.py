@@ -61,6 +61,7 @@ def gangs(seed, nodes=None, faults=None):
 
     def gang(*arguments, flaw="", **options):
         state_bytes = (1000, 10**8, 10**9)[seed % 3]
+        options |= {"stored_bytes": _STORED_BYTES[-1]} if seed % 10 == 1 else {}
         flaw = flaw.replace("stalls", "raises")
         return GangProgram(*arguments, flaw=flaw, state_bytes=state_bytes, **options)
 

@@ -23,6 +23,7 @@ from lockstep.vault.store.assignment import Share
 from lockstep.vault.store.bundles import Bundles
 from lockstep.vault.store.interface import Store
 from lockstep.vault.store.logs import Logs
+from lockstep.vault.store.piece_store import PieceStore
 from lockstep.vault.store.segment_store import SegmentStore
 from lockstep.vault.store.space import Space
 from lockstep.vault.util import threads
@@ -80,7 +81,7 @@ class Run:
         self.committing: set[object] = set()  # Intakes that have passed the fence.
         self._keep_error: OSError | None = None
 
-        self.pieces = SegmentStore(
+        self.pieces = PieceStore(
             fs, folder / "pieces", self._make_folder, space, lambda: self.latest
         )
         self.carried = SegmentStore(

@@ -3,13 +3,14 @@
 import contextlib
 import errno
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import Self
 
 from lockstep.protocol.bulk import Chunk, Damaged, Manifest, Verdict, describe
 from lockstep.protocol.record import Copy, Key, Kind
 from lockstep.vault import rules
 from lockstep.vault.store.interface import Slot
+from lockstep.vault.store.piece_store import SplitSlot
 from lockstep.vault.store.run import Run
 from lockstep.vault.util import threads
 from lockstep.vault.util.files import is_full
@@ -31,6 +32,7 @@ class WriteBatch:
         self._run = run
         self._generation = generation
         self._manifests = manifests
+        self._to_fill = [*manifests]
         self._store = run.stores[manifests[0].key.kind]
         self._slots: dict[int, Slot] = {}
         self._kept = run.kept
@@ -57,10 +59,18 @@ class WriteBatch:
     def data_offset(self, index: int) -> int:
         return self._slots[index].data_offset if index in self._slots else 0
 
+    def do_without(self, index: int, names: Collection[str]) -> Manifest:
+        """What `fill` is to get: the copy, less those of these blocks that the disk already has."""
+        if isinstance(slot := self._slots.get(index), SplitSlot):
+            spared, whole = slot.do_without(names), self._manifests[index]
+            blobs = {name: blob for name, blob in whole.blobs.items() if name not in spared}
+            self._to_fill[index] = Manifest(whole.key, blobs)
+        return self._to_fill[index]
+
     def fill(self, index: int, chunks: Iterable[Chunk], check: bool = True) -> None:
         """Always uses up `chunks`, so that a stream stays in step."""
         try:
-            for chunk in self._manifests[index].checked(chunks) if check else chunks:
+            for chunk in self._to_fill[index].checked(chunks) if check else chunks:
                 if index in self._slots:
                     self._write(index, chunk)
         except Damaged:

@@ -123,7 +123,7 @@ class Connection:
             for index, nbytes in sizes.items():
                 more -= nbytes
                 if known := offer.unchanged.get(index):
-                    manifest = offer.manifests[index]
+                    manifest = intake.do_without(index, known.names)
                     shelf = run.carried if manifest.key.kind is Kind.CARRY else run.pieces
                     chunks = dedup.chunks(manifest, known, shelf, self.wire, more)
                 else:

@@ -15,6 +15,7 @@ REPLAY_S_MAX = 8.0
 _STATE_BYTE_S = 3e-9  # Of a core: making, copying, hashing and encrypting it, at both ends.
 _STATE_SHARE_MAX = 0.01  # Of the gang's time.
 _TRIAL_STEPS = 2
+_TRIAL_FROM = 0.5  # States must have cost so much of a trial. A very short run would not repay it.
 
 
 class Order(NamedTuple):
@@ -74,8 +75,8 @@ class Schedule:
         if self.replays is not Replays.UNTRIED:
             return Order(step, wants_state=is_due or self.replays is Replays.INEXACT)
         self._wasted_s += 0.0 if is_due else self._state_s
-        # A run too short to repay a trial loses at most what the trial would have cost.
-        if self._sampled or self._wasted_s > self._launch_s + _TRIAL_STEPS * self._step_s:
+        trial_s = self._launch_s + _TRIAL_STEPS * self._step_s
+        if self._sampled or self._wasted_s > _TRIAL_FROM * trial_s:
             self._sampled += 1
         if self._sampled == _TRIAL_STEPS:
             self._queue += self._replay(self.step - _TRIAL_STEPS, is_trial=True)

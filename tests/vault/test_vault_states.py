@@ -1,0 +1,62 @@
+"""A gang's state, which the pieces of many steps hand on, is written once on each holder."""
+
+import pytest
+
+from lockstep.protocol import vault as v
+from lockstep.protocol.gang import STATE
+from tests.vault.harness import copy_of, flip, key, noise
+from tests.waiting import eventually
+
+STATES = [noise(3_000_001, seed) for seed in (100, 101)]
+
+
+def blocks(step):
+    return {
+        "before": noise(70_000, step),
+        STATE + "image": STATES[step // 3],
+        "after": noise(9, step),
+    }
+
+
+def save(owner, partner, step):
+    name, blobs = key(step, 0), owner.blobs(**blocks(step))
+    assert owner.call(v.Write(name, blobs)) == v.Done()
+    assert owner.call(v.Send(name, 1, partner.member, blobs)) == v.Done()
+    return copy_of(name, blobs)
+
+
+def files(node):
+    return {(path, path.stat().st_ino) for path in node.folder.rglob("*.block")}
+
+
+def test_a_state_outlives_its_own_step_and_goes_with_the_last_that_needs_it(lab):
+    nodes = lab.node(), lab.node()
+    copies = [save(*nodes, 0)]
+    first = [*map(files, nodes)]
+    copies += [save(*nodes, step) for step in (1, 2)]
+    assert [*map(files, nodes)] == first and [*map(len, first)] == [1, 1]
+    copies.append(save(*nodes, 3))
+    for node in nodes:
+        assert sum(path.stat().st_size for path in node.segments()) < len(STATES[0])
+        node.keep(1)  # Which deletes steps 0 and 1.
+        assert {*copies[2:]} <= node.restart().survey()[0]
+        assert [node.load(copy) for copy in copies[2:]] == [blocks(2), blocks(3)]
+        node.keep(2)
+        eventually(lambda node=node: len(files(node)) == 1)
+        assert node.load(copies[3]) == blocks(3)
+
+
+@pytest.mark.parametrize("fate", ["rots", "is deleted", "is cut short"])
+def test_a_bad_state_spoils_its_pieces_and_is_written_again_for_the_next(lab, fate):
+    nodes = lab.node(), lab.node()
+    save(*nodes, 0)
+    for node in nodes:
+        [(path, _)] = files(node)
+        if fate == "rots":
+            flip(node.folder, STATES[0][2_000_000:2_000_016])
+        else:
+            path.unlink() if fate == "is deleted" else path.write_bytes(STATES[0][:1000])
+        node.keep()
+        assert node.survey() == (set(), True)
+    copy = save(*nodes, 1)
+    assert [node.load(copy) for node in nodes] == [blocks(1)] * 2
