@@ -24,6 +24,8 @@ from lockstep.protocol.graph import Side
 LINGER_S = 0.02
 """A worker on a shift waits this long for a task, unless another program wants its row."""
 
+_LINGER_BESIDE_GANG_S = 0.002  # Only when it leaves does the agent see that the gang could go on.
+
 BRIEF_SHARE = 0.02
 """A task this much shorter than most, such as a join, goes first whoever owns the core."""
 
@@ -239,6 +241,7 @@ class CoreTable:
             ]
         # If it waits already, the rows that it is owed are on their way.
         more = 0 if lane.waiting else max(claim, len(self.free) * lane.borrows)
+        linger_s = _LINGER_BESIDE_GANG_S if lane.siblings[Side.SIMULATION].width else LINGER_S
         rival = lane.heap[0][2] if lane.heap else None
         return Terms(
             shifts - self._owed(sharing, -claim, others),
@@ -247,7 +250,7 @@ class CoreTable:
             lane.low,
             len(lane.heap),
             *((rival.priority, rival.predicted_s) if rival else ((0, 0), 0.0)),
-            0.0 if others or all(each.finished for each in sharing) else LINGER_S,
+            0.0 if others or all(each.finished for each in sharing) else linger_s,
         )
 
     def _claim(self, lane: ReadyQueue) -> int:
