@@ -88,6 +88,7 @@ class PieceStore(SegmentStore):
         latest: Callable[[], RunRecord | None],
     ) -> None:
         super().__init__(fs, folder, make_folder, space, latest)
+        self._naming = threads.lock()
         self._sharing = threads.lock()  # For these five.
         self._users: dict[Path, set[Key]] = {}  # The groups of segments that refer to each file.
         self._has_listed = False  # Also the files to which none does.
@@ -122,8 +123,10 @@ class PieceStore(SegmentStore):
         if drafts := [draft for slot in split for draft in slot.drafts.values() if draft]:
             for draft in drafts:
                 self._fs.sync(draft.path)
-            for draft in drafts:
-                self._fs.rename(draft.path, draft.target)
+            with self._naming:  # Two steps may bring one block at once. A good file stays.
+                for draft in drafts:
+                    if not self._is_intact(draft.target):
+                        self._fs.rename(draft.path, draft.target)
             self._fs.sync(self._folder)
             with self._sharing:
                 self._good.update(draft.target for draft in drafts)
@@ -226,6 +229,13 @@ class PieceStore(SegmentStore):
                 elif size > nbytes:
                     file.truncate(nbytes)
         return draft
+
+    def _is_intact(self, path: Path) -> bool:
+        state = xxhash.xxh3_128()
+        with contextlib.suppress(OSError), self._fs.open(path) as file:
+            while chunk := file.read(CHUNK_BYTES):
+                state.update(chunk)
+        return path.stem.endswith(state.hexdigest())
 
     def _new_name(self) -> Path:
         return self._folder / f"{os.urandom(8).hex()}.partial"
