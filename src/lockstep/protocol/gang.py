@@ -7,12 +7,10 @@ import xxhash
 from msgspec import Meta, Struct
 
 from lockstep.protocol.graph import FORM_LITERAL, Blob
+from lockstep.protocol.graph import HIDDEN as HIDDEN
 
 RANKS = "gang ranks"
 """The entry of a program's identity that marks it as a gang, and records its rank count."""
-
-HIDDEN = "lockstep gang: "
-"""Blocks whose names begin so are the runtime's. No analysis or reader sees them."""
 
 STATE = HIDDEN + "state "
 TRAIL = HIDDEN + "trail 1"  # The number is its format.

@@ -14,6 +14,9 @@ START = -1
 UNLISTED = "lockstep unlisted: "
 """An empty block of this name and another's keeps that other out of `step.names`."""
 
+HIDDEN = "lockstep gang: "
+"""Blocks whose names begin so are the runtime's. No analysis or reader sees them."""
+
 DIGEST_MODULUS = 1 << 128
 
 RANK_SHIFT = 39
@@ -172,7 +175,8 @@ def digest_of(step: int, partition: int, blobs: Mapping[str, Blob]) -> bytes:
     """Identifies one partition's named blocks of one step."""
     state = xxhash.xxh3_128(b"%d %d" % (step, partition))
     for name, blob in sorted(blobs.items()):
-        state.update(b"|%a %a %d %a" % (name, blob.form, blob.rows, blob.digest))
+        if not name.startswith(HIDDEN):  # Timing decides in which steps a gang saves its state.
+            state.update(b"|%a %a %d %a" % (name, blob.form, blob.rows, blob.digest))
     return state.digest()
 
 
