@@ -175,6 +175,8 @@ def differences(expected: Outcome, found: Outcome, tolerance: float = 0) -> list
 
 def comparable(name: str, data: bytes) -> bytes:
     """Of a log: every thermo line, without the timings."""
+    if name.endswith(".dcd"):
+        return re.sub(rb"(?s)REMARKS Created .{64}", b"", data, count=1)
     if name.endswith(".gz"):
         return gzip.decompress(data)
     if not name.startswith("log") and not name.endswith(".log") and not _THERMO.search(data):

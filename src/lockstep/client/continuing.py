@@ -56,6 +56,8 @@ def require_same_run(
         return
     elif _has_ended_early(before) and _is_same(out, before.versions[-1], packed):
         return  # It may have had no step to add.
+    elif written < spec.steps and before.identity != spec.identity:
+        return  # What is yet to come has changed, so it may no longer end there.
     elif earlier and (inputs := changed_inputs(earlier, packed.manifest)):
         problem = f"all the steps, made with another version of {few(inputs)}"
     elif maker and not _is_same(out, maker, packed):

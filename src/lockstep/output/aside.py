@@ -72,7 +72,7 @@ def finish(out: Path) -> Aside | None:
     # The summary goes before the lines that it counts, and those before the files that they name.
     _move([out / folder.SUMMARY, out / folder.TIMELINE], draft)
     (out / folder.JOINED).unlink(missing_ok=True)
-    _move([out / folder.WHOLE], draft)
+    _move([*(out / folder.WHOLE).glob("*")], draft / folder.WHOLE)
     for name in (folder.RESULTS, folder.SEALS):
         _cut(out / name, first)
     for name in folder.FILE_FOLDERS:

@@ -54,7 +54,7 @@ class WholeFiles:
         """With results.jsonl. `again` is for when that has changed other than at its end."""
         progress = self._progress = _Progress() if again else self._progress
         names: dict[str, _Name] = {}
-        for line in self._lines(progress.step) if (self._out / "files").exists() else ():
+        for line in self._lines(progress.step) if self._is_wanted() else ():
             names |= {path: name for path, name in _paths_in(line) if path not in names}
         for path, name in names.items():
             try:
@@ -68,6 +68,12 @@ class WholeFiles:
         if names or (again and (self._out / folder.JOINED).exists()):
             durable.replace_file(self._out / folder.JOINED, msgspec.json.encode(progress))
 
+    def _is_wanted(self) -> bool:
+        """Who links files/ to another disk may have no room for them here."""
+        parts = self._out / "files"
+        is_elsewhere = parts.is_symlink() or parts.is_mount()
+        return (self._out / folder.WHOLE if is_elsewhere else parts).exists()
+
     def _join(self, path: str, name: _Name) -> None:
         if PurePath(path).is_absolute() or ".." in PurePath(path).parts:
             raise ValueError("its path leads out of the folder")
@@ -79,14 +85,14 @@ class WholeFiles:
         else:
             if parts[0].continues and path in self._warned:  # It would only fail again.
                 return
-            parts, draft = (
-                _parts_of(name, self._unbroken_lines()),
-                self._out / folder.DRAFTS / "whole",
-            )
-            with draft.open("wb") as file:
-                self._append(parts, file)
+            parts, draft = _parts_of(name, self._unbroken_lines()), target.with_name(".partial")
             target.parent.mkdir(parents=True, exist_ok=True)
-            shutil.move(draft, target)
+            try:
+                with draft.open("wb") as file:
+                    self._append(parts, file)
+                draft.replace(target)
+            finally:
+                draft.unlink(missing_ok=True)
         sizes.pop(path, None)
         if parts[-1].continues:
             sizes[path] = target.stat().st_size

@@ -107,7 +107,8 @@ def test_a_gang_on_two_nodes_resumes_exports_and_joins_its_files(tmp_path):
         comparing.load(tmp_path, script, ranks=2, **keys)
         lockstep.run(tmp_path / "run.toml", out=(out := tmp_path / "out"), **CLUSTER).wait()
     expected = on_ranks.unbroken(tmp_path / "in.test", 2).files
-    assert (out / "whole/sub/a.dcd").read_bytes() == expected["sub_a.dcd"]
+    whole = differential.comparable(".dcd", (out / "whole/sub/a.dcd").read_bytes())
+    assert whole == differential.comparable(".dcd", expected["sub_a.dcd"])
     command("export", out, tmp_path / "last.data")
     exported, written = (
         np.loadtxt(each.partition(b"Velocities")[2].splitlines())

@@ -17,6 +17,7 @@ from lockstep import LockstepError, ProgramError
 from lockstep.apps.lammps import atoms, commands, shell
 from lockstep.apps.lammps.columns import Columns
 from lockstep.apps.lammps.image import Instance, Span, ascii_name, gist, ranks
+from lockstep.apps.lammps.past import Past
 from lockstep.apps.lammps.script import (
     Line,
     is_label,
@@ -70,6 +71,7 @@ class Cursor(Struct):
     is_preparing: bool = False  # Its first run is still to come.
     min_style: str = "cg"
     has_suffix: bool = False  # The script's own, such as `opt`.
+    past: Past = field(default_factory=Past)
 
     def lines_left(self) -> list[Line]:
         return [*itertools.chain(*self.pending), *(loop.line for loop in self.loops)]
@@ -103,14 +105,16 @@ class Interpreter:
 
     def include(self, name: str) -> None:
         self.cursor.pending.append(self.read(name)[::-1])
+        self.cursor.past.files.append(name)
 
     def advance(self) -> Run | None:
         """Executes commands up to a `run` that has timesteps to do; `None` at the script's end."""
         pending = self.cursor.pending
         for count in itertools.count():
-            while pending and not pending[-1]:
+            while pending[1:] and not pending[-1] and not self.cursor.run:
                 pending.pop()
-            if self.cursor.run or not pending:
+                self.cursor.past.leave()
+            if self.cursor.run or not any(pending):
                 break
             line = pending[-1].pop()
             is_ours = line.text in (_NEXT_TURN, _AFTER_RUN)
@@ -151,12 +155,14 @@ class Interpreter:
         cursor, words = self.cursor, words_of(self.instance.expand(line.text, self._amid))
         plain = [unquoted(word) for word in words]
         self.check(plain)
+        cursor.past.note(line, plain)
         match plain:
             case ["run", *_] if "every" in plain:
                 cursor.loops.append(self._plan_loop(line, plain))
                 cursor.pending[-1].append(line._replace(text=_NEXT_TURN))
             case ["run", *arguments]:
-                self.begin(self._plan_run(line, arguments))
+                self.begin(run := self._plan_run(line, arguments))
+                cursor.past.note_run(line, run.first)
             case ["include", file]:
                 self.include(file)
             case ["jump", file, *label]:
@@ -219,7 +225,9 @@ class Interpreter:
         path = self.instance.files.find(name)
         if path is None:
             raise ProgramError(f"the file {name} does not exist")
-        return ranks.broadcast(read_lines(Path(path), name))  # Rank 0 may have written it.
+        lines = ranks.broadcast(read_lines(Path(path), name))  # Rank 0 may have written it.
+        self.cursor.past.scripts[name] = lines
+        return lines
 
     def _passable(self, word: str) -> str:
         """LAMMPS garbles all but ASCII."""
@@ -306,6 +314,7 @@ class Interpreter:
             for loop in loops[len(loops) - len(rest) :]:
                 loop.commands = []
         self.cursor.pending[-1] = [*rest, *self._after_label(line, file, label)][::-1]
+        self.cursor.past.files[-1:] = [line.file if file == "SELF" else file]
 
     def _after_label(self, line: Line, file: str, label: list[str]) -> list[Line]:
         lines = self.read(line.file if file == "SELF" else file)

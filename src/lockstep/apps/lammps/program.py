@@ -22,6 +22,7 @@ from lockstep.apps.atoms.snapshot import STARTS, VIRIALS, System
 from lockstep.apps.lammps import (
     atoms,
     columns,
+    edits,
     failures,
     image,
     inputs,
@@ -38,6 +39,7 @@ from lockstep.apps.lammps import (
 from lockstep.apps.lammps.gang.pieces import GRID
 from lockstep.apps.lammps.gang.program import RANKS, as_gang
 from lockstep.apps.lammps.rehearsal import Request, Sample, Survey, survey_all
+from lockstep.apps.lammps.script import read_lines
 from lockstep.apps.lammps.single_partition import Solo
 from lockstep.apps.lammps.stepping import Replica, Report
 from lockstep.apps.md import remedies
@@ -49,7 +51,7 @@ _ATOMS_PER_THREAD = 500
 _ATOMS_PER_RANK, _ATOMS_OF_A_GANG_MIN = 250, 1000
 _PARTLY_SERIAL = ("fix gcmc", "fix widom", "fix sgcmc", "fix pimd", "fix pimd/nvt")
 """With some of their options, LAMMPS refuses several ranks."""
-_SHOWN_LAST = (*stepping.SEEN, "sample", "last report")
+_SHOWN_LAST = (*stepping.SEEN, "sample", "pages", "state", stepping.ENDED)
 _OPEN_STEPS = 1_000_000
 """The most steps of a script whose length depends on its results. The run ends when it does."""
 _MINIMISED_PER_STEP = 2_000_000
@@ -111,7 +113,7 @@ def _job(settings: Settings, variables: list[dict[str, str]]) -> spread.Job:
 
 def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) -> lockstep.Program:
     """`why` says for a new run what keeps md from doing its timesteps."""
-    lockstep.input_file(settings.input)
+    lockstep.input_file(settings.input, may_change=True)  # `_replicas` decides that.
     earlier = lockstep.earlier_identity()
     is_open = "open length" in earlier or not earlier  # A run of 0.4.0 keeps its steps.
     replicas = _replicas(settings, variables, is_open)
@@ -154,9 +156,11 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
         return stepping.publish(replicas[replica], step, backlog)
 
     def simulate(step: lockstep.SimulationStep) -> None:
-        names = (*stepping.STATE, "report", *upgrade.BLOCKS)
+        names = (*stepping.STATE, "report", "last report", *upgrade.BLOCKS)
         before: dict[str, Any] = {name: step.previous(name) for name in names if name in step.names}
         has_ended = "state" in before and before["state"].value is None
+        if stepping.ENDED in step.names:
+            has_ended |= step.previous(stepping.ENDED).value == replicas[0].edit
         has_work = not has_ended or bool(before["backlog"].value)
         ending = before["report"].value if has_ended else Report(None, 0, {})
         failure = stepping.failure_of(replicas, step.partition, ending)
@@ -167,9 +171,12 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
             blocks = dict(zip(("backlog", "outputs"), files, strict=True))
             report = Report(None, last.timestep, last.values) if has_work else last.idle()
             blocks |= {"state": None, "report": report}
-            # The last step is the one that is kept, so it has the last atoms.
+            # The last step is the one that is kept, so it has the last atoms and state.
             kept = [name for name in _SHOWN_LAST if name in step.names]
-            blocks |= {"last report": last} | {name: step.previous(name) for name in kept}
+            blocks |= {name: step.previous(name) for name in kept}
+            blocks["last report"] = (
+                "last report" in before and before["last report"].value
+            ) or last
         else:
             if "state" in before and not stepping.can_load(before["state"].value):
                 before |= {name: step.previous(name) for name in replay.BLOCKS}
@@ -213,7 +220,7 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
             "timesteps_per_step": str(settings.timesteps_per_step),
             "variables": json.dumps(variables, sort_keys=True),
             **inputs.identity_of(given for each in surveys for given in each.files.values()),
-            **{_key_of(name): _digest(path) for name, path in replicas[0].files.items()},
+            **_identity_of_files(replicas),
         },
         snapshot_bytes=sum(each.memory_bytes + each.atoms * _BYTES_PER_ATOM for each in surveys),
     )
@@ -308,10 +315,17 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
     for survey in surveys:
         _check(survey, settings)
         names |= survey.files
-    files = {name: lockstep.input_file(given) for name, given in sorted(names.items())}
+    earlier = lockstep.earlier_identity()
+    editable = set[str]().union(*(edits.editable(each.names, earlier) for each in surveys))
+    files = {
+        name: lockstep.input_file(given, may_change=name in editable)
+        for name, given in sorted(names.items())
+    }
+    scripts = {name: read_lines(path, name) for name, path in files.items() if name in editable}
+    edit = edits.number_of(scripts, earlier)
     paces = [_iterations_per_step(each, settings) * is_open for each in surveys]
     most = [_most_steps(each, pace, is_open) for each, pace in zip(surveys, paces, strict=True)]
-    lengths = [settings.steps or each for each in most]
+    lengths = [settings.steps or each + edit for each in most]
     publishing = max(
         (steps if pace and not settings.steps else each.steps)
         + math.ceil(max(0, each.unpublished_bytes) / output_bytes)
@@ -334,6 +348,8 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
             steps=max(*lengths, publishing * is_whole),
             output_bytes=output_bytes,
             minimised_per_step=_MINIMISED_PER_STEP if pace else None,
+            scripts=scripts,
+            edit=edit,
         )
         for each, survey, length, pace in zip(variables, surveys, lengths, paces, strict=True)
     ]
@@ -456,6 +472,14 @@ def _with_neighbours(
     if settings.neighbour_distance or wanted <= shortest / 2:
         return with_gap(settings, system, gap)
     return msgspec.structs.replace(settings, neighbour_distance=wanted)
+
+
+def _identity_of_files(replicas: list[Replica]) -> dict[str, str]:
+    first, set_up = replicas[0], (line for each in replicas for line in each.survey.set_up)
+    fixed = {
+        _key_of(name): _digest(at) for name, at in first.files.items() if name not in first.scripts
+    }
+    return fixed | edits.identity_of(first.scripts, set_up, first.edit)
 
 
 def _key_of(name: str) -> str:

@@ -102,6 +102,7 @@ class Survey(Struct):
     memory_bytes: int = 0
     features: dict[str, Line] = {}  # With the line that first uses each.
     keywords: dict[str, Line] = {}  # Likewise.
+    set_up: list[Line] = []  # What is executed before the first run or minimisation.
     names_omp: bool = False
     has_all_groups_at: Line | None = None  # The first run that leaves none of LAMMPS's free.
     may_tilt: bool = False  # Its box is tilted in some run, or a fix is there to tilt it.
@@ -145,7 +146,7 @@ def _survey(request: Request, variables: dict[str, str]) -> Survey:
         try:
             rehearsal.perform(variables, has_omp=False)
         except _NeedsOmp:
-            survey.names_omp = True
+            survey.names_omp, survey.set_up = True, []
             survey.steps = survey.unpublished_bytes = survey.iterations = 0
             _Rehearsal(instance, request, survey).perform(variables, has_omp=lammps_has_omp)
         if not lammps_has_omp:
@@ -218,6 +219,7 @@ class _Rehearsal(Interpreter):
         )
         is_doubtful = self._doubt.depends_on_results(line.text)
         if not self._has_skipped:
+            self._survey.set_up += [line] * (words[0] != "run")
             return super().interpret(line)
         self._may_have_branched |= is_doubtful and words[0] in _FLOW
         depends |= words[0] == "run" and "upto" in words and self._is_clock_unsure()

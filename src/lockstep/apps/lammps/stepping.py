@@ -16,6 +16,7 @@ from lockstep import ProgramError
 from lockstep.apps.atoms.snapshot import STARTS
 from lockstep.apps.lammps import (
     atoms,
+    edits,
     failures,
     image,
     interpreter,
@@ -33,19 +34,21 @@ from lockstep.apps.lammps.image import Image, Instance, Piece, Span, ranks
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run
 from lockstep.apps.lammps.jumps import Jumps
 from lockstep.apps.lammps.rehearsal import Survey
-from lockstep.apps.lammps.script import Line, unquoted
+from lockstep.apps.lammps.script import Line, read_lines, unquoted
 
 FORMAT = 6
 _ONLY_ADDED_FIELDS = ((2, 6), (3, 6), (4, 6), (5, 6))
 STATE = ("pages", "state", "backlog")
 SEEN = (*atoms.BLOCKS, "per_atom", whole_state.BLOCK)
 _LOOKED_AT = ("renumbered", "report", *SEEN, "jumps")
-BLOCKS = (*STATE, "outputs", STARTS, *_LOOKED_AT)
+ENDED = "ended as of edit"
+BLOCKS = (*STATE, "outputs", STARTS, *_LOOKED_AT, "last report", ENDED)
 PIECES = "pieces"
 
 LAST_SEEN = "last seen"
 """The blocks in `SEEN` of the step before, which a step keeps if it fails."""
 
+_NOT_ON_THREADS = "this run has begun on threads, where this is not known to give the same result"
 _MINIMISING = "minimising"
 _LASTING = ("timestep", QUIT, FAILED)
 _THREADS_GROWTH = 4
@@ -73,6 +76,8 @@ class Replica(Struct, frozen=True):
     minimised_per_step: int | None  # Atoms times iterations, if minimisations are cut.
     per_atom: tuple[str, ...] = ()  # The script's own values that the analysis uses.
     follows_atoms: bool = False  # The analysis does.
+    scripts: edits.Scripts = {}  # Those that a resume may bring edited.
+    edit: int = 0  # How often it has.
 
 
 class Report(Struct, frozen=True):
@@ -217,6 +222,7 @@ def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[An
             remarks = replay.judge(replica.script, saved, before, replica.replay_may_differ)
         live, ahead = _resume(instance, replica, step, before)
         stepper = Stepper(instance, replica, live.cursor, ahead, stays=False)
+        stepper.take_on_edits()
         blocks = stepper.take(step, {**before, **before.get(LAST_SEEN, {})}, wants_state=True)
     blocks["report"].values.update(remarks)
     pieces = [*before.get("backlog", ()), *blocks[PIECES]]
@@ -253,6 +259,13 @@ class Stepper:
     def has_ended(self) -> bool:
         return self._cursor.run is None and not any(self._cursor.pending)
 
+    def take_on_edits(self) -> None:
+        """Not within a replay, which repeats the script as it was."""
+        replica = self._replica
+        if replica.edit and self._instance.may_use_threads and replica.survey.obstacle_to_threads:
+            raise failures.InDoubt(f"{replica.survey.obstacle_to_threads}: {_NOT_ON_THREADS}")
+        edits.take_on(self._cursor, {e: read_lines(replica.files[e], e) for e in replica.scripts})
+
     def take(self, step: int, before: Mapping[str, Any], wants_state: bool) -> dict[str, Any]:
         """Its blocks, with `PIECES` in place of those that publish files.
 
@@ -265,12 +278,16 @@ class Stepper:
         live.seen = unseen = _without_atoms(last.idle())
         self._pieces = []
         try:
-            return self._take(live, step, self._pieces, wants_state)
+            blocks = self._take(live, step, self._pieces, wants_state)
         except ProgramError as error:
             if live.seen is unseen:
                 return self.fail(error, before)
             blocks = dict(zip(_LOOKED_AT, live.seen, strict=True))
             return blocks | self.fail(error, blocks)
+        if blocks["report"] is unseen[1] and "report" in before:  # As for an added `write_data`.
+            blocks |= {name: before[name] for name in SEEN if name in before}
+            blocks["last report"] = before.get("last report") or last
+        return blocks | {ENDED: self._replica.edit if self.has_ended else None}
 
     def fail(self, error: ProgramError, seen: Mapping[str, Any]) -> dict[str, Any]:
         """Ends the script within a step, and returns that step's blocks."""
@@ -313,7 +330,7 @@ class Stepper:
                 bookmark.go_back()
         self._cursor = bookmark.cursor()
         blocks = {PIECES: pieces, STARTS: starts, **dict(zip(_LOOKED_AT, seen, strict=True))}
-        if wants_state and (self._stays or not self.has_ended):
+        if wants_state:
             blocks |= bookmark.blocks(self._ahead)
         blocks["report"].values.update({QUIT: live.status} if live.status else {})
         if starts is not None and (pairs := blocks["renumbered"]) is not None:

@@ -58,7 +58,10 @@ class _Loop:
 
     def run(self) -> None:
         stepper = self._stepper
+        take_on_edits = functools.cache(stepper.take_on_edits)
         for step in self._rank.steps():
+            if not step.is_replay:
+                take_on_edits()
             self._step, has_work = step, not stepper.has_ended or self._owed > 0
             if not ranks.total(has_work, of_gang=True) and not step.is_replay:
                 if failure := self._failure_of(self._blocks["report"]):

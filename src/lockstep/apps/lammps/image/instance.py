@@ -99,7 +99,7 @@ class Instance:
     """`lammps` is the usual Python interface, from `start` or `load` on."""
 
     lammps: Any
-    _threads_max: int
+    _threads_max = 1
 
     def __init__(self, hooked: hooks.Hooked, cores: int) -> None:
         self._hooked, self._cores, self.files = hooked, cores, hooked.files
@@ -122,6 +122,10 @@ class Instance:
     def threads(self) -> int:
         """So many compute the timesteps. `start` sets the most that there can be."""
         return min(self._threads_max, self._cores)
+
+    @property
+    def may_use_threads(self) -> bool:
+        return self._threads_max > 1
 
     def image_bytes(self) -> int:
         return len(_pages_in_use(self._heap())) * _PAGE_BYTES

@@ -1,0 +1,104 @@
+"""Lets a saved script go on as its user has since edited it, if what has run is unchanged.
+
+See journal/editing-scripts.md.
+"""
+
+import hashlib
+import itertools
+import re
+from collections.abc import Iterable, Mapping
+
+from lockstep.apps.lammps.failures import InDoubt
+from lockstep.apps.lammps.file_names import FileNames
+from lockstep.apps.lammps.image import plain_name
+from lockstep.apps.lammps.interpreter import Cursor
+from lockstep.apps.lammps.past import Past
+from lockstep.apps.lammps.script import Line, words_of
+
+Scripts = Mapping[str, list[Line]]
+
+_SET_UP = "script before its first run"
+_REST = f"script from step {2**40}"  # An entry of that form may change. `take_on` judges it.
+_RUN = re.compile(r"run\s+(\d+)(\s+upto)?")
+_ONLY_WRITES = re.compile(r"(write_\w+|print)\b(?!.*\bappend\b).*", re.DOTALL)
+_OF_THE_RUN = re.compile(r"\b(ramp\s*\(|elapsed\b)")
+_MOVES_FILES = re.compile(r"\bshell\s+(cd|cp|mv)\b")
+_ADVICE = "Put it back, and add what is new at the end. Or choose another output folder"
+
+
+def editable(names: FileNames, earlier: Mapping[str, str]) -> set[str]:
+    """The scripts that stay as they are while they run. Before 0.8.0, no run noted its past."""
+    lines = itertools.chain(*names.scripts.values())
+    if (earlier and _SET_UP not in earlier) or any(_MOVES_FILES.search(e.text) for e in lines):
+        return set()
+    written = names.written()
+    return {name for name in names.scripts if name not in written}
+
+
+def number_of(scripts: Scripts, earlier: Mapping[str, str]) -> int:
+    """How often the run's scripts have been edited. Each time may cost a further step."""
+    digest, _, number = earlier.get(_REST, "").partition(", edit ")
+    return int(number) + (digest != _digest(itertools.chain(*scripts.values()))) if digest else 0
+
+
+def identity_of(scripts: Scripts, set_up: Iterable[Line], number: int) -> dict[str, str]:
+    rest = _digest(itertools.chain(*scripts.values()))
+    return {_SET_UP: _digest(set_up), _REST: f"{rest}, edit {number}"} if scripts else {}
+
+
+def take_on(cursor: Cursor, scripts: Scripts) -> None:
+    """Puts the scripts as they are now into a saved cursor."""
+    past = cursor.past
+    for name, old in past.scripts.items():
+        new = [line._replace(file=name) for line in scripts.get(plain_name(name), old)]
+        if new != old:
+            _replace(cursor, past, name, old, new)
+
+
+def _replace(cursor: Cursor, past: Past, name: str, old: list[Line], new: list[Line]) -> None:
+    reached = sum(line.number <= past.furthest.get(name, 0) for line in old)
+    pairs = [*itertools.zip_longest(old, new)][: reached + (name in past.left)]
+    sequel = None
+    for at, (was, now) in enumerate(pairs):
+        if was and now and words_of(was.text) == words_of(now.text):
+            continue
+        if not (was and now and (sequel := _sequel(past, old[at:reached], now))):
+            raise InDoubt(f"{was or now}: the run has passed this, and it has changed. {_ADVICE}")
+        reached = at + 1  # What follows it has only written files, and does so again.
+        break
+    moved = {was.number: now for was, now in zip(old[:reached], new, strict=False)}
+    for file, lines in zip(past.files, cursor.pending, strict=False):
+        if file == name:
+            left = sum(a == b for a, b in zip(lines, reversed(old), strict=False))
+            begun = [
+                e._replace(number=moved[e.number].number) if e.file == name else e
+                for e in lines[left:]
+            ]
+            rest = [sequel, *new[reached:]] if sequel else new[len(old) - left :]
+            lines[:] = [*reversed(rest), *begun]
+    if past.run and past.run[0].file == name:
+        past.run = moved[past.run[0].number], past.run[1]
+    past.scripts[name], past.furthest[name] = new, new[reached - 1].number if reached else 0
+
+
+def _sequel(past: Past, since: list[Line], now: Line) -> Line | None:
+    """A further run, if the first of the lines `since` a change is the latest run, `now` longer.
+
+    The run itself cannot grow: its set-up has planned dumps and restart files for its old length.
+    """
+    if not (past.run and since[:1] == [past.run[0]] and past.files[-1:] == [now.file]):
+        return None
+    before, after = _RUN.fullmatch(since[0].text), _RUN.fullmatch(now.text)
+    if not (before and after and all(_ONLY_WRITES.fullmatch(each.text) for each in since[1:])):
+        return None
+    if (more := int(after[1]) - int(before[1])) <= 0 or bool(after[2]) != bool(before[2]):
+        return None
+    lines = itertools.chain(*past.scripts.values())
+    if ramps := [*past.ramps.values(), *(each for each in lines if _OF_THE_RUN.search(each.text))]:
+        raise InDoubt(f"{now}: this is longer, and {ramps[0]} may depend on its length. {_ADVICE}")
+    return now._replace(text=f"run {more} start {past.run[1]}")
+
+
+def _digest(lines: Iterable[Line]) -> str:
+    words = repr([(line.file, words_of(line.text)) for line in lines])
+    return "sha256:" + hashlib.sha256(words.encode()).hexdigest()

@@ -1,0 +1,43 @@
+"""Notes how far a script has come, so that `edits` can tell whether a change lies ahead of it."""
+
+from msgspec import Struct
+
+from lockstep.apps.lammps import ramps
+from lockstep.apps.lammps.script import Line
+
+
+class Past(Struct):
+    scripts: dict[str, list[Line]] = {}  # As they were read.
+    files: list[str] = []  # Those that are open, as in `Cursor.pending`.
+    furthest: dict[str, int] = {}  # The highest number of a line that has been executed.
+    left: list[str] = []  # The files whose end has been passed.
+    ramps: dict[str, Line] = {}  # By their ids, the fixes that may depend on the run's length.
+    run: tuple[Line, int] | None = None
+    """The latest, with its first timestep, if the script has not gone back since."""
+    has_gone_back: bool = False  # To the present line.
+
+    def note(self, line: Line, words: list[str]) -> None:
+        self.has_gone_back = line.number <= self.furthest.get(line.file, 0)
+        if not self.has_gone_back:
+            self.furthest[line.file] = line.number
+        elif not self._is_sequel(line):
+            self.run = None
+        if words == ["clear"]:
+            self.ramps.clear()
+        elif words[1:] and words[0] in ("fix", "unfix"):
+            self.ramps.pop(words[1], None)
+            if words[3:] and not ramps.is_steady(words[3], words[4:]):
+                self.ramps[words[1]] = line
+
+    def leave(self) -> None:
+        """The innermost file."""
+        self.left = sorted({*self.left, *self.files[-1:]})
+        del self.files[-1:]
+
+    def note_run(self, line: Line, first: int) -> None:
+        if not self.has_gone_back:
+            self.run = line, first
+
+    def _is_sequel(self, line: Line) -> bool:
+        """The further run by which `edits` makes the latest one longer."""
+        return bool(self.run and line[:2] == self.run[0][:2] and line != self.run[0])

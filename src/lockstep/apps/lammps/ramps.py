@@ -1,0 +1,23 @@
+"""Tells the fixes that are known to act alike whatever the length of the run."""
+
+import re
+
+_STEADY = re.compile(
+    r"nve(/sphere|/limit)?|shake|rattle|setforce|addforce|aveforce|momentum|recenter|enforce2d|"
+    r"indent|efield|gravity|viscous|spring(/self)?|wall/(reflect|lj\d+|harmonic|morse|region)|"
+    r"qeq/\S+|reaxff/\w+|ave/\S+|print|balance|property/atom|store/\w+|box/relax"
+)
+_NOSE_HOOVER = re.compile(r"(rigid/)?(nvt|npt|nph|nve)(/small)?")
+_FIRST_TARGET_AT = {"langevin": 0, "temp/berendsen": 0, "temp/csvr": 0, "temp/rescale": 1}
+_TARGETS = ("temp", "langevin", "iso", "aniso", "tri", "x", "y", "z", "xy", "xz", "yz")
+
+
+def is_steady(style: str, arguments: list[str]) -> bool:
+    if _NOSE_HOOVER.fullmatch(style):
+        pairs = enumerate(zip(["", *arguments], arguments, strict=False), 1)
+        places = [at for at, (before, word) in pairs if word in _TARGETS and before != "couple"]
+    elif style in _FIRST_TARGET_AT:
+        places = [_FIRST_TARGET_AT[style]]
+    else:
+        return bool(_STEADY.fullmatch(style))
+    return all(arguments[at : at + 1] == arguments[at + 1 : at + 2] for at in places)

@@ -1,0 +1,79 @@
+"""A script that is extended or corrected goes on from its saved state."""
+
+import json
+
+import pytest
+
+import lockstep
+from benchmarks.lammps import differential, on_ranks
+from lockstep.apps.lammps import ramps
+from tests.apps.lammps.styles import NVE
+from tests.apps.lammps.test_lammps_on_one_node import CLUSTER, command
+
+pytest.importorskip("lammps")
+
+START = f"{NVE}; fix warm all langevin 1 1 1 7; dump 1 all custom 5 a.dump id x vx"
+LOOP = "variable i loop 2; label again; include stage.in; next i; jump SELF again"
+
+
+@pytest.fixture
+def run(tmp_path):
+    def run(script, stage="run 10", **keys):
+        for name, text in (("in.test", script), ("stage.in", stage)):
+            (tmp_path / name).write_text(text.replace("; ", "\n"))
+        keys = {"app": "lammps", "input": "in.test", "timesteps_per_step": 10} | keys
+        lines = [f"{key} = {json.dumps(value)}\n" for key, value in keys.items()]
+        (tmp_path / "run.toml").write_text("".join([*lines, "analysis.frame_every = 0"]))
+        lockstep.run(tmp_path / "run.toml", out=run.out, **CLUSTER).wait()
+        lines = (run.out / "results.jsonl").read_text().splitlines()
+        return [json.loads(each)["timestep"] for each in lines]
+
+    run.out = tmp_path.with_name(f"{tmp_path.name}-out")
+    return run
+
+
+@pytest.mark.parametrize("keys", [{"threads": 1}, {"ranks": 2}])
+def test_edits_give_what_the_last_script_would_have_given(keys, run, tmp_path):
+    assert run(f"{START}; run 15; velocity all scale 9; run 99", steps=1, **keys) == [10]
+    script = f"# longer, and corrected; {START}; run 25; velocity all scale 2; {LOOP}"
+    assert run(script, **keys) == [10, 15, 25, 35, 45]
+    assert run(f"{script}; write_data end.data", **keys)[5:] == [45]
+    path = tmp_path / "in.test"
+    path.write_text(path.read_text().replace("run 25", "run 15\nrun 10"))
+    expected = on_ranks.unbroken(path, keys.get("ranks", 1))
+    found = differential.Outcome({}, differential.written_in(run.out / "whole"))
+    assert differential.differences(expected, found, 1e-11) == []
+    command("export", run.out, tmp_path / "last.data")
+
+
+def test_a_finished_run_grows_longer_but_what_has_run_stays(run):
+    script = f"{START}; {LOOP}; run 5; write_data end.data"
+    assert run(script) == [10, 20, 25]
+    with pytest.raises(lockstep.LockstepError, match="script before its first run"):
+        run(script.replace("1 1 1 7", "2 2 1 7"))
+    with pytest.raises(lockstep.RunFailed, match=r"stage.in, line 2 \(run 1\): the run has passed"):
+        run(script, stage="run 10; run 1")
+    assert run(script.replace("run 5", "run 17")) == [10, 20, 25, 35, 37]
+    assert "timestep = 37" in (run.out / "whole/end.data").read_text()
+
+
+def test_a_run_under_a_ramp_cannot_grow_longer(run):
+    script = f"{START}; fix pull all deform 50 x scale 1.1; run 20"
+    run(script, steps=1)
+    with pytest.raises(lockstep.RunFailed, match=r"longer, and .*fix pull"):
+        run(script.replace("run 20", "run 30"))
+
+
+@pytest.mark.parametrize(
+    ("fix", "is_steady"),
+    [
+        ("npt temp 1 1 0.1 x 0 0 1 y 0 0 1 couple xy drag 2", True),
+        ("npt temp 1 1 0.1 iso 0 1 1", False),
+        ("rigid/small molecule langevin 1 2 1 7", False),
+        ("temp/rescale 10 1 1 0.1 1", True),
+        ("temp/rescale 1 1 2 0.1 1", False),
+        ("move linear 1 0 0", False),
+    ],
+)
+def test_only_fixes_with_equal_targets_count_as_steady(fix, is_steady):
+    assert ramps.is_steady(fix.split()[0], fix.split()[1:]) == is_steady
