@@ -4,7 +4,7 @@ import functools
 import random
 
 from lockstep.board import Board
-from lockstep.net.dial import SILENCE_S
+from lockstep.net import resending
 from lockstep.node.core import effects, events
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.node import TICK_S, Node
@@ -43,6 +43,8 @@ class Agent(Shell):
         self._network = world.network
         self._controllers = {}
         self._peers = {}
+        self._first_number = 0
+        self._incoming = resending.Incoming()
         self.halos = HaloLinks(self, world.network)
         self._network.listeners[host.machine, port] = self
         self.after(self.clock.random.uniform(0, TICK_S), self._tick)
@@ -87,7 +89,9 @@ class Agent(Shell):
                 case effects.ProbeSpeed(seconds):
                     self.after(seconds, self._probe_speed, seconds)
                 case effects.HangUp(peer):
-                    if link := self._peers.get(peer):
+                    self._hang_up(peer)
+                case effects.RedialControllers():
+                    for link in self._controllers.values():
                         link.close(lose_unsent=True)
                 case effects.StartProgram(run):
                     program = self._world.programs[run]
@@ -114,13 +118,15 @@ class Agent(Shell):
                     raise AssertionError(f"the simulated shell cannot perform {effect}")
         self.halos.follow(self.node.boards())
         for peer, messages in outbox.items():
-            link = self._peers.get(peer) or self._open(peer)
-            link.send(Parcel(peer.incarnation, messages))
+            (self._peers.get(peer) or self._open(peer)).send(messages)
 
     def _tick(self):
         self.tell(events.Tick())
         self.wake()
         self.node.validate()
+        self.halos.watch()
+        for link in self._peers.values():
+            link.watch(self.now)
         self.after(TICK_S, self._tick)
 
     def _connect(self, name):
@@ -154,15 +160,20 @@ class Agent(Shell):
         self.wake()
 
     def _open(self, peer):
-        on_close = functools.partial(self._on_peer_lost, peer)
-        link = self._network.dial(self, (peer.host, peer.port), SILENCE_S, None, on_close)
-        self._peers[peer] = link
+        def write(end, messages, *numbers):
+            end.send(Parcel(peer.incarnation, messages, self.node.me.incarnation, *numbers))
+
+        dial = functools.partial(self._network.dial_for, self, peer)
+        on_broken = functools.partial(self._hang_up, peer)
+        link = self._peers[peer] = resending.Outgoing(dial, write, on_broken, self._first_number)
         return link
 
-    def _on_peer_lost(self, peer):
-        del self._peers[peer]
-        self.tell(events.LinkBroken(peer))
-        self.wake()
+    def _hang_up(self, peer):
+        if link := self._peers.pop(peer, None):
+            link.close()
+            self._first_number = max(self._first_number, link.next_number)
+            self.tell(events.LinkBroken(peer))
+            self.after(0, self.wake)
 
     def _probe(self, peer):
         if self._network.listener(self, (peer.host, peer.port)):
@@ -183,7 +194,9 @@ class Agent(Shell):
         if parcel.incarnation != self.node.me.incarnation:
             end.close()
             return
-        now = self.now
-        for message in parcel.messages:
-            self.node.handle(events.FromPeer(sender, message), now)
-        self.wake()
+        now, origin = self.now, (sender, parcel.origin)
+        if self._incoming.takes(origin, parcel.number, parcel.oldest):
+            for message in parcel.messages:
+                self.node.handle(events.FromPeer(sender, message), now)
+            self.wake()
+        end.confirm(self._incoming, origin, parcel.number)

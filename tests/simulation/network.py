@@ -3,6 +3,7 @@
 from collections import Counter
 
 from lockstep.net.dial import SILENCE_S
+from lockstep.net.resending import RECEIPT_DELAY_S
 from tests.simulation.clock import Process
 
 _CLOSE = object()
@@ -12,12 +13,18 @@ _SYN_EVERY_S = 1.0
 class End:
     """One end of a link. Its process hears `on_message`, and at last one `on_close`."""
 
+    worn = False
+
     def __init__(self, network, process, on_message, on_close):
         self.process = process
         self.on_message = on_message
         self.on_close = on_close
         self.other = None  # Until it is connected.
         self.closed = False
+        self.final = False  # It was refused, or has timed out.
+        self.has_sent = False
+        self.to_lose = 0  # So many messages vanish, although TCP acknowledges them.
+        self._receipt = None
         self.held = []
         self.silence_s = SILENCE_S  # For how long it outlives a cut.
         self.cut_at = None
@@ -25,9 +32,33 @@ class End:
         self._arrives_at = 0.0
         network.ends[self] = None
 
+    @property
+    def is_sending(self):
+        return bool(self.held) or self._arrives_at > self._network.clock.now
+
     def send(self, message):
-        if not self.closed:
+        self.has_sent = True
+        if self.to_lose:
+            self.to_lose -= 1
+        elif not self.closed:
             self._transmit(message)
+
+    def confirm(self, incoming, sender, number):
+        """Answers a numbered message, after `incoming` has seen it."""
+        if incoming.lacks(sender, number):
+            self.close()
+            return
+        if self._receipt is None:
+            self.process.after(RECEIPT_DELAY_S, self._send_receipt)
+        self._receipt = incoming.expected[sender]
+
+    def _send_receipt(self):
+        self.send(self._receipt)
+        self._receipt = None
+
+    def give_up(self):
+        self.final |= not self.closed
+        self.close(lose_unsent=True)
 
     def close(self, lose_unsent=False):
         if not self.closed:
@@ -84,9 +115,15 @@ class Network:
         server = self.listeners.get(address)
         return server if server and server.alive and self.joins(process, server) else None
 
-    def dial(self, process, address, timeout_s, on_message, on_close):
-        end = End(self, process, on_message, on_close)
-        self.kernel.after(self.delay_s(), self._connect, end, address, self.clock.now + timeout_s)
+    def dial(self, process, address, timeout_s, on_message, on_close, pause_s=0.0):
+        end, deadline = End(self, process, on_message, on_close), self.clock.now + timeout_s
+        self.kernel.after(pause_s + self.delay_s(), self._connect, end, address, deadline + pause_s)
+        return end
+
+    def dial_for(self, agent, peer, outgoing, pause_s):
+        """A connection for one of an agent's `resending.Outgoing` links."""
+        callbacks = (outgoing.on_receipt, lambda: outgoing.on_closed(end.final))
+        end = self.dial(agent, (peer.host, peer.port), SILENCE_S, *callbacks, pause_s)
         return end
 
     def cut(self, pairs):
@@ -126,7 +163,7 @@ class Network:
 
     def _time_out(self, end):
         if not self.joins(end.process, end.other.process):
-            end.close(lose_unsent=True)
+            end.give_up()
 
     def _connect(self, end, address, deadline):
         server = self.listeners.get(address)
@@ -136,11 +173,11 @@ class Network:
             if self.clock.now + _SYN_EVERY_S < deadline:
                 self.kernel.after(_SYN_EVERY_S, self._connect, end, address, deadline)
             else:
-                self.kernel.after(deadline - self.clock.now, end.close)
+                self.kernel.after(deadline - self.clock.now, end.give_up)
         elif server and server.alive:
             end.other = End(self, server, None, None)
             end.other.other = end
             server.accept(end.other, end.process)
             end.flush()
         else:
-            end.close()
+            end.give_up()

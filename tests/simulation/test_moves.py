@@ -44,7 +44,7 @@ def test_partitions_stay_while_their_nodes_mostly_wait_for_the_network(delay_s, 
         return 0.25 * (1.5 if partition < 8 else 1) * world.random.uniform(0.9, 1.1)
 
     def flush(links, real=HaloLinks.flush):
-        for end in links._sending:
+        for end in (link.connection for link in links._sending):
             end._arrives_at = max(end._arrives_at, world.clock.now + 2 * delay_s)
         real(links)
 

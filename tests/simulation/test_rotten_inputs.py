@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 
 from lockstep.node.core.replication import vouching
-from lockstep.node.peers import Peers
 from lockstep.protocol.peer import Vouch
 from lockstep.protocol.record import Kind, Phase
 from lockstep.protocol.work import Raised
@@ -171,7 +170,8 @@ def test_a_node_s_word_is_sent_again_once_if_its_link_breaks(monkeypatch, losses
         is_word = any(isinstance(each, Vouch) for each in getattr(parcel, "messages", ()))
         if is_word and sender == story.holders(1)[0].name and len(lost) < losses:
             lost.append(parcel)
-            story.network.reset([end])
+            end.other.give_up()
+            end.close()
         else:
             deliver(agent, end, sender, parcel)
 
@@ -182,18 +182,3 @@ def test_a_node_s_word_is_sent_again_once_if_its_link_breaks(monkeypatch, losses
     monkeypatch.setattr(Agent, "_on_parcel", losing)
     story.finish()
     assert (len(lost), story.record.totals.recoveries) == (losses, recoveries)
-
-
-def test_a_link_is_not_closed_as_idle_while_a_node_s_word_may_still_be_on_it():
-    """It can wait for minutes behind a large shipment on a slow path."""
-    story = Story(nodes=2, steps=4).reach(1)
-    root, other = story.holders()
-    peers, member = Peers(None, None, None, None), story.record.plan.member[root.name]
-    peers.node, peers._used_at[member] = other.agent.node, 0.0
-    link, word = peers._new_link(member), peers.node.runs[RUN].attempt.vouching
-    story.run_until(lambda: word.in_flight, every_s=0.0005)
-    peers.close_idle(1000.0)
-    assert not link.closed
-    story.finish()
-    peers.close_idle(1000.0)
-    assert link.closed

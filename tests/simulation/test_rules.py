@@ -283,7 +283,8 @@ def test_rule_14_a_step_that_provably_had_one_copy_is_not_adopted():
     story.wait(3)
     saved = story.record.saved
     assert {key.partition for key in pieces(first) if key.step == saved + 1} == {0, 1}
-    story.network.reset([end for end in story.network.ends if end.process is first.agent])
+    for end in [end for end in story.network.ends if end.process is first.agent]:
+        end.give_up()
     story.recover()
     assert story.record.saved == saved
     story.begin(faults.empty_disk, 1, first)

@@ -65,8 +65,8 @@ static int thread_id(void) {
     return syscall(SYS_gettid);
 }
 
-static int is_readable(int fd) {
-    return poll(&(struct pollfd){fd, POLLIN}, 1, 0) != 0;
+static int is_readable(int fd, int wait_ms) {
+    return poll(&(struct pollfd){fd, POLLIN}, 1, wait_ms) > 0;
 }
 
 /* Has one call of `take_arrival` give this bell, once the socket is readable. */

@@ -321,15 +321,33 @@ class Sender:
 
     backlogs: int
     """How often it has left a whole batch behind, with no other sender free to take it."""
+    written: int
+    confirmed: int
+    """Of the blocks that it has `written`. It keeps the others."""
+    stopped: bool
     def __init__(self, stream: Any, board: Board) -> None: ...
     def send(self, node: str, idle_s: float, bytes_max: int) -> int:
         """Writes the blocks for a node as they come, until none has come for `idle_s` or it has
         written `bytes_max`. Returns how many bytes it wrote."""
 
+    def resume(self, stream: Any, node: str, received: int) -> None:
+        """Takes a new stream, on which it will send again what the node has not `received`."""
+
+    def stop(self) -> None:
+        """For another thread: `send` returns after the batch that it is writing."""
+
+    def finish(self) -> None:
+        """Has the other end's `receive` return."""
+
+    def close(self) -> None:
+        """Drops the blocks that it has kept."""
+
 class Receiver:
+    received: int
+    """How many blocks the link has brought, also on its earlier streams."""
     def __init__(self, stream: Any, board: Board) -> None: ...
     def receive(self, agent_fd: int, node: str, latency_s: float) -> None:
-        """Puts a node's blocks on the board until that or the link breaks. A byte nudges the
+        """Puts a node's blocks on the board until that breaks or the link ends. A byte nudges the
         agent. `latency_s` is the least time that the network takes one way."""
 
 class Window:

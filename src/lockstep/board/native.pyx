@@ -12,10 +12,10 @@ from cpython.buffer cimport (
 from cpython.exc cimport PyErr_SetFromErrno
 from cpython.mem cimport PyMem_Calloc, PyMem_Free
 from cpython.memoryview cimport PyMemoryView_FromMemory
-from libc.errno cimport EINTR, errno
+from libc.errno cimport EINTR, EPROTO, errno
 from libc.limits cimport INT_MAX, INT_MIN
 from libc.math cimport INFINITY, fabs
-from libc.stdint cimport INT64_MAX, int64_t, uint32_t, uint64_t
+from libc.stdint cimport INT64_MAX, int32_t, int64_t, uint32_t, uint64_t
 from libc.stdio cimport snprintf
 from libc.stdlib cimport qsort
 from libc.string cimport memcmp, memcpy, memset
@@ -80,7 +80,7 @@ cdef extern from "bell.h" nogil:
     void bell_ring(Futex *)
     void bell_roam(Futex *)
     int thread_id()
-    bint is_readable(int fd)
+    bint is_readable(int fd, int wait_ms)
     bint expect_arrival(int arrivals, int socket, Futex *)
     Futex *take_arrival(int arrivals)
 

@@ -37,15 +37,16 @@ async def dial(
     try:
         async with asyncio.timeout(connect_s):
             plain = await _connect(host, port)
-        await loop.create_connection(
-            lambda: link,
-            sock=plain,
-            ssl=credential.client_context(),
-            server_hostname="",
-            ssl_handshake_timeout=HANDSHAKE_S,
-        )
-    except OSError:
-        link.close()
+        async with asyncio.timeout(HANDSHAKE_S):  # The loop's own limit would look like a reset.
+            await loop.create_connection(
+                lambda: link,
+                sock=plain,
+                ssl=credential.client_context(),
+                server_hostname="",
+                ssl_handshake_timeout=2 * HANDSHAKE_S,
+            )
+    except OSError as error:
+        link.close(error)
     return not link.closed
 
 

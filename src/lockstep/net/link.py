@@ -37,8 +37,7 @@ class Link(asyncio.Protocol, Generic[T]):
         self.on_close = on_close
         self.on_open = on_open
         self.closed = False
-        self.finished = False  # It closed with all its messages read.
-        self._finishing = False
+        self.error: Exception | None = None  # What closed it.
         self._nbytes = 0
         self._transport: asyncio.Transport | None = None
         self._blocked = True
@@ -53,6 +52,10 @@ class Link(asyncio.Protocol, Generic[T]):
         return len(self._outbox)
 
     @property
+    def is_connected(self) -> bool:
+        return self._transport is not None
+
+    @property
     def is_sending(self) -> bool:
         """Whether to close it now would drop something that the other machine lacks."""
         if self._outbox or self._transport is None:
@@ -65,11 +68,6 @@ class Link(asyncio.Protocol, Generic[T]):
     def worn(self) -> bool:
         """Its key is due for renewal. Python's `ssl` can do that only with a new link."""
         return self._nbytes > tls.KEY_BYTES
-
-    def finish(self) -> None:
-        """Closes once the other side has read everything. Nothing more may be sent."""
-        self._finishing = True
-        self._drain()
 
     def send(self, message: object, payload: Sequence[memoryview] = ()) -> None:
         """`message` is held until the payload's bytes have been copied out."""
@@ -98,10 +96,10 @@ class Link(asyncio.Protocol, Generic[T]):
         else:
             then()
 
-    def close(self) -> None:
+    def close(self, error: Exception | None = None) -> None:
         if self.closed:
             return
-        self.closed = True
+        self.closed, self.error = True, error
         self._outbox.clear()
         self._sinks.clear()
         if self._transport is not None:
@@ -120,8 +118,7 @@ class Link(asyncio.Protocol, Generic[T]):
         self.resume_writing()
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self.finished = self._finishing and not (self._outbox or exc)
-        self.close()
+        self.close(exc)
 
     def pause_writing(self) -> None:
         self._blocked = True
@@ -173,7 +170,7 @@ class Link(asyncio.Protocol, Generic[T]):
         return count
 
     def _drain(self) -> None:
-        if self._blocked or self.closed or not (self._outbox or self._finishing):
+        if self._blocked or self.closed or not self._outbox:
             return
         assert self._transport is not None
         # An owner must outlive the copy. Any thread may free its memory as soon as it goes.
@@ -189,6 +186,3 @@ class Link(asyncio.Protocol, Generic[T]):
         if self._outbox and not self._blocked:
             self._blocked = True
             asyncio.get_running_loop().call_soon(self.resume_writing)
-        elif self._finishing and not self._outbox:
-            self._blocked = True
-            self._transport.close()

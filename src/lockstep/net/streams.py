@@ -12,6 +12,7 @@ import ctypes
 import errno
 import functools
 import os
+import select
 import socket
 import ssl
 import struct
@@ -161,6 +162,12 @@ class PortableStream:
 
     def native(self) -> tuple[int, ...] | None:
         return None
+
+    def has_input(self, wait_ms: int) -> bool:
+        """For compiled code, which asks the BIO and the socket of a native stream."""
+        poll = select.poll()
+        poll.register(self._socket, select.POLLIN)
+        return bool(self._socket.pending() or poll.poll(wait_ms))
 
     def count_written(self, nbytes: int) -> None:
         pass  # Python's `ssl` cannot renew a key.

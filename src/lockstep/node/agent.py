@@ -144,6 +144,10 @@ class Agent:
                 self._tasks.create_task(self._probe_speed(effect))
             case effects.HangUp():
                 self._peers.hang_up(effect.peer)
+            case effects.RedialControllers():
+                for link in self._controllers.values():
+                    if link.is_connected:
+                        link.close()
             case effects.StartProgram():
                 self._start_program(effect)
             case effects.StopProgram():
@@ -221,5 +225,5 @@ class Agent:
             now = time.monotonic()
             pids = [pid for pool in self._pools.values() for pid in pool.watched(now)]
             watchdog.check([self._vault.process.pid, *pids], now)
-            self._peers.close_idle(now)
+            self._peers.watch(now)
             self._boards.trim()

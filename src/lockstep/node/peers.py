@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from lockstep.board import Board, bytes_of
-from lockstep.net import dial
+from lockstep.net import dial, resending
 from lockstep.net.credentials import Credential, Identity, Role
 from lockstep.net.frames import Codec
 from lockstep.net.link import Link
@@ -16,13 +16,16 @@ from lockstep.net.tls import Address
 from lockstep.node.children import Tasks
 from lockstep.node.core import events
 from lockstep.node.core.node import Node
-from lockstep.protocol.peer import Parcel, PeerMessage
+from lockstep.protocol.peer import Parcel, ParcelReceipt, PeerMessage
 from lockstep.protocol.record import Member
 
 _CODEC: Codec[Parcel] = Codec(Parcel)
+_RECEIPTS: Codec[ParcelReceipt] = Codec(ParcelReceipt, 64)
 _PROBE_S = 1.0
 _PROBE_BYTES = 1 << 17  # A path may lose only packets of full size, and a handshake has none.
 _IDLE_S = 30.0
+
+_Outgoing = resending.Outgoing[Link[ParcelReceipt], PeerMessage]
 
 
 class Peers:
@@ -39,7 +42,10 @@ class Peers:
         self._board_for = board_for
         self._tasks = tasks
         self._wake = wake
-        self._links: dict[Member, Link[Parcel]] = {}
+        self._links: dict[Member, _Outgoing] = {}
+        self._first_number = 0  # Above all that ended links have sent.
+        self._incoming = resending.Incoming()
+        self._owed: dict[Link[Parcel], ParcelReceipt] = {}
         self._used_at: dict[Member, float] = {}
         self._outbox: defaultdict[Member, list[PeerMessage]] = defaultdict(list)
 
@@ -55,74 +61,75 @@ class Peers:
     def flush(self) -> None:
         while self._outbox:
             peer, messages = self._outbox.popitem()
-            payload = [bytes_of(blob) for message in messages for blob in message.blobs]
             self._used_at[peer] = time.monotonic()
-            link = self._links.get(peer) or self._open(peer)
-            link.send(Parcel(peer.incarnation, messages), payload)
-            if link.worn:
-                self._renew(peer, link)
+            (self._links.get(peer) or self._open(peer)).send(messages)
 
-    def close_idle(self, now: float) -> None:
-        """Neighbours change as partitions move. No step needs these, so the node is not told."""
+    def watch(self, now: float) -> None:
+        """Also closes idle links, since neighbours change as partitions move."""
         for peer, link in list(self._links.items()):
-            is_old = now - self._used_at[peer] > _IDLE_S
-            if is_old and not link.is_sending and not self.node.relies_on(peer):
-                link.on_close = functools.partial(self._forget, peer)
-                link.close()
+            if link.kept:
+                link.watch(now)
+            elif now - self._used_at[peer] > _IDLE_S:
+                self._forget(peer)
 
     def hang_up(self, peer: Member) -> None:
-        if link := self._links.get(peer):
-            link.close()
+        if peer in self._links:
+            self._forget(peer)
+            self.node.handle(events.LinkBroken(peer), time.monotonic())
+            self._wake()
 
     async def probe(self, peer: Member) -> None:
         ended = asyncio.Event()
-        to_vault, to_agent = Link(_CODEC), Link(_CODEC, on_close=ended.set)
+        to_vault, to_agent = Link(_RECEIPTS), Link(_RECEIPTS, lambda _: ended.set(), ended.set)
         for link, port in ((to_vault, peer.vault_port), (to_agent, peer.port)):
             if not await dial.dial(link, self._credential, peer.host, port, Role.NODE, _PROBE_S):
                 return
             to_vault.close()
-        to_agent.send(Parcel(peer.incarnation, [], bytes(_PROBE_BYTES)))
-        to_agent.finish()
+        to_agent.send(Parcel(peer.incarnation, [], padding=bytes(_PROBE_BYTES)))
+        limit = asyncio.get_running_loop().call_later(dial.HANDSHAKE_S, to_agent.close)
         await ended.wait()
-        if to_agent.finished:
+        limit.cancel()
+        if not to_agent.closed:
+            to_agent.close()
             self.node.handle(events.PeerReached(peer), time.monotonic())
             self._wake()
 
-    def _open(self, peer: Member) -> Link[Parcel]:
-        link = self._new_link(peer)
-        self._dial(peer, link)
-        return link
-
-    def _renew(self, peer: Member, worn: Link[Parcel]) -> None:
-        """The next link opens only when this one has been read, so that the order is kept."""
-        link = self._new_link(peer)
-
-        def go_on() -> None:
-            if worn.finished:
-                self._dial(peer, link)
-            else:
-                link.close()
-
-        worn.on_close = go_on
-        worn.finish()
-
-    def _new_link(self, peer: Member) -> Link[Parcel]:
-        link = self._links[peer] = Link(_CODEC, on_close=functools.partial(self._on_closed, peer))
-        return link
-
-    def _dial(self, peer: Member, link: Link[Parcel]) -> None:
-        self._tasks.create_task(
-            dial.dial(link, self._credential, peer.host, peer.port, Role.NODE, dial.SILENCE_S)
+    def _open(self, peer: Member) -> _Outgoing:
+        link = self._links[peer] = resending.Outgoing(
+            functools.partial(self._dial, peer),
+            functools.partial(self._write, peer),
+            functools.partial(self.hang_up, peer),
+            self._first_number,
         )
+        return link
+
+    def _dial(self, peer: Member, outgoing: _Outgoing, pause_s: float) -> Link[ParcelReceipt]:
+        link = Link(_RECEIPTS, lambda receipt: outgoing.on_receipt(receipt.expected))
+        link.on_close = lambda: outgoing.on_closed(resending.is_final(link.error))
+
+        async def connect() -> None:
+            await asyncio.sleep(pause_s)
+            await dial.dial(link, self._credential, peer.host, peer.port, Role.NODE, dial.SILENCE_S)
+
+        self._tasks.create_task(connect())
+        return link
+
+    def _write(
+        self,
+        peer: Member,
+        link: Link[ParcelReceipt],
+        messages: list[PeerMessage],
+        number: int,
+        oldest: int,
+    ) -> None:
+        parcel = Parcel(peer.incarnation, messages, self.node.me.incarnation, number, oldest)
+        link.send(parcel, [bytes_of(blob) for message in messages for blob in message.blobs])
 
     def _forget(self, peer: Member) -> None:
-        del self._links[peer]
+        link = self._links.pop(peer)
+        link.close()
+        self._first_number = max(self._first_number, link.next_number)
         del self._used_at[peer]
-
-    def _on_closed(self, peer: Member) -> None:
-        self._forget(peer)
-        self.node.handle(events.LinkBroken(peer), time.monotonic())
-        self._wake()
 
     def _admit(self, link: Link[Parcel], identity: Identity) -> None:
         if identity.role is Role.NODE and hasattr(self, "node"):
@@ -140,10 +147,25 @@ class Peers:
                 link.close()
                 return
             sinks += map(bytes_of, message.blobs)
-        link.read_into(sinks, functools.partial(self._deliver, sender, parcel))
+        link.read_into(sinks, functools.partial(self._deliver, link, sender, parcel, bool(sinks)))
 
-    def _deliver(self, sender: str, parcel: Parcel) -> None:
-        now = time.monotonic()
-        for message in parcel.messages:
-            self.node.handle(events.FromPeer(sender, message), now)
-        self._wake()
+    def _deliver(self, link: Link[Parcel], sender: str, parcel: Parcel, has_blocks: bool) -> None:
+        now, origin = time.monotonic(), (sender, parcel.origin)
+        if self._incoming.takes(origin, parcel.number, parcel.oldest):
+            for message in parcel.messages:
+                self.node.handle(events.FromPeer(sender, message), now)
+            self._wake()
+        receipt = ParcelReceipt(self._incoming.expected[origin])
+        if self._incoming.lacks(origin, parcel.number):
+            link.close()
+        elif has_blocks or not parcel.messages:  # The sender waits, or its memory does.
+            link.send(receipt)
+        else:
+            if not self._owed:
+                asyncio.get_running_loop().call_later(resending.RECEIPT_DELAY_S, self._confirm)
+            self._owed[link] = receipt
+
+    def _confirm(self) -> None:
+        while self._owed:
+            link, receipt = self._owed.popitem()
+            link.send(receipt)

@@ -148,12 +148,13 @@ PeerMessage = (
 
 
 class HaloHello(Struct, array_like=True):
-    """Opens a link that carries blocks from one board to another."""
+    """Opens or resumes a link that carries blocks from one board to another."""
 
     incarnation: int  # The receiver's.
     run: str
     generation: int
     sender: str
+    link: int  # Drawn at random, and the same on each of the link's connections.
 
 
 class Parcel(Struct, array_like=True):
@@ -161,4 +162,11 @@ class Parcel(Struct, array_like=True):
 
     incarnation: int  # The receiver's: a port may have passed to another process.
     messages: list[PeerMessage]
+    origin: int = 0  # The sender's incarnation. It and the next two are for `net/resending.py`.
+    number: int = 0
+    oldest: int = 0
     padding: bytes = b""  # Of a probe.
+
+
+class ParcelReceipt(Struct, array_like=True):
+    expected: int  # The number of the first parcel that has not come.

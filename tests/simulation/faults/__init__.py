@@ -36,6 +36,8 @@ from tests.simulation.faults.network import (
     cut_from_controllers,
     cut_from_peer,
     delay_packets,
+    keep_resetting_links,
+    lose_messages,
     reset_links,
     scramble_grants,
     split_cluster,

@@ -59,6 +59,23 @@ def reset_links(world, lasts_s):
 
 
 @fault
+def keep_resetting_links(world, lasts_s):
+    for _ in range(10):
+        yield from reset_links(world, 0)
+        yield min(lasts_s, 10) * world.random.random() / 5
+
+
+@fault
+def lose_messages(world, lasts_s):
+    """Something between two machines acknowledges a connection's bytes, and passes none on."""
+    ends = [end for end in world.network.ends if hasattr(end.process, "node") and not end.closed]
+    for end in world.random.sample(ends, min(len(ends), 3)):
+        if end.other and hasattr(end.other.process, "node"):
+            end.to_lose = world.random.choice([1, 10**9]) * end.has_sent
+    yield 0
+
+
+@fault
 def delay_packets(world, lasts_s):
     with changed(world.network, "jitter_s", world.random.choice([0.05, 0.3, 1.5])):
         yield lasts_s

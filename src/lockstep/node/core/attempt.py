@@ -280,9 +280,6 @@ class Attempt:
         receipts = [self._receipts[step] for step in sorted(self._results)]
         return Progress(self.record.id, self.record.generation, stored, analysed, receipts)
 
-    def relies_on(self, member: Member) -> bool:
-        return self.vouching.owes(member) or self.relied_on.get(member, -1) > self.record.published
-
     def held_back(self) -> bool:
         """Whether the simulation has finished all that the lag limit and memory allow."""
         step = min(self.simulation.next_step, self.record.published + self._lookahead.steps + 1)

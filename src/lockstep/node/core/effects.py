@@ -18,7 +18,7 @@ class ToController:
 
 @dataclass(slots=True)
 class ToPeer:
-    """Arrives in order, or else the shell reports that the link broke."""
+    """Arrives once and in order, or else the shell reports that the peer cannot be reached."""
 
     peer: Member
     message: PeerMessage
@@ -49,6 +49,11 @@ class ProbeSpeed:
 @dataclass(slots=True)
 class HangUp:
     peer: Member
+
+
+@dataclass(slots=True)
+class RedialControllers:
+    pass
 
 
 @dataclass(slots=True)
@@ -124,6 +129,7 @@ Effect = (
     | ProbePeer
     | ProbeSpeed
     | HangUp
+    | RedialControllers
     | AskVault
     | StartProgram
     | StopProgram

@@ -3,6 +3,8 @@
 from lockstep.protocol.control import GRANT_VALID_S, Command, Grant
 from lockstep.protocol.record import Term
 
+_UNANSWERED_S, _UNANSWERED_S_MAX = 10.0, 160.0
+
 
 class Follower:
     def __init__(self, term: Term, cores: int, first_nonce: int) -> None:
@@ -14,6 +16,7 @@ class Follower:
         self._candidate: str | None = None
         self._nonce = first_nonce
         self._asked_at: float | None = None
+        self._unanswered_s, self._patience_s = 0.0, _UNANSWERED_S
 
     def outranks(self, term: Term) -> bool:
         return term.epoch <= self.term.epoch and term != self.term
@@ -47,7 +50,16 @@ class Follower:
         self._asked_at = now
         return self._nonce
 
+    def is_unanswered(self, elapsed_s: float) -> bool:
+        """A leader answers every report, so without grants a connection may be losing messages."""
+        self._unanswered_s += elapsed_s
+        if self._unanswered_s < self._patience_s:
+            return False
+        self._unanswered_s, self._patience_s = 0.0, min(2 * self._patience_s, _UNANSWERED_S_MAX)
+        return True
+
     def accepts(self, controller: str, grant: Grant, now: float) -> bool:
+        self._unanswered_s, self._patience_s = 0.0, _UNANSWERED_S
         counts = [count for share in grant.shares for count in share.cores]
         if (
             self.obeys(controller, grant)

@@ -14,6 +14,7 @@ from lockstep.node.core.effects import (
     Log,
     ProbePeer,
     ProbeSpeed,
+    RedialControllers,
     SuspendProgram,
     ToController,
 )
@@ -165,10 +166,6 @@ class Node:
         live = ((run.record, run.board) for run in self._live)
         return {(record.id, record.generation): board for record, board in live if board}
 
-    def relies_on(self, peer: Member) -> bool:
-        """Whether a step that is not yet published needs something that was sent to a peer."""
-        return any(run.attempt.relies_on(peer) for run in self._live if run.attempt)
-
     def validate(self) -> None:
         self.table.validate()
         assert {*self._live} == {run for run in self.runs.values() if run.active}
@@ -184,6 +181,8 @@ class Node:
     def _on_tick(self, now: float) -> None:
         elapsed_s, self._ticked_at = now - (self._ticked_at or now), now
         self._out += map(AskVault, self._retries.due(now))
+        if self.follower.is_unanswered(min(elapsed_s, REPORT_EVERY_S)):
+            self._out.append(RedialControllers())
         if check := self._disk_watch.tick(bool(self._live), elapsed_s, now):
             self._out.append(AskVault(check))
         for name in [name for name in self._leaving if self.table.forget(name)]:

@@ -25,6 +25,7 @@ from lockstep.vault.util.batch_pool import BULK_LANES, BatchPool
 from lockstep.vault.util.meter import Meter
 
 UNREACHABLE_AFTER_S = 4.0
+_UNANSWERED_S = 30.0
 _IDLE_S = 60.0
 _EAGER_BYTES = 16 << 20
 """Up to here, a new copy goes without asking first. It is nearly always wanted."""
@@ -57,6 +58,7 @@ class Sender:
         self._confirmed: dict[int, Manifest] = {}  # By partition: its last piece or carried state.
         self._busy: dict[Link, float] = {}  # Since when.
         self._idle: dict[Link, float] = {}
+        self._patience_s = _UNANSWERED_S
 
     @property
     def unused(self) -> bool:
@@ -95,8 +97,17 @@ class Sender:
         elif self._serial in self._outlet.revoked:
             self._serial = ""
             self.fail(self._unreachable("its credential has been revoked"))
+        self._replace_unanswered(now)
         latest = self.run.latest
         self._close_idle(0 if latest and latest.phase.stopped else _IDLE_S)
+
+    def _replace_unanswered(self, now: float) -> None:
+        """An offer or its answer may be lost. The wait doubles, since a disk may just be slow."""
+        with self._lock:
+            late = [link for link in self._busy if now - link.waits_since >= self._patience_s]
+            for link in late:
+                link.abort()
+        self._patience_s *= 2 if late else 1
 
     def _close_idle(self, idle_s: float) -> None:
         with self._lock:

@@ -1,5 +1,6 @@
 """A blocking link between a vault and a peer: frames, and the raw bytes that follow them."""
 
+import math
 import mmap
 from collections.abc import Iterator
 from typing import Generic, TypeVar
@@ -7,6 +8,7 @@ from typing import Generic, TypeVar
 from lockstep.net.frames import Codec, frame
 from lockstep.protocol.bulk import CHUNK_BYTES, Chunk
 from lockstep.vault.transfer.network import Transport
+from lockstep.vault.util import threads
 
 T = TypeVar("T")
 
@@ -15,12 +17,13 @@ _UNSENT_BYTES_MAX = 1 << 18
 
 
 class Wire(Generic[T]):
-    """For one thread, except `abort` and `silent_s`."""
+    """For one thread, except `abort`, `silent_s` and `waits_since`."""
 
     def __init__(self, transport: Transport, codec: Codec[T]) -> None:
         self.codec = codec
         self.stream = transport.stream
         self.silent_s, self.abort, self.close = transport.silent_s, transport.abort, transport.close
+        self.waits_since = math.inf  # For a message.
         self._plain = memoryview(mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE))
         self._unread = self._plain[:0]
         self._unsent = bytearray()
@@ -41,7 +44,11 @@ class Wire(Generic[T]):
         self.stream.flush()
 
     def receive(self) -> T:
-        return self.codec.read(self._read)
+        self.waits_since = threads.now()
+        try:
+            return self.codec.read(self._read)
+        finally:
+            self.waits_since = math.inf
 
     def chunks(self, nbytes: int, more: int = 0, offset: int = 0) -> Iterator[Chunk]:
         """Each is valid until the next one is taken. `more` bytes are sure to follow at once.

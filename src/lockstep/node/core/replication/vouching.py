@@ -64,10 +64,6 @@ class Vouching:
             self._steps[step].heard.add(node)
             self._pass_on(step)
 
-    def owes(self, peer: Member) -> bool:
-        """Nothing confirms a node's word but its step's result, so its link must stay open."""
-        return any(each.parent == peer.name for each in self._steps.values())
-
     def repeat_to(self, peer: Member) -> bool:
         """After a link has broken. False if that has been tried already."""
         owed = {step: each for step, each in self._steps.items() if each.parent == peer.name}
