@@ -48,7 +48,7 @@ def render(out: Path, file: Path, step: int | None, output: Path) -> None:
             path = output / f"{name}-{snapshot.step:06d}{_SUFFIXES[name.rpartition('.')[2]]}"
             durable.replace_file(path, value)
             click.echo(f"Wrote {path}")
-        elif name.rpartition(".")[2] in ("structures", "shown", "colour_range"):
+        elif name.rpartition(".")[2] in ("structures", "shown", "colour_range", "not_rendered"):
             click.echo(f"{name}: {json.dumps(value)}")
 
 

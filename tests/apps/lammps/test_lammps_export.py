@@ -148,3 +148,44 @@ def test_the_command_exports_the_charges_of_a_script_that_has_ended(tmp_path):
     data = gzip.decompress((tmp_path / "end.data.gz").read_bytes())
     assert read_back(tmp_path, data, styles, rest)["PotEng"] == pytest.approx(last["PotEng"], 1e-7)
     assert not [*(tmp_path / "out").rglob("lockstep-whole*")]
+
+
+@pytest.mark.parametrize("style", ["template w", "hybrid charge template w"])
+def test_molecules_of_a_template_are_exported(style, tmp_path):
+    counts = "Special Bond Counts\n\n1 2 0 0\n2 1 1 0\n3 1 1 0\n"
+    partners = "Special Bonds\n\n1 2 3\n2 1 3\n3 1 2\n"
+    water = Path(__file__).with_name("water.mol").read_text()
+    (tmp_path / "own.mol").write_text(f"{water}\n{counts}\n{partners}")
+    styles = (
+        f"units real; molecule w own.mol; atom_style {style}; pair_style lj/cut 6; "
+        "bond_style harmonic; angle_style harmonic"
+    )
+    made = "; ".join(line for line in WATER.split("; ") if not line.startswith(("set", "molecule")))
+    state = saved(tmp_path, f"{styles}; {made}; {THERMO}; run 50", steps=2)
+    found = read_back(tmp_path, state.export("end.data"), styles)
+    assert found["PotEng"] == pytest.approx(state.result["PotEng"], rel=1e-7)
+
+
+def test_a_replica_that_fails_in_its_first_step_keeps_no_other_from_being_rendered(tmp_path):
+    script = f"pair_style lj/cut 2.5; {SALT.format(CHARGES)}; {IONS}; {MOVE}; timestep $t; run 20\n"
+    (tmp_path / "in.test").write_text(script.replace("; ", "\n"))
+    path, out = tmp_path / "run.toml", tmp_path / "out"
+    path.write_text('app = "lammps"\ninput = "in.test"\nvariables.t = [0.5, 0.005]\n')
+    with pytest.raises(lockstep.LockstepError, match="failed in replica 0"):
+        lockstep.run(path, out=out, **CLUSTER).wait()
+    command("render", out, path, "--output", tmp_path / "again")
+    assert [each.name for each in (tmp_path / "again").iterdir()] == ["replica1.frame-000000.png"]
+    for name, why in (("replica0.data", "ERROR"), ("replica2.data", "replicas 0 to 1")):
+        with pytest.raises(lockstep.LockstepError, match=why):
+            exporting.export(lockstep.read_snapshot(out), name)
+
+
+def test_a_dump_of_several_ranks_is_made_again_with_the_same_bytes(tmp_path):
+    script = f"atom_style charge; pair_style lj/cut 2.5; {SALT.format(IONS)}; {MOVE}; run 20\n"
+    (tmp_path / "in.test").write_text(script.replace("; ", "\n"))
+    path, out = tmp_path / "run.toml", tmp_path / "out"
+    path.write_text('app = "lammps"\ninput = "in.test"\nranks = 2\nanalysis.dump_every = 1\n')
+    lockstep.run(path, out=out, **CLUSTER).wait()
+    command("render", out, path, "--output", tmp_path / "again")
+    for name in ("files/dump-000000.lammpstrj", "frames/frame-000000.png"):
+        assert (tmp_path / "again" / Path(name).name).read_bytes() == (out / name).read_bytes()

@@ -129,7 +129,8 @@ def read_bonded_types(lammps: Any) -> tuple[int, ...]:
 
 def _has_bonds(lammps: Any) -> bool:
     """Listed by the atoms. With `atom_style template` only the template has them."""
-    return all(lammps.extract_setting(name) > 0 for name in ("nbondtypes", "bond_per_atom"))
+    has_room = all(lammps.extract_setting(name) > 0 for name in ("nbondtypes", "bond_per_atom"))
+    return has_room and lammps.extract_atom("num_bond") is not None
 
 
 def _read_bonds(lammps: Any) -> NDArray[np.int64]:

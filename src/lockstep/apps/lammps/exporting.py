@@ -17,13 +17,14 @@ from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.formats.kept import HEADER, Header
 from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.lammps import atoms, children, whole_state
+from lockstep.apps.lammps.failures import FAILED
 from lockstep.apps.lammps.gang import pieces
 from lockstep.apps.lammps.stepping import Report
 from lockstep.apps.md import exporting
 
 _TOO_OLD = (
     "would lack some of the atoms' values, which releases before 0.8.0 did not save for export: "
-    "resume the run for a step, and export that"
+    "resume the run for a step and export that, or run it anew if its script has ended"
 )
 _PART_BYTES = 4 << 20
 _CLEARANCE = 1e-4  # Of a length, as LAMMPS leaves it at an `s` face.
@@ -47,16 +48,17 @@ def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
     named = re.search(r"replica(\d+)", name) if replicas > 1 else None
     if replicas > 1 and not named:
         raise LockstepError(f"this run has replicas: say which in the name, as in replica0.{name}")
-    piece = pieces.of_replica(stored, int(named[1]) if named else 0)
+    if (replica := int(named[1]) if named else 0) >= replicas:
+        raise LockstepError(f"this run has the replicas 0 to {replicas - 1}")
+    piece = pieces.of_replica(stored, replica)
     is_data = exporting.is_data_file(name)
     if is_data and (whole := piece.get(whole_state.BLOCK)):
         return _written_by_lammps(whole, name)
     report: Report = piece.get("last report") or piece["report"]
     if not (box := report.box) or not (kinds := report.kinds):
-        why = report.values.get("not_analysed", "the script did not run in it")
         if report.values.get("atoms") and whole_state.BLOCK not in piece:
             raise LockstepError(f"{name} {_TOO_OLD}")
-        raise LockstepError(f"step {stored.step} has no atoms to write: {why}")
+        raise LockstepError(f"step {stored.step} has no atoms to write: {why_no_atoms(report)}")
     blocks = {name: piece[name] for name in atoms.BLOCKS} | piece.get("per_atom", {})
     lacks_masses = any(map(math.isnan, kinds.masses)) and (is_data or snapshot.MASSES not in blocks)
     if lacks_masses or (is_data and kinds.atom_style != "atomic"):
@@ -76,6 +78,11 @@ def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
     )
     blocks[HEADER] = np.frombuffer(msgspec.json.encode(header), np.uint8)
     return exporting.export(cast(lockstep.Snapshot, _AsOfMd(stored.path, blocks)), name)
+
+
+def why_no_atoms(report: Report) -> str:
+    values = report.values
+    return str(values.get("not_analysed") or values.get(FAILED, "the script did not run in it"))
 
 
 def _written_by_lammps(whole: dict[str, Any], name: str) -> Iterator[bytes]:

@@ -18,7 +18,7 @@ BLOCK = "whole state"
 
 _NAME = "lockstep-whole-state"
 _DATA, _FAILURE = "data", "failure"
-_WITH_SECTIONS = ("fix property/atom", "fix cmap")
+_WITH_SECTIONS = ("fix property/atom", "fix cmap", "atom_style template")
 """Their values come out of a restart file only for the script that has defined them."""
 
 
