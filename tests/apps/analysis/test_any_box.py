@@ -194,3 +194,58 @@ def test_atoms_outside_their_cell_and_absent_charges_are_refused():
     program = lockstep.Program(simulate=simulate, analyse=analysis.declare, partitions=2, steps=1)
     with pytest.raises(lockstep.ProgramError, match="outside its cell"):
         [*lockstep.run_inline(program)]
+
+
+def dealt_out(system, *steps):
+    """The results, if each partition has every other atom."""
+    analysis = toolkit.make_analysis(system, frame_every=0)
+
+    def simulate(step):
+        for name, values in steps[step.number].items():
+            step.save(name, values[step.partition :: 2])
+
+    program = lockstep.Program(
+        simulate=simulate,
+        analyse=lambda step: analysis.declare_anywhere(step, system, step.number),
+        partitions=2,
+        steps=len(steps),
+    )
+    return [*lockstep.run_inline(program)]
+
+
+def test_the_neighbour_distance_is_measured_once_among_atoms_that_lie_anywhere():
+    sites = np.indices((5, 5, 5)).reshape(3, -1).T
+    tantalum = 3.3 * np.concatenate([sites, sites + 0.5])
+    system = toolkit.make_system(
+        lengths=[16.5] * 3, atoms=250, grid=(2, 1, 1), cutoff=5, units="metal"
+    )
+    pair = np.array([[1, 1, 1], [4.6, 1, 1]])
+    steps = [atoms_of(system, each) for each in (pair[:0], tantalum, pair)]
+    assert [each["mean_coordination"] for each in dealt_out(system, *steps)][1:] == [14, 1]
+
+
+@pytest.mark.parametrize(
+    ("name", "values", "complaint"),
+    [
+        ("ids", np.arange(40) // 2, "two atoms have the id"),
+        ("types", np.arange(40) % 2, "types count from 1"),
+        ("types", None, "needs types"),
+        ("positions", np.ones((40, 3)), "lie at z = 0"),
+    ],
+)
+def test_atoms_that_would_be_measured_wrongly_are_refused(name, values, complaint):
+    system, positions = gas(BOXES["flat"], (2, 1, 1), 40)
+    atoms = atoms_of(system, positions) | {name: values}
+    with pytest.raises(lockstep.ProgramError, match=complaint):
+        dealt_out(system, {key: each for key, each in atoms.items() if each is not None})
+
+
+@pytest.mark.parametrize("name", ["charges", "molecules", "box_vectors"])
+def test_a_constant_of_a_function_is_not_replaced_in_silence(name, tmp_path):
+    (tmp_path / "own.py").write_text(
+        f"def constant(types, {name}=(1, -1)): ...\ndef optional(types, {name}=None): ...\n"
+    )
+    system, arrays = system_of(9), ["charges", "molecules"]
+    assert name in toolkit.make_analysis(system, arrays, total=f"{tmp_path}/own.py:optional").needs
+    with pytest.raises(lockstep.ProgramError, match=f"has a default for {name}"):
+        toolkit.make_analysis(system, arrays, total=f"{tmp_path}/own.py:constant")

@@ -152,14 +152,13 @@ class Analysis:
 
         ids, positions = values[snapshot.IDS], values[snapshot.POSITIONS]
         distances, rule, near_rule = self._distances, self._rule, self._near
-        by_gap = has_gap(step) and not settings.neighbour_distance
+        gap = None if settings.neighbour_distance else self.declare_first_gap(step, now, positions)
+        by_gap = gap is not None
         neighbour = widest_default(self.system) if by_gap else distances.neighbour  # At most.
         shells = distances.structure(system, neighbour) * ("structure" in self.needs)
         opposite, searched = distances.centrosymmetry, shells
         if by_gap:
-            near_rule, searched = up_to_gap(
-                agree_on_gap(step, step.snapshot(GAP)), neighbour, near_rule, distances, system
-            )
+            near_rule, searched = up_to_gap(gap, neighbour, near_rule, distances, system)
         reach = max(distances.halo, neighbour, shells, opposite * ("centrosymmetry" in self.needs))
         reach = max(reach, distances.longest_bond * any(each.has_bonds for each in self._views))
         around = halo.Around.within(system, step.partition, reach, self._picture_depth)
@@ -200,6 +199,10 @@ class Analysis:
             function.declare_total(step, values)
         for view in self._views:
             view.declare(step, now, values, ghosts, (around, rows))
+
+    def declare_first_gap(self, step: lockstep.AnalysisStep, now: Moment, positions: Any) -> Any:
+        """A block of the default neighbour distance, if that is measured while the run goes on."""
+        return agree_on_gap(step, step.snapshot(GAP)) if has_gap(step) else None
 
     def _centrosymmetry(self, *near: Any) -> Any:
         usual = 12 if self.system.dimensions == 3 else 6
@@ -249,7 +252,7 @@ def find_neighbours(
 
 @lockstep.task(outputs=2)
 def up_to_gap(
-    gap: float, most: float, rule: pairs.PairRule, distances: Distances, system: System
+    gap: float | None, most: float, rule: pairs.PairRule, distances: Distances, system: System
 ) -> tuple[pairs.PairRule, float]:
     """The rule for near pairs, and how far to look for a structure."""
     neighbour = min(gap or rule.neighbour_distance, most)

@@ -24,6 +24,8 @@ PER_ATOM = (
 CONSTANTS = ("origin", "lengths", "box_vectors", "periodic", "step", "timestep")
 REGION = "region"
 GATHERED_ATOMS_MAX = 10_000_000
+_OFTEN_OWN = (snapshot.CHARGES, snapshot.MOLECULES, "box_vectors")
+"""With a default, such a parameter may be a constant, such as the charge of each type."""
 
 
 class Workshop:
@@ -54,6 +56,12 @@ class UserFunction:
         self._reference, self.parameters = reference, []
         for name, parameter in inspect.signature(function).parameters.items():
             if name in PER_ATOM + CONSTANTS or name in workshop.arrays:
+                has_default = all(parameter.default is not e for e in (None, parameter.empty))
+                if name in _OFTEN_OWN and has_default:
+                    raise ProgramError(
+                        f"{reference} has a default for {name}, which the system's {name} would "
+                        "replace; rename that parameter, or remove its default"
+                    )
                 self.parameters.append(name)
             elif parameter.default is parameter.empty:
                 raise ProgramError(

@@ -7,6 +7,7 @@ import copy
 import dataclasses
 import itertools
 import math
+import operator
 import os
 from collections.abc import Container, Mapping, Sequence
 from typing import Any, TypeVar
@@ -15,10 +16,12 @@ import numpy as np
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.analysis import Analysis, AnalysisSettings
+from lockstep.apps.analysis import Analysis, AnalysisSettings, routing
+from lockstep.apps.analysis.custom import CONSTANTS
 from lockstep.apps.analysis.halo import Around, check_partitions
-from lockstep.apps.analysis.measures.shells import GAP, declare_gap, has_gap
+from lockstep.apps.analysis.measures.shells import GAP, carry_gap, declare_gap, has_gap
 from lockstep.apps.analysis.quantities import TAKEN_NAMES
+from lockstep.apps.analysis.view import Moment
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.formats import read_configuration
 from lockstep.apps.atoms.formats.configuration import Configuration
@@ -186,6 +189,41 @@ def _by_type(name: str, values: Sequence[Value] | Mapping[int, Value]) -> list[V
     return [values[kind] for kind in kinds]
 
 
+class _CheckingAnalysis(Analysis):
+    """Does what `save_atoms` would have done, for atoms that were saved without it."""
+
+    def declare_anywhere(
+        self, step: lockstep.AnalysisStep, system: System, timestep: int, time: float | None = None
+    ) -> None:
+        if missing := {snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS} - {*step.names}:
+            raise ProgramError(f"declare_anywhere() needs {' and '.join(sorted(missing))}")
+        used = {*step.names} & {*_RECALLED, *self.needs} - {*CONSTANTS}
+        arrays = {name: step.snapshot(name) for name in sorted(used)}
+        met = routing.route(step, check_and_address_ids(arrays, system, step.partitions))
+        step.publish_all(step.reduce(operator.or_, check_unique(met)))
+        super().declare_anywhere(step, system, timestep, time)
+
+    def declare_first_gap(self, step: lockstep.AnalysisStep, now: Moment, positions: Any) -> Any:
+        if has_gap(step) or now.is_placed or now.system.units == "lj":
+            return super().declare_first_gap(step, now, positions)
+        return carry_gap(step, now.system, positions)
+
+
+@lockstep.task
+def check_and_address_ids(arrays: Arrays, system: System, partitions: int) -> routing.Parcel:
+    """So that equal ids meet."""
+    ids = _completed(arrays, system, "declare_anywhere")[snapshot.IDS]
+    return routing.Parcel(ids % partitions, {snapshot.IDS: ids})
+
+
+@lockstep.task
+def check_unique(parcels: list[routing.Parcel]) -> dict[str, Any]:
+    ids = np.sort(routing.join(parcels).arrays[snapshot.IDS])
+    if len(twice := ids[1:][ids[1:] == ids[:-1]]):
+        raise ProgramError(f"two atoms have the id {twice[0]}: number them across all partitions")
+    return {}
+
+
 def make_analysis(system: System, arrays: Container[str] = (), **table: Any) -> Analysis:
     """`table` has the keys of `[analysis]`. `arrays` names what else `save_atoms` is given."""
     arrays = [arrays] if isinstance(arrays, str) else arrays
@@ -196,7 +234,7 @@ def make_analysis(system: System, arrays: Container[str] = (), **table: Any) -> 
     settings = lockstep.read_settings(table, AnalysisSettings)
     if snapshot.BONDED_TO in arrays:
         system = dataclasses.replace(system, bonded_types=tuple(range(1, len(system.masses) + 1)))
-    return Analysis(system, settings, arrays=arrays)
+    return _CheckingAnalysis(system, settings, arrays=arrays)
 
 
 def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> None:
@@ -241,7 +279,7 @@ def sort_out(
     given: Arrays, before: list[Arrays], system: System, partition: int
 ) -> tuple[Arrays, tuple[Array, Arrays]]:
     """The atoms that stay, and those that leave together with their new partitions."""
-    arrays = _completed(given, system)
+    arrays = _completed(given, system, "save_atoms")
     for known in before:
         if len(known[snapshot.IDS]) and not {snapshot.TYPES, snapshot.IMAGES} <= given.keys():
             _recall(arrays, given.keys(), known, system)
@@ -280,7 +318,7 @@ def _wrapped(positions: Array, system: System) -> tuple[Array, Array, Array]:
     return positions, laps, system.partitions_of(positions)
 
 
-def _completed(given: Arrays, system: System) -> Arrays:
+def _completed(given: Arrays, system: System, caller: str) -> Arrays:
     count = len(given[snapshot.IDS])
     arrays = {snapshot.TYPES: np.ones(count), snapshot.IMAGES: np.zeros((count, 3))} | given
     vectors = (snapshot.POSITIONS, snapshot.VELOCITIES, snapshot.FORCES, snapshot.IMAGES)
@@ -290,7 +328,7 @@ def _completed(given: Arrays, system: System) -> Arrays:
     for name, values in arrays.items():
         array = arrays[name] = np.asarray(values, kinds.get(name))
         if array.shape[:1] != (count,) or (name in vectors and array.shape[1:] != (3,)):
-            raise ProgramError(f"save_atoms() has {count} ids, and {name} of shape {array.shape}")
+            raise ProgramError(f"{caller}() has {count} ids, and {name} of shape {array.shape}")
     if not np.isfinite(arrays[snapshot.POSITIONS]).all():
         raise ProgramError("the simulation has blown up: some positions are not finite")
     if arrays[snapshot.POSITIONS][:, system.dimensions :].any():

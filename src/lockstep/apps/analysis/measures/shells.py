@@ -69,11 +69,33 @@ def declare_gap(step: lockstep.SimulationStep, system: System, positions: Any) -
     """The block `GAP`, for a program that shows no atoms while it loads."""
     if has_gap(step):
         return _for_each(agree_on_gap(step, step.previous(GAP)), positions)
+    gap = step.broadcast(_gap_of(_declare_sample(step, system, positions)))
+    return _for_each(gap, positions)
+
+
+def carry_gap(step: lockstep.AnalysisStep, system: System, positions: Any) -> Any:
+    """The gap among the first atoms that the analysis sees, and `None` until there are any."""
+    known = step.carried(GAP)
+    sample = _declare_sample(step, system, _unless_known(known, positions))
+    step.carry(GAP, gap := step.broadcast(_first_gap(known, sample)))
+    return gap
+
+
+def _declare_sample(step: lockstep.Step, system: System, positions: Any) -> Any:
     middle = [*system.prism.centre]
     # The atoms round a void are one thin layer, so the sample is centred on an atom.
     centre = step.broadcast(_first(step.reduce(_nearest, _sample(positions, middle)), middle))
-    gap = step.broadcast(_gap_of(step.reduce(_nearest, _sample(positions, centre))))
-    return _for_each(gap, positions)
+    return step.reduce(_nearest, _sample(positions, centre))
+
+
+@lockstep.task
+def _unless_known(gap: float | None, positions: Array) -> Array:
+    return positions if gap is None else np.empty((0, 3))
+
+
+@lockstep.task
+def _first_gap(known: float | None, sample: Array) -> float | None:
+    return find_gap(sample) or 0.0 if len(sample) else known
 
 
 @lockstep.task
