@@ -66,7 +66,7 @@ def script(folder, text):
     ids=["script", "notebook", "module"],
 )
 def test_it_gives_the_same_inline_and_on_a_node(folder, top):
-    inline = json.loads(script(folder, top + "\n    build(9)" + BOTH))
+    inline = json.loads(script(folder, top + "\n    build(5)" + BOTH))
     for each in [*folder.glob("*.py"), folder / "data"]:
         each.unlink()
     assert inline == on_a_node(folder / "node") == {"step": 0, "found": FOUND}
@@ -76,18 +76,19 @@ def test_it_gives_the_same_inline_and_on_a_node(folder, top):
     ("setting", "name"),
     [
         ("params.RATE = 2", "params.RATE"),
+        ("build(9)", "params._factor"),
         ("import decimal as d; d.getcontext().prec = 9", "decimal"),
     ],
 )
 def test_a_setting_outside_it_is_refused(folder, setting, name):
-    with pytest.raises(AssertionError, match=f"differs in .*{name}. Give such a value"):
+    with pytest.raises(AssertionError, match=f"ProgramError: .*{name}.* Give a setting to the"):
         script(folder, f"import decimal{DEFINED}{GUARD}\n    {setting}{BOTH}")
 
 
 def test_so_is_one_of_a_module_that_it_imports_itself(folder):
     text = "import lockstep, params; params.RATE = 2\ndef build():\n    import params\n"
     text += "    return lockstep.Program(simulate=id, analyse=id, partitions=1, steps=params.RATE)"
-    with pytest.raises(AssertionError, match=r"differs in params.RATE"):
+    with pytest.raises(AssertionError, match=r"params.RATE changed since the import"):
         script(folder, text + "\nnext(lockstep.run_inline(build))")
 
 

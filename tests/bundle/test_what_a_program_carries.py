@@ -87,6 +87,7 @@ def test_what_only_describes_the_process_is_not_sent_with_a_factory(tmp_path):
     change += "numpy.random.seed(0), lab.draw()\n"
     with pytest.raises(AssertionError, match=r"lab._ready changed since the import"):
         submitted(tmp_path, change)
+    (tmp_path / "lab.py").write_text(PROCESS + "__per_process__ = '_ready _CACHE _ROUND _MESH'")
     submitted(tmp_path, change + "unpack = lambda made, at, send=unpack: send(lambda: made, at)")
     drawn = [False, 0, random.Random(1).gauss(), np.random.RandomState(1).normal()]
     assert on_a_node(tmp_path / "node")["drawn"] == drawn

@@ -4,7 +4,9 @@ The same program and inputs give the same bytes. Files keep their places relativ
 """
 
 import os
+import pickletools
 import platform
+import re
 import stat
 import sys
 import zipfile
@@ -59,8 +61,15 @@ class Contents:
     entry: bytes
     files: dict[str, Path]  # The others, by their places in the bundle.
 
+    def _texts(self) -> Iterator[str]:
+        if self.manifest.entry.endswith(".pickle"):
+            yield from texts_in(self.entry)
+        modules = (path.read_bytes() for name, path in self.files.items() if name.endswith(".py"))
+        for source in self.entry, *modules:
+            yield from map(bytes.decode, re.findall(rb"""(?<=['"])\w+(?=['"])""", source))
+
     def write(self, output: IO[bytes], read: variables.Reads) -> None:
-        digests = variables.digests(read, self.manifest.other_files)
+        digests = variables.digests(read, self.manifest.other_files, self._texts())
         manifest = msgspec.structs.replace(self.manifest, variables=digests)
         done, total = 0, sum(path.stat().st_size for path in self.files.values())
         inputs = {each.path for each in manifest.inputs.values() if not each.prepared}
@@ -78,6 +87,10 @@ class Contents:
                     while chunk := source.read(1 << 20):
                         parallel.show_progress("Packing the program's files", done / total)
                         done += target.write(chunk)
+
+
+def texts_in(pickled: bytes) -> set[str]:
+    return {each for _, each, _ in pickletools.genops(pickled) if isinstance(each, str)}
 
 
 def entry_of(folder: Path) -> Path:

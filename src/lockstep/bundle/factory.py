@@ -2,17 +2,25 @@
 
 import ast
 import functools
+import gc
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
+from types import ModuleType
 from typing import IO, Any
 
+import numpy as np
+
 from lockstep.bundle import bundle, library_settings, loading, reloading, sending
-from lockstep.bundle.imports import MAIN_GUARD, script_name
+from lockstep.bundle.fingerprint import fingerprint, is_unseeded
+from lockstep.bundle.imports import MAIN_GUARD, Imports, script_name
 from lockstep.bundle.manifest import Manifest
-from lockstep.bundle.reach import Reach, State
+from lockstep.bundle.reach import NAMES, Reach, State
 from lockstep.errors import ProgramError
 from lockstep.model.program import Program
-from lockstep.words import few
+
+_ADVICE = "Give a setting to the factory as an argument, or make it there"
 
 
 class Factory:
@@ -27,10 +35,12 @@ class Factory:
         sender = sending.Sender(call, inputs, script)
         self._entry = bundle.Entry(Path.cwd() / loading.PICKLE_NAME, sender.content, sender.imports)
         self._search = [str(Path(each).absolute()) for each in sys.path]
-        self._settings = library_settings.changed()
+        self._settings = library_settings.changed(sender.imports.installed)
+        self._has_options, self._is_seeded = len(sys.argv) > 1, not is_unseeded()
+        gc.collect()  # A notebook's earlier versions of a class may linger.
         self._state = State.of(sender.imports.files, inputs.values(), script)
         reached = Reach(call, self._state).digests
-        self._state.digests = {at: each for at, each in reached.items() if at[1][0].isalpha()}
+        self._state.digests = {at: each for at, each in reached.items() if at[1] != NAMES}
 
     def __str__(self) -> str:
         return f"the factory of {self.name}"
@@ -39,34 +49,64 @@ class Factory:
         bundle.pack_loading(self._entry, lambda: self.load(earlier), output)
 
     def load(self, earlier: Manifest | None = None) -> Program:
-        return loading.load(self._entry.path, earlier=earlier, make=self._call)
+        with _without_options() if self._has_options else nullcontext():
+            return loading.load(self._entry.path, earlier=earlier, make=self._call)
 
     def _call(self) -> Program:
         """Refuses a setting that the caller has made outside the factory, where it is lost."""
         sys.path[:], entry, state = self._search, self._entry, self._state
+        undrawn = fingerprint(np.random.get_state())
         call = loading.unpickled(entry.content)
         entry.digest = sending.digest(call, loading.origin.inputs, entry.content)
-        fresh = Reach(None, state).digests
+        fresh = Reach(call, state).digests
 
         def note(name: str) -> None:
             fresh.update(each for each in Reach(None, state).digests.items() if each[0][0] == name)
 
         reloading.watchers.append(note)
         try:
+            settings = library_settings.changed()
             program = loading.built(call)
+            state.import_reached()
         finally:
             reloading.watchers.remove(note)
-        lost = [at for at, each in state.digests.items() if fresh.get(at, each) != each]
-        after = Reach(None, state).digests if lost else {}
-        names = [".".join(at) for at in lost if at[0] in state.modules and after[at] == fresh[at]]
-        libraries = (self._settings.keys() & sys.modules.keys()) - library_settings.changed().keys()
-        if names := sorted(names) + [f"the setting of {each}" for each in sorted(libraries)]:
-            raise ProgramError(
-                f"a fresh import, which the factory runs after, differs in {few(names)}. Give such "
-                "a value to the factory as an argument, or set it there. A cache may differ if its "
-                "name begins with _"
-            )
+        if lost := state.lost(program, fresh, Reach(call, state).digests):
+            raise ProgramError(f"{lost} {_ADVICE}")
+        for name in self._settings.keys() & {*sys.modules, *entry.imports.installed}:
+            if all(
+                self._settings[name] != s.get(name) for s in (settings, library_settings.changed())
+            ):
+                raise ProgramError(f"a fresh import differs in the setting of {name}. {_ADVICE}")
+        is_drawn = fingerprint(np.random.get_state()) != undrawn
+        if self._is_seeded and is_drawn and is_unseeded():
+            raise ProgramError(f"the factory draws from np.random without your seed. {_ADVICE}")
         return program
+
+
+@contextmanager
+def _without_options() -> Iterator[None]:
+    """The user's code would take the words that started this process for its script's."""
+
+    class Guarded(ModuleType):
+        def __getattribute__(self, name: str) -> Any:
+            if name == "argv":
+                reader = sys._getframe(1)
+                file = reader.f_globals.get("__file__", "")
+                is_ours = reader.f_globals.get("__name__", "").startswith("lockstep.")
+                if "parse_known_args" in reader.f_code.co_name or (
+                    not is_ours and is_own(Path(file))
+                ):
+                    places.append(f"{reader.f_code.co_filename}, line {reader.f_lineno}")
+            return super().__getattribute__(name)
+
+    is_own, places = Imports().is_own, list[str]()
+    sys.modules["sys"].__class__ = Guarded
+    try:
+        yield
+    finally:
+        sys.modules["sys"].__class__ = ModuleType
+        if places:  # Only now, since the reader may catch errors.
+            raise ProgramError(f"the factory reads the command line ({places[0]}). {_ADVICE}")
 
 
 def _guarded_script() -> str:

@@ -89,7 +89,7 @@ class Walk:
             state = _by_name(value._reduce_states(), {"uuid"})
             # Numba numbers its types as they are first used.
             return [(name, str(each) if name in _NUMBA_TYPES else each) for name, each in state]
-        if value is np.random.mtrand._rand and _is_unseeded(value):  # SciPy's objects refer to it.
+        if value is np.random.mtrand._rand and is_unseeded():  # SciPy's objects refer to it.
             return []
         if isinstance(value, TypeVar):
             return [value.__name__]
@@ -134,8 +134,9 @@ class Walk:
         return [name, *(_by_name(each, notes) for each in copied)]
 
 
-def _is_unseeded(generator: Any) -> bool:
+def is_unseeded() -> bool:
     """`np.random.seed` drops the entropy that the generator began with."""
+    generator: Any = np.random.mtrand._rand
     return generator._bit_generator.seed_seq is not None
 
 

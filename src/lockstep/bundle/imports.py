@@ -30,7 +30,7 @@ class Imports:
 
     def __init__(self) -> None:
         self.files: dict[str, Path] = {}  # By path below a folder of `sys.path`.
-        self._installed: set[str] = set()
+        self.installed: set[str] = set()
         self.seen: set[str] = set()  # The own modules that have been named.
         libraries = [sysconfig.get_path("stdlib"), site.getusersitepackages()]
         self._libraries = [Path(each).resolve() for each in libraries + site.getsitepackages()]
@@ -59,7 +59,7 @@ class Imports:
         places = _places(name)
         if top in APP_PACKAGES or not any(map(self.is_own, places or _places(top))):
             if required and top not in sys.stdlib_module_names:
-                self._installed.add(top)
+                self.installed.add(top)
             return
         self.seen.add(name)
         self.add_module(name.rpartition(".")[0], required=False)
@@ -75,7 +75,7 @@ class Imports:
 
     def packages(self) -> dict[str, str]:
         """The version of each installed package that was met."""
-        versions = {name: installed_version(name) for name in self._installed}
+        versions = {name: installed_version(name) for name in self.installed}
         if unknown := [name for name, found in versions.items() if not found and _places(name)]:
             owners = importlib.metadata.packages_distributions()  # Slow, so only when names differ.
             for name in unknown:
@@ -143,6 +143,11 @@ def is_program_file(path: Path) -> bool:
     """Whether the module of its name is this file, and not one that the program imports too."""
     (imports := Imports()).add_file(path.name, path)
     return path.resolve() in map(Path.resolve, _places(path.stem)) and path.stem not in imports.seen
+
+
+def module_of(file: str) -> str:
+    """The name of one of `Imports.files`."""
+    return file.partition(".")[0].removesuffix("/__init__").replace("/", ".")
 
 
 def top_of(file: str) -> str:

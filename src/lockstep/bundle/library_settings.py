@@ -4,9 +4,12 @@ A node never runs the script of a `Program` object, so they travel in its manife
 """
 
 import importlib
+import json
 import sys
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Collection, Container, Mapping
 from typing import Any, NamedTuple
+
+_DRAWING = frozenset({"matplotlib", "pylab", "seaborn"})
 
 
 class _Setting(NamedTuple):
@@ -26,6 +29,14 @@ def _write_decimal(decimal: Any, value: list[Any]) -> None:
     decimal.setcontext(decimal.Context(*value[:-1], traps=traps))
 
 
+def _read_matplotlib(matplotlib: Any) -> dict[str, Any]:
+    """Its checks take back as text what JSON lacks. The backend describes a screen."""
+    now, first = (dict(dict.items(m)) for m in (matplotlib.rcParams, matplotlib.rcParamsOrig))
+    keys = sorted(now.keys() - {"backend", "interactive"})
+    own = {key: now[key] for key in keys if str(now[key]) != str(first.get(key))}
+    return dict(json.loads(json.dumps(own, default=str)))
+
+
 _SETTINGS = {
     "decimal": _Setting(
         _read_decimal,
@@ -43,6 +54,7 @@ _SETTINGS = {
         lambda jax, value: jax.config.update("jax_enable_x64", bool(value)),
         False,
     ),
+    "matplotlib": _Setting(_read_matplotlib, lambda m, keys: m.rcParams.update(keys), {}),
     "mpmath": _Setting(
         lambda mpmath: int(mpmath.mp.prec),
         lambda mpmath, bits: setattr(mpmath.mp, "prec", bits),
@@ -61,9 +73,11 @@ _SETTINGS = {
 }
 
 
-def changed() -> dict[str, Any]:
-    """By library, those that this thread has set."""
+def changed(imported: Collection[str] = _DRAWING) -> dict[str, Any]:
+    """By library, those that this thread has set, for a program that has `imported` packages."""
     loaded = {name: each for name, each in _SETTINGS.items() if sys.modules.get(name)}
+    if _DRAWING.isdisjoint(imported):
+        loaded.pop("matplotlib", None)  # Most scripts style only their own plots.
     found = {name: each.read(sys.modules[name]) for name, each in loaded.items()}
     return {name: value for name, value in found.items() if value != loaded[name].default}
 

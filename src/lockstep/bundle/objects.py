@@ -5,11 +5,9 @@ library is set up does, and would then be wrong on a node.
 """
 
 import gc
-import importlib
 import operator
 import os
 import pickle
-import pickletools
 import shutil
 import subprocess
 import sys
@@ -29,7 +27,6 @@ from lockstep.bundle.reach import UNREADABLE, Reach, State
 from lockstep.errors import LockstepError, ProgramError
 from lockstep.model.pickling import SCRIPT
 from lockstep.model.program import Program
-from lockstep.words import few
 
 _CHILD = (
     "import sys, pickle; sys.path[:], given = pickle.load(sys.stdin.buffer); "
@@ -50,14 +47,17 @@ def pack(program: Program, output: IO[bytes]) -> None:
             state.digests[reach.holders[id(kind)]] = UNREADABLE
     # The script may have added to a registry, with its imports or with its own subclasses.
     first = [*map(sys.modules.get, state.modules), *reach.subclasses]
-    ways = [(program, settings := library_settings.changed()), (_After(first, program), settings)]
+    settings = library_settings.changed(sender.imports.installed)
+    ways = [(program, settings), (_After(first, program), settings)]
     for count in range(len(state.modules) if "jax" in settings else 0):
         ways.append((ways[1][0], settings | {"jax": [*state.modules][: count + 1]}))
     problems = []
     for sent, settings in ways:
         sender = sender if sent is program else sending.Sender(sent, inputs)
         contents = _contents(program, sent, sender, inputs | sender.mentioned, settings)
-        problem, read = _try(contents, state) if state.modules or sender.copied else ("", {})
+        problem, read = "", variables.if_named(variables.of_script())
+        if state.modules or sender.copied:
+            problem, read = _try(contents, state)
         if not problem:
             return contents.write(output, read)
         problems.append(problem)
@@ -90,7 +90,14 @@ def _contents(
 ) -> bundle.Contents:
     path, digest = Path.cwd() / loading.PICKLE_NAME, sending.digest(sent, inputs, sender.content)
     entry = bundle.Entry(path, sender.content, sender.imports, digest, settings)
-    texts = {each for _, each, _ in pickletools.genops(sender.content) if isinstance(each, str)}
+    texts = bundle.texts_in(sender.content)
+    labels = {*map(str, program.identity.values())}
+    for path in {*inputs.values()} - {*sender.mentioned.values()}:
+        if str(path) in texts - labels:
+            raise ProgramError(
+                f"the program holds {path} as text, which names the file on this machine: "
+                "keep what input_file returns as a Path, and make the text within the task"
+            )
     return bundle.contents_of(program, entry, inputs, loading.script_fixed, {}, {*inputs} - texts)
 
 
@@ -106,7 +113,9 @@ def _try(contents: bundle.Contents, state: State) -> tuple[str, variables.Reads]
             is_input = os.path.realpath(path) in state.inputs
             (os.symlink if is_input else shutil.copyfile)(path, folder / name)
         search = [os.path.join(Path.cwd(), each) for each in sys.path]  # noqa: PTH118
-        given = pickle.dumps([state, Path.cwd(), answer := folder / "answer"])
+        given = pickle.dumps(
+            [state, variables.of_script(), Path.cwd(), answer := folder / "answer"]
+        )
         child = subprocess.run(
             [sys.executable, *["-O"] * sys.flags.optimize, "-B", "-P", "-c", _CHILD],
             input=pickle.dumps([search, given]),
@@ -121,22 +130,17 @@ def _try(contents: bundle.Contents, state: State) -> tuple[str, variables.Reads]
         return problem, read
 
 
-def _child(state: State, home: Path, answer: Path) -> None:
+def _child(state: State, assigned: set[str], home: Path, answer: Path) -> None:
+    variables.of_submitter = assigned
     if linux.can_confine_writes():  # An import must not write the user's files a second time.
         linux.confine_writes(answer.parent, "/dev", "/proc")
     try:
-        with bundle.users_errors(), variables.noting_reads(str(Path.cwd()), str(home)) as read:
+        noting = variables.noting_reads(str(Path.cwd()), str(home))
+        with bundle.users_errors(), noting as read:
             program = bundle.load(answer.parent)
-            with loading.in_progress():  # Those that only a task imports.
-                for name in filter({at[0] for at in state.digests}.__contains__, state.modules):
-                    importlib.import_module(name)
-        here = Reach(program, state).digests
-        other = (at for at, digest in state.digests.items() if not digest or digest != here.get(at))
-        problem = few(names, 20) if (names := sorted(map(".".join, other))) else ""
-        problem += problem and (
-            " changed since the import, or cannot be compared with a fresh one, "
-            "but the nodes import your modules from their files."
-        )
+            with loading.in_progress():
+                state.import_reached()
+        problem = state.lost(program, Reach(program, state).digests)
     except LockstepError as error:
         problem = str(error)
     answer.write_bytes(pickle.dumps((problem, read)))

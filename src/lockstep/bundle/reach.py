@@ -2,31 +2,64 @@
 
 import ctypes
 import dis
+import importlib
 import io
 import logging
 import os
 import sys
-import threading
-from collections.abc import Collection, Iterable
-from contextvars import ContextVar
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from importlib.machinery import SourceFileLoader
 from pathlib import PurePath
 from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from lockstep.bundle.fingerprint import Known, Walk
-from lockstep.bundle.imports import imported_by, own_modules, with_inner
+from lockstep.bundle.fingerprint import Known, Walk, fingerprint
+from lockstep.bundle.imports import imported_by, module_of, own_modules, with_inner
 from lockstep.model import pickling
+from lockstep.model.program import Program
+from lockstep.words import few
 
 Variable = tuple[str, str]
 UNREADABLE = b""
 
-_NAMES, _SUBCLASSES = "*", "__subclasses__"
+NAMES, _SUBCLASSES, _PER_PROCESS = "*", "__subclasses__", "__per_process__"
+_PROCESS = os.urandom(8)
 _ANY_MODULE = {"modules", "import_module", "__import__", "__globals__", "resolve_name"}
 _STATELESS = (io.IOBase, logging.Handler)
+# Their pickles fail, or also hold scratch memory, paths or what has been compiled so far.
+_ESSENCE: dict[tuple[str, str], Callable[[Any], list[Any]]] = {
+    ("ctypes", "CDLL"): lambda library: [library._name],
+    ("_contextvars", "ContextVar"): lambda variable: [variable.get(None)],
+    ("_thread", "_local"): lambda local: [vars(local)],
+    ("scipy", "UnivariateSpline"): lambda curve: [
+        *(curve.get_knots(), curve.get_coeffs()),
+        vars(curve) | {"_data": None, "_eval_args": None},
+    ],
+    ("numba", "DUFunc"): lambda ufunc: [
+        ufunc._reduce_states() | {"siglist": ufunc._frozen and ufunc.types}
+    ],
+    ("jaxlib", "PjitFunction"): lambda jitted: [
+        *(jitted.__wrapped__, jitted.__getstate__()["static_argnames"])
+    ],
+}
+
+
+class Leftover(NamedTuple):
+    """The digests of a variable that inline runs have changed."""
+
+    before: bytes
+    after: bytes
+    warm_up: bytes  # If one had a part in it. A program with another would lack that part.
+
+
+left_inline: dict[Variable, Leftover] = {}
+
+
+def code_of(function: Any) -> bytes:
+    return fingerprint(getattr(getattr(function, "func", function), "__code__", None))
 
 
 @dataclass
@@ -36,17 +69,44 @@ class State:
     inputs: set[str]  # Real paths.
     script: str = ""  # The name under which other processes import the script, if they do.
     digests: dict[Variable, bytes] = field(default_factory=dict)
+    leftovers: dict[Variable, Leftover] = field(default_factory=left_inline.copy)
 
     @classmethod
-    def of(cls, files: Collection[str], inputs: Iterable[PurePath], script: str = "") -> "State":
-        """Without digests yet. `files` are those of `Imports`."""
-        names = {f.partition(".")[0].removesuffix("/__init__").replace("/", ".") for f in files}
-        own = {name: each for name, each in own_modules(script).items() if name in names}
+    def of(
+        cls, files: Collection[str] | None, inputs: Iterable[PurePath], script: str = ""
+    ) -> "State":
+        """Without digests yet. `files` are those of `Imports`, or None for all."""
+        own = own_modules(script)
+        names = own.keys() if files is None else {*map(module_of, files)}
+        own = {name: each for name, each in own.items() if name in names}
         others = (
             each for each in own.values() if not isinstance(each.__loader__, SourceFileLoader)
         )
         hooked = {PurePath(str(each.__file__)).name for each in others}
         return cls([*own], hooked, {*map(os.path.realpath, inputs)}, script)
+
+    def import_reached(self) -> None:
+        """For the modules that only a task imports."""
+        for name in filter({at[0] for at in self.digests}.__contains__, self.modules):
+            importlib.import_module(name)
+
+    def lost(self, program: Program, *fresh: dict[Variable, bytes]) -> str:
+        """Tells of the variables that have none of their `fresh` digests, if there are any."""
+
+        def arrives(at: Variable, digest: bytes) -> bool:
+            before, after, warm_up = self.leftovers.get(at, (b"", b"", b""))
+            is_left = after == digest and warm_up in (b"", code_of(program.warm_up))
+            found = {each.get(at) for each in fresh} - {UNREADABLE}
+            return digest in found or (is_left and digest != UNREADABLE and before in found)
+
+        if not (lost := sorted(at for at, each in self.digests.items() if not arrives(at, each))):
+            return ""
+        return (
+            f"{few([*map('.'.join, lost)], 20)} changed since the import, or cannot be compared "
+            "with a fresh one, but the nodes import your modules from their files. If that is no "
+            "setting, but a cache, a handle or a time stamp, say so in its module: "
+            f'{_PER_PROCESS} = ["{lost[-1][1]}"].'
+        )
 
 
 class Reach(Walk):
@@ -66,11 +126,8 @@ class Reach(Walk):
         try:
             self.digest(root)
         except Exception:  # It is too deep to follow, say.
-            self._left += [(name, _NAMES) for name in self._own]
-        self._known.clear()
-        while self._left:
-            if (at := self._left.pop()) not in self.digests and at[0] in self._own:
-                self.digests[at] = self._of_variable(at)
+            self._left += [(name, NAMES) for name in self._own]
+        self.again()
         if self._asks:
             below: list[tuple[str, list[type]]]
             below = [(each.__name__, type.__subclasses__(each)) for each in self.classes.values()]
@@ -78,17 +135,29 @@ class Reach(Walk):
             lists = {(name, *(each.__name__ for each in some)) for name, some in below if some}
             self.digests["a class", f"{_SUBCLASSES}()"] = self.digest(lists)
 
+    def again(self) -> dict[Variable, bytes]:
+        """Digests the variables as they are now."""
+        self._known.clear()
+        self._left, self.digests = [*self.digests, *self._left], {}
+        seen: set[Variable] = set()
+        while self._left:
+            if (at := self._left.pop()) not in seen and at[0] in self._own:
+                seen.add(at)
+                digest = self._of_variable(at)  # Even a cache may lead to settings.
+                if at[1] not in _per_process(vars(self._own[at[0]])):
+                    self.digests[at] = digest
+        return self.digests
+
     def _of_variable(self, at: Variable) -> bytes:
         space, self._variable, self._seen = vars(self._own[at[0]]), at, {}
-        self._folder = space["__file__"].rsplit("/", at[0].count(".") + 1 + ("__path__" in space))[
-            0
-        ]
-        if at[1] == _NAMES:
+        depth = at[0].count(".") + 1 + ("__path__" in space)
+        self._folder = space["__file__"].rsplit("/", depth)[0]
+        if at[1] == NAMES:
             names = sorted(name for name in space if name.isidentifier() and name[:2] != "__")
             for name in names:
                 if isinstance(module := self._read(space, name), ModuleType):
                     self.digest(module)
-            return self.digest(names)
+            return self.digest([name for name in names if name not in _per_process(space)])
         try:
             value = space.get(at[1], NotImplemented)
             if space["__file__"].endswith(".so") and callable(value):
@@ -106,18 +175,23 @@ class Reach(Walk):
         return super().digest(value)
 
     def parts(self, value: Any) -> Iterable[Any]:
+        try:
+            return self._parts(value)
+        except RecursionError:
+            raise
+        except Exception:  # What cannot be read equals only itself.
+            return [_PROCESS, id(value)]
+
+    def _parts(self, value: Any) -> Iterable[Any]:
         kind = type(value)
+        for base in kind.__mro__:
+            if read := _ESSENCE.get((str(base.__module__).partition(".")[0], base.__name__)):
+                return read(value)
         is_rewritten = kind is CodeType and PurePath(value.co_filename).name in self._state.hooked
         if is_rewritten or isinstance(value, _STATELESS):
             return []
-        if isinstance(value, ctypes.CDLL):
-            return [value._name]
         if isinstance(value, vars(ctypes)["_CFuncPtr"]):
             return [value.__name__, str(value.restype), str(value.argtypes)]
-        if kind is ContextVar:
-            return [value.get(None)]
-        if isinstance(value, threading.local):
-            return [vars(value)]
         if kind is FunctionType and {"dispatch", "registry"} <= vars(value).keys():
             return [dict(value.registry)]  # Of `singledispatch`.
         if issubclass(kind, np.ndarray | np.generic) and value.dtype.char in "gGV":
@@ -154,7 +228,7 @@ class Reach(Walk):
 
     def _of_module(self, module: ModuleType) -> list[Any]:
         below = (name for name in self._own if f"{name}.".startswith(f"{module.__name__}."))
-        self._left += [(name, _NAMES) for name in below]
+        self._left += [(name, NAMES) for name in below]
         return [module.__name__] if module.__name__ in sys.modules else super()._of_module(module)
 
     def _globals(self, function: FunctionType) -> list[Any]:
@@ -171,7 +245,7 @@ class Reach(Walk):
         self._asks |= _SUBCLASSES in code.co_names
         imported = (name for name, _ in imported_by(code, space.get("__package__") or ""))
         whole = self._own if _ANY_MODULE.intersection(code.co_names) else imported
-        self._left += [(each, _NAMES) for name in whole for each in (name, name.split(".")[0])]
+        self._left += [(each, NAMES) for name in whole for each in (name, name.split(".")[0])]
         value = None
         for step in dis.get_instructions(code):
             if step.opname == "EXTENDED_ARG":
@@ -183,7 +257,7 @@ class Reach(Walk):
                 self.digest(module)
             if step.opname in ("LOAD_GLOBAL", "LOAD_NAME"):
                 if step.argval in ("globals", "eval", "exec"):
-                    self._read(space, _NAMES)
+                    self._read(space, NAMES)
                 value = self._read(space, step.argval)
                 if not (isinstance(value, ModuleType) and value.__name__ in sys.modules):
                     yield value
@@ -192,3 +266,8 @@ class Reach(Walk):
         if (home := self._homes.get(id(space))) and not (name.endswith("__") or "@" in name):
             self._left += [(home, name), (home, name if name in space else "__getattr__")]
         return space.get(name)
+
+
+def _per_process(space: dict[str, Any]) -> Collection[str]:
+    names = space.get(_PER_PROCESS, ())
+    return names.split() if isinstance(names, str) else names

@@ -8,7 +8,7 @@ from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
 from types import CodeType, ModuleType
 
-from lockstep.bundle.imports import APP_PACKAGES, Imports
+from lockstep.bundle.imports import APP_PACKAGES, Imports, module_of
 
 watchers: list[Callable[[str], object]] = []
 """Each is told the name of an own module as its import ends."""
@@ -83,5 +83,4 @@ def _source_of(module: object) -> Path | None:
 def _own_modules(path: Path) -> set[str]:
     imports = Imports()
     imports.add_file(path.name, path)
-    files = (name.partition(".")[0] for name in imports.files if name != path.name)
-    return {name.removesuffix("/__init__").replace("/", ".") for name in files}
+    return {module_of(name) for name in imports.files if name != path.name}

@@ -4,12 +4,11 @@ import hashlib
 import os
 import re
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from lockstep.bundle.imports import Imports
 from lockstep.errors import ProgramError
 from lockstep.protocol.environment import OF_TASKS
 from lockstep.words import few
@@ -30,6 +29,26 @@ _PASSING_ON = ("os", "collections.abc", __name__)
 Reads = dict[str, set[str | None]]
 """For each variable, the values that come to what the program has read. None is for unset."""
 
+of_submitter: set[str] = set()
+"""In a child that packs a program, its parent's `of_script`."""
+left_inline: dict[str, str] = {}
+"""What programs have set in this process. They do so on a node too."""
+
+
+class _IfNamed(set[str | None]):
+    """Nobody has seen it read, so it counts only if the program's code spells its name."""
+
+
+def if_named(names: Iterable[str]) -> Reads:
+    return {name: _IfNamed({os.environ.get(name)}) for name in names}
+
+
+def of_script() -> set[str]:
+    """The variables that this process has set. They are settings, even if only a task reads one."""
+    entries = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
+    given = {each.partition("=")[::2] for each in entries}
+    return {name for name, _ in os.environ.items() - given - left_inline.items()}
+
 
 @contextmanager
 def noting_reads(copy: str = "", original: str = "") -> Iterator[Reads]:
@@ -38,8 +57,10 @@ def noting_reads(copy: str = "", original: str = "") -> Iterator[Reads]:
     One that is unset counts too, unless the code has no default for it and its name is a place's.
     The code may run in the folder `copy`, which stands for `original`.
     """
+    from lockstep.bundle.imports import Imports  # It would slow every command's start.
+
     read: Reads = {}
-    defaulted: set[str] = set()
+    unseen, defaulted = if_named(of_submitter), set[str]()
     given, assigned, is_own = dict(os.environ), set[str](), Imports().is_own
     plain: Any = type(os.environ)
 
@@ -79,9 +100,9 @@ def noting_reads(copy: str = "", original: str = "") -> Iterator[Reads]:
             is_ours = frame.f_globals.get("__name__", "").partition(".")[0] == "lockstep"
             file = frame.f_globals.get("__file__")
             asks_where = _OF_A_PLACE.search(name) and not (name in given or name in defaulted)
-            is_exempt = is_copy or is_ours or asks_where or name in assigned
+            is_exempt = is_ours or asks_where or name in assigned
             if file and not is_exempt and is_own(Path(file)):
-                read.setdefault(name, {given.get(name)})
+                (unseen if is_copy else read).setdefault(name, {given.get(name)})
             return super().__getitem__(name)
 
     os.environ.__class__ = Noting
@@ -89,13 +110,17 @@ def noting_reads(copy: str = "", original: str = "") -> Iterator[Reads]:
         yield read
     finally:
         os.environ.__class__ = plain
+        read |= {name: _IfNamed(unseen[name]) for name in unseen.keys() - read.keys() - assigned}
 
 
-def digests(read: Reads, salt: str) -> dict[str, str]:
+def digests(read: Reads, salt: str, texts: Iterable[str]) -> dict[str, str]:
+    """`texts` are the strings in the program's code."""
+    unnamed = {name for name in read if isinstance(read[name], _IfNamed)}
+    unnamed = unnamed and unnamed.difference(texts)
     return {
         name: " ".join(sorted(_digest(name, value, salt) for value in values))
         for name, values in sorted(read.items())
-        if name not in OF_TASKS and not _OF_A_MACHINE.fullmatch(name)
+        if name not in unnamed and name not in OF_TASKS and not _OF_A_MACHINE.fullmatch(name)
         if not any(_is_folder(name, value) for value in values)
     }
 

@@ -13,7 +13,7 @@ from msgspec import structs
 
 from lockstep.board import Job, WorkerHandle
 from lockstep.board import pack as pack_graph
-from lockstep.bundle import loading, reloading, sealing
+from lockstep.bundle import leftovers, loading, reloading, sealing
 from lockstep.bundle.factory import Factory
 from lockstep.client import seeded
 from lockstep.client.packing import Source, factory_of, run_name, with_arguments
@@ -180,14 +180,15 @@ class _Runner(context.Context):
 
     def _results(self, simulated: Iterator[Pieces]) -> Iterator[Result]:
         carries: Pieces = {partition: {} for partition in range(self._program.partitions)}
+        watch: Any = contextlib.nullcontext if self._is_loaded else leftovers.Watch(self._program)
         # One thread, as in a worker: the digits of a threaded sum depend on the count.
-        with threadpoolctl.threadpool_limits(1):
+        with threadpoolctl.threadpool_limits(1), watch(True):
             self._program.warm_up()
             if self._is_loaded:
                 self._symbols = sealing.table_of(self._program)
         libraries = threadpoolctl.ThreadpoolController()
         for step in range(self._program.steps):
-            with libraries.limit(limits=1):
+            with libraries.limit(limits=1), watch():
                 try:
                     pieces = self._pieces = next(simulated)
                 except Ended:

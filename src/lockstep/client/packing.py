@@ -21,6 +21,7 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 
 import msgspec
 
+from lockstep.bundle import variables
 from lockstep.bundle.manifest import (
     EARLIER_NAME,
     MANIFEST_NAME,
@@ -239,7 +240,7 @@ def packing(
         return
     command = [sys.executable, "-P", "-m", __name__, str(path)]
     with tempfile.TemporaryFile() as given, Path(packed.file).open("wb") as output:
-        pickle.dump((path, earlier, offer or Offer()), given)
+        pickle.dump((path, earlier, offer or Offer(), variables.of_script()), given)
         given.seek(0)
         child = subprocess.Popen(command, stdin=given, stdout=output)
     with child:
@@ -262,7 +263,7 @@ def _child() -> int:
         os.dup2(2, 1)  # What the program prints must not mix with the bundle.
         from lockstep.bundle.bundle import pack_file
 
-        source, earlier, rank_count.offer = pickle.load(sys.stdin.buffer)
+        source, earlier, rank_count.offer, variables.of_submitter = pickle.load(sys.stdin.buffer)
         try:
             if isinstance(source, Path):
                 pack_file(source, output, earlier)

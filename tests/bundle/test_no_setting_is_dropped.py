@@ -1,0 +1,148 @@
+"""What a script has set arrives or is refused, and what a program does to itself is no setting."""
+
+import pytest
+
+from tests.bundle.test_same_program_everywhere import on_a_node, python
+
+LAB = """
+import functools, os, sqlite3, time, numpy as np
+_rate, _MEMO, _db, KEYS, STARTED = 1, {}, None, {"heat": 1, "rate": 1}, time.time()
+SOLVER = {"rate": 1, "handle": sqlite3.connect(":memory:")}
+class Term:
+    size = functools.cached_property(lambda _: 1)
+TERM = Term()
+def configure(rate): globals()["_rate"] = rate
+def rate(): return _rate
+def set_up():
+    global _rate
+    _rate = os.environ["MODE"] = "5"
+def cached(n):
+    global _db, _late
+    _db, _late = _db or sqlite3.connect(":memory:"), n
+    return _MEMO.setdefault(n, TERM.size * int(_rate))
+"""
+HEAD = """
+import os, sys, zipfile, numpy as np, lockstep, lab
+from lockstep.client.packing import pack
+def program(found, **more):
+    analyse = lambda step: step.publish("x", lockstep.task(found)(step.counter))
+    return lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=3, **more)
+def send(source): zipfile.ZipFile((packed := pack(source)).file).extractall("node")
+"""
+
+
+def found(folder, script, lab=LAB):
+    (folder / "lab.py").write_text(lab)
+    (folder / "main.py").write_text(HEAD + script)
+    python(folder, "main.py", "--hot")
+    return on_a_node(folder / "node")["x"]
+
+
+@pytest.mark.parametrize("source", ["build()", "build"])
+def test_a_program_may_be_tried_inline_first(tmp_path, source):
+    script = "build = lambda: program(lab.cached, warm_up=lab.set_up)\n"
+    script += f"[*lockstep.run_inline(build())], next(lockstep.run_inline(build())), send({source})"
+    assert found(tmp_path, script) == 5
+
+
+@pytest.mark.parametrize(
+    ("script", "said"),
+    [
+        (
+            "for _ in lockstep.run_inline(made := program(lab.cached)): lab._MEMO[9] = 5\n"
+            "send(made)",
+            "lab._MEMO changed",
+        ),
+        (
+            "[*lockstep.run_inline(program(lab.cached, warm_up=lab.set_up))]\n"
+            "lab.set_up(), send(program(lab.cached))",
+            "lab._rate changed",
+        ),
+        ("lab.configure(5), send(lambda: program(lambda _: lab.rate()))", "lab._rate changed"),
+        (
+            "def build(): lab.KEYS['rate'] = 2; return program(lambda _: lab.KEYS)\n"
+            "lab.KEYS['heat'] = 5; send(build)",
+            "lab.KEYS changed",
+        ),
+        (
+            "lab.SOLVER['rate'] = 5; send(lambda: program(lambda _: lab.SOLVER['rate']))",
+            "lab.SOLVER changed",
+        ),
+        (
+            "def late(_): import lab; return lab.KEYS\nlab.KEYS = 5; send(lambda: program(late))",
+            "lab.KEYS.* changed",
+        ),
+        (
+            "class Bond(lab.Term): pass\n"
+            "send(lambda: program(lambda _: len(lab.Term.__subclasses__())))",
+            r"__subclasses__\(\) changed",
+        ),
+        (
+            "np.seterr(all='raise'), send(lambda: np.seterr(over='raise') and program(id))",
+            "the setting of numpy",
+        ),
+        (
+            "np.random.seed(0), send(lambda: program(lambda _, x=np.random.rand(): x))",
+            "draws from np.random",
+        ),
+        ("send(lambda: program(lambda _, x='--hot' in sys.argv: x))", "reads the command line"),
+        (
+            "import argparse; (parser := argparse.ArgumentParser()).add_argument('--cold')\n"
+            "send(lambda: program(lambda _, x=parser.parse_known_args()[1]: x))",
+            "reads the command line",
+        ),
+        ("os.environ['RATE'] = '5'; send(program(lambda _: os.getenv('RATE')))", "reads RATE from"),
+        (
+            "os.environ['RATE'] = '5'; send(lambda: program(lambda _: os.getenv('RATE')))",
+            "reads RATE from",
+        ),
+        (
+            "name = str(lockstep.input_file('main.py')); send(program(lambda _: name))",
+            "holds .*main.py as text",
+        ),
+    ],
+)
+def test_a_setting_that_would_not_arrive_is_refused(tmp_path, script, said):
+    with pytest.raises(AssertionError, match=f"ProgramError: .*{said}"):
+        found(tmp_path, script)
+
+
+def test_so_is_one_from_a_copy_of_the_environment(tmp_path, monkeypatch):
+    lab = "import os\ndef rate(): return dict(os.environ).get('RATE')"
+    monkeypatch.setenv("RATE", "5")
+    assert found(tmp_path, "send(lambda: program(lambda _, x=lab.rate(): x))", lab) == "5"
+    monkeypatch.delenv("RATE")
+    with pytest.raises(AssertionError, match="reads RATE from"):
+        on_a_node(tmp_path / "node")
+
+
+@pytest.mark.parametrize("way", ["", "lambda: "])
+def test_a_module_may_say_what_each_process_has_for_itself(tmp_path, way):
+    script = f"lab.cached(0), send({way}program(lambda n: lab.STARTED and lab.cached(n)))"
+    lab = LAB + "__per_process__ = ['STARTED', 'TERM', '_MEMO', '_db', '_late']"
+    assert found(tmp_path, script, lab) == 1
+    with pytest.raises(AssertionError, match=r"ProgramError: lab._rate changed"):
+        found(tmp_path, "lab.configure(5)\n" + script, lab)
+
+
+def test_a_fitted_spline_and_a_lazy_ufunc_count_by_what_they_compute(tmp_path):
+    lab = "import numba, scipy.interpolate as si\ntwice = numba.vectorize(lambda x: 2 * x)\n"
+    lab += "fit = lambda k: si.InterpolatedUnivariateSpline(range(99), [k] * 99); WELL = fit(2)"
+    script = "lab.twice(1.0), send(program(lambda _: lab.twice(lab.WELL(1))))"
+    assert found(tmp_path, script, lab) == pytest.approx(4)
+    with pytest.raises(AssertionError, match=r"ProgramError: lab.WELL changed"):
+        found(tmp_path, "lab.WELL = lab.fit(3)\n" + script, lab)
+
+
+def test_matplotlibs_settings_arrive(tmp_path):
+    script = "import matplotlib as m; m.rc('figure', dpi=50, figsize=(1, 2))\n"
+    script += "m.rc('axes', prop_cycle=m.cycler(color=['r']))\nkeys = 'figure.dpi', "
+    script += "'figure.figsize', 'axes.prop_cycle'\n"
+    script += "send(program(lambda _: [str(m.rcParams[each]) for each in keys]))"
+    assert found(tmp_path, script) == ["50.0", "[1.0, 2.0]", "cycler('color', ['r'])"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only listed settings are read")
+def test_so_do_those_of_any_other_library(tmp_path):
+    script = "np.set_printoptions(precision=2), send(program(lambda _: str(np.ones(1) / 3)))"
+    assert found(tmp_path, script) == "[0.33]"
