@@ -21,11 +21,14 @@ Forked workers share a load, so local names serve nearly every run. Another load
 worker that loads for itself fails with advice. A block never holds a local name. It also holds a copy of each class that it names, for readers without the program.
 
 **A factory** runs after a fresh import in every process, so caches, registries and libraries' settings agree by construction. A setting
-made outside it would be lost in silence, which is the old fault again. So a public variable that it can reach, and that differs from the fresh import's, is refused.
+made outside it would be lost in silence, which is the old fault again. So it gets the same comparison as an object: each variable that it can reach must be as a fresh process has it, before or after the call.
 
 **A `Program` object** has one rule. A child loads the real bundle as a node does, and every variable that the program can reach, private
 or not, must have the same digest there (`bundle/reach.py`). If not, a second trial also sends the script's imports and subclasses. Further
 trials move JAX's precision through the order of imports. Each is only a candidate until the comparison accepts it.
+
+**What is no setting** is observed or declared, never guessed. An inline run digests those variables before and after each step (`bundle/leftovers.py`), and what it changed itself is excused,
+though what `warm_up` changed only for a program with that `warm_up`. A module lists anything else in `__per_process__`.
 
 ## Options
 
@@ -36,9 +39,14 @@ trials move JAX's precision through the order of imports. Each is only a candida
 | A digest of the readable part of a closure | Not sure: the readable part may be an index into a list in varying order. Not built. |
 | Sending the values that differ | [Gave wrong answers](bugs/module-values-do-not-travel.md). |
 | Comparing all variables of a module | A time stamp or an unrelated cache would refuse the program. `params.RATE` now reaches one variable, and any other use of `params` all. |
+| Exempting a factory's private variables, unreadable ones, and those that it changes itself | Each lost a setting in silence, such as `configure(5)`, or one key of a dict. Removed. |
+| Exempting what differs between two fresh imports | It loses `params.rng = default_rng(42)`. Sending such values would send C pointers too. Not built. |
+| Digests as each import ends | It needs an import hook in every script, and misses modules that are imported before Lockstep. Not built. |
 | Refusing every object that uses a module | About 300 lines shorter, but it breaks most scripts. Not built. |
 
-The price: an object whose tasks use a cache that the script has filled, as by `run_inline`, is now refused. `_ready = True` and `_rate = 5` look alike.
+The price: a cache that the script has filled by its own calls must be declared, since `_ready = True` and `_rate = 5` look alike.
+Watching takes up to 2 s of an inline run, and then a tenth: 3,000 empty steps took 4.6 to 4.7 s, against 1.6 to 2.3 s, and 3 steps took no longer.
+The state of installed libraries is not compared, since it is full of caches. Only a list of their settings travels.
 Sealing takes 0.08 to 0.12 s for the examples of `md` and LAMMPS.
 Packing an object with one small module takes 0.47 to 0.50 s, against 0.31 to 0.37 s in 0.7.0.
 

@@ -97,8 +97,9 @@ def test_a_program_may_be_tried_inline_first(tmp_path, source):
             "reads RATE from",
         ),
         (
-            "name = str(lockstep.input_file('main.py')); send(program(lambda _: name))",
-            "holds .*main.py as text",
+            "open('data', 'w').close()\n"
+            "name = str(lockstep.input_file('data')); send(program(lambda _: name))",
+            "holds .*data as text",
         ),
     ],
 )
@@ -132,6 +133,11 @@ def test_a_fitted_spline_and_a_lazy_ufunc_count_by_what_they_compute(tmp_path):
     assert found(tmp_path, script, lab) == pytest.approx(4)
     with pytest.raises(AssertionError, match=r"ProgramError: lab.WELL changed"):
         found(tmp_path, "lab.WELL = lab.fit(3)\n" + script, lab)
+
+
+def test_a_file_of_code_may_be_named_in_a_text(tmp_path):
+    script = "lockstep.input_file(__file__), send(program(lambda _: lab.ORIGIN[-8:]))"
+    assert found(tmp_path, script, "ORIGIN = f'f at {__file__}:3'") == "lab.py:3"  # As JAX does.
 
 
 def test_matplotlibs_settings_arrive(tmp_path):

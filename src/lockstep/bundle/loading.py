@@ -178,11 +178,6 @@ def inputs() -> dict[str, Path]:
     return dict(origin.inputs)
 
 
-def fixed_inputs() -> set[Path]:
-    """Those of `inputs` that a resume must not change."""
-    return set(origin.fixed)
-
-
 def load(
     path: Path,
     inputs: Mapping[str, Path] | None = None,

@@ -93,7 +93,7 @@ def _contents(
     texts = bundle.texts_in(sender.content)
     labels = {*map(str, program.identity.values())}
     for path in {*inputs.values()} - {*sender.mentioned.values()}:
-        if str(path) in texts - labels:
+        if str(path) in texts - labels and path.suffix != ".py":  # Code names its own file.
             raise ProgramError(
                 f"the program holds {path} as text, which names the file on this machine: "
                 "keep what input_file returns as a Path, and make the text within the task"

@@ -172,7 +172,9 @@ class Reach(Walk):
         elif type(value) is str and value[:1] == "/" and value.isprintable():
             real = os.path.realpath(value)
             value = f"{PurePath(value).name} {real}" if real in self._state.inputs else value
-        return super().digest(value)
+        return super().digest(
+            value.replace(f"{self._folder}/", "/") if type(value) is str else value
+        )
 
     def parts(self, value: Any) -> Iterable[Any]:
         try:

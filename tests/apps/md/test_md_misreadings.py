@@ -123,7 +123,7 @@ def test_what_a_force_function_reads_on_first_use_is_an_input(tmp_path):
         "    return float(Path(__file__).with_name('table.txt').read_text()) * r, 0 * r\n"
     )
     load(tmp_path, lattice={"cells": 4, "density": 1}, force="own.py:pair", cutoff=2)
-    assert (tmp_path / "table.txt").resolve() in loading.fixed_inputs()
+    assert (tmp_path / "table.txt").resolve() in loading.origin.fixed
 
 
 @pytest.mark.parametrize(("earlier", "cutoff"), [({}, "3.5"), ({"cutoff": "2.5"}, "2.5")])
@@ -191,4 +191,4 @@ def test_a_table_that_a_potential_file_names_travels(tmp_path):
     atoms = jostled((4, 4, 4), 4.2)
     ours, theirs = against_lammps(tmp_path, *atoms, "sw/angle/table", ["* * own.sw Si"])
     assert ours.potential_energy == pytest.approx(theirs.potential_energy, rel=1e-9)
-    assert table.resolve() in loading.fixed_inputs()
+    assert table.resolve() in loading.origin.fixed
