@@ -19,6 +19,7 @@ from lockstep.cluster.slurm import ending, job_monitor
 from lockstep.node.cpus import usable_cpus
 from tests.cluster.batch import Batch
 from tests.cluster.rig import alive, lockstep, processes_in, refusal, reserve_ports, words_of
+from tests.gang import rings
 from tests.waiting import eventually
 
 pytestmark = [
@@ -152,6 +153,25 @@ def test_a_job_that_is_killed_again_and_again_makes_one_trajectory(site):
     batch.program.write_text("seed = 5\n" + batch.program.read_text())
     assert "other settings (seed)" in refusal("cluster", "job", batch.program, batch.out)
     assert not (site / "steps").exists()
+
+
+def test_a_gang_gets_the_job_s_cores_and_goes_on_from_a_checkpoint(site):
+    pytest.importorskip("mpi4py")
+    batch = Batch(site)
+
+    def command(steps, *options):
+        program = rings.ring(site, steps=steps, state_bytes=4 << 20)
+        return [batch.script, program, batch.out, "--data", batch.data, *options]
+
+    batch.command = command
+    process = begin(batch, 100_000, "--checkpoint-every=0.3")
+    eventually(lambda: max([0, *batch.checkpointed()]) > 50 or process.poll() is not None, 240)
+    kill(processes_in(site))
+    shutil.rmtree(batch.data)
+    steps = max(len(batch.lines()), *batch.checkpointed()) + 5
+    assert begin(batch, steps, restarts=1).wait(240) == 0, batch.said()
+    assert "goes on from" in batch.said()
+    assert [*map(json.loads, batch.lines())] == rings.expected(2, steps)
 
 
 def kill_after_more_steps(batch, process):

@@ -7,13 +7,13 @@ import subprocess
 import sys
 from pathlib import Path
 
-import numpy as np
 import psutil
 import pytest
 
 import lockstep
 from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster
+from tests.gang.rings import expected, ring
 from tests.waiting import eventually
 
 pytest.importorskip("mpi4py")
@@ -36,22 +36,6 @@ def cluster(local):
     cluster = lockstep.Cluster(Leader(local.access))
     eventually(lambda: len(cluster.status().nodes) == 2)
     return cluster
-
-
-def ring(folder, **settings):
-    (folder / "settings.json").write_text(json.dumps({"steps": 8} | settings))
-    return shutil.copy(HERE / "ring.py", folder)
-
-
-def expected(ranks, steps):
-    """Without MPI, and without Lockstep."""
-    shown, hidden, lines = np.arange(ranks, dtype=np.uint64), np.ones(ranks, np.uint64), []
-    for step in range(steps):
-        for _ in range(3):
-            hidden = hidden * 5 + np.roll(shown, 1)
-            shown = shown * 3 + hidden.sum() + (hidden >> 7)
-        lines.append({"step": step, "firsts": shown.tolist()})
-    return lines
 
 
 def ranks_of(local):

@@ -1,0 +1,1 @@
+"""How a gang shares its cores with its analysis, and what its states cost."""
