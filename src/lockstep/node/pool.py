@@ -328,8 +328,8 @@ class Pool:
 
 def _claim_pieces(item: GangTurn, rows: tuple[int, ...], reply: work.Reply) -> bool:
     reports = reply.reports if isinstance(reply, work.Turned) else []
-    fits = isinstance(reply, work.Raised) or len(reports) == item.ranks
-    for row, ring in zip(rows, rings(item.ranks, len(rows)), strict=True):
+    fits = isinstance(reply, work.Raised) or len(reports) == len(item.ranks)
+    for row, ring in zip(rows, rings(len(item.ranks), len(rows)), strict=True):
         pieces = (each.blobs or {} for each in reports[ring.start : ring.stop])
         fits &= item.lane.board.claim(row, [blob for piece in pieces for blob in piece.values()])
     return fits

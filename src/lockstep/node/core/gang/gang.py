@@ -265,7 +265,7 @@ class Gang:
         self.launchers.add(name)
         launch = self._launch(stint, order) if order.is_launch else None
         turn = work.Turn(name, order.step, order.wants_state, order.is_replay, launch)
-        self._lane.push(GangTurn(self._lane, turn, len(stint.ranks), figures.turn_s))
+        self._lane.push(GangTurn(self._lane, turn, stint.ranks, figures.turn_s))
 
     def _stops(self, stint: _Stint, figures: Figures) -> bool:
         if figures.differs >= 0:

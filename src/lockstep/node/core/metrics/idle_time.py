@@ -13,6 +13,7 @@ from lockstep.board import Board, Stopwatch
 from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.partition_graph import Part
 from lockstep.node.core.scheduling.ready_queue import (
+    GangTurn,
     Item,
     OwnTask,
     ReadyQueue,
@@ -167,6 +168,8 @@ class Waits:
 def _use_of(item: Item) -> Use:
     if type(item) is Rerun and item.is_check:
         return Use.WORKER_OVERHEAD
+    if isinstance(item, GangTurn) and (item.turn.launch or item.turn.is_replay):
+        return Use.RECOVERY
     return Use.UNFOLDING if type(item) is Unfolding else Use(item.lane.side)
 
 

@@ -5,7 +5,13 @@ from collections import defaultdict
 import msgspec
 
 from lockstep.node.core.effects import AskVault, Effect
-from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask, WorkerLease
+from lockstep.node.core.scheduling.ready_queue import (
+    GangTurn,
+    Item,
+    OwnTask,
+    StolenTask,
+    WorkerLease,
+)
 from lockstep.node.core.scheduling.steps import Stage
 from lockstep.protocol.uses import Spent, by_name
 from lockstep.protocol.vault import Append
@@ -42,6 +48,7 @@ class RunLogs:
             spans = reply.spans if isinstance(reply, Served) else []
         else:
             partition = item.part.partition if isinstance(item, OwnTask) else -1
+            partition = item.ranks[0] if isinstance(item, GangTurn) else partition
             name = f"{item.name} (for {item.owner})" if isinstance(item, StolenTask) else item.name
             wall_s = reply.usage.wall_s if isinstance(reply, Called) and not item.wide else held_s
             spans = [Span(item.lane.side, item.step, partition, name, now, wall_s)]

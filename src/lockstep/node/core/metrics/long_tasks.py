@@ -8,6 +8,7 @@ from msgspec import structs
 
 from lockstep.node.core.scheduling.core_table import CoreTable, Row
 from lockstep.node.core.scheduling.ready_queue import (
+    GangTurn,
     Item,
     OwnTask,
     Rerun,
@@ -96,6 +97,8 @@ def _sight(row: Row, item: Item, last: Sighting | None, now: float) -> Sighting 
 
 
 def _partition(item: Item) -> int | None:
+    if isinstance(item, GangTurn):
+        return item.ranks[0]
     if isinstance(item, Unfolding):
         return item.partition
     return item.part.partition if isinstance(item, OwnTask) else None
@@ -106,6 +109,8 @@ def _kind(seen: Sighting) -> str:
 
 
 def _usual_s(seen: Sighting) -> float | None:
+    if isinstance(seen.item, GangTurn):
+        return seen.item.predicted_s or None
     predictor, kind = seen.item.lane.predictor, _kind(seen)
     if seen.partition is None or kind not in predictor.output_bytes:
         return None

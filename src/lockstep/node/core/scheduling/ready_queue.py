@@ -154,7 +154,9 @@ class GangTurn(Item):
 
     NAME = "rank"
 
-    def __init__(self, lane: "ReadyQueue", turn: Turn, ranks: int, predicted_s: float) -> None:
+    def __init__(
+        self, lane: "ReadyQueue", turn: Turn, ranks: list[int], predicted_s: float
+    ) -> None:
         super().__init__(lane, self.NAME, predicted_s, (turn.step, 0))
         self.wide = True
         self.turn = turn
