@@ -55,7 +55,7 @@ def steps_without_a_node():
 @pytest.mark.parametrize(
     ("ailment", "why"),
     [
-        (sickness.kill_workers, "for run run, since a task keeps failing there"),
+        (sickness.kill_workers, "set aside for run run, since"),
         (sickness.hang_tasks, "for run run, since tasks hang there"),
         (sickness.crawl_disk, "since its disk is far slower"),
         (sickness.flap, "since it was out of reach"),
@@ -123,6 +123,13 @@ def test_a_run_outlives_a_machine_that_kills_its_workers(nodes):
     story = running(nodes, tasks=1, steps=10)
     story.begin(sickness.kill_workers, FOR_EVER_S, story.hosts[0])
     story.finish()
+
+
+def test_a_program_that_loses_workers_everywhere_keeps_its_nodes():
+    story = running(4, tasks=2)
+    for host in story.hosts:
+        story.begin(sickness.kill_workers, FOR_EVER_S, host, 0.08)
+    assert steps_in(story, 100) > 20 and not survey(story)
 
 
 def test_a_task_that_kills_its_workers_on_two_machines_fails_only_its_own_run():

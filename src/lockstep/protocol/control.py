@@ -240,12 +240,13 @@ class Fatal(Message, frozen=True):
     retry: str = ""  # If the machine may be to blame: what failed, in the same words on any other.
 
 
-class Hung(Message, frozen=True):
-    """A task does not end here, although it has elsewhere."""
+class Mishap(Message, frozen=True):
+    """A task has lost its worker here, or does not end although it has elsewhere."""
 
     run: str
     generation: int
     lost_s: float
+    hangs: bool
 
 
 class Disagreement(Message, frozen=True):
@@ -301,7 +302,7 @@ class KeptOrders(Message, frozen=True):
     revision: int
 
 
-AboutRun = Progress | Inventory | Fatal | Hung | Disagreement | Broken | Duplicated
+AboutRun = Progress | Inventory | Fatal | Mishap | Disagreement | Broken | Duplicated
 FromNode = Present | Hello | Outranked | Recalled | Report | AboutRun | Reached | KeptOrders
 
 

@@ -274,7 +274,7 @@ class Node:
         ended = run.on_ended(item.end(row) if isinstance(item, WorkerLease) else item)
         if ended is not None and run.is_current(ended):
             run.story.note(ended.step, f"the worker of {ended.name} {cause or 'ended'}", now)
-            run.on_crashed(ended, cause)
+            run.on_crashed(ended, cause, now)
 
     def _on_marked(self, run: Run, index: int, mark: Marked) -> None:
         item = self.table.row(run.record.id, index).item

@@ -49,9 +49,9 @@ from lockstep.protocol.control import (
     Fatal,
     FromNode,
     Holding,
-    Hung,
     Inspect,
     Inventory,
+    Mishap,
     Thrift,
     Widen,
 )
@@ -64,6 +64,7 @@ from lockstep.protocol.work import Dismiss, Fenced, Unanswered
 TRIES_MAX = 4
 """How many workers a task, or the loading of a program, may kill."""
 
+_FORK_S = 0.02
 _ERROR_END_CHARS = 16_000
 _ALTERATIONS_MAX = 3
 _READ_ONLY = "A program must not write to its own files: let it copy one, and change the copy."
@@ -372,7 +373,7 @@ class Run:
         if task.is_moot or task.is_obsolete(record):
             self._out.append(EndTask(record.id, seen.row.index))
             if not isinstance(task, Rerun):
-                self._tell_leader(Hung(record.id, record.generation, seen.untold_s()))
+                self._tell_leader(Mishap(record.id, record.generation, seen.untold_s(), hangs=True))
         elif self.attempt and isinstance(task, OwnTask) and self.is_current(task):
             self.attempt.overdue.on_overdue(task, seen.ran_s)
 
@@ -382,15 +383,21 @@ class Run:
             self.attempt.overdue.on_ended(item)
         return None if item is None or item.is_moot else item
 
-    def on_crashed(self, item: Item, cause: str | None) -> None:
+    def on_crashed(self, item: Item, cause: str | None, now: float) -> None:
         """`cause` is None for a task that was only waiting in the worker that died."""
         item.crashed(to_blame=cause is not None)
         if isinstance(item, GangTurn):
             self.on_raised(item, f"its launcher {cause or 'has ended'}", tries=TRIES_MAX)
         elif isinstance(item, StolenTask | Rerun) or item.crashes >= TRIES_MAX:
             self.on_raised(item, f"its worker {cause}, {TRIES_MAX} times", may_be_local=True)
-        else:
+        elif cause is None or self.attempt is None:
             item.lane.push(item)
+        else:
+            peers = self.attempt.reruns.peers() if item.crashes == 1 else []  # For its second try.
+            if not self.attempt.shipping.pass_on(item, peers, now):
+                item.lane.push(item)
+            lost_s = min(item.predicted_s / 2 + _FORK_S, 1.0) / len(self._hardware.cpus)
+            self._tell_leader(Mishap(self.record.id, self.record.generation, lost_s, hangs=False))
 
     def on_raised(
         self,

@@ -63,6 +63,12 @@ class Health:
         case.left_s = case.term_s = max(case.term_s, symptom.term_s, first_s)
         self.changes += 1
 
+    def relieve_others(self, node: str, run: str, seconds: float) -> None:
+        """What befalls a run on one node speaks for its other nodes."""
+        for case in self.cases.values():
+            if case.run == run and case.node != node and not case.left_s:
+                case.debt_s = max(0.0, case.debt_s - seconds)
+
     def confirm(self, node: str, run: str, user: str) -> None:
         """The run has shown that the fault is the node's."""
         if case := self.cases.get((node, run)):

@@ -147,11 +147,13 @@ class Membership:
         if not (cases := self.health.on_probation(run)):
             return {}
         rest, barred = self.workers(), dict[str, Case]()
+        most = machines(node.member for node in rest.values()) // _ASIDE_SHARE
         for case in (each for each in cases if each.node not in barred):
             others = [node.hello.memory_bytes for name, node in rest.items() if name != case.node]
             is_own = case.run == run
             is_spare = others and sum(others) >= memory_bytes
-            is_rare = is_own or len(barred) < len(self.up) // _ASIDE_SHARE
+            out = machines(self.up[name].member for name in (*barred, case.node) if name in self.up)
+            is_rare = out <= max(most, 2 * is_own)  # A failing task may need a third machine.
             if (is_own and case.is_grave) or (is_spare and is_rare):
                 barred[case.node] = case
                 rest.pop(case.node, None)

@@ -38,9 +38,9 @@ from lockstep.protocol.control import (
     Disagreement,
     Duplicated,
     Fatal,
-    Hung,
     Inventory,
     Meter,
+    Mishap,
     Progress,
 )
 from lockstep.protocol.graph import Side
@@ -199,8 +199,8 @@ class Coordinator:
                 self._generation.steps.add(record, node, message, now)
             case Fatal():
                 self._on_fatal(node, message, now)
-            case Hung() if record.phase.active:
-                self._leave(self._retrials.on_hung(node, message, record))
+            case Mishap() if record.phase.active:
+                self._leave(self._retrials.on_mishap(node, message, record))
             case Disagreement():
                 self.edit(functools.partial(doubts.noted, message))
                 if message.outvoted:

@@ -4,12 +4,13 @@ from msgspec import structs
 
 from lockstep.controller.core.membership.health import Symptom
 from lockstep.controller.core.membership.nodes import Membership
-from lockstep.protocol.control import Fatal, Hung
+from lockstep.protocol.control import Fatal, Mishap
 from lockstep.protocol.record import RunRecord
 from lockstep.words import few
 
 _FAILURES_MAX = 3  # In one step. A program may kill its workers in every partition.
 _TERM_S = 120.0
+_RELIEF = 2
 
 
 class Retrials:
@@ -34,17 +35,23 @@ class Retrials:
             self._acquit(record)
             also = f"\nIt also failed on machine {few(sorted(tried - {machine}))}."
             return structs.replace(failure, error=failure.error + also * (len(tried) > 1))
-        symptom = Symptom("a task keeps failing there", term_s=_TERM_S)
+        symptom = Symptom("a task keeps failing there", term_s=2 * _TERM_S)
         for name in (n for n, each in membership.up.items() if each.member.machine == machine):
             self._barred[name] = max(failure.step, 0)
             membership.charge(name, symptom, record.id)
         return None
 
-    def on_hung(self, node: str, hung: Hung, record: RunRecord) -> str:
+    def on_mishap(self, node: str, mishap: Mishap, record: RunRecord) -> str:
         """Returns why the run cannot wait until the node's partitions have moved, if so."""
-        is_relapse = node in self._membership.barred(record.id) and node not in record.plan.crew
-        self._membership.charge(node, Symptom("tasks hang there", hung.lost_s, _TERM_S), record.id)
-        return f"tasks keep hanging on {node}" if is_relapse and node in record.plan.owners else ""
+        membership, plan = self._membership, record.plan
+        is_leaving = node in plan.owners and node not in plan.crew
+        is_urgent = mishap.hangs and is_leaving and node in membership.barred(record.id)
+        why = "tasks hang there" if mishap.hangs else "its workers keep dying"
+        membership.charge(node, Symptom(why, mishap.lost_s, _TERM_S), record.id)
+        # So a program that fails alike on all nodes runs up no debt on any.
+        relief_s = _RELIEF * mishap.lost_s / max(1, len(plan.crew) - 1)
+        membership.health.relieve_others(node, record.id, relief_s)
+        return f"tasks keep hanging on {node}" if is_urgent else ""
 
     def follow(self, record: RunRecord) -> None:
         """A step that other nodes have finished shows that its program was not to blame."""

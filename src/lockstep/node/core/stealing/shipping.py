@@ -248,6 +248,14 @@ class Shipping:
         self.bytes_moved += nbytes
         self._send(node, Shipment(*self._head, [*new.values()], [*new], tasks, offer))
 
+    def pass_on(self, item: Item, nodes: Sequence[str], now: float) -> bool:
+        """Ships a task unasked, to each of these nodes in turn. False if it must stay."""
+        if not (nodes and isinstance(item, OwnTask)) or item.wide or item.job.builtin:
+            return False
+        if fits := item.job.input_bytes <= self._kept_bytes_max:
+            self.ship(nodes[self.tasks_shipped % len(nodes)], [item], now)
+        return fits
+
     def on_shipment(self, node: str, shipment: Shipment) -> None:
         self._asked.pop(node, None)
         self.on_offer(node, shipment.offer)

@@ -1,0 +1,46 @@
+"""On real processes: one of three nodes kills its workers, hangs or computes wrong numbers."""
+
+import json
+import math
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+AILING = Path(__file__).with_name("programs") / "ailing.py"
+
+
+def lockstep(folder, *words, steps=0):
+    variables = os.environ | {"AILMENT": str(folder / "ailment"), "STEPS": str(steps)}
+    command = [sys.executable, "-m", "lockstep", *map(str, words)]
+    return subprocess.run(command, env=variables, cwd=folder, capture_output=True, text=True)
+
+
+def wrong_steps(folder, ailment, steps):
+    (folder / "ailment").write_text(ailment)
+    shape = ("--nodes", 3, "--cores", 2, "--virtual-cores")
+    done = lockstep(folder, "run", AILING, *shape, "--out", "out", steps=steps)
+    assert done.returncode == 0, done.stderr
+    lines, xs, wrong = (folder / "out/results.jsonl").read_text().splitlines(), range(6), []
+    assert len(lines) == steps
+    for step, line in enumerate(lines):
+        xs = [math.cbrt(xs[p] + xs[p - 1] + xs[(p + 1) % 6] + step) for p in range(6)]
+        wrong += [step] * (json.loads(line)["x"] != pytest.approx(xs, rel=1e-12))
+    return wrong
+
+
+@pytest.mark.parametrize("ailment", ["dies 3", "fails 3", "hangs 5", "errs 0"])
+def test_one_sick_node_changes_no_result(tmp_path, ailment):
+    assert wrong_steps(tmp_path, ailment, 6) == []
+    assert lockstep(tmp_path, "verify", "out").returncode == 0
+
+
+def test_the_output_names_the_steps_that_a_wrong_node_may_have_spoilt(tmp_path):
+    assert wrong_steps(tmp_path, "errs 3", 5)[0] == 3
+    wrong_steps(tmp_path, "errs 3", 8)  # A resume compares the nodes again.
+    [[doubt]] = json.loads((tmp_path / "out/steps-in-doubt.json").read_text()).values()
+    assert (doubt["nodes"], doubt["first"], doubt["last"]) == (["node-001"], 0, 4)
+    done = lockstep(tmp_path, "verify", "out")
+    assert done.returncode == 1 and "in doubt: steps 0 to 4," in done.stdout
