@@ -42,6 +42,7 @@ One register holds every run's latest resume, pause and cancel, the drains, the 
 
 - An order takes one more write of the ledger, and two fsyncs on each node. A submission takes none.
 - With over half of the machines lost at once, or half of them and the leader, a stop, a drain or a revocation acts, but its command fails and names the machines.
+- A Slurm job asks for its pause again and again, and does not wait. At first it did, and on two hosts it failed before it could give up the dead one.
 - A stopped run can compute some steps on a restored ledger, with the right program, if only nodes that missed the stop are up.
 - A machine that was given up, and returns, can bring an order that the others never knew. So can one whose fellow voters' disks were put back with the ledger.
 

@@ -7,9 +7,10 @@ from contextlib import suppress
 from pathlib import Path
 
 from lockstep.client import access
+from lockstep.client.access import Access
 from lockstep.client.collect import Observer, Progress
 from lockstep.client.feed import TICK_S
-from lockstep.client.leader import Unreachable
+from lockstep.client.leader import Leader, Unreachable
 from lockstep.client.remote import Run, connect
 from lockstep.cluster import admin
 from lockstep.cluster.admin import ACCESS_FILE
@@ -18,7 +19,7 @@ from lockstep.cluster.slurm import starts
 from lockstep.cluster.slurm.ending import Ending
 from lockstep.cluster.slurm.origins import Checkpoints
 from lockstep.errors import LockstepError, RunFailed
-from lockstep.protocol.client import RunStatus
+from lockstep.protocol.client import Pause, RunStatus
 from lockstep.protocol.record import Phase, RunRecord
 
 LOSS_S_MAX = 900.0
@@ -125,10 +126,10 @@ class JobMonitor:
                 self._say(f"The job writes its last checkpoint, as {ending.why}.")
                 if ending.preempted:  # The steps under way may outlast the grace time.
                     with suppress(LockstepError):
-                        run.pause(wait=False)
+                        urge_pause(access.find(self._state.path / ACCESS_FILE), run.id)
                         self._say(f"Wrote {self._checkpoints.write(run, pause=False)}")
             if over.is_set():
-                run.pause(wait=False)
+                urge_pause(access.find(self._state.path / ACCESS_FILE), run.id)
             follower.join(LOOK_EVERY_S)
 
     def _give_up_hosts(self, all_silent: bool = False) -> None:
@@ -190,3 +191,9 @@ class _Follower(threading.Thread):
     def _note(self, progress: Progress) -> None:
         self.progress = progress
         self._observe(progress)
+
+
+def urge_pause(operator: Access, run: str) -> None:
+    """For a loop that asks again. The pause's confirmation may need it to give up a host first."""
+    with suppress(Unreachable):
+        Leader(operator, patience_s=1).ask(Pause(run))

@@ -128,7 +128,7 @@ def bring_to_rest(
             run.restart(packed, packed.spec())
             resumed.add(is_forked)
         elif record.phase.active:
-            run.pause(wait=False)  # Each time, as a node may since have brought a later record.
+            job_monitor.urge_pause(operator, id)
         elif record.phase.stopped:
             break
         check(status)
