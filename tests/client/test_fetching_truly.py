@@ -466,3 +466,9 @@ def test_a_checkpoint_beside_a_follower_fails_while_later_results_may_exist(
     monkeypatch.setattr(results_first, "PATIENCE_S", 0)
     with Output(out), pytest.raises(lockstep.LockstepError, match="may know of later results"):
         run.checkpoint(tmp_path / "saved", out)
+
+
+def test_a_checkpoint_of_a_stopped_run_gives_no_order_that_would_need_a_quorum(cluster, tmp_path):
+    run = finished(cluster, model(tmp_path, 1, 3))
+    assert run.checkpoint(tmp_path / "saved").is_dir()
+    assert not run.status().record.obeyed.paused

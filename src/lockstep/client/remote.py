@@ -358,13 +358,18 @@ class Run:
 
     def _halt(self) -> RunRecord:
         """Pauses. A run that had been cut short may have saved steps that only its disks know."""
-        status, hindered_at = self.pause(), math.inf
+
+        def stopped() -> RunStatus:  # Without an order if it can, since that needs a quorum.
+            status = self.status()
+            return status if status.record.phase.stopped else self.pause()
+
+        status, hindered_at = stopped(), math.inf
         while not (record := status.record).settled and record.reach == record.published >= 0:
             hindered_at = min(hindered_at, time.monotonic()) if status.unsettled else math.inf
             if time.monotonic() - hindered_at > _SETTLE_S:
                 raise LockstepError(f"no checkpoint was written: {status.unsettled}")
             time.sleep(TICK_S)
-            status = self.pause()
+            status = stopped()
         return record
 
     def _until(self, reached: Callable[[RunStatus], bool]) -> RunStatus:
