@@ -141,3 +141,12 @@ def test_a_bad_rank_fails_its_run_after_the_steps_before(flaw, recoveries):
     story = GangStory(flaw=flaw)
     assert judge(story) == []
     assert (story.record.phase, story.record.totals.recoveries) == (Phase.FAILED, recoveries)
+
+
+def test_gangs_that_outnumber_the_cores_never_wait_for_each_other_s_rows():
+    world = World(0, cores=[1, 1, 1])
+    for run in "abcd":
+        program = GangProgram(3, 20, lambda side, step, rank: 0.02 + 0.03 * ((step + rank) % 3))
+        world.submit(run, program, "lend", nodes_min=3)
+    world.run_until(lambda: all(world.audit.published[run] == 19 for run in "abcd"), limit_s=29)
+    assert judge(world) == []

@@ -95,6 +95,8 @@ class Figures(Struct, frozen=True, array_like=True):
     left: int = -1  # A rank that left `main` instead.
     differs: int = -1  # A rank whose replay gave other digests.
     must_save: bool = False  # The next new step needs a state.
+    is_shared: bool = False  # Another run has cores of the node.
+    ticket: int = 0  # The turn's place among those of all gangs.
 
     def merged(self, other: "Figures") -> "Figures":
         return Figures(*map(max, msgspec.structs.astuple(self), msgspec.structs.astuple(other)))

@@ -384,7 +384,7 @@ class Node:
         for run in self._live:
             if run.attempt and run.program == "loaded":
                 if gang := run.attempt.gang:
-                    gang.arrange(self.table.owned, self.table.running, now)
+                    gang.arrange(self.table, now)
                 run.attempt.arrange(self.table.owned)
                 lanes += run.attempt.lanes
             run.follow_gang()

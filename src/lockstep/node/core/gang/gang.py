@@ -17,6 +17,7 @@ from lockstep.node.core.effects import Effect, Log, SettleAgain, TellLauncher
 from lockstep.node.core.gang import sharing
 from lockstep.node.core.gang.fences import Fences
 from lockstep.node.core.gang.schedule import Order, Schedule
+from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.ready_queue import GangTurn, Tenant
 from lockstep.node.core.scheduling.steps import Pipeline, Stage
 from lockstep.protocol import work
@@ -119,15 +120,14 @@ class Gang:
         """A step has its credit, and this is the rank's piece of the step before."""
         self._pieces[step][rank] = piece
 
-    def arrange(
-        self, owned: Mapping[Tenant, int], running: Mapping[Tenant, int], now: float
-    ) -> None:
+    def arrange(self, table: CoreTable, now: float) -> None:
         """Asks for the next turn if it is time."""
+        owned, running = table.owned, table.running
         lane, policy, stint = self._lane, self.record.spec.policy, self._current_stint()
         if stint is not None:
             lane.width = sharing.rows_for(len(stint.ranks), policy, lane.siblings, owned)
             if not stint.is_busy and self._is_ready(stint, owned, running, now):
-                self._muster(stint)
+                self._muster(stint, table)
         if policy.lends:
             self.loan = (lane.width if lane.waiting else running[lane.tenant]) - owned[lane.tenant]
 
@@ -193,6 +193,7 @@ class Gang:
         if stint and stint.is_in_turn and stint.step > record.last_step:  # The run has failed.
             while self._lane.heap:
                 self._lane.pop()
+            self._lane.ticket = None
             self._has_stopped, self._stint, self.launchers = True, None, set()
         elif stint and stint.step < self._simulation.next_step:
             layout = record.plan.placement(stint.step)
@@ -241,17 +242,34 @@ class Gang:
             self._out.append(SettleAgain(wait_s))
         return wait_s == 0
 
-    def _muster(self, stint: _Stint) -> None:
+    def _muster(self, stint: _Stint, table: CoreTable) -> None:
         record, step = self.record, stint.step
         must_save = not stint.may_replay or step == record.last_step or record.keeps(step)
-        figures = structs.replace(stint.figures, must_save=must_save)
+        figures = structs.replace(
+            stint.figures, must_save=must_save, is_shared=table.granted != [record.id]
+        )
         stint.is_busy, stint.turns = True, stint.turns + 1
         self._courtesy.reset()
         part = self._part(f"{stint.name} turn {stint.turns}", b"", figures)
-        self._fences.enter(stint.layout.nodes, part, functools.partial(self._begin_turn, stint))
+        self._fences.enter(
+            stint.layout.nodes, part, functools.partial(self._queue_up, stint, table)
+        )
 
-    def _begin_turn(self, stint: _Stint, total: Fence) -> None:
+    def _queue_up(self, stint: _Stint, table: CoreTable, total: Fence) -> None:
+        """Skeen's way to one order: each node proposes a ticket, and the highest counts."""
+        if not total.figures.is_shared:
+            self._begin_turn(stint, table, total)
+            return
+        self._lane.ticket = table.last_ticket = table.last_ticket + 1
+        figures = structs.replace(total.figures, ticket=table.last_ticket)
+        part = self._part(f"{total.key} ticket", b"", figures)
+        self._fences.enter(
+            stint.layout.nodes, part, functools.partial(self._begin_turn, stint, table)
+        )
+
+    def _begin_turn(self, stint: _Stint, table: CoreTable, total: Fence) -> None:
         figures, was_trial = total.figures, bool(stint.order and stint.order.is_trial)
+        self._lane.ticket, table.last_ticket = None, max(table.last_ticket, figures.ticket)
         if stint is not self._stint or (not was_trial and self._stops(stint, figures)):
             return
         order = stint.order = stint.schedule.next(figures)
@@ -265,6 +283,7 @@ class Gang:
         self.launchers.add(name)
         launch = self._launch(stint, order) if order.is_launch else None
         turn = work.Turn(name, order.step, order.wants_state, order.is_replay, launch)
+        self._lane.ticket = figures.ticket
         self._lane.push(GangTurn(self._lane, turn, stint.ranks, figures.turn_s))
 
     def _stops(self, stint: _Stint, figures: Figures) -> bool:

@@ -69,6 +69,7 @@ class CoreTable:
         self.owned: Counter[Tenant] = Counter()
         self.granted: list[str] = []  # The runs, in the grant's order.
         self.running: Counter[Tenant] = Counter()
+        self.last_ticket = 0  # The highest that a gang's turn has had here.
         self._expecting: set[str] = set()
         self._shifts: Counter[ReadyQueue] = Counter()
         self._typical_s = 0.0  # The mean of recent tasks.
@@ -88,9 +89,13 @@ class CoreTable:
     def assign(self, lanes: Sequence[ReadyQueue], now: float) -> Iterator[tuple[Row, Item]]:
         """Gives out free rows: to owners first, then on loan."""
         self._follow_shifts()
-        while self.free and (lane := self._next_lane(self._unbarred(lanes, now))) is not None:
+        while (
+            self.free
+            and (lane := self._next_lane(self._unbarred(_in_order(lanes), now))) is not None
+        ):
             if lane.width:  # So that each rank finds its caches and its memory where they were.
                 self.free.sort(key=lambda row: -row.index)
+                lane.ticket = None
             row = self.free.pop()
             item = lane.start(row.index)
             if item.wide:
@@ -386,6 +391,13 @@ class CoreTable:
         """Whether `other` would win a row that `lane` has just given back."""
         wins = self._standing(other, freed=lane) > self._standing(lane, freed=lane)
         return wins and (self._claim(other) > 0 or self._may_borrow(other))
+
+
+def _in_order(lanes: Sequence[ReadyQueue]) -> Sequence[ReadyQueue]:
+    """Gangs get rows in one order on all nodes, or each could hold what another waits for."""
+    waiting = [lane for lane in lanes if lane.width and lane.ticket is not None]
+    later = sorted(waiting, key=lambda lane: (lane.ticket, lane.tenant))[1:]
+    return [lane for lane in lanes if lane not in later] if later else lanes
 
 
 def _stay_s(guest: Item) -> float:
