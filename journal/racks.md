@@ -44,3 +44,12 @@ The chance that a failure takes both copies of some piece, on 512 hosts without 
 ## Control hosts
 
 New clusters get three that are a third of the row apart. An existing cluster keeps its own and is told of better ones, because every user's access file names them, and a new host would otherwise move them.
+
+## The leader's rack
+
+Far partners made a new wait. A run within one rack has no whole pair left when that rack dies, or its partners' rack, so a new leader could not rule out that its ledger was a backup.
+We first meant to count racks where the quorums count machines. That needs the racks in every record, and is unsafe when they are renamed.
+The rule now names no rack: an attempt begins only with the arbiter or a whole pair, so the arbiter and one holder of every piece can rule one out. Placement merely puts the arbiter in a third rack.
+The price is a wait when the arbiter and a holder of every piece go at once, as they can with only two racks. A second arbiter, the mate of the first, would end that. It was not built.
+
+`test_quorum_model.py` tries every set of voters. It found a gap in the older rule too: during a move, a whole pair of the old layout vouched although an attempt could have begun from the new one. Each layout must now be ruled out.

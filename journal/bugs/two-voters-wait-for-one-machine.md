@@ -1,7 +1,9 @@
-# A run on two machines waits for the dead one after a change of leader
+# A run on two machines waited for the dead one after a change of leader
 
 - **Found by** a model tester of the core.
-- **It shows** on three hosts, of which one is drained or off. If one of the other two then dies with the leader, or stays off after `cluster stop`, the run waits for it although the third is there. Nothing is lost, and the status names the machine.
-- **Cause.** The run has no arbiter. Either of its two machines may go on with any newcomer, and a new leader's ledger may be a backup that has forgotten that.
-- **Fix.** **Open.** Three ways were weighed, and none was built. A drained node as arbiter would cost a recovery whenever it is switched off, which a drain promises not to. An arbiter that stays one while it is away changes every rule that reads the voters, and lets no other machine stand in. A standby that vouches for the ledger helps only while etcd never stops.
-- **Test.** The last in `tests/simulation/test_open_faults.py`, which is expected to fail.
+- **It showed** on three hosts, of which one was drained. If one of the other two then died with the leader, or stayed off after `cluster stop`, the run waited for it although the third was there.
+- **Cause.** The run had no arbiter. Either of its two machines may go on with any newcomer, and a new leader's ledger may be a backup that has forgotten that.
+- **Fix.** A drained node that is still up votes as the layout's *reserve*. It is no holder, so its drain ends, and switching it off costs no recovery: the next layout drops it.
+- **Limit.** A third machine that was off has restarted, so it is no witness, and the wait is right: the dead machine may have gone on with it, before its disk was put back.
+  For the few steps until a reserve that went off is dropped, one holder does not go on with a newcomer alone.
+- **Test.** `test_a_run_on_two_machines_goes_on_with_a_drained_third_when_one_dies_with_the_leader`.

@@ -32,7 +32,12 @@ class Shape:
     cpus: tuple[int, ...] = ()  # One for each node. Without them the cores are virtual.
     nodes_per_machine: int = 1
     shared_hosts: bool = False  # The first nodes' hosts also run a controller and a member.
+    racks: str = ""  # A letter for each machine. By default each machine has its own.
     small_disks: bool = False
+
+    def rack(self, machine):
+        """Racks of one machine are named so that h0 and h1 are mates, then h2 and h3, and so on."""
+        return self.racks[machine] if self.racks else f"row-{machine % 2}-rack-{machine}"
 
 
 class Lab:
@@ -147,11 +152,10 @@ class Lab:
         address, port = self.endpoint(name)
         issue, number = self.authority.issue, int(name[1:])
         if name in self.nodes:
-            machine = number // self.shape.nodes_per_machine
             return "node", {
                 "name": name,
                 "machine": self.host[name],
-                "rack": f"row-{machine % 2}-rack-{machine}",  # So h0 and h1 are mates, and so on.
+                "rack": self.shape.rack(number // self.shape.nodes_per_machine),
                 "data": self.disk(name),
                 "credential": issue(Role.NODE, name),
                 "controllers": self.detours.get(name) or self._endpoints(self.controllers),

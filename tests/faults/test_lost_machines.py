@@ -39,6 +39,16 @@ def test_without_faults_the_load_is_as_hard_as_the_other_tests_assume(tmp_path):
         trial.finish()
 
 
+def test_a_run_goes_on_when_a_rack_with_a_holder_of_every_piece_dies_with_the_leader(tmp_path):
+    with trial_on(tmp_path, nodes=4, racks="abac") as trial:
+        trial.advance()
+        with trial.lab.down("n0", "n2", trial.leader()):
+            trial.advance()
+            trial.until("new holders", lambda: trial.record.plan.holders == {"n1", "n3"})
+        trial.settle()
+        trial.finish()
+
+
 @pytest.mark.parametrize("loss", ["wiped", "corrupted"])
 def test_with_both_copies_gone_it_names_the_step_and_machines(tmp_path, loss):
     with trial_on(tmp_path) as trial:

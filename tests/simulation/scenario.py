@@ -21,6 +21,12 @@ _LASTS_S = [0.05, 0.3, 1, 1, 2, 3, 3, 5, 5, 8, 15]
 _OUTAGES_S = [1, 3, 25, 40, 40]  # For a quarter of the seeds: beyond any timeout.
 _LONG_S = 130
 _STORED_BYTES = [500] * 30 + [20_000] * 9 + [530_000]  # Staged, written at once, or a large file.
+_RACKS = [
+    lambda n: "",
+    lambda n: f"rack-{n // 2}",
+    lambda n: f"rack-{n % 3}",
+    lambda n: f"rack-{n // 3}",
+]
 _CUTS = ["cut_from_controllers", "cut_from_all"]
 _THEMES = [  # Faults that are dangerous together, and would seldom meet by chance.
     "empty_disk old_disk corrupt_copies destroy_machine lose_power kill_node cut_from_all "
@@ -32,6 +38,7 @@ _THEMES = [  # Faults that are dangerous together, and would seldom meet by chan
     "kill_controllers stop_ledger ruin_piece lose_power lose_last_machine",
     "take_turns restore_ledger lose_ledger retire_node lose_all_power old_disk kill_leader",
     "pause_run cancel_run cut_from_peer empty_disk",
+    "lose_rack cut_rack take_turns restore_ledger old_disk kill_node drain_node retire_node",
     "tear_write fail_disk fill_disk kill_node lose_all_power empty_disk rot_segments lose_ledger",
 ]
 
@@ -95,7 +102,7 @@ def heal(seed, nodes=None, faults=None):
 
 
 def _cluster(seed, nodes):
-    world = World(seed, cores=[])
+    world = World(seed, cores=[], racks=_RACKS[seed % len(_RACKS)])
     random, world.is_random = world.random, True
     count = nodes or random.choice([2, 3, 3, 4, 4, 5, 6, 8])
     sharing = 2 if count >= 4 and random.random() < 0.25 else 1

@@ -154,6 +154,57 @@ def test_a_node_that_is_drained_after_a_power_cut_is_not_waited_for():
     story.reach(20)
 
 
+def test_a_power_cut_does_not_make_a_run_wait_for_a_node_that_was_drained_before_it():
+    story = Story(nodes=6, steps=12)
+    story, leaving = cancelled_with_a_silent_pair(story)
+    silent = [host for host in story.hosts if not host.agent]
+    drain(story, leaving)
+    leaving.stop()
+    story.begin(faults.lose_all_power, 2)
+    for host in silent:
+        host.restart()
+    story.add_node("newcomer", 2)
+    story.wait(30)
+    assert leaving.name not in story.reason
+    story.spawn(story.request(client.Resume(RUN)))
+    story.reach(11)
+
+
+def two_in_service_and_one_drained():
+    story = Story(nodes=3, costs_s=(0.1, 0.1), steps=999, nodes_min=1).reach(3)
+    ask(story, story.hosts[2])
+    story.run_until(lambda: status_of(story, story.hosts[2]).state == "drained")
+    return story
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_a_run_on_two_machines_goes_on_with_a_drained_third_when_one_dies_with_the_leader(
+    is_stopped,
+):
+    story = two_in_service_and_one_drained()
+    if is_stopped:
+        story.spawn(story.request(client.Suspend()))
+        story.run_until(lambda: story.record.at_rest)
+        story.begin(faults.lose_all_power, 2)
+    story.hosts[0].stop()
+    story.begin(faults.kill_leader, 100)
+    before = story.audit.published[RUN]
+    story.wait(30)
+    assert story.audit.published[RUN] > before + 4
+
+
+def test_that_third_can_be_switched_off_at_no_cost_and_any_other_takes_its_place():
+    story = two_in_service_and_one_drained()
+    generation = story.record.generation
+    story.hosts[2].stop()
+    story.wait(10)
+    assert story.record.generation == generation
+    story.hosts[0].stop()
+    story.wait(10)
+    story.add_node("newcomer", 2)
+    story.reach(story.record.published + 8)
+
+
 def test_a_running_run_that_has_lost_results_lets_its_nodes_go():
     story = Story(nodes=6, costs_s=(0.1, 0.1), steps=100_000).reach(100)
     first = [key for key in storage.stored(story.record) if key.step < 20]

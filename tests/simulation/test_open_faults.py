@@ -5,11 +5,9 @@ import functools
 import pytest
 
 from tests.simulation import faults
-from tests.simulation.program import Program
-from tests.simulation.stories import RUN, Story
+from tests.simulation.stories import Story
 from tests.simulation.test_draining_after_losses import ask, cancelled_with_a_silent_pair, status_of
 from tests.simulation.test_forks import forked
-from tests.simulation.world import World
 
 open_fault = functools.partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
@@ -34,18 +32,3 @@ def test_a_restarted_node_can_be_drained_under_a_new_leader_while_its_partner_is
     story.begin(faults.kill_leader, 1)
     story.wait(10)
     assert is_drained(story, leaving)
-
-
-@open_fault(reason="either of two voters may have gone on alone, if the ledger is a backup")
-def test_a_run_on_two_machines_goes_on_with_a_drained_third_when_one_dies_with_the_leader():
-    story = World(0, cores=[2] * 3)
-    story.submit(RUN, Program(3, 999, lambda *_: 0.1), "static:1")
-    story.run_until(lambda: story.audit.published[RUN] >= 3)
-    dead, _, drained = story.hosts
-    ask(story, drained)
-    story.run_until(lambda: status_of(story, drained).state == "drained")
-    dead.stop()
-    story.spawn(faults.kill_leader(story, 100))
-    before = story.audit.published[RUN]
-    story.clock.run_for(30)
-    assert story.audit.published[RUN] > before + 4

@@ -28,6 +28,40 @@ def test_a_run_finishes_without_a_rack(racks, dead):
     story.reach(9).finish()
 
 
+def in_threes(number):
+    return f"rack-{number // 3}"
+
+
+def within_one_rack(racks=in_threes, **options):
+    story = Story(12, racks=racks, partitions=3, nodes_min=3, steps=999, **options).reach(3)
+    assert story.record.plan.owners == {host.name for host in story.hosts[:3]}
+    return story, *story.holders(), story.host(story.record.plan.layouts[-1].arbiter)
+
+
+@pytest.mark.parametrize("fault", [faults.lose_rack, faults.cut_rack])
+@pytest.mark.parametrize(
+    ("racks", "role"), [(in_threes, 0), (in_threes, 1), (in_threes, 2), (unnamed, 0)]
+)
+def test_a_run_within_one_rack_goes_on_when_any_rack_goes_with_the_leader(fault, racks, role):
+    story, *hosts = within_one_rack(racks, costs_s=(1, 0.2))
+    story.begin(fault, 1000, hosts[role], True)
+    story.wait(0.1)
+    before = story.record.published
+    story.run_until(lambda: story.record.published > before, limit_s=10 + 1)
+    story.reach(before + 6)
+
+
+def test_so_one_rack_does_not_go_on_without_the_partners_and_the_arbiter():
+    """They would vouch for a ledger that has forgotten it."""
+    story, _, partner, arbiter = within_one_rack()
+    attempt = story.record.attempt
+    for host in (partner, arbiter):
+        story.begin(faults.cut_rack, 14, host, False)
+    story.wait(12)
+    assert story.record.attempt == attempt and "may not go on without" in story.reason
+    story.reach(12)
+
+
 @pytest.mark.parametrize("stopped", [False, True])
 def test_the_copies_of_a_run_move_when_racks_get_names(stopped):
     story = Story(nodes=6, costs_s=(0.05, 0.05), racks=unnamed, steps=9999).reach(50)

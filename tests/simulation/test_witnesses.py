@@ -2,10 +2,12 @@
 
 import pytest
 
+from lockstep.controller.core.recovery import freshness
+from lockstep.controller.core.runs.stored import read_record
 from lockstep.protocol.record import Kind
 from tests.promises.checkers import saved_snapshots
 from tests.simulation import faults
-from tests.simulation.stories import Story
+from tests.simulation.stories import RUN, Story
 from tests.simulation.verdict import judge
 
 
@@ -62,6 +64,47 @@ def test_so_a_destroyed_arbiter_needs_an_operator_only_if_a_holder_has_restarted
     story.wait(15)
     assert waits_for(story, arbiter) == story.may_wait_for_the_dead == restarts
     story.finish()
+
+
+def power_cut_with_one_machine_off(is_put_back):
+    """If all others are put back to the cut, they answer as if nothing had happened since."""
+    story = Story(nodes=8, costs_s=(0.1, 0.1), steps=40).reach(3)
+    *others, off = story.hosts
+
+    def cut_power():
+        story.begin(faults.kill_controllers, 2)
+        for host in story.hosts:
+            story.begin(faults.lose_power, 2, host)
+        story.wait(1)
+
+    cut_power()
+    backup, images = dict(story.ledger.keys), [host.disk.image() for host in others]
+    published = story.record.published
+    if is_put_back:
+        story.reach(published + 12)
+        cut_power()
+        story.begin(faults.restore_ledger, 0.1, backup)
+        for host, image in zip(others, images, strict=True):
+            story.begin(faults.old_disk, 0.1, host, image)
+    story.begin(faults.lose_power, 1000, off)
+    story.wait(20)
+    return story, off, read_record(story.ledger.keys, RUN), published
+
+
+@pytest.mark.parametrize("is_put_back", [False, True])
+def test_a_power_cut_looks_like_a_restore_that_only_the_silent_machine_can_reveal(is_put_back):
+    story, off, record, published = power_cut_with_one_machine_off(is_put_back)
+    assert waits_for(story, off) and record.published == published
+
+
+def test_so_any_rule_that_goes_on_replaces_results_that_were_read(monkeypatch):
+    """That no machine ever holds a whole snapshot does not prevent it."""
+    monkeypatch.setattr(freshness, "may_know_more", lambda *_: [])
+    story, off, record, published = power_cut_with_one_machine_off(is_put_back=True)
+    assert not any(frozenset.intersection(*pairs) for pairs, _ in story.audit.pairings)
+    remembered, step = off.disk.records[RUN], published + 10
+    assert min(record.published, remembered.published) >= step and not record.error
+    assert record.era(step) != remembered.era(step)
 
 
 def a_third_machine_has_just_come():

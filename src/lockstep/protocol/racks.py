@@ -32,6 +32,7 @@ class Racks:
         for name in names:
             row.setdefault(*places[name])
         positions = {machine: at for at, machine in enumerate(row)}
+        self.are_named = len(set(row.values())) > 1
         self._at = {name: positions[places[name].machine] for name in names}
         self._near = _neighbourhoods(list(row.values()))
         self._nodes = defaultdict[int, list[str]](list)  # The stores of each machine.

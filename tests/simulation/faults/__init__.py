@@ -3,9 +3,11 @@
 # ruff: noqa: F401
 
 from tests.simulation.faults.compound import (
+    cut_rack,
     lose_all_power,
     lose_last_machine,
     lose_pair,
+    lose_rack,
     stop_cluster,
     take_turns,
 )

@@ -10,7 +10,15 @@ from tests.simulation.faults.control import (
 )
 from tests.simulation.faults.disks import empty_disk, old_disk
 from tests.simulation.faults.nodes import kill_node, lose_power, power_off, power_on
-from tests.simulation.faults.script import fault, hosts_on, partners_of, victim_of
+from tests.simulation.faults.script import (
+    cut_links,
+    everyone_in,
+    fault,
+    hosts_on,
+    links_between,
+    partners_of,
+    victim_of,
+)
 
 
 @fault
@@ -61,6 +69,34 @@ def lose_pair(world, lasts_s):
     yield world.random.uniform(0, 3)
     world.spawn(old_disk(world, 1, partner, image) if image else kill_node(world, 1, partner))
     yield from lose_power(world, lasts_s, silent)
+
+
+def _rack_of(world, host):
+    """Its machines. One without a name is a quarter of the cluster."""
+    host, machines = victim_of(world, host), world.machines
+    named = list(dict.fromkeys(each.machine for each in world.hosts if each.rack == host.rack))
+    near = machines[machines.index(host.machine) :][: -(-len(machines) // 4)]
+    return named if host.rack else near
+
+
+def _leader_in_it(world, has_leader):
+    has_leader = world.random.random() < 0.5 if has_leader is None else has_leader
+    return [world.leader] if has_leader and world.leader else []
+
+
+@fault
+def lose_rack(world, lasts_s, host=None, has_leader=None):
+    pairs = power_off(world, machines := _rack_of(world, host))
+    yield from kill_these_controllers(world, lasts_s, _leader_in_it(world, has_leader))
+    power_on(world, machines, pairs)
+
+
+@fault
+def cut_rack(world, lasts_s, host=None, has_leader=None):
+    """Its uplink fails, so those inside still reach each other."""
+    inside = _rack_of(world, host) + [each.machine for each in _leader_in_it(world, has_leader)]
+    outside = [each for each in everyone_in(world) if each not in inside]
+    yield from cut_links(world, lasts_s, links_between(world, inside, outside))
 
 
 @fault

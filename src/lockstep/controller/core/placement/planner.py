@@ -61,10 +61,10 @@ class Planner:
         stores = (*record.archives, plan.arbiter, *plan.homes.nodes, *plan.homes.former)
         # Without a layout, any node that was once chosen may know of an attempt.
         chosen = plan.crew if plan.layouts else (*plan.crew, *plan.away)
-        names = sorted(plan.holders.union(chosen, stores, plan.finishing, *silent))
+        names = sorted(plan.voters.union(chosen, stores, plan.finishing, *silent))
         # A holder keeps its incarnation until a recovery: its return is no reason to trust it.
         running = record.phase is Phase.RUNNING
-        fixed = record.plan.holders.union(record.writes_to) if running else ()
+        fixed = record.plan.voters.union(record.writes_to) if running else ()
         members = tuple(
             known[name] if name in known and (name in fixed or name not in up) else up[name].member
             for name in names
@@ -101,7 +101,7 @@ class Planner:
         if not all(itertools.starmap(racks.may_pair, pairs)):
             return True
         arbiter = choose_arbiter(layout.partner_of.items(), [layout.arbiter], racks)
-        return arbiter not in ("", layout.arbiter)
+        return arbiter not in ("", layout.arbiter) or self._reserve(layout) != layout.reserve
 
     def returned_to_gang(self, record: RunRecord, has_loaded: Callable[[str], bool]) -> str:
         """No rank can be shipped, and a move takes some steps. So such a node gets a recovery."""
@@ -198,9 +198,8 @@ class Planner:
     def _with_layout(
         self, record: RunRecord, layout: Layout, crew: Sequence[str], restores: tuple[Restore, ...]
     ) -> RunRecord:
-        return self.amend(
-            record, crew=tuple(crew), layouts=(layout,), restores=restores, heirs=(), arbiter=""
-        )
+        cleared = {"heirs": (), "vacated": (), "arbiter": ""}
+        return self.amend(record, crew=tuple(crew), layouts=(layout,), restores=restores, **cleared)
 
     def _next_layout(
         self, record: RunRecord, step: int, held_from: int, ready: Sequence[str]
@@ -232,8 +231,8 @@ class Planner:
         self._changes_seen = self._membership.changes
         # No step of this layout has copies yet, so every node can go back to its mate for free.
         layout = self._layout(record, held_from, owners, {}, rates)
-        same = owners == before and layout.partner_of == last.partner_of
-        if (same and layout.arbiter == last.arbiter) or "" in layout.partners:
+        roles = operator.attrgetter("partner_of", "arbiter", "reserve")
+        if (owners == before and roles(layout) == roles(last)) or "" in layout.partners:
             return ()
         self._moved_at = step
         return (structs.replace(layout, early_steps=held_from - step),)
@@ -348,7 +347,15 @@ class Planner:
         arbiter = choose_arbiter(list(zip(index, chosen, strict=True)), needed, racks)
         indices = pack_indices(index[name] for name in owners)
         cores = sum(self._membership.up[name].cores for name in workers)
-        return Layout(step, tuple(index), indices, chosen, arbiter=arbiter, cores=cores)
+        layout = Layout(step, tuple(index), indices, chosen, arbiter=arbiter, cores=cores)
+        return structs.replace(layout, reserve=self._reserve(layout))
+
+    def _reserve(self, layout: Layout) -> str:
+        """A node that is out of service and still up, if only that can be a third machine."""
+        racks, holders = self._membership.racks(), layout.all_holders
+        if layout.arbiter or racks.machines(holders) != 2:
+            return ""
+        return next((n for n in self._membership.up if racks.machines((*holders, n)) > 2), "")
 
 
 def _owners(layout: Layout, record: RunRecord) -> list[str]:

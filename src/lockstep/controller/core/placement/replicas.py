@@ -42,7 +42,8 @@ def choose_arbiter(
 ) -> str:
     """A node in a third rack, unless the loss of any one rack leaves some pair of holders whole.
 
-    Without a third rack, it is as far from the holders as it can be.
+    Failing that, it is the farthest machine that holds nothing. But in a rack that is known to have
+    holders it could halt the run, so there it serves only as the third of three machines.
     """
     first = min(pairs)
     if len(first) < 2 or not all(map(all, pairs)):
@@ -58,5 +59,6 @@ def choose_arbiter(
         if name in racks.stores and is_apart(name):
             return name
     holders = [name for pair in pairs for name in pair]
-    adds_a_vote = farthest and racks.machines((*holders, farthest)) > racks.machines(holders)
-    return farthest if adds_a_vote else ""
+    count = racks.machines(holders)
+    adds_a_vote = farthest and racks.machines((*holders, farthest)) > count
+    return farthest if adds_a_vote and (count == 2 or not racks.are_named) else ""

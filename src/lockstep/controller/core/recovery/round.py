@@ -138,7 +138,8 @@ class InventoryRound:
         membership = self._membership
         members = {name: membership.up[name].member for name in heard}
         blank = {name for name in heard if record.id not in membership.up[name].hello.marks}
-        return Inventories(record, heard, members, membership.given_up, blank)
+        gone = membership.given_up | membership.draining.intersection(record.plan.vacated)
+        return Inventories(record, heard, members, gone, blank)
 
     def _judge(
         self, record: RunRecord, heard: Mapping[str, Inventory], fresh: Freshness
@@ -158,7 +159,8 @@ class InventoryRound:
         if isinstance(outcome, Missing):
             return outcome
         if awaited := freshness.lacking_for_quorum(record, held, membership.draining):
-            why = f"waiting for {few(awaited)}, since one machine may not go on without the others"
+            rule = "one rack or one machine may not go on without the others"
+            why = f"waiting for {few(awaited)}, since {rule}"
             return Wait(tuple(awaited), why, _open_steps(record))
         if awaited := self._needed_for_second_copies(record, held, outcome):
             why = f"waiting for {_where(record, awaited)} or another, as a result needs two copies"

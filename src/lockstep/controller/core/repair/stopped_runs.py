@@ -15,7 +15,7 @@ from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.placement.home_pairs import archived
 from lockstep.controller.core.placement.planner import Planner
 from lockstep.controller.core.recovery.round import InventoryRound, describe
-from lockstep.controller.core.repair import drain, shortage
+from lockstep.controller.core.repair import drain, retention, shortage
 from lockstep.protocol.control import Duplicate, Duplicated
 from lockstep.protocol.record import Phase, RunRecord
 
@@ -185,7 +185,9 @@ class Repairer:
         self, record: RunRecord, inquiry: InventoryRound, lost_step: int | None
     ) -> RunRecord:
         leaving = drain.leaving(record, self._membership)
-        if self._freed is not None or not leaving or not leaving <= inquiry.answered:
+        if self._freed is not None:
+            return record if self._copying else self._with_vacated(record, self._freed)
+        if not leaving or not leaving <= inquiry.answered:
             return record
         orders, freed = drain.plan(record, self._membership, inquiry, lost_step)
         heirs = {heir for copies in orders.values() for _, heir in copies} - record.plan.holders
@@ -199,6 +201,14 @@ class Repairer:
             freed -= inquiry.still_awaited(record, leaving)
         self._copying, self._freed = set(orders), freed
         return record
+
+    def _with_vacated(self, record: RunRecord, freed: frozenset[str]) -> RunRecord:
+        """So that no later search waits for a node that was called drained."""
+        names = sorted(freed.difference(record.plan.vacated))
+        done = [n for n in names if not retention.need(record, self._membership, {}, n, "")]
+        return (
+            self._planner.amend(record, vacated=(*record.plan.vacated, *done)) if done else record
+        )
 
 
 def _voters(record: RunRecord) -> frozenset[str]:

@@ -6,6 +6,7 @@ import msgspec
 import xxhash
 from msgspec import structs
 
+from lockstep.controller.core.recovery.freshness import side_with_arbiter
 from lockstep.controller.core.runs import edits
 from lockstep.protocol.client import Cancel, Pause, Resume
 from lockstep.protocol.orders import RunOrders
@@ -35,7 +36,7 @@ def lacks_change(orders: RunOrders, record: RunRecord) -> bool:
 def voters(record: RunRecord) -> frozenset[str]:
     """The nodes whose word lets the run go on after a change of leader."""
     plan = record.plan
-    return plan.holders or frozenset(filter(None, (*record.archives, plan.arbiter)))
+    return plan.voters or frozenset(filter(None, (*record.archives, plan.arbiter)))
 
 
 def could_go_on(record: RunRecord, unaware: Set[str]) -> bool:
@@ -44,6 +45,7 @@ def could_go_on(record: RunRecord, unaware: Set[str]) -> bool:
     others = {plan.member[n].machine for n in voters(record) - unaware if n in plan.member}
     pairs = plan.layout(record.saved).partner_of.items() if plan.layouts else ()
     vouch = len(others) < 2 or any(unaware >= {*pair} for pair in pairs)
+    vouch = vouch or any(side_with_arbiter(each, unaware) for each in plan.layouts)
     return len(unaware) > 1 and vouch and not any(map(unaware.isdisjoint, pairs))
 
 
