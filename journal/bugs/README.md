@@ -422,6 +422,11 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## The toolkit and the analysis
 
+- [Atoms that skipped `save_atoms` were measured wrongly](atoms-that-skip-save-atoms.md)
+- [`atom_style template` could crash at the start, and was not exported](molecule-templates.md)
+- [A new array replaced a function's own constant](new-array-replaced-a-default.md)
+- [`render` failed for a whole sweep, and reordered a gang's dump](render-of-sweeps-and-gangs.md)
+- [A sheet between `s` faces had no neighbours, and a slab's export had too much room](sheet-between-open-faces.md)
 - [Under `fix deform`, neighbour computes of atoms at a periodic face differ from serial LAMMPS's](centrosymmetry-at-a-face-under-tension.md)
 - [On one node, `centrosymmetry` was NaN at the defects of a wide lattice](centrosymmetry-is-nan-in-a-wide-lattice.md)
 - [A few atoms had another structure than in OVITO](diamond-differs-from-ovito.md)

@@ -249,3 +249,10 @@ def test_a_constant_of_a_function_is_not_replaced_in_silence(name, tmp_path):
     assert name in toolkit.make_analysis(system, arrays, total=f"{tmp_path}/own.py:optional").needs
     with pytest.raises(lockstep.ProgramError, match=f"has a default for {name}"):
         toolkit.make_analysis(system, arrays, total=f"{tmp_path}/own.py:constant")
+
+
+def test_no_default_distance_shrinks_to_a_sheet_between_open_faces():
+    positions = 1.1 * np.indices((8, 8, 1)).reshape(3, -1).T + 0.1
+    found = analyse(system_of((8.8, 8.8, 0.2), (2, 2, 1), boundary="pps"), positions)
+    assert (found["mean_coordination"], found["clusters"]) == (4, 1)
+    assert found["rdf_r"][-1] > 2.4

@@ -152,3 +152,18 @@ def test_what_cannot_be_exported_is_named_and_leaves_no_file(alloy, tmp_path):
     assert [path.name for path in tmp_path.iterdir()] == ["bad.snapshot"]
     with pytest.raises(lockstep.LockstepError, match=r"bad\.snapshot is damaged"):
         load(tmp_path, input="bad.snapshot", **alloy[1])
+
+
+@pytest.mark.parametrize("layers", [1, 4])
+def test_an_export_has_the_faces_that_follow_the_atoms(layers, tmp_path):
+    positions = 1.1 * np.indices((6, 6, layers)).reshape(3, -1).T + [0, 0, 10]
+    file = write_data(tmp_path / "slab.data", positions, np.array([6.6, 6.6, 30]))
+    unbroken = run(tmp_path, input=file, boundary="pps", steps=2)
+    path = run_file(tmp_path, input=file, boundary="pps", steps=1)
+    assert command("run", path, "--inline", "--out", tmp_path / "out").exit_code == 0
+    for name in ("a.data", "a.dump"):
+        command("export", tmp_path / "out", tmp_path / name)
+        found = read_configuration(tmp_path / name)
+        assert found.lengths == pytest.approx([6.6, 6.6, 1.1 * (layers - 1)], abs=0.01)
+        [again] = run(tmp_path, input=name, boundary="pps", steps=1)
+        assert again.potential_energy == pytest.approx(unbroken[1].potential_energy, 1e-12)

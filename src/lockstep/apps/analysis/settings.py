@@ -164,7 +164,7 @@ class Distances:
 
     def __init__(self, system: System, settings: AnalysisSettings) -> None:
         reduced = system.units == "lj"
-        shortest = min(system.sides)
+        shortest = shortest_side(system)
         # Pictures and users' functions get no periodic images, so an undivided axis has all atoms.
         is_divided = [count > 1 for count in system.grid.shape]
         divided = min(itertools.compress(system.lengths, is_divided), default=math.inf)
@@ -221,8 +221,14 @@ class Distances:
         return float(self._structure or usual)
 
 
+def shortest_side(system: System) -> float:
+    """Which limits all distances. An open axis has no images, so it shortens no default."""
+    sides, room = zip(system.sides, system.periodic, strict=False), 2 * CUTOFFS_MAX * system.cutoff
+    return min(side if is_periodic else max(side, room) for side, is_periodic in sides)
+
+
 def widest_default(system: System) -> float:
-    return min(system.cutoff, min(system.sides) / 2)
+    return min(system.cutoff, shortest_side(system) / 2)
 
 
 @functools.lru_cache(maxsize=4)

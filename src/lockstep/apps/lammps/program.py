@@ -17,7 +17,7 @@ from lockstep import ProgramError
 from lockstep.apps.analysis import Analysis, AnalysisSettings
 from lockstep.apps.analysis.measures.displacement import CHANGES, ORIGINS, carried_origins
 from lockstep.apps.analysis.measures.shells import with_gap
-from lockstep.apps.analysis.settings import Distances
+from lockstep.apps.analysis.settings import Distances, shortest_side
 from lockstep.apps.atoms.snapshot import STARTS, VIRIALS, System
 from lockstep.apps.lammps import (
     atoms,
@@ -466,7 +466,7 @@ def _with_neighbours(
     settings: AnalysisSettings, system: System, gap: float | None
 ) -> AnalysisSettings:
     """A script may yet enlarge its box, so half of that must not cut through the first shell."""
-    shortest = min(system.sides)
+    shortest = shortest_side(system)
     roomy = dataclasses.replace(system, lengths=(2 * shortest, 2 * shortest, 2 * shortest))
     wanted = Distances(roomy, with_gap(AnalysisSettings(), roomy, gap)).neighbour
     if settings.neighbour_distance or wanted <= shortest / 2:

@@ -73,7 +73,7 @@ def _gzip(parts: Iterator[tuple[bytes, bytes]]) -> Iterator[bytes]:
 
 def _data_file(kept: Kept) -> list[Section]:
     header = kept.header
-    sides = zip(header.origin, header.lengths, "xyz", strict=True)
+    sides = zip(header.prism.origin, header.prism.lengths, "xyz", strict=True)
     comments = {kind: f" # {name}" for kind, name in header.type_names.items() if name.isalnum()}
     heading = [
         f"LAMMPS data file from Lockstep, timestep = {header.timestep}, units = {header.units}\n",

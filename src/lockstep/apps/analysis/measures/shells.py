@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 import lockstep
-from lockstep.apps.analysis.settings import CUTOFFS_MAX, AnalysisSettings
+from lockstep.apps.analysis.settings import CUTOFFS_MAX, AnalysisSettings, shortest_side
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Array
 
@@ -50,7 +50,7 @@ def _nearest_to(point: Array, positions: Array) -> Array:
 
 def with_gap(settings: AnalysisSettings, system: System, gap: float | None) -> AnalysisSettings:
     """In reduced units the potential sets the scale, even where the atoms start as a lattice."""
-    limit = min(CUTOFFS_MAX * system.cutoff, min(system.sides) / 2)
+    limit = min(CUTOFFS_MAX * system.cutoff, shortest_side(system) / 2)
     if settings.neighbour_distance or system.units == "lj" or gap is None or gap > limit:
         return settings
     return msgspec.structs.replace(settings, neighbour_distance=gap)

@@ -47,7 +47,10 @@ class Header(Struct, frozen=True, kw_only=True):
 
     @property
     def prism(self) -> Prism:
-        return Prism(self.origin, self.lengths, self.tilts or UPRIGHT)
+        """The true box, but with an `f` face moved out to any atoms beyond it, for LAMMPS."""
+        enclosing, is_fixed = (self.origin, self.lengths), [each == "f" for each in self.boundary]
+        origin, lengths = np.where(is_fixed, enclosing, self.faces or enclosing).tolist()
+        return Prism(tuple(origin), tuple(lengths), self.tilts or UPRIGHT)
 
     @property
     def periodic(self) -> tuple[bool, bool, bool]:

@@ -4,13 +4,14 @@ Partitions are what nodes hold, save and analyse. Each costs some milliseconds a
 just enough to share among the nodes that the system can use. Domains are what cores compute.
 """
 
+import itertools
 import json
 import math
 from dataclasses import dataclass, replace
 
 import lockstep
 from lockstep.apps.atoms.formats.source import Source
-from lockstep.apps.atoms.snapshot import System, Vector
+from lockstep.apps.atoms.snapshot import System, Vector, periodic_axes
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.md.config.settings import Settings
 from lockstep.apps.md.domains import shapes
@@ -45,9 +46,10 @@ def choose_grid(
 ) -> lockstep.Grid:
     """No stage has a say, since one may be added or extended when the grid is long fixed."""
     atoms, lengths, cutoff = source.count, source.lengths, potential.cutoff
-    if min(lengths) * _IMAGES_MAX < cutoff:
+    period = min(itertools.compress(lengths, periodic_axes(source.boundary)), default=math.inf)
+    if period * _IMAGES_MAX < cutoff:
         raise lockstep.ProgramError(
-            f"the cutoff {cutoff:g} is over {_IMAGES_MAX} times the box's side {min(lengths):g}"
+            f"the cutoff {cutoff:g} is over {_IMAGES_MAX} times the box's side {period:g}"
         )
     most = [max(int(length / (WIDTH_MIN * cutoff)), 1) for length in lengths]
     if (given := settings.grid) is not None:
