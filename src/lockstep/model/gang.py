@@ -2,13 +2,16 @@
 
 import os
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import TYPE_CHECKING, Any, NoReturn
 
 from lockstep.errors import ProgramError
 from lockstep.protocol.gang import HIDDEN, STATE
+
+if TYPE_CHECKING:
+    from ssl import SSLSocket
 
 
 @dataclass(frozen=True)
@@ -36,6 +39,7 @@ class RankStep:
         number: int,
         wants_state: bool,
         is_replay: bool,
+        first_on_cores: tuple[int, ...],
         keep: Callable[[str, Any, bool], None],
     ) -> None:
         self.number = number
@@ -43,6 +47,8 @@ class RankStep:
         """Whether to call `save_state`. It is the same on all ranks."""
         self.is_replay = is_replay
         """The step is saved already. It is computed again, on the way from an older state."""
+        self.first_on_cores = first_on_cores
+        """Of the ranks `beside`, one for each core that they have in this step."""
         self._keep: Callable[[str, Any, bool], None] | None = keep
         self._names: set[str] = set()
 
@@ -77,6 +83,8 @@ class Rank(ABC):
     count: int
     beside: tuple[int, ...]
     """The ranks on this node, with this one. No result may depend on them."""
+    nodes: tuple[tuple[int, ...], ...]
+    """The ranks of each node."""
     scratch: Path
     """A folder in memory that those ranks share. It goes when they end."""
     first_step: int
@@ -101,6 +109,10 @@ class Rank(ABC):
     @abstractmethod
     def end_step(self) -> None:
         """Completes this rank's piece. It is saved once every rank on the node has moved on."""
+
+    @abstractmethod
+    def connect(self, peers: Collection[int]) -> "dict[int, SSLSocket]":
+        """Encrypted links, in a gang without MPI. All ranks call it once, and name each other."""
 
     @abstractmethod
     def execute(self, command: Sequence[str | os.PathLike[str]]) -> None:

@@ -28,6 +28,7 @@ from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.forces.pair_style.commands import note_folders
 from lockstep.apps.md.integrate import groups, thermo
 from lockstep.apps.md.observer import FAILURE, Observer
+from lockstep.apps.md.resident import program as resident
 from lockstep.apps.md.timestep import accidents, layout
 from lockstep.apps.md.timestep.staging import Staging
 from lockstep.apps.md.timestep.start import Start
@@ -146,7 +147,7 @@ def assemble(
         )
     more_bytes = 4 * bool(schedule[-1].groups) + 32 * bool(has_starts and settings.keep_every)
     more_bytes += 48 * (choice.potential.tally_width > layout.TALLY)
-    return lockstep.Program(
+    program = lockstep.Program(
         start=Start(system, source, temperature, settings.seed, stagings[0], has_starts).declare,
         simulate=simulate,
         analyse=analyse,
@@ -162,6 +163,10 @@ def assemble(
         description="\n".join([description, *upgrade.notes(schedule, choice.corrected)]),
         snapshot_bytes=system.atoms * (snapshot.BYTES_PER_ATOM + more_bytes),
     )
+    if observer or not resident.is_wanted():
+        return program
+    start = resident.Start(source, temperature, has_starts)
+    return resident.convert(program, settings, system, choice.potential, schedule, start, gap)
 
 
 def _stagings(

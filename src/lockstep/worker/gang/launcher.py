@@ -178,7 +178,13 @@ class Launcher:
                             os.sched_setaffinity(thread, {child.cpu})
                 if turn.launch is None:
                     child.link.send(
-                        Begin(turn.step, turn.wants_state, turn.is_replay, turn.seats[row])
+                        Begin(
+                            turn.step,
+                            turn.wants_state,
+                            turn.is_replay,
+                            turn.seats[row],
+                            len(sharing),
+                        )
                     )
             except ConnectionError:
                 self._mourn(child)

@@ -5,8 +5,9 @@ import ctypes
 import os
 import shutil
 import socket
+import ssl
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -20,11 +21,11 @@ from lockstep.model.gang import Gang, Rank, RankStep
 from lockstep.model.program import Program
 from lockstep.net.frames import Channel, Codec, frame
 from lockstep.protocol import work
-from lockstep.protocol.gang import Launch, Piece, RankReport
+from lockstep.protocol.gang import Launch, Piece, RankReport, rings
 from lockstep.protocol.graph import digest_of
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, prints
-from lockstep.worker.gang import baton, executable, mpi
+from lockstep.worker.gang import baton, executable, mesh, mpi
 from lockstep.worker.values import Heap
 
 
@@ -35,6 +36,7 @@ class Begin(Struct, array_like=True):
     wants_state: bool
     is_replay: bool
     seat: int  # Where it gets memory. Only the rank that has the baton uses it.
+    rows: int
 
 
 class Parked(Struct, tag=True, array_like=True):
@@ -99,9 +101,13 @@ class RankProcess(Rank):
         scratch: Path,
     ) -> None:
         owners = unpack_indices(launch.owners)
-        self.beside = tuple(rank for rank, node in enumerate(owners) if node == launch.node)
+        ranks: dict[int, list[int]] = {}
+        for rank, node in enumerate(owners):
+            ranks.setdefault(node, []).append(rank)
+        self.nodes, self.beside = tuple(map(tuple, ranks.values())), tuple(ranks[launch.node])
         self.number, self.count = self.beside[seat], len(owners)
-        self.scratch = scratch
+        self.scratch, self._owners = scratch, owners
+        self._pmi: int | None = None
         self.first_step = launch.first_step
         self._baton = batons, seat
         self._child = 0  # A process that runs in this one's place.
@@ -127,6 +133,7 @@ class RankProcess(Rank):
         assert isinstance(gang, Gang)
         self._checks_mpi, self._may_replay = gang.mpi and self.count > 1, gang.replay
         self._steps_left = program.steps - self.first_step
+        self._pmi = None if gang.mpi else int(wiring["PMI_FD"])
 
         def main() -> None:
             if gang.mpi:
@@ -165,7 +172,8 @@ class RankProcess(Rank):
             return None
         begin = self._park()
         self._heap.begin(WorkerHandle(begin.seat))
-        self._step = RankStep(begin.step, begin.wants_state, begin.is_replay, self._keep)
+        firsts = tuple(self.beside[ring[0]] for ring in rings(len(self.beside), begin.rows) if ring)
+        self._step = RankStep(begin.step, begin.wants_state, begin.is_replay, firsts, self._keep)
         return self._step
 
     def end_step(self) -> None:
@@ -175,6 +183,17 @@ class RankProcess(Rank):
         self._report = RankReport(self._blobs, digest)
         self._step._keep, self._step, self._blobs, self._checked = None, None, {}, {}
         self._steps_left -= 1
+
+    def connect(self, peers: Collection[int]) -> dict[int, ssl.SSLSocket]:
+        pmi, self._pmi = self._pmi, None
+        if pmi is None:
+            raise ProgramError("connect() can be called once, in a gang with mpi=False")
+        if strangers := [
+            each for each in peers if each == self.number or each not in range(self.count)
+        ]:
+            raise ProgramError(f"rank {self.number} cannot connect to {strangers[0]!r}")
+        hosts = [self._hosts[node] for node in self._owners]
+        return mesh.connect(pmi, self.number, hosts, {*peers}, self.scratch)
 
     def execute(self, command: Sequence[str | os.PathLike[str]]) -> None:
         if isinstance(command, str | os.PathLike) or not command:

@@ -44,11 +44,11 @@ class Borders(NamedTuple):
 @functools.lru_cache(maxsize=64)
 def best(borders: Borders, extents: tuple[float, ...], coarse: Shape, count: int) -> Shape:
     """Divides each box of a `coarse` grid into `count` domains."""
-    shapes = [tuple(a * b for a, b in zip(coarse, each, strict=True)) for each in _bricks(count)]
+    shapes = [tuple(a * b for a, b in zip(coarse, each, strict=True)) for each in bricks(count)]
     return min(shapes, key=lambda shape: borders.cost_s(shape, extents))
 
 
-def _bricks(count: int) -> Iterator[Shape]:
+def bricks(count: int) -> Iterator[Shape]:
     divisors = [each for each in range(count, 0, -1) if count % each == 0]
     for x in divisors:
         yield from ((x, y, count // x // y) for y in divisors if count // x % y == 0)

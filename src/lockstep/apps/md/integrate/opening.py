@@ -107,8 +107,15 @@ def _draw(
     return drawn, np.array([*momenta.sum(0), masses.sum(), (momenta * drawn).sum(), len(masses)])
 
 
-@lockstep.task
-def _settle(
+def drawn_with_terms(system: System, ids: Any, types: Indices, seed: int) -> tuple[Reals, Reals]:
+    """As `_draw` for all atoms, with a row of the moments' terms for each."""
+    masses = np.array(system.masses)[types - 1, None]
+    drawn = noise.normal_vectors(seed, ids) / np.sqrt(masses)
+    x, y, z = (masses * drawn * drawn).T
+    return drawn, np.column_stack([masses * drawn, masses, x + y + z, np.ones(len(ids))])
+
+
+def settled(
     system: System,
     velocities: Reals,
     masks: Indices | None,
@@ -127,3 +134,6 @@ def _settle(
         raise lockstep.ProgramError("scale_to cannot warm atoms that are at rest; use temperature")
     velocities[_rows(masks, bit)] = (drawn - drift) * math.sqrt(wants / has if has > 0 else 0.0)
     return velocities
+
+
+_settle = lockstep.task(settled)

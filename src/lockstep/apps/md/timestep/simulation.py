@@ -55,7 +55,7 @@ class Simulation:
         self._measure = lockstep.task(outputs=3)(timestep.measure)
         self._deal, self._arrive = lockstep.task(self.deal), lockstep.task(self.arrive)
         self._collect = lockstep.task(self.collect)
-        self._second_try = SecondTry(potential, integrator, timestep, _atoms_of, force_max)
+        self._second_try = SecondTry(potential, integrator, timestep, atoms_of, force_max)
 
     def survive_blow_ups(self) -> None:
         """From now on, each piece has the block of `accidents`."""
@@ -173,7 +173,7 @@ class Simulation:
         self, where: bytes, piece: list[Any], timestep: int, shared: Any, accident: Any
     ) -> list[Any]:
         """What is `shared`, and the messages. Makes the first move, if the piece has forces."""
-        atoms, forces, chart = _atoms_of(piece), piece[-1], charts.read(where)
+        atoms, forces, chart = atoms_of(piece), piece[-1], charts.read(where)
         try:
             if forces is not None and not accident:
                 shared = self._integrator.start(atoms, forces, timestep, shared)
@@ -212,11 +212,7 @@ class Simulation:
         everyone = np.arange(len(atoms), dtype=np.int32)
         [kinetic] = exact_sums.total(self._integrator.kinetic(atoms, everyone))
         return (
-            atoms[:, ID].astype(np.int64),
-            atoms[:, layout.TYPE].astype(np.int32) + 1,
-            atoms[:, :3],
-            atoms[:, layout.VELOCITY : layout.VELOCITY + 3],
-            atoms[:, layout.IMAGE : layout.IMAGE + 3].astype(np.int32),
+            *state_of(atoms),
             totals[:, :FORCE],
             totals[:, ENERGY],
             np.array([len(atoms), totals[:, ENERGY].sum(), kinetic, totals[:, VIRIAL].sum()]),
@@ -285,7 +281,18 @@ class Post:
         ]
 
 
-def _atoms_of(piece: list[Any]) -> Reals:
+def state_of(atoms: Reals) -> tuple[Any, ...]:
+    """The blocks of `STATE`."""
+    return (
+        atoms[:, ID].astype(np.int64),
+        atoms[:, layout.TYPE].astype(np.int32) + 1,
+        atoms[:, :3],
+        atoms[:, layout.VELOCITY : layout.VELOCITY + 3],
+        atoms[:, layout.IMAGE : layout.IMAGE + 3].astype(np.int32),
+    )
+
+
+def atoms_of(piece: list[Any]) -> Reals:
     ids, types, positions, velocities, images, masks, _ = piece
     masks = np.zeros((len(ids), 1)) if masks is None else masks[:, None]
     columns = [positions, types[:, None] - 1, ids[:, None], velocities, images, masks, positions]

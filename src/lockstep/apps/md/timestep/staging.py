@@ -44,14 +44,14 @@ class Staging:
         """A stage that `reports`, or is not plain, saves its box and its virial tensor."""
         self.stage, self.domains, system = stage, division.count, division.system
         self._reports = reports or bool(stage.keys.velocities)
-        self._reports |= not _is_plain(stage, ("langevin", "csvr"))
+        self._reports |= not is_plain(stage, ("langevin", "csvr"))
         self._system, self._division, self._potential = system, division, potential
         self._opening, self._earlier = Opening(system, stage, seed), earlier
         self._couplings: Couplings | None = None
         integrator = Integrator(system, stage, seed)
         if stage.keys.minimize:
             integrator = Minimizer(system, stage, seed)
-        elif not _is_plain(stage):
+        elif not is_plain(stage):
             self._couplings = Couplings(
                 system, stage, seed, earlier._couplings if earlier else None
             )
@@ -98,7 +98,7 @@ class Staging:
             piece |= changed
             self._opening.declare(step, piece)
         is_done = False
-        if not _is_plain(stage):
+        if not is_plain(stage):
             has_them = snapshot.VARIABLES in step.names
             saved = step.previous(snapshot.VARIABLES).value if has_them else None
             volume = math.prod(before.reported(system)[1])
@@ -185,7 +185,7 @@ def _is_bounded(stage: Stage) -> bool:
     return not (keys.adaptive_dt or keys.minimize)
 
 
-def _is_plain(stage: Stage, thermostats: tuple[str, ...] = ("langevin",)) -> bool:
+def is_plain(stage: Stage, thermostats: tuple[str, ...] = ("langevin",)) -> bool:
     """Whether `Integrator` can do all that it asks for, besides other such `thermostats`."""
     keys = stage.keys
     return (

@@ -50,9 +50,13 @@ class Start:
         return self._source.atoms_of(self._system, partition)
 
     def starts(self, ids: Any, positions: Any, images: Any) -> Any:
-        earlier = self._source.starts_of(ids)
-        unwrapped = positions + images * self._system.lengths if earlier is None else earlier
-        return np.column_stack([ids, unwrapped])
+        return starts_of(self._system, self._source, ids, positions, images)
 
     def group(self, partition: int) -> Any:
         return self._source.groups_of(self._system, partition)
+
+
+def starts_of(system: System, source: Source, ids: Any, positions: Any, images: Any) -> Any:
+    earlier = source.starts_of(ids)
+    unwrapped = positions + images * system.lengths if earlier is None else earlier
+    return np.column_stack([ids, unwrapped])

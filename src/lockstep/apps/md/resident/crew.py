@@ -1,0 +1,96 @@
+"""A crew: the ranks on one node that share a domain's arrays. Each is a *worker*."""
+
+import math
+import mmap
+import os
+import pickle
+import time
+import typing
+from pathlib import Path
+from typing import Annotated, Any
+
+import numpy as np
+from numba import types
+from numpy.typing import DTypeLike, NDArray
+
+from lockstep.apps.kernels import atomics
+from lockstep.apps.kernels.kernel import Indices, Kernel, Reals
+
+WORKERS_MAX = 32
+LINE = 16
+"""So many int64 keep two workers' counters in cache lines of their own."""
+
+Longs = Annotated[NDArray[np.int64], types.Array(types.int64, 1, "C")]
+Longs2 = Annotated[NDArray[np.int64], types.Array(types.int64, 2, "C")]
+Indices2 = Annotated[Indices, types.Array(types.int32, 2, "C")]
+Indices4 = Annotated[Indices, types.Array(types.int32, 4, "C")]
+Out3 = Annotated[Reals, types.Array(types.float64, 3, "C")]
+
+_VOTE_BITS = 2
+_NOTE_BYTES = 1 << 28
+
+
+def fields_of(kind: Any) -> Any:
+    """The type in kernels of a named tuple of annotated arrays."""
+    hints = typing.get_type_hints(kind, include_extras=True).values()
+    return types.BaseTuple.from_types([hint.__metadata__[0] for hint in hints], kind)
+
+
+class Crew:
+    def __init__(self, folder: Path, seat: int, seats: int) -> None:
+        folder.mkdir(exist_ok=True)
+        self._folder, self.seats = folder, seats
+        self.worker, self.size = seat, seats
+        """Among those that work in this step."""
+        self.waited_s = 0.0
+        self._arrivals = self.array("arrivals", (seats, LINE), np.int64)
+        self._notes = self.array("notes", (seats, _NOTE_BYTES), np.uint8)
+        self.meetings = 0
+        """It is the same for all workers, and never comes again."""
+
+    def array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike = float) -> Any:
+        """Zeros that all workers see. Only the pages that they touch take memory."""
+        fd = os.open(self._folder / name, os.O_RDWR | os.O_CREAT, 0o600)
+        try:
+            os.ftruncate(fd, math.prod(shape) * np.dtype(dtype).itemsize)
+            return np.frombuffer(mmap.mmap(fd, 0), dtype).reshape(shape)
+        finally:
+            os.close(fd)
+
+    def muster(self, worker: int, size: int, turn: int) -> None:
+        """For the gang's step number `turn`. This worker may have sat out the last."""
+        self.worker, self.size, self.meetings = worker, size, (turn + 1) << 32
+
+    def meet(self, vote: int = 0) -> int:
+        """Waits for all workers, and returns their highest vote, from 0 to 3."""
+        self.meetings += 1
+        began = time.perf_counter()
+        vote = _meet(self._arrivals, self.worker, self.size, self.meetings, vote)
+        self.waited_s += time.perf_counter() - began
+        return vote
+
+    def gather(self, value: Any) -> list[Any]:
+        """Every worker's value."""
+        note = pickle.dumps(value)
+        self._notes[self.worker, : len(note)] = np.frombuffer(note, np.uint8)
+        self.meet()
+        values = [pickle.loads(each.data) for each in self._notes[: self.size]]
+        self.meet()
+        return values
+
+    def share(self, count: int, grain: int) -> tuple[int, int]:
+        """This worker's part of a range."""
+        grains = -(-count // grain)
+        first, end = (grains * n // self.size * grain for n in (self.worker, self.worker + 1))
+        return min(first, count), min(end, count)
+
+
+@Kernel
+def _meet(arrivals: Longs2, worker: int, size: int, meeting: int, vote: int) -> int:
+    side = meeting & 1  # A worker may be one meeting ahead of another that still reads its vote.
+    atomics.store(arrivals, worker * LINE + side, meeting << _VOTE_BITS | vote)
+    for other in range(size):
+        while atomics.load(arrivals, other * LINE + side) >> _VOTE_BITS != meeting:
+            atomics.give_way()
+        vote = max(vote, arrivals[other, side] - (meeting << _VOTE_BITS))
+    return vote

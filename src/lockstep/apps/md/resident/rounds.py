@@ -1,0 +1,115 @@
+"""A potential as the *rounds* of a timestep. In each, its own kernel sweeps over all chunks."""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from lockstep.apps.kernels.kernel import In2, In3, In4, Indices, Kernel, Out2, Reals, inlined
+from lockstep.apps.md.forces import Potential, eam, lennard_jones
+from lockstep.apps.md.resident.chunks import ListsIn, take
+from lockstep.apps.md.timestep.layout import ENERGY, FORCE, TALLY
+
+
+class Form(NamedTuple):
+    """Of a round's results."""
+
+    width: int
+    """As the kernels write them."""
+    used: int
+
+
+DENSITIES, FORCES, TALLIES = Form(1, 1), Form(4, FORCE), Form(8, TALLY)
+
+Sweep = tuple[Callable[..., None], tuple[Any, ...]]
+"""A kernel, and what it gets after the arguments of `chunks.take`."""
+
+
+class Rounds:
+    """For a potential that needs only one."""
+
+    def __init__(self, potential: Any) -> None:
+        self._potential = potential
+
+    def load(self) -> None:
+        _sweep_lennard_jones.load()
+
+    def densities(self, points: Reals) -> Sweep | None:
+        return None
+
+    def embed(self, points: Reals, densities: Reals, rows: Indices, sloped: Reals) -> None:
+        """Between the rounds, for one worker's points. `rows` counts them."""
+
+    def forces(self, points: Reals, sloped: Reals) -> Sweep:
+        return _sweep_lennard_jones.load(), (
+            points,
+            self._potential._terms,
+            *self._potential._rounders,
+        )
+
+    def complete(self, tallies: Reals) -> None:
+        """Adds the energies that belong to no pair."""
+
+
+class _Embedding(Rounds):
+    def load(self) -> None:
+        for kernel in (_sweep_densities, eam._embed, _sweep_embedded):
+            kernel.load()
+
+    def densities(self, points: Reals) -> Sweep | None:
+        own = self._potential
+        return _sweep_densities.load(), (points, own._pairs, *own._grid, own._density_rounder)
+
+    def embed(self, points: Reals, densities: Reals, rows: Indices, sloped: Reals) -> None:
+        cubics, tables = self._potential._embedding, self._potential._tables
+        sloped[:], self._energies = eam._embed(
+            points, densities, rows, cubics, tables.drho, tables.rho_max
+        )
+
+    def forces(self, points: Reals, sloped: Reals) -> Sweep:
+        own = self._potential
+        return _sweep_embedded.load(), (points, sloped, own._pairs, *own._grid, *own._rounders)
+
+    def complete(self, tallies: Reals) -> None:
+        rounder = self._potential._rounders[1]
+        tallies[:, ENERGY] += self._energies + rounder - rounder
+
+
+def rounds_of(potential: Potential) -> Rounds | None:
+    kind = {lennard_jones.LennardJones: Rounds, eam.EmbeddedAtom: _Embedding}.get(type(potential))
+    return kind(potential) if kind else None
+
+
+_lennard_jones = inlined(lennard_jones._forces._function)
+_densities, _embedded = inlined(eam._densities._function), inlined(eam._forces._function)
+
+
+@Kernel
+def _sweep_lennard_jones(
+    lists: ListsIn, worker: int, stamp: int, pauses: bool, out: Out2,
+    points: In2, terms: In3, force_rounder: float, energy_rounder: float,
+) -> None:  # fmt: skip
+    firsts, others = take(lists, worker, stamp, pauses, out)
+    while len(firsts):
+        _lennard_jones(points, firsts, others, terms, force_rounder, energy_rounder, out)
+        firsts, others = take(lists, worker, stamp, pauses, out)
+
+
+@Kernel
+def _sweep_densities(
+    lists: ListsIn, worker: int, stamp: int, pauses: bool, out: Out2,
+    points: In2, cubics: In4, per_dr: float, limit: float, rounder: float,
+) -> None:  # fmt: skip
+    firsts, others = take(lists, worker, stamp, pauses, out)
+    while len(firsts):
+        _densities(points, firsts, others, cubics, per_dr, limit, rounder, out)
+        firsts, others = take(lists, worker, stamp, pauses, out)
+
+
+@Kernel
+def _sweep_embedded(
+    lists: ListsIn, worker: int, stamp: int, pauses: bool, out: Out2,
+    points: In2, sloped: In2, cubics: In4, per_dr: float, limit: float, force: float, energy: float,
+) -> None:  # fmt: skip
+    firsts, others = take(lists, worker, stamp, pauses, out)
+    while len(firsts):
+        _embedded(points, sloped, firsts, others, cubics, per_dr, limit, force, energy, out)
+        firsts, others = take(lists, worker, stamp, pauses, out)

@@ -1,0 +1,216 @@
+"""The kernels with which a crew renews a domain's atoms. Each works on one worker's rows.
+
+Atoms are sorted into columns that stand along z, then into fine bins, and then by their ids.
+"""
+
+import numpy as np
+
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import (
+    In1,
+    In2,
+    Indices,
+    IndicesIn,
+    IndicesOut,
+    Kernel,
+    Out2,
+    Reals,
+    inlined,
+    signed,
+    unsigned,
+)
+from lockstep.apps.md.resident.chunks import BLOCK
+from lockstep.apps.md.resident.crew import Indices2, Longs
+from lockstep.apps.md.resident.division import HIGH, LENGTH, SHAPE, bin_of
+from lockstep.apps.md.timestep.layout import ANCHOR, ID, IMAGE, POINT
+from lockstep.apps.md.timestep.rows import copy
+
+ADDRESS = ANCHOR
+"""The column in which an atom in the mail has its domain."""
+
+
+@inlined
+def _is_in(box: Reals, atoms: Reals, i: int, column: int) -> bool:
+    inside = True
+    for axis in range(3):
+        x = atoms[unsigned(i), column + axis]
+        inside &= (box[axis] <= x) & (x < box[HIGH + axis])
+    return inside
+
+
+@Kernel
+def owned_rows(atoms: In2, box: In1) -> Indices:
+    rows, count = np.empty(len(atoms) + 1, np.int32), 0
+    for i in range(len(atoms)):
+        rows[count] = i
+        count += _is_in(box, atoms, i, ANCHOR)
+    return rows[:count]
+
+
+@Kernel
+def address(
+    atoms: In2,
+    owned: In1,
+    before: In2,
+    views: In2,
+    laps: In2,
+    domains: Longs,
+    bins: In2,
+    mail: Out2,
+) -> int:
+    """Copies each owned atom for the views that hold it now, and did not. Returns how many."""
+    count, low, high = 0, np.empty(3), np.empty(3)
+    for first in range(0, len(atoms), BLOCK):
+        end = min(first + BLOCK, len(atoms))
+        for axis in range(3):
+            least = most = atoms[first, axis]
+            for i in range(unsigned(first), unsigned(end)):
+                least, most = min(least, atoms[i, axis]), max(most, atoms[i, axis])
+            low[axis], high[axis] = least, most
+        for view in range(len(views)):
+            is_near = True
+            for axis in range(3):
+                is_near &= (views[view, axis] <= high[axis]) & (
+                    low[axis] < views[view, HIGH + axis]
+                )
+            if not is_near:
+                continue
+            now, then = views[view], before[view]
+            for i in range(first, end):
+                is_new = _is_in(now, atoms, i, 0) > _is_in(then, atoms, i, ANCHOR)
+                if is_new and _is_in(owned, atoms, i, ANCHOR) and count < len(mail):
+                    copy(mail, count, atoms, i, ANCHOR)
+                    for axis in range(3):
+                        mail[count, axis] -= laps[view, axis] * bins[LENGTH, axis]
+                        mail[count, IMAGE + axis] += laps[view, axis]
+                    mail[count, ADDRESS] = domains[view]
+                    count += 1
+    return count
+
+
+@Kernel
+def find_bins(atoms: In2, held: In1, bins: In2, keys: IndicesOut, counts: IndicesOut) -> None:
+    """Each atom's bin, or -1 if it has left. Adds to the `counts` of the columns."""
+    deep, high = int(bins[SHAPE, 1]), int(bins[SHAPE, 2])
+    for i in range(len(atoms)):
+        keys[i] = -1
+        if _is_in(held, atoms, i, 0):
+            column = bin_of(bins, 0, atoms[i, 0]) * deep + bin_of(bins, 1, atoms[i, 1])
+            keys[i] = column * high + bin_of(bins, 2, atoms[i, 2])
+            counts[unsigned(column)] += 1
+
+
+@Kernel
+def order_columns(
+    atoms: In2, keys: IndicesIn, counts: Indices2, worker: int, bins: In2, starts: IndicesOut
+) -> tuple[Indices, int, int]:
+    """For a worker's share of the columns: their rows in order, and where each bin `starts`.
+
+    It also returns how many atoms come before those, and how many there are in all.
+    """
+    columns, high = int(bins[SHAPE, 0] * bins[SHAPE, 1]), int(bins[SHAPE, 2])
+    ends = np.zeros(columns + 1, np.int64)
+    for other in range(len(counts)):
+        for column in range(columns):
+            ends[column + 1] += counts[other, column]
+    for column in range(columns):
+        ends[column + 1] += ends[column]
+    first = end = 0
+    for column in range(columns):
+        taker = (ends[column] + ends[column + 1]) * len(counts) // (2 * ends[-1] + 1)
+        first, end = first + (taker < worker), end + (taker <= worker)
+
+    lowest, size, count = first * high, (end - first) * high, 0
+    rows, places = np.empty(ends[end] - ends[first] + 1, np.int32), np.zeros(size + 1, np.int32)
+    for i in range(len(keys)):
+        if unsigned(keys[i] - lowest) < unsigned(size):
+            places[unsigned(keys[i] - lowest + 1)] += 1
+            rows[unsigned(count)], count = i, count + 1
+    for key in range(size):
+        places[key + 1] += places[key]
+        starts[lowest + key + 1] = ends[first] + places[key + 1]
+    order, bottoms = np.empty(count, np.int32), places.copy()
+    for row in rows[:count]:
+        key = unsigned(keys[unsigned(row)] - lowest)
+        at = signed(places[key])
+        places[key] += 1
+        while at > bottoms[key] and atoms[order[at - 1], ID] > atoms[row, ID]:
+            order[at], at = order[at - 1], at - 1
+        order[at] = row
+    return order, ends[first], ends[-1]
+
+
+@Kernel
+def arrange(
+    before: In2, order: IndicesIn, first: int, atoms: Out2, points: Out2, table: Out2
+) -> None:
+    """Drops the anchors too. The `table` has the points transposed."""
+    for at in range(len(order)):
+        row, i = unsigned(order[at]), unsigned(first + at)
+        copy(atoms, i, before, row, ANCHOR)
+        copy(points, i, before, row, POINT)
+        for axis in range(3):
+            atoms[i, ANCHOR + axis] = table[axis, i] = before[row, axis]
+
+
+@Kernel
+def find_shared(
+    table: In2, first: int, end: int, overlaps: In2, rows: IndicesOut, counts: IndicesOut
+) -> None:
+    """Lists the rows in one overlap after another."""
+    count = 0
+    for overlap in range(len(overlaps)):
+        before = count
+        for i in range(first, end, simd.DOUBLES):
+            bits = (1 << min(end - i, simd.DOUBLES)) - 1
+            for axis in range(3):
+                x = simd.load_at(table, axis, i)
+                bits &= simd.less_bits(x, overlaps[overlap, HIGH + axis])
+                bits &= ~simd.less_bits(x, overlaps[overlap, axis])
+            if count + simd.DOUBLES > len(rows):
+                raise MemoryError("a domain shares too many atoms")
+            count = simd.append_bits(rows, count, bits, i)
+        counts[overlap] = count - before
+
+
+@Kernel
+def join_shared(
+    rows: IndicesIn,
+    counts: Indices2,
+    worker: int,
+    places: Longs,
+    partners: int,
+    routes: IndicesOut,
+) -> tuple[Indices, Indices]:
+    """Puts a worker's `rows` among all workers' `routes`. Each message gets one spare entry first.
+
+    Returns where each overlap begins and ends, and where each message begins and the last ends.
+    """
+    spans, heads = np.empty((len(places), 2), np.int32), np.empty(partners + 1, np.int32)
+    at = done = overlap = 0
+    for place in range(partners + 1):
+        heads[place], at = at, at + 1
+        routes[at - 1] = 0
+        while overlap < len(places) and places[overlap] == place:
+            spans[overlap, 0] = at
+            for other in range(len(counts)):
+                count = counts[other, overlap]
+                if at + count + partners >= len(routes):
+                    raise MemoryError("a domain shares too many atoms")
+                for each in range(count * (other == worker)):
+                    routes[unsigned(at + each)], done = rows[unsigned(done)], done + 1
+                at += count
+            spans[overlap, 1], overlap = at, overlap + 1
+    return spans, heads
+
+
+@Kernel
+def mark_border(
+    rows: IndicesIn, counts: IndicesIn, places: Longs, partners: int, marks: Longs, mark: int
+) -> None:
+    """Marks the blocks with a row that another domain holds too."""
+    count = 0
+    for overlap in range(len(places)):
+        count += counts[overlap] * (places[overlap] < partners)
+    for row in rows[:count]:
+        marks[unsigned(row // BLOCK)] = mark

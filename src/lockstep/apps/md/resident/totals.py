@@ -1,0 +1,147 @@
+"""Adds up what the workers and the domains have found for each atom. All these sums are exact."""
+
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import (
+    In2,
+    Indices,
+    IndicesIn,
+    Kernel,
+    Out2,
+    Reals,
+    inlined,
+    unsigned,
+)
+from lockstep.apps.md.resident.chunks import BLOCK, put_back
+from lockstep.apps.md.resident.crew import Indices2, Longs2, Out3
+from lockstep.apps.md.timestep.layout import FORCE
+
+
+@Kernel
+def pack(
+    parts: Out3, stamps: Longs2, stamp: int, routes: IndicesIn, first: int, end: int, outbox: Out2
+) -> None:
+    """This domain's totals for some entries of the `routes`."""
+    outbox[first:end] = 0.0
+    _add_rows(parts, stamps, stamp, routes[first:end], None, outbox[first:end], outbox.shape[1])
+
+
+@Kernel
+def collect(
+    parts: Out3,
+    stamps: Longs2,
+    stamp: int,
+    routes: IndicesIn,
+    spans: Indices2,
+    inbox: In2,
+    first: int,
+    end: int,
+    totals: Out2,
+    queues: Longs2,
+    worker: int,
+) -> None:
+    """The totals of a worker's blocks, with its `own_spans`. That ends the round."""
+    put_back(queues, worker)
+    size, width = BLOCK * totals.shape[1], inbox.shape[1]
+    for block in range(-(-first // BLOCK), -(-end // BLOCK)):
+        touched = _who_touched(stamps, stamp, block)
+        for at in range(block * size, (block + 1) * size, simd.DOUBLES):
+            total, workers = simd.doubles(0.0), touched
+            while workers:
+                total = total + simd.load(parts, simd.lowest_bit(workers) * totals.size + at)
+                workers &= workers - 1
+            simd.store(totals, at, total)
+    for span in range(len(spans)):
+        low, high, twin = spans[span, 0], spans[span, 1], spans[span, 2]
+        rows = routes[low:high]
+        if twin:
+            _add_rows(parts, stamps, stamp, routes[twin : twin + len(rows)], rows, totals, width)
+        elif width == FORCE:
+            _add_received(inbox[low:high], rows, totals, FORCE)
+        else:
+            _add_received(inbox[low:high], rows, totals, width)
+
+
+@Kernel
+def own_spans(
+    routes: IndicesIn, spans: Indices2, mirrored: int, first: int, end: int, out: Indices2
+) -> int:
+    """The parts of the overlaps that have a worker's rows. Returns how many there are.
+
+    From the entry `mirrored` on, the domain overlaps its own images. The third column then says
+    where the same atoms' other copies begin, which is in the opposite overlap.
+    """
+    count = images = 0
+    for span in range(len(spans)):
+        start, stop, twin = spans[span, 0], spans[span, 1], 0
+        low, high = _search(routes, start, stop, first), _search(routes, start, stop, end)
+        if start > mirrored:
+            images += 1
+            twin = spans[len(spans) - images, 0] + low - start
+        out[count, 0], out[count, 1], out[count, 2] = low, high, twin
+        count += low < high
+    return count
+
+
+@inlined
+def _search(routes: Indices, low: int, high: int, row: int) -> int:
+    while low < high:
+        middle = (low + high) // 2
+        low, high = (middle + 1, high + 0) if routes[middle] < row else (low + 0, middle)
+    return low
+
+
+@inlined
+def _who_touched(stamps: Longs2, stamp: int, block: int) -> int:
+    """A bit for each worker."""
+    workers = 0
+    for worker in range(len(stamps)):
+        workers |= (stamps[worker, unsigned(block)] == stamp) << worker
+    return workers
+
+
+@inlined
+def _add_received(received: Reals, rows: Indices, totals: Reals, width: int) -> None:
+    for at in range(len(rows)):
+        for column in range(width):
+            totals[unsigned(rows[at]), column] += received[at, column]
+
+
+@inlined
+def _add_rows(
+    parts: Reals,
+    stamps: Longs2,
+    stamp: int,
+    rows: Indices,
+    to: Indices | None,
+    out: Reals,
+    width: int,
+) -> None:
+    """The usual widths get loops of their own, as in `rows`."""
+    if width == FORCE:
+        _add_columns(parts, stamps, stamp, rows, to, out, FORCE)
+    elif width == 1:
+        _add_columns(parts, stamps, stamp, rows, to, out, 1)
+    else:
+        _add_columns(parts, stamps, stamp, rows, to, out, width)
+
+
+@inlined
+def _add_columns(
+    parts: Reals,
+    stamps: Longs2,
+    stamp: int,
+    rows: Indices,
+    to: Indices | None,
+    out: Reals,
+    width: int,
+) -> None:
+    block, touched = -1, 0
+    for at in range(len(rows)):
+        if rows[at] // BLOCK != block:
+            block = rows[at] // BLOCK
+            touched = _who_touched(stamps, stamp, block)
+        workers, target = touched, unsigned(at if to is None else to[at])
+        while workers:
+            worker, workers = unsigned(simd.lowest_bit(workers)), workers & workers - 1
+            for column in range(width):
+                out[target, column] += parts[worker, unsigned(rows[at]), column]
