@@ -1,8 +1,8 @@
 """Shares out the pairs of a round among a crew's workers, a *chunk* at a time.
 
 A worker takes the chunks that it has listed itself from the front, and then others' from the back.
-Those of the *border*, which touch an atom that another domain holds too, all come first. Each worker
-adds to an array of its own, and clears and stamps a *block* of its rows when it first touches it.
+Those of the *border*, which touch an atom that another domain holds too, all come first. Each
+worker adds to its own array, and clears and stamps a *block* of rows when it first touches it.
 """
 
 from typing import Annotated, NamedTuple

@@ -112,9 +112,16 @@ class Domain:
             crew.share(count, BLOCK),
             self._columns[worker],
         )
-        was = (old.owned, old.views) if old else (_EVERYWHERE, np.zeros_like(new.views))
+        owned, was = (old.owned, old.views) if old else (_EVERYWHERE, np.zeros_like(new.views))
         census[3 + worker] = sorting.address(
-            before[first:end], *was, new.views, new.laps, new.domains, new.bins, self._mail[worker]
+            before[first:end],
+            owned,
+            was,
+            new.views,
+            new.laps,
+            new.domains,
+            new.bins,
+            self._mail[worker],
         )
         columns[: int(new.bins[SHAPE, 0] * new.bins[SHAPE, 1])] = 0
         sorting.find_bins(before[first:end], new.held, new.bins, self._keys[first:], columns)
@@ -145,7 +152,7 @@ class Domain:
         self.first, self.end = own = crew.share(count, BLOCK)
         self.atoms = atoms[self.first : self.end]
         if len(self._lists.queues) != size:
-            self._lists = Lists(*(each[:size] for each in self._all_lists))
+            self._lists = Lists._make(each[:size] for each in self._all_lists)
         spans, heads = sorting.join_shared(
             shared, self._overlaps[:size], worker, new.places, partners, self._routes
         )

@@ -41,7 +41,11 @@ _SIDE_MIN = 2.2  # In cutoffs. A domain then overlaps only the nearest images of
 
 
 def is_wanted() -> bool:
-    """Off by default. See journal/md-resident.md."""
+    """The switch is off, since this timestep has only plain stages of `[lj]` and `eam` so far.
+
+    Turn it on to measure or extend it. journal/md-resident.md has what it gains. A run keeps the
+    timestep with which it began.
+    """
     if earlier := lockstep.earlier_identity():
         return _ENTRY in earlier
     return os.environ.get(_SWITCH) == "1"
@@ -113,7 +117,6 @@ def _job(settings: Settings, system: System, potential: Potential, schedule: lis
     hottest = max(settings.initial_temperature or 0.0, stage.keys.hottest)
     paced = dataclasses.replace(system, timesteps_per_step=2)  # Lists outlast a step.
     skin = divide(paced, potential, settings, stage.dt, hottest).skin
-    skin = float(os.environ.get("SKIN", skin))
     shape = min(
         shapes.bricks(lockstep.rank_count(inline=1)),
         key=lambda shape: math.fsum(np.divide(shape, system.lengths)),

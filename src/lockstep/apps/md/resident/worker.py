@@ -87,7 +87,7 @@ class Worker:
         self.domain.fill(atoms)
 
     def step(self, step: lockstep.RankStep, first: int, last: int) -> tuple[Reals, Reals]:
-        """Goes from timestep `first` to `last`. Returns this worker's own atoms, and their tallies."""
+        """Goes from timestep `first` to `last`. Returns its rows' owned atoms and tallies."""
         crew, post, integrator = self._crew, self._post, self._job.integrator
         working = [each for each in self._ranks if each in (self._ranks[0], *step.first_on_cores)]
         self._turn += 1
@@ -154,7 +154,7 @@ class Worker:
         return Layout(division, self.domain.number, self.space, system.cutoff, system.atoms)
 
     def _lane(self, partner: int) -> tuple[int, int]:
-        """As `Domain.renew` takes it. Short messages to different partners get different workers."""
+        """As `Domain.renew` takes it. Short messages are spread over the workers."""
         seats = sorted({*self._seated[self.domain.number]} & {*self._seated[partner]})
         if self._seat not in seats:
             return -1, len(seats)
