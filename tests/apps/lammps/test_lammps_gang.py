@@ -2,13 +2,18 @@
 
 import multiprocessing
 import re
+import shutil
+import subprocess
+import sys
 from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 import lockstep
 from benchmarks.lammps import differential, on_ranks
+from lockstep.apps.lammps import library
 from tests.apps.lammps import comparing, random_molecules
 from tests.apps.lammps import test_lammps_files_and_loops as files_and_loops
 from tests.apps.lammps.test_lammps_failures import ESCAPE, GAS
@@ -98,6 +103,17 @@ def test_an_error_of_one_rank_leaves_the_other_replica_running(run):
 def test_a_column_that_fails_only_between_the_scripts_lines_is_no_error(run):
     script = f"{SLAB}; variable a equal 1/(step-20); thermo_style custom step v_a; run 35"
     assert [each["Step"] for each in run(script, 3, restarts=0)] == [10, 14, 30, 35]
+
+
+@pytest.mark.skipif(not shutil.which("g++"), reason="It compiles a plugin.")
+def test_a_plugin_is_saved_with_lammps(write, apart):
+    path = write("plugin load ./memory.so; fix 2 all memory; run 35")
+    headers = (library.shared_folder().parents[1] / "include/lammps", Path(sys.prefix, "include"))
+    build = ["g++", "-shared", "-fPIC", "-DLAMMPS_SMALLBIG", *(f"-I{each}" for each in headers)]
+    source = Path(__file__).with_name("plugin.cpp")
+    subprocess.run([*build, source, "-o", path.with_name("memory.so")], check=True)
+    found = differential.joined(apart(on_ranks.run, path, 2, timesteps_per_step=10))
+    assert differential.differences(on_ranks.unbroken(path, 2, 60), found) == []
 
 
 def test_a_gang_on_two_nodes_resumes_exports_and_joins_its_files(tmp_path):

@@ -121,7 +121,7 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
     description = why and f"{settings.input} stays on one node: {why}"
     if ranks := _ranks_of_each(settings, surveys):
         replicas = [msgspec.structs.replace(each, threads=1) for each in replicas]
-        description = why and f"{settings.input} runs on {ranks} of LAMMPS's own MPI ranks: {why}"
+        description = why and f"{settings.input} runs across nodes on {ranks} MPI ranks: {why}"
     open_at = next(filter(None, (each.open_at for each in surveys if is_open)), None)
     cut = (e.survey.features.get("minimize") for e in replicas if e.minimised_per_step is not None)
     open_at = open_at or next(cut, None)

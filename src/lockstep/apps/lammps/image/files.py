@@ -95,7 +95,7 @@ class Files:
         address = next((each for each in free if each not in self._streams), 0)
         if not address:
             return 0
-        name = self._full(name)
+        name = self.full_name(name)
         local = local_name(name)
         self._has_news |= not mode.startswith("r")
         if local != name and not mode.startswith("r"):
@@ -123,7 +123,7 @@ class Files:
 
     def remove(self, name: str) -> int:
         """What has been published stays, and so does an input file."""
-        local = local_name(self._full(name))
+        local = local_name(self.full_name(name))
         self._taken.pop(local, None)
         self._spellings.pop(local, None)
         Path(local).unlink(missing_ok=True)
@@ -131,7 +131,7 @@ class Files:
         return 0
 
     def rename(self, old: str, new: str) -> int:
-        old, new = (local_name(self._full(name)) for name in (old, new))
+        old, new = (local_name(self.full_name(name)) for name in (old, new))
         Path(old).rename(new)
         self._has_news = True
         self._taken = {name: size for name, size in self._taken.items() if name not in (old, new)}
@@ -139,14 +139,14 @@ class Files:
 
     def make_folders(self, names: list[str]) -> None:
         for name in names:
-            Path(local_name(self._full(name))).mkdir(parents=True, exist_ok=True)
+            Path(local_name(self.full_name(name))).mkdir(parents=True, exist_ok=True)
 
     def enter(self, folder: str) -> None:
-        self._entered = self._full(folder)
+        self._entered = self.full_name(folder)
 
     def forget(self, name: str) -> None:
         """Like `remove`, but the script does not find an input of that name either."""
-        local = local_name(self._full(name))
+        local = local_name(self.full_name(name))
         if any(local_name(each.name) == local for each in self._streams.values()):
             raise ranks.own_error(
                 f"{name} is still open. Close it first, as with `undump` or `log`"
@@ -156,8 +156,8 @@ class Files:
 
     def copy(self, old: str, new: str) -> bool:
         """Returns whether there was anything to do."""
-        source, local = self.find(old), local_name(name := self._full(new))
-        if source is None or (own := local_name(self._full(old))) == local:
+        source, local = self.find(old), local_name(name := self.full_name(new))
+        if source is None or (own := local_name(self.full_name(old))) == local:
             return False
         self.forget(new)
         self._forgotten.remove(local)
@@ -180,11 +180,11 @@ class Files:
 
     def names_in(self, folder: str) -> list[str]:
         paths = map(PurePath, [*map(local_name, self._inputs), *self.names(), *self._elsewhere])
-        local = PurePath(local_name(self._full(folder)))
+        local = PurePath(local_name(self.full_name(folder)))
         return sorted({path.name for path in paths if path.parent == local})
 
     def is_folder(self, name: str) -> bool:
-        return Path(local_name(self._full(name))).is_dir() or bool(self.names_in(name))
+        return Path(local_name(self.full_name(name))).is_dir() or bool(self.names_in(name))
 
     def close(self, address: int) -> int:
         stream, handle = self._streams.pop(address, None), ctypes.c_void_p(address)
@@ -205,9 +205,14 @@ class Files:
 
     def find(self, name: str) -> Path | None:
         """What the script has written under a name, or else its input file."""
-        return self._find(self._full(name))
+        return self._find(self.full_name(name))
 
-    def _full(self, name: str) -> str:
+    def input(self, full_name: str) -> Path:
+        if (path := self._inputs.get(plain_name(full_name))) is None:
+            raise FileNotFoundError(f"the file {full_name} does not exist")
+        return path.absolute()
+
+    def full_name(self, name: str) -> str:
         """From the script's own folder on."""
         if not self._entered or name.startswith(f"{LAB}/"):
             return _true_name(name)

@@ -15,12 +15,14 @@ from lockstep.apps.lammps.image import outside, ranks, relocated
 from lockstep.apps.lammps.image.files import STREAM_BYTES, STREAMS_MAX, Files
 from lockstep.apps.lammps.image.handles import Handles
 from lockstep.apps.lammps.image.mpi import Mpi
+from lockstep.apps.lammps.image.plugins import Plugins
 from lockstep.apps.lammps.image.relocated import Relocated, address_of
 
 # A stored format. Linux puts nothing at 2 TiB, whatever the stack limit and the randomisation.
 STREAMS_AT = 0x200_0000_0000
 _LIBRARIES_AT, _LIBRARY_SPACING = 0x201_0000_0000, 1 << 32
 HEAP_AT = 0x210_0000_0000
+_PLUGINS_AT = range(0x209_0000_0000, HEAP_AT, _LIBRARY_SPACING)
 _STAND_INS_AT = 0x200_FEDC_BA00  # Nothing is there.
 
 _LIBRARIES = (
@@ -89,6 +91,9 @@ _CALLED = {
 }
 _OMP_INIT = "_ZN9LAMMPS_NS6FixOMP4initEv"
 _CALLED_OF_OMP = {"_ZN9LAMMPS_NS6FixOMP9pre_forceEi": "omp_clear"}
+_CANNOT_CARRY = (
+    "LAMMPS calls `{}` here, and a snapshot cannot carry what that does. Run it in plain LAMMPS"
+)
 _CONSTRUCT_STREAMS = "_ZNSt8ios_base4InitC1Ev"
 
 
@@ -119,7 +124,7 @@ class Hooked:
     """Stands in for the `ctypes.CDLL` of LAMMPS."""
 
     files: Files  # Of the living instance.
-    refusal: str | None = None  # A function that it has called, and that an image cannot carry.
+    refusal: str | None = None  # Of something that it has called.
     handles: Handles | None = None  # Once this process is a rank of a gang.
 
     def __init__(self) -> None:
@@ -143,6 +148,7 @@ class Hooked:
         self.path = self._lammps.path
         standard = copies[: copies.index(self._lammps)]
         self.saved = copies[len(standard) :]  # The libraries whose variables are in an image.
+        self.plugins = Plugins(copies, self._lammps, _PLUGINS_AT)
         self._callbacks = self._make_callbacks()
         for copy in copies:
             copy.link(copies)
@@ -196,10 +202,20 @@ class Hooked:
 
     def _refusing(self, name: str, failure: int) -> Any:
         def refuse() -> int:
-            self.refusal = self.refusal or name
+            self.refusal = self.refusal or _CANNOT_CARRY.format(name)
             return failure
 
         return CFUNCTYPE(c_int64)(refuse)
+
+    def _open_plugin(self, given: bytes) -> int:
+        name = self.files.full_name(os.fsdecode(given))
+        try:
+            if isinstance(found := self.plugins.open(name, self.files.input(name)), int):
+                return found
+            self.refusal = _CANNOT_CARRY.format(found)
+        except OSError as error:
+            self.refusal = str(error)
+        return 0
 
     def _redirect(self, copy: Relocated) -> None:
         for name, hook in _REPLACED.items():
@@ -280,6 +296,9 @@ class Hooked:
             **dict.fromkeys(("remove", "unlink"), self._on_files(Files.remove, 1, c_int)),
             **dict.fromkeys(("gzopen", "gzopen64"), self._on_files(Files.open_gzip, 2)),
             **dict.fromkeys(("readdir", "readdir64"), self._on_files(Files.next_entry, 0)),
+            "dlopen": CFUNCTYPE(c_void_p, c_char_p)(self._open_plugin),
+            "dlsym": CFUNCTYPE(c_void_p, c_void_p, c_char_p)(self.plugins.symbol),
+            "dlclose": self.native.hook_nothing,
             "rename": self._on_files(Files.rename, 2, c_int),
             "opendir": self._on_files(Files.open_folder, 1),
             "closedir": self.native.hook_nothing,

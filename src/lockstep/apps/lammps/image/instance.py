@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
-from lockstep.apps.lammps.image import handles, hooks, ranks, running
+from lockstep.apps.lammps.image import handles, hooks, plugins, ranks, running
 from lockstep.apps.lammps.image.files import LAB, Files, ReadLater, SavedFiles
 from lockstep.apps.lammps.image.relocated import address_of, words_at
 
@@ -44,6 +44,7 @@ class _Contents(_Build):
     variables: list[tuple[bytes, bytes]]  # For each library: which words changed, and to what.
     files: SavedFiles
     recipes: dict[int, handles.Recipe] = {}
+    loaded: plugins.Saved = []
 
 
 def prepare() -> None:
@@ -135,6 +136,7 @@ class Instance:
 
     def start(self, arguments: Sequence[str], threads: int) -> None:
         self.files.load(SavedFiles({}, {}))
+        self._hooked.plugins.load([], self.files.input)
         self._reset(threads, 0)
         for each in reversed(self._hooked.saved):
             each.construct()
@@ -164,6 +166,7 @@ class Instance:
         contents = _Contents(
             build_id(), handle, self._threads_max, len(heap), numbers.tobytes(), variables, files
         )
+        contents.loaded = self._hooked.plugins.save()
         if self._hooked.handles:
             contents.recipes = self._hooked.handles.save()
         return Image(pages, msgspec.msgpack.encode(contents))
@@ -180,6 +183,7 @@ class Instance:
         for each, (changed, values) in zip(self._hooked.saved, contents.variables, strict=True):
             each.variables()[np.frombuffer(changed, np.int64)] = np.frombuffer(values, np.int64)
         self.files.load(contents.files)
+        self._hooked.plugins.load(contents.loaded, self.files.input)
         if self._hooked.handles:
             self._hooked.handles.load(contents.recipes)
         self._attach(contents.handle)
@@ -190,8 +194,10 @@ class Instance:
         count, numbers = len(heap), _pages_in_use(heap)
         pages, variables = heap[numbers], [each.variables().copy() for each in self._hooked.saved]
         recipes = made.save() if (made := self._hooked.handles) else {}
+        loaded = self._hooked.plugins.save()
 
         def undo() -> None:
+            self._hooked.plugins.load(loaded, self.files.input)
             if made:
                 made.load(recipes)
             self._reset(self._threads_max, count)
@@ -234,11 +240,8 @@ class Instance:
                 self.lammps.command(text)
         finally:
             is_running.value = None
-            if function := self._hooked.refusal:
-                raise ranks.own_error(
-                    f"LAMMPS calls `{function}` here, and a snapshot cannot carry what that does. "
-                    "Run it in plain LAMMPS"
-                )
+            if refusal := self._hooked.refusal:
+                raise ranks.own_error(refusal)
             self.files.note_misreadings()
             if name := self.files.misread:
                 raise ranks.own_error(f"one rank reads {name}, which another wrote: set ranks = 1")

@@ -52,6 +52,7 @@ class Relocated:
 
     def __init__(self, path: Path, original: int, base: int) -> None:
         self.path, self.original, self.base = path, original, base
+        self.redirected: dict[str, int] = {}
         self._file = file = np.memmap(path, np.uint8, "r")
         segments_at, sections_at = struct.unpack_from("<qq", file.data, 32)
         segments, _, sections, names = struct.unpack_from("<4H", file.data, 56)
@@ -88,9 +89,11 @@ class Relocated:
             is_own, self.base + symbols["value"] + entries["addend"], values
         )
         self._words[list(self._packed_slots())] += self.base
-        ctypes.CDLL("libgcc_s.so.1")["__register_frame"](
-            ctypes.c_void_p(self.base + int(self._sections[".eh_frame"]["address"]))
-        )
+        self._tell_unwinder("__register_frame")
+
+    def unmap(self) -> None:
+        self._tell_unwinder("__deregister_frame")
+        libc.munmap(ctypes.c_void_p(self.base), ctypes.c_size_t(self.size))
 
     def redirect(self, name: str, address: int) -> int | None:
         """Makes the library call `address` for a function. Returns what it called, if it did."""
@@ -100,7 +103,7 @@ class Relocated:
         symbols = np.flatnonzero(np.isin(self._symbols["name"], starts[1:]))
         slots = self._relocations["slot"][np.isin(self._relocations["symbol"], symbols)] // 8
         before = int(self._words[slots[0]]) if len(slots) else None
-        self._words[slots] = address
+        self._words[slots] = self.redirected[name] = address
         return before
 
     def imports(self) -> list[str]:
@@ -125,6 +128,10 @@ class Relocated:
         """The linker's checksum, or for lack of one the code itself."""
         note = self._read(".note.gnu.build-id", np.uint8)
         return (note if len(note) else self._read(".text", np.uint8)).tobytes()
+
+    def _tell_unwinder(self, function: str) -> None:
+        frames = self.base + int(self._sections[".eh_frame"]["address"])
+        ctypes.CDLL("libgcc_s.so.1")[function](ctypes.c_void_p(frames))
 
     def _was_at(self, addresses: NDArray[np.int64]) -> NDArray[np.bool_]:
         return (self.original <= addresses) & (addresses < self.original + self.size)

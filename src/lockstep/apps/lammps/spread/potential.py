@@ -63,6 +63,8 @@ class Potential:
             raise Obstacle.at(self.line, "md needs `pair_modify shift` again after this line")
         if reason := styles.refusal(self.style):
             raise Obstacle.at(self.line, reason)
+        if self.style[0].startswith("hybrid") and any("rebo" in each for each in self.style):
+            raise Obstacle.at(self.line, "md is far slower than LAMMPS for a hybrid with REBO")
         for line, words in self.modifiers:
             try:
                 options(words, shift="no yes", mix="geometric arithmetic sixthpower", tail="no")
