@@ -20,6 +20,9 @@ The notes on single faults are in [bugs/](bugs/README.md).
 
 - [Carrying LAMMPS from one step to the next](lammps-restarts.md)
 - [Running a LAMMPS script across nodes](spreading-scripts.md)
+- [LAMMPS as a gang](lammps-as-a-gang.md)
+- [Editing a script between two resumes](editing-scripts.md)
+- [Files under their own names](whole-files.md)
 
 ## Molecular dynamics
 

@@ -14,6 +14,11 @@ struct FixMemory : Fix {
     void post_force(int) override {
         double own = atom->nlocal ? atom->v[0][0] : 0, all;
         MPI_Allreduce(&own, &all, 1, MPI_DOUBLE, MPI_SUM, world);
+        MPI_Datatype passing;  // As in `fix bond/react`.
+        MPI_Type_create_resized(MPI_DOUBLE, 0, sizeof all, &passing);
+        MPI_Type_commit(&passing);
+        MPI_Bcast(&all, 1, passing, 0, world);
+        MPI_Type_free(&passing);
         history.push_back(all);
         for (int i = 0; i < atom->nlocal; i++) atom->f[i][0] += history[history.size() / 2];
     }

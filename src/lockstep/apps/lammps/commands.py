@@ -56,7 +56,7 @@ _NEVER = {
     **dict.fromkeys(
         (
             *("python", "variable python", "pair_style python", "fix python/invoke"),
-            *("fix python/move", "package gpu", "fix external", "fix colvars"),
+            *("fix python/move", "package gpu", "fix external", "fix colvars", "fix lb/fluid"),
         ),
         "it keeps state outside LAMMPS, where a snapshot cannot save it. Run it in plain LAMMPS",
     ),

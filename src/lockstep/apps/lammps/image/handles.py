@@ -51,7 +51,7 @@ class Handles:
             "MPI_Comm_split": of(self._derive, "Comm_split", handle, c_int, c_int),
             "MPI_Op_create": of(self._create, "Op", c_void_p, c_int),
             "MPI_Type_contiguous": of(self._repeat, "Type", c_int, handle),
-            "MPI_Type_commit": CFUNCTYPE(c_int)(lambda: 0),  # `_make` has done that.
+            "MPI_Type_commit": of(self._commit, "Type_commit"),
             **{f"MPI_{kind}_free": of(self._free, kind) for kind in ("Comm", "Op", "Type")},
             "MPI_Get_processor_name": CFUNCTYPE(c_int, c_void_p, POINTER(c_int))(_name_no_machine),
         }
@@ -106,6 +106,11 @@ class Handles:
     def _repeat(self, kind: str, count: int, element: int, result: Any) -> int:
         size = self._mpi.get("Type_size", self._real(element), kind=c_int)
         return self._create(kind, count * size, result)
+
+    def _commit(self, name: str, place: Any) -> int:
+        if place[0] - WORLD not in self._recipes:  # `fix bond/react` makes some for one call.
+            self._mpi.call(name, place)
+        return 0
 
     def _free(self, kind: str, place: Any) -> int:
         self._recipes.pop(place[0] - WORLD, None)

@@ -12,8 +12,8 @@ _FAILURE = {
     **dict.fromkeys(("dup", "dup2", "mmap", "mmap64"), -1),
     **dict.fromkeys(("dlopen", "rand", "random", "drand48"), 0),
 }
-OF_MPI = ("MPI_Type_create_subarray", "MPI_Type_create_resized", "MPI_File_open")
-"""They make handles that a restored rank could not make again."""
+OF_MPI = ("MPI_Type_vector", "MPI_Type_create_hvector", "MPI_File_open")
+"""LAMMPS keeps their handles, which a restored rank could not make again."""
 _LIBRARIES_WITH_STATE = re.compile(r"(KIM_|plumed_|ZSTD_|curl_|MDI_|H5|h5md_|nc_|ncmpi_|adios2_).*")
 
 

@@ -1,0 +1,54 @@
+# LAMMPS as a gang
+
+A script that `md` could not run stayed on one node, at 0.05 to 0.34 of the speed of `mpiexec -n 32`. Of 37 public research scripts, two ran across nodes.
+Such a script now runs on LAMMPS's own MPI ranks, as a gang. Every rank runs the same interpreter and the same `Stepper` as a single process does, and keeps its LAMMPS between steps.
+
+## Handles
+
+An image must hold no real MPI handle, and `pppm` alone keeps seven communicators. So LAMMPS gets stand-ins, and the image gets a recipe for each.
+
+| Option | Outcome |
+|---|---|
+| A preloaded PMPI library | It worked in an experiment, but must be compiled against the site's `mpi.h` on every machine. |
+| Redirect the relocated LAMMPS's imports | Chosen. All of MPI's arguments are integers or pointers, so `image/mpi.c` needs no header. The same binary ran the wheel's MPICH and conda-forge's Open MPI. |
+
+Only the translation of handles and the waiting are C. Making and remaking handles is rare, and is Python. Members are stored as compressed differences, so there is no limit on ranks.
+
+## An error of one rank
+
+`Bond atoms missing` and `Out of range atoms` are raised on one rank. The others wait in MPI, and rank 0 has the log and the dumps that explain the error.
+
+| Option | Outcome |
+|---|---|
+| Fail the run with that rank's message | Built first. It lost the step's files, and ended every replica. |
+| Jump out of MPI from its idle hook or a signal | Not built: pending requests would later write into a stack that has been reused. |
+| A thread that listens for the error | Not built: `MPI_THREAD_MULTIPLE` slows every call. |
+| Begin each blocking call as its non-blocking twin, and wait for it or an alarm | Chosen. Its sums have the same bits as MPICH's flat blocking ones. |
+
+A rank that hears the alarm goes on until it has been stuck for 2 s, so that rank 0 finishes the frame that it is writing. It then never returns into LAMMPS: the rest of its life, with the failed step, runs within that call, through `Rank.finish`.
+
+One guess was wrong: that errors "of one rank" are rare in sound scripts. LAMMPS raises `Divide by 0` in an equal-style variable that way on all ranks, and Lockstep evaluates thermo columns at timesteps at which the script does not.
+So the ranks compare their messages, and an error that all have met is an ordinary one.
+
+## Files
+
+Each rank has its own folder. LAMMPS has every rank test that a file exists before rank 0 reads it, so `write_data` followed by `read_data` needs a common list of names.
+The ranks agree on one after each command, with one reduction if nothing has changed. Another rank's file opens but cannot be read, and a try stops the script and says so.
+
+Logs hold timings, so a replay writes a few bytes more or less. If the ranks kept the backlog of a large file, a replay would cut it at another place. The analysis carries it, and the ranks only count it, with a margin.
+
+## What stays a task
+
+A sweep stays one task for each replica and step, unless the run file sets `ranks`: a gang cannot have more replicas than cores without sharing them, and its slowest replica paces all.
+So do systems of under 1,000 atoms, inline runs, serial builds and runs of earlier releases. That path is about 60 lines around the shared `Stepper`, and `threads`.
+
+## Next steps
+
+- Time it on 32 cores and on separate machines: `python -m benchmarks.lammps.ideal_peer`. The non-blocking collectives have not been timed against blocking ones on a real network, and no run has had more than four ranks.
+- A step whose last timestep has no thermo line copies LAMMPS's memory and puts it back, to compute the columns. That costs one or two timesteps. So does a per-atom compute that the analysis names.
+- The rehearsal runs the whole system in one process, on every node that loads the program. It should run once and travel, as a translation does.
+- `msd` gathers all atoms on rank 0 around `delete_atoms`, `change_box` and the like, and in each step of a fix that adds atoms.
+- A gang cannot go on with another build of LAMMPS or another number of ranks. The block `whole state` has the restart file for an inexact way.
+- A segmentation fault still loses its step's files. `Rank.finish` from a signal handler, with the alarm, may do.
+- `suffix intel` is passed on, but no shared library with that package has been tried.
+- The translator is nearly as large as it was. Time each pair style without a kernel against the gang, send the slower ones there, and delete the hand-overs. Then drop `threads` and `tested.toml` for new runs.
