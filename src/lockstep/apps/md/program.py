@@ -282,7 +282,7 @@ def _identity(
         identity["potential files"] = " ".join(map(_digest, choice.files))
         identity |= note_folders() if settings.eam or settings.pair_style else {}
     identity |= stages.identity(schedule[settings.steps is not None :])
-    return identity | {"md format": _FORMAT}
+    return identity | {**choice.identity, "md format": _FORMAT}
 
 
 def _entry(key: str, value: Any) -> str:

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import itertools
+from collections.abc import Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,10 +24,10 @@ from lockstep.apps.md.forces.lennard_jones import LennardJones
 from lockstep.apps.md.forces.pair_style.commands import Commands, find_file
 from lockstep.apps.md.forces.pair_style.engine import PairStyle
 from lockstep.apps.md.forces.user import BUNDLED, UserPotential
-from lockstep.apps.md.forces.vectorised import Vectorised
+from lockstep.apps.md.forces.vectorised import stand_ins
 
 _CUTOFF_SIGMAS = 2.5
-_VECTORISED_TOLERANCE = 1e-10
+_BY_PAIRS = {"pair style's lists": "of pairs"}
 
 
 class Choice(NamedTuple):
@@ -36,6 +37,7 @@ class Choice(NamedTuple):
     claims: Claims
     corrected: tuple[str, ...] = ()
     """What `upgrade` has to say about it."""
+    identity: Mapping[str, str] = {}
 
 
 def choose(settings: keys.Settings, source: Source, units: str) -> Choice:
@@ -111,13 +113,17 @@ def _pair_style(settings: keys.Settings, source: Source, units: str) -> Choice:
     is_modified = "compute" in (settings.pair_modify or "").split()
     is_modified |= not {"hybrid/scaled", "shift", "threebody"}.isdisjoint(given.style)
     corrected = ("a factor or a keyword of the pair style could be ignored",) * is_modified
-    if settings.vectorised is not False and (faster := Vectorised(potential)).terms:
+    choice = Choice(potential, description, [*given.files.values()], claims, corrected)
+    # A snapshot's plan of domains suits one kind of lists, so a run keeps those that it began with.
+    by_pairs = _BY_PAIRS.items() <= (lockstep.earlier_identity() or _BY_PAIRS).items()
+    for names, faster in () if settings.vectorised is False else stand_ins.of(potential, by_pairs):
         with contextlib.suppress(ProgramError):  # An option that only LAMMPS's code has, perhaps.
-            split_check.check(faster, source.types, units, _VECTORISED_TOLERANCE)
-            description += f" ({', '.join(faster.terms)} vectorised)"
-            return Choice(faster, description, [*given.files.values()], claims, corrected)
+            split_check.check(potential, source.types, units, faster)
+            description += f" ({', '.join(names)} vectorised)"
+            identity = _BY_PAIRS if faster.is_pairwise else {}
+            return choice._replace(potential=faster, description=description, identity=identity)
     split_check.check(potential, source.types, units)
-    return Choice(potential, description, [*given.files.values()], claims, corrected)
+    return choice
 
 
 def _lennard_jones(settings: keys.Settings, source: Source, units: str) -> LennardJones:

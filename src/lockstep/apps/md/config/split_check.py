@@ -13,7 +13,7 @@ from lockstep import LockstepError, ProgramError
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels import noise
 from lockstep.apps.md.domains import charts
-from lockstep.apps.md.forces import Forces, ManyBody
+from lockstep.apps.md.forces import Forces, ManyBody, Potential
 from lockstep.apps.md.forces.atoms import Sample
 from lockstep.apps.md.timestep.layout import ANCHOR, ATOM, ENERGY, FORCE, ID, TYPE, VIRIAL
 from lockstep.apps.md.timestep.neighbour_lists import Lists
@@ -25,10 +25,15 @@ _SHAKE = 0.2  # In spacings.
 _SPARSE = ((0.7, _SHAKE), (0.85, 0.08), (0.95, 0.02), (0.995, 0.002))
 _WHOLE, _SPLIT = (1, 1, 1), (3, 2, 2)
 _TOLERANCE = 1e-6  # Some potentials compute in single precision.
+_STAND_IN_TOLERANCE = 1e-10
 
 
-def check(potential: ManyBody, types: int, units: str, tolerance: float = _TOLERANCE) -> None:
-    """The samples' atoms are as far apart as in a solid, and then near the cutoff."""
+def check(potential: ManyBody, types: int, units: str, stand_in: Potential | None = None) -> None:
+    """The samples' atoms are as far apart as in a solid, and then near the cutoff.
+
+    A `stand_in` is split in its place, and must agree far more closely.
+    """
+    tolerance = _STAND_IN_TOLERANCE if stand_in else _TOLERANCE
     usual = min(max(UNITS[units].spacing, potential.cutoff / 8), potential.cutoff)
     failures: list[str] = []
     sparse = [(share * potential.cutoff, shake) for share, shake in _SPARSE]
@@ -44,7 +49,7 @@ def check(potential: ManyBody, types: int, units: str, tolerance: float = _TOLER
         if not np.isfinite(whole.forces).all():
             failures.append("its forces are not finite")
             continue
-        split = _split(potential, sample, 1, _SPLIT)
+        split = _split(stand_in or potential, sample, 1, _SPLIT)
         force = np.abs(whole.forces).max()
         energy = max(abs(whole.energies.sum()), np.abs(whole.forces).sum() * spacing)
         compared: tuple[tuple[str, Any, Any, float], ...] = (
@@ -71,7 +76,7 @@ def _sample(spacing: float, shake: float, types: int) -> Sample:
     return Sample(positions[chosen], (kinds[chosen] * types).astype(np.int32) + 1, _SITES * spacing)
 
 
-def _split(potential: ManyBody, sample: Sample, cutoffs: int, shape: tuple[int, ...]) -> Forces:
+def _split(potential: Potential, sample: Sample, cutoffs: int, shape: tuple[int, ...]) -> Forces:
     """What a grid of domains would find, with ghosts as far as so many `cutoffs`."""
     atoms = np.zeros((len(sample.types), ATOM))
     atoms[:, :3] = atoms[:, ANCHOR:] = sample.positions

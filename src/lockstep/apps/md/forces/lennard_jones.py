@@ -1,4 +1,4 @@
-"""The Lennard-Jones potential, cut and not shifted, as LAMMPS's `lj/cut`."""
+"""The Lennard-Jones potential, cut as in LAMMPS's `lj/cut`."""
 
 import numpy as np
 
@@ -12,11 +12,15 @@ from lockstep.apps.md.timestep.layout import TYPE
 class LennardJones(pairwise.Pairwise):
     cost = Cost(4e-8, 3e-9)
 
-    def __init__(self, epsilon: Reals, sigma: Reals, cutoffs: Reals) -> None:
-        """Each argument has an entry for every pair of types."""
+    def __init__(
+        self, epsilon: Reals, sigma: Reals, cutoffs: Reals, *, shift: bool = False
+    ) -> None:
+        """Each array has an entry for every pair of types. `shift` makes energies end at zero."""
         self.cutoff = float(cutoffs.max())
         sixth = (sigma * sigma * sigma) ** 2
-        terms = [48 * epsilon * sixth * sixth, -24 * epsilon * sixth, cutoffs**2, 0 * cutoffs]
+        ratio = sixth / np.where(cutoffs > 0, cutoffs * cutoffs * cutoffs, np.inf) ** 2
+        offset = 4 * epsilon * ratio * (ratio - 1) * shift
+        terms = [48 * epsilon * sixth * sixth, -24 * epsilon * sixth, cutoffs**2, offset]
         table = np.stack(terms, axis=2)
         self._terms = np.ascontiguousarray(table[:1, :1] if (table == table[0, 0]).all() else table)
         super().__init__(float(epsilon.max()) or 1.0, float(sigma.max()) or 1.0)
@@ -43,18 +47,19 @@ def _forces(
 ) -> None:
     kinds, tally = len(terms), pairwise.is_tallying(out)
     repulsion, attraction = simd.doubles(terms[0, 0, 0]), simd.doubles(terms[0, 0, 1])
-    limit = simd.doubles(terms[0, 0, 2])
+    limit, offset = simd.doubles(terms[0, 0, 2]), simd.doubles(terms[0, 0, 3])
     for chunk in range(len(firsts)):
         i, at = unsigned(firsts[chunk]), chunk * WIDTH
         dx, dy, dz, r2, types = pairwise.reach(points, i, others, at)
         if kinds > 1:
             row = int(points[i, TYPE]) * kinds * 4
-            repulsion, attraction, limit, _ = simd.look_up_rows(terms, row, types * 4.0)
+            repulsion, attraction, limit, offset = simd.look_up_rows(terms, row, types * 4.0)
         per_r2 = simd.where_less(r2, limit, 1.0 / r2)
         per_r6 = per_r2 * per_r2 * per_r2
         work = simd.fma(repulsion, per_r6, attraction) * per_r6
         pairwise.add_forces(out, i, others, at, (dx, dy, dz), work * per_r2, force_rounder)
         if tally:
             energy = simd.fma(attraction, per_r6, work) * (1 / 12)
+            energy = energy - simd.where_less(r2, limit, offset)
             pairwise.add_tallies(out, i, others, at, energy, work, energy_rounder)
             pairwise.add_virials(out, i, others, at, (dx, dy, dz), work * per_r2, energy_rounder)

@@ -55,6 +55,11 @@ class Commands:
         after, parts = self.style[self.style.index(name) + 1 :], self.parts
         return [*itertools.takewhile(lambda word: word not in parts, after)]
 
+    def is_on(self, modifier: str) -> bool:
+        """Whether the last mention of one of `pair_modify`'s switches turns it on."""
+        words = [word for line in self._modify for word in line]
+        return dict(itertools.pairwise(words)).get(modifier) in ("yes", "on", "true", "1")
+
     @property
     def tells_types_by_number(self) -> bool:
         """Not if each line is for all types alike, or for types that it names."""

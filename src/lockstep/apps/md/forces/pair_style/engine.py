@@ -6,6 +6,7 @@ atoms and lists, so an answer does not depend on the calls before.
 
 import contextlib
 import dataclasses
+import functools
 import math
 import re
 from collections.abc import Callable, Container, Iterator, Mapping
@@ -52,6 +53,8 @@ class Part(NamedTuple):
     """A bit for each of LAMMPS's neighbour lists that it uses."""
     evaluate: Callable[[Reals], Forces]
     """What LAMMPS's code for it makes of some points that have nothing around them."""
+    mixed: Callable[[str | None], Reals]
+    """As `Shim.coefficients`."""
 
     @property
     def words(self) -> list[str]:
@@ -71,7 +74,7 @@ class PairStyle(ManyBody):
         if reason := styles.refusal(names):
             raise ProgramError(f'md cannot run this pair_style: {reason}; use app = "lammps"')
         self._room = Room(types) if "mliap" in names else None
-        self._names = names
+        self._names, self.is_shifted = names, commands.is_on("shift")
         self.cost, self._costs = self.costs({})
         reach = styles.reach(names, commands.files.values())
         try:
@@ -120,7 +123,9 @@ class PairStyle(ManyBody):
             return self.forces_on(Atoms.of(rows, len(rows), True, self.cutoff, box), ~lists)
 
         arguments = [[commands.arguments_of(name, a, b) for b in kinds] for a in kinds]
-        return Part(name, options, arguments, commands.files, self.cutoff, pairs, lists, evaluate)
+        mixed = functools.partial(self._shim.coefficients, types=self._types)
+        given = (name, options, arguments, commands.files)
+        return Part(*given, self.cutoff, pairs, lists, evaluate, mixed)
 
     def ghost_work_without(self, parts: Container[str]) -> float:
         others = [name for name in self._names if name not in parts]

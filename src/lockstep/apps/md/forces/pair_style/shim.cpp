@@ -217,6 +217,15 @@ extern "C" {
 
 double lockstep_cutoff(LAMMPS *lammps) { return lammps->force->pair->cutforce; }
 
+// The squared cutoff for each two types, or what the style keeps for them under a name.
+void lockstep_coefficients(LAMMPS *lammps, const char *name, double *out) {
+  int types = lammps->atom->ntypes, dimensions;
+  Pair *pair = lammps->force->pair;
+  auto table = name ? static_cast<double **>(pair->extract(name, dimensions)) : pair->cutsq;
+  for (int a = 1; a <= types; a++)
+    for (int b = 1; b <= types; b++) *out++ = table[std::min(a, b)][std::max(a, b)];
+}
+
 int lockstep_widest(LAMMPS *lammps) {
   int widest = std::max(lammps->force->pair->comm_forward, lammps->force->pair->comm_reverse);
   // A hybrid style misses the width of a part that learns it only from its file.

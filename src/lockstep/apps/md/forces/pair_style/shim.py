@@ -75,6 +75,12 @@ class Shim:
         pairs, lammps = np.ones((types, types), bool), self._lammps.lmp
         return self._native.lockstep_lists(lammps, name and name.encode(), pairs.ctypes), pairs
 
+    def coefficients(self, name: str | None, types: int) -> Reals:
+        """For each two types, once mixed. The style must have them. None is the squared cutoff."""
+        out = np.empty((types, types))
+        self._native.lockstep_coefficients(self._lammps.lmp, name and name.encode(), out.ctypes)
+        return out
+
     def ask(self, atoms: Atoms, answers: Sequence[Reals]) -> Question | None:
         """The first exchange that `answers` does not cover."""
         if not self._widest:

@@ -12,7 +12,7 @@ import numpy as np
 from lockstep import LockstepError
 from lockstep.apps.kernels.kernel import Indices, Reals
 from lockstep.apps.md.forces import Cost, Forces, ManyBody, Points, pairwise
-from lockstep.apps.md.forces.atoms import Atoms, Sample
+from lockstep.apps.md.forces.atoms import Atoms
 from lockstep.apps.md.forces.pair_style.engine import PairStyle, Part
 from lockstep.apps.md.forces.vectorised import clusters, lanes
 from lockstep.apps.md.forces.vectorised.adp import EXCESS, AngularDependent
@@ -23,9 +23,12 @@ from lockstep.apps.md.forces.vectorised.tersoff import Tersoff
 from lockstep.apps.md.forces.vectorised.zbl import Zbl
 from lockstep.apps.md.timestep.layout import ENERGY, FORCE, TALLY
 
-_EMBEDDING = ("adp", "eam", "eam/opt", "eam/alloy", "eam/alloy/opt", "eam/fs", "eam/fs/opt")
+EAM_STYLES = ("eam", "eam/opt", "eam/alloy", "eam/alloy/opt", "eam/fs", "eam/fs/opt")
+MISFITS = (lanes.Unsuited, LookupError, ValueError, LockstepError)
+"""LAMMPS has read the files, so any that cannot be read here is still its to run."""
+
 _STYLES: dict[str, Callable[[Part], lanes.Terms]] = {
-    **dict.fromkeys(_EMBEDDING, AngularDependent),
+    **dict.fromkeys(("adp", *EAM_STYLES), AngularDependent),
     "meam": Meam,
     "sw": StillingerWeber,
     "snap": Snap,
@@ -42,8 +45,7 @@ class Vectorised(ManyBody):
         self.terms: dict[str, lanes.Terms] = {}
         for name, kind in _STYLES.items():
             if (part := style.part(name)) and len(part.options) == _OPTIONS.get(name, 0):
-                # LAMMPS has read the files, so any that cannot be read here is still its to run.
-                with contextlib.suppress(lanes.Unsuited, LookupError, ValueError, LockstepError):
+                with contextlib.suppress(*MISFITS):
                     clusters.check(terms := kind(part), part)
                     self.terms[name] = terms
                     self._limits[name] = terms.cutoffs * terms.cutoffs * part.pairs
@@ -73,9 +75,6 @@ class Vectorised(ManyBody):
         names = [name for name in self.terms if name.startswith("eam")]
         out = self._own(points.rows, points.firsts, points.others, True, names)
         return (out[:, [EXCESS]] > 0).astype(float)
-
-    def whole(self, sample: Sample) -> Forces:
-        return self._style.whole(sample)
 
     def tally_stresses(self) -> None:
         super().tally_stresses()

@@ -23,19 +23,23 @@ _DENSITY, _PAIR, _DIPOLE, _QUADRUPOLE = range(0, 16, 4)
 _RISE, _PUSH, _U, _W, _KEPT = (lanes.KEPT + each for each in (0, 1, 2, 4, 6))
 
 
+def read(part: Part) -> tuple[eam_files.Tables, list[int], list[Reals]]:
+    """The style's tables, each type's place in them, and any angular functions."""
+    if part.name.removesuffix("/opt") == "eam":  # It has a file for each type.
+        own = [row[at] for at, row in enumerate(part.arguments)]
+        names = [(each or max(own))[0] for each in own]
+        files = [eam_files.read_file(part.files[name], name) for name in names]
+        return eam_files.combine(files), [*range(len(names))], []
+    with reading(part.files[part.words[0]], part.words[0]) as text:
+        tables, angular = eam_files.read_setfl(text, "/fs" in part.name, 2 * (part.name == "adp"))
+    chosen = [tables.elements.index(w) if w in tables.elements else 0 for w in part.labels]
+    return tables, chosen, angular
+
+
 class AngularDependent:
     def __init__(self, part: Part) -> None:
         is_angular = part.name == "adp"
-        angular: list[Reals] = []
-        if part.name.removesuffix("/opt") == "eam":  # It has a file for each type.
-            own = [row[at] for at, row in enumerate(part.arguments)]
-            names = [(each or max(own))[0] for each in own]
-            tables = eam_files.combine([eam_files.read_file(part.files[n], n) for n in names])
-            chosen = [*range(len(names))]
-        else:
-            with reading(part.files[part.words[0]], part.words[0]) as text:
-                tables, angular = eam_files.read_setfl(text, "/fs" in part.name, 2 * is_angular)
-            chosen = [tables.elements.index(w) if w in tables.elements else 0 for w in part.labels]
+        tables, chosen, angular = read(part)
         functions = (tables.density.swapaxes(0, 1), tables.pair, *angular)
         cubics = [splines.through(each[np.ix_(chosen, chosen)]) for each in functions]
         embedding = splines.through(tables.embedding[chosen][None]).copy()
