@@ -10,6 +10,8 @@ again, and as the changes since. A step that does not measure drops them. They a
 the snapshot's `starts`, and without those they are NaN.
 """
 
+import math
+from fractions import Fraction
 from typing import Any
 
 import numpy as np
@@ -172,7 +174,15 @@ def distances_of(squares: Array) -> Array:
 
 @lockstep.task
 def add_squares(squares: Array) -> Array:
-    return np.array([squares.sum(), len(squares)])
+    """Their exact sum, so that it does not matter who has which atom, and their number."""
+    if not np.isfinite(squares).all():
+        return np.array([float(squares.sum()), len(squares)], object)
+    total, rest = Fraction(), squares
+    while largest := np.abs(rest).max(initial=0):  # Each turn takes the bits that add up exactly.
+        rounder = math.ldexp(1.5, math.frexp(largest)[1] + len(rest).bit_length() + 1)
+        high = rest + rounder - rounder
+        total, rest = total + Fraction(high.sum()), rest - high
+    return np.array([total, len(squares)], object)
 
 
 @lockstep.task
