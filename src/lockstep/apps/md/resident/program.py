@@ -37,7 +37,7 @@ TIMES = "times"
 
 _SWITCH, _ENTRY = "LOCKSTEP_MD_RESIDENT", "md timestep"
 _SUMS = "exact sums"
-_SIDE_MIN = 2.2  # In cutoffs. A domain then overlaps only the nearest images of any other.
+_SIDE_MIN = 2.2  # In cutoffs: see `Job.within_limits`.
 
 
 def is_wanted() -> bool:
@@ -123,7 +123,7 @@ def _job(settings: Settings, system: System, potential: Potential, schedule: lis
     )
     system = dataclasses.replace(system, grid=lockstep.Grid(shape))
     integrator = Integrator(system, stage, settings.seed)
-    return Job(system, rounds, integrator, min(skin, 0.49 * min(system.lengths) - cutoff))
+    return Job(system, rounds, integrator, skin)
 
 
 @dataclasses.dataclass(frozen=True)

@@ -20,12 +20,13 @@ from lockstep.apps.md.resident.domain import Domain
 from lockstep.apps.md.resident.post import Post, await_recovery
 from lockstep.apps.md.resident.rounds import DENSITIES, FORCES, TALLIES, Rounds
 from lockstep.apps.md.resident.space import Space
+from lockstep.apps.md.resident.tuning import Record, Times
 from lockstep.apps.md.timestep.layout import ANCHOR, VELOCITY
 
 _HOLD, _EXPIRE, _BROKEN = range(3)  # Votes on the lists.
 _CAUTION = 0.98  # Of the skin. The rest is for what the next kick adds to a move.
 _SAMPLE = 4096
-_UNEVEN = 1.08
+_SKIN_MIN = 0.02  # In cutoffs.
 
 
 class Job(NamedTuple):
@@ -33,20 +34,21 @@ class Job(NamedTuple):
     rounds: Rounds
     integrator: Integrator
     skin: float
+    """To begin with."""
+
+    def within_limits(self, skin: float) -> float:
+        """Lists reach under half a box, so a domain overlaps only the nearest images of any."""
+        cutoff = self.system.cutoff
+        return min(max(skin, _SKIN_MIN * cutoff), cutoff, 0.49 * min(self.system.lengths) - cutoff)
 
 
-class Times(NamedTuple):
-    """Of one worker in one step."""
-
-    all_s: float = 0.0
-    for_crew_s: float = 0.0
-    for_post_s: float = 0.0
-    renewing_s: float = 0.0
-    renewals: int = 0
-
-    @property
-    def busy_s(self) -> float:
-        return self.all_s - self.for_crew_s - self.for_post_s
+class _Verdict(NamedTuple):
+    known: Division | None
+    has_new_crews: bool
+    costs_s: Reals | None
+    """If the box is to be cut again."""
+    skin: float | None
+    """If the division changes at all."""
 
 
 class Worker:
@@ -76,6 +78,7 @@ class Worker:
         self._seated = [[*range(len(ranks))] for ranks in crews]
         """The seats of each domain's workers."""
         self._layout: Layout | None = None
+        self._record = Record(np.zeros(len(crews)))
         self._totals: Reals = np.empty((0, 0))
         self._counting = np.empty(0, np.int32)
         self._vote, self._turn, self.times = _EXPIRE, 0, Times()
@@ -113,26 +116,42 @@ class Worker:
         return atoms, self._totals[rows]
 
     def _plan(self) -> None:
-        """Fits the division to the cores that each domain has now, and to the last step's costs."""
-        known = self._layout.division if self._layout and not self._seat else None
-        notes = self.domain.everyone((self._seat, self.times, known))
-        seated = [[seat for seat, _, _ in crew] for crew in notes]
-        costs = np.array([sum(times.busy_s for _, times, _ in crew) for crew in notes])
-        cores, known = np.array([*map(len, seated)]), notes[0][0][2]
-        is_new, self._seated = known is None or seated != self._seated, seated
-        if is_new:
+        """Fits the division to the cores that each domain has now, and to the measured costs.
+
+        The first worker of all decides, since rounding and sorting differ between processors.
+        """
+        notes, here = self.domain.everyone((self._seat, self.times)), self.domain.number
+        seated = [[seat for seat, _ in crew] for crew in notes]
+        cores, verdict = [*map(len, seated)], None
+        if not (self._seat or here):
+            verdict = self._judge(seated, [[times for _, times in crew] for crew in notes])
+        known, is_new, costs_s, skin = self.domain.everyone(verdict)[0][0]
+        self._seated = seated
+        if is_new:  # This worker may have sat out the last step.
             self._layout = known and self._lay_out(known)
-            self._lanes = [
-                self._lane(other) for other in range(len(notes)) if other != self.domain.number
-            ]
-        if is_new or (costs / cores).max() > _UNEVEN * costs.sum() / cores.sum():
-            boxes = self._cut(costs[self.domain.number], cores.tolist())
-            self._next, self._vote = self._lay_out(Division(boxes, self._job.skin)), _EXPIRE
+            self._lanes = [self._lane(other) for other in range(len(notes)) if other != here]
+        if skin is not None:
+            boxes = known.boxes if costs_s is None else self._cut(costs_s[here], cores)
+            self._next, self._vote = self._lay_out(Division(boxes, skin)), _EXPIRE
         if is_new:
             self._evaluate(tally=False)
 
+    def _judge(self, seated: list[list[int]], times: list[list[Times]]) -> _Verdict:
+        record, self._record = self._record.after(times), Record(np.zeros(len(times)))
+        if self._layout is None:
+            return _Verdict(None, True, record.costs_s, self._job.within_limits(self._job.skin))
+        known = self._layout.division
+        if seated != self._seated:
+            return _Verdict(known, True, record.costs_s, known.skin)
+        skin = self._job.within_limits(record.best_skin(known.skin, self._job.system.cutoff))
+        if record.is_uneven([*map(len, seated)]):
+            return _Verdict(known, False, record.costs_s, skin)
+        if skin != known.skin:
+            return _Verdict(known, False, None, skin)
+        self._record = record
+        return _Verdict(known, False, None, None)
+
     def _cut(self, cost_s: float, cores: list[int]) -> Reals:
-        """One worker decides, since sorting differs between processors."""
         sample, low, lengths = None, self.space.origin, self.space.lengths
         if not self._seat:
             atoms = self.domain.all_atoms()
