@@ -53,3 +53,5 @@ The rule now names no rack: an attempt begins only with the arbiter or a whole p
 The price is a wait when the arbiter and a holder of every piece go at once, as they can with only two racks. A second arbiter, the mate of the first, would end that. It was not built.
 
 `test_quorum_model.py` tries every set of voters. It found a gap in the older rule too: during a move, a whole pair of the old layout vouched although an attempt could have begun from the new one. Each layout must now be ruled out.
+
+On 12 hosts of real processes with etcd and steps of 3 s, the longest gap between results was 8.6 s when the leader's three hosts died, 8.4 s when they were cut off, and 7.3 s for a run on three nodes. Each is one run.
