@@ -1,7 +1,7 @@
 VENV ?= .venv
 BIN := $(VENV)/bin
-# Most tests start a cluster of a dozen processes, so each gets about three cores.
-JOBS ?= $(shell echo $$(( $$(nproc) / 3 + 2 )))
+# Most tests start a cluster of a dozen processes, so each gets about two cores.
+JOBS ?= $(shell echo $$(( $$(nproc) / 2 + 1 )))
 
 .PHONY: setup setup-dev etcd demo test lint pins
 

@@ -24,7 +24,7 @@ from tests.waiting import eventually
 
 pytestmark = [
     pytest.mark.skipif(len(usable_cpus()) < 2, reason="needs two cores"),
-    pytest.mark.xdist_group("real-cores"),
+    pytest.mark.real_cores,
 ]
 
 SINFO = 'echo "$SLURM_JOB_NODELIST" | tr , "\\n" | sed -E "s/n(.)/& 127.0.0.\\1/"'

@@ -85,7 +85,7 @@ def test_a_process_that_cannot_start_is_reported(tmp_path):
         assert "cannot start: 'paper' is no ledger" in eventually(failure)
 
 
-@pytest.mark.xdist_group("real-cores")
+@pytest.mark.real_cores
 @pytest.mark.skipif(len(usable_cpus()) < 2, reason="needs two cores")
 def test_nodes_get_cores_of_their_own(tmp_path):
     with LocalCluster(tmp_path, 2, 1) as cluster:

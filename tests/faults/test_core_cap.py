@@ -34,7 +34,7 @@ def test_threads_that_a_task_forces_are_caught(tmp_path):
         assert list(checkers.p4_core_cap(trial.history[:]))
 
 
-@pytest.mark.xdist_group("real-cores")
+@pytest.mark.real_cores
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="two nodes need two cores")
 def test_a_restarted_agent_waits_for_workers_that_live_on(tmp_path):
     os.environ["DOT_OUTLIVES_AGENT"] = str(flag := tmp_path / "outlive")

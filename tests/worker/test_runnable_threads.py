@@ -92,7 +92,7 @@ def after_a_wide_task(script):
     return subprocess.check_output(command, env=os.environ | spinning, text=True, timeout=120)
 
 
-@pytest.mark.xdist_group("real-cores")
+@pytest.mark.real_cores
 @pytest.mark.skipif(len(usable_cpus()) < 2, reason="two nodes need two cores")
 def test_a_task_never_finds_another_worker_awake_on_its_core(tmp_path, monkeypatch):
     monkeypatch.setenv("WORKERS", str(tmp_path))
