@@ -2,12 +2,14 @@
 
 import pytest
 
+from lockstep.node.core.scheduling.ready_queue import Rerun
 from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from tests.promises.checkers import resumptions
 from tests.simulation import faults, sickness
 from tests.simulation.program import Program
 from tests.simulation.stories import Story
+from tests.simulation.workers import Pool
 
 FOR_EVER_S = 1e6
 
@@ -71,7 +73,7 @@ def test_a_sick_node_costs_no_more_than_a_dead_one(ailment, why, steps_without_a
     assert story.record.totals.recoveries <= 1
 
 
-@pytest.mark.parametrize("seed", range(12))
+@pytest.mark.parametrize("seed", [*range(12), 8307])
 def test_the_promises_hold_beside_a_sick_node(seed):
     assert sickness.sicken(seed)[1] == []
 
@@ -152,8 +154,21 @@ def test_a_hung_task_ends_elsewhere_and_its_core_comes_back(tasks, partitions):
     assert not story.record.totals.recoveries
 
 
+def test_a_shipped_task_that_hangs_gives_up_its_node_s_only_core():
+    story = running(3, tasks=2, steps=30)
+    host, fates = story.add_node("machine-3", 1), ["hangs"]
+    host.ailment = lambda code: fates.pop() if fates else ""
+    story.finish()
+    assert host.interrupted
+
+
 @pytest.mark.parametrize("usual_s", [0.05, 0.5])
-def test_a_task_that_is_merely_long_ends_where_it_began(usual_s):
+def test_a_task_that_is_merely_long_ends_where_it_began(usual_s, monkeypatch):
+    def end_task(pool, row, real=Pool.end_task):
+        assert isinstance(pool._agent.node.table.rows[row].item, Rerun)
+        real(pool, row)
+
+    monkeypatch.setattr(Pool, "end_task", end_task)
     story = Story(3, steps=1).reach(0)
     long = Program(3, 8, lambda *at: 40 if at == (0, 4, 1) else usual_s, tasks=1)
     story.submit("long", long, "lend", nodes_min=3)
@@ -161,5 +176,4 @@ def test_a_task_that_is_merely_long_ends_where_it_began(usual_s):
     times = story.audit.published_at["long"]
     assert 35 < times[4] - times[3] < 46
     record = story.audit.records["long"]
-    assert not story.host(record.plan.layouts[0].owner(1)).interrupted
     assert not survey(story) and not record.totals.recoveries

@@ -370,11 +370,12 @@ class Run:
         record, task = self.record, seen.task()
         if task is None or (self._hardware.virtual and record.spec.sleeping):
             return
-        if task.is_moot or task.is_obsolete(record):
+        is_orphan = isinstance(task, Rerun) and not self.is_current(task)
+        if task.is_beaten or task.is_moot or is_orphan or task.is_obsolete(record):
             self._out.append(EndTask(record.id, seen.row.index))
             if not isinstance(task, Rerun):
                 self._tell_leader(Mishap(record.id, record.generation, seen.untold_s(), hangs=True))
-        elif self.attempt and isinstance(task, OwnTask) and self.is_current(task):
+        elif self.attempt and isinstance(task, OwnTask | StolenTask):
             self.attempt.overdue.on_overdue(task, seen.ran_s)
 
     def on_ended(self, item: Item | None) -> Item | None:

@@ -76,13 +76,13 @@ class LongTaskWatch:
         ]
 
     def overdue(self, table: CoreTable, speed: float) -> Iterator[Sighting]:
-        """As of the last look. A second run of a task is overdue once nobody waits for it."""
+        """As of the last look. A rerun has no usual time."""
         for seen in (each for each in self._seen.values() if not table.has_suspended(each.run)):
             item = seen.item
             if isinstance(item, OwnTask | StolenTask | WorkerLease):
                 if seen.ran_s * speed > item.lane.predictor.overdue_s(_kind(seen)):
                     yield seen
-            elif isinstance(item, Rerun) and item.is_moot and seen.age_s >= LONG_TASK_S:
+            elif isinstance(item, Rerun) and seen.age_s >= LONG_TASK_S:
                 yield seen
 
 

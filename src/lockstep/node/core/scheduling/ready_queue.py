@@ -41,6 +41,7 @@ class Item:
 
     __slots__ = (
         "crashes",
+        "is_beaten",
         "is_moot",
         "lane",
         "name",
@@ -62,6 +63,7 @@ class Item:
         self.ship_s = math.inf  # What running it on another node would cost.
         self.wide = False
         self.crashes = 0
+        self.is_beaten = False  # It still runs, and has ended elsewhere.
         self.is_moot = False  # It still runs, and nobody needs its outputs.
 
     def message(self) -> Work | Turn:

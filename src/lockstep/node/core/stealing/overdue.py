@@ -4,11 +4,14 @@ Only another run can tell a hung task from a long one, so none is ended before i
 there. See journal/hung-tasks.md.
 """
 
+import copy
 import functools
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from lockstep.node.core.scheduling.ready_queue import Item, OwnTask
+from msgspec import structs
+
+from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask
 from lockstep.node.core.scheduling.steps import Pipeline
 from lockstep.node.core.stealing.reruns import Reruns
 from lockstep.protocol.peer import Repeated
@@ -32,17 +35,22 @@ class Overdue:
         self._pipelines = pipelines
         self._races: dict[Item, _Race] = {}
 
-    def on_overdue(self, task: OwnTask, age_s: float) -> None:
+    def on_overdue(self, task: OwnTask | StolenTask, age_s: float) -> None:
         """Call it again and again. Only a node with nothing else to start takes the task."""
-        if task.wide or task.job.builtin:
+        if task.wide or (isinstance(task, OwnTask) and task.job.builtin):
             return
         race = self._races.setdefault(task, _Race())
-        if age_s < race.next_age_s or len(race.rivals) >= _RIVALS_MAX:
+        if age_s < race.next_age_s:
             return
+        if len(race.rivals) == _RIVALS_MAX:  # They may hang too.
+            self._reruns.cancel([oldest := min(race.rivals)])
+            race.rivals.remove(oldest)
         nodes = [*self._reruns.peers(), self._reruns.here]
         node, call = nodes[race.tries % len(nodes)], task.message()
         race.tries, race.next_age_s = race.tries + 1, age_s * _AFTER_START
-        task.inputs = call.inputs
+        if isinstance(task, OwnTask):
+            task.inputs = call.inputs
+        call = structs.replace(call, inputs=[*map(copy.copy, call.inputs)])  # They may be moved.
         answer = functools.partial(self._on_answer, task, age_s)
         number = self._reruns.ask(node, task, call, answer, age_s)
         if self._reruns.awaits(number):
@@ -52,11 +60,16 @@ class Overdue:
         if race := self._races.pop(task, None):
             self._reruns.cancel(sorted(race.rivals))
 
-    def _on_answer(self, task: OwnTask, age_s: float, answer: Repeated) -> None:
-        if answer.usage is None or len(answer.blobs) != task.job.outputs:
+    def _on_answer(self, task: Item, age_s: float, answer: Repeated) -> None:
+        if answer.usage is None:
             self._races[task].rivals.discard(answer.id)
             self._races[task].next_age_s = age_s * _AFTER_REFUSAL
-        else:
-            self.on_ended(task)
+            return
+        self.on_ended(task)
+        task.is_beaten, pipeline = True, self._pipelines[task.lane.side]
+        is_wanted = task.lane is pipeline.lane
+        if isinstance(task, OwnTask) and is_wanted and len(answer.blobs) == task.job.outputs:
             task.is_moot = True
-            self._pipelines[task.lane.side].finish(task, answer.blobs, answer.usage)
+            pipeline.finish(task, answer.blobs, answer.usage)
+        else:  # It is another node's, or an earlier attempt's. Only its core matters.
+            task.lane.predictor.learn(task.name, -1, answer.usage.cost_s, 0)

@@ -136,6 +136,7 @@ class Reruns:
 
     def _post(self, node: str, message: Repeat | Repeated) -> None:
         if node == self.here:
+            self._lanes[0].board.adopt(message.blobs)
             self.on_peer(node, message)
         else:
             self._send(node, message)
