@@ -38,9 +38,8 @@ def test_one_sick_node_changes_no_result(tmp_path, ailment):
 
 
 def test_the_output_names_the_steps_that_a_wrong_node_may_have_spoilt(tmp_path):
-    assert wrong_steps(tmp_path, "errs 3", 5)[0] == 3
-    wrong_steps(tmp_path, "errs 3", 8)  # A resume compares the nodes again.
+    assert wrong_steps(tmp_path, "errs 3", 8)[0] == 3
     [[doubt]] = json.loads((tmp_path / "out/steps-in-doubt.json").read_text()).values()
-    assert (doubt["nodes"], doubt["first"], doubt["last"]) == (["node-001"], 0, 4)
+    assert (doubt["nodes"], doubt["first"], doubt["last"]) == (["node-001"], 0, 6)
     done = lockstep(tmp_path, "verify", "out")
-    assert done.returncode == 1 and "in doubt: steps 0 to 4," in done.stdout
+    assert done.returncode == 1 and "in doubt: steps 0 to 6," in done.stdout

@@ -162,6 +162,17 @@ def test_a_shipped_task_that_hangs_gives_up_its_node_s_only_core():
     assert host.interrupted
 
 
+@pytest.mark.parametrize("nodes", [3, 5])
+def test_nodes_that_hand_over_before_they_stop_cost_no_recovery(nodes):
+    story = running(nodes, tasks=1, costs_s=(0.2, 0.1))
+    for host in story.hosts:
+        host.agent.node.is_leaving = True
+        story.run_until(lambda agent=host.agent: agent.node.may_leave(agent.now), limit_s=30)
+        story.begin(faults.kill_node, 1, host)
+        story.wait(4)
+    assert steps_in(story, 5) and not story.record.totals.recoveries and not survey(story)
+
+
 @pytest.mark.parametrize("usual_s", [0.05, 0.5])
 def test_a_task_that_is_merely_long_ends_where_it_began(usual_s, monkeypatch):
     def end_task(pool, row, real=Pool.end_task):

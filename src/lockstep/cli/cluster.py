@@ -244,7 +244,7 @@ def one_host(action: str, share: BinaryIO, state: Path | None, adopt: bool) -> N
     check         Fail, with the reason, unless they run.
     examine       Print what `lockstep doctor` finds here, as JSON.
     probe         Answer `cluster start`, whose question takes the place of SHARE.
-    stop          End them.
+    stop          End them, once the running runs have left its node.
     revoked       Print the revoked serials that its node knows of.
     erase         End them, and delete all that they stored.
     erase-ledger  On a control host, before `erase`: empty an existing etcd's namespace.
@@ -255,6 +255,8 @@ def one_host(action: str, share: BinaryIO, state: Path | None, adopt: bool) -> N
     own = read_share(share.read())
     if state and Role.CONTROLLER in own.credentials:
         attempts.keep_noting(state)
+    if action == "stop" and share.name != "<stdin>":  # `cluster stop` has put all runs to rest.
+        host.hand_over(own)
     if action == "examine":
         from lockstep.cluster.doctor import examine_share
 

@@ -17,7 +17,7 @@ from lockstep.net.credentials import Credential, Role
 from lockstep.net.frames import Codec
 from lockstep.net.link import Link
 from lockstep.net.tls import format_address
-from lockstep.node import cpus, probe
+from lockstep.node import cpus, leaving, probe
 from lockstep.node.boards import Boards
 from lockstep.node.children import Watchdog
 from lockstep.node.config import NodeConfig
@@ -93,6 +93,7 @@ class Agent:
             for host, port in config.controllers:
                 tasks.create_task(self._stay_connected(host, port))
             tasks.create_task(self._keep_house())
+            tasks.create_task(leaving.watch(config.data, self._node))
             async for now in service.ticks(TICK_S):
                 memory_bytes = self._boards.share_out(self._node.boards().values())
                 self._node.handle(events.Tick(memory_bytes, self._services_cpu_s()), now)

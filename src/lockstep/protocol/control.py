@@ -165,6 +165,7 @@ class Report(Message, frozen=True):
     disk_failing: bool = False  # It cannot keep a record, or list its copies.
     long_tasks: list[LongTask] = []  # One for each run that has any.
     clock: float = 1.0  # The work in one second of its CPU time, against a reference CPU.
+    is_leaving: bool = False  # It is to be stopped, once no run needs it.
 
 
 class Work(Struct, frozen=True, array_like=True):
@@ -330,6 +331,7 @@ class Grant(Command, frozen=True):
 
     nonce: int
     shares: list[Share]
+    may_leave: bool = False
 
 
 class Order(Command, frozen=True):

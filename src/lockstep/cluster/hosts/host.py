@@ -25,6 +25,7 @@ from lockstep.ledger.interface import Unavailable
 from lockstep.ledger.opening import open_ledger
 from lockstep.net.credentials import Credential, Role
 from lockstep.net.tls import format_address
+from lockstep.node import leaving
 
 _STORES = ("node", "etcd")
 _FORMER = "former-keys-"
@@ -89,6 +90,11 @@ def runs(share: Share) -> bool:
 
 def revoked(share: Share) -> frozenset[str]:
     return revocations.stored(folder_of(share) / "node") if _is_own(share) else frozenset()
+
+
+def hand_over(share: Share) -> None:
+    if Role.NODE in share.credentials and runs(share) and not daemon.trouble(folder_of(share)):
+        leaving.hand_over(folder_of(share) / "node")
 
 
 def stop(share: Share) -> None:

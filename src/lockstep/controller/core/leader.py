@@ -128,4 +128,6 @@ class Leader:
                 control.Share(run.record.id, (split.simulation, cores - split.simulation))
             )
         shares.sort(key=lambda share: self.registry.ranks.get(share.run, 0))  # The order of turns.
-        self.membership.tell(name, control.Grant(self.context.term.epoch, report.nonce, shares))
+        may_leave = report.is_leaving and not self.registry.is_moving_off(name)
+        grant = control.Grant(self.context.term.epoch, report.nonce, shares, may_leave)
+        self.membership.tell(name, grant)

@@ -40,6 +40,7 @@ from lockstep.protocol.uses import Amounts, Spent, Use
 from lockstep.protocol.work import Call, Called, Marked, Raised, Reply, Served, Turn, Turned
 
 TICK_S = 0.1
+_UNLED_S = 5.0  # Longer than a change of leader takes.
 
 
 class Node:
@@ -49,6 +50,8 @@ class Node:
         self.follower = Follower(opened.term, len(hardware.cpus), me.incarnation)
         self.speedometer = Speedometer()
         self.runs: dict[str, Run] = {}
+        self.is_leaving = False  # It is to be stopped, once no run needs it.
+        self._needed_until = 0.0
         self._measured = events.Tick()
         self._hardware = hardware
         self._disk = opened.disk
@@ -166,6 +169,10 @@ class Node:
         live = ((run.record, run.board) for run in self._live)
         return {(record.id, record.generation): board for record, board in live if board}
 
+    def may_leave(self, now: float) -> bool:
+        """Without a leader's grants, there is nobody to take its work."""
+        return now >= self._needed_until
+
     def validate(self) -> None:
         self.table.validate()
         assert {*self._live} == {run for run in self.runs.values() if run.active}
@@ -219,6 +226,7 @@ class Node:
         elif isinstance(message, control.Grant):
             if self.follower.accepts(controller, message, now):
                 self.table.grant(message.shares)
+                self._needed_until = 0.0 if message.may_leave else now + _UNLED_S
                 self._turns.on_grant(now + self._hardware.unix_offset_s)
         elif self.follower.obeys(controller, message):
             self._obey(message, now)
@@ -404,7 +412,9 @@ class Node:
         failing = self._retries.failing or self._disk_watch.hung
         state = (self._disk, self._measured.memory_bytes, refused, failing)
         long_tasks = self._long_tasks.look(self.table, now)
-        self._tell_leader(control.Report(nonce, speed, meters, *state, long_tasks, clock))
+        self._tell_leader(
+            control.Report(nonce, speed, meters, *state, long_tasks, clock, self.is_leaving)
+        )
         self._probe_speed()
         for seen in self._long_tasks.overdue(self.table, speed):
             self.runs[seen.run].on_overdue(seen)

@@ -68,6 +68,8 @@ class Membership:
         self.up: dict[str, NodeState] = {}  # The nodes that runs may use, in order of name.
         self.draining: frozenset[str] = frozenset()
         self.given_up: frozenset[str] = frozenset()  # Those of `draining` that are gone for good.
+        self.leaving: frozenset[str] = frozenset()  # They are about to stop, and can be spared.
+        self.unwilling: frozenset[str] = frozenset()  # Those that are draining or leaving.
         self.health = Health()
         # Those of `up` that are on probation. They serve what they hold, and get nothing more.
         self.aside: dict[str, Case] = {}
@@ -126,7 +128,7 @@ class Membership:
     def stores(self) -> dict[str, Member]:
         """The nodes that may be given copies. Draining ones serve only as a last resort."""
         members = {name: node.member for name, node in self.up.items() if name not in self.aside}
-        willing = {name: each for name, each in members.items() if name not in self.draining}
+        willing = {name: each for name, each in members.items() if name not in self.unwilling}
         return willing if machines(willing.values()) > 1 else members
 
     def racks(self) -> Racks:
@@ -140,7 +142,7 @@ class Membership:
     def workers(self) -> dict[str, NodeState]:
         """The nodes that may be given partitions. Draining ones serve only as a last resort."""
         usable = {n: node for n, node in self.up.items() if node.cores and n not in self.aside}
-        return {name: node for name, node in usable.items() if name not in self.draining} or usable
+        return {name: node for name, node in usable.items() if name not in self.unwilling} or usable
 
     def barred(self, run: str, memory_bytes: int = 0) -> dict[str, Case]:
         """The nodes that get none of a run's tasks. It keeps the memory that it needs."""
@@ -195,7 +197,7 @@ class Membership:
             return False
         if not (self.nodes or self.warming_up(now)):
             self._first_hello_at = now
-        if old is not None and not old.is_excused:
+        if old is not None and not (old.is_excused or old.report.is_leaving):
             self.charge(name, _RESTARTED)
         report = Report(0, 1.0, [], Disk(hello.disk_bytes))
         self.nodes[name] = NodeState(hello, link, now, report, greeted_at=now, usable_at=now)
@@ -245,6 +247,8 @@ class Membership:
             node.late_s += (late_s - node.late_s) / 8
         node.reported_at = now
         self.heard(node, now)
+        if report.is_leaving != old.is_leaving:
+            self._changed(f"{node.member.name} {'is leaving' if report.is_leaving else 'stays'}")
         if report.disk_failing != old.disk_failing:
             if old.disk_failing:
                 self.charge(node.member.name, _DISK_FAILED)
@@ -253,6 +257,7 @@ class Membership:
 
     def drain(self, names: Iterable[str], given_up: Iterable[str] = ()) -> None:
         self.draining, self.given_up, self._stale = frozenset(names), frozenset(given_up), True
+        self.unwilling = self.draining | self.leaving
 
     def blame_link(self, accuser: str, accused: str, now: float) -> None:
         """Sets aside one end of a link between two nodes that reach the leader.
@@ -368,6 +373,12 @@ class Membership:
         """The worst of those on probation, as far as they can be spared. The rest are pardoned."""
         before, self.aside = self.aside, {}
         rest = {name: node for name, node in self.up.items() if name not in self.draining}
+        staying = {name: node for name, node in rest.items() if not node.report.is_leaving}
+        rest = staying if self._suffice([*staying.values()]) else rest
+        self.leaving = frozenset(n for n, node in self.up.items() if node.report.is_leaving) - {
+            *rest
+        }
+        self.unwilling = self.draining | self.leaving
         for case in (each for each in self.health.on_probation() if each.node in self.up):
             others = [node for name, node in rest.items() if name != case.node]
             if len(self.aside) < len(self.up) // _ASIDE_SHARE and self._suffice(others):

@@ -92,7 +92,7 @@ class Planner:
         """Whether one is away or draining, or both are in one rack."""
         keepers, membership = record.keepers, self._membership
         fit = len(keepers) == 2 and membership.racks().may_pair(*keepers)
-        return not (fit and membership.draining.isdisjoint(keepers))
+        return not (fit and membership.unwilling.isdisjoint(keepers))
 
     def must_replace_holders(self, record: RunRecord) -> bool:
         """For a stopped run: whether another layout would better outlast the loss of a rack."""

@@ -100,6 +100,14 @@ class RunRegistry:
             )
         )
 
+    def is_moving_off(self, node: str) -> bool:
+        """Whether to stop a leaving node now would cost a recovery that it soon will not."""
+        self._membership.settle()
+        records = (run.record for run in self.open.values() if run.record.phase is Phase.RUNNING)
+        return node in self._membership.leaving and any(
+            node in each.plan.holders or node in each.writes_to for each in records
+        )
+
     def touch(self, run: Coordinator) -> None:
         self._touched[run.record.id] = run
 

@@ -15,7 +15,7 @@ from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask
 from lockstep.node.core.stealing.reruns import Reruns, digest_of
 from lockstep.node.core.stealing.sampling import Sample, Sampling
 from lockstep.protocol.control import Disagreement
-from lockstep.protocol.graph import Side
+from lockstep.protocol.graph import START, Side
 from lockstep.protocol.peer import Repeated
 from lockstep.protocol.work import Call, Called
 
@@ -109,7 +109,7 @@ class Comparisons:
         own = {self._reruns.here: digest_of(reply.outputs)}
         about = (task, name, call, sample, cost_s, self._hold(side, task.step))
         trial = self._trials[side, name] = _Trial(*about, peers[first:] + peers[:first], own)
-        sample.cost_s += cost_s
+        sample.cost_s += cost_s * (task.step != START)  # No later sample has those tasks.
         self._count(trial)
 
     def _is_possible(self) -> bool:

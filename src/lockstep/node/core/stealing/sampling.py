@@ -1,7 +1,8 @@
 """Chooses the tasks on which a node is compared with others. See journal/comparing-nodes.md.
 
 A sample is one task of each name. The first is taken when the node joins the run. The later ones
-fall on steps that are multiples of a power of two, so that all nodes lose their time together.
+fall on steps that are multiples of a power of two, so that all nodes lose their time together,
+and on the run's last step.
 """
 
 import math
@@ -14,6 +15,7 @@ from lockstep.protocol.peer import Signature
 from lockstep.protocol.record import RunRecord
 
 _SHARE = 0.004  # Of the wall time, for each of the two programs, if all cores wait for a sample.
+_SLIGHT_S = 0.1  # Any run can afford a last sample of this length.
 _NAMES_MAX = 32  # In one sample. Names that hold a step's number never repeat.
 
 
@@ -22,6 +24,7 @@ class Sample:
     step: int
     began_at: float
     vouches_before: int  # No task of an earlier step than this ran after it began.
+    joined_at: float
     number: int = 0
     cost_s: float = 0.0
     is_whole: bool = True  # Each of its comparisons had an outcome.
@@ -61,9 +64,8 @@ class Sampling:
         """The node is to work for a step. Returns the sample to which that belongs."""
         last = self.samples.get(side)
         if last is None or _is_due(last, step, record, now):
-            self.samples[side] = Sample(
-                step, now, record.published + 1, last.number + 1 if last else 0
-            )
+            series = (last.joined_at, last.number + 1) if last else (now, 0)
+            self.samples[side] = Sample(step, now, record.published + 1, *series)
         return self.samples[side]
 
     def wants(self, sample: Sample, name: str) -> bool:
@@ -99,6 +101,8 @@ class Sampling:
 def _is_due(last: Sample, step: int, record: RunRecord, now: float) -> bool:
     if step <= last.step or record.published < max(last.step, 0):
         return False
+    if step == record.last_step:
+        return last.cost_s <= max(_SLIGHT_S, _SHARE * (now - last.joined_at))
     step_s = max(now - last.began_at, 1e-6) / (step - last.step)
     period = 1 << math.ceil(math.log2(max(1.0, last.cost_s / (_SHARE * step_s))))
     return step - last.step >= period and not step % period
