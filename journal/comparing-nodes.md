@@ -1,0 +1,24 @@
+# Comparing nodes on a run's own tasks
+
+One node with a wrong cube root spoilt 30 of 30 results, and `verify` passed. A fixed self-test would miss whatever it does not call, so nodes repeat each other's real tasks.
+
+| Question | Choice | Why not otherwise |
+|---|---|---|
+| What waits for a comparison? | Only the storing of its step | A check in the background ends after a short run has published everything. To hold the task's outputs puts a round trip on the critical path. |
+| When are samples taken? | On all nodes in the same steps, for 0.4% of the wall time for each program | With halos, one delayed core delays all. A budget in core-seconds would have some node of 512 sampling in every round. |
+| Who is wrong? | Whoever a majority of up to five outvotes 16 times, if nobody else ever is | With one vote of three, a coin toss convicts somebody three times in four, and two nodes with the same bad library convict a sound one. |
+| Which steps are in doubt? | From the record's `compared` on | A node's own memory of its last good sample is lost when it restarts. |
+
+In the simulation, comparisons add between 0.1 and 1% to the work of 300 steps with one task for each node and program, which is the worst shape.
+
+## Wrong guesses
+
+- **A rerun can wait in its program's queue.** With a light analysis that queue has no core for a whole step, and first results came 10 s late. Reruns now pass for brief.
+- **A node has had a part in a step once it runs a task.** The owner takes a held task back, so a newcomer that was caught in time still put a step in doubt.
+- **Periodic samples are enough.** A node of an `md` run of 19 s went wrong after step 3, and no sample fell due. The last step is now compared too, if that costs under 0.1 s or 0.4% of the run.
+
+## Leads
+
+- Gangs, wide tasks and runs on one machine are not compared. A gang's replay on other nodes would do it.
+- A fault of one core in 32, or a rare one, needs 16 unlucky samples. A rerun on the same row would find it sooner.
+- The run goes on from spoilt state. It could go back to the last kept snapshot before the doubt.

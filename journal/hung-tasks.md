@@ -1,0 +1,10 @@
+# Overdue tasks run twice
+
+One blocked read stopped a run for good. No timeout can tell a hung task from a long one, but a second run can: tasks are pure.
+
+- **Killing the worker and retrying** needs no change of the board, but kills long tasks, and waits for ever on a process in uninterruptible sleep. So `Board.relieve` hands a running short task to the agent, and its worker replies like any other.
+- **The loser** is killed only if it is still overdue by the winner's time. A long task that loses to a faster node just ends.
+- **A second run gets only an idle core.** A real hang soon idles the others. At first it could also queue, and then started when a peer's own long task ended, only to be killed. A peer now also refuses if its own tasks of that name took as long.
+- **A hung task that nobody needs still holds a core.** Seed 8307 of `--sick` hung the only core of a node just before a recovery. Shipped tasks and those of earlier attempts are now raced too, for the proof alone.
+
+One hang among 95 ms tasks delays a result by 4.3 s. Unfoldings, wide tasks and the runtime's own tasks are not raced.

@@ -1,0 +1,38 @@
+# One measure of a node's health
+
+## The problem
+
+With one of eight nodes off, a run keeps 88% of its speed. In 0.7.0 a sick node cost far more: 21% with one slow disk, 58% with a flapping node, and the whole run with a hung task or dying workers.
+
+## The choice
+
+A node's debt is the time that it has cost. It pays back its share of the cluster's time, and is set aside once the debt reaches the price of a recovery. That is the ski-rental rule, so a harmless fault never costs a node.
+
+A node on probation stays `up`. To treat it as dead would have needed a pardon wherever a run waits for a copy. It also stays in its crews, without partitions or copies. That keeps P5 for every heal and not just the first,
+since shipped tasks reach it at once, and it lets even a first cut earn a probation. Without that, a flapping node costs two rollbacks, which we put at 79%. No rank can be shipped, so a gang waits 12 s at most.
+
+Real processes, 8 nodes of 2 cores with sleeping tasks, one run each, as a share of the same run's calm speed:
+
+| Fault | 0.7.0 | Now | Rollbacks |
+|---|---|---|---|
+| A worker killed every 0.5 s | failed | 87% | 0 |
+| One task hangs | 0% | 93% | 0 |
+| One disk 100 times slower, from 15 s on | 21% | 93% | 1 |
+| Cut off for 4 s in every 14 | 58% | 85% | 1 |
+| Six `host stop` in a row, on 6 nodes | 59% | 89% | 0 |
+
+`md` on 4 nodes gave the calm run's bytes with one node hanging, flapping, killing its workers or wrong from the start, after one rollback each. Its speed was not measured.
+
+## What failed
+
+- **Only counting a task's four deaths.** It needs no constant, and we expected it to scale by itself. It gave 71%: 8 s at half speed, and then a rollback. The second try on a peer, with a debt for each death, gave 87%. The two were not measured apart.
+- **A first term of 12 s for hangs.** The node came back knowing no task's usual time, and hung for a minute: 3 steps where a dead node allows 16.
+- **A term of 2 min for a slow disk.** Each new try costs 15 s.
+- **A disk's throughput** was not tried as the sign. A program of tiny steps would have had sound disks set aside. Partners write the same copies, so their busy times compare.
+
+## Leads
+
+- Two slow disks that are partners accuse nobody.
+- A slow disk is noticed only once the run has used up its lead over the saving.
+- `host stop` on three machines costs a recovery when the host returns, since it was the run's reserve voter.
+- A rack that flaps is set aside node by node. A gang still rolls back twice for a node that flaps more slowly than every 12 s.
