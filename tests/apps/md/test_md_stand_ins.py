@@ -76,9 +76,9 @@ def test_a_run_keeps_the_lists_that_its_plan_was_made_for(tmp_path, monkeypatch)
 
 
 def test_tables_that_err_only_at_short_distances_are_not_used(monkeypatch):
-    def bent(values, through=splines.through):
+    def bent(values, slopes=splines._slopes):
         is_near = np.arange(values.shape[-1]) < 60 * (values.shape[0] > 1)
-        return through(values * (1 + 1e-6 * is_near))
+        return slopes(values * (1 + 1e-6 * is_near))
 
-    monkeypatch.setattr(splines, "through", bent)
+    monkeypatch.setattr(splines, "_slopes", bent)
     assert chosen("eam/alloy", ["* * CuNi.eam.alloy Cu Ni"]) is PairStyle

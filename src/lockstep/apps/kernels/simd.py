@@ -16,6 +16,7 @@ from llvmlite import ir  # type: ignore[import-untyped, unused-ignore]
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
+from numba.np.arrayobj import populate_array
 
 from lockstep.apps.kernels.kernel import inlined, signed
 
@@ -23,7 +24,7 @@ DOUBLES, FLOATS = 8, 16
 
 _INT8, _INT32, _INT64 = map(ir.IntType, (8, 32, 64))
 _INTEGERS, _LONGS = ir.VectorType(_INT32, DOUBLES), ir.VectorType(_INT64, DOUBLES)
-_MANTISSA_BITS = 52
+_LINE_BYTES, _MANTISSA_BITS = 64, 52
 _BIASED = 2.0**_MANTISSA_BITS + 1023  # A sum with it has a biased exponent in its lowest bits.
 _ROW = ir.VectorType(ir.DoubleType(), 4)
 _EVENS = (0, 8, 2, 10, 4, 12, 6, 14)
@@ -274,6 +275,12 @@ def look_up_rows(builder: Any, array: Any, first: Any, places: Any) -> Any:
     return _columns(builder, [builder.gep(start, [place]) for place in each])
 
 
+@_four_columns
+def load_at_places(builder: Any, array: Any, places: Any, at: Any) -> Any:
+    """`array.flat[places[at : at + 8] + n]` for n from 0 to 3."""
+    return _columns(builder, [builder.gep(array, [each]) for each in _listed(builder, places, at)])
+
+
 @_storing
 def add_to_rows(
     builder: Any, array: Any, first: Any, width: Any, indices: Any, at: Any, centre: Any, sign: Any,
@@ -337,3 +344,19 @@ def append_bits(builder: Any, array: Any, count: Any, bits: Any, first: Any) -> 
     places = builder.load(builder.gep(table, [byte]), align=1)
     _store_from(builder, array, count, first, builder.zext(places, _INTEGERS))
     return builder.add(count, builder.ctpop(byte))
+
+
+@intrinsic(prefer_literal=True)  # type: ignore[untyped-decorator]
+def on_stack(_: Any, count: Any, dtype: Any) -> Any:
+    """An unfilled, aligned array of a constant length, which lasts until its function returns."""
+    kind = types.Array(dtype.dtype, 1, "C")
+
+    def lower(context: Any, builder: Any, *_: Any) -> Any:
+        item, array = context.get_data_type(kind.dtype), context.make_array(kind)(context, builder)
+        with builder.goto_entry_block():
+            data = builder.alloca(item, count.literal_value)
+        data.align, size = _LINE_BYTES, _INT64(context.get_abi_sizeof(item))
+        populate_array(array, data, [_INT64(count.literal_value)], [size], size, None)
+        return array._getvalue()
+
+    return kind(count, dtype), lower

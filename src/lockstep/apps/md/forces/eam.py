@@ -9,20 +9,37 @@ from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import (
     In2,
     In4,
+    Indices,
     IndicesIn,
     Kernel,
     Out2,
     Reals,
+    inlined,
     load_all,
+    signed,
     unsigned,
 )
 from lockstep.apps.md.forces import Cost, Points, pairwise, splines
 from lockstep.apps.md.forces.eam_files import Tables
-from lockstep.apps.md.forces.pairwise import WIDTH
+from lockstep.apps.md.forces.pairwise import (
+    BATCH,
+    FOURTH,
+    NEAR_ROOM,
+    PAIR_ENERGY,
+    PUSH,
+    ROOM,
+    SQUARE,
+    WIDTH,
+    get,
+    put,
+)
 from lockstep.apps.md.timestep.layout import ENERGY, POINT, TYPE
 
-# Each interval of a pair of types holds three cubics side by side, to share cache lines.
-_FELT, _GIVEN, _PAIR = 0, 4, 8
+# A chunk's places in the tables: of the density that its first point feels, of the one that it
+# gives, and of the pair energy.
+_FELT, _GIVEN, _PAIR, _PLACES = (n * BATCH * WIDTH for n in range(4))
+_INTO = pairwise.SPARE  # How far its pairs are into their intervals.
+_DISTANCE = PUSH  # Until that is known.
 
 
 class EmbeddedAtom(pairwise.Pairwise):
@@ -34,9 +51,12 @@ class EmbeddedAtom(pairwise.Pairwise):
     def __init__(self, tables: Tables, elements: Sequence[int]) -> None:
         """`elements` gives each type's place in the tables."""
         self.cutoff, self._tables = tables.cutoff, tables
-        both = np.ix_(elements, elements)
-        density, pair = splines.through(tables.density[both]), splines.through(tables.pair[both])
-        self._pairs = np.concatenate([density.swapaxes(0, 1), density, pair], axis=-1).copy()
+        kinds = elements if len({*elements}) > 1 else elements[:1]
+        both = np.ix_(kinds, kinds)
+        felt = tables.density[both].swapaxes(0, 1)
+        felt = felt[:1] if (felt == felt[0]).all() else felt
+        self._pairs = splines.knots(np.concatenate([tables.pair[both], felt])).copy()
+        """The pair energies, and then the densities that each type feels, or that all do."""
         self._embedding = splines.through(tables.embedding[list(elements)][None]).copy()
         self._grid = (1 / tables.dr, tables.cutoff * tables.cutoff)
         super().__init__(1.0, 1.0)
@@ -72,32 +92,65 @@ class EmbeddedAtom(pairwise.Pairwise):
         return out
 
 
+@inlined
+def _locate(
+    points: Reals,
+    firsts: Indices,
+    others: Indices,
+    chunks: Indices,
+    knots: Reals,
+    per_dr: float,
+    kept: Reals,
+    places: Indices,
+) -> None:
+    _, kinds, samples, _ = knots.shape
+    table, row = 2.0 * samples, 2.0 * samples * kinds
+    per_feeler = row * (len(knots) > kinds + 1)
+    for n in range(len(chunks)):
+        chunk, at = signed(chunks[n]), n * WIDTH
+        r = simd.sqrt(get(kept, chunk, SQUARE))
+        number, t = splines.interval(r * per_dr, samples - 1)
+        put(kept, chunk, _DISTANCE, r)
+        put(kept, chunk, _INTO, t)
+        pair = number + number
+        felt = pair + row * kinds
+        if kinds > 1:
+            kind = points[unsigned(firsts[unsigned(chunk)]), TYPE]
+            types = simd.load_rows(points, others, chunk * WIDTH)[TYPE]
+            simd.store_whole(places, _GIVEN + at, simd.fma(types, per_feeler, felt + kind * table))
+            felt = simd.fma(types, table, felt + kind * per_feeler)
+            pair = simd.fma(simd.minimum(types, kind), row, pair)  # Half as much to be cached.
+            pair = simd.fma(simd.maximum(types, kind), table, pair)
+        simd.store_whole(places, _FELT + at, felt)
+        simd.store_whole(places, _PAIR + at, pair)
+
+
 @Kernel
 def _densities(
     points: In2,
     firsts: IndicesIn,
     others: IndicesIn,
-    cubics: In4,
+    knots: In4,
     per_dr: float,
     limit: float,
     rounder: float,
     out: Out2,
 ) -> None:
-    for chunk in range(len(firsts)):
-        i, at = unsigned(firsts[chunk]), chunk * WIDTH
-        _, _, _, r2, types = pairwise.reach(points, i, others, at)
-        if not simd.less_bits(r2, limit):
-            continue
-        rows, t = splines.locate(cubics, simd.sqrt(r2) * per_dr, points[i, TYPE], types)
-        felt = simd.where_less(
-            r2, limit, splines.value(cubics, _FELT, rows, t)[0] + rounder - rounder
-        )
-        given = felt
-        if len(cubics) > 1:
-            given = splines.value(cubics, _GIVEN, rows, t)[0] + rounder - rounder
-            given = simd.where_less(r2, limit, given)
-        simd.add_at(out, others, at, given)
-        out[i, 0] += simd.total(felt)
+    kept, near = simd.on_stack(ROOM, np.float64), simd.on_stack(NEAR_ROOM, np.int32)
+    places, is_alloy = simd.on_stack(_PLACES, np.int32), knots.shape[1] > 1
+    for begin in range(0, len(firsts), BATCH):
+        chunks = near[: pairwise.gather(points, firsts, others, begin, limit, kept, near)]
+        _locate(points, firsts, others, chunks, knots, per_dr, kept, places)
+        for n in range(len(chunks)):
+            chunk, at = signed(chunks[n]), n * WIDTH
+            r2, t = get(kept, chunk, SQUARE), get(kept, chunk, _INTO)
+            felt = splines.between(knots, places, _FELT + at, t)[0]
+            given = felt = simd.where_less(r2, limit, felt + rounder - rounder)
+            if is_alloy:
+                given = splines.between(knots, places, _GIVEN + at, t)[0]
+                given = simd.where_less(r2, limit, given + rounder - rounder)
+            simd.add_at(out, others, chunk * WIDTH, given)
+            out[unsigned(firsts[unsigned(chunk)]), 0] += simd.total(felt)
 
 
 @Kernel
@@ -124,30 +177,29 @@ def _forces(
     sloped: In2,
     firsts: IndicesIn,
     others: IndicesIn,
-    cubics: In4,
+    knots: In4,
     per_dr: float,
     limit: float,
     force_rounder: float,
     energy_rounder: float,
     out: Out2,
 ) -> None:
-    tally = pairwise.is_tallying(out)
-    for chunk in range(len(firsts)):
-        i, at = unsigned(firsts[chunk]), chunk * WIDTH
-        dx, dy, dz, r2, slopes = pairwise.reach(sloped, i, others, at)
-        if not simd.less_bits(r2, limit):
-            continue
-        types = simd.load_rows(points, others, at)[TYPE] if len(cubics) > 1 else slopes
-        r = simd.sqrt(r2)
-        rows, t = splines.locate(cubics, r * per_dr, points[i, TYPE], types)
-        felt = splines.value(cubics, _FELT, rows, t)[1]
-        given = splines.value(cubics, _GIVEN, rows, t)[1] if len(cubics) > 1 else felt
-        product, rise = splines.value(cubics, _PAIR, rows, t)
-        per_r = simd.where_less(r2, limit, 1.0 / r)
-        # Not fused, so that it is the same from either end.
-        rise = simd.fma(rise, per_r, felt * sloped[i, POINT - 1] + given * slopes)
-        push = (product * per_r * per_r - rise * per_dr) * per_r
-        pairwise.add_forces(out, i, others, at, (dx, dy, dz), push, force_rounder)
-        if tally:
-            pairwise.add_tallies(out, i, others, at, product * per_r, push * r2, energy_rounder)
-            pairwise.add_virials(out, i, others, at, (dx, dy, dz), push, energy_rounder)
+    kept, near = simd.on_stack(ROOM, np.float64), simd.on_stack(NEAR_ROOM, np.int32)
+    places, is_alloy = simd.on_stack(_PLACES, np.int32), knots.shape[1] > 1
+    for begin in range(0, len(firsts), BATCH):
+        chunks = near[: pairwise.gather(sloped, firsts, others, begin, limit, kept, near)]
+        _locate(points, firsts, others, chunks, knots, per_dr, kept, places)
+        for n in range(len(chunks)):
+            chunk, at = signed(chunks[n]), n * WIDTH
+            r2, t = get(kept, chunk, SQUARE), get(kept, chunk, _INTO)
+            given = felt = splines.between(knots, places, _FELT + at, t)[1]
+            if is_alloy:
+                given = splines.between(knots, places, _GIVEN + at, t)[1]
+            product, rise = splines.between(knots, places, _PAIR + at, t)
+            per_r = simd.where_less(r2, limit, 1.0 / get(kept, chunk, _DISTANCE))
+            slope = sloped[unsigned(firsts[unsigned(chunk)]), POINT - 1]
+            # Not fused, so that it is the same from either end.
+            rise = simd.fma(rise, per_r, felt * slope + given * get(kept, chunk, FOURTH))
+            put(kept, chunk, PUSH, (product * per_r * per_r - rise * per_dr) * per_r)
+            put(kept, chunk, PAIR_ENERGY, product * per_r)
+        pairwise.add_forces(out, firsts, others, chunks, kept, (force_rounder, energy_rounder))

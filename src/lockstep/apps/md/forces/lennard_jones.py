@@ -3,9 +3,19 @@
 import numpy as np
 
 from lockstep.apps.kernels import simd
-from lockstep.apps.kernels.kernel import In2, In3, IndicesIn, Kernel, Out2, Reals, unsigned
+from lockstep.apps.kernels.kernel import In2, In3, IndicesIn, Kernel, Out2, Reals, signed, unsigned
 from lockstep.apps.md.forces import Cost, Points, pairwise
-from lockstep.apps.md.forces.pairwise import WIDTH
+from lockstep.apps.md.forces.pairwise import (
+    BATCH,
+    FOURTH,
+    NEAR_ROOM,
+    PAIR_ENERGY,
+    PUSH,
+    ROOM,
+    SQUARE,
+    get,
+    put,
+)
 from lockstep.apps.md.timestep.layout import TYPE
 
 
@@ -48,18 +58,25 @@ def _forces(
     kinds, tally = len(terms), pairwise.is_tallying(out)
     repulsion, attraction = simd.doubles(terms[0, 0, 0]), simd.doubles(terms[0, 0, 1])
     limit, offset = simd.doubles(terms[0, 0, 2]), simd.doubles(terms[0, 0, 3])
-    for chunk in range(len(firsts)):
-        i, at = unsigned(firsts[chunk]), chunk * WIDTH
-        dx, dy, dz, r2, types = pairwise.reach(points, i, others, at)
-        if kinds > 1:
-            row = int(points[i, TYPE]) * kinds * 4
-            repulsion, attraction, limit, offset = simd.look_up_rows(terms, row, types * 4.0)
-        per_r2 = simd.where_less(r2, limit, 1.0 / r2)
-        per_r6 = per_r2 * per_r2 * per_r2
-        work = simd.fma(repulsion, per_r6, attraction) * per_r6
-        pairwise.add_forces(out, i, others, at, (dx, dy, dz), work * per_r2, force_rounder)
-        if tally:
-            energy = simd.fma(attraction, per_r6, work) * (1 / 12)
-            energy = energy - simd.where_less(r2, limit, offset)
-            pairwise.add_tallies(out, i, others, at, energy, work, energy_rounder)
-            pairwise.add_virials(out, i, others, at, (dx, dy, dz), work * per_r2, energy_rounder)
+    kept, near = simd.on_stack(ROOM, np.float64), simd.on_stack(NEAR_ROOM, np.int32)
+    longest = 0.0
+    for a in range(kinds):
+        for b in range(kinds):
+            longest = max(longest, terms[a, b, 2])
+    for begin in range(0, len(firsts), BATCH):
+        chunks = near[: pairwise.gather(points, firsts, others, begin, longest, kept, near)]
+        for n in range(len(chunks)):
+            chunk = signed(chunks[n])
+            if kinds > 1:
+                row = int(points[unsigned(firsts[unsigned(chunk)]), TYPE]) * kinds * 4
+                places = get(kept, chunk, FOURTH) * 4.0
+                repulsion, attraction, limit, offset = simd.look_up_rows(terms, row, places)
+            r2 = get(kept, chunk, SQUARE)
+            per_r2 = simd.where_less(r2, limit, 1.0 / r2)
+            per_r6 = per_r2 * per_r2 * per_r2
+            work = simd.fma(repulsion, per_r6, attraction) * per_r6
+            put(kept, chunk, PUSH, work * per_r2)
+            if tally:
+                energy = simd.fma(attraction, per_r6, work) * (1 / 12)
+                put(kept, chunk, PAIR_ENERGY, energy - simd.where_less(r2, limit, offset))
+        pairwise.add_forces(out, firsts, others, chunks, kept, (force_rounder, energy_rounder))

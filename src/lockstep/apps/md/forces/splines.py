@@ -5,14 +5,23 @@ from typing import Any
 import numpy as np
 
 from lockstep.apps.kernels import simd
-from lockstep.apps.kernels.kernel import Reals, inlined
+from lockstep.apps.kernels.kernel import Indices, Reals, inlined
 
 
 def through(values: Reals) -> Reals:
     """Hermite cubics for each interval of the last axis, with the constant term first."""
-    slopes = np.gradient(values, axis=-1)
+    return with_slopes(values, _slopes(values))
+
+
+def knots(values: Reals) -> Reals:
+    """The same spline in half the memory: each sample, and the slope there."""
+    return np.stack([values, _slopes(values)], -1)
+
+
+def _slopes(values: Reals) -> Reals:
+    slopes: Reals = np.gradient(values, axis=-1)
     slopes[..., 2:-2] = (4 * slopes[..., 2:-2] - (values[..., 4:] - values[..., :-4]) / 4) / 3
-    return with_slopes(values, slopes)
+    return slopes
 
 
 def with_slopes(values: Reals, slopes: Reals) -> Reals:
@@ -23,14 +32,17 @@ def with_slopes(values: Reals, slopes: Reals) -> Reals:
 
 
 @inlined
-def locate(cubics: Reals, place: Any, kind: float, types: Any) -> tuple[Any, Any]:
-    """Where pairs of types lie in `cubics`, and how far into their intervals.
+def interval(place: Any, intervals: int) -> tuple[Any, Any]:
+    """Its number, and how far into it the place is. Beyond the table, the last sample holds."""
+    number = simd.floor(simd.clamp(place, 0.0, intervals - 1.0))
+    return number, simd.minimum(place - number, 1.0)
 
-    Beyond the table, the last sample holds.
-    """
+
+@inlined
+def locate(cubics: Reals, place: Any, kind: float, types: Any) -> tuple[Any, Any]:
+    """Where pairs of types lie in `cubics`, and how far into their intervals."""
     _, kinds, intervals, width = cubics.shape
-    rows = simd.floor(simd.clamp(place, 0.0, intervals - 1.0))
-    t = simd.minimum(place - rows, 1.0)
+    rows, t = interval(place, intervals)
     if kinds > 1:
         rows = simd.fma(types + kind * kinds, float(intervals), rows)
     return rows * float(width), t
@@ -39,7 +51,21 @@ def locate(cubics: Reals, place: Any, kind: float, types: Any) -> tuple[Any, Any
 @inlined
 def value(cubics: Reals, first: int, rows: Any, t: Any) -> tuple[Any, Any]:
     """With the slope per interval."""
-    constant, linear, square, cube = simd.look_up_rows(cubics, first, rows)
+    return _cubic(simd.look_up_rows(cubics, first, rows), t)
+
+
+@inlined
+def between(table: Reals, places: Indices, at: int, t: Any) -> tuple[Any, Any]:
+    """As `value`, from the two `knots` at each of `places[at : at + 8]`."""
+    start, left, end, right = simd.load_at_places(table, places, at)
+    rise = end - start
+    square, cube = simd.fma(-2.0, left, 3 * rise) - right, simd.fma(-2.0, rise, left + right)
+    return _cubic((start, left, square, cube), t)
+
+
+@inlined
+def _cubic(terms: Any, t: Any) -> tuple[Any, Any]:
+    constant, linear, square, cube = terms
     high = simd.fma(cube, t, square)
     low = simd.fma(high, t, linear)
     return simd.fma(low, t, constant), simd.fma(simd.fma(cube, t, high), t, low)
