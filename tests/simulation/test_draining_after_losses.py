@@ -193,6 +193,15 @@ def test_a_run_on_two_machines_goes_on_with_a_drained_third_when_one_dies_with_t
     assert story.audit.published[RUN] > before + 4
 
 
+def test_that_third_can_restart_and_work_again_without_a_recovery_but_is_no_witness():
+    story = two_in_service_and_one_drained()
+    generation, third = story.record.generation, story.hosts[2]
+    story.begin(faults.kill_node, 0.1, third)
+    ask(story, third, draining=False)
+    story.run_until(lambda: third.name in story.record.plan.owners, limit_s=30)
+    assert story.record.generation == generation < story.record.restarts[third.name]
+
+
 def test_that_third_can_be_switched_off_at_no_cost_and_any_other_takes_its_place():
     story = two_in_service_and_one_drained()
     generation = story.record.generation

@@ -64,7 +64,7 @@ class Planner:
         names = sorted(plan.voters.union(chosen, stores, plan.finishing, *silent))
         # A holder keeps its incarnation until a recovery: its return is no reason to trust it.
         running = record.phase is Phase.RUNNING
-        fixed = record.plan.voters.union(record.writes_to) if running else ()
+        fixed = record.plan.holders.union(record.writes_to) if running else ()
         members = tuple(
             known[name] if name in known and (name in fixed or name not in up) else up[name].member
             for name in names

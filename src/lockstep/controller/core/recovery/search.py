@@ -14,7 +14,16 @@ from msgspec import structs
 from lockstep.controller.core.recovery import degraded, orphaned_results
 from lockstep.controller.core.recovery.inventories import Inventories
 from lockstep.protocol import lineage
-from lockstep.protocol.record import LAG_STEPS_MAX, Extent, Key, Kind, Restore, RunRecord, SavedStep
+from lockstep.protocol.record import (
+    LAG_STEPS_MAX,
+    Extent,
+    Key,
+    Kind,
+    Phase,
+    Restore,
+    RunRecord,
+    SavedStep,
+)
 from lockstep.protocol.result import UNKNOWN_HASH, Kept
 
 
@@ -127,9 +136,10 @@ def with_restarts(old: RunRecord, new: RunRecord) -> RunRecord:
         return new
     first = new.generation + (not new.phase.active)
     named = old.plan.member
-    restarts = new.restarts | {
-        each.name: first for each in new.plan.members if named.get(each.name, each) != each
-    }
+    # A reserve may restart in the middle of an attempt, and is then no witness of it.
+    midway = old.plan.voters if old.phase is new.phase is Phase.RUNNING else ()
+    replaced = (each.name for each in new.plan.members if named.get(each.name, each) != each)
+    restarts = new.restarts | {name: first + (name in midway) for name in replaced}
     oldest = new.live[-1].generation if new.reach > new.saved or new.fallback else new.attempt
     return structs.replace(new, restarts={n: at for n, at in restarts.items() if at > oldest})
 
