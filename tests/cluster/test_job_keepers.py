@@ -58,6 +58,10 @@ def kill_first_job(site, monkeypatch, behind):
         monkeypatch.setenv("SLURM_JOB_NODELIST", ",".join(cores))
 
     own = 'SLURM_CPUS_ON_NODE=$(cat "$SITE/$host-cores")'
+    # Sorted by switch, n5 lies between the two others, which are then mates and the keepers.
+    switch = "SLURM_TOPOLOGY_ADDR_PATTERN=switch.node "
+    switch += "SLURM_TOPOLOGY_ADDR=$(echo $hosts | tr 135246 a-f)"
+    usual = usual.replace('exec "$@"', f'exec env {switch} "$@"')
     srun.write_text(usual.replace("SLURMD_NODENAME=", f"{own} SLURMD_NODENAME="))
     show_idle_hosts(site, "n1", "n2", "n3", "n4", "n5", "n6")
     (program := site / "noisy.py").write_text(NOISY.format(site=site))
