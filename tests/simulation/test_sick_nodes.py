@@ -162,7 +162,7 @@ def test_a_shipped_task_that_hangs_gives_up_its_node_s_only_core():
     assert host.interrupted
 
 
-@pytest.mark.parametrize("nodes", [4, 5])
+@pytest.mark.parametrize("nodes", [3, 5])
 def test_nodes_that_hand_over_before_they_stop_cost_no_recovery(nodes):
     story = running(nodes, tasks=1, costs_s=(0.2, 0.1))
     for host in story.hosts:

@@ -435,9 +435,7 @@ class Coordinator:
         return ended or record
 
     def _loss(self, record: RunRecord, now: float) -> str:
-        # A reserve may go at any time, but its next process can work only after a recovery.
-        returned = record.plan.voters.intersection(self._membership.up)
-        for name in sorted(record.plan.holders.union(record.writes_to, returned)):
+        for name in sorted(record.plan.holders.union(record.writes_to)):
             if self._membership.is_lost(record.plan.member[name], now):
                 return f"{name} is gone or has restarted"
         for name, case in self._membership.aside.items():
