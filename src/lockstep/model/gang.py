@@ -5,13 +5,10 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import Any, NoReturn
 
 from lockstep.errors import ProgramError
 from lockstep.protocol.gang import HIDDEN, STATE
-
-if TYPE_CHECKING:
-    from ssl import SSLSocket
 
 
 @dataclass(frozen=True)
@@ -75,6 +72,25 @@ class RankStep:
         self._keep(prefix + name, value, checked)
 
 
+class RankLink(ABC):
+    """An encrypted stream to another rank. It never waits, and raises `OSError` once it breaks."""
+
+    addresses: tuple[Any, ...]
+    """For compiled code: of OpenSSL's session, `SSL_read`, `SSL_write` and `SSL_get_error`."""
+
+    @abstractmethod
+    def send(self, data: Any) -> int:
+        """Returns how many bytes it has taken. The next call must bring all the others."""
+
+    @abstractmethod
+    def receive_into(self, room: Any) -> int:
+        """Returns how many bytes have come."""
+
+    @abstractmethod
+    def renew_key(self) -> None:
+        """Call it between two messages, at least once for every 300 GB that are sent."""
+
+
 class Rank(ABC):
     """What a gang's `main` is given."""
 
@@ -111,7 +127,7 @@ class Rank(ABC):
         """Completes this rank's piece. It is saved once every rank on the node has moved on."""
 
     @abstractmethod
-    def connect(self, peers: Collection[int]) -> "dict[int, SSLSocket]":
+    def connect(self, peers: Collection[int]) -> Mapping[int, RankLink]:
         """Encrypted links, in a gang without MPI. All ranks call it once, and name each other."""
 
     @abstractmethod

@@ -1,5 +1,6 @@
-"""What kernels need to work together in shared memory. Places are in `flat` arrays of int64."""
+"""What kernels need to work together: atomic places in `flat` arrays of int64, and C calls."""
 
+import time
 from typing import Any
 
 from llvmlite import ir  # type: ignore[import-untyped, unused-ignore]
@@ -7,6 +8,8 @@ from numba import types
 from numba.core import cgutils
 
 from lockstep.apps.kernels.simd import _operation
+
+_INT, _LONG = ir.IntType(32), ir.IntType(64)
 
 
 @_operation(types.int64)
@@ -29,5 +32,29 @@ def add(builder: Any, array: Any, place: Any, value: Any) -> Any:
 @_operation(types.none)
 def give_way(builder: Any) -> None:
     """`sched_yield`, by which a rank that waits passes its core on."""
-    kind = ir.FunctionType(ir.IntType(32), [])
+    kind = ir.FunctionType(_INT, [])
     builder.call(cgutils.get_or_insert_function(builder.module, kind, "sched_yield"), [])
+
+
+@_operation(types.int64)
+def now_ns(builder: Any) -> Any:
+    stamp = cgutils.alloca_once(builder, _LONG, size=2)
+    kind = ir.FunctionType(_INT, [_INT, stamp.type])
+    clock = cgutils.get_or_insert_function(builder.module, kind, "clock_gettime")
+    builder.call(clock, [_INT(time.CLOCK_MONOTONIC), stamp])
+    seconds, rest = (builder.load(builder.gep(stamp, [_LONG(at)])) for at in (0, 1))
+    return builder.add(builder.mul(seconds, _LONG(10**9)), rest)
+
+
+def _call_at(builder: Any, address: Any, *arguments: Any) -> Any:
+    """A C function that takes some pointers and an int, and returns an int."""
+    given = [builder.inttoptr(each, cgutils.voidptr_t) for each in arguments[:-1]]
+    given.append(builder.trunc(arguments[-1], _INT))
+    kind = ir.FunctionType(_INT, [each.type for each in given])
+    return builder.sext(builder.call(builder.inttoptr(address, kind.as_pointer()), given), _LONG)
+
+
+call_with_two = _operation(types.int64)(lambda builder, at, a, b: _call_at(builder, at, a, b))
+call_with_three = _operation(types.int64)(
+    lambda builder, at, a, b, c: _call_at(builder, at, a, b, c)
+)

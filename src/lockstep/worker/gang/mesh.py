@@ -6,13 +6,16 @@ gang alone, which reaches the others over the nodes' own links, together with th
 
 import base64
 import contextlib
+import os
 import socket
 import ssl
 import tempfile
 from collections.abc import Collection, Sequence
 from pathlib import Path
 
-from lockstep.net import tls
+from lockstep.errors import LockstepError
+from lockstep.net import libssl, tls
+from lockstep.worker.gang.tls_link import TlsLink
 
 _HANDSHAKE_S = 10.0
 _SILENCE_S = 60.0
@@ -39,8 +42,10 @@ class _Directory:
 
 def connect(
     pmi: int, rank: int, hosts: Sequence[str], peers: Collection[int], scratch: Path
-) -> dict[int, ssl.SSLSocket]:
+) -> dict[int, TlsLink]:
     """`hosts` has each rank's address. Of two ranks, the later one calls."""
+    if libssl.lib is None:
+        raise LockstepError("links between ranks need OpenSSL as a shared library")
     directory, links = _Directory(pmi), {}
     family = socket.getaddrinfo(hosts[rank], 0, type=socket.SOCK_STREAM)[0][0]
     with socket.create_server((hosts[rank], 0), family=family, backlog=4096) as listener:
@@ -48,24 +53,21 @@ def connect(
         if rank == 0:
             directory.put("credential", _new_credential(scratch))
         directory.ask(b"barrier_in")
-        credential = directory.get("credential")
-        client = _context(ssl.PROTOCOL_TLS_CLIENT, credential, scratch)
-        server = _context(ssl.PROTOCOL_TLS_SERVER, credential, scratch)
-        server.num_tickets = 0
+        context = _context(directory.get("credential"), scratch)
         for peer in sorted(each for each in peers if each < rank):
             plain = socket.create_connection((hosts[peer], int(directory.get(f"port-{peer}"))))
             tls.tune(plain, _SILENCE_S)
-            links[peer] = client.wrap_socket(plain)
-            links[peer].sendall(rank.to_bytes(_NUMBER_BYTES))
+            links[peer] = TlsLink(plain, context, True, _SILENCE_S)
+            while not links[peer].send(rank.to_bytes(_NUMBER_BYTES)):
+                os.sched_yield()
         while len(links) < len(peers):
-            plain = listener.accept()[0]
-            with plain, contextlib.suppress(OSError):  # A stranger must not stop the gang.
-                plain.settimeout(_HANDSHAKE_S)
+            plain, number = listener.accept()[0], bytearray(_NUMBER_BYTES)
+            with contextlib.suppress(OSError):  # A stranger must not stop the gang.
                 tls.tune(plain, _SILENCE_S)
-                link = server.wrap_socket(plain, server_side=True)
-                link.settimeout(None)
-                if (peer := int.from_bytes(link.recv(_NUMBER_BYTES))) > rank:
-                    links[peer] = link
+                link = TlsLink(plain, context, False, _HANDSHAKE_S)
+                while not link.receive_into(number):
+                    os.sched_yield()
+                links[int.from_bytes(number)] = link
     return links
 
 
@@ -77,12 +79,11 @@ def _new_credential(scratch: Path) -> bytes:
         return Authority(Path(folder)).issue(Role.NODE, "gang").read_bytes()
 
 
-def _context(side: int, credential: bytes, scratch: Path) -> ssl.SSLContext:
-    context = ssl.SSLContext(side)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.check_hostname, context.verify_mode = False, ssl.CERT_REQUIRED
+def _context(credential: bytes, scratch: Path) -> int:
+    model = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    model.minimum_version, model.num_tickets = ssl.TLSVersion.TLSv1_3, 0
+    model.verify_mode = ssl.CERT_REQUIRED
     with tempfile.NamedTemporaryFile(dir=scratch, buffering=0) as file:
         file.write(credential)
-        context.load_cert_chain(file.name)
-        context.load_verify_locations(file.name)
-    return context
+        model.load_verify_locations(file.name)
+        return libssl.copy_context(model, Path(file.name))

@@ -5,7 +5,6 @@ import ctypes
 import os
 import shutil
 import socket
-import ssl
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -17,7 +16,7 @@ from lockstep import linux
 from lockstep.board import Attachment, WorkerHandle
 from lockstep.errors import Ended, LockstepError, ProgramError
 from lockstep.model import context
-from lockstep.model.gang import Gang, Rank, RankStep
+from lockstep.model.gang import Gang, Rank, RankLink, RankStep
 from lockstep.model.program import Program
 from lockstep.net.frames import Channel, Codec, frame
 from lockstep.protocol import work
@@ -184,7 +183,7 @@ class RankProcess(Rank):
         self._step._keep, self._step, self._blobs, self._checked = None, None, {}, {}
         self._steps_left -= 1
 
-    def connect(self, peers: Collection[int]) -> dict[int, ssl.SSLSocket]:
+    def connect(self, peers: Collection[int]) -> Mapping[int, RankLink]:
         pmi, self._pmi = self._pmi, None
         if pmi is None:
             raise ProgramError("connect() can be called once, in a gang with mpi=False")

@@ -9,10 +9,7 @@ from typing import Annotated, NamedTuple
 
 from lockstep.apps.kernels import atomics, simd
 from lockstep.apps.kernels.kernel import (
-    Indices,
-    Kernel,
     Reals,
-    also_compiled,
     inlined,
     signed,
     unsigned,
@@ -43,11 +40,12 @@ class Lists(NamedTuple):
 ListsIn = Annotated[Lists, fields_of(Lists)]
 
 
-@also_compiled  # An `inlined` function counts no references, so it must return no array.
-def take(
-    lists: Lists, worker: int, stamp: int, pauses: bool, out: Reals
-) -> tuple[Indices, Indices]:
-    """The next chunk's `firsts` and `others`. If it `pauses`, none once the border is complete."""
+@inlined
+def take(lists: Lists, worker: int, stamp: int, pauses: bool, out: Reals) -> tuple[int, int, int]:
+    """Who has listed the next chunk, or -1, and its range in `firsts`.
+
+    A worker that `pauses` gets none once the border is complete.
+    """
     queues, kind, owner, place = lists.queues, BORDER, -1, 0
     if queues[worker, _PAST_BORDER] != stamp:
         owner, place = _claim(queues, worker, BORDER)
@@ -56,7 +54,7 @@ def take(
     if owner < 0 and not (pauses and _is_border_complete(queues, stamp)):
         kind, (owner, place) = INTERIOR, _claim(queues, worker, INTERIOR)
     if owner < 0:
-        return lists.firsts[0, :0], lists.others[0, :0]
+        return -1, 0, 0
     chunk, size = lists.chunks[owner, kind, place], BLOCK * out.shape[1]
     for at in range(chunk[2], chunk[3]):
         block = unsigned(lists.blocks[owner, at])
@@ -64,12 +62,10 @@ def take(
             lists.stamps[worker, block] = stamp
             for entry in range(0, size, simd.DOUBLES):
                 simd.store(out, signed(block) * size + entry, simd.doubles(0.0))
-    first, end = signed(chunk[0]), signed(chunk[1])
-    others = lists.others[owner, first * simd.DOUBLES : end * simd.DOUBLES]
-    return lists.firsts[owner, first:end], others
+    return owner, signed(chunk[0]), signed(chunk[1])
 
 
-@Kernel
+@inlined
 def await_border(queues: Longs2, stamp: int) -> None:
     while not _is_border_complete(queues, stamp):
         atomics.give_way()

@@ -4,7 +4,6 @@ import math
 import mmap
 import os
 import pickle
-import time
 import typing
 from pathlib import Path
 from typing import Annotated, Any
@@ -14,7 +13,7 @@ from numba import types
 from numpy.typing import DTypeLike, NDArray
 
 from lockstep.apps.kernels import atomics
-from lockstep.apps.kernels.kernel import Indices, Kernel, Reals
+from lockstep.apps.kernels.kernel import Indices, Kernel, Reals, inlined
 
 WORKERS_MAX = 32
 LINE = 16
@@ -25,6 +24,9 @@ Longs2 = Annotated[NDArray[np.int64], types.Array(types.int64, 2, "C")]
 Indices2 = Annotated[Indices, types.Array(types.int32, 2, "C")]
 Indices4 = Annotated[Indices, types.Array(types.int32, 4, "C")]
 Out3 = Annotated[Reals, types.Array(types.float64, 3, "C")]
+
+WORKER, SIZE, MEETING, WAITED = range(4)
+"""The entries of `Crew.standing`. A meeting's number never comes again. Waits are in ns."""
 
 _VOTE_BITS = 2
 _NOTE_BYTES = 1 << 28
@@ -42,11 +44,9 @@ class Crew:
         self._folder, self.seats = folder, seats
         self.worker, self.size = seat, seats
         """Among those that work in this step."""
-        self.waited_s = 0.0
-        self._arrivals = self.array("arrivals", (seats, LINE), np.int64)
+        self.standing = np.array([seat, seats, 0, 0])
+        self.arrivals = self.array("arrivals", (seats, LINE), np.int64)
         self._notes = self.array("notes", (seats, _NOTE_BYTES), np.uint8)
-        self.meetings = 0
-        """It is the same for all workers, and never comes again."""
 
     def array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike = float) -> Any:
         """Zeros that all workers see. Only the pages that they touch take memory."""
@@ -59,15 +59,11 @@ class Crew:
 
     def muster(self, worker: int, size: int, turn: int) -> None:
         """For the gang's step number `turn`. This worker may have sat out the last."""
-        self.worker, self.size, self.meetings = worker, size, (turn + 1) << 32
+        self.worker, self.size = worker, size
+        self.standing[:] = worker, size, (turn + 1) << 32, 0
 
-    def meet(self, vote: int = 0) -> int:
-        """Waits for all workers, and returns their highest vote, from 0 to 3."""
-        self.meetings += 1
-        began = time.perf_counter()
-        vote = _meet(self._arrivals, self.worker, self.size, self.meetings, vote)
-        self.waited_s += time.perf_counter() - began
-        return vote
+    def meet(self) -> None:
+        _meet(self.arrivals, self.standing)
 
     def gather(self, value: Any) -> list[Any]:
         """Every worker's value."""
@@ -86,11 +82,25 @@ class Crew:
 
 
 @Kernel
-def _meet(arrivals: Longs2, worker: int, size: int, meeting: int, vote: int) -> int:
+def _meet(arrivals: Longs2, standing: Longs) -> None:
+    meet(arrivals, standing, 0)
+
+
+@inlined
+def meet(arrivals: Longs2, standing: Longs, vote: int) -> int:
+    """Waits for all workers, and returns their highest vote, from 0 to 3."""
+    standing[MEETING] += 1
+    worker, size, meeting, began = (
+        standing[WORKER],
+        standing[SIZE],
+        standing[MEETING],
+        atomics.now_ns(),
+    )
     side = meeting & 1  # A worker may be one meeting ahead of another that still reads its vote.
     atomics.store(arrivals, worker * LINE + side, meeting << _VOTE_BITS | vote)
     for other in range(size):
         while atomics.load(arrivals, other * LINE + side) >> _VOTE_BITS != meeting:
             atomics.give_way()
         vote = max(vote, arrivals[other, side] - (meeting << _VOTE_BITS))
+    standing[WAITED] += atomics.now_ns() - began
     return vote

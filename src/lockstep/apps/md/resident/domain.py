@@ -5,19 +5,18 @@ totals for the atoms that both hold. That message is cut into *stripes*, each fo
 """
 
 import pickle
-import time
 from collections.abc import Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
 from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.forces.columns import FAR, WIDTH
-from lockstep.apps.md.resident import chunks, pair_lists, sorting, totals
+from lockstep.apps.md.resident import pair_lists, sorting, sweep, totals
 from lockstep.apps.md.resident.chunks import BLOCK, QUEUE, Lists
-from lockstep.apps.md.resident.crew import Crew
+from lockstep.apps.md.resident.crew import MEETING, Crew
 from lockstep.apps.md.resident.division import SHAPE, Layout
-from lockstep.apps.md.resident.post import Post
+from lockstep.apps.md.resident.post import Post, await_recovery
 from lockstep.apps.md.resident.rounds import DENSITIES, FORCES, TALLIES, Form, Sweep
 from lockstep.apps.md.timestep.layout import ATOM, POINT
 
@@ -27,22 +26,10 @@ _STRIPE_ROWS = 680  # Their forces fill one TLS record.
 _EVERYWHERE = np.repeat([-np.inf, np.inf], 3)
 
 
-class _Stripe(NamedTuple):
-    partner: int
-    first: int
-    end: int
-    has_vote: bool
-    """In the message's spare entry."""
-
-
-class _Buffers:
-    def __init__(self, crew: Crew, rows: int, form: Form) -> None:
-        self.parts = crew.array(f"parts {form.width}", (crew.seats, rows, form.width))
-        self.totals = crew.array(f"totals {form.width}", (rows, form.width))
-        self.outbox = crew.array(f"outbox {form.width}", (rows, form.used))
-        self.inbox = crew.array(f"inbox {form.width}", (rows, form.used))
-        self.sent, self.received = (each.data.cast("B") for each in (self.outbox, self.inbox))
-        self.row_bytes = self.inbox.strides[0]
+def _buffers(crew: Crew, rows: int, form: Form) -> list[Reals]:
+    shapes = {"parts": (crew.seats, rows, form.width), "outbox": (rows, form.used)}
+    shapes |= {"inbox": (rows, form.used), "totals": (rows, form.width)}
+    return [crew.array(f"{name} {form.width}", shape) for name, shape in shapes.items()]
 
 
 class Domain:
@@ -71,9 +58,9 @@ class Domain:
             crew.array("blocks", (seats, rows), np.int32),
             crew.array("stamps", (seats, rows // BLOCK), np.int64),
         )
-        self._buffers = {form: _Buffers(crew, rows, form) for form in (DENSITIES, FORCES, TALLIES)}
-        self._stripes: list[_Stripe] = []
-        self._spans = np.empty((0, 3), np.int32)
+        self._buffers = {form: _buffers(crew, rows, form) for form in (DENSITIES, FORCES, TALLIES)}
+        self._rounds: dict[Form, sweep.Round] = {}
+        self.progress = np.zeros(sweep.PROGRESS, np.int64)
         self.first = self.end = 0
         self.atoms: Reals = self._sides[0, :0]
         """This worker's rows, which are those from `first` to `end`."""
@@ -133,7 +120,11 @@ class Domain:
             sorting.find_bins(arrived, new.held, new.bins, self._keys[count:], columns)
         crew.meet()
 
-        keys, mark, partners = self._keys[: census[2]], crew.meetings, len(new.partners)
+        keys, mark, partners = (
+            self._keys[: census[2]],
+            int(crew.standing[MEETING]),
+            len(new.partners),
+        )
         shared, overlaps, atoms = (
             self._shared[worker],
             self._overlaps[worker],
@@ -158,39 +149,30 @@ class Domain:
         )
         near = (self._table, self._starts, new.bins, new.reach)
         pair_lists.build(*near, *own, len(atoms) - 1, self._marks, mark, self._lists, worker)
-        self._stripes = _stripes(new.partners, heads.tolist(), lanes)
+        stripes = self._stripes(new.partners, heads.tolist(), lanes)
         crew.meet()
-        found = np.empty((len(spans) + 1, 3), np.int32)
-        self._spans = found[: totals.own_spans(self._routes, spans, int(heads[-1]), *own, found)]
+        found, self.progress[: sweep.END + 1] = np.empty((len(spans) + 1, 3), np.int32), own
+        spans = found[: totals.own_spans(self._routes, spans, int(heads[-1]), *own, found)]
+        common = (self._lists, crew.arrivals, crew.standing, self.progress, stripes, self._routes)
+        for form, (parts, *boxes) in self._buffers.items():
+            self._rounds[form] = sweep.Round(*common, spans, parts, parts[worker], *boxes)
 
-    def add_up(self, sweep: Sweep, form: Form, vote: int) -> tuple[Reals, int]:
-        """One round: the totals of this worker's rows, and the highest of all crews' votes."""
-        crew, lists, stripes, buffers = self._crew, self._lists, self._stripes, self._buffers[form]
-        (kernel, arguments), worker, stamp = sweep, crew.worker, crew.meetings
-        out, size = buffers.parts[worker], buffers.row_bytes
-        parts = (buffers.parts, lists.stamps, stamp, self._routes)
-        kernel(lists, worker, stamp, bool(stripes), out, *arguments)
-        if stripes:
-            began = time.perf_counter()
-            chunks.await_border(lists.queues, stamp)
-            crew.waited_s += time.perf_counter() - began
-            for _, first, end, has_vote in stripes:
-                totals.pack(*parts, first, end, buffers.outbox)
-                if has_vote:
-                    buffers.outbox[first, 0] = vote
-            self._post.send([(to, buffers.sent[a * size : b * size]) for to, a, b, _ in stripes])
-            kernel(lists, worker, stamp, False, out, *arguments)
-            self._post.receive(
-                [(to, buffers.received[a * size : b * size]) for to, a, b, _ in stripes]
-            )
-            for _, first, _, has_vote in stripes:
-                if has_vote:
-                    vote = max(vote, int(buffers.inbox[first, 0]))
-        vote, own = crew.meet(vote), (self.first, self.end)
-        totals.collect(
-            *parts, self._spans, buffers.inbox, *own, buffers.totals, lists.queues, worker
-        )
-        return buffers.totals[self.first : self.end], vote
+    def add_up(self, terms: Sweep, form: Form, vote: int) -> tuple[Reals, int]:
+        """One round: the totals of this worker's rows, and the highest of all workers' votes."""
+        (kernel, arguments), job = terms, self._rounds[form]
+        if (vote := kernel(job, vote, *arguments)) == sweep.CUT_OFF:
+            await_recovery(ConnectionResetError("the link to another rank has broken"))
+        return job.totals[self.first : self.end], vote
+
+    def _stripes(
+        self, partners: list[int], heads: list[int], lanes: Sequence[tuple[int, int]]
+    ) -> Any:
+        found = []
+        for to, first, end, (lane, count) in zip(partners, heads, heads[1:], lanes, strict=False):
+            if 0 <= lane < (count := min(count, -(-(end - first) // _STRIPE_ROWS))):
+                ends = (first + (end - first) * each // count for each in (lane, lane + 1))
+                found.append([*self._post.links[to].addresses, *ends, not lane, 0, 0])
+        return np.array(found, np.int64).reshape(-1, sweep.STRIPE)
 
     def _swap_mail(self) -> Reals:
         counts = self._census[3 : 3 + self._crew.size].tolist()
@@ -204,15 +186,3 @@ class Domain:
     def _check_room(self, atoms: int) -> None:
         if atoms > len(self.points) - 2 * BLOCK:
             raise MemoryError(f"a node cannot hold {atoms:,} atoms")
-
-
-def _stripes(
-    partners: list[int], heads: list[int], lanes: Sequence[tuple[int, int]]
-) -> list[_Stripe]:
-    found = []
-    for partner, first, end, (lane, count) in zip(partners, heads, heads[1:], lanes, strict=False):
-        rows = end - first
-        if 0 <= lane < (count := min(count, -(-rows // _STRIPE_ROWS))):
-            ends = (first + rows * each // count for each in (lane, lane + 1))
-            found.append(_Stripe(partner, next(ends), next(ends), not lane))
-    return found

@@ -1,7 +1,6 @@
 """One worker's links to the workers in the same seat of the other domains."""
 
-import ctypes
-import ssl
+import os
 import time
 from collections.abc import Mapping
 from typing import Any, NoReturn
@@ -9,56 +8,41 @@ from typing import Any, NoReturn
 _LENGTH_BYTES = 8
 _PATIENCE_S = 30.0
 
-_give_way = ctypes.CDLL(None).sched_yield
-
 Transfer = tuple[int, memoryview]
 """A domain, and the bytes that go to it or come from it."""
 
 
 class Post:
-    def __init__(self, links: Mapping[int, ssl.SSLSocket]) -> None:
+    def __init__(self, links: Mapping[int, Any]) -> None:
         self.links, self.waited_s = links, 0.0
         self._unsent: list[Transfer] = []
-        for link in links.values():
-            link.setblocking(False)
-
-    def send(self, messages: list[Transfer]) -> None:
-        """Never waits. `receive` sends what is left."""
-        self._unsent = self._pump(messages, ssl.SSLSocket.send)
-
-    def receive(self, wanted: list[Transfer], flush: bool = True) -> None:
-        left = self._pump(wanted, ssl.SSLSocket.recv_into)
-        while left or (flush and self._unsent):
-            began, before = time.perf_counter(), _bytes_in(left + self._unsent)
-            _give_way()
-            self.send(self._unsent)
-            left = self._pump(left, ssl.SSLSocket.recv_into)
-            if _bytes_in(left + self._unsent) == before:
-                self.waited_s += time.perf_counter() - began
 
     def swap(self, messages: Mapping[int, bytes]) -> dict[int, bytearray]:
         """For messages whose lengths only their senders know."""
         framed = {to: len(each).to_bytes(_LENGTH_BYTES) + each for to, each in messages.items()}
-        self.send(_transfers(framed))
+        self._unsent = _transfers(framed)
         lengths = {other: bytearray(_LENGTH_BYTES) for other in messages}
-        self.receive(_transfers(lengths), flush=False)
+        self._receive(_transfers(lengths), flush=False)
         answers = {other: bytearray(int.from_bytes(each)) for other, each in lengths.items()}
-        self.receive(_transfers(answers))
+        self._receive(_transfers(answers), flush=True)
         return answers
 
-    def _pump(self, transfers: list[Transfer], move: Any) -> list[Transfer]:
-        left = []
-        for domain, data in transfers:
+    def renew_keys(self) -> None:
+        for link in self.links.values():
+            link.renew_key()
+
+    def _receive(self, wanted: list[Transfer], flush: bool) -> None:
+        while wanted or (flush and self._unsent):
+            began, before = time.perf_counter(), _bytes_in(wanted + self._unsent)
             try:
-                while data:
-                    if not (moved := move(self.links[domain], data)):
-                        raise ConnectionResetError("another rank has closed its link")
-                    data = data[moved:]
-            except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
-                left.append((domain, data))
+                unsent = [(to, data[self.links[to].send(data) :]) for to, data in self._unsent]
+                wanted = [(at, room[self.links[at].receive_into(room) :]) for at, room in wanted]
             except OSError as error:
                 await_recovery(error)
-        return left
+            self._unsent, wanted = ([each for each in left if each[1]] for left in (unsent, wanted))
+            if before and _bytes_in(wanted + self._unsent) == before:
+                os.sched_yield()
+                self.waited_s += time.perf_counter() - began
 
 
 def await_recovery(error: OSError) -> NoReturn:

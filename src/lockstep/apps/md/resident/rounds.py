@@ -3,9 +3,11 @@
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from lockstep.apps.kernels.kernel import In2, In3, In4, Indices, Kernel, Out2, Reals, inlined
+from lockstep.apps.kernels.kernel import In2, In3, In4, Indices, Kernel, Reals, also_compiled
 from lockstep.apps.md.forces import Potential, eam, lennard_jones
-from lockstep.apps.md.resident.chunks import ListsIn, take
+from lockstep.apps.md.forces.columns import WIDTH
+from lockstep.apps.md.resident import sweep
+from lockstep.apps.md.resident.sweep import CHUNK, RoundIn
 from lockstep.apps.md.timestep.layout import ENERGY, FORCE, TALLY
 
 
@@ -19,8 +21,8 @@ class Form(NamedTuple):
 
 DENSITIES, FORCES, TALLIES = Form(1, 1), Form(4, FORCE), Form(8, TALLY)
 
-Sweep = tuple[Callable[..., None], tuple[Any, ...]]
-"""A kernel, and what it gets after the arguments of `chunks.take`."""
+Sweep = tuple[Callable[..., int], tuple[Any, ...]]
+"""A kernel, and what it gets after a `sweep.Round` and a vote."""
 
 
 class Rounds:
@@ -78,38 +80,48 @@ def rounds_of(potential: Potential) -> Rounds | None:
     return kind(potential) if kind else None
 
 
-_lennard_jones = inlined(lennard_jones._forces._function)
-_densities, _embedded = inlined(eam._densities._function), inlined(eam._forces._function)
+_lennard_jones = also_compiled(lennard_jones._forces._function)
+_densities, _embedded = (
+    also_compiled(eam._densities._function),
+    also_compiled(eam._forces._function),
+)
 
 
 @Kernel
 def _sweep_lennard_jones(
-    lists: ListsIn, worker: int, stamp: int, pauses: bool, out: Out2,
-    points: In2, terms: In3, force_rounder: float, energy_rounder: float,
-) -> None:  # fmt: skip
-    firsts, others = take(lists, worker, stamp, pauses, out)
-    while len(firsts):
-        _lennard_jones(points, firsts, others, terms, force_rounder, energy_rounder, out)
-        firsts, others = take(lists, worker, stamp, pauses, out)
+    job: RoundIn, vote: int, points: In2, terms: In3, force: float, energy: float
+) -> int:
+    sweep.begin(job, vote)
+    while sweep.take_chunk(job):
+        firsts, others = _pairs(job.lists.firsts, job.lists.others, job.progress)
+        _lennard_jones(points, firsts, others, terms, force, energy, job.out)
+    return sweep.end(job)
 
 
 @Kernel
 def _sweep_densities(
-    lists: ListsIn, worker: int, stamp: int, pauses: bool, out: Out2,
-    points: In2, cubics: In4, per_dr: float, limit: float, rounder: float,
-) -> None:  # fmt: skip
-    firsts, others = take(lists, worker, stamp, pauses, out)
-    while len(firsts):
-        _densities(points, firsts, others, cubics, per_dr, limit, rounder, out)
-        firsts, others = take(lists, worker, stamp, pauses, out)
+    job: RoundIn, vote: int, points: In2, cubics: In4, per_dr: float, limit: float, rounder: float
+) -> int:
+    sweep.begin(job, vote)
+    while sweep.take_chunk(job):
+        firsts, others = _pairs(job.lists.firsts, job.lists.others, job.progress)
+        _densities(points, firsts, others, cubics, per_dr, limit, rounder, job.out)
+    return sweep.end(job)
 
 
 @Kernel
 def _sweep_embedded(
-    lists: ListsIn, worker: int, stamp: int, pauses: bool, out: Out2,
+    job: RoundIn, vote: int,
     points: In2, sloped: In2, cubics: In4, per_dr: float, limit: float, force: float, energy: float,
-) -> None:  # fmt: skip
-    firsts, others = take(lists, worker, stamp, pauses, out)
-    while len(firsts):
-        _embedded(points, sloped, firsts, others, cubics, per_dr, limit, force, energy, out)
-        firsts, others = take(lists, worker, stamp, pauses, out)
+) -> int:  # fmt: skip
+    sweep.begin(job, vote)
+    while sweep.take_chunk(job):
+        firsts, others = _pairs(job.lists.firsts, job.lists.others, job.progress)
+        _embedded(points, sloped, firsts, others, cubics, per_dr, limit, force, energy, job.out)
+    return sweep.end(job)
+
+
+@also_compiled  # An `inlined` function counts no references, so it must return no array.
+def _pairs(firsts: Indices, others: Indices, progress: Any) -> tuple[Indices, Indices]:
+    owner, first, end = progress[CHUNK], progress[CHUNK + 1], progress[CHUNK + 2]
+    return firsts[owner, first:end], others[owner, first * WIDTH : end * WIDTH]

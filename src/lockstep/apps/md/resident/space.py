@@ -10,7 +10,7 @@ import math
 import numpy as np
 
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.kernels.kernel import Reals
+from lockstep.apps.kernels.kernel import In1, Kernel, Out2, Reals
 from lockstep.apps.md.timestep.layout import IMAGE
 
 _ROOM = 3.01  # In box lengths: half of one below the box, and one and a half above it.
@@ -33,14 +33,19 @@ class Space:
 
     def enter(self, atoms: Reals) -> None:
         atoms[:, :3] += self._offset
-        self._wrap(atoms)
+        _wrap(atoms, self.origin, self.lengths)
 
     def leave(self, atoms: Reals) -> None:
         """`enter` undoes it exactly."""
-        self._wrap(atoms)
+        _wrap(atoms, self.origin, self.lengths)
         atoms[:, :3] -= self._offset
 
-    def _wrap(self, atoms: Reals) -> None:
-        laps = (atoms[:, :3] >= self.origin + self.lengths) * 1.0 - (atoms[:, :3] < self.origin)
-        atoms[:, :3] -= laps * self.lengths
-        atoms[:, IMAGE : IMAGE + 3] += laps
+
+@Kernel
+def _wrap(atoms: Out2, origin: In1, lengths: In1) -> None:
+    for i in range(len(atoms)):
+        for axis in range(3):
+            along = atoms[i, axis] - origin[axis]
+            laps = int(along >= lengths[axis]) - int(along < 0)
+            atoms[i, axis] -= laps * lengths[axis]
+            atoms[i, IMAGE + axis] += laps

@@ -11,12 +11,12 @@ from lockstep.apps.kernels.kernel import (
     inlined,
     unsigned,
 )
-from lockstep.apps.md.resident.chunks import BLOCK, put_back
+from lockstep.apps.md.resident.chunks import BLOCK
 from lockstep.apps.md.resident.crew import Indices2, Longs2, Out3
 from lockstep.apps.md.timestep.layout import FORCE
 
 
-@Kernel
+@inlined
 def pack(
     parts: Out3, stamps: Longs2, stamp: int, routes: IndicesIn, first: int, end: int, outbox: Out2
 ) -> None:
@@ -25,7 +25,7 @@ def pack(
     _add_rows(parts, stamps, stamp, routes[first:end], None, outbox[first:end], outbox.shape[1])
 
 
-@Kernel
+@inlined
 def collect(
     parts: Out3,
     stamps: Longs2,
@@ -36,11 +36,8 @@ def collect(
     first: int,
     end: int,
     totals: Out2,
-    queues: Longs2,
-    worker: int,
 ) -> None:
-    """The totals of a worker's blocks, with its `own_spans`. That ends the round."""
-    put_back(queues, worker)
+    """The totals of a worker's blocks, with its `own_spans`."""
     size, width = BLOCK * totals.shape[1], inbox.shape[1]
     for block in range(-(-first // BLOCK), -(-end // BLOCK)):
         touched = _who_touched(stamps, stamp, block)

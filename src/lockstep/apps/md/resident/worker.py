@@ -14,18 +14,20 @@ from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import In2, Kernel, Out2, Reals
 from lockstep.apps.md.integrate.integrator import Integrator
 from lockstep.apps.md.resident import sorting
-from lockstep.apps.md.resident.crew import WORKERS_MAX, Crew
+from lockstep.apps.md.resident.crew import WAITED, WORKERS_MAX, Crew
 from lockstep.apps.md.resident.division import Division, Layout, bisect
 from lockstep.apps.md.resident.domain import Domain
 from lockstep.apps.md.resident.post import Post, await_recovery
 from lockstep.apps.md.resident.rounds import DENSITIES, FORCES, TALLIES, Rounds
 from lockstep.apps.md.resident.space import Space
+from lockstep.apps.md.resident.sweep import WAITED_FOR_POST
 from lockstep.apps.md.resident.tuning import Record, Times
 from lockstep.apps.md.timestep.layout import ANCHOR, VELOCITY
 
 _HOLD, _EXPIRE, _BROKEN = range(3)  # Votes on the lists.
 _CAUTION = 0.98  # Of the skin. The rest is for what the next kick adds to a move.
 _SAMPLE = 4096
+_KEY_TIMESTEPS = 128  # Even the longest messages stay within what one key may encrypt.
 _SKIN_MIN = 0.02  # In cutoffs.
 
 
@@ -98,10 +100,13 @@ class Worker:
             self.times = Times()
             return self.domain.atoms[:0].copy(), np.empty((0, TALLIES.width))
         crew.muster(working.index(self._rank), len(working), self._turn)
-        began, crew.waited_s, post.waited_s = time.perf_counter(), 0.0, 0.0
+        began, post.waited_s, progress = time.perf_counter(), 0.0, self.domain.progress
+        progress[WAITED_FOR_POST] = 0
         self._renewing_s, self._renewals = 0.0, 0
         self._plan()
         for timestep in range(first, last):
+            if not timestep % _KEY_TIMESTEPS:
+                post.renew_keys()
             if timestep == first:
                 integrator.start(self.domain.atoms, self._totals, timestep, None)
             else:
@@ -111,7 +116,7 @@ class Worker:
         self._job.rounds.complete(self._totals)
         rows = sorting.owned_rows(self.domain.atoms, self._next.owned)
         self.space.leave(atoms := self.domain.atoms[rows])
-        waits = (crew.waited_s, post.waited_s)
+        waits = (crew.standing[WAITED] / 1e9, post.waited_s + progress[WAITED_FOR_POST] / 1e9)
         self.times = Times(time.perf_counter() - began, *waits, self._renewing_s, self._renewals)
         return atoms, self._totals[rows]
 
@@ -186,12 +191,11 @@ class Worker:
             if vote:
                 self._renew()
             points, skin = domain.points[domain.first : domain.end], self._next.division.skin
-            vote = self._crew.meet(_place(domain.atoms, points, self._job.integrator.dt, skin / 2))
+            vote = _place(domain.atoms, points, self._job.integrator.dt, skin / 2)
             if self._densities:
                 densities, vote = domain.add_up(self._densities, DENSITIES, vote)
                 sloped = domain.sloped[domain.first : domain.end]
                 self._job.rounds.embed(points, densities, self._counting, sloped)
-                self._crew.meet()
             self._totals, vote = domain.add_up(self._forces, TALLIES if tally else FORCES, vote)
             if vote != _BROKEN:
                 self._vote = vote
