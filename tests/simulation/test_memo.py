@@ -1,9 +1,11 @@
-"""A recovery repeats only the long tasks whose outputs or inputs were lost."""
+"""A recovery repeats only the costly tasks whose outputs or inputs were lost."""
 
 import pytest
 
-from lockstep.node.core.scheduling.memo import Memo
+from lockstep.node.core.scheduling import memo
 from tests.simulation.stories import Story
+
+SHORT_TASKS = 110  # In a step. Workers then take them without the agent.
 
 
 def lose_a_node_late_in_a_step(**options):
@@ -17,16 +19,17 @@ def lose_a_node_late_in_a_step(**options):
     return story, story.clock.now - lost_at
 
 
-def test_survivors_do_not_begin_their_step_again(monkeypatch):
-    story, waited_s = lose_a_node_late_in_a_step(deterministic=True)
+@pytest.mark.parametrize("tasks", [16, SHORT_TASKS])
+def test_survivors_do_not_begin_their_step_again(monkeypatch, tasks):
+    story, waited_s = lose_a_node_late_in_a_step(deterministic=True, tasks=tasks)
     story.finish()
-    monkeypatch.setattr(Memo, "keep", lambda *_: None)
-    forgetful, longer_s = lose_a_node_late_in_a_step(deterministic=True)
+    monkeypatch.setattr(memo, "_MEMORY_SHARE", 0)
+    forgetful, longer_s = lose_a_node_late_in_a_step(deterministic=True, tasks=tasks)
     assert waited_s < longer_s - 8
     assert story.record.totals.repeated_core_s < 0.3 * forgetful.record.totals.repeated_core_s
 
 
-@pytest.mark.parametrize("seed", range(2))
-def test_tasks_that_come_out_differently_still_make_one_history(seed):
-    story, _ = lose_a_node_late_in_a_step(seed=seed, deterministic=False)
+@pytest.mark.parametrize(("seed", "tasks"), [(0, 16), (1, 16), (2, SHORT_TASKS)])
+def test_tasks_that_come_out_differently_still_make_one_history(seed, tasks):
+    story, _ = lose_a_node_late_in_a_step(seed=seed, deterministic=False, tasks=tasks)
     story.finish()

@@ -7,7 +7,7 @@ run them.
 It is Cython. `native.pyi` says what each call does, and `native.pyx` joins these files:
 
     In shared memory  layout, memory, arena, ready, futures, sums, mailboxes, flow,
-                      graph_reader, idle_time
+                      graph_reader, idle_time, notes
     For the agent     board, posting, queue
     For a worker      packing, prefetch, spinning, worker, apart, values, calls
     Between nodes     links
@@ -27,6 +27,7 @@ from lockstep.board.native import (
     Receiver,
     Sender,
     Stopwatch,
+    TaskNotes,
     Values,
     Window,
     WorkerHandle,
@@ -48,6 +49,7 @@ __all__ = [
     "Receiver",
     "Sender",
     "Stopwatch",
+    "TaskNotes",
     "Values",
     "Window",
     "WorkerHandle",

@@ -281,6 +281,13 @@ cdef struct Times:  # Core-seconds of the rows that take short tasks, by program
     double overhead_s[SIDES]
 
 
+cdef struct Notes:  # Of finished tasks. See `notes.pxi`.
+    int64_t bytes_max, nbytes, board_bytes
+    double cost_min_s, bytes_a_second
+    int64_t consults_before[SIDES]
+    List items
+
+
 cdef struct State:  # Its places follow it.
     Lock lock
     bint broken
@@ -311,6 +318,7 @@ cdef struct State:  # Its places follow it.
     bint readied  # Since `now`, the watched program has got something new to do.
     double unexplained_s, unserved_s
     Times times
+    Notes notes
     Arena arena
     int rows
     Place *places

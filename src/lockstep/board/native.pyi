@@ -316,6 +316,22 @@ class Caller:
 
     def call(self, seat: WorkerHandle, call: Call) -> tuple[Outputs, Usage]: ...
 
+class TaskNotes:
+    """Workers note each task that costs this much, and reads and writes so few bytes for that."""
+
+    def __init__(self, board: Board, cost_min_s: float, bytes_a_second: float) -> None: ...
+    @property
+    def nbytes(self) -> int: ...
+    def limit(self, nbytes: int) -> None: ...
+    def consult_before(self, simulation_step: int, analysis_step: int) -> None:
+        """In earlier steps, tasks of that cost go to the agent, however short they are."""
+
+    def drop_through(self, simulation_step: int, analysis_step: int) -> None: ...
+    def take(
+        self,
+    ) -> tuple[int, int, int, str, Call, list[Blob], tuple[float, float, float], int] | None:
+        """The oldest: its side, step, partition, name, call, outputs, times and size."""
+
 class Sender:
     """Several may serve one node."""
 

@@ -197,7 +197,7 @@ cdef int make_ready(State *state, Task *task) except -1 nogil:
     cdef int64_t step = task.part.step
     cdef Entry entry = Entry(step, task.order, ready.serial, kind.predicted_s, False, task, NULL)
     state.readied |= task.part.side == state.watched
-    if kind.short and not (task.agents_only or kind.is_awaited):
+    if kind.short and not (task.agents_only or kind.is_awaited or may_be_noted(state, task)):
         ready.serial += 1
         entry.home = home_of(task)
         if kind.shippable_bytes >= 0 and not task.builtin:

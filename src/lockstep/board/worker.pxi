@@ -160,6 +160,7 @@ cdef class WorkerHandle:
                 kind.output_bytes += output.block.nbytes
                 block = block_from(state, &output.block, output.form, output.digest)
                 fill_output(state, task, index, block)
+            note_task(state, task, spent)
             clear_place(place)
             retire(state, task)
             while self.wanted_count:

@@ -134,6 +134,7 @@ class Run:
             self.attempt, self._rebuild, self._surveyed, self._news = None, None, False, []
             self.board, self._failures, self.inspected = None, [], set()
             self._checks.end_attempt()
+            self.memo.end_attempt()
             self.busy_s = self.paused_s = 0.0
         if record.phase.stopped:
             self._altered_in, self._tells_waits = None, False
@@ -572,7 +573,7 @@ class Run:
             self.board = self.board or self._hardware.make_board(len(self._hardware.cpus))
             if thrift := self.lookahead.thrift:
                 self.board.economise(strictly=thrift is Thrift.STRICT)
-            self.memo.begin_attempt(self.board)
+            self.memo.begin_attempt(self.board, len(self._hardware.cpus))
             self.attempt = Attempt(
                 self._me.name,
                 self._hardware,
