@@ -56,6 +56,7 @@ class Pace(Struct, frozen=True, array_like=True):
     share: float = 1.0  # This and the next are its `Speedometer`'s.
     clock: float = 1.0
     load_s: float = 0.0  # How long a step of its own partitions would take it without help.
+    is_ahead: bool = False  # It has kept work through a recovery, so less than that is left.
 
 
 class Offer(Message):

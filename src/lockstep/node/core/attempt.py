@@ -150,8 +150,8 @@ class Attempt:
         self._chores.add(self._carry, _take_before(self._carries, self.analysis.next_step))
         self._chores.add(self._credit, _take_before(self._pieces, self.simulation.next_step))
 
-    def tick(self, meter: Speedometer, cores: int, now: float) -> None:
-        """The run has so many of the node's `cores`."""
+    def tick(self, meter: Speedometer, cores: int, spared: bool, now: float) -> None:
+        """The run has so many of the node's `cores`. An earlier attempt may have `spared` tasks."""
         if now >= self._pace_at:
             partitions = self.record.plan.layouts[-1].partitions_of.get(self._here, ())
             self._pace_at = now + _PACE_PARTITION_S * len(partitions)
@@ -159,7 +159,8 @@ class Attempt:
                 meter.add(usage)  # Peers must not see a guess for as long as a report takes.
             load_s = sum(each.gauge(0, meter.share).cost_s for each in self.pipelines) / cores
             is_sure = self.analysis.computed_through() >= max(self._first_step, 0)
-            self.shipping.set_pace(peer.Pace(meter.share, meter.clock, load_s), is_sure)
+            pace = peer.Pace(meter.share, meter.clock, load_s, is_ahead=spared and not is_sure)
+            self.shipping.set_pace(pace, is_sure)
         self.shipping.tick(now)
         if self.gang:
             self.gang.tick(now)

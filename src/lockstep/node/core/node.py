@@ -202,7 +202,8 @@ class Node:
                 self._out.append(Log(run.tell(now)))
             if attempt := run.attempt:
                 cores = sum(self.table.owned[lane.tenant] for lane in attempt.lanes)
-                attempt.tick(self.speedometer, cores or len(self.table.rows) or 1, now)
+                cores = cores or len(self.table.rows) or 1
+                attempt.tick(self.speedometer, cores, run.memo.spared_s > 0, now)
                 if run.program == "loaded":
                     attempt.homecoming.tick(run.record, self.speedometer.share, now)
                 if attempt.held_back():

@@ -127,11 +127,13 @@ class Planner:
     def afresh(
         self, record: RunRecord, crew: Sequence[str], restores: tuple[Restore, ...]
     ) -> RunRecord:
-        """One layout for all of a new generation. Survivors keep their partitions."""
+        """One layout for all of a new generation. Survivors keep what they were computing."""
         self.costs.on_recovery()
         balancer, (costs, rates) = self.balancer_of(record), self._measure(record, crew)
-        old = record.plan.layout(record.saved) if record.plan.layouts else None
-        before, partners = (_owners(old, record), old.partner_of) if old else ([], {})
+        reach = max((each.step for each in restores), default=-1)
+        old = record.plan.placement(reach + 1) if record.plan.layouts else None
+        before = _owners(old, record) if old else []
+        partners = record.plan.layout(record.saved).partner_of if old else {}
         if record.spec.is_gang:
             owners = self._of_gang(record, before, [*rates])
         else:
@@ -141,7 +143,6 @@ class Planner:
         self._fitted, self._changes_seen = frozenset(owners), -1
         layout = self._layout(record, START, owners, partners, rates)
         record = self.with_keepers(record, layout.holders(0))
-        reach = max((each.step for each in restores), default=-1)
         placed = reach + _PLACED_AHEAD if self._places_late(record, crew) else None
         record = structs.replace(record, keeping=home_pairs.keeping(record), placed=placed)
         return self.with_homes(self._with_layout(record, layout, crew, restores))

@@ -175,7 +175,7 @@ class Shipping:
                 self._send(node, Offer(*self._head, [], self._offer_to(node)))
         busiest_s, sides = max(self._offers.values(), default=0.0), [*Side]
         unmeasured = self._owns and not (self.is_sure or self.pace.load_s)  # Not idle, only late.
-        if not self._steals or unmeasured or busiest_s <= self.pace.load_s * self._alike:
+        if not self._steals or unmeasured or busiest_s <= self._bar_s(self.pace):
             return None
         can_wait = self._lanes[Side.ANALYSIS].waiting and self._simulation_first
         if can_wait and busiest_s > self.pace.load_s * _UNEVEN and not self.faster:
@@ -312,12 +312,13 @@ class Shipping:
             "a task is in two places"
         )
 
-    @property
-    def _alike(self) -> float:
-        """An owner's load must be above the thief's times this."""
+    def _bar_s(self, thief: Pace) -> float:
+        """An owner's load must be above this."""
+        if thief.is_ahead:
+            return 0.0
         if not self.is_sure:
-            return _ALIKE_AT_FIRST
-        return 1 / _UNEVEN if self._saved < self._uneven_until else _ALIKE
+            return thief.load_s * _ALIKE_AT_FIRST
+        return thief.load_s * (1 / _UNEVEN if self._saved < self._uneven_until else _ALIKE)
 
     def _hear(self, node: str, pace: Pace) -> None:
         self._paces[node], (low, high) = pace, sorted((pace.load_s, self.pace.load_s))
@@ -366,7 +367,7 @@ class Shipping:
     def _pick(self, node: str, count: int, sides: list[Side], now: float) -> list[OwnTask]:
         """The one rule: the thief has less to do in a step, and would end the task sooner."""
         thief, here = self._paces.get(node), self.pace
-        if count <= 0 or thief is None or (gap_s := here.load_s - thief.load_s * self._alike) <= 0:
+        if count <= 0 or thief is None or (gap_s := here.load_s - self._bar_s(thief)) <= 0:
             return []
         speed = self._speed(node)
         urgent = speed > here.share / 2  # A slow thief must stay off the critical path.
