@@ -54,4 +54,4 @@ The sender repeated the same first parcels, saw no progress, and gave up. It now
 
 ## What is left
 
-A path that swallows the bytes of a TLS handshake is found only by the handshake's limit of 60 s. One that swallows a halo link's hello looks like a peer that has yet to hear of the generation.
+A path that swallows the bytes of a TLS handshake is found only by the handshake's limit of 60 s. A vault's limit covers only its wait for a message, and not its handshake.

@@ -192,6 +192,20 @@ def test_a_halo_link_is_not_closed_as_idle_before_its_last_receipt(play, monkeyp
     play(story)
 
 
+def test_a_hello_is_repeated_for_as_long_as_the_peer_has_no_board(play, monkeypatch):
+    monkeypatch.setattr(halo_links, "_HELLO_AGAIN_S", 0.05)
+
+    async def story(giver, taker):
+        giver.recover()
+        give(giver.board, 0, contents := [os.urandom(1000)])
+        giver.link_to(taker)
+        await until(lambda: taker.path.connections > 10)
+        taker.recover()
+        assert await arrival(taker, 0, 1) == contents and not giver.heard
+
+    play(story)
+
+
 def test_a_connection_outlives_a_generation(play, monkeypatch):
     monkeypatch.setattr(halo_links, "_LOOK_S", 100)
 

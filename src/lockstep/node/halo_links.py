@@ -37,6 +37,7 @@ from lockstep.protocol.record import Member
 _HELLO: Codec[HaloHello] = Codec(HaloHello, 4096)
 _RECEIPT = struct.Struct("q")  # The one that answers a hello has all its bits inverted.
 _LOOK_S = 0.25  # How often a quiet link checks that its other end is still there.
+_HELLO_AGAIN_S = 10.0
 _IDLE_S = 30.0  # Neighbours change as partitions move.
 _BYTES_BETWEEN_LOOKS = 1 << 24
 _BACKLOGS_MAX = 20  # Between two looks.
@@ -83,6 +84,10 @@ class _Served:
 
 class _GenerationEnded(Exception):
     pass
+
+
+class _Unanswered(Exception):
+    """A hello may be lost, or the peer may not have its board yet, which is no fault."""
 
 
 class HaloLinks:
@@ -169,6 +174,8 @@ class HaloLinks:
         while True:
             try:
                 self._send_over_one_connection(end)
+            except _Unanswered:
+                continue
             except OSError as error:
                 if (pause_s := end.patience.next_pause_s(resending.is_final(error))) is None:
                     return False
@@ -367,8 +374,15 @@ def _greet(stream: streams.Stream, hello: HaloHello) -> int:
     stream.write(frame(hello))
     stream.flush()
     count = 0
-    while count >= 0:  # Receipts for the connection's last link may come first.
-        [count] = _RECEIPT.unpack(_take(stream, _RECEIPT.size))
+    stream.set_timeout(_HELLO_AGAIN_S)
+    try:
+        while count >= 0:  # Receipts for the connection's last link may come first.
+            [count] = _RECEIPT.unpack(_take(stream, _RECEIPT.size))
+    except TimeoutError as error:
+        if error.errno:  # It is TCP's.
+            raise
+        raise _Unanswered from None
+    stream.set_timeout(None)
     return ~count
 
 
