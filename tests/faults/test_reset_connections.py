@@ -1,4 +1,4 @@
-"""Connections between nodes are reset again and again, and the run never goes back."""
+"""Lockstep's connections between nodes are reset again and again, and the run never goes back."""
 
 import subprocess
 import time
@@ -16,11 +16,14 @@ def reset_connections(load, folder):
     with Trial(lab, load, 0) as trial:
         trial.advance()
         resets, first = 0, trial.record.published
+        members = trial.record.plan.members  # A gang's MPI has ports of its own.
+        ports = {port for each in members for port in (each.port, each.vault_port)}
+        ours = " or ".join(f"{end} = :{port}" for port in ports for end in ("sport", "dport"))
         while resets < 100 or trial.record.published < first + 3:
             near, far = (lab.host[node] for node in trial.random.sample(list(lab.nodes), 2))
             with lab.network.on(near):
                 command = ["ss", "-HKtn", "state", "established", "dst", lab.network.address[far]]
-                resets += len(subprocess.check_output(command).splitlines())
+                resets += len(subprocess.check_output([*command, f"( {ours} )"]).splitlines())
             if not resets and trial.record.published > first + 10:
                 return None
             time.sleep(0.1)
