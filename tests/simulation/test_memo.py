@@ -2,6 +2,7 @@
 
 import pytest
 
+from lockstep.node.core.attempt import Attempt
 from lockstep.node.core.scheduling import memo
 from tests.simulation.stories import Story
 
@@ -33,3 +34,29 @@ def test_survivors_do_not_begin_their_step_again(monkeypatch, tasks):
 def test_tasks_that_come_out_differently_still_make_one_history(seed, tasks):
     story, _ = lose_a_node_late_in_a_step(seed=seed, deterministic=False, tasks=tasks)
     story.finish()
+
+
+def test_survivors_help_those_that_take_over_the_lost_partitions(monkeypatch):
+    _, waited_s = lose_a_node_late_in_a_step(deterministic=True)
+    tick = Attempt.tick
+    monkeypatch.setattr(Attempt, "tick", lambda *given: tick(*given[:3], False, given[4]))
+    _, longer_s = lose_a_node_late_in_a_step(deterministic=True)
+    assert waited_s < longer_s - 0.5
+
+
+def test_a_recovery_does_not_undo_the_move_of_the_step_that_it_interrupts():
+    story = Story(6, (2.0, 0.1), "auto", partitions=24)
+    story.hosts[0].speed = 0.6
+
+    def owners(layout):
+        return [layout.owner(partition) for partition in range(24)]
+
+    def computing():
+        return owners(story.record.plan.placement(story.record.saved + 1))
+
+    story.reach(0)
+    story.run_until(lambda: computing() != owners(story.record.plan.layout(story.record.saved)))
+    before, lost = computing(), story.hosts[3]
+    lost.stop()
+    story.recover()
+    assert {a for a, b in zip(before, computing(), strict=True) if a != b} == {lost.name}

@@ -174,7 +174,7 @@ def test_an_attempt_that_breaks_by_itself_is_redone_and_no_node_is_set_aside():
 
 
 def test_work_that_is_lost_together_with_the_leader_counts_as_repeated(monkeypatch):
-    monkeypatch.setattr(memo, "_MEMORY_SHARE", 0)  # As with tasks that are short.
+    monkeypatch.setattr(memo, "_MEMORY_SHARE", 0)
 
     def repeated_s(*together):
         story = Story(costs_s=(8, 0.1), tasks=40, steps=5).reach(1)
