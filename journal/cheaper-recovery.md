@@ -34,7 +34,7 @@ Nobody took their tasks: until its first step is done, a node trades only with o
 
 A recovery also went back to the owners of the last saved step. If partitions had moved since, their notes were on the wrong node. It now starts from the owners of the interrupted step. We did not measure these two changes apart.
 
-MORE
+What is left on 16 nodes is mostly the lost node: 3% for its absence, and about as much for its own unsaved work.
 
 ## Local recovery from logged halos
 

@@ -45,7 +45,15 @@ A link that has not ended 0.25 s after its generation is cut off, since it keeps
 
 With one reset every 2 s among 8 nodes, in steps of 6 s, the run kept 100% of its speed through 40 resets, with no recovery. That is one run.
 
-CALM
+Without faults, on two nodes of one core of a busy machine, 0.7.0 and this design ran in turn. These are microseconds for a timestep or a hop.
+
+| Load | 0.7.0 | With receipts |
+|---|---|---|
+| `md`, 864 atoms | 277, 297, 253 | 312, 292, 291 |
+| `md`, 32,000 atoms | 5,827, 5,651, 5,833 | 6,125, 4,812, 5,483 |
+| A hop of 1 KB | 49, 51, 51 | 57, 45, 45 |
+| A hop of 100 KB | 179, 191, 148 | 194, 193, 199 |
+| A hop of 1 MB | 1,685, 1,511, 1,517 | 1,299, 1,666, 1,526 |
 
 ## What went wrong
 

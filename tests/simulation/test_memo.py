@@ -2,9 +2,10 @@
 
 import pytest
 
-from lockstep.node.core.attempt import Attempt
 from lockstep.node.core.scheduling import memo
-from tests.simulation.stories import Story
+from lockstep.protocol.graph import Side
+from lockstep.protocol.peer import Pace, Steal
+from tests.simulation.stories import RUN, Story
 
 SHORT_TASKS = 110  # In a step. Workers then take them without the agent.
 
@@ -36,12 +37,19 @@ def test_tasks_that_come_out_differently_still_make_one_history(seed, tasks):
     story.finish()
 
 
-def test_survivors_help_those_that_take_over_the_lost_partitions(monkeypatch):
-    _, waited_s = lose_a_node_late_in_a_step(deterministic=True)
-    tick = Attempt.tick
-    monkeypatch.setattr(Attempt, "tick", lambda *given: tick(*given[:3], False, given[4]))
-    _, longer_s = lose_a_node_late_in_a_step(deterministic=True)
-    assert waited_s < longer_s - 0.5
+def test_a_node_that_has_kept_work_gets_the_tasks_of_one_with_the_same_load():
+    story = Story(4, (8.0, 0.1), "auto", partitions=16, tasks=16, deterministic=True).reach(0)
+    story.wait(5)
+    story.hosts[3].stop()
+    story.recover()
+    story.wait(0.5)
+    owner, thief = (host.agent.node.runs[RUN].attempt.shipping for host in story.hosts[:2])
+    assert thief.pace.is_ahead
+    for is_ahead in (False, True):
+        pace = Pace(load_s=owner.pace.load_s, is_ahead=is_ahead)
+        steal = Steal(RUN, story.record.generation, [], 1, pace, [*Side])
+        owner.on_steal(story.hosts[1].name, steal, story.hosts[0].agent.now)
+        assert len(owner.away) == is_ahead
 
 
 def test_a_recovery_does_not_undo_the_move_of_the_step_that_it_interrupts():
