@@ -42,13 +42,39 @@ Logs hold timings, so a replay writes a few bytes more or less. If the ranks kep
 A sweep stays one task for each replica and step, unless the run file sets `ranks`: a gang cannot have more replicas than cores without sharing them, and its slowest replica paces all.
 So do systems of under 1,000 atoms, inline runs, serial builds and runs of earlier releases. That path is about 60 lines around the shared `Stepper`, and `threads`.
 
+## Measured
+
+All against plain `mpiexec` with flat sums, with the ranks killed between steps, and every thermo line and file compared to the last digit.
+
+| Scripts | Outcome |
+|---|---|
+| Debian's examples on two ranks, with runs of 30 timesteps | 275 of the 277 that were compared are equal, and two are refused. Another 304 fail in plain LAMMPS, take it over 3 s, or may open a shell. |
+| Random ones with charges, bonds and tilt, on two to four ranks | 111 of 111 equal |
+
+Five of those examples failed at first. We had refused `MPI_Type_create_subarray`, taking its handles for lasting ones, and `fix bond/react` makes them for one call.
+On local clusters, a rank and a node were killed within steps, and the results and frames kept their bytes.
+
+The speed **misses** 0.95 of the ideal peer. This is `benchmarks.lammps.ideal_peer --shape 2 2 --steps 14` on a busy virtual machine: medians of three pairs, with the worst in brackets. The noise is large, as the 1.20 shows.
+
+| | Charges | Shear | Indenter | ReaxFF |
+|---|---|---|---|---|
+| From the fifth step on | 0.86 (0.80) | 1.20 (1.04) | 0.88 (0.79) | 0.75 (0.65) |
+| With the start | 0.77 (0.77) | 0.89 (0.86) | 0.92 (0.76) | 0.66 (0.60) |
+
+One profile of each of three jobs gives these leads:
+
+- Processes other than the ranks take 5 to 8% of the cores. A rank that is interrupted holds up all, and with `pppm` the time in MPI's library is 12%, against 4% under `mpiexec`. The non-blocking calls may have a part in that.
+- The image's allocator takes 1.7%. It locks twice for each block, which a rank with one thread need not.
+- ReaxFF's steps take about 2.4 s until the sixth, and 1.6 s after it, against 1.3 s. A step that saves the image costs up to 3 s more. Its lists are the likely bulk, and the next timestep builds them anew.
+
 ## Next steps
 
-- Time it on 32 cores and on separate machines: `python -m benchmarks.lammps.ideal_peer`. The non-blocking collectives have not been timed against blocking ones on a real network, and no run has had more than four ranks.
+- Time it on 32 cores and on separate machines: `python -m benchmarks.lammps.ideal_peer`. The non-blocking collectives have not been timed against blocking ones on a real network, and the most ranks so far were 72 on four cores.
 - A step whose last timestep has no thermo line copies LAMMPS's memory and puts it back, to compute the columns. That costs one or two timesteps. So does a per-atom compute that the analysis names.
 - The rehearsal runs the whole system in one process, on every node that loads the program. It should run once and travel, as a translation does.
 - `msd` gathers all atoms on rank 0 around `delete_atoms`, `change_box` and the like, and in each step of a fix that adds atoms.
 - A gang cannot go on with another build of LAMMPS or another number of ranks. The block `whole state` has the restart file for an inexact way.
 - A segmentation fault still loses its step's files. `Rank.finish` from a signal handler, with the alarm, may do.
+- With conda-forge's build, about one start in 80 has been seen to hang before the first step. In 288 starts here none did, so its cause is unknown.
 - `suffix intel` is passed on, but no shared library with that package has been tried.
 - The translator is nearly as large as it was. Time each pair style without a kernel against the gang, send the slower ones there, and delete the hand-overs. Then drop `threads` and `tested.toml` for new runs.

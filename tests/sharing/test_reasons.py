@@ -235,7 +235,7 @@ def test_a_lammps_script_that_stays_on_one_of_two_nodes(lab):
         "create_atoms 1 box\nmass 1 1\nvelocity all create 1.4 7\npair_style lj/cut 2.5\n"
         "pair_coeff 1 1 1 1\nfix 1 all nve/limit 1\nrun 1000000\n"
     )
-    text = 'app = "lammps"\ninput = "in.melt"\ntimesteps_per_step = 100\n'
+    text = 'app = "lammps"\ninput = "in.melt"\ntimesteps_per_step = 100\nthreads = 4\n'
     first_verdict(submit(lab, text)).blames("wide task: run_lammps runs on one node")
 
 
