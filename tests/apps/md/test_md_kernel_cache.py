@@ -83,3 +83,50 @@ def test_an_edit_renews_the_kernels_that_it_reaches_and_no_others(tmp_path):
     assert run_after("helpers.py", "", "") == ["21", "0", "0"]
     assert run_after("helpers.py", "2 *", "3 *") == ["31", "1", "0"]
     assert run_after("constants.py", "1", "5") == ["35", "1", "0"]
+
+
+_SHARED = """
+import os, pathlib, signal, sys, time
+from numba.extending import overload
+from lockstep.apps.kernels import compiling
+from lockstep.apps.kernels.kernel import Kernel, load_all
+
+parent, begun, fate = os.getpid(), pathlib.Path("begun"), sys.argv[1]
+os.sched_getaffinity = lambda _: {0, 1}
+if fate == "SIGSTOP":
+    compiling._PATIENCE_S = 1.0
+
+def meet(x): ...
+
+@overload(meet)
+def while_compiling(x):
+    if os.getpid() != parent:
+        begun.touch()
+        os.kill(os.getpid(), getattr(signal, fate))
+    while not begun.exists():
+        time.sleep(0.01)
+    return lambda x: x
+
+@Kernel
+def one(x: int) -> int:
+    return meet(x) + 1
+
+@Kernel
+def two(x: int) -> int:
+    return meet(x) + 2
+
+compiling.warm_up(lambda: load_all(one, two))
+print(one(0), two(0), sum(len(each.load().stats.cache_misses) for each in (one, two)))
+try:
+    os.wait()
+except ChildProcessError:
+    print("alone")
+"""
+
+
+@pytest.mark.parametrize(("fate", "own"), [("SIGCONT", "1"), ("SIGKILL", "2"), ("SIGSTOP", "2")])
+def test_a_helper_shares_the_compiling_and_may_fail(tmp_path, fate, own):
+    (tmp_path / "shared.py").write_text(_SHARED)
+    command = [sys.executable, "shared.py", fate]
+    said = subprocess.check_output(command, cwd=tmp_path, text=True, timeout=100)
+    assert said.split() == ["1", "2", own, "alone"]

@@ -55,5 +55,6 @@ def virial(points: In2, forces: In2) -> Reals:
                 )
                 simd.store_at(limbs, limb, 0, simd.load_at(limbs, limb, 0) + (one + other))
                 high, low = high - one, low - other
-        sums[:, column] = limbs.sum(axis=1)
+        for limb in range(LIMBS):  # Assigning to a slice would take seconds to compile.
+            sums[limb, column] = simd.total(simd.load_at(limbs, limb, 0))
     return sums

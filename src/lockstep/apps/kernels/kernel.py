@@ -1,8 +1,9 @@
 """Compiled functions, which a program loads while it warms up, so that no task compiles."""
 
+import contextlib
 import typing
 from collections.abc import Callable
-from typing import Annotated, Any, Generic, ParamSpec, TypeVar
+from typing import Annotated, Any, Generic, NoReturn, ParamSpec, TypeVar
 
 import numba
 import numpy as np
@@ -11,6 +12,7 @@ from numba.extending import register_jitable
 from numpy.typing import DTypeLike, NDArray
 
 from lockstep.apps.kernels import kernel_cache
+from lockstep.apps.kernels.compiling import Taken
 
 P = ParamSpec("P")
 R = TypeVar("R")
@@ -61,11 +63,16 @@ class Kernel(Generic[P, R]):
                 compiler = numba.njit(_nrt=False, **options)
             else:
                 compiler = numba.njit(signature, **options)
-            self._compiled = compiler(kernel_cache.named_for_its_sources(self._function))
-        return self._compiled
+            with contextlib.suppress(Taken):  # The warm-up will come back for it.
+                self._compiled = compiler(kernel_cache.named_for_its_sources(self._function))
+        return self._compiled or _not_yet
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
         return (self._compiled or self.load())(*args, **kwargs)
+
+
+def _not_yet(*_: Any, **__: Any) -> NoReturn:
+    raise Taken
 
 
 def _numba_type(hint: Any) -> Any:

@@ -32,6 +32,10 @@ def named_for_its_sources(function: F) -> F:
     return function
 
 
+def is_named(function: Callable[..., Any]) -> bool:
+    return function.__qualname__.rpartition("_")[0] == function.__name__
+
+
 def _ingredients(value: Any, package: str, seen: dict[int, Any]) -> Iterator[str]:
     if id(value) in seen:
         return

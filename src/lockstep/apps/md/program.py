@@ -18,6 +18,7 @@ from lockstep.apps.atoms.formats import kept, read_configuration
 from lockstep.apps.atoms.formats.source import Source
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
+from lockstep.apps.kernels import compiling
 from lockstep.apps.md import remedies, upgrade
 from lockstep.apps.md.config import elements, first_shell, potentials, stages
 from lockstep.apps.md.config.lattice import Lattice
@@ -134,10 +135,7 @@ def assemble(
             analysis.declare_in(step, found.enclosing(system), shown, time)
 
     def warm_up() -> None:
-        for staging in stagings:
-            staging.warm_up()
-        if analyses:
-            analysis.warm_up()
+        compiling.warm_up(*[analysis.warm_up] * analyses, *(each.warm_up for each in stagings))
 
     description = _describe(system, source, choice.description, stagings[0].domains, schedule)
     if settings.keep_counting and has_starts and source.starts_at is None:

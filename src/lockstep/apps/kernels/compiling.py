@@ -1,0 +1,118 @@
+"""Shares a first run's compiling among a machine's cores. See journal/compiling-in-parallel.md.
+
+A process claims each kernel that it compiles, and passes over those that others have claimed. The
+results meet in Numba's cache. A helper or a claim that goes wrong costs only time.
+"""
+
+import contextlib
+import errno
+import gc
+import hashlib
+import os
+import signal
+import socket
+import threading
+import time
+import warnings
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from numba.core import event
+
+from lockstep.apps.kernels import kernel_cache
+
+Job = Callable[[], object]
+
+_HELPERS_MAX = 5  # With more, all would wait for the ray tracer.
+_PATIENCE_S, _POLL_S = 60.0, 0.2
+
+
+class Taken(BaseException):
+    """Another process is compiling the kernel."""
+
+
+def warm_up(*jobs: Job) -> None:
+    """Runs jobs that load or call kernels, and that may be repeated. The longest comes first."""
+    deadline = time.monotonic() + _PATIENCE_S
+    with contextlib.ExitStack() as helpers:
+        unborn = [*range(min(len(os.sched_getaffinity(0)) - 1, _HELPERS_MAX))]
+
+        def call_for_help() -> None:
+            while unborn:
+                unborn.pop()
+                with contextlib.suppress(OSError):
+                    helpers.callback(_end, _fork(jobs))
+
+        while time.monotonic() < deadline:
+            if _Turn(call_for_help).run(jobs):
+                return
+            time.sleep(_POLL_S)
+    for job in jobs:
+        job()
+
+
+class _Turn(event.Listener):  # type: ignore[misc]
+    """One try at all jobs."""
+
+    def __init__(self, before_compiling: Job) -> None:
+        self._before_compiling, self._thread = before_compiling, threading.current_thread()
+        self._process, self._claim, self._is_complete = os.getpid(), contextlib.ExitStack(), True
+
+    def run(self, jobs: Sequence[Job]) -> bool:
+        """Returns whether no kernel was passed over."""
+        with self._claim, event.install_listener("numba:compile", self):
+            for job in jobs:
+                with contextlib.suppress(Taken):
+                    job()
+        return self._is_complete
+
+    def on_start(self, started: Any) -> None:
+        compiled = started.data["dispatcher"]
+        is_own = (os.getpid(), threading.current_thread()) == (self._process, self._thread)
+        if not (is_own and kernel_cache.is_named(compiled.py_func)):
+            return
+        self._claim.close()
+        self._before_compiling()
+        is_claimed = self._try_claim(f"{compiled.stats.cache_path}/{compiled.py_func.__qualname__}")
+        # Another process may have saved it since Numba looked.
+        if not is_claimed or compiled._cache.load_overload(
+            started.data["args"], compiled.targetctx
+        ):
+            self._is_complete = False
+            raise Taken
+
+    def _try_claim(self, name: str) -> bool:
+        """Linux frees an abstract address when its process ends, and it needs no folder."""
+        try:
+            claim = self._claim.enter_context(socket.socket(socket.AF_UNIX))
+            claim.bind(f"\0lockstep-kernel-{hashlib.sha256(os.fsencode(name)).hexdigest()}")
+        except OSError as error:
+            return error.errno != errno.EADDRINUSE
+        return True
+
+    def on_end(self, ended: Any) -> None:
+        """The claim stays, because Numba has yet to save the kernel."""
+
+
+def _fork(jobs: Sequence[Job]) -> int:
+    # If another thread's lock stops the helper, its parent goes on without it.
+    with warnings.catch_warnings(action="ignore", category=DeprecationWarning):
+        if helper := os.fork():
+            return helper
+    try:
+        gc.freeze()  # Or a forgotten file might close a descriptor that is in use again.
+        signal.set_wakeup_fd(-1)
+        nowhere = os.open(os.devnull, os.O_RDWR)
+        for stream in range(3):
+            os.dup2(nowhere, stream)
+        os.closerange(3, 2**31 - 1)  # The parent's sockets and locks must end with it.
+        _Turn(lambda: None).run(jobs)
+    finally:
+        os._exit(0)
+
+
+def _end(helper: int) -> None:
+    with contextlib.suppress(ChildProcessError):
+        if not os.waitpid(helper, os.WNOHANG)[0]:
+            os.kill(helper, signal.SIGKILL)
+            os.waitpid(helper, 0)
