@@ -51,6 +51,8 @@ def test_either_spelling_gives_the_same_bytes(tmp_path, style, line, keys):
         ("lj/cut 15", ["* * 0.5 2", "1 2 0 0 0"], "shift on", LennardJones),
         ("hybrid lj/cut 6", ["* * lj/cut 0.2 2.3"], None, LennardJones),
         ("hybrid lj/cut 6", ["* * lj/cut 0.2 2.3", "* 2 none"], None, PairStyle),
+        ("eam/fs/opt", ["* * AlFe_mm.eam.fs Fe Fe"], None, EmbeddedAtom),
+        ("eam/fs", ["* * AlFe_mm.eam.fs Fe Al"], None, EmbeddedAtom),
         ("hybrid/overlay eam zbl 0.1 0.2", ["* * eam Cu_u3.eam", "* * zbl 9 9"], None, Vectorised),
     ],
 )

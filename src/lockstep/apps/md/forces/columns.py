@@ -275,28 +275,34 @@ def _list_pairs(
     for slot in range(size):
         numbers[slot] = count
         count += table[0, slot] != FAR
-    firsts = np.empty(starts[size] + 1, np.int32)
+    firsts = np.empty(starts[size] + WIDTH, np.int32)
     others, done = np.empty(len(firsts) * WIDTH + WIDTH, np.int32), 0
-    outer = np.empty(size + 2 * WIDTH, np.int32)
+    masks = np.empty(starts[size], np.uint16)
     for i in range(size):
         x = corner[0] if table[0, i] >= corner[0] else FAR
         y = corner[1] if table[1, i] >= corner[1] else FAR
         z = corner[2] if table[2, i] >= corner[2] else FAR
-        end, later = done * WIDTH, 0
+        is_beyond = min(x, y, z) < FAR
         for chunk in range(starts[i], starts[i + 1]):
             j = signed(chunks[unsigned(chunk)])
-            bits = _near(table, i, j, cutoff) & simd.less_bits(simd.load_at(table, 0, j), x)
-            bits &= simd.less_bits(simd.load_at(table, 1, j), y)
-            bits &= simd.less_bits(simd.load_at(table, 2, j), z)
-            within = _near(table, i, j, inner)
-            end = simd.append_bits(others, end, bits & within, numbers[unsigned(j)])
-            later = simd.append_bits(outer, later, bits & ~within, numbers[unsigned(j)])
-        for at in range(later):
-            others[unsigned(end + at)] = outer[at]
-        end += later
+            square = _square(table, unsigned(i), j)
+            bits = simd.less_bits(square, cutoff * cutoff)
+            if is_beyond:
+                for axis, bound in enumerate((x, y, z)):
+                    bits &= simd.less_bits(simd.load_at(table, axis, j), bound)
+            within = simd.less_bits(square, inner * inner)
+            masks[unsigned(chunk)] = bits & within | (bits & ~within) << WIDTH
+    for i in range(size):  # In the loop above, each address would be known too late.
+        end = done * WIDTH
+        for shift in (0, WIDTH):
+            for at in range(unsigned(starts[i]), unsigned(starts[i + 1])):
+                first = numbers[unsigned(chunks[at])]
+                end = simd.append_bits(others, end, masks[at] >> shift, first)
         simd.store_whole(others, end, simd.doubles(count))
-        while done * WIDTH < end:
-            firsts[unsigned(done)], done = numbers[i], done + 1
+        more = (end + WIDTH - 1) >> 3
+        for chunk in range(done, more, WIDTH):
+            simd.store_whole(firsts, chunk, simd.doubles(numbers[i]))
+        done = more
     return numbers[slots], firsts[:done], others[: done * WIDTH]
 
 
