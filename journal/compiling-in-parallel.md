@@ -1,0 +1,22 @@
+# Compiling in parallel
+
+## The problem
+
+A first run of `md` compiled 40 kernels, one after another, for 33 s of CPU. Every node did all of it, even on one machine. The longest were the ray tracer, with 6 s,
+and two small kernels with 3 to 4 s each. They assign an array to a slice or call `np.append`, which brings in much of Numba's library.
+
+## Options
+
+| Design | Verdict |
+|---|---|
+| Compile while installing | Not built. A wheel has no such step, and the login node's processor may not be the nodes'. |
+| A pool over a list of kernels | Not built. The analysis's kernels get their types from their first call, so there is no list. |
+| **All processes run the warm-up, and pass over what another has claimed** | Kept. It needs no list, nodes on one machine share the work too, and a warm cache forks nothing. |
+
+A claim is an abstract socket address, which ends with its process. Locks in the cache's folder would share the work among machines as well, but would have hundreds of nodes poll a file server.
+After a minute a process ignores all claims, so a paused node delays the others but cannot stop them.
+
+## What it gains
+
+Two nodes on two cores had their kernels after 18 s, and the whole command took 27 s. More cores were not measured. The analysis's kernels wait for each other's results and take 9 s together,
+which is the floor. The check of a `pair_style` compiles its kernels before the warm-up, on one core.
