@@ -35,6 +35,8 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [The same bytes on every processor](md-same-bytes.md)
 - [Scenes that show changing costs](md-scenes.md)
 - [Kernels of our own for LAMMPS's commonest styles](md-vectorised-styles.md)
+- [The pair kernels on one core](md-pair-kernels.md)
+- [Compiling in parallel](compiling-in-parallel.md)
 - [What a timestep costs the runtime](timestep-overhead.md)
 
 ## Placement and moving cores
