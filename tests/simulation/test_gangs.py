@@ -111,6 +111,17 @@ def test_ranks_share_cores_while_a_node_is_away_and_go_back_to_it():
     story.finish()
 
 
+@pytest.mark.parametrize("speed", [0.8, 0.2])
+def test_a_node_that_returns_slower_gets_a_rank_by_one_recovery(speed):
+    story = GangStory(ranks=4, steps=999, state_bytes=1000).reach(5)
+    story.begin(faults.cut_from_all, 10, healed := story.hosts[2])
+    healed.speed = speed
+    story.wait(10)
+    story.run_until(lambda: healed.name in story.loads, limit_s=15)
+    story.wait(10)
+    assert story.record.totals.recoveries == 2
+
+
 def test_a_cut_between_two_nodes_that_only_the_ranks_link_is_found():
     story = GangStory(nodes=6, ranks=10, policy="lend", state_bytes=1000).reach(5)
     one, other = (story.holders(rank)[0].machine for rank in (2, 6))

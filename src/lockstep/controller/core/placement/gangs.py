@@ -24,13 +24,13 @@ def place(
 ) -> list[str]:
     """Fills all nodes evenly, so that each has its part of the analysis and of the spare cores.
 
-    As few ranks move as can. The nodes that have `returned` get some, even from a node with one.
+    As few ranks move as can. The nodes that have `returned` get some, however slow they seem.
     """
     loads, usual = Counter(before), statistics.median_high(speeds.values())
     speeds = {
         name: each / usual if each < usual * (_SLOW_BELOW if loads[name] else _WELL_ABOVE) else 1.0
         for name, each in speeds.items()
-    }
+    } | dict.fromkeys(returned, 1.0)
     pace, rooms = _best_pace(count, cores, speeds)
     empty = {name for name in rooms if not loads[name] and speeds[name] == 1}
     is_owed = empty if len(loads) < count else empty.intersection(returned)

@@ -307,7 +307,8 @@ class Planner:
         speeds = {name: node.report.speed * self._clocks[name] for name, node in nodes.items()}
         if record.spec.policy.moves:
             self._benched = self._spared(record, too_slow(speeds, self._benched), crew)
-        cores = {name: node.cores for name, node in nodes.items() if name not in self._benched}
+        benched = self._benched - self._away  # Those are owed ranks.
+        cores = {name: node.cores for name, node in nodes.items() if name not in benched}
         cores = {n: each for n, each in cores.items() if not self._is_kept_out(record, n)} or cores
         if not self._steers(record):  # An idle CPU says too little of its speed under load.
             return [1.0] * record.spec.partitions, cores
