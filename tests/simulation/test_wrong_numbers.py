@@ -4,6 +4,7 @@ import dataclasses
 
 import pytest
 
+from lockstep.node.core.stealing import sampling
 from tests.simulation import faults, program, sickness
 from tests.simulation.stories import RUN, Story
 from tests.simulation.test_sick_nodes import FOR_EVER_S, survey
@@ -76,6 +77,28 @@ def test_a_task_that_tosses_a_coin_accuses_nobody(chance):
         story.begin(sickness.miscompute, FOR_EVER_S, host, chance)
     story.reach(69)
     assert not story.record.doubts and not story.record.totals.recoveries
+
+
+@pytest.mark.parametrize("period_s", [0.5, 1.3])
+def test_a_task_with_a_coarse_time_stamp_accuses_nobody(monkeypatch, period_s):
+    story = Story(2, (0.15, 0.15), "auto", steps=99, deterministic=True, tasks=1)
+
+    def stamped(self, call, random, real=program.Program.call):
+        for _ in range(int(story.clock.now / period_s)):
+            call = program.miscomputed(call)
+        return real(self, call, random)
+
+    monkeypatch.setattr(program.Program, "call", stamped)
+    monkeypatch.setattr(sampling, "_SHARE", 1.0)  # So it has the samples of a much longer run.
+    assert not story.reach(90).record.doubts
+
+
+def test_a_node_that_errs_only_at_times_is_found_all_the_same(monkeypatch):
+    monkeypatch.setattr(sampling, "_SHARE", 1.0)
+    story = started(steps=999)
+    story.begin(sickness.miscompute, FOR_EVER_S, story.hosts[1], 0.2)
+    story.reach(0).run_until(lambda: story.record.doubts)
+    assert [each.nodes for each in story.record.doubts] == [("node-1",)]
 
 
 def test_comparisons_take_under_a_hundredth_of_the_work():

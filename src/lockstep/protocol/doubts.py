@@ -19,4 +19,4 @@ class Doubt(Struct, frozen=True):
             what = f"{few(self.nodes)} computed task {self.task} otherwise than the other machines"
             return f"in doubt: {steps}, and what follows from that, since {what}"
         what = f"{few(self.nodes)} differ on task {self.task}, and no further machine can judge"
-        return f"in doubt: {steps}, since {what}"
+        return f"in doubt: {steps}, since {what} (harmless if the task depends on its machine)"

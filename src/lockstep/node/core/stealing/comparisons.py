@@ -142,6 +142,8 @@ class Comparisons:
         if lacking > 0 and trial.spares:
             nodes, trial.spares = trial.spares[:lacking], trial.spares[lacking:]
             self._ask(trial, nodes)
+        elif len(tally) == 1 and trial.before and tally.keys().isdisjoint(trial.before.values()):
+            self._give_up(trial)  # All have changed their minds.
         elif len(tally) < 2:
             trial.sample.is_whole &= len(trial.digests) > 1 and not trial.votes
             self._close(trial)
@@ -157,9 +159,12 @@ class Comparisons:
         outvoted[odd] += 1
         trial.votes += 1
         wavers = any(trial.before.get(node, digests[node]) != digests[node] for node in steady)
+        # A trial's first vote compares an earlier run with later ones, and a task may read a clock.
+        needed = _VOTES if has_majority or trial.cost_s < 0.1 else _TIES
+        is_proven = trial.votes > 1 and outvoted[odd] >= needed
         if wavers or len(outvoted) > 1 or (count == 1 and len(digests) > 2):
             self._give_up(trial)
-        elif outvoted[odd] < (_VOTES if has_majority or trial.cost_s < 0.1 else _TIES):
+        elif not is_proven:
             trial.before, trial.digests, trial.spares = digests, {}, []
             self._ask(trial, [*digests])
         else:
