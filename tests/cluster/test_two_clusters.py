@@ -1,12 +1,15 @@
 """Two clusters that meet, through a host's data folder or a copy of a state folder."""
 
 import contextlib
+import json
 import shutil
 
 import msgspec
+from click.testing import CliRunner
 
 import lockstep as api
-from lockstep.cluster.hosts.hosts import ClusterFile, divide
+from lockstep.cli.doctor import doctor
+from lockstep.cluster.hosts.hosts import ClusterFile, control_hosts, divide, read_cluster_file
 from lockstep.net.authority import Authority
 from tests.cluster.rig import free_ports, lockstep, refusal, synthetic
 
@@ -122,3 +125,21 @@ def test_two_of_three_control_hosts_do_not_make_the_same_cluster(tmp_path):
     lab = share("lab", "abcd")
     assert share("new", "abce").follows(lab) and share("lab", "ade").follows(lab)
     assert not share("course", "ab").follows(lab) and not lab.follows(share("course", "ab"))
+
+
+def test_new_keys_keep_control_hosts_that_are_no_longer_the_default(tmp_path, etcd_program):
+    """As in a cluster that has grown, or that an earlier release began."""
+    with site_in(tmp_path) as site:
+        text = (lab := site.write("lab", "abcd")).read_text().replace('control = ["a"]\n', "")
+        lab.write_text(text)
+        assert control_hosts(read_cluster_file(lab)) != [*"acd"]
+        lab.write_text(f"control = {[*'acd']}\n{text}")
+        lockstep("cluster", "start", lab)
+        run = site.finish_a_run("lab")
+        lockstep("cluster", "stop", lab)
+        lab.write_text(text)
+        shutil.rmtree(tmp_path / "lab.state")
+        lockstep("cluster", "start", lab)
+        site.cluster("lab").run(run).fetch(tmp_path / "out")
+        found = json.loads(CliRunner().invoke(doctor, [str(lab), "--json"]).stdout)
+        assert [each["host"] for each in found if each["check"] == "etcd"] == [*"acd"]

@@ -14,7 +14,7 @@ from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.doctor import examine_cluster, examine_hosts, examine_machine
 from lockstep.cluster.etcd_program import checked_version, find_etcd
 from lockstep.cluster.hosts.hosts import divide, read_cluster_file
-from lockstep.cluster.launch import state_folder
+from lockstep.cluster.launch import keep_control, state_folder
 from lockstep.errors import LockstepError
 from lockstep.net.authority import Authority
 
@@ -41,7 +41,7 @@ def doctor(
         if cluster or os.environ.get(access.VARIABLE) or access.default_path().exists():
             findings += examine_cluster(access.find(cluster))
     else:
-        described = read_cluster_file(file)
+        described = keep_control(read_cluster_file(file), state_folder(file), lambda _: None)
         with tempfile.TemporaryDirectory() as folder:  # Checks need the roles, not the real keys.
             findings = examine_hosts(described, divide(described, Authority(Path(folder))))
         if (own := cluster or state_folder(file) / ACCESS_FILE).exists():

@@ -68,7 +68,7 @@ def prepare(cluster: ClusterFile, state: Path, warn: Warn = log.warning) -> list
     """Writes the access file and each host's share, and starts nothing."""
     state.mkdir(mode=0o700, parents=True, exist_ok=True)
     authority = Authority(state / "authority")
-    shares = divide(_keep_control(cluster, state, warn), authority)
+    shares = divide(keep_control(cluster, state, warn), authority)
     _require_stopped(state, shares)
     controllers = tuple(map(tls.parse_address, shares[0].controllers))
     if set(controllers) - set(controllers_of(state) or controllers) and authority.people()[1:]:
@@ -90,6 +90,8 @@ def start_hosts(file: Path, state: Path, warn: Warn = log.warning) -> ClusterSta
     found.require_own_disks()
     for warning in found.warnings:
         warn(warning)
+    if earlier := _with_earlier_keys(cluster, launch.shares[0], found.tenant):
+        launch = Launch(cluster, prepare(structs.replace(cluster, control=earlier), state, warn))
     if foreign := launch.remember(state):
         warn(f"From now on {state} leaves {few(foreign)} alone, which may be another cluster.")
     if failed := launch.act(launch.shares, "start"):
@@ -194,7 +196,18 @@ def _names(nodes: int) -> set[str]:
     return {f"node-{number:03}" for number in range(nodes)}
 
 
-def _keep_control(cluster: ClusterFile, state: Path, warn: Warn) -> ClusterFile:
+def _with_earlier_keys(cluster: ClusterFile, share: Share, last: probe.Tenant | None) -> list[str]:
+    """The control hosts that a new state folder must keep: hosts know their cluster by them."""
+    if cluster.control or last is None or last.cluster == share.cluster:
+        return []
+    named = {tls.format_address(*at): name for name, at in hosts.first_ports(cluster).items()}
+    control = [named.get(address, "") for address in last.controllers]
+    # Otherwise this may be a second cluster, which only borrows those hosts.
+    was_default = cluster.hosts[0] in control and len(control) == len(share.controllers)
+    return control if all(control) and was_default else []
+
+
+def keep_control(cluster: ClusterFile, state: Path, warn: Warn) -> ClusterFile:
     """Control hosts stay, as users' access files name them. A new one waits for a stop."""
     named = {address: name for name, address in hosts.first_ports(cluster).items()}
     before = controllers_of(state)

@@ -18,7 +18,7 @@ import msgspec
 from msgspec import Struct, structs
 
 from lockstep.cluster.hosts.host import data_folder
-from lockstep.cluster.hosts.hosts import ClusterFile, Host
+from lockstep.cluster.hosts.hosts import ClusterFile, Host, read_share
 from lockstep.cluster.hosts.left_data import Left, LeftData
 from lockstep.cluster.hosts.remote import Outcome
 from lockstep.cluster.machine import machine_name
@@ -42,6 +42,13 @@ class Probe(Struct, frozen=True, kw_only=True):
     left: LeftData | None = None
 
 
+class Tenant(Struct, frozen=True):
+    """The cluster that last ran in a host's folder."""
+
+    cluster: str  # As in `Share.cluster`.
+    controllers: tuple[str, ...]
+
+
 class Answer(Struct, frozen=True, kw_only=True):
     machine: str
     hostname: str
@@ -52,6 +59,7 @@ class Answer(Struct, frozen=True, kw_only=True):
     left: Left = Left()
     occupied: bool = False  # Whether a cluster has used the host's folder in `data`.
     switch: str = ""  # The one that it is plugged into, if Slurm knows.
+    tenant: Tenant | None = None
 
 
 @dataclass
@@ -67,6 +75,12 @@ class Findings:
                     "and two copies on one shared file system are one copy: "
                     "choose a data folder on each host's own disk"
                 )
+
+    @property
+    def tenant(self) -> Tenant | None:
+        """The cluster that has used the hosts, if only one has."""
+        tenants = {answer.tenant for answer in self.answers.values()} - {None}
+        return tenants.pop() if len(tenants) == 1 else None
 
     @property
     def warnings(self) -> list[str]:
@@ -148,7 +162,16 @@ def answer(probe: Probe) -> Answer:
         left=left,
         occupied=(data / probe.name).exists(),
         switch=_leaf_switch(),
+        tenant=_tenant(data / probe.name),
     )
+
+
+def _tenant(folder: Path) -> Tenant | None:
+    try:
+        share = read_share((folder / "share.json").read_bytes())
+    except (OSError, LockstepError):
+        return None
+    return Tenant(share.cluster, tuple(share.controllers))
 
 
 def file_system(path: Path) -> str:
