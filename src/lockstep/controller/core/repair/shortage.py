@@ -56,10 +56,12 @@ def describe(record: RunRecord, membership: Membership, now: float) -> str:
         ]
     if found := ", and ".join(each for each in findings if each):
         return f"short of copies: {found}"
+    filling = _filling(record, membership)
     unsure = [
         name
         for name in stores
-        if name in membership.up and _is_unsure(record, membership.up[name], now)
+        if name in membership.up
+        and (name in filling or _is_unsure(record, membership.up[name], now))
     ]
     return f"its copies on {few(unsure)} are being checked" if unsure else ""
 
@@ -104,11 +106,19 @@ def _lacking(record: RunRecord, membership: Membership, name: str) -> int | None
     return lack.copies if lack and lack.attempt == record.attempt else None
 
 
+def _filling(record: RunRecord, membership: Membership) -> list[str]:
+    """The keepers and homes of a run at rest that have not reported their new share yet."""
+    if record.plan.homes.filling is None or record.phase.active:
+        return []
+    step = min(record.plan.homes.filling, record.published)
+    return [name for name in unfilled(record, membership, step) if name in membership.up]
+
+
 def _without_results(record: RunRecord, membership: Membership) -> list[str]:
-    """Reports trail the record, so a lack counts only if every source was asked in vain."""
-    if record.plan.homes.filling is not None and not record.phase.active:
-        step = min(record.plan.homes.filling, record.published)
-        return [name for name in unfilled(record, membership, step) if name in membership.up]
+    """Reports trail the record, so a lack counts only if a source is away, or all were asked."""
+    sources = {*record.archives, *record.plan.homes.former}
+    if sources - membership.up.keys() and (filling := _filling(record, membership)):
+        return filling
     names = dict.fromkeys((*record.keepers, *record.plan.homes.nodes))
     disks = {name: membership.up[name].report.disk for name in names if name in membership.up}
     return [
