@@ -169,6 +169,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 - [The leader's moves overfilled a node](moves-overfill-one-node.md)
 - [A task that waited once hid a slow node](one-wait-hides-a-slow-node.md)
+- [A coarse time stamp put a healthy run in doubt](time-stamp-accuses-a-node.md)
 - [A run on one slow node stayed there](run-stays-on-its-slow-node.md)
 - [Emptying a slow node overfilled the others](slow-node-overfills-the-others.md)
 
@@ -246,6 +247,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Blocks that arrived under a `ulimit` failed a run that fits](full-arena-skips-recovery.md)
 - [A run from the time of two machines waited for either one for ever](grown-cluster-waits-for-one-host.md)
 - [A healed node did nothing for over 30 s](healed-node-idle-with-wide-tasks.md)
+- [A slow node that returned to a gang stopped it, or got no rank](slow-node-returns-to-a-gang.md)
 - [A healed node missed a step while it loaded the program again](healed-node-misses-step-while-loading.md)
 - [A healed node got no work from a run with one wide task](healed-node-of-one-partition-run-waits.md)
 - [A link was closed as idle with bytes still unsent](idle-link-drops-unsent-bytes.md)
@@ -262,6 +264,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A run stops for a result that was never published](result-stored-before-its-state.md)
 - [A run that ended in its first step was never searched](run-ended-before-first-step-never-rests.md)
 - [A healthy run was called short of copies](short-of-copies-flickers.md)
+- [A run that had just ended was called short of copies](ended-run-seems-short-of-copies.md)
 - [A link that was slow for half a minute hung the run for good](slow-link-loses-a-vouch.md)
 - [After one lost result, no snapshot was deleted again](snapshots-never-freed-after-lost-result.md)
 - [A space hid that a script's length depends on a result](space-hides-a-result.md)
@@ -332,6 +335,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`cluster start --foreground` let revoked users back in](foreground-start-forgets-revocation.md)
 - [A host and a container on it counted as two machines](host-and-container-count-as-two.md)
 - [A host that was lent to another cluster deleted the first cluster's runs](lent-host-deletes-runs.md)
+- [Replacing the keys locked a cluster out of its data](new-keys-change-the-control-hosts.md)
 - [A controller of another release took the lead, and refused every node](odd-release-standby-stops-cluster.md)
 - [An operator's own link to the nodes' data was refused](own-nodes-link-refused.md)
 - [`cluster start --foreground` skipped a pending revocation](pending-revocation-in-the-foreground.md)
