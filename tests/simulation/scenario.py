@@ -63,7 +63,7 @@ def shuffle(seed, nodes=None, faults=None):
         return play(seed, nodes, faults)
 
 
-def gangs(seed, nodes=None, faults=None):
+def gangs(seed, nodes=None, faults=None, like=play):
     """Like `play`, but every simulation is a gang."""
 
     def gang(*arguments, flaw="", **options):
@@ -73,7 +73,7 @@ def gangs(seed, nodes=None, faults=None):
         return GangProgram(*arguments, flaw=flaw, state_bytes=state_bytes, **options)
 
     with mock.patch(f"{__name__}.Program", gang):
-        return play(seed, nodes, faults)
+        return like(seed, nodes, faults)
 
 
 def heal(seed, nodes=None, faults=None):

@@ -9,7 +9,7 @@ from lockstep.node.core.gang.schedule import REPLAY_S_MAX
 from lockstep.protocol.record import Phase
 from tests.simulation import faults
 from tests.simulation.gangs import GangProgram
-from tests.simulation.scenario import gangs
+from tests.simulation.scenario import gangs, heal
 from tests.simulation.stories import RUN, Story
 from tests.simulation.verdict import judge
 from tests.simulation.world import World
@@ -155,9 +155,6 @@ def test_a_bad_rank_fails_its_run_after_the_steps_before(flaw, recoveries):
 
 
 def test_gangs_that_outnumber_the_cores_never_wait_for_each_other_s_rows():
-    world = World(0, cores=[1, 1, 1])
-    for run in "abcd":
-        program = GangProgram(3, 20, lambda side, step, rank: 0.02 + 0.03 * ((step + rank) % 3))
-        world.submit(run, program, "lend", nodes_min=3)
-    world.run_until(lambda: all(world.audit.published[run] == 19 for run in "abcd"), limit_s=29)
-    assert judge(world) == []
+    """Three gangs come back from a cut together, on nodes of one and two cores."""
+    world, problems = gangs(12, like=heal)
+    assert problems == [] and len(world.programs) >= sum(host.cores for host in world.hosts)

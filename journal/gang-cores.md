@@ -1,0 +1,34 @@
+# How a gang shares cores
+
+## With its analysis
+
+The job drifts: in 15 steps, the analysis triples and then the simulation rises fivefold. It ran on two nodes of two cores, which also carried the controllers (`python -m benchmarks.gang`).
+Waits in MPI count as lost, and the launch costs every case about 2%.
+
+| Three runs each | Efficiency | With ranks uneven by 20% | Median latency |
+|---|---|---|---|
+| A fixed split, `static:1` | 0.70 | | 0.5 s |
+| `turns`: the gang waits for the whole analysis | 0.90–0.93 | | 0.3 s |
+| `auto`: it waits while the analysis fills half the cores, and 1% of a step more | 0.91–0.92 | 0.83 | 0.8–1.0 s |
+| Analysis at idle priority, under ranks that nap in their waits | 0.93–0.94 | 0.92 | 2.3 s |
+
+Turns give 1.3 times the fixed split. The last row breaks P4, and was only an experiment on virtual cores. It is the ceiling for a baton between a rank and a worker: 2% on an even job, and 11% on an uneven one. That baton is not built.
+
+`auto` gains nothing over `turns` here, because the analysis's serial end takes 10 ms. We expect it to on many cores, where that end and the wait for the second copy would idle them all. Its price is that a result mostly comes a step later,
+and that one gap can be two steps long. Lending one row for the analysis's brief last tasks, in the middle of a turn, would cure both. It needs the same baton.
+
+## With fewer cores than ranks
+
+Ranks that only yield are all runnable, which breaks P4. So those on a row pass a baton by futex: in `sched_yield`, which MPI calls when it waits, and else on a timer, for waits that never yield.
+Four ranks with a sum every millisecond took 5.0 s on four cores, and 9.6 s on two.
+
+## Over nodes
+
+One core with two ranks halves the speed, so from 16 nodes on the default rank count leaves a node's worth free.
+The first placement packed the ranks and kept whole nodes as spares. The simulation showed that this breaks P5, since a spare that heals never simulates. Now all nodes are filled evenly, which also evens out the analysis,
+and the queue gives a gang no more nodes than it needs. A move takes effect two or more steps later, which is too late for P5 with long steps, so a node that returns gets a recovery.
+
+## With other gangs
+
+With more runs than cores, two gangs each held a row on one node and waited for the other's. On shared nodes a turn now takes a ticket in a second fence, by Skeen's algorithm, and every node gives out rows in the order of the tickets.
+A fair share that is a little below a gang's ranks still halves its speed. The queue could round shares to what gangs can use.

@@ -1,0 +1,40 @@
+# How often a gang saves its state
+
+## The problem
+
+A heap image of LAMMPS has 6 to 108 MB for each rank, and its atoms have under 1 MB. Four ranks with 50 MB each, saved in every step of 1.1 s, fell from an efficiency of 0.935 to 0.84.
+
+## Options
+
+**Keep the last step with a state as an older snapshot.** The record would name it, and retention, the recovery search, repair, drains and checkpoints would all need a second kind of live step. We did not build it.
+
+**Hand the state on.** A step without one keeps the last state's blocks in its piece, with a chained digest of the steps since. Each piece then stands alone, and nothing above the vault changes. We chose this.
+
+We thought that it would be nearly free, since unchanged blocks already stayed off the network. It gained nothing: 0.81, against 0.84 with a state in every step. Both holders still wrote the blocks, and the partner read and hashed them too.
+So the vault now keeps each large state block in a file of its own, to which segments refer.
+
+| 50 MB a rank, 4 cores (`python -m benchmarks.gang replay no-replay`) | With replays | A state in every step |
+|---|---|---|
+| 30 steps of 1.1 s, blocks in segments (one run each) | 0.81 | 0.84 |
+| The same, in fresh files | 0.77 | 0.75 |
+| The same, in reused files, and an earlier trial | 0.83 | 0.83 |
+| 80 steps of 0.55 s, three runs | 0.77, 0.83, 0.84 | 0.65, 0.70, 0.72 |
+
+Fresh pages are slow, so block files are reused like segments. In 30 steps the trial alone costs 7%. After it, a state every 8 s should cost under 2%.
+
+## The rules
+
+- A state is wanted when it costs under 1% of the time since the last, at 3 ns a byte, or when a replay would pass 8 s. On half the cores, that still fits P5's 30 s.
+- **The trial uses a second gang,** beside the sleeping first. Restarting the only one would turn an incomplete state into a wrong answer, in a run without any fault. It replays two steps without saving a state, which also catches a save that changes the trajectory.
+- It starts when states have cost half of what it will. A short run then skips it.
+
+## What the simulation found
+
+- A lost result that was computed again got another hash, because timing had put the states in other steps. A snapshot's digest now leaves the state out.
+- The vault deleted a block whose piece it had dropped from memory but not from the disk, and replaced a good block with its twin. A block now goes only after every segment that may refer to it.
+
+## Next steps
+
+- Two steps are a sample. A code that turns irreproducible later fails at its next replay, and cannot go on. Repeating the trial at 1% of the time would find most such cases first.
+- A move replays too. The step before it could want a state.
+- The vault's threads take time from a rank in the next turn, and all ranks wait for that one.
