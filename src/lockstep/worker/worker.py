@@ -12,7 +12,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from lockstep.board import Attachment, WorkerHandle, pack
 from lockstep.errors import Ended
-from lockstep.model import context, tracebacks
+from lockstep.model import context
 from lockstep.model.program import Program
 from lockstep.protocol import work
 from lockstep.protocol.graph import Side
@@ -20,7 +20,6 @@ from lockstep.worker import execute, prints, threads
 from lockstep.worker.agent_link import Line
 from lockstep.worker.values import Heap
 
-_ERROR_CHARS_MAX = 8000
 _OF_MACHINES = {errno.EIO, errno.ESTALE, errno.ENOMEM, errno.ENOSPC, errno.EROFS, errno.ENFILE}
 _SPIN_S = 0.005
 """Waking a core takes up to 100 µs. Longer than a tick, so that links need no timer to be set."""
@@ -57,7 +56,7 @@ class Worker(context.Context):
             except BaseException as error:  # sys.exit() in a task is its failure, too.
                 kinds = isinstance(error, MemoryError), isinstance(error, Ended)
                 may_be_local = isinstance(error, OSError) and error.errno in _OF_MACHINES
-                reply = work.Raised(_describe(error), *kinds, may_be_local=may_be_local)
+                reply = work.Raised(execute.describe(error), *kinds, may_be_local=may_be_local)
             prints.flush()
             if has_threads:
                 threads.wait_for_others()  # The reply gives up the core.
@@ -130,9 +129,3 @@ class Worker(context.Context):
         finally:
             self._runner.cores = 1
         return work.Called(outputs.blobs(), usage, self._runner.receipt)
-
-
-def _describe(error: BaseException) -> str:
-    text = tracebacks.describe(error).encode(errors="replace").decode()
-    half = _ERROR_CHARS_MAX // 2
-    return text if len(text) <= _ERROR_CHARS_MAX else f"{text[:half]}\n...\n{text[-half:]}"
