@@ -21,7 +21,7 @@ Real processes, 8 nodes of 2 cores with sleeping tasks, one run each, as a share
 | Cut off for 4 s in every 14 | 58% | 85% | 1 |
 | Six `host stop` in a row, on 6 nodes | 59% | 89% | 0 |
 
-`md` on 4 nodes gave the calm run's bytes with one node hanging, flapping, killing its workers or wrong from the start, after one rollback each. Its speed was not measured.
+`md` on 4 nodes gave the calm run's bytes with one node hanging, flapping, killing its workers, on a slow disk or wrong from the start, after one rollback each. Its speed was not measured.
 
 ## What failed
 
@@ -34,5 +34,4 @@ Real processes, 8 nodes of 2 cores with sleeping tasks, one run each, as a share
 
 - Two slow disks that are partners accuse nobody.
 - A slow disk is noticed only once the run has used up its lead over the saving.
-- `host stop` on three machines costs a recovery when the host returns, since it was the run's reserve voter.
 - A rack that flaps is set aside node by node. A gang still rolls back twice for a node that flaps more slowly than every 12 s.
