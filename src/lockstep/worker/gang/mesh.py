@@ -1,25 +1,23 @@
 """Gives the ranks of a gang without MPI encrypted links to each other.
 
-Ranks run a user's code, so they never hold a node's credential. The first rank makes one for this
+Ranks run a user's code, so they never hold a node's credential. The first rank draws a key for this
 gang alone, which reaches the others over the nodes' own links, together with the ports.
 """
 
 import base64
 import contextlib
 import os
+import secrets
 import socket
-import ssl
-import tempfile
 from collections.abc import Collection, Sequence
-from pathlib import Path
 
 from lockstep.errors import LockstepError
 from lockstep.net import libssl, tls
-from lockstep.worker.gang.tls_link import TlsLink
+from lockstep.worker.gang.tls_link import Context, TlsLink
 
 _HANDSHAKE_S = 10.0
 _SILENCE_S = 60.0
-_NUMBER_BYTES = 4
+_NUMBER_BYTES, _KEY_BYTES = 4, 32
 
 
 class _Directory:
@@ -41,7 +39,7 @@ class _Directory:
 
 
 def connect(
-    pmi: int, rank: int, hosts: Sequence[str], peers: Collection[int], scratch: Path
+    pmi: int, rank: int, hosts: Sequence[str], peers: Collection[int]
 ) -> dict[int, TlsLink]:
     """`hosts` has each rank's address. Of two ranks, the later one calls."""
     if libssl.lib is None:
@@ -51,9 +49,9 @@ def connect(
     with socket.create_server((hosts[rank], 0), family=family, backlog=4096) as listener:
         directory.put(f"port-{rank}", b"%d" % listener.getsockname()[1])
         if rank == 0:
-            directory.put("credential", _new_credential(scratch))
+            directory.put("key", secrets.token_bytes(_KEY_BYTES))
         directory.ask(b"barrier_in")
-        context = _context(directory.get("credential"), scratch)
+        context = Context(directory.get("key"))
         for peer in sorted(each for each in peers if each < rank):
             plain = socket.create_connection((hosts[peer], int(directory.get(f"port-{peer}"))))
             tls.tune(plain, _SILENCE_S)
@@ -69,21 +67,3 @@ def connect(
                     os.sched_yield()
                 links[int.from_bytes(number)] = link
     return links
-
-
-def _new_credential(scratch: Path) -> bytes:
-    from lockstep.net.authority import Authority  # Few gangs need its slow import.
-    from lockstep.net.credentials import Role
-
-    with tempfile.TemporaryDirectory(dir=scratch) as folder:
-        return Authority(Path(folder)).issue(Role.NODE, "gang").read_bytes()
-
-
-def _context(credential: bytes, scratch: Path) -> int:
-    model = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    model.minimum_version, model.num_tickets = ssl.TLSVersion.TLSv1_3, 0
-    model.verify_mode = ssl.CERT_REQUIRED
-    with tempfile.NamedTemporaryFile(dir=scratch, buffering=0) as file:
-        file.write(credential)
-        model.load_verify_locations(file.name)
-        return libssl.copy_context(model, Path(file.name))

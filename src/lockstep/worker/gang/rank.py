@@ -192,7 +192,7 @@ class RankProcess(Rank):
         ]:
             raise ProgramError(f"rank {self.number} cannot connect to {strangers[0]!r}")
         hosts = [self._hosts[node] for node in self._owners]
-        return mesh.connect(pmi, self.number, hosts, {*peers}, self.scratch)
+        return mesh.connect(pmi, self.number, hosts, {*peers})
 
     def execute(self, command: Sequence[str | os.PathLike[str]]) -> None:
         if isinstance(command, str | os.PathLike) or not command:

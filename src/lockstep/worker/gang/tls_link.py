@@ -4,18 +4,25 @@ import ctypes
 import functools
 import select
 import socket
+import ssl
 import time
-from ctypes import c_int, c_void_p
+from ctypes import c_int, c_uint, c_void_p
 from typing import Any
 
 import numpy as np
 
+from lockstep.errors import LockstepError
 from lockstep.model.gang import RankLink
 from lockstep.net import libssl
 
 _WAITS = {2: select.POLLIN, 3: select.POLLOUT}  # By the result of `SSL_get_error`.
+_SET_MIN_VERSION = 123
+_KEY_NAME = b"gang\0"
 _CALL_BYTES_MAX = 1 << 30
 _SIGNATURES: dict[str, tuple[Any, ...]] = {  # The result, then the arguments after the first.
+    "SSL_CTX_set_ciphersuites": (c_int, c_void_p),
+    "SSL_CTX_set_psk_client_callback": (None, c_void_p),
+    "SSL_CTX_set_psk_server_callback": (None, c_void_p),
     "SSL_accept": (c_int,),
     "SSL_connect": (c_int,),
     "SSL_free": (None,),
@@ -26,6 +33,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {  # The result, then the arguments af
     "SSL_read": (c_int, c_void_p, c_int),
     "SSL_set_fd": (c_int, c_int),
     "SSL_set_read_ahead": (None, c_int),
+    "SSL_set_verify": (None, c_int, c_void_p),
     "SSL_write": (c_int, c_void_p, c_int),
 }
 
@@ -36,13 +44,44 @@ def _function(name: str) -> Any:
     return ctypes.CFUNCTYPE(result, c_void_p, *arguments)((name, libssl.lib))
 
 
+class Context:
+    """For TLS 1.3 between those that know a key, and no others."""
+
+    def __init__(self, key: bytes) -> None:
+        def give_key(session: int, name: int, room: int, size: int) -> int:
+            ctypes.memmove(room, key, len(key))
+            return len(key)
+
+        def give_name_and_key(session: int, hint: int, name: int, _: int, *rest: int) -> int:
+            ctypes.memmove(name, _KEY_NAME, len(_KEY_NAME))
+            return give_key(session, name, *rest)
+
+        kinds = (c_uint, c_void_p, c_void_p, c_void_p, c_uint)
+        self._server = ctypes.CFUNCTYPE(*kinds)(give_key)
+        self._client = ctypes.CFUNCTYPE(*kinds, c_void_p, c_uint)(give_name_and_key)
+        self.handle = handle = libssl.lib.SSL_CTX_new(libssl.lib.TLS_method())
+        if not (
+            handle
+            and libssl.lib.SSL_CTX_ctrl(handle, _SET_MIN_VERSION, ssl.TLSVersion.TLSv1_3, None)
+            and _function("SSL_CTX_set_ciphersuites")(handle, b"TLS_AES_128_GCM_SHA256")
+        ):
+            raise LockstepError(f"OpenSSL cannot link the ranks: {libssl.take_error()}")
+        _function("SSL_CTX_set_psk_server_callback")(handle, self._server)
+        _function("SSL_CTX_set_psk_client_callback")(handle, self._client)
+        libssl.lib.SSL_CTX_set_num_tickets(handle, 0)
+
+
 class TlsLink(RankLink):
-    def __init__(self, plain: socket.socket, context: int, calls: bool, timeout_s: float) -> None:
+    def __init__(
+        self, plain: socket.socket, context: Context, calls: bool, timeout_s: float
+    ) -> None:
         """Makes the handshake, as the side that `calls` or as the other."""
-        self._socket, self._session = plain, _function("SSL_new")(context)
+        self._socket, self._session = plain, _function("SSL_new")(context.handle)
         plain.setblocking(False)
         self._call("SSL_set_fd", plain.fileno())
         self._call("SSL_set_read_ahead", True)  # A record then takes one system call, and not two.
+        # Only the key will do: the caller trusts no certificate, and the other side has none.
+        self._call("SSL_set_verify", calls, None)
         functions = map(_function, ("SSL_read", "SSL_write", "SSL_get_error"))
         self.addresses = (self._session, *(ctypes.cast(each, c_void_p).value for each in functions))
         deadline, poller = time.monotonic() + timeout_s, select.poll()

@@ -5,6 +5,6 @@ See journal/md-resident.md. In reading order:
     From a run file to a gang   program
     A step and its timesteps    worker
     Who holds which atoms       space, division, domain, sorting
-    Forces                      pair_lists, chunks, rounds, totals
+    Forces                      pair_lists, chunks, rounds, sweep, totals
     Within and between nodes    crew, post
 """

@@ -15,7 +15,7 @@ from lockstep.apps.atoms.formats import kept
 from lockstep.apps.atoms.formats.source import Source
 from lockstep.apps.atoms.snapshot import Sum, System
 from lockstep.apps.atoms.units import UNITS
-from lockstep.apps.kernels import exact_sums
+from lockstep.apps.kernels import compiling, exact_sums
 from lockstep.apps.kernels.kernel import In2, Kernel, Reals
 from lockstep.apps.md.config.settings import Settings
 from lockstep.apps.md.config.stages import Stage
@@ -43,8 +43,8 @@ _SIDE_MIN = 2.2  # In cutoffs: see `Job.within_limits`.
 def is_wanted() -> bool:
     """The switch is off, since this timestep has only plain stages of `[lj]` and `eam` so far.
 
-    Turn it on to measure or extend it. journal/md-resident.md has what it gains. A run keeps the
-    timestep with which it began.
+    It makes those 1.1 to 1.6 times as fast as 0.7.0: see journal/md-resident.md. Turn it on to
+    measure or extend it. A run keeps the timestep with which it began.
     """
     if earlier := lockstep.earlier_identity():
         return _ENTRY in earlier
@@ -75,14 +75,13 @@ def convert(
         step.publish_all(thermo.thermo(system, stage.time(timestep), timestep, _total(sums), None))
         analysis.declare_anywhere(step, system, timestep, stage.time(timestep))
 
-    def warm_up() -> None:
+    def load() -> None:
         for module in (crew, pair_lists, sorting, space, totals, worker):
             for each in vars(module).values():
                 if isinstance(each, Kernel):
                     each.load()
         for part in (job.rounds, job.integrator, _add_exactly):
             part.load()
-        analysis.warm_up()
 
     return dataclasses.replace(
         program,
@@ -91,7 +90,7 @@ def convert(
         analyse=analyse,
         partitions=system.grid.size,
         neighbours=system.grid,
-        warm_up=warm_up,
+        warm_up=lambda: compiling.warm_up(analysis.warm_up, load),
         identity={**program.identity, _ENTRY: "resident"},
         description=program.description.partition("\nGrid: ")[0] + "\nOne domain for each node",
     )
