@@ -21,8 +21,9 @@ ORIGIN, LENGTH, RATE, COUNT, FIRST, SHAPE, LOW, CORNER, TOP = range(9)
 _LAPS = np.array([*itertools.product((-1.0, 0.0, 1.0), repeat=3)])
 _BINS_PER_REACH = (1, 1, 12)
 _BINS_PER_ATOM = 4
-# Workers share a domain out along x, so a cut across y gives each a part of the border.
-_LIKING = np.array([0.9, 1.0, 0.6])
+# Workers share a domain out along y, so a cut across x gives each a part of the border. The cells
+# in which ranks read and analyse the atoms are also numbered along x first.
+_LIKING = np.array([1.0, 0.9, 0.6])
 
 
 class Division(NamedTuple):

@@ -79,18 +79,18 @@ def _find_runs(
     table: Reals, starts: Indices, bins: Reals, reach: float, first: int, end: int, runs: Indices
 ) -> int:
     """The ranges of points near a group, which ends with its column. Returns where that is."""
-    across, deep, high = int(bins[SHAPE, 0]), int(bins[SHAPE, 1]), int(bins[SHAPE, 2])
+    across, deep, high = int(bins[SHAPE, 1]), int(bins[SHAPE, 0]), int(bins[SHAPE, 2])
     x, y = bin_of(bins, 0, table[0, first]), bin_of(bins, 1, table[1, first])
-    end = min(end, starts[(x * deep + y + 1) * high])
+    end = min(end, starts[(y * deep + x + 1) * high])
     least = most = table[2, first]
     for i in range(first, end):
         least, most = min(least, table[2, i]), max(most, table[2, i])
     bottom = bin_of(bins, 2, max(least - reach, bins[LOW, 2]))
     top = bin_of(bins, 2, min(most + reach, bins[TOP, 2]))
-    for run, (dx, dy) in enumerate(_AHEAD):
+    for run, (dy, dx) in enumerate(_AHEAD):
         runs[run, 0] = runs[run, 1] = 0
-        if x + dx < across and 0 <= y + dy < deep:
-            column = ((x + dx) * deep + y + dy) * high
+        if y + dy < across and 0 <= x + dx < deep:
+            column = ((y + dy) * deep + x + dx) * high
             runs[run, 0], runs[run, 1] = starts[column + bottom], starts[column + top + 1]
     runs[0, 0] = first
     return end

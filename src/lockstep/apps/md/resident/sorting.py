@@ -91,11 +91,11 @@ def address(
 @Kernel
 def find_bins(atoms: In2, held: In1, bins: In2, keys: IndicesOut, counts: IndicesOut) -> None:
     """Each atom's bin, or -1 if it has left. Adds to the `counts` of the columns."""
-    deep, high = int(bins[SHAPE, 1]), int(bins[SHAPE, 2])
+    deep, high = int(bins[SHAPE, 0]), int(bins[SHAPE, 2])
     for i in range(len(atoms)):
         keys[i] = -1
         if _is_in(held, atoms, i, 0):
-            column = bin_of(bins, 0, atoms[i, 0]) * deep + bin_of(bins, 1, atoms[i, 1])
+            column = bin_of(bins, 1, atoms[i, 1]) * deep + bin_of(bins, 0, atoms[i, 0])
             keys[i] = column * high + bin_of(bins, 2, atoms[i, 2])
             counts[unsigned(column)] += 1
 
