@@ -21,6 +21,7 @@ from pathlib import Path
 import click
 
 from benchmarks.md.studies import GRAIN, POTENTIALS, STUDIES, Study, crystal
+from lockstep import read_snapshot
 
 BIN = Path(sys.executable).parent
 ENVIRONMENT = os.environ | {"OMP_NUM_THREADS": "1"}
@@ -74,6 +75,15 @@ def _lockstep(folder: Path, command: Path, shape: tuple[int, int], out: str) -> 
     return summary, (folder / out / "results.jsonl").read_bytes()
 
 
+def _last_step(out: Path) -> str:
+    """The resident timestep's waits, which a run's summary counts as simulation."""
+    if not (times := [piece["times"] for piece in read_snapshot(out) if "times" in piece]):
+        return ""
+    all_s, crew_s, post_s, renewing_s, _ = sum(times) / len(times)
+    shares = f"waits {crew_s / all_s:.2f} + {post_s / all_s:.2f}, lists {renewing_s / all_s:.2f}"
+    return f"; last step {all_s:.3f} s, {shares}"
+
+
 @click.command(epilog=f"The studies are {', '.join(STUDIES)}.")
 @click.argument("jobs", nargs=-1, required=True)
 @click.option("--shape", type=(int, int), default=(2, 16), help="Local nodes, and cores a node.")
@@ -112,6 +122,7 @@ def main(jobs, shape, repeats, quick, lockstep, peer, record) -> None:
         click.echo(
             f"{job}: {statistics.median(ratios):.2f} (worst {ratios[0]:.2f}), true {true:.2f}; "
             f"{ours['wall_s']:.1f} s, LAMMPS {peer_s:.1f} ({tuning}); {uses}"
+            + _last_step(folder / "out-0")
         )
         if record:
             found = {"study": name, "grain": atoms / len(cpus), "ratios": ratios, "true": true}

@@ -43,8 +43,9 @@ _SIDE_MIN = 2.2  # In cutoffs: see `Job.within_limits`.
 def is_wanted() -> bool:
     """The switch is off, since this timestep has only plain stages of `[lj]` and `eam` so far.
 
-    It makes those 1.1 to 1.6 times as fast as 0.7.0: see journal/md-resident.md. Turn it on to
-    measure or extend it. A run keeps the timestep with which it began.
+    At 1,200 atoms a core, those are 1.3 to 1.6 times as fast as in 0.7.0, and at 30,000 they gain
+    little: see journal/md-resident.md. Turn it on to measure or extend it. A run keeps the timestep
+    with which it began.
     """
     if earlier := lockstep.earlier_identity():
         return _ENTRY in earlier
