@@ -115,14 +115,14 @@ def main(jobs, shape, repeats, quick, lockstep, peer, record) -> None:
                 analysis_s = ours["spent"]["analysis"] / len(cpus)
                 ratio, true = ((each + analysis_s) / ours["wall_s"] for each in (peer_s, pair_s))
                 runs.append((ratio, true, peer_s, ours, results))
+            last_step = _last_step(folder / "out-0")
         ratios = sorted(each[0] for each in runs)
         _, true, peer_s, ours, _ = sorted(runs, key=lambda each: each[0])[len(runs) // 2]
         shares = {use: s / ours["core_s"] for use, s in ours["spent"].items()}
         uses = " ".join(f"{use[:9]} {share:.2f}" for use, share in shares.items() if share >= 0.03)
         click.echo(
             f"{job}: {statistics.median(ratios):.2f} (worst {ratios[0]:.2f}), true {true:.2f}; "
-            f"{ours['wall_s']:.1f} s, LAMMPS {peer_s:.1f} ({tuning}); {uses}"
-            + _last_step(folder / "out-0")
+            f"{ours['wall_s']:.1f} s, LAMMPS {peer_s:.1f} ({tuning}); {uses}{last_step}"
         )
         if record:
             found = {"study": name, "grain": atoms / len(cpus), "ratios": ratios, "true": true}
