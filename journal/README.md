@@ -31,6 +31,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Neighbour lists in MD](md-neighbour-lists.md)
 - [One task and one hop for each timestep](md-one-hop.md)
 - [How MD divides its work](md-partitions.md)
+- [The resident timestep: one domain for a node](md-resident.md)
 - [Pressure, surfaces and groups in `md`](md-physics.md)
 - [The same bytes on every processor](md-same-bytes.md)
 - [Scenes that show changing costs](md-scenes.md)

@@ -1,0 +1,120 @@
+# The resident timestep: one domain for a node
+
+It is in `apps/md/resident/`, and `LOCKSTEP_MD_RESIDENT=1` turns it on for a new run. It has one plain stage (NVE or Langevin) of LJ or EAM in a periodic box, and refuses all else.
+**It has not reached its goal of 1.5 to 2 times tuned LAMMPS.** It is level with it at 1,200 atoms a core, and behind at 30,000. [The plan](#the-plan) says what is left.
+
+## The problem
+
+With a domain for each core, half of the cores' time was outside tasks, and each domain held twice the atoms that it owned. Every step carried all atoms through fixed cells, and one core repeated a step whose lists had not held.
+
+## The design
+
+- **A gang without MPI.** The ranks of a node, up to 32, are a *crew*, and share one domain's arrays. Saving and recovery are [the gang's](gangs.md). A piece has the owned atoms in one worker's rows.
+- **Holders move their atoms,** as in [the old timestep](md-one-hop.md). So a round takes one hop, in which two domains swap their totals. An atom travels only when it enters another domain's reach. A periodic image is just another held atom.
+- **Chunks of 64 atoms,** the border first. A worker takes its own, and then others'. It adds into an array of its own, and the totals read only the blocks that it has stamped.
+- **One message for two nodes, in stripes** of one TLS record or more, each on another worker's link. `rank.connect` makes the links, with a key that only this gang knows.
+- **No digit depends on the division.** All coordinates lie between two powers of two, so adding a box length is exact, and an image rounds as its atom does. With exact sums, neither the cuts, the skin, nor the times at which lists are made change a bit. So the clock may choose all three, and a recovery need not repeat them.
+- **No second try.** Each timestep votes on whether the lists will hold for the next, and the vote travels with the forces. If they have already broken, all cores make new ones and evaluate the same positions again. Sums are exact up to the force that would blow the run up anyway.
+- **The division follows the cores.** A rank that shares its core sits the step out and saves an empty piece, and the cuts move. Other gangs lose half of their speed there.
+
+Results and frames were the same bytes inline, on 3 × 2 cores with one node paused and another killed, and when resumed from 2 × 3 on 2 × 2. After 40 timesteps, an alloy's velocities, energies and pressure agree with LAMMPS's to 1e-10.
+
+## Against the ideal peer
+
+From `benchmarks.md.grain`. The first two rows are single runs on quiet cores, against LAMMPS's first setting only (`--quick`), which is not its best for LJ.
+The others are three runs in turns on a crowded Zen 5, against the best of several settings.
+
+| | LJ, 1,200 | EAM, 1,200 | LJ, 30,000 | EAM, 30,000 |
+|---|---|---|---|---|
+| 2 × 16, 0.7.0 | 0.76 | 0.63 | 0.75 | 0.73 |
+| 2 × 16, resident (2a4c4bf0) | 1.00 | 0.99 | 0.76 | 0.70 |
+| 2 × 3, 0.7.0 | 0.45, 0.62, 0.52 | 0.48, 0.57, 0.45 | 0.63, 0.56, 0.55 | 0.82, 0.71, 0.73 |
+| 2 × 3, resident (eec08691) | 0.74, 0.75, 0.82 | 0.68, 0.87, 0.78 | 0.74, 0.80, 0.69 | 0.83, 0.81, 0.90 |
+
+Part of the gain is that of [the new kernels](md-pair-kernels.md), which the old timestep has too. The uneven study `front` is 1.6 to 1.7 times as fast as in 0.7.0, on 2 × 3.
+
+A summary counts a rank's waits as simulation. Each piece's block `times` has them, and the benchmark prints them. On 2 × 3 they are a quarter of a step at 1,200 atoms a core, and an eighth at 30,000.
+So about 0.6 of the cores' time is work, where the goal is 0.8.
+
+## The roofline, and where the time goes
+
+Core-nanoseconds for an atom and timestep, on 2 × 3 crowded cores, from one run each of bd392b9d. That had the earlier kernels, a fixed skin, and rounds in Python.
+
+| | LJ, 1,200 | EAM, 1,200 | LJ, 30,000 |
+|---|---|---|---|
+| Pair kernels, with taking chunks | 117 | 315 | 117 |
+| Listing pairs, and sorting | 40 | 5 | 41 |
+| Moving, placing and adding up | 25 | 30 | 31 |
+| Packing, sending and receiving, with waits | 69 | 233 | 20 |
+| Waiting for the crew | 33 | 63 | 13 |
+| Python, with the timers | 28 | 25 | 15 |
+| **Within a step** | **316** | **669** | **242** |
+| **The whole run** | **485** | **1,039** | **622** |
+| LAMMPS's loop, at other minutes | 370 to 440 | 560 to 690 | 400 to 420 |
+
+The first three rows are the floor with these kernels: about 180 for LJ, and with the new ones 250 for EAM. That is 2.2 to 2.5 times LAMMPS, before any message, copy or frame.
+
+**The largest loss is now outside the timesteps.** At 30,000 atoms a core they run at 1.1 to 1.9 times LAMMPS's speed, and take under half of the run.
+
+- The runs last only two or three seconds. Starting the gang, the first sort, the first unfolding and the last analysis take about 0.5 s of that.
+- Between two steps, the ranks stand still for 35 ms at 1,200 atoms a core, of which the analysis's own CPU time is 11. At 30,000 it is 110 and 45. The rest is unfolding, the workers' overhead, saving, and waits between the analysis's many hops.
+- Each rank is also a partition of the analysis. `declare_anywhere` routes three times, twice of them for `msd`, which makes a third of its tasks.
+
+## Each lead by itself
+
+Core-nanoseconds within the last step, on 2 × 3 at 1,200 atoms a core, in turns. Equal runs differ by 15%, so compare only within a row.
+
+| Lead | LJ with | LJ without | EAM with | EAM without | Verdict |
+|---|---|---|---|---|---|
+| A domain for the node, not for each core | 453, 414 | 524, 587 | 587, 504 | 836, 818 | 1.3 and 1.5 times, with only three cores |
+| Stripes, not one worker's message | 453, 414 | 588, 453 | 587, 504 | 716, 636 | 1.2 times |
+| Taking others' chunks | 453, 414 | 389, 392 | 587, 504 | 721, 594 | EAM gains a fifth, and LJ may lose a tenth |
+| Sending before the interior | 453, 414 | 434, 392 | 587, 504 | 597, 722 | Nothing for LJ on loopback. It is there for real networks, where it is not measured. |
+| A round as one compiled call (eec08691), not in Python (142c14d8) | 383, 401, 352 | 397, 377, 355 | 522, 532, 511 | 524, 579, 589 | Nothing, and 8% |
+| A cut that gives each worker some border | 383, 401, 352 | 423, 393, 409 | 522, 532, 511 | 607, 679, 533 | 7% and 15% |
+
+- **The skin.** With 0.5, 1, 1.5 and 2 Å, LJ took 409, 298, 316 and 365, and EAM 609, 702, 713 and 829. No rule suits both, so `tuning` follows the measured share of the lists.
+- **Cutting again** gained nothing on `front` (615, 601, 558 against 603, 650, 485), whose first cut is already good. No drifting study was timed.
+- **Cutting across x,** as the cells are numbered, shortened the first step of 950,000 atoms from 1.05 s to 0.78 s.
+- **A shared key** in place of a certificate spares each start the 85 ms in which one rank made it.
+- **Cluster pairs** [lost in double precision](md-pair-kernels.md).
+
+## Wrong guesses
+
+- That Python is what a timestep must be rid of. With four atoms, one took 12 µs in Python, against 350 at the lab's grain, and 44 µs with a second node. So three calls still come from Python: the integrator, `_place` and the round. The integrator and EAM's embedding still allocate their results. In return, the integrators are called as they are.
+- That a node should send one message from one core. Encrypting and sending it takes as long as the interior.
+- That 16 cores would share one domain as well as three do. At 30,000 atoms a core, the simulation alone takes 0.8 of LAMMPS's time for EAM on 2 × 3, and 1.2 on 2 × 16. The cause is not known. Suspects are the first step, faults on pages that 16 processes map, and `order_columns`, in which each worker reads all keys.
+- That all bytes were the same once the atoms were. `msd` and the first velocities were sums in the order of the pieces. Both are exact now.
+
+Numba cannot type `:=` in a loop's condition. An `inlined` function that returns an array corrupts the heap, since it counts no references.
+
+## The plan
+
+**To make it the default,** in this order:
+
+1. *Thermostats, barostats, minimising, adaptive timesteps.* `Dynamics` and `Minimizer` work on a worker's rows as they are, but need `measure`'s sums over all atoms. Add a round without chunks that carries those limbs, as the vote is carried. `view` and `skin_lost` belong beside `_place`. Scaled points break the exact shift by a box length: scale the differences in the kernels, or scale an image as its atom plus a rounded box length.
+2. *Stages and groups.* Run `Opening`'s functions in the ranks, with `Domain.everyone` for its sums. Then `drawn_with_terms` replaces `_draw`. An observer's pause is one more call of `Worker.step`.
+3. *Open and narrow boxes.* An open axis needs no offset and no images, and its outermost bins take all beyond them. A narrow box needs more than one lap in `Layout`.
+4. *Many-body styles.* Hold a margin below the box too, and list all neighbours of owned atoms. A chunk is then a few of `lanes.batches`. Sums over one atom's neighbours are not exact, so order those by id and not by shell, or the skin would decide digits again.
+5. *LAMMPS's styles and users' functions.* Their sums are not exact at all. Give them fixed cells as chunks, from the input alone, with atoms assigned at fixed timesteps, and round each cell's forces. Cut only between cells.
+6. *Timesteps so short that no grid holds all forces,* and frozen atoms. Keep the atoms of the timestep before, vote when a force passes the bound, and evaluate again on a coarser grid.
+7. *Exports* have the same rows on any cluster, but in the order of the pieces. Sort them by id.
+8. *Stored runs* have cells as partitions. The first renewal takes atoms from anywhere, so only the runtime stands in the way: a gang's rank count must be free of its stored pieces. That would also let a run use more cores than it began with, which it cannot now.
+
+Then delete `timestep/`, apart from `layout` and `rows`, and `domains/`.
+
+**For speed,** from the largest:
+
+1. The time between steps. Save each atom's origin with it, so that `msd` needs no routing. Analyse in fewer partitions than ranks. Let a rank that waits give its core to the analysis: the two now take turns by whole steps.
+2. Profile a crew of 16 at 30,000 atoms a core.
+3. Renewing LJ's lists is over a quarter of its step, and only a third of that is listing. The crew waits while one worker swaps the mail. `columns._list_pairs` shows a faster way to list, with near pairs first.
+4. With few nodes, a message has an atom's images as rows of their own: on two nodes, twice the rows that it needs.
+5. Fuse moving and placing, and keep positions apart from the other twelve columns.
+
+**For hundreds of nodes,** of which none of this has seen more than five:
+
+- Every domain is linked to every other, and sends it the vote in each round. Link only neighbours, when first needed, and pass votes and sums along a tree. `everyone` and the cuts' sample need that tree too.
+- One fast atom makes all nodes renew their lists. Per-atom anchors avoided that in the old timestep.
+- The first atoms go through one worker of each node.
+- A link that breaks while both nodes live costs 30 s and a restart of the gang, or on one host fails the run. Let a rank ask for a restart at once.
+- Ranks should report their waits, so that a run's efficiency leaves them out.
