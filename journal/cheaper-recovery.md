@@ -36,6 +36,11 @@ A recovery also went back to the owners of the last saved step. If partitions ha
 
 What is left on 16 nodes is mostly the lost node: 3% for its absence, and about as much for its own unsaved work.
 
+**The goal of 85% is missed, and more nodes did worse.** Two runs on 32 nodes kept 65% and 72%, and repeated 151 and 139 core-seconds. They shared three CPUs, which 64 nodes saturated. The second run's tasks show two leads, neither of them followed up:
+
+- After two of the three losses, every node ran almost no task for 2 to 3 s. The lookups of 32 agents on three CPUs may explain that.
+- After the third, most nodes repeated some tasks of the two open steps. A node's return cuts the ring anew, but a recovery has one layout for all steps, so the later step's notes may have been on other nodes.
+
 ## Local recovery from logged halos
 
 Not built. Notes do nothing for cheap potentials: a task must touch under 20 MB a second, and a Lennard-Jones core moves 2.7 million atoms a second, each with at least 48 bytes in and out.
