@@ -3,7 +3,7 @@ BIN := $(VENV)/bin
 # Most tests start a cluster of a dozen processes, so each gets about two cores.
 JOBS ?= $(shell echo $$(( $$(nproc) / 2 + 1 )))
 
-.PHONY: setup setup-dev etcd demo test lint pins
+.PHONY: setup setup-dev etcd demo check test lint pins
 
 setup:
 	@scripts/setup.sh $(VENV) requirements.txt
@@ -20,6 +20,11 @@ demo: setup
 test: lint
 	@$(BIN)/lockstep install-etcd
 	$(BIN)/pytest --numprocesses $(JOBS) --dist loadgroup $(TESTS)
+
+# The parts that decide, on their own and in the simulation of a whole cluster.
+check: lint
+	$(BIN)/pytest --numprocesses auto --dist loadgroup -k "not on_a_cluster" \
+	    $(addprefix tests/,simulation board net promises vault)
 
 lint: setup-dev
 	$(BIN)/ruff check .

@@ -1,7 +1,7 @@
 # The lab's size, on separate machines
 
 Real MD had never run on more than 64 nodes, and never beside LAMMPS on the same machines at 1,200 atoms a core. The figures in
-[docs/reference/performance.md](../docs/reference/performance.md#real-md-on-many-machines) are from f506c91 for real cores, from e37554c for the graph of 512 nodes, and from just before that for 125.
+[docs/reference/performance.md](measurements-until-0.7.md#real-md-on-many-machines) are from f506c91 for real cores, from e37554c for the graph of 512 nodes, and from just before that for 125.
 The first round, whose figures are below, used aa96124 on 16 VMs and 7815c13 on 64. The VMs had 8 vCPUs, a round trip of 3 ms, and tunnels on their own CPUs.
 
 ## How a sleeping potential learns the step
