@@ -83,7 +83,7 @@ Core-nanoseconds within the last step, on 2 × 3 at 1,200 atoms a core, in turns
 
 - That Python is what a timestep must be rid of. With four atoms, one took 12 µs in Python, against 350 at the lab's grain, and 44 µs with a second node. So three calls still come from Python: the integrator, `_place` and the round. The integrator and EAM's embedding still allocate their results. In return, the integrators are called as they are.
 - That a node should send one message from one core. Encrypting and sending it takes as long as the interior.
-- That 16 cores would share one domain as well as three do. At 30,000 atoms a core, the simulation alone takes 0.8 of LAMMPS's time for EAM on 2 × 3, and 1.2 on 2 × 16. The cause is not known. Suspects are the first step, faults on pages that 16 processes map, and `order_columns`, in which each worker reads all keys.
+- That 16 cores would share one domain as well as three do. At 30,000 atoms a core, the simulation alone takes 0.8 of LAMMPS's time for EAM on 2 × 3, and 1.2 on 2 × 16. With 470,000 atoms in one domain, two workers took 320 to 390 core-ns in later steps, and eight took 430 to 500, of which up to 60 were waits. The cause is not known. Suspects are the first step, the bandwidth of memory, faults on pages that 16 processes map, and `order_columns`, in which each worker reads all keys.
 - That all bytes were the same once the atoms were. `msd` and the first velocities were sums in the order of the pieces. Both are exact now.
 
 Numba cannot type `:=` in a loop's condition. An `inlined` function that returns an array corrupts the heap, since it counts no references.
