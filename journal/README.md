@@ -16,13 +16,20 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Which element each type is](md-elements.md)
 - [Large files, in and out](md-large-files.md)
 
+## Gangs
+
+- [Compiling in parallel](compiling-in-parallel.md)
+- [How a gang shares cores](gang-cores.md)
+- [How often a gang saves its state](gang-state.md)
+- [Gangs: MPI ranks in the runtime](gangs.md)
+- [LAMMPS as a gang](lammps-as-a-gang.md)
+
 ## LAMMPS scripts
 
+- [Editing a script between two resumes](editing-scripts.md)
+- [Publishing the step in which a script fails](failed-steps.md)
 - [Carrying LAMMPS from one step to the next](lammps-restarts.md)
 - [Running a LAMMPS script across nodes](spreading-scripts.md)
-- [LAMMPS as a gang](lammps-as-a-gang.md)
-- [Editing a script between two resumes](editing-scripts.md)
-- [Files under their own names](whole-files.md)
 
 ## Molecular dynamics
 
@@ -30,14 +37,13 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Many-body potentials, and LAMMPS's pair styles as tasks](md-many-body.md)
 - [Neighbour lists in MD](md-neighbour-lists.md)
 - [One task and one hop for each timestep](md-one-hop.md)
+- [The pair kernels on one core](md-pair-kernels.md)
 - [How MD divides its work](md-partitions.md)
-- [The resident timestep: one domain for a node](md-resident.md)
 - [Pressure, surfaces and groups in `md`](md-physics.md)
+- [The resident timestep: one domain for a node](md-resident.md)
 - [The same bytes on every processor](md-same-bytes.md)
 - [Scenes that show changing costs](md-scenes.md)
 - [Kernels of our own for LAMMPS's commonest styles](md-vectorised-styles.md)
-- [The pair kernels on one core](md-pair-kernels.md)
-- [Compiling in parallel](compiling-in-parallel.md)
 - [What a timestep costs the runtime](timestep-overhead.md)
 
 ## Placement and moving cores
@@ -47,6 +53,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Where the cores' time goes](idle-time.md)
 - [The lab's size, on separate machines](lab-scale.md)
 - [Placement: compact regions, and moves within one step](placement.md)
+- [Two copies never share a rack](racks.md)
 - [Rates: one model for moving and stealing](rates.md)
 - [Scale: the bottlenecks, in the order in which we met them](scale.md)
 - [Shipping against moving](shipping-and-moving.md)
@@ -59,10 +66,14 @@ The notes on single faults are in [bugs/](bugs/README.md).
 ## Saving, recovery and sick nodes
 
 - [What second copies cost](bulk-transfers.md)
+- [What a lost node costs](cheaper-recovery.md)
 - [What a drain waits for](draining.md)
 - [Where results and kept snapshots stay](lasting-copies.md)
+- [Links that outlive their connections](lasting-links.md)
 - [Links on the cores that are free](links-on-idle-cores.md)
 - [How a node keeps copies](node-disk.md)
+- [One measure of a node's health](node-health.md)
+- [After a power cut, a run still waits for a machine that stays off](power-cuts.md)
 - [One path for every recovery](recovery.md)
 - [One loop restores copies](restoring-copies.md)
 - [Only a witness proves that something never happened](witnesses.md)
@@ -81,13 +92,17 @@ The notes on single faults are in [bugs/](bugs/README.md).
 
 ## Tasks, blocks and memory
 
+- [Analysing any system](analysing-any-system.md)
+- [Comparing nodes on a run's own tasks](comparing-nodes.md)
 - [What a task costs, and who hands it out](dispatch.md)
 - [Taking halos and lending off the agent](halo-path.md)
+- [Overdue tasks run twice](hung-tasks.md)
 - [More runnable threads than cores](library-threads.md)
 - [Waiting for memory](memory-back-pressure.md)
 - [A node's core: events, writers and stories](node-core.md)
 - [The programming model](programming-model.md)
 - [Replaying loops on the board](replay.md)
+- [Files under their own names](whole-files.md)
 - [Making blocks write-once, and keeping runs apart](write-once.md)
 
 ## Tests and measurements
@@ -96,6 +111,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [What the corrections cost](cost-of-corrections.md)
 - [Where the older figures came from](earlier-measurements.md)
 - [Faults on real processes: how to judge from outside, and what that found](fault-tests.md)
+- [Measurements of releases 0.2.0 to 0.7.0](measurements-until-0.7.md)
 - [What we took from OCR-Vx, DLB and TINS](prior-art.md)
 - [The real vault in the simulation](simulated-vault.md)
 - [Testing the promises in a seeded simulation](simulation.md)
@@ -105,6 +121,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Forgetting deleted runs](deleted-runs.md)
 - [What Lockstep assumes of etcd's membership](etcd-membership.md)
 - [The ledger: a paused lock holder, a frozen member, and a disk that forgot](ledger.md)
+- [Orders that no restore undoes](orders.md)
 
 ## The toolkit and the analysis
 

@@ -71,7 +71,9 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Gangs
 
+- [`render` failed for a whole sweep, and reordered a gang's dump](render-of-sweeps-and-gangs.md)
 - [The check's import of a module repeats what compiled code writes](second-import-repeats-compiled-writes.md)
+- [A slow node that returned to a gang stopped it, or got no rank](slow-node-returns-to-a-gang.md)
 
 ## LAMMPS scripts
 
@@ -88,6 +90,8 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A dump that LAMMPS wrote on the way forgot `thermo_modify`](dump-by-lammps-lacks-thermo-modify.md)
 - [A dump of a selection can outgrow the result (open)](dump-outgrows-the-result.md)
 - [A file that a script emptied kept its old contents](emptied-file-keeps-old-contents.md)
+- [Our `compute pe/atom` crashed a hybrid with `smd/tlsph`](energies-crash-a-hybrid-of-smd.md)
+- [A finished `lj/cut` script counted as another program](finished-script-is-refused.md)
 - [After `minimize` and `reset_timestep`, the first frame had the atoms from before](frame-from-before-minimize.md)
 - [A frame was lost when `run 0` followed `reset_timestep`](frame-lost-at-run-0.md)
 - [Atoms that joined a held group later were held from the start](grip-on-later-group.md)
@@ -110,6 +114,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`temp/rescale` left out the atoms of `fix move`](rescale-with-moved-atoms.md)
 - [A spread script mixed anew the cross terms of its restart file](restart-cross-terms.md)
 - [Restart files within a `minimize` between runs were not written](restart-in-minimize-lost.md)
+- [With over 26 groups, an added atom took a lost one's starting point](reused-id-with-many-groups.md)
 - [An energy that was taken after `run 0` ignored `thermo_modify norm`](run-0-then-energy.md)
 - [A result that was taken after `run 0` came from before it](run-0-then-force.md)
 - [A one-node script's analysis used other masses than LAMMPS](script-analysis-uses-first-masses.md)
@@ -169,7 +174,6 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 - [The leader's moves overfilled a node](moves-overfill-one-node.md)
 - [A task that waited once hid a slow node](one-wait-hides-a-slow-node.md)
-- [A coarse time stamp put a healthy run in doubt](time-stamp-accuses-a-node.md)
 - [A run on one slow node stayed there](run-stays-on-its-slow-node.md)
 - [Emptying a slow node overfilled the others](slow-node-overfills-the-others.md)
 
@@ -243,14 +247,15 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A killed `submit` made drains wait for ever](drain-waits-for-abandoned-upload.md)
 - [A drain waits for a run that only an operator can move](drain-waits-for-an-operator.md)
 - [A run waited for a node that had been called drained](drained-node-is-awaited.md)
+- [A run that had just ended was called short of copies](ended-run-seems-short-of-copies.md)
 - [A run that stopped in its first step could be refused for its own copies](first-step-refused-for-its-own-disk.md)
 - [Blocks that arrived under a `ulimit` failed a run that fits](full-arena-skips-recovery.md)
 - [A run from the time of two machines waited for either one for ever](grown-cluster-waits-for-one-host.md)
 - [A healed node did nothing for over 30 s](healed-node-idle-with-wide-tasks.md)
-- [A slow node that returned to a gang stopped it, or got no rank](slow-node-returns-to-a-gang.md)
 - [A healed node missed a step while it loaded the program again](healed-node-misses-step-while-loading.md)
 - [A healed node got no work from a run with one wide task](healed-node-of-one-partition-run-waits.md)
 - [A link was closed as idle with bytes still unsent](idle-link-drops-unsent-bytes.md)
+- [A crowded node ran tasks of a step that was saved](late-guests-simulate-a-saved-step.md)
 - [Results that readers had seen were taken back](lone-machine-takes-results-back.md)
 - [A run whose program was lost waited without saying why](lost-program-hangs.md)
 - [Hundreds of stopped runs jammed the leader, and were left out of its list](many-stopped-runs-jam-the-leader.md)
@@ -264,13 +269,12 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A run stops for a result that was never published](result-stored-before-its-state.md)
 - [A run that ended in its first step was never searched](run-ended-before-first-step-never-rests.md)
 - [A healthy run was called short of copies](short-of-copies-flickers.md)
-- [A run that had just ended was called short of copies](ended-run-seems-short-of-copies.md)
 - [A link that was slow for half a minute hung the run for good](slow-link-loses-a-vouch.md)
 - [After one lost result, no snapshot was deleted again](snapshots-never-freed-after-lost-result.md)
 - [A space hid that a script's length depends on a result](space-hides-a-result.md)
 - [A folder's note named silent nodes after they were back](stale-note-of-a-lost-snapshot.md)
 - [A suspended run waited for a leader, and looked idle to one](suspended-runs-are-forgotten.md)
-- [A run on two machines waits for the dead one after a change of leader](two-voters-wait-for-one-machine.md)
+- [A run on two machines waited for the dead one after a change of leader](two-voters-wait-for-one-machine.md)
 - [The snapshots of an active run that waits were never checked](waiting-run-is-not-scrubbed.md)
 
 ## Sharing a cluster
@@ -281,6 +285,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A run that was losing nodes blamed its program](false-cause-when-sharing.md)
 - [A run was moved to a freed node with too little memory](freed-small-node-fails-a-run.md)
 - [A hung task held up another user's run](hung-task-holds-another-run.md)
+- [A write for a later step made its run look starved](later-write-counted-as-starved.md)
 - [Another user's long tasks starved a run on nodes of one core](long-tasks-starve-on-small-nodes.md)
 - [Another user's long tasks took most of a run's fair share](long-tasks-starve-other-user.md)
 - [A large run gets more nodes than `--nodes-max` (open)](memory-overrules-nodes-max.md)
@@ -357,17 +362,23 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 - [A structured array lost `align=True`](aligned-records-lose-alignment.md)
 - [`allsum` of empty lists gave `None`](allsum-of-empty-lists.md)
+- [The analysis got a widened box at an open face](analysis-gets-a-widened-box.md)
+- [A standby on crowded CPUs never took over](crowded-standby-never-leads.md)
 - [A cancel or a recovery could leak a run's arena](dropped-arena-leaks.md)
 - [Dropping a large arena got its node evicted](dropped-arena-silences-node.md)
 - [A write far past a shared array goes unnoticed](far-overrun.md)
 - [An interrupt during the load printed a fork server's traceback](fork-server-traceback.md)
 - [A loop was held for good by a few unread bytes](jammed-loop-deadlock.md)
+- [A spread `fix langevin` had another friction than LAMMPS's](langevin-friction-differs.md)
 - [Three legal uses of `carry` stopped the run](legal-carries-refused.md)
 - [Arrays of long doubles kept stray bytes](long-double-padding.md)
+- [A longer history replaced the ledger's in silence](longer-history-replaces-in-silence.md)
 - [Tasks that feed a loop can run ahead until memory is full](loops-run-ahead.md)
 - [A missing key hung the run behind a loop and a `split`](missing-key-hangs.md)
+- [`atom_style template` could crash at the start, and was not exported](molecule-templates.md)
 - [A status said "5 of 3 cores busy"](more-cores-busy-than-held.md)
 - [A `when` inside a question of `when` gave a stale graph](nested-when-reuses-graph.md)
+- [A new array replaced a function's own constant](new-array-replaced-a-default.md)
 - [Senders that were a step ahead took their reader's room](next-step-takes-the-readers-room.md)
 - [A NumPy integer as `outputs` killed the worker](numpy-count-of-outputs.md)
 - [NumPy's integers were not taken as counts](numpy-integers-as-counts.md)
@@ -379,6 +390,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [The dashboard died when `results.jsonl` was cut](sigbus.md)
 - [A stall also gave memory to a sender that nobody waited for](stall-widens-other-piles.md)
 - [A sweep stood still for seconds at each partition](sweep-stalls-for-each-partition.md)
+- [A coarse time stamp put a healthy run in doubt](time-stamp-accuses-a-node.md)
 - [Returning free pages made tasks fail for lack of memory](trim-refuses-memory.md)
 
 ## Tests and measurements
@@ -408,7 +420,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A `resume FILE` that failed undid another order](failed-resume-undoes-another-order.md)
 - [A node accepted a grant of a replaced ledger's leader](grant-of-a-replaced-ledger.md)
 - [After the loss of the ledger, `fetch` went past results on silent nodes](lost-ledger-forgets-silent-homes.md)
-- [A drain after a restore loses to an older order (open)](older-drain-order-wins.md)
+- [A drain after a restore lost to an older order](older-drain-order-wins.md)
 - [A pause during the upload was confirmed and ignored](pause-during-upload-is-ignored.md)
 - [A restored ledger repeated a stop from before its backup](restore-repeats-an-old-stop.md)
 - [A restored ledger took orders before it had heard any node](restored-ledger-answers-before-nodes.md)
@@ -427,10 +439,6 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 ## The toolkit and the analysis
 
 - [Atoms that skipped `save_atoms` were measured wrongly](atoms-that-skip-save-atoms.md)
-- [`atom_style template` could crash at the start, and was not exported](molecule-templates.md)
-- [A new array replaced a function's own constant](new-array-replaced-a-default.md)
-- [`render` failed for a whole sweep, and reordered a gang's dump](render-of-sweeps-and-gangs.md)
-- [A sheet between `s` faces had no neighbours, and a slab's export had too much room](sheet-between-open-faces.md)
 - [Under `fix deform`, neighbour computes of atoms at a periodic face differ from serial LAMMPS's](centrosymmetry-at-a-face-under-tension.md)
 - [On one node, `centrosymmetry` was NaN at the defects of a wide lattice](centrosymmetry-is-nan-in-a-wide-lattice.md)
 - [A few atoms had another structure than in OVITO](diamond-differs-from-ovito.md)
@@ -441,6 +449,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`render` did not find the modules beside a run file](render-misses-own-modules.md)
 - [`render` overwrote a run's frames](render-overwrites-frames.md)
 - [`save_atoms` lost atoms in a program without `neighbours`](save-atoms-drops-migrating-atoms.md)
+- [A sheet between `s` faces had no neighbours, and a slab's export had too much room](sheet-between-open-faces.md)
 - [Partitions disagreed about the neighbour distance](stale-first-shell.md)
 - [An element that the input lacked shifted the types](toolkit-absent-element-shifts-types.md)
 - [The toolkit dropped atoms outside a file's box](toolkit-drops-atoms-outside-open-box.md)
