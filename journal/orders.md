@@ -46,6 +46,18 @@ One register holds every run's latest resume, pause and cancel, the drains, the 
 - A stopped run can compute some steps on a restored ledger, with the right program, if only nodes that missed the stop are up.
 - A machine that was given up, and returns, can bring an order that the others never knew. So can one whose fellow voters' disks were put back with the ledger.
 
+The last two have strict xfails in `tests/simulation/test_open_faults.py`. These rules were thought through, and not built:
+
+| Rule | Why not |
+|---|---|
+| A run rests until the register is read | The nodes that missed the stop see just what they see if nobody stopped the run, and the other machines died with the leader. That run would wait too. |
+| A stop is confirmed only once the run's own nodes have it | It makes no run wait, but the run still computes on, and `cancel` fails for a run whose machines are off. |
+| An order that needed a give-up outranks others, by an era or a leap of the epoch | It swaps one fault for its mirror image: give up, order, restore, and order again on the machines that were given up. After four failovers that ends right today. |
+| The leader repeats its ledger's orders when a given-up node returns | A backup from the time of the give-up would then repeat old orders over new ones. |
+
+In the last fault two groups of machines that never met have each confirmed an order, so no version tells which came later.
+A lead: let each order name those that it replaces. A leader could then see the conflict, and ask the operator.
+
 ## Tests
 
 `python -m tests.simulation --ordering` gives orders while random sets of machines are off, and restores any earlier ledger, also of an abandoned history.
@@ -53,6 +65,9 @@ It demands that each subject ends as last confirmed, or as asked for in vain sin
 and one from a program that was not deterministic. Its first 18 seeds pass on 0.7.0 too, so the three faults have directed tests in `tests/simulation/test_orders.py`.
 
 Two tries at the pause and the cancel passed on the old code. A cancel of a paused run was not counted, so the restored run must be admitted first.
+
+Three tests seemed to show a cancel that was repeated after a resume. They had cancelled a cancelled run, waited only for its phase, and so sent the resume at the same instant from another client.
+The resume arrived 0.3 ms earlier. They now wait for the reply to a repeat, and the one in `test_orders.py` still fails without the register.
 
 ## Everything put back to one backup
 

@@ -21,8 +21,14 @@ def restore(story, backup):
 
 
 def order(story, request, phase):
-    story.spawn(story.request(request))
-    story.run_until(lambda: story.record.phase is phase)
+    """Only its reply shows that a repeat has arrived, so that the next order cannot overtake it."""
+    is_repeat, replies = story.record.phase is phase, []
+
+    def script():
+        replies.append((yield from story.request(request)))
+
+    story.spawn(script())
+    story.run_until(lambda: story.record.phase is phase and (replies or not is_repeat))
 
 
 def restored_before_its_nodes(story, backup):
