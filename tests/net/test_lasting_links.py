@@ -22,7 +22,7 @@ from lockstep.node.core.effects import CarryHalos
 from lockstep.node.halo_links import HaloLinks
 from lockstep.node.peers import Peers
 from lockstep.protocol.graph import Blob
-from lockstep.protocol.peer import Returned
+from lockstep.protocol.peer import Returned, Vouch
 from lockstep.protocol.record import Member
 from tests.board.test_links import give, take
 
@@ -188,6 +188,22 @@ def test_a_halo_link_is_not_closed_as_idle_before_its_last_receipt(play, monkeyp
         [ended] = await until(lambda: giver.heard)
         assert ended.whole and taker.board.in_flight() == -1
         assert await arrival(taker, 0, 1) == contents
+
+    play(story)
+
+
+def test_nor_is_the_link_between_two_agents(play):
+    """A message can wait for minutes behind a large shipment on a slow path."""
+
+    async def story(giver, taker):
+        taker.path.resets, taker.path.allowances = False, iter([10_000])
+        giver.board.make_room(blobs := [Blob(b"", -1, 0, 50_000)])
+        giver.peers.send(taker.me, Returned("run", 1, [blobs.pop()], 0, None))
+        giver.peers.send(taker.me, word := Vouch("run", 1, [], 0))
+        giver.peers.flush()
+        clock = asyncio.get_running_loop().time
+        await until(lambda: giver.peers.watch(clock() + 1000) or not giver.peers._links)
+        assert [each.message for each in taker.heard[1:]] == [word] and not giver.heard
 
     play(story)
 

@@ -9,11 +9,11 @@ import pytest
 from lockstep.node.core.replication import vouching
 from lockstep.protocol.peer import Vouch
 from lockstep.protocol.record import Kind, Phase
-from lockstep.protocol.work import Raised
+from lockstep.protocol.work import Call, Raised
 from tests.simulation import faults
 from tests.simulation.agent import Agent
 from tests.simulation.disk import ROOT
-from tests.simulation.program import Program
+from tests.simulation.program import Program, _reduce, code_of, value_of
 from tests.simulation.stories import RUN, Story
 from tests.simulation.users import BUNDLE_DIGEST
 from tests.simulation.verdict import judge
@@ -151,13 +151,25 @@ def test_no_result_is_stored_while_a_node_far_from_partition_0_has_a_bad_file(
     misled, monkeypatch, partition
 ):
     monkeypatch.setattr(vouching, "_FAN_IN", 2)
+    end, analysed_on = Pool._end, []
+
+    def counting(pool, worker, effect, message, usage):
+        is_first_run = isinstance(message, Call) and not message.is_quiet
+        if is_first_run and code_of(message).function is _reduce:
+            analysed_on.append(pool._agent.host)
+        end(pool, worker, effect, message, usage)
+
+    monkeypatch.setattr(Pool, "_end", counting)
     story = Story(nodes=7, costs_s=(0.02, 0.4), steps=4, deterministic=True).reach(0)
     story.begin(faults.kill_controllers, 4)
     rot(owner := story.holders(partition)[0])
-    spoilt = owner.agent.node.runs[RUN].attempt.analysis.computed_through() + 1
+    spoilt = analysed_on.count(owner)
     story.wait(3)
-    stored = {key.step for host in story.hosts for key in host.disk.results}
-    assert misled and spoilt <= story.record.saved and stored == {*range(spoilt)}
+    assert _reduce in [code_of(task).function for task in misled]
+    stored = [each.blobs["result"] for host in story.hosts for each in host.disk.results.values()]
+    right = Program(partitions=7, steps=spoilt, cost_s=None).expected()
+    assert 0 < spoilt <= story.record.saved
+    assert {(line.step, line.content) for line in map(value_of, stored)} == {*enumerate(right)}
     story.finish()
 
 
