@@ -17,6 +17,13 @@ So a longer run is the old one and then a further one, with a set-up of its own.
 
 A ramp would then happen twice. Running two timesteps with either length does not find every ramp: `fix deform 50` acts in neither. So `ramps.py` lists the fixes that are known to have none, and any other refuses the change.
 
+## What the first version missed
+
+- **Files.** A snapshot keeps only the outputs that the rest of the script can name. An added `is_file` of an earlier restart file gave 0, and an added `read_restart` failed the script for good. A snapshot now lists the names that it has dropped, and such an edit is refused. Keeping every restart and data file would enlarge all states for a rare edit. Comparing the old and new scripts' patterns needs no list, but would refuse files that are still to be written.
+- **A replay read the edited file** at each `include` or `jump`, and noted that as its past. A changed `print` within a loop was accepted. The cursor now holds all editable scripts, and only taking on an edit replaces them.
+
+A wrong guess: that a second stop could replay an edit's steps from the state before it. It cannot, since a new schedule knows no cost of a state yet, and so saves one in its first step. A test now holds that.
+
 ## Next steps
 
 - A script that `md` runs cannot be edited, nor can the values in `[variables]`, nor a run whose length is a variable.

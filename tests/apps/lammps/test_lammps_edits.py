@@ -1,12 +1,15 @@
 """A script that is extended or corrected goes on from its saved state."""
 
 import json
+from unittest import mock
 
 import pytest
 
 import lockstep
 from benchmarks.lammps import differential, on_ranks
-from lockstep.apps.lammps import ramps
+from lockstep.apps.lammps import edits, ramps
+from lockstep.apps.lammps.interpreter import Cursor, Interpreter
+from lockstep.apps.lammps.script import read_lines
 from tests.apps.lammps.styles import NVE
 from tests.apps.lammps.test_lammps_on_one_node import CLUSTER, command
 
@@ -55,6 +58,33 @@ def test_a_finished_run_grows_longer_but_what_has_run_stays(run):
         run(script, stage="run 10; run 1")
     assert run(script.replace("run 5", "run 17")) == [10, 20, 25, 35, 37]
     assert "timestep = 37" in (run.out / "whole/end.data").read_text()
+
+
+@pytest.mark.parametrize("keys", [{"threads": 1}, {"ranks": 2}])
+def test_an_edit_cannot_read_a_file_that_the_run_has_not_kept(keys, run):
+    script = f"{START}; write_restart kept; write_restart gone; run 20"
+    run(f"{script}; clear; read_restart kept", steps=1, **keys)
+    for line, name in [('print "$(is_file(gone))"', "gone"), ("read_dump a.dump 5 x", "a.dump")]:
+        with pytest.raises(lockstep.RunFailed, match=f"may now read {name}"):
+            run(f"{script}; {line}", **keys)
+    assert run(f"{script}; clear; read_restart kept; run 7", **keys) == [10, 20, 7]
+
+
+def test_a_replay_reads_the_scripts_as_they_were(tmp_path):
+    (path := tmp_path / "stage.in").write_text("print old")
+    instance = mock.Mock(**{"files.find.return_value": path, "files.input.return_value": path})
+    edits.take_on(cursor := Cursor([]), {"stage.in": read_lines(path, "stage.in")})
+    path.write_text("print new")
+    [line] = Interpreter(instance, cursor, ()).read("./stage.in")
+    assert line == ("./stage.in", 1, "print old")
+
+
+@pytest.mark.xfail(strict=True, raises=lockstep.RunFailed, reason="A failure leaves no state.")
+def test_a_script_that_has_failed_can_be_corrected(run):
+    script = f"{START}; run 10; timestep 0.9; run 10"
+    with pytest.raises(lockstep.RunFailed, match="Lost atoms"):
+        run(script)
+    assert run(script.replace("0.9;", "0.001;"))[-1] == 20
 
 
 def test_a_run_under_a_ramp_cannot_grow_longer(run):

@@ -189,3 +189,11 @@ def test_a_dump_of_several_ranks_is_made_again_with_the_same_bytes(tmp_path):
     command("render", out, path, "--output", tmp_path / "again")
     for name in ("files/dump-000000.lammpstrj", "frames/frame-000000.png"):
         assert (tmp_path / "again" / Path(name).name).read_bytes() == (out / name).read_bytes()
+
+
+def test_a_script_that_has_entered_a_folder_is_exported_whole(tmp_path):
+    styles, made, rest, _ = SYSTEMS["charges"]
+    state = saved(tmp_path, f"{styles}; {made}; {rest}; {THERMO}; shell mkdir a; shell cd a; run 9")
+    found = read_back(tmp_path, state.export("end.data"), styles, rest)
+    assert found["PotEng"] == pytest.approx(state.result["PotEng"], rel=1e-7)
+    assert [*state.result["whole_files"].values()] == ["log.lammps"]

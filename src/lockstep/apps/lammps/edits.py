@@ -24,6 +24,10 @@ _ONLY_WRITES = re.compile(r"(write_\w+|print)\b(?!.*\bappend\b).*", re.DOTALL)
 _OF_THE_RUN = re.compile(r"\b(ramp\s*\(|elapsed\b)")
 _MOVES_FILES = re.compile(r"\bshell\s+(cd|cp|mv)\b")
 _ADVICE = "Put it back, and add what is new at the end. Or choose another output folder"
+NOT_KEPT = (
+    "the script may now read {}, which the run has published and not kept, since no line was to "
+    "read it. Write it again under a new name and read that, or start a new run from whole/"
+)
 
 
 def editable(names: FileNames, earlier: Mapping[str, str]) -> set[str]:
@@ -46,13 +50,15 @@ def identity_of(scripts: Scripts, set_up: Iterable[Line], number: int) -> dict[s
     return {_SET_UP: _digest(set_up), _REST: f"{rest}, edit {number}"} if scripts else {}
 
 
-def take_on(cursor: Cursor, scripts: Scripts) -> None:
-    """Puts the scripts as they are now into a saved cursor."""
+def take_on(cursor: Cursor, scripts: Scripts) -> bool:
+    """Puts the scripts as they are now into a saved cursor. Returns whether it had others."""
     past = cursor.past
     for name, old in past.scripts.items():
         new = [line._replace(file=name) for line in scripts.get(plain_name(name), old)]
         if new != old:
             _replace(cursor, past, name, old, new)
+    before, past.edition = past.edition, dict(scripts)
+    return bool(before) and before != past.edition
 
 
 def _replace(cursor: Cursor, past: Past, name: str, old: list[Line], new: list[Line]) -> None:

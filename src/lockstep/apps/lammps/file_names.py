@@ -106,6 +106,12 @@ class FileNames(Struct):
         commands = (each for each in _commands(self._all()) if each[:2] == ["shell", "mkdir"])
         return self._patterns(word for each in commands for word in each[2:])
 
+    def destinations(self) -> Patterns:
+        """Of `shell mv` and `cp`, where the name does not tell a folder from a file."""
+        commands = (each for each in _commands(self._all()) if each[0] == "shell")
+        names = (each[-1] for each in commands if each[1:2] in (["mv"], ["cp"]))
+        return self._patterns(name for name in names if not name.endswith(("/", ".")))
+
     def reported(self) -> Patterns:
         """The files into which `print` and fixes write."""
         commands = (each for each in _commands(self._all()) if each[0] in ("print", "fix"))

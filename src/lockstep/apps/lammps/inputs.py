@@ -1,5 +1,6 @@
 """Finds the files that a script may read, and makes them travel with the run."""
 
+import glob
 import os
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path, PurePath
@@ -48,7 +49,7 @@ class Inputs(Mapping[str, Path]):
         for name in self.names.read().examples():
             if name not in self.given and "/" in name:
                 self.get(in_lab(name))
-        self._refuse_folders()
+        self._refuse_folders(PurePath(script).name)
         for name in files:
             self.given[plain_name(name)] = str(self._folders[0] / name)
         self._read, self._written = self.names.read(), self.names.written()
@@ -92,7 +93,7 @@ class Inputs(Mapping[str, Path]):
             scripts = self._find(included) - known
             printed = [each for each in names.printed(included) if each not in known]
 
-    def _refuse_folders(self) -> None:
+    def _refuse_folders(self, script: str) -> None:
         """Only files travel. Where the script makes the folder if it is missing, that is enough."""
         made, folder = self.names.made_folders(), self._folders[0]
         for name in self.names.asked_for().examples():
@@ -101,10 +102,18 @@ class Inputs(Mapping[str, Path]):
                     f"the script asks `is_file` for the folder {name}, and folders do not travel "
                     "with a run. Ask for a file within it"
                 )
+        home, travelling = self[script].parent, {str(PurePath(each).parent) for each in self.given}
+        for pattern in (destinations := self.names.destinations()).globs():
+            for name in glob.glob(f"{pattern}/", root_dir=home):  # noqa: PTH207 (it may be absolute)
+                if name in destinations and name not in made and plain_name(name) not in travelling:
+                    raise ProgramError(
+                        f"`shell` puts a file into the folder {name}, and folders do not travel "
+                        "with a run. End its name with a slash"
+                    )
 
     def _find(self, patterns: Patterns) -> set[str]:
         found = set()
         for folder in self._folders:
-            for glob in patterns.globs():
-                found.update(lockstep.input_names(glob, folder))
+            for pattern in patterns.globs():
+                found.update(lockstep.input_names(pattern, folder))
         return {name for name in sorted(patterns.choose(found)) if name in self}

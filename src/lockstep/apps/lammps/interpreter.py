@@ -8,7 +8,6 @@ import itertools
 import math
 import re
 from collections.abc import Collection, Iterator
-from pathlib import Path
 from typing import Any
 
 from msgspec import Struct, field
@@ -16,7 +15,7 @@ from msgspec import Struct, field
 from lockstep import LockstepError, ProgramError
 from lockstep.apps.lammps import atoms, commands, shell
 from lockstep.apps.lammps.columns import Columns
-from lockstep.apps.lammps.image import Instance, Span, ascii_name, gist, ranks
+from lockstep.apps.lammps.image import Instance, Span, ascii_name, gist, plain_name, ranks
 from lockstep.apps.lammps.past import Past
 from lockstep.apps.lammps.script import (
     Line,
@@ -222,10 +221,15 @@ class Interpreter:
         self.cursor.columns.note(plain)
 
     def read(self, name: str) -> list[Line]:
-        path = self.instance.files.find(name)
-        if path is None:
+        files, edition = self.instance.files, self.cursor.past.edition
+        if (path := files.find(name)) is None:
             raise ProgramError(f"the file {name} does not exist")
-        lines = ranks.broadcast(read_lines(Path(path), name))  # Rank 0 may have written it.
+        if plain_name(name) in edition and path.absolute() == files.input(name):
+            # A replay must not see what has been edited since.
+            lines = [line._replace(file=name) for line in edition[plain_name(name)]]
+        else:
+            lines = read_lines(path, name)
+        lines = ranks.broadcast(lines)  # Rank 0 may have written it.
         self.cursor.past.scripts[name] = lines
         return lines
 

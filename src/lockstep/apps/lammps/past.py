@@ -8,6 +8,7 @@ from lockstep.apps.lammps.script import Line
 
 class Past(Struct):
     scripts: dict[str, list[Line]] = {}  # As they were read.
+    edition: dict[str, list[Line]] = {}  # All that may be edited, as they were last taken on.
     files: list[str] = []  # Those that are open, as in `Cursor.pending`.
     furthest: dict[str, int] = {}  # The highest number of a line that has been executed.
     left: list[str] = []  # The files whose end has been passed.

@@ -94,12 +94,12 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
 
 
 def _job(settings: Settings, variables: list[dict[str, str]]) -> spread.Job:
+    if settings.ranks is not None:
+        raise spread.Obstacle("the run file sets `ranks`")
     if len(variables) > 1:
         raise spread.Obstacle("each of its replicas has a node to itself")
     if settings.threads is not None:
         raise spread.Obstacle("the run file sets `threads`")
-    if settings.ranks is not None:
-        raise spread.Obstacle("the run file sets `ranks`")
     return spread.Job(
         settings.input,
         variables[0],

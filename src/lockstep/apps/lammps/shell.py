@@ -30,7 +30,8 @@ def perform(words: list[str], files: Files) -> None:
             for name in names:
                 files.forget(name)
         case ["mv" | "cp" as verb, old, new]:
-            new = f"{new}/{PurePath(old).name}" if files.is_folder(new) else new
+            if new.endswith(("/", "/.")) or files.is_folder(new):
+                new = str(PurePath(new, PurePath(old).name))
             if files.copy(old, new) and verb == "mv":
                 files.forget(old)
     files.share_names()

@@ -264,7 +264,12 @@ class Stepper:
         replica = self._replica
         if replica.edit and self._instance.may_use_threads and replica.survey.obstacle_to_threads:
             raise failures.InDoubt(f"{replica.survey.obstacle_to_threads}: {_NOT_ON_THREADS}")
-        edits.take_on(self._cursor, {e: read_lines(replica.files[e], e) for e in replica.scripts})
+        scripts = {name: read_lines(replica.files[name], name) for name in replica.scripts}
+        if edits.take_on(self._cursor, scripts):
+            read_later = _read_later(_live(self._instance, self._cursor, replica), replica)
+            lacking = ranks.broadcast(ranks.gather(self._instance.files.lacking(read_later)))
+            if name := next((names[0] for names in lacking if names), None):
+                raise failures.InDoubt(edits.NOT_KEPT.format(name))
 
     def take(self, step: int, before: Mapping[str, Any], wants_state: bool) -> dict[str, Any]:
         """Its blocks, with `PIECES` in place of those that publish files.

@@ -60,6 +60,7 @@ class SavedFiles(Struct):
     folders: list[str] = []
     entered: str = ""
     forgotten: list[str] = []
+    dropped: list[str] = []
 
 
 def ascii_name(name: str) -> str:
@@ -85,6 +86,7 @@ class Files:
         self._heads: dict[str, bytes] = {}  # How those pieces begin.
         self._entered = ""  # The folder at which the script's names start.
         self._forgotten: set[str] = set()  # Deleted files, even if published or among the inputs.
+        self._dropped: dict[str, None] = {}  # What an image has left out, in order.
         self._told: list[str] = []  # The names that the other ranks know of.
         self._elsewhere: set[str] = set()  # Those that they have told.
         self._has_news = False
@@ -102,6 +104,7 @@ class Files:
             self._spellings[local] = name
         if mode.startswith("w") or (mode.startswith("a") and local in self._forgotten):
             self._taken.pop(local, None)
+            self._dropped.pop(local, None)
             self._forgotten.discard(local)
         elif mode.startswith("a") and not os.path.lexists(local):
             self._taken[local] = 0
@@ -126,6 +129,7 @@ class Files:
         local = local_name(self.full_name(name))
         self._taken.pop(local, None)
         self._spellings.pop(local, None)
+        self._dropped.pop(local, None)
         Path(local).unlink(missing_ok=True)
         self._has_news = True
         return 0
@@ -259,8 +263,8 @@ class Files:
     def save(self, read_later: ReadLater) -> SavedFiles:
         """Of what is only written, little need be kept: the rest is in pieces."""
         self._flush()
-        contents = {}
-        whole = set(map(local_name, read_later([self._spellings.get(n, n) for n in self.names()])))
+        contents, names = {}, self.names()
+        whole = set(map(local_name, read_later([self._spellings.get(n, n) for n in names])))
         whole.update(local_name(each.name) for each in self._streams.values() if not each.writes)
         for name in sorted(whole.union(local_name(each.name) for each in self._streams.values())):
             if os.path.isfile(name):  # noqa: PTH113 (a Path raises on a name that is too long)
@@ -273,11 +277,19 @@ class Files:
             )
             for address, each in self._streams.items()
         }
-        spellings = {name: each for name, each in self._spellings.items() if name in contents}
-        folders = read_later(sorted(str(path) for path in Path().rglob("*") if path.is_dir()))
+        made = sorted(str(path) for path in Path().rglob("*") if path.is_dir())
+        whole.update(folders := sorted(read_later(made)))
+        dropped = self._dropped | {name: None for name in (*names, *made) if name not in whole}
+        spellings = {k: v for k, v in self._spellings.items() if k in contents or k in dropped}
+        forgotten = sorted(self._forgotten)
         return SavedFiles(
-            streams, contents, spellings, sorted(folders), self._entered, sorted(self._forgotten)
+            streams, contents, spellings, folders, self._entered, forgotten, [*dropped]
         )
+
+    def lacking(self, read_later: ReadLater) -> list[str]:
+        """What the script may read, although an earlier image has left it out."""
+        names = [self._spellings.get(name, name) for name in (*self._dropped, *self.names())]
+        return sorted(name for name in read_later(names) if local_name(name) in self._dropped)
 
     def load(self, saved: SavedFiles) -> None:
         self.close_all()
@@ -287,7 +299,7 @@ class Files:
         self.make_folders(saved.folders)
         self._entered, self._forgotten = saved.entered, {*saved.forgotten}
         self._heads = {name: start[:_HEAD_BYTES] for name, (start, _) in saved.contents.items()}
-        self._spellings = dict(saved.spellings)
+        self._spellings, self._dropped = dict(saved.spellings), dict.fromkeys(saved.dropped)
         self._taken = {name: length for name, (_, length) in saved.contents.items()}
         for name, (start, length) in saved.contents.items():
             Path(name).parent.mkdir(parents=True, exist_ok=True)
@@ -313,8 +325,12 @@ class Files:
 
     @contextlib.contextmanager
     def passing(self) -> Iterator[None]:
-        """Closes and removes the files that are made meanwhile, so that none is published."""
+        """Closes and removes the files that are made meanwhile, so that none is published.
+
+        Their names start at the working directory, whichever folder the script has entered.
+        """
         streams, names = {*self._streams}, {*self.names()}
+        entered, self._entered = self._entered, ""
         try:
             yield
         finally:
@@ -322,6 +338,7 @@ class Files:
                 self.close(address)
             for name in {*self.names()} - names:
                 self.remove(name)
+            self._entered = entered
 
     def close_all(self) -> None:
         for address in list(self._streams):
