@@ -111,8 +111,9 @@ def test_runs_with_steps_of_some_seconds_never_stand_still_for_a_turn():
         assert all(world.audit.published[name] > before.get(name, -1) for name in "abd")
 
 
-def test_runs_that_must_share_one_core_take_turns_beside_tasks_of_some_seconds():
-    world = World(0, cores=[1, 0])
+@pytest.mark.parametrize("seed", range(3))
+def test_runs_that_must_share_one_core_take_turns_beside_tasks_of_some_seconds(seed):
+    world = World(seed, cores=[1, 0])
     world.submit(RUN, Program(2, 10_000, lambda side, *_: (0.4, 0.1)[side], tasks=2))
     world.submit("long", Program(2, 10_000, lambda *_: 24, tasks=2))
     world.clock.run_for(120)
@@ -120,9 +121,8 @@ def test_runs_that_must_share_one_core_take_turns_beside_tasks_of_some_seconds()
     assert world.audit.records["long"].saved >= 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its nodes are not free at once")
-def test_a_run_with_halos_has_its_share_of_several_cores_beside_tasks_of_some_seconds():
-    world = World(0, cores=[1, 1], controllers=1)
+def steps_with_halos_beside_longer_tasks(seed):
+    world = World(seed, cores=[1, 1], controllers=1)
     for name, task_s in [("a", 12), ("b", 9)]:
         costs = (task_s, 0.01)
         world.submit(name, Program(1, 10_000, lambda side, *_, costs=costs: costs[side], tasks=1))
@@ -131,7 +131,13 @@ def test_a_run_with_halos_has_its_share_of_several_cores_beside_tasks_of_some_se
     program = Program(2, 10_000, lambda side, *_: (0.4, 0.1)[side], tasks=2)
     world.submit(RUN, program, nodes_min=2, size=memory // 4)
     world.clock.run_for(120)
-    assert world.audit.published[RUN] > 40  # Its share is enough for 80.
+    return world.audit.published[RUN]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its nodes are not free at once")
+def test_a_run_with_halos_has_its_share_of_several_cores_beside_tasks_of_some_seconds():
+    for seed in range(2):
+        assert steps_with_halos_beside_longer_tasks(seed) > 40  # Its share is enough for 80.
 
 
 def test_endless_tasks_that_leave_one_core_do_not_keep_the_rest():

@@ -165,10 +165,11 @@ class Attempt:
         if self.gang:
             self.gang.tick(now)
 
-    def arrange(self, owned: Mapping[Tenant, int]) -> None:
+    def arrange(self, owned: Mapping[Tenant, int], is_crowded: bool) -> None:
         """Before cores are given out: settles which program wins one that both want."""
         behind = self.simulation.computed_through() - self.analysis.computed_through()
-        overdue = self._deadline.has_passed or is_overdue(self.record)
+        # On a crowded node other runs fill the simulation's waits, so a reserve would only delay.
+        overdue = is_crowded or self._deadline.has_passed or is_overdue(self.record)
         circumstances = (bool(self.shipping.away), self.reserve.wanted, overdue)
         is_open, loan = (
             ((True, True), self.gang.loan)
@@ -273,7 +274,8 @@ class Attempt:
         before_s, self._lingered_s = self._lingered_s, self.board.idle_s(range(self._cores))
         self.reserve.add_idle((self._lingered_s - before_s) * counts)
         self.reserve.observe(simulated, free * counts, traded, now)
-        self._deadline.observe(simulated, self.analysis.computed_through(), now)
+        analysed = self.analysis.computed_through()
+        self._deadline.observe(simulated, analysed, is_overdue(self.record), now)
 
     def progress(self, now: float) -> Progress:
         self.has_news = False

@@ -394,7 +394,7 @@ class Node:
             if run.attempt and run.program == "loaded":
                 if gang := run.attempt.gang:
                     gang.arrange(self.table, now)
-                run.attempt.arrange(self.table.owned)
+                run.attempt.arrange(self.table.owned, self.table.is_crowded)
                 lanes += run.attempt.lanes
             run.follow_gang()
         return lanes

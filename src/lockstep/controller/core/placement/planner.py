@@ -287,7 +287,9 @@ class Planner:
         """A late layout knows more, but keeps the simulation from running far ahead of saving."""
         if not (record.spec.policy.moves and crew):
             return False
-        step_s = self.costs.cpu_s / sum(self._membership.up[name].cores for name in crew)
+        cores = sorted((self._membership.up[name].cores for name in crew), reverse=True)
+        working = cores if record.spec.policy.ships else cores[: record.spec.partitions]
+        step_s = self.costs.cpu_s / sum(working)
         restless = record.saved < self._moved_at + _RESTLESS_STEPS or not self._steers(record)
         return not step_s or step_s >= (_SHORT_STEP_S if restless else _LONG_STEP_S)
 

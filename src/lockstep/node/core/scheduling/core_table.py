@@ -15,6 +15,7 @@ from lockstep.node.core.scheduling.ready_queue import (
     Item,
     Priority,
     ReadyQueue,
+    Rerun,
     Tenant,
     WorkerLease,
 )
@@ -77,6 +78,11 @@ class CoreTable:
         self._even_at: dict[str, float] = {}  # By run: when its share will have paid for its tasks.
         # For runs with wide tasks: the analysis's core-seconds before the latest one, and since.
         self._analysis_s: dict[str, list[float]] = {}
+
+    @property
+    def is_crowded(self) -> bool:
+        """Whether runs outnumber cores."""
+        return len(self.granted) > len(self.rows)
 
     def grant(self, shares: Sequence[Share]) -> None:
         self.granted = [share.run for share in shares]
@@ -190,7 +196,7 @@ class CoreTable:
             held_s = max(0.0, held_s + item.idle_before_s - item.lane.board.idle_s([index]))
         if item.lane.side is Side.ANALYSIS and (spent := self._analysis_s.get(item.lane.tenant[0])):
             spent[1] += held_s
-        if len(self.granted) > len(self.rows):
+        if self.is_crowded:
             since = max(row.started_at, now - _CHARGED_MAX_S)
             paid_s = (now - since) * len(row.rows) * len(self.granted) / len(self.rows)
             even_at = max(self._even_at.get(run, since), since) + paid_s
@@ -248,8 +254,11 @@ class CoreTable:
         more = 0 if lane.waiting else max(claim, len(self.free) * lane.borrows)
         linger_s = _LINGER_BESIDE_GANG_S if lane.siblings[Side.SIMULATION].width else LINGER_S
         rival = lane.heap[0][2] if lane.heap else None
+        owed = self._owed(sharing, -claim, others)
+        if self.is_crowded and lane.waiting:  # Only the agent knows whether the run is then ahead.
+            owed = max(owed, any(_would_stall(lane.head(), each) for each in others))
         return Terms(
-            shifts - self._owed(sharing, -claim, others),
+            shifts - owed,
             shifts + more if more > 0 else 0,
             self._claim(lane) + self._shifts[lane],
             lane.low,
@@ -288,7 +297,9 @@ class CoreTable:
 
     def _unbarred(self, lanes: Sequence[ReadyQueue], now: float) -> Sequence[ReadyQueue]:
         def is_barred(lane: ReadyQueue) -> bool:
-            if lane.waiting and self._owed_time(lane, lanes, now) >= len(self.free):
+            # A late analysis goes first, so while that is barred, its simulation is too.
+            due = lane.siblings if lane.side is Side.SIMULATION and lane.loan < 0 else [lane]
+            if any(e.waiting and self._owed_time(e, lanes, now) >= len(self.free) for e in due):
                 return True
             borrows = lane.waiting > 0 and self._has_its_share(lane.tenant[0])
             return borrows and self._kept_from(lane.head(), lanes, now) >= len(self.free)
@@ -308,10 +319,11 @@ class CoreTable:
             away_s = now - self._left_at.get(other.tenant[0], -math.inf)
             return (other.open and other.waiting > 0) or away_s < LONG_GUEST_S
 
-        if len(self.granted) <= len(self.rows) or not is_ahead(lane.tenant[0]):
+        if not self.is_crowded or not is_ahead(lane.tenant[0]):
             return 0
         runs = {o.tenant[0] for o in lanes if is_at_work(o) and _would_stall(lane.head(), o)}
-        own = self._even_at[lane.tenant[0]]
+        # They will stand still for as long as its task stays, so they may be that much ahead.
+        own = self._even_at[lane.tenant[0]] + _stay_s(lane.head())
         return sum(not self.held_by(run) and self._even_at.get(run, now) < own for run in runs)
 
     def _kept_from(self, guest: Item, lanes: Sequence[ReadyQueue], now: float) -> int:
@@ -360,7 +372,10 @@ class CoreTable:
         return claim > 0, idle > 0, claim
 
     def _is_brief(self, item: Item) -> bool:
-        return item.lane.borrows and item.predicted_s < BRIEF_SHARE * self._typical_s
+        # Another node's step waits for a comparison, so no policy keeps that behind a long task.
+        is_check = isinstance(item, Rerun) and item.is_check
+        roams = item.lane.borrows or (is_check and item.lane.predictor.longest_s > LONG_GUEST_S)
+        return roams and item.predicted_s < BRIEF_SHARE * self._typical_s
 
     def _may_borrow(self, lane: ReadyQueue) -> bool:
         if not self.owned[lane.tenant]:

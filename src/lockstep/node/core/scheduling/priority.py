@@ -64,6 +64,7 @@ class Deadline:
     """Lets a step wait for its analysis only `_SLIP_S` longer than the step before did.
 
     A reserve that began all at once would double one gap between results, however long steps are.
+    Time in which the analysis already goes first is no wait, or each slip would grow by that too.
     """
 
     def __init__(self) -> None:
@@ -71,10 +72,11 @@ class Deadline:
         self._simulated_at: dict[int, float] = {}
         self._waited_s = 0.0
 
-    def observe(self, simulated: int, analysed: int, now: float) -> None:
+    def observe(self, simulated: int, analysed: int, overdue: bool, now: float) -> None:
         """This node has computed its part of each side through those steps."""
         for step in [each for each in self._simulated_at if each <= analysed]:
-            self._waited_s = now - self._simulated_at.pop(step)
+            allowed_s = 0.0 if overdue else self._waited_s + _SLIP_S
+            self._waited_s = min(now - self._simulated_at.pop(step), allowed_s)
         for step in range(analysed + 1, simulated + 1):
             self._simulated_at.setdefault(step, now)
         waiting_s = now - self._simulated_at.get(analysed + 1, now)
