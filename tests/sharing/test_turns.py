@@ -173,9 +173,12 @@ def test_a_node_is_not_taken_from_a_run_while_its_task_is_suspended_there():
     assert any(gauge.running or gauge.ready for gauge in meter.gauges)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old run leaves after its steps")
-def test_a_run_has_its_share_while_one_of_long_tasks_hands_it_nodes_of_one_core():
-    world = World(0, cores=[1] * 6)
+LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old run ends its steps")
+
+
+@pytest.mark.parametrize("seed", [0, pytest.param(3, marks=LATE)])
+def test_a_run_has_its_share_while_one_of_long_tasks_hands_it_nodes_of_one_core(seed):
+    world = World(seed, cores=[1] * 6)
     world.submit("long", Program(12, 10_000, lambda *_: 48, tasks=4))
     world.clock.run_for(5)
     world.submit(RUN, Program(12, 10_000, lambda side, *_: (0.4, 0.1)[side], tasks=2))
