@@ -122,6 +122,28 @@ def test_a_node_that_returns_slower_gets_a_rank_by_one_recovery(speed):
     assert story.record.totals.recoveries == 2
 
 
+def test_a_node_that_restarts_during_the_recovery_for_its_return_gets_a_rank():
+    story = GangStory(nodes=3, ranks=3, steps=999, state_bytes=1000).reach(5)
+    story.begin(faults.cut_from_all, 9, healed := story.hosts[0])
+    healed.speed = 0.8
+    story.wait(9)
+    story.run_until(lambda: story.record.phase is Phase.RECOVERING, every_s=0.001)
+    story.begin(faults.kill_node, 5, healed)
+    story.wait(5)
+    assert healed.name not in story.loads
+    story.run_until(lambda: healed.name in story.loads, limit_s=30)
+
+
+def test_a_reserve_that_restarts_gets_a_rank():
+    story = GangStory(nodes=3, ranks=3, steps=999, state_bytes=1000).reach(5)
+    for _ in range(3):
+        story.begin(faults.kill_node, 3, healed := story.hosts[0])
+        story.wait(7)
+    assert story.record.plan.layouts[-1].reserve == healed.name
+    story.begin(faults.kill_node, 0.1, healed)
+    story.run_until(lambda: healed.name in story.loads, limit_s=30)
+
+
 def test_a_cut_between_two_nodes_that_only_the_ranks_link_is_found():
     story = GangStory(nodes=6, ranks=10, policy="lend", state_bytes=1000).reach(5)
     one, other = (story.holders(rank)[0].machine for rank in (2, 6))
