@@ -73,6 +73,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 - [`render` failed for a whole sweep, and reordered a gang's dump](render-of-sweeps-and-gangs.md)
 - [The check's import of a module repeats what compiled code writes](second-import-repeats-compiled-writes.md)
+- [A gang waited for ever, or failed, after a reset of MPI's connections](gang-waits-after-a-reset.md)
 - [A slow node that returned to a gang stopped it, or got no rank](slow-node-returns-to-a-gang.md)
 
 ## LAMMPS scripts

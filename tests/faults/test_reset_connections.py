@@ -1,4 +1,4 @@
-"""Lockstep's connections between nodes are reset again and again, and the run never goes back."""
+"""Connections between nodes are reset. Lockstep's own cost no recovery, and MPI's cost one."""
 
 import subprocess
 import time
@@ -11,29 +11,77 @@ from tests.faults.scenario import Scenario
 from tests.faults.trial import Trial
 
 
-def reset_connections(load, folder):
+def reset(trial, near, far, whose):
+    """Returns how many connections between two hosts it has reset."""
+    network, members = trial.lab.network, trial.record.plan.members
+    ports = {port for each in members for port in (each.port, each.vault_port)}
+    ours = " or ".join(f"{end} = :{port}" for port in ports for end in ("sport", "dport"))
+    only = {"all": [], "Lockstep": [f"( {ours} )"], "MPI": [f"not ( {ours} )"]}[whose]
+    command = ["ss", "-HKtn", "state", "established", "dst", network.address[far]]
+    with network.on(near):
+        return len(subprocess.check_output(command + only).splitlines())
+
+
+def reset_connections(load, whose, folder):
     lab = Lab(folder, Scenario((), load=load, ledger="sqlite").shape)
     with Trial(lab, load, 0) as trial:
         trial.advance()
         resets, first = 0, trial.record.published
-        members = trial.record.plan.members  # A gang's MPI has ports of its own.
-        ports = {port for each in members for port in (each.port, each.vault_port)}
-        ours = " or ".join(f"{end} = :{port}" for port in ports for end in ("sport", "dport"))
         while resets < 100 or trial.record.published < first + 3:
             near, far = (lab.host[node] for node in trial.random.sample(list(lab.nodes), 2))
-            with lab.network.on(near):
-                command = ["ss", "-HKtn", "state", "established", "dst", lab.network.address[far]]
-                resets += len(subprocess.check_output([*command, f"( {ours} )"]).splitlines())
+            resets += reset(trial, near, far, whose)
             if not resets and trial.record.published > first + 10:
                 return None
+            trial.check()
+            if resets >= 100 and trial.record.totals.recoveries:  # The test has failed by now.
+                trial.advance()
+                break
             time.sleep(0.1)
         return trial.finish().totals.recoveries
 
 
-@pytest.mark.parametrize("load", ["md", "gang", "random"])
-def test_resets_cost_no_recovery(load, tmp_path):
+GOES_BACK = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,  # Not a broken promise, and not a run that stands still.
+    reason="MPI cannot resume a connection, so the gang goes back to its last saved step",
+)
+
+
+@pytest.mark.parametrize(
+    ("load", "whose"),
+    [
+        ("md", "all"),
+        ("random", "all"),
+        ("gang", "Lockstep"),
+        pytest.param("gang", "all", marks=GOES_BACK),
+    ],
+)
+def test_resets_cost_no_recovery(load, whose, tmp_path):
     if not sandbox.available():
         pytest.skip("this needs user namespaces, ip and nft")
-    if (recoveries := sandbox.call(reset_connections, load, tmp_path)) is None:
+    if (recoveries := sandbox.call(reset_connections, load, whose, tmp_path)) is None:
         pytest.skip("this kernel does not let `ss` reset a connection")
-    assert recoveries == 0
+    if recoveries:
+        pytest.fail(f"it recovered {recoveries} times")
+
+
+def lose_a_message(folder):
+    """A short cut keeps a message in its sender's kernel, where the reset then destroys it."""
+    lab = Lab(folder, Scenario((), load="gang", ledger="sqlite").shape)
+    with Trial(lab, "gang", 0) as trial:
+        trial.advance()
+        near, far = (lab.host[node] for node in list(lab.nodes)[:2])
+        with lab.network.cut([near], [far]):
+            time.sleep(0.5)
+            if not reset(trial, near, far, "MPI") + reset(trial, far, near, "MPI"):
+                return None
+        trial.advance()
+        return trial.finish().totals.recoveries
+
+
+def test_a_gang_recovers_when_its_mpi_loses_a_message(tmp_path):
+    if not sandbox.available():
+        pytest.skip("this needs user namespaces, ip and nft")
+    if (recoveries := sandbox.call(lose_a_message, tmp_path)) is None:
+        pytest.skip("this kernel does not let `ss` reset a connection")
+    assert recoveries >= 1

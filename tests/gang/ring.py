@@ -1,8 +1,10 @@
 """A gang on a ring, whose results follow from every rank's every step."""
 
+import contextlib
 import json
 import os
 import signal
+import socket
 import sys
 import time
 from pathlib import Path
@@ -14,6 +16,18 @@ import lockstep
 SETTINGS = json.loads(lockstep.input_file("settings.json", may_change=True).read_text())
 
 
+def reset_own_connection():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        near, far = socket.create_connection(server.getsockname()), server.accept()[0]
+    with far:
+        for _ in range(3):
+            near.send(b"half is never read")
+            far.send(far.recv(9))
+            near.recv(9)
+    with near, contextlib.suppress(ConnectionResetError):
+        raise AssertionError(f"no reset, but {near.recv(1)}")
+
+
 def misbehave(rank, step):
     flaw = SETTINGS.get("flaw")
     if not flaw or (rank.number, step.number) != (rank.count - 1, SETTINGS["flawed_step"]):
@@ -22,6 +36,10 @@ def misbehave(rank, step):
         if Path(once).exists():
             return
         Path(once).touch()
+    if flaw == "dawdles":
+        reset_own_connection()
+        time.sleep(3)
+        return
     if flaw == "raises":
         raise ValueError("the last rank's own words")
     if flaw == "leaves":

@@ -70,6 +70,12 @@ def test_a_lost_rank_changes_no_byte(cluster, tmp_path, flaw):
     assert run.status().record.totals.recoveries >= 1
 
 
+def test_a_long_step_goes_on_although_a_connection_of_the_program_is_reset(cluster, tmp_path):
+    run = cluster.submit(ring(tmp_path, flaw="dawdles", flawed_step=4))
+    assert [*run.results()] == expected(4, 8)
+    assert run.status().record.totals.recoveries == 0
+
+
 @pytest.mark.parametrize("flaw", ["raises", "aborts", "is killed"])
 def test_a_bad_rank_fails_the_run_with_its_own_words(cluster, tmp_path, flaw):
     run, lines = cluster.submit(ring(tmp_path, flaw=flaw, flawed_step=4)), []

@@ -10,8 +10,8 @@ import numpy as np
 
 from lockstep import linux, preload
 
-_FIELDS = ["may_run", "is_parked", "next", "is_pinned", "process", "is_asleep", "giver"]
-_SEAT = np.dtype({"names": _FIELDS, "formats": ["i4"] * 7, "itemsize": 64})  # As in `native.c`.
+_FIELDS = ["may_run", "is_parked", "next", "is_pinned", "process", "is_asleep", "giver", "broken"]
+_SEAT = np.dtype({"names": _FIELDS, "formats": ["i4"] * 8, "itemsize": 64})  # As in `native.c`.
 
 native = ctypes.CDLL(preload.library(), use_errno=True)
 
@@ -32,6 +32,10 @@ class Batons:
             self._seats["is_pinned"][ring] = is_pinned
         for ring in rings:
             native.lockstep_baton_give(ctypes.c_void_p(self._seats[ring[0] :].ctypes.data))
+
+    def connection_error(self) -> int:
+        """The errno with which some rank's MPI library has lost a connection, or 0."""
+        return int(self._seats["broken"].max())
 
 
 def join(fd: int, seat: int) -> None:

@@ -41,6 +41,7 @@ T = TypeVar("T")
 _WATCH_EVERY_S = 1.0
 _STOPPED_LOOKS_MAX = 3
 _TAIL_BYTES = 2000
+_BREAKS_MAX = 1000  # In one step. The network is to blame, so the leader decides when to give up.
 
 _UNKNOWN_MPI = (
     "rank {} has initialised an MPI library that did not ask for the other ranks. "
@@ -104,6 +105,8 @@ class Launcher:
             self._signal_all(signal.SIGSTOP)
             if self._is_on_one_host and failure.reply.tries < KILLS_MAX:
                 failure.reply.tries = 1  # No network can have caused it.
+            elif failure.reply.tries > 1 and self._batons.connection_error():
+                failure.reply.tries = _BREAKS_MAX
             return failure.reply
         turn_s = time.monotonic() - began
         wall_s, cpu_s = turn_s * len(turn.cpus), sum(each.cpu_s for each in reports)
@@ -201,10 +204,20 @@ class Launcher:
             if time.monotonic() >= look_at:
                 look_at = time.monotonic() + _WATCH_EVERY_S
                 self._look_for_lost_ranks()
+                self._look_for_lost_connections()
                 looks_since_leaving += bool(self._left)
                 if looks_since_leaving * _WATCH_EVERY_S > work.LEAVING_S:
                     raise _Failed(work.Raised(work.LEFT_ALONE.format(self._left[0]), tries=2))
-        return [child.report for child in self._children if child.report]
+        reports = [child.report for child in self._children if child.report]
+        if not all(each.has_left for each in reports):  # MPI_Finalize may reset connections.
+            self._look_for_lost_connections()
+        return reports
+
+    def _look_for_lost_connections(self) -> None:
+        """A message may have gone with one, and MPI would wait for it for ever."""
+        if error := self._batons.connection_error():
+            text = f"MPI lost a connection between two ranks ({os.strerror(error)})"
+            raise _Failed(work.Raised(text, tries=_BREAKS_MAX))
 
     def _look_for_lost_ranks(self) -> None:
         """A rank that a signal has stopped holds up all. A dead one's child may keep its link."""

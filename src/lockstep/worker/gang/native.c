@@ -35,7 +35,9 @@ typedef struct {  // `baton.py` lays out the rings.
     int32_t next, is_pinned;
     int32_t process;  // Of those that the rank has started, the one that now speaks for it.
     _Atomic int32_t is_asleep;
-    int32_t giver, padding[9];
+    int32_t giver;
+    _Atomic int32_t broken;  // The errno with which a connection of its MPI library has ended.
+    int32_t padding[8];
 } Seat;
 
 static Seat *seats, *mine;
@@ -127,6 +129,10 @@ int sched_yield(void) {
         return 0;
     }
     return mine->is_pinned && ++polls % POLLS_A_YIELD ? 0 : syscall(SYS_sched_yield);
+}
+
+void lockstep_note_broken(int error) {
+    if (mine) mine->broken = error;
 }
 
 static int mpi_says(void *library, const char *question) {

@@ -1,4 +1,5 @@
-// What calls.c needs of native.c.
+// What the other C files need of native.c.
+void lockstep_note_broken(int error);
 int lockstep_baton_join(int fd, int seat);
 void lockstep_baton_allow(int allowed);
 int lockstep_mpi_is_initialised(void *library);

@@ -1,0 +1,63 @@
+// Notes when a TCP connection of the MPI library breaks. The library may say nothing, and wait for
+// ever for a message that was on it. See journal/bugs/gang-waits-after-a-reset.md.
+#define _GNU_SOURCE
+#undef _FORTIFY_SOURCE  // It would define recv.
+#include <dlfcn.h>
+#include <errno.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <string.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include "native.h"
+
+static int is_in_mpi(void *code) {
+    static const char *names[] = {"/libfabric", "/libmpi", "/libopen-pal", "/mca_btl", "/libucs", 0};
+    Dl_info found;
+    const char *file = dladdr(code, &found) ? strrchr(found.dli_fname, '/') : NULL;
+    for (const char **name = names; file && *name; name++)
+        if (strstr(file, *name)) return 1;
+    return 0;
+}
+
+// Two ranks that call each other at once drop one connection, after a greeting each way at most.
+static int has_carried_messages(int fd) {
+    struct tcp_info info = {0};
+    if (getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &(socklen_t){sizeof info})) return 0;
+    return info.tcpi_data_segs_in > 1 || info.tcpi_data_segs_out > 1;
+}
+
+static void on_error(int fd, int error, void *caller) {
+    int kept = errno;
+    int is_broken = error == ECONNRESET || error == ECONNABORTED || error == EPIPE ||
+                    error == ETIMEDOUT || error == EHOSTUNREACH || error == ENETUNREACH;
+    if (is_broken && has_carried_messages(fd) && is_in_mpi(caller)) lockstep_note_broken(error);
+    errno = kept;
+}
+
+#define WATCH(name, parameters, ...)                                      \
+    ssize_t name parameters {                                             \
+        static ssize_t(*_Atomic next) parameters;                         \
+        if (!next) next = dlsym(RTLD_NEXT, #name);                        \
+        ssize_t result = next(fd, __VA_ARGS__);                           \
+        if (result < 0) on_error(fd, errno, __builtin_return_address(0)); \
+        return result;                                                    \
+    }
+
+WATCH(recv, (int fd, void *data, size_t count, int flags), data, count, flags)
+WATCH(send, (int fd, const void *data, size_t count, int flags), data, count, flags)
+WATCH(recvmsg, (int fd, struct msghdr *message, int flags), message, flags)
+WATCH(sendmsg, (int fd, const struct msghdr *message, int flags), message, flags)
+WATCH(readv, (int fd, const struct iovec *parts, int count), parts, count)
+WATCH(writev, (int fd, const struct iovec *parts, int count), parts, count)
+
+// This is how libfabric learns of it on a connection that has nothing to send.
+int getsockopt(int fd, int level, int option, void *value, socklen_t *size) {
+    int result = syscall(SYS_getsockopt, fd, level, option, value, size);
+    if (!result && level == SOL_SOCKET && option == SO_ERROR && *size == sizeof(int))
+        on_error(fd, *(int *)value, __builtin_return_address(0));
+    return result;
+}
