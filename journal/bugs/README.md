@@ -175,6 +175,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 - [The leader's moves overfilled a node](moves-overfill-one-node.md)
 - [A task that waited once hid a slow node](one-wait-hides-a-slow-node.md)
+- [Long steps slipped too far, and moved too late](reserve-slips-too-far.md)
 - [A run on one slow node stayed there](run-stays-on-its-slow-node.md)
 - [Emptying a slow node overfilled the others](slow-node-overfills-the-others.md)
 
@@ -239,6 +240,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 - [One bad sector in an archive kept its node down](bad-sector-in-archive-kills-node.md)
 - [A run waited for a link that broke during a repair](broken-link-during-repair.md)
+- [A comparison waited for a long task beside an idle core](comparison-waits-beside-an-idle-core.md)
 - [Damage to a segment's newest batch reads as a torn write](damage-in-the-newest-batch.md)
 - [Workers could wait for ever on a broken board's lock](dead-holder-hangs-waiters.md)
 - [A dead home was replaced only when its run finished a step](dead-home-waits-for-a-step.md)
@@ -296,6 +298,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Passing a node to another run killed its tasks](node-handover-kills-running-tasks.md)
 - [A queued run failed for good while nodes were away](queued-run-fails-while-nodes-return.md)
 - [A queued run waited for nodes that had long been replaced](queued-run-keeps-dead-voters.md)
+- [A run of short tasks got a third of a shared core](short-tasks-get-a-third-of-a-core.md)
 - [Short tasks got almost no time on a node with more runs than cores](short-tasks-starved-on-crowded-nodes.md)
 - [A `Snapshot` gave another run's blocks](snapshot-object-reads-another-run.md)
 - [Runs that only stored copies on a node took a share of its memory](storing-runs-take-a-share-of-memory.md)
