@@ -106,12 +106,12 @@ def test_a_cancelled_gang_leaves_nothing_and_resumes_by_a_replay(cluster, local,
 def test_leaving_main_finishes_the_run_and_ranks_need_no_mpi(cluster, tmp_path):
     (path := tmp_path / "short.py").write_text("""import lockstep
 def main(rank):
+    (rank.scratch / str(rank.number)).touch()  # A move or a recovery brings an empty folder.
     for step in rank.steps():
         if step.number == 3:
             return
-        (rank.scratch / str(rank.number)).touch()
-        step.save("met", not step.number or sorted(int(f.name) for f in rank.scratch.iterdir()))
-        step.save("beside", not step.number or [*rank.beside])
+        step.save("met", sorted(int(f.name) for f in rank.scratch.iterdir()))
+        step.save("beside", [*rank.beside])
 def analyse(step):
     step.publish("same", step.gather(step.snapshot("met").value == step.snapshot("beside").value))
 gang = lockstep.Gang(main, mpi=False)
