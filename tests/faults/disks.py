@@ -27,6 +27,13 @@ class Found(NamedTuple):
     manifest: Manifest
     path: Path
     offset: int  # Of its bytes.
+    apart: dict[Path, int]  # The sizes of its blocks that lie in files of their own.
+
+    def middle(self):
+        """A file and a place in it. Steps that share a file differ, or two flips would cancel."""
+        for path, nbytes in self.apart.items():
+            return path, (nbytes // 2 + self.manifest.key.step) % nbytes
+        return self.path, self.offset + self.manifest.nbytes // 2
 
 
 def copies(disk, shelf="pieces"):
@@ -65,16 +72,16 @@ def delete_pieces(disk, step):
 
 
 def flip_a_bit(copy):
-    with contextlib.suppress(FileNotFoundError), copy.path.open("r+b", buffering=0) as file:
-        at = copy.offset + copy.manifest.nbytes // 2
+    path, at = copy.middle()
+    with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
         if byte := os.pread(file.fileno(), 1, at):
             os.pwrite(file.fileno(), bytes([byte[0] ^ 1]), at)
 
 
 def truncate(copy):
+    path, end = copy.middle()
     with contextlib.suppress(FileNotFoundError):
-        end = copy.offset + copy.manifest.nbytes // 2
-        os.truncate(copy.path, min(end, copy.path.stat().st_size))
+        os.truncate(path, min(end, path.stat().st_size))
 
 
 def scramble(path, random):
@@ -101,5 +108,18 @@ def _entries(path, fd):
         packed = os.pread(fd, length, offset + _ENTRY.size)
         start = offset + _ENTRY.size + length
         if whole and xxhash.xxh3_64_intdigest(packed) == checksum:
-            yield Found(resolved(msgspec.msgpack.decode(packed, type=Manifest)), path, start)
+            found = _found(msgspec.msgpack.decode(packed, type=Manifest), path, start)
+            with contextlib.suppress(FileNotFoundError):
+                if all(each.stat().st_size == size for each, size in found.apart.items()):
+                    yield found
         offset = start + nbytes + -(start + nbytes) % _ALIGNMENT
+
+
+def _found(stored, path, start):
+    key, whole = stored.key, resolved(stored)
+    apart = {
+        path.with_name(f"{key.generation}-{key.partition}-{blob.digest.hex()}.block"): blob.nbytes
+        for name, blob in whole.blobs.items()
+        if stored.blobs[name].form.startswith(b"@")
+    }
+    return Found(whole, path, start, apart)
