@@ -45,6 +45,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A resume changed steps that were already saved](resume-changes-steps-already-saved.md)
 - [`lockstep run` called a folder with a gap complete](run-exits-0-with-a-gap.md)
 - [`run.json` credited steps to the wrong version](run-json-credits-wrong-version.md)
+- [`shell` and folders](shell-and-folders.md)
 - [A snapshot could run code in `export`, `render` or a branch](snapshot-runs-code.md)
 - [A status blamed a run that held no core](status-blames-a-suspended-run.md)
 - [The status of a folder did not name its gaps](status-hides-a-folders-gaps.md)
@@ -71,9 +72,9 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Gangs
 
+- [A gang waited for ever, or failed, after a reset of MPI's connections](gang-waits-after-a-reset.md)
 - [`render` failed for a whole sweep, and reordered a gang's dump](render-of-sweeps-and-gangs.md)
 - [The check's import of a module repeats what compiled code writes](second-import-repeats-compiled-writes.md)
-- [A gang waited for ever, or failed, after a reset of MPI's connections](gang-waits-after-a-reset.md)
 - [A slow node that returned to a gang stopped it, or got no rank](slow-node-returns-to-a-gang.md)
 
 ## LAMMPS scripts
@@ -175,7 +176,6 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 - [The leader's moves overfilled a node](moves-overfill-one-node.md)
 - [A task that waited once hid a slow node](one-wait-hides-a-slow-node.md)
-- [Long steps slipped too far, and moved too late](reserve-slips-too-far.md)
 - [A run on one slow node stayed there](run-stays-on-its-slow-node.md)
 - [Emptying a slow node overfilled the others](slow-node-overfills-the-others.md)
 
@@ -240,7 +240,6 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 - [One bad sector in an archive kept its node down](bad-sector-in-archive-kills-node.md)
 - [A run waited for a link that broke during a repair](broken-link-during-repair.md)
-- [A comparison waited for a long task beside an idle core](comparison-waits-beside-an-idle-core.md)
 - [Damage to a segment's newest batch reads as a torn write](damage-in-the-newest-batch.md)
 - [Workers could wait for ever on a broken board's lock](dead-holder-hangs-waiters.md)
 - [A dead home was replaced only when its run finished a step](dead-home-waits-for-a-step.md)
@@ -298,7 +297,6 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Passing a node to another run killed its tasks](node-handover-kills-running-tasks.md)
 - [A queued run failed for good while nodes were away](queued-run-fails-while-nodes-return.md)
 - [A queued run waited for nodes that had long been replaced](queued-run-keeps-dead-voters.md)
-- [A run of short tasks got a third of a shared core](short-tasks-get-a-third-of-a-core.md)
 - [Short tasks got almost no time on a node with more runs than cores](short-tasks-starved-on-crowded-nodes.md)
 - [A `Snapshot` gave another run's blocks](snapshot-object-reads-another-run.md)
 - [Runs that only stored copies on a node took a share of its memory](storing-runs-take-a-share-of-memory.md)
@@ -367,6 +365,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A structured array lost `align=True`](aligned-records-lose-alignment.md)
 - [`allsum` of empty lists gave `None`](allsum-of-empty-lists.md)
 - [The analysis got a widened box at an open face](analysis-gets-a-widened-box.md)
+- [A comparison waited for a long task beside an idle core](comparison-waits-beside-an-idle-core.md)
 - [A standby on crowded CPUs never took over](crowded-standby-never-leads.md)
 - [A cancel or a recovery could leak a run's arena](dropped-arena-leaks.md)
 - [Dropping a large arena got its node evicted](dropped-arena-silences-node.md)
@@ -390,7 +389,9 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`publish` wrote what a value held at the end of `analyse`](publish-reads-value-late.md)
 - [A `np.recarray` from a neighbour failed inside NumPy](recarray-block-is-unusable.md)
 - [A `repeat` deadlocked once blocks took a quarter of the memory](repeat-deadlocks.md)
+- [Long steps slipped too far, and moved too late](reserve-slips-too-far.md)
 - [A running mean in a loop of 24 runs never started](running-mean-hangs.md)
+- [A run of short tasks got a third of a shared core](short-tasks-get-a-third-of-a-core.md)
 - [The dashboard died when `results.jsonl` was cut](sigbus.md)
 - [A stall also gave memory to a sender that nobody waited for](stall-widens-other-piles.md)
 - [A sweep stood still for seconds at each partition](sweep-stalls-for-each-partition.md)
