@@ -276,6 +276,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A space hid that a script's length depends on a result](space-hides-a-result.md)
 - [A folder's note named silent nodes after they were back](stale-note-of-a-lost-snapshot.md)
 - [A suspended run waited for a leader, and looked idle to one](suspended-runs-are-forgotten.md)
+- [A machine that woke from a freeze was set aside for hanging tasks](thawed-machine-is-set-aside.md)
 - [A run on two machines waited for the dead one after a change of leader](two-voters-wait-for-one-machine.md)
 - [The snapshots of an active run that waits were never checked](waiting-run-is-not-scrubbed.md)
 
@@ -355,6 +356,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`cluster stop` did not say what it had left undone](stop-is-silent.md)
 - [With a restored state folder, `stop` and `stop --erase` missed hosts](stop-misses-forgotten-hosts.md)
 - [`cluster stop FILE` left a host running that had come back into the file](stop-skips-a-host-that-came-back.md)
+- [A stopping agent dialled its peers again](stopping-agent-dials-again.md)
 - [A task can read the cluster's keys (open)](tasks-read-keys.md)
 - [A third host could not join two running ones](third-host-cannot-be-added.md)
 - [A finished run was refused after an upgrade](upgrade-finished-run-refused.md)

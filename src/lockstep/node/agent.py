@@ -79,6 +79,7 @@ class Agent:
         self._halos = HaloLinks(self._credential, self._wake, urgent=not crowded)
         self._controllers: dict[str, Link[control.ToNode]] = {}
         self._pools: dict[str, Pool] = {}
+        self._is_ending = False
 
     async def run(self) -> None:
         config = self._config
@@ -94,10 +95,14 @@ class Agent:
                 tasks.create_task(self._stay_connected(host, port))
             tasks.create_task(self._keep_house())
             tasks.create_task(leaving.watch(config.data, self._node))
-            async for now in service.ticks(TICK_S):
-                memory_bytes = self._boards.share_out(self._node.boards().values())
-                self._node.handle(events.Tick(memory_bytes, self._services_cpu_s()), now)
-                self._wake()
+            try:
+                async for now in service.ticks(TICK_S):
+                    memory_bytes = self._boards.share_out(self._node.boards().values())
+                    self._node.handle(events.Tick(memory_bytes, self._services_cpu_s()), now)
+                    self._wake()
+            finally:  # From here on, nothing may start a task, as by dialling a peer again.
+                self._is_ending = True
+                self._peers.close()
 
     def _make_node(self, port: int, opened: vault.Opened) -> Node:
         config = self._config
@@ -119,6 +124,8 @@ class Agent:
         return board if board and not board.broken else self._boards.make(0)
 
     def _settle(self) -> None:
+        if self._is_ending:
+            return
         to_do = self._node.settle(time.monotonic())
         self._halos.follow(self._node.boards())
         for effect in to_do:

@@ -72,6 +72,10 @@ class Peers:
             elif now - self._used_at[peer] > _IDLE_S:
                 self._forget(peer)
 
+    def close(self) -> None:
+        for peer in list(self._links):
+            self._forget(peer)
+
     def hang_up(self, peer: Member) -> None:
         if peer in self._links:
             self._forget(peer)

@@ -18,6 +18,8 @@ from lockstep.node.core.scheduling.ready_queue import (
 )
 from lockstep.protocol.control import LONG_TASK_S, LongTask
 
+_UNSEEN_S_MAX = 1.0  # In a longer gap between two looks, the whole machine may have stood still.
+
 
 @dataclass
 class Sighting:
@@ -64,7 +66,8 @@ class LongTaskWatch:
             key = row.item, row.started_at
             if (seen := _sight(row, row.item, before.get(key), now)) is None:
                 continue
-            seen.ran_s += (now - seen.began_at - seen.age_s) * (not table.has_suspended(seen.run))
+            if not table.has_suspended(seen.run):
+                seen.ran_s += min(now - seen.began_at - seen.age_s, _UNSEEN_S_MAX)
             self._seen[key], seen.age_s = seen, now - seen.began_at
             if seen.age_s >= LONG_TASK_S:
                 cores = 0 if table.has_suspended(seen.run) else len(row.rows)
