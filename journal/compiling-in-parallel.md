@@ -20,3 +20,8 @@ After a minute a process ignores all claims, so a paused node delays the others 
 
 Two nodes on two cores had their kernels after 18 s, and the whole command took 27 s. More cores were not measured. The analysis's kernels wait for each other's results and take 9 s together,
 which is the floor. The check of a `pair_style` compiles its kernels before the warm-up, on one core.
+
+## What went wrong
+
+At first a node's fork server also forked helpers. On six cores, the README's first run then took 15 s in all. But those helpers held no row of the core table, and the fault tests' check of P4 saw five threads on a node of one core.
+Now a node compiles in one process, by the rule that `parallel_map` already had, and only an inline run has helpers. To get the time back, the client of a local run could warm the cache before its nodes start.

@@ -32,6 +32,7 @@ if TYPE_CHECKING:
     from lockstep.model.gang import RankStep as RankStep
     from lockstep.model.gang import include_folder as include_folder
     from lockstep.model.parallel import parallel_map as parallel_map
+    from lockstep.model.parallel import parallel_processes as parallel_processes
     from lockstep.model.parallel import show_progress as show_progress
     from lockstep.model.program import Grid as Grid
     from lockstep.model.program import Program as Program
@@ -63,7 +64,7 @@ _MODULES = {
     "model.builder": ["Block"],
     "model.context": ["cores", "empty", "progress", "sleep"],
     "model.gang": ["Gang", "Rank", "RankStep", "include_folder"],
-    "model.parallel": ["parallel_map", "show_progress"],
+    "model.parallel": ["parallel_map", "parallel_processes", "show_progress"],
     "model.program": ["Grid", "Program", "ring"],
     "model.publishing": ["File"],
     "model.settings": ["read_settings"],

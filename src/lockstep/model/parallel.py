@@ -25,12 +25,17 @@ _work: tuple[Callable[[Any], Any], Sequence[Any]]
 _line_due_at: float | None = None
 
 
+def parallel_processes() -> int:
+    """How many processes may share such work here. On a node, that is one."""
+    return min(len(os.sched_getaffinity(0)), processes_max)
+
+
 def parallel_map(function: Callable[[T], R], items: Sequence[T], label: str) -> Iterator[R]:
     """Yields `function(item)` in order, and shows progress. Only a few results wait at a time.
 
     The processes are forked, so the function and the items need not pickle. The results must.
     """
-    processes = min(len(items), len(os.sched_getaffinity(0)), processes_max)
+    processes = min(len(items), parallel_processes())
     results = _forked(function, items, processes) if processes > 1 else map(function, items)
     for done, result in enumerate(results):
         show_progress(label, done / len(items))

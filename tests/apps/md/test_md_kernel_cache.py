@@ -130,3 +130,28 @@ def test_a_helper_shares_the_compiling_and_may_fail(tmp_path, fate, own):
     command = [sys.executable, "shared.py", fate]
     said = subprocess.check_output(command, cwd=tmp_path, text=True, timeout=100)
     assert said.split() == ["1", "2", own, "alone"]
+
+
+_ON_A_NODE = """
+import os
+from lockstep.apps.kernels import compiling
+from lockstep.apps.kernels.kernel import Kernel
+from lockstep.model import parallel
+
+parallel.processes_max = 1  # As when a node loads a bundle.
+os.sched_getaffinity = lambda _: {0, 1}
+os.register_at_fork(before=lambda: print("forked", flush=True))
+
+@Kernel
+def one(x: int) -> int:
+    return x + 1
+
+compiling.warm_up(one.load)
+print(one(0))
+"""
+
+
+def test_a_node_compiles_in_one_process_since_its_cores_are_granted(tmp_path):
+    (tmp_path / "node.py").write_text(_ON_A_NODE)
+    said = subprocess.check_output([sys.executable, "node.py"], cwd=tmp_path, text=True)
+    assert said.split() == ["1"]

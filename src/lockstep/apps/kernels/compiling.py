@@ -19,6 +19,7 @@ from typing import Any
 
 from numba.core import event
 
+import lockstep
 from lockstep.apps.kernels import kernel_cache
 
 Job = Callable[[], object]
@@ -35,7 +36,7 @@ def warm_up(*jobs: Job) -> None:
     """Runs jobs that load or call kernels, and that may be repeated. The longest comes first."""
     deadline = time.monotonic() + _PATIENCE_S
     with contextlib.ExitStack() as helpers:
-        unborn = [*range(min(len(os.sched_getaffinity(0)) - 1, _HELPERS_MAX))]
+        unborn = [*range(min(lockstep.parallel_processes() - 1, _HELPERS_MAX))]
 
         def call_for_help() -> None:
             while unborn:
