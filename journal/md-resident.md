@@ -36,6 +36,16 @@ Part of the gain is that of [the new kernels](md-pair-kernels.md), which the old
 A summary counts a rank's waits as simulation. Each piece's block `times` has them, and the benchmark prints them. On 2 × 3 they are a quarter of a step at 1,200 atoms a core, and an eighth at 30,000.
 So about 0.6 of the cores' time is work, where the goal is 0.8.
 
+Three later rounds in turn, at af77ed64 on 2 × 16 quiet cores with 1,200 atoms a core. LAMMPS had its best of all settings: INTEL, with a skin of 1.5 for LJ and 0.3 for EAM.
+These are the studies on which the design was developed.
+
+| | 0.7.0 | The old timestep now | Resident |
+|---|---|---|---|
+| LJ | 0.69, 0.75, 0.74 | 0.72, 0.75, 0.71 | 1.15, 1.24, 1.14 |
+| EAM | 0.69, 0.66, 0.64 | 0.68, 0.64, 0.63 | 1.04, 0.99, 0.98 |
+
+So the faster pair kernels gain nothing under the old timestep at this grain.
+
 ## The roofline, and where the time goes
 
 Core-nanoseconds for an atom and timestep, on 2 × 3 crowded cores, from one run each of bd392b9d. That had the earlier kernels, a fixed skin, and rounds in Python.
