@@ -1,5 +1,6 @@
 """The resident timestep: its forces, and its bytes on any division and through faults."""
 
+import contextlib
 import itertools
 import os
 import signal
@@ -149,21 +150,37 @@ def test_the_skin_and_the_cuts_follow_the_times():
 
 def test_a_lost_rank_and_a_lost_node_change_no_byte(tmp_path):
     path = run_file(
-        tmp_path, **MELT, steps=24, timesteps_per_step=20, analysis={"width": 64, "height": 48}
+        tmp_path, **MELT, steps=10**5, timesteps_per_step=20, analysis={"width": 64, "height": 48}
     )
-    expected, lines = [*lockstep.run_inline(path)], []
     with LocalCluster(tmp_path / "cluster", 3, 2, virtual=True) as local:
         cluster = lockstep.Cluster(Leader(local.access))
         eventually(lambda: len(cluster.status().nodes) == 3)
         running = cluster.submit(path)
-        for line in running.results():
-            lines.append(line)
-            if len(lines) == 3:
-                os.kill(next(ranks_of(local)), signal.SIGKILL)
-            if len(lines) == 12:
-                os.kill(local.pids()["node-001"], signal.SIGKILL)
-        assert running.status().record.totals.recoveries >= 2
-    assert lines == expected
+
+        def recoveries():
+            return running.status().record.totals.recoveries
+
+        def advance(steps):
+            last = running.status().record.published + steps
+            eventually(lambda: running.status().record.published >= last)
+            return last
+
+        def kill_a_rank():
+            """It may be one of a launch that is ending anyway, which costs no recovery."""
+            with contextlib.suppress(ProcessLookupError, psutil.NoSuchProcess):
+                for rank in itertools.islice(ranks_of(local), 1):
+                    os.kill(rank, signal.SIGKILL)
+
+        advance(3)
+        eventually(lambda: recoveries() or kill_a_rank())
+        advance(9)
+        before = recoveries()
+        os.kill(local.pids()["node-001"], signal.SIGKILL)
+        eventually(lambda: recoveries() > before)
+        steps = advance(12) + 1
+        lines = [*itertools.islice(running.results(), steps)]
+    with contextlib.closing(lockstep.run_inline(path)) as expected:
+        assert lines == [*itertools.islice(expected, steps)]
 
 
 def ranks_of(local):
