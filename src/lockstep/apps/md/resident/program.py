@@ -98,7 +98,7 @@ def convert(
 
 
 def _job(settings: Settings, system: System, potential: Potential, schedule: list[Stage]) -> Job:
-    stage, rounds, cutoff = schedule[0], rounds_of(potential), system.cutoff
+    stage, rounds, cutoff = schedule[0], rounds_of(potential, system), system.cutoff
     # A greater force would blow the run up, whichever way its atom was moving.
     inertia = max(system.masses) * UNITS[system.units].kinetic
     force_max = 2 * MOVE_MAX * cutoff * inertia / stage.dt / stage.dt

@@ -18,7 +18,7 @@ from lockstep.apps.md.resident.crew import WAITED, WORKERS_MAX, Crew
 from lockstep.apps.md.resident.division import Division, Layout, bisect
 from lockstep.apps.md.resident.domain import Domain
 from lockstep.apps.md.resident.post import Post, await_recovery
-from lockstep.apps.md.resident.rounds import DENSITIES, FORCES, TALLIES, Rounds
+from lockstep.apps.md.resident.rounds import TALLIES, Rounds
 from lockstep.apps.md.resident.space import Space
 from lockstep.apps.md.resident.sweep import WAITED_FOR_POST
 from lockstep.apps.md.resident.tuning import Record, Times
@@ -74,15 +74,12 @@ class Worker:
             await_recovery(error)
         self._post = Post({domain: links[peer] for domain, peer in peers.items()})
         self._crew = Crew(rank.scratch / f"domain-{number}", self._seat, len(self._ranks))
-        self.domain = domain = Domain(number, self._crew, self._post, job.system.atoms)
-        self._densities = job.rounds.densities(domain.points)
-        self._forces = job.rounds.forces(domain.points, domain.sloped)
+        self.domain = Domain(number, self._crew, self._post, job.system.atoms)
         self._seated = [[*range(len(ranks))] for ranks in crews]
         """The seats of each domain's workers."""
         self._layout: Layout | None = None
         self._record = Record(np.zeros(len(crews)))
         self._totals: Reals = np.empty((0, 0))
-        self._counting = np.empty(0, np.int32)
         self._vote, self._turn, self.times = _EXPIRE, 0, Times()
         self._renewing_s, self._renewals = 0.0, 0
 
@@ -113,7 +110,6 @@ class Worker:
                 integrator.advance(self.domain.atoms, self._totals, timestep, None, None)
             self._evaluate(tally=timestep + 1 == last)
         integrator.finish(self.domain.atoms, self._totals, last, None, None)
-        self._job.rounds.complete(self._totals)
         rows = sorting.owned_rows(self.domain.atoms, self._next.owned)
         self.space.leave(atoms := self.domain.atoms[rows])
         waits = (crew.standing[WAITED] / 1e9, post.waited_s + progress[WAITED_FOR_POST] / 1e9)
@@ -192,11 +188,7 @@ class Worker:
                 self._renew()
             points, skin = domain.points[domain.first : domain.end], self._next.division.skin
             vote = _place(domain.atoms, points, self._job.integrator.dt, skin / 2)
-            if self._densities:
-                densities, vote = domain.add_up(self._densities, DENSITIES, vote)
-                sloped = domain.sloped[domain.first : domain.end]
-                self._job.rounds.embed(points, densities, self._counting, sloped)
-            self._totals, vote = domain.add_up(self._forces, TALLIES if tally else FORCES, vote)
+            self._totals, vote = self._job.rounds.evaluate(domain, vote, tally)
             if vote != _BROKEN:
                 self._vote = vote
                 return
@@ -204,7 +196,7 @@ class Worker:
     def _renew(self) -> None:
         began = time.perf_counter()
         self.domain.renew(self._layout, self._next, self._lanes)
-        self._layout, self._counting = self._next, np.arange(len(self.domain.atoms), dtype=np.int32)
+        self._layout = self._next
         self._renewing_s += time.perf_counter() - began
         self._renewals += 1
 
