@@ -143,6 +143,21 @@ def test_a_task_that_kills_its_workers_on_two_machines_fails_only_its_own_run():
     assert not survey(story) and not story.record.totals.recoveries
 
 
+def test_a_task_kills_four_workers_for_each_owner_wherever_it_runs(monkeypatch):
+    story, hosts, kill = running(4, tasks=1, steps=3), [], Pool.kill
+    story.finish()
+
+    def counting(pool, worker, *cause):
+        hosts.extend(pool._agent.host.name for each in cause if "segmentation" in str(each))
+        kill(pool, worker, *cause)
+
+    monkeypatch.setattr(Pool, "kill", counting)
+    story.submit("bad", Program(8, 10, lambda *_: 0.1, tasks=1, flaw="crashes"), nodes_min=4)
+    records = story.audit.records
+    story.run_until(lambda: "bad" in records and records["bad"].phase is Phase.FAILED)
+    assert len(hosts) == 8 and hosts[0] != hosts[1], hosts
+
+
 @pytest.mark.parametrize("tasks", [1, 12], ids=["from the agent", "from the board"])
 @pytest.mark.parametrize("partitions", [1, 6])
 def test_a_hung_task_ends_elsewhere_and_its_core_comes_back(tasks, partitions):

@@ -103,6 +103,8 @@ class Returned(Message):
     id: int
     usage: Usage | None
     pace: Pace = Pace()
+    crashes: int = 0
+    """How many workers it has killed there."""
 
 
 class Repeat(Message):

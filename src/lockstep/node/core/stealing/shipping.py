@@ -284,13 +284,16 @@ class Shipping:
     def give_back(self, guest: StolenTask, outputs: list[Blob], usage: Usage | None) -> None:
         self.guests -= 1
         self.bytes_moved += sum(blob.nbytes for blob in outputs)
-        self._send(guest.owner, Returned(*self._head, outputs, guest.id, usage, self.pace))
+        returned = Returned(*self._head, outputs, guest.id, usage, self.pace, guest.crashes)
+        self._send(guest.owner, returned)
 
     def on_returned(self, returned: Returned) -> OwnTask | None:
         """The task that these outputs finish, unless it failed there or was taken back."""
         if returned.id not in self.away:
             return None
-        if returned.usage is None or len(returned.blobs) != self.away[returned.id].item.job.outputs:
+        item = self.away[returned.id].item
+        if returned.usage is None or len(returned.blobs) != item.job.outputs:
+            item.crashes += returned.crashes
             self._take_back(returned.id)
             return None
         away = self.away.pop(returned.id)
