@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 import lockstep
-from lockstep.apps.md.resident import tuning, worker
+from lockstep.apps.md.resident import placement, tuning, worker
 from lockstep.client import rank_count
 from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster
@@ -32,7 +32,7 @@ def divide(monkeypatch):
 
     def into(ranks, workers):
         monkeypatch.setattr(rank_count, "offer", rank_count.Offer(ranks))
-        monkeypatch.setattr(worker, "WORKERS_MAX", workers)
+        monkeypatch.setattr(placement, "WORKERS_MAX", workers)
 
     return into
 
@@ -86,7 +86,7 @@ def test_lists_that_break_unforeseen_change_no_byte(tmp_path, divide, monkeypatc
     keys = MELT | {"timesteps_per_step": 200}
     expected = bytes_of(run(tmp_path, **keys))
     divide(4, 2)
-    monkeypatch.setattr(worker.Job, "within_limits", lambda *_: 0.01)
+    monkeypatch.setattr(placement.Placement, "_within_limits", lambda *_: 0.01)
     place = worker._place.load()
 
     def blindly(*arguments):
@@ -103,7 +103,7 @@ def test_cores_that_come_and_go_change_no_byte(tmp_path, divide, monkeypatch):
     def on_some_cores(self, turn, *span):
         turn.first_on_cores = [(0, 3), (0, 2, 3, 4, 5), (0, 1, 3), range(6), (0, 3, 5)][turn.number]
         atoms, tallies = step(self, turn, *span)
-        assert (self.times.all_s > 0) == (self._rank in turn.first_on_cores)
+        assert (self.placement.times.all_s > 0) == (self.placement._rank in turn.first_on_cores)
         return atoms, tallies
 
     divide(6, 3)

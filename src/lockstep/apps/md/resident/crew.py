@@ -1,5 +1,6 @@
 """A crew: the ranks on one node that share a domain's arrays. Each is a *worker*."""
 
+import functools
 import math
 import mmap
 import os
@@ -30,6 +31,7 @@ WORKER, SIZE, MEETING, WAITED = range(4)
 
 _VOTE_BITS = 2
 _NOTE_BYTES = 1 << 28
+_VALUES_MAX = 1 << 14
 
 
 def fields_of(kind: Any) -> Any:
@@ -47,6 +49,7 @@ class Crew:
         self.standing = np.array([seat, seats, 0, 0])
         self.arrivals = self.array("arrivals", (seats, LINE), np.int64)
         self._notes = self.array("notes", (seats, _NOTE_BYTES), np.uint8)
+        self._values = self.array("values", (2, seats, _VALUES_MAX + LINE))
 
     def array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike = float) -> Any:
         """Zeros that all workers see. Only the pages that they touch take memory."""
@@ -73,6 +76,22 @@ class Crew:
         values = [pickle.loads(each.data) for each in self._notes[: self.size]]
         self.meet()
         return values
+
+    def reduce(self, values: Reals, combine: Any) -> Reals:
+        """Of all workers' values, which have one shape."""
+        each = self._show(values)
+        return np.array(each.sum(axis=0) if combine is np.add else functools.reduce(combine, each))
+
+    def broadcast(self, values: Reals) -> Reals:
+        """Those of the first worker."""
+        return np.array(self._show(values)[0])
+
+    def _show(self, values: Reals) -> Reals:
+        """Every worker's values, which last until the next meeting."""
+        side: Reals = self._values[self.standing[MEETING] & 1, : self.size, : values.size]
+        side[self.worker] = values.ravel()
+        self.meet()
+        return side.reshape(self.size, *values.shape)
 
     def share(self, count: int, grain: int) -> tuple[int, int]:
         """This worker's part of a range."""

@@ -160,9 +160,15 @@ class Domain:
     def add_up(self, terms: Sweep, form: Form, vote: int) -> tuple[Reals, int]:
         """One round: the totals of this worker's rows, and the highest of all workers' votes."""
         (kernel, arguments), job = terms, self._rounds[form]
+        self._last = job.out, int(self._crew.standing[MEETING]) + 1
         if (vote := kernel(job, vote, *arguments)) == sweep.CUT_OFF:
             await_recovery(ConnectionResetError("the link to another rank has broken"))
         return job.totals[self.first : self.end], vote
+
+    def parts(self) -> tuple[Reals, Any, int]:
+        """What this worker has added in the last round, in the blocks whose stamps are that one."""
+        out, stamp = self._last
+        return out, self._lists.stamps[self._crew.worker], stamp
 
     def _stripes(
         self, partners: list[int], heads: list[int], lanes: Sequence[tuple[int, int]]

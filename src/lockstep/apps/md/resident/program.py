@@ -98,7 +98,7 @@ def convert(
 
 
 def _job(settings: Settings, system: System, potential: Potential, schedule: list[Stage]) -> Job:
-    stage, rounds, cutoff = schedule[0], rounds_of(potential, system), system.cutoff
+    stage, rounds, cutoff = schedule[0], rounds_of(potential), system.cutoff
     # A greater force would blow the run up, whichever way its atom was moving.
     inertia = max(system.masses) * UNITS[system.units].kinetic
     force_max = 2 * MOVE_MAX * cutoff * inertia / stage.dt / stage.dt
@@ -147,7 +147,7 @@ class _Simulation:
             step.save(snapshot.FORCES, tallies[:, :FORCE])
             step.save(snapshot.ENERGIES, tallies[:, ENERGY])
             step.save(_SUMS, self._sums(atoms, tallies))
-            step.save(TIMES, np.array(own.times), checked=False)
+            step.save(TIMES, np.array(own.placement.times), checked=False)
             if starts is not None and (self.settings.keep_every or not step.number):
                 step.save(snapshot.STARTS, starts)
             if not rank.number:

@@ -1,17 +1,19 @@
 """A potential as the *rounds* of a timestep. In each, its own kernel sweeps over all chunks."""
 
 from collections.abc import Callable
-from typing import Any, NamedTuple, Protocol
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 
-from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import In2, In3, In4, Indices, Kernel, Reals, also_compiled
-from lockstep.apps.md.forces import Potential, eam, lennard_jones
+from lockstep.apps.md.forces import Potential, eam, lennard_jones, pairwise
 from lockstep.apps.md.forces.columns import WIDTH
-from lockstep.apps.md.resident import pair_lists, sweep
+from lockstep.apps.md.resident import sweep
 from lockstep.apps.md.resident.sweep import CHUNK, RoundIn
-from lockstep.apps.md.timestep.layout import ENERGY, FORCE, FULL_TALLY, TALLY
+from lockstep.apps.md.timestep.layout import ENERGY, FORCE, TALLY
+
+if TYPE_CHECKING:
+    from lockstep.apps.md.resident.domain import Domain
 
 
 class Form(NamedTuple):
@@ -23,36 +25,24 @@ class Form(NamedTuple):
 
 
 DENSITIES, FORCES, TALLIES = Form(1, 1), Form(4, FORCE), Form(8, TALLY)
-STRESSES = Form(16, FULL_TALLY)
 
 Sweep = tuple[Callable[..., int], tuple[Any, ...]]
 """A kernel, and what it gets after a `sweep.Round` and a vote."""
 
 
-class Held(Protocol):
-    """What rounds need of a `Domain`."""
+class Scene(NamedTuple):
+    """What an evaluation needs besides the domain's points."""
 
-    points: Reals
-    sloped: Reals
-    first: int
-    end: int
-
-    def all_atoms(self) -> Reals: ...
-
-    def add_up(self, terms: Sweep, form: Form, vote: int) -> tuple[Reals, int]: ...
+    box: Reals
+    """The low and the high corner, as users know them."""
+    origin: Reals
+    lengths: Reals
+    """The same box among the points. Images lie exactly these lengths apart."""
+    tally: bool
 
 
 class Rounds:
     """For a potential that needs only one."""
-
-    looks_around = False
-    """Whether a domain must hold the lists' reach below its box too."""
-    cells: tuple[int, ...] | None = None
-    """If the box may be cut only between cells: their number along each axis."""
-    frame: tuple[Reals, Reals]
-    """What turns a point into a real position by addition, and the real box's two corners."""
-    dense: Any = False
-    """After a tally, for each of the worker's rows: whether its density is beyond an EAM table."""
 
     def __init__(self, potential: Any) -> None:
         self._potential = potential
@@ -60,18 +50,44 @@ class Rounds:
     def load(self) -> None:
         _sweep_lennard_jones.load()
 
-    def make_lists(self, atoms: Reals, *given: Any) -> None:
-        """From all the domain's atoms, and what `pair_lists.build` takes."""
-        pair_lists.build(*given)
+    def fit(self, force_max: float, coarser: float = 1.0) -> float:
+        """Chooses the grid to which terms are rounded. Returns the force up to which it is exact.
 
-    def evaluate(self, domain: Held, vote: int, tally: bool) -> tuple[Reals, int]:
-        """The totals of the worker's rows, and the highest of all workers' votes."""
+        That is `force_max` or more, if a grid that fine exists, times `coarser`.
+        """
         own = self._potential
-        terms = _sweep_lennard_jones.load(), (domain.points, own._terms, *own._rounders)
-        return domain.add_up(terms, self._form(tally), vote)
+        largest = pairwise.exact_up_to(force_max, own._force) * coarser
+        own._rounders = pairwise.rounder(largest), pairwise.rounder(largest * own._length)
+        return largest
 
-    def _form(self, tally: bool) -> Form:
-        return FORCES if not tally else STRESSES if self._potential.tally_width > TALLY else TALLIES
+    def evaluate(self, domain: "Domain", scene: Scene, vote: int) -> tuple[Reals, int]:
+        """The totals of this worker's rows, whose points are in place, and the highest vote."""
+        rows = slice(domain.first, domain.end)
+        if first := self.densities(domain.points):
+            densities, vote = domain.add_up(first, DENSITIES, vote)
+            counting = np.arange(len(densities), dtype=np.int32)
+            self.embed(domain.points[rows], densities, counting, domain.sloped[rows])
+        forces = self.forces(domain.points, domain.sloped)
+        totals, vote = domain.add_up(forces, TALLIES if scene.tally else FORCES, vote)
+        if scene.tally:
+            self.complete(totals)
+        return totals, vote
+
+    def densities(self, points: Reals) -> Sweep | None:
+        return None
+
+    def embed(self, points: Reals, densities: Reals, rows: Indices, sloped: Reals) -> None:
+        """Between the rounds, for one worker's points. `rows` counts them."""
+
+    def forces(self, points: Reals, sloped: Reals) -> Sweep:
+        return _sweep_lennard_jones.load(), (
+            points,
+            self._potential._terms,
+            *self._potential._rounders,
+        )
+
+    def complete(self, tallies: Reals) -> None:
+        """Adds the energies that belong to no pair."""
 
 
 class _Embedding(Rounds):
@@ -79,24 +95,26 @@ class _Embedding(Rounds):
         for kernel in (_sweep_densities, eam._embed, _sweep_embedded):
             kernel.load()
 
-    def evaluate(self, domain: Held, vote: int, tally: bool) -> tuple[Reals, int]:
-        own, points, rows = self._potential, domain.points, slice(domain.first, domain.end)
-        pairs, tables = (own._pairs, *own._grid), own._tables
-        terms: Sweep = _sweep_densities.load(), (points, *pairs, own._density_rounder)
-        densities, vote = domain.add_up(terms, DENSITIES, vote)
-        counting = np.arange(len(densities), dtype=np.int32)
-        domain.sloped[rows], energies = eam._embed(
-            points[rows], densities, counting, own._embedding, tables.drho, tables.rho_max
+    def densities(self, points: Reals) -> Sweep | None:
+        own = self._potential
+        return _sweep_densities.load(), (points, own._pairs, *own._grid, own._density_rounder)
+
+    def embed(self, points: Reals, densities: Reals, rows: Indices, sloped: Reals) -> None:
+        cubics, tables = self._potential._embedding, self._potential._tables
+        sloped[:], self._energies = eam._embed(
+            points, densities, rows, cubics, tables.drho, tables.rho_max
         )
-        terms = _sweep_embedded.load(), (points, domain.sloped, *pairs, *own._rounders)
-        totals, vote = domain.add_up(terms, self._form(tally), vote)
-        if tally:
-            totals[:, ENERGY] += energies + own._rounders[1] - own._rounders[1]
-            self.dense = densities[:, 0] > tables.rho_max
-        return totals, vote
+
+    def forces(self, points: Reals, sloped: Reals) -> Sweep:
+        own = self._potential
+        return _sweep_embedded.load(), (points, sloped, own._pairs, *own._grid, *own._rounders)
+
+    def complete(self, tallies: Reals) -> None:
+        rounder = self._potential._rounders[1]
+        tallies[:, ENERGY] += self._energies + rounder - rounder
 
 
-def rounds_of(potential: Potential, system: System) -> Rounds | None:
+def rounds_of(potential: Potential) -> Rounds | None:
     kind = {lennard_jones.LennardJones: Rounds, eam.EmbeddedAtom: _Embedding}.get(type(potential))
     return kind(potential) if kind else None
 
