@@ -23,6 +23,7 @@ def snapshots(program: Program, board: Board) -> Generator[dict[int, Piece], Non
         for turn.step in range(-1, program.steps):
             if isinstance(reply := launcher.turn(turn), work.Raised):
                 raise ProgramError(f"the gang failed in step {max(turn.step, 0)}:\n{reply.error}")
+            turn.all_are_idle = all(each.is_idle for each in reply.reports)
             if turn.launch:
                 turn.launch = None
                 continue

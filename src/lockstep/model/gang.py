@@ -107,6 +107,12 @@ class Rank(ABC):
     """0, or the step after the one that `restored` is from."""
     restored: Mapping[str, Any]
     """What `save` and `save_state` got in that step. Read it before the first step begins."""
+    is_idle = False
+    """Set by a rank that has nothing left to compute. Ranks that never talk can so end together."""
+    all_are_idle = False
+    """Whether every rank was when the present step began. Never in a replay."""
+    replay_may_differ = False
+    """Set by a rank that has gone on from `restored` inexactly, and tells its user so."""
 
     def steps(self) -> Iterator[RankStep]:
         """Each step ends with the loop's body. Leaving the loop drops that step."""

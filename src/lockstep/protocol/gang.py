@@ -84,6 +84,8 @@ class RankReport(Struct, array_like=True):
     has_left: bool = False  # Its `main` has returned.
     cpu_s: Seconds = 0.0
     delay_s: Seconds = 0.0  # For which other processes had its core.
+    is_idle: bool = False
+    may_differ: bool = False
 
 
 class Figures(Struct, frozen=True, array_like=True):
@@ -97,6 +99,7 @@ class Figures(Struct, frozen=True, array_like=True):
     must_save: bool = False  # The next new step needs a state.
     is_shared: bool = False  # Another run has cores of the node.
     ticket: int = 0  # The turn's place among those of all gangs.
+    has_work: bool = False  # Some rank is not idle.
 
     def merged(self, other: "Figures") -> "Figures":
         return Figures(*map(max, msgspec.structs.astuple(self), msgspec.structs.astuple(other)))

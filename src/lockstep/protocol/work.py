@@ -63,6 +63,7 @@ class Turn(Message):
     cpus: list[int] = []  # Of its rows.
     seats: list[int] = []  # Where the ranks on each row get memory.
     is_pinned: bool = False
+    all_are_idle: bool = False
 
 
 class Fenced(Message):

@@ -187,6 +187,7 @@ class Launcher:
                             turn.is_replay,
                             turn.seats[row],
                             len(sharing),
+                            turn.all_are_idle,
                         )
                     )
             except ConnectionError:

@@ -36,6 +36,7 @@ class Begin(Struct, array_like=True):
     is_replay: bool
     seat: int  # Where it gets memory. Only the rank that has the baton uses it.
     rows: int
+    all_are_idle: bool
 
 
 class Parked(Struct, tag=True, array_like=True):
@@ -170,6 +171,7 @@ class RankProcess(Rank):
         if self._steps_left <= 0:
             return None
         begin = self._park()
+        self.all_are_idle = begin.all_are_idle
         self._heap.begin(WorkerHandle(begin.seat))
         firsts = tuple(self.beside[ring[0]] for ring in rings(len(self.beside), begin.rows) if ring)
         self._step = RankStep(begin.step, begin.wants_state, begin.is_replay, firsts, self._keep)
@@ -230,6 +232,7 @@ class RankProcess(Rank):
         prints.flush()
         _libc.fflush(None)
         report, self._report = self._report, RankReport()
+        report.is_idle, report.may_differ = bool(self.is_idle), bool(self.replay_may_differ)
         (cpu_s, delay_s), self._times = self._times, self._read_times()
         report.cpu_s, report.delay_s = self._times[0] - cpu_s, self._times[1] - delay_s
         uses_mpi = self._checks_mpi and (self._child_uses_mpi or bool(self._mpi))

@@ -81,6 +81,7 @@ class _Stint:
     is_busy: bool = False  # In a fence or a turn.
     is_in_turn: bool = False  # Also after one that has failed.
     may_replay: bool = True
+    has_work: bool = True
     turns: int = 0
     fences: int = 0
     left_at: float | None = None
@@ -159,6 +160,8 @@ class Gang:
         order, reports = stint.order, dict(zip(stint.ranks, reply.reports, strict=True))
         left = [rank for rank, each in reports.items() if each.has_left and each.blobs is None]
         stint.is_busy, stint.is_in_turn, stint.may_replay = False, False, reply.may_replay
+        if not order.is_trial:
+            stint.has_work = not all(each.is_idle for each in reply.reports)
         stint.figures = Figures(
             turn_s=reply.turn_s,
             state_bytes=max(_state_bytes(each.blobs or {}) for each in reply.reports),
@@ -246,7 +249,10 @@ class Gang:
         record, step = self.record, stint.step
         must_save = not stint.may_replay or step == record.last_step or record.keeps(step)
         figures = structs.replace(
-            stint.figures, must_save=must_save, is_shared=table.granted != [record.id]
+            stint.figures,
+            must_save=must_save,
+            has_work=stint.has_work,
+            is_shared=table.granted != [record.id],
         )
         stint.is_busy, stint.turns = True, stint.turns + 1
         self._courtesy.reset()
@@ -283,6 +289,7 @@ class Gang:
         self.launchers.add(name)
         launch = self._launch(stint, order) if order.is_launch else None
         turn = work.Turn(name, order.step, order.wants_state, order.is_replay, launch)
+        turn.all_are_idle = order.is_new and not figures.has_work
         self._lane.ticket = figures.ticket
         self._lane.push(GangTurn(self._lane, turn, stint.ranks, figures.turn_s))
 
@@ -324,8 +331,8 @@ class Gang:
             replay.trails = _extended(replay.trails, reports)
         if not (order.is_replay and order.step == stint.step - 1):
             return -1
-        trails = zip(stint.ranks, replay.trails, replay.wanted, strict=True)
-        return next((rank for rank, got, wanted in trails if got != wanted), -1)
+        trails = zip(stint.ranks, replay.trails, replay.wanted, reports, strict=True)
+        return next((n for n, got, wanted, by in trails if got != wanted and not by.may_differ), -1)
 
     def _keep(self, stint: _Stint, order: Order, reports: list[RankReport], now: float) -> None:
         step, stint.step = stint.step, stint.step + 1
