@@ -1,24 +1,65 @@
 """The TLS links between the ranks of a gang without MPI."""
 
+import os
+import random
 import socket
 import ssl
+import struct
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
 from lockstep.net.authority import Authority
 from lockstep.net.credentials import Role
+from lockstep.worker.gang.stream import Stream
+from lockstep.worker.gang.switchboard import Switchboard
 from lockstep.worker.gang.tls_link import Context, TlsLink
 
 
-def linked(*keys):
-    contexts = [Context(each * 32) for each in keys]
+def link_on(connection, key, calls):
+    (stream := Stream(patience_s=0)).resume(connection, 0)
+    return TlsLink(stream, Context(key * 32), calls)
+
+
+def shake_hands(*links):
+    while False in [link.shake_hands() for link in links]:
+        os.sched_yield()
+    return links
+
+
+class Rank:
+    def __init__(self, number, key=b"a"):
+        listener = socket.create_server(("127.0.0.1", 0))
+        self.address = listener.getsockname()
+        self.switchboard = Switchboard(number, listener, key * 32)
+
+    def reset(self):
+        """Makes its kernel drop its connections with all that they have yet to send."""
+        for line in self.switchboard._lines.values():
+            with line.lock, suppress(OSError):
+                linger = struct.pack("ii", 1, 0)
+                line.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+                line.connection.shutdown(socket.SHUT_RDWR)
+
+
+def linked(first, second):
     with ThreadPoolExecutor() as pool:
-        return [*pool.map(TlsLink, socket.socketpair(), contexts, (False, True), (60, 60))]
+        links = pool.submit(first.switchboard.link, {1: second.address})
+        other = second.switchboard.link({0: first.address})[0]
+        return links.result()[1], other
+
+
+def read(link, count):
+    room = memoryview(arrived := bytearray(count))
+    while room:
+        room = room[link.receive_into(room) :]
+    return arrived
 
 
 def test_a_long_message_arrives_whole_under_a_new_key_and_a_break_is_seen():
-    one, other = linked(b"a", b"a")
+    near, far = socket.socketpair()
+    one, other = shake_hands(link_on(near, b"a", False), link_on(far, b"a", True))
     one.renew_key()
     one.renew_key()
     message = bytes(range(251)) * 20_000
@@ -28,14 +69,57 @@ def test_a_long_message_arrives_whole_under_a_new_key_and_a_break_is_seen():
     while room:
         data, room = data[one.send(data) :], room[other.receive_into(room) :]
     assert arrived == message
-    del one
+    near.close()
     with pytest.raises(ConnectionError):
-        other.receive_into(arrived)
+        read(other, 1)
+
+
+def test_resets_at_either_end_lose_and_repeat_no_byte():
+    chance, ranks = random.Random(0), (Rank(0), Rank(1))
+    links = linked(*ranks)
+    for _ in range(60):
+        messages = [chance.randbytes(int(4e6 ** chance.random())) for _ in links]
+        arrived = [bytearray(len(each)) for each in reversed(messages)]
+        data, rooms = ([*map(memoryview, each)] for each in (messages, arrived))
+        while any(data) or any(rooms):
+            data = [each[link.send(each) :] for link, each in zip(links, data, strict=True)]
+            for at, link in enumerate(links):
+                rooms[at] = rooms[at][(count := link.receive_into(rooms[at])) :]
+                if count and chance.random() < 0.2:
+                    chance.choice(ranks).reset()
+        assert arrived[::-1] == messages
+    assert ranks[1].switchboard._lines[0, 0].calls > 20
+
+
+def test_a_rank_that_makes_no_more_calls_still_sends_its_last_message_again():
+    ranks = Rank(0), Rank(1)
+    (one, other), record, count = linked(*ranks), bytes(range(250)) * 4, 0
+    while one.send(record):
+        count += 1
+    ranks[1].reset()
+    assert read(other, count * len(record)) == record * count
+
+
+def test_two_ranks_can_have_several_links():
+    ranks = Rank(0), Rank(1)
+    pairs = [linked(*ranks) for _ in range(2)]
+    assert [one.send(b"%d" % at) for at, (one, _) in enumerate(pairs)] == [1, 1]
+    assert [read(other, 1) for _, other in reversed(pairs)] == [b"1", b"0"]
 
 
 def test_another_gangs_key_is_refused():
+    near, far = socket.socketpair()
     with pytest.raises(ConnectionError):
-        linked(b"a", b"b")
+        shake_hands(link_on(near, b"a", False), link_on(far, b"b", True))
+
+
+def test_a_call_from_another_gang_leaves_a_link_as_it_is(monkeypatch):
+    monkeypatch.setattr("lockstep.net.resending._PAUSES_S", (0.0, 0.0))
+    one, other = linked(first := Rank(0), Rank(1))
+    with pytest.raises(ConnectionError):
+        Rank(1, b"b").switchboard.link({0: first.address})
+    assert one.send(b"on") and read(other, 2) == b"on"
+    assert first.switchboard._lines[1, 0].calls == 1
 
 
 @pytest.mark.parametrize("calls", [False, True])
@@ -45,7 +129,7 @@ def test_a_certificate_is_no_substitute_for_the_key(tmp_path, calls):
     context.load_cert_chain(Authority(tmp_path).issue(Role.NODE, "other"))
     ours, theirs = socket.socketpair()
     other = context.wrap_socket(theirs, server_side=calls, do_handshake_on_connect=False)
-    with other, ThreadPoolExecutor() as pool:
+    with other, ThreadPoolExecutor() as pool, ours:
         pool.submit(other.do_handshake)
         with pytest.raises(ConnectionError):
-            TlsLink(ours, Context(b"a" * 32), calls, 60)
+            shake_hands(link_on(ours, b"a", calls))

@@ -73,10 +73,13 @@ class RankStep:
 
 
 class RankLink(ABC):
-    """An encrypted stream to another rank. It never waits, and raises `OSError` once it breaks."""
+    """An encrypted stream to another rank. It never waits, and it outlasts a reset."""
 
     addresses: tuple[Any, ...]
-    """For compiled code: of OpenSSL's session, `SSL_read`, `SSL_write` and `SSL_get_error`."""
+    """For compiled code: of OpenSSL's session, `SSL_read`, `SSL_write` and `SSL_get_error`.
+
+    That code must not hold the GIL while it waits, since a thread mends the link.
+    """
 
     @abstractmethod
     def send(self, data: Any) -> int:
@@ -134,7 +137,7 @@ class Rank(ABC):
 
     @abstractmethod
     def connect(self, peers: Collection[int]) -> Mapping[int, RankLink]:
-        """Encrypted links, in a gang without MPI. All ranks call it once, and name each other."""
+        """New links to ranks that name this one too. Without MPI. All ranks make a first call."""
 
     @abstractmethod
     def execute(self, command: Sequence[str | os.PathLike[str]]) -> None:

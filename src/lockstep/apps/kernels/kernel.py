@@ -59,6 +59,7 @@ class Kernel(Generic[P, R]):
             del hints["return"]
             signature = tuple(map(_numba_type, hints.values()))
             options = {"cache": True, "error_model": "numpy", "no_cfunc_wrapper": True}
+            options["nogil"] = True  # A kernel may wait for a link that another thread mends.
             if any(each is None for each in signature):
                 compiler = numba.njit(_nrt=False, **options)
             else:

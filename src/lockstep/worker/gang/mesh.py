@@ -5,19 +5,17 @@ gang alone, which reaches the others over the nodes' own links, together with th
 """
 
 import base64
-import contextlib
-import os
+import functools
 import secrets
 import socket
 from collections.abc import Collection, Sequence
 
 from lockstep.errors import LockstepError
-from lockstep.net import libssl, tls
-from lockstep.worker.gang.tls_link import Context, TlsLink
+from lockstep.net import libssl
+from lockstep.worker.gang.switchboard import Switchboard
+from lockstep.worker.gang.tls_link import TlsLink
 
-_HANDSHAKE_S = 10.0
-_SILENCE_S = 60.0
-_NUMBER_BYTES, _KEY_BYTES = 4, 32
+_KEY_BYTES = 32
 
 
 class _Directory:
@@ -41,29 +39,21 @@ class _Directory:
 def connect(
     pmi: int, rank: int, hosts: Sequence[str], peers: Collection[int]
 ) -> dict[int, TlsLink]:
-    """`hosts` has each rank's address. Of two ranks, the later one calls."""
+    """`hosts` has each rank's address. The first call waits for all ranks."""
+    directory, switchboard = _join(pmi, rank, hosts[rank])
+    ports = {peer: int(directory.get(f"port-{peer}")) for peer in sorted(peers)}
+    return switchboard.link({peer: (hosts[peer], port) for peer, port in ports.items()})
+
+
+@functools.cache
+def _join(pmi: int, rank: int, host: str) -> tuple[_Directory, Switchboard]:
     if libssl.lib is None:
         raise LockstepError("links between ranks need OpenSSL as a shared library")
-    directory, links = _Directory(pmi), {}
-    family = socket.getaddrinfo(hosts[rank], 0, type=socket.SOCK_STREAM)[0][0]
-    with socket.create_server((hosts[rank], 0), family=family, backlog=4096) as listener:
-        directory.put(f"port-{rank}", b"%d" % listener.getsockname()[1])
-        if rank == 0:
-            directory.put("key", secrets.token_bytes(_KEY_BYTES))
-        directory.ask(b"barrier_in")
-        context = Context(directory.get("key"))
-        for peer in sorted(each for each in peers if each < rank):
-            plain = socket.create_connection((hosts[peer], int(directory.get(f"port-{peer}"))))
-            tls.tune(plain, _SILENCE_S)
-            links[peer] = TlsLink(plain, context, True, _SILENCE_S)
-            while not links[peer].send(rank.to_bytes(_NUMBER_BYTES)):
-                os.sched_yield()
-        while len(links) < len(peers):
-            plain, number = listener.accept()[0], bytearray(_NUMBER_BYTES)
-            with contextlib.suppress(OSError):  # A stranger must not stop the gang.
-                tls.tune(plain, _SILENCE_S)
-                link = TlsLink(plain, context, False, _HANDSHAKE_S)
-                while not link.receive_into(number):
-                    os.sched_yield()
-                links[int.from_bytes(number)] = link
-    return links
+    directory = _Directory(pmi)
+    family = socket.getaddrinfo(host, 0, type=socket.SOCK_STREAM)[0][0]
+    listener = socket.create_server((host, 0), family=family, backlog=4096)
+    directory.put(f"port-{rank}", b"%d" % listener.getsockname()[1])
+    if rank == 0:
+        directory.put("key", secrets.token_bytes(_KEY_BYTES))
+    directory.ask(b"barrier_in")
+    return directory, Switchboard(rank, listener, directory.get("key"))

@@ -46,7 +46,7 @@ static timer_t timer;
 static int64_t taken_ns;
 static __thread volatile sig_atomic_t may_pass __attribute__((tls_model("initial-exec")));
 
-static int64_t now_ns(void) {
+int64_t lockstep_now_ns(void) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
     return now.tv_sec * 1000000000L + now.tv_nsec;
@@ -83,7 +83,7 @@ void lockstep_baton_await(void) {
     // The kernel often preempts the giver as it wakes this rank, and both would then want the core.
     while (!seats[mine->giver].is_asleep && !seats[mine->giver].may_run) syscall(SYS_sched_yield);
     mine->is_asleep = 0;
-    taken_ns = now_ns();
+    taken_ns = lockstep_now_ns();
     lockstep_baton_allow(1);
 }
 
@@ -125,7 +125,7 @@ int sched_yield(void) {
     static unsigned polls;
     if (!may_pass) return syscall(SYS_sched_yield);
     if (successor() != mine) {
-        if (now_ns() - taken_ns > HOLD_NS_MIN) pass(0);
+        if (lockstep_now_ns() - taken_ns > HOLD_NS_MIN) pass(0);
         return 0;
     }
     return mine->is_pinned && ++polls % POLLS_A_YIELD ? 0 : syscall(SYS_sched_yield);

@@ -1,4 +1,7 @@
 // What the other C files need of native.c.
+#include <stdint.h>
+
+int64_t lockstep_now_ns(void);
 void lockstep_note_broken(int error);
 int lockstep_baton_join(int fd, int seat);
 void lockstep_baton_allow(int allowed);

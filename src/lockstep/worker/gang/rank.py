@@ -186,15 +186,14 @@ class RankProcess(Rank):
         self._steps_left -= 1
 
     def connect(self, peers: Collection[int]) -> Mapping[int, RankLink]:
-        pmi, self._pmi = self._pmi, None
-        if pmi is None:
-            raise ProgramError("connect() can be called once, in a gang with mpi=False")
+        if self._pmi is None:
+            raise ProgramError("connect() needs a gang with mpi=False")
         if strangers := [
             each for each in peers if each == self.number or each not in range(self.count)
         ]:
             raise ProgramError(f"rank {self.number} cannot connect to {strangers[0]!r}")
         hosts = [self._hosts[node] for node in self._owners]
-        return mesh.connect(pmi, self.number, hosts, {*peers})
+        return mesh.connect(self._pmi, self.number, hosts, {*peers})
 
     def execute(self, command: Sequence[str | os.PathLike[str]]) -> None:
         if isinstance(command, str | os.PathLike) or not command:

@@ -2,10 +2,7 @@
 
 import ctypes
 import functools
-import select
-import socket
 import ssl
-import time
 from ctypes import c_int, c_uint, c_void_p
 from typing import Any
 
@@ -14,8 +11,9 @@ import numpy as np
 from lockstep.errors import LockstepError
 from lockstep.model.gang import RankLink
 from lockstep.net import libssl
+from lockstep.worker.gang.stream import Stream
 
-_WAITS = {2: select.POLLIN, 3: select.POLLOUT}  # By the result of `SSL_get_error`.
+_MUST_WAIT = (2, 3)  # Results of `SSL_get_error`.
 _SET_MIN_VERSION = 123
 _KEY_NAME = b"gang\0"
 _CALL_BYTES_MAX = 1 << 30
@@ -31,7 +29,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {  # The result, then the arguments af
     "SSL_key_update": (c_int, c_int),
     "SSL_new": (c_void_p,),
     "SSL_read": (c_int, c_void_p, c_int),
-    "SSL_set_fd": (c_int, c_int),
+    "SSL_set_bio": (None, c_void_p, c_void_p),
     "SSL_set_read_ahead": (None, c_int),
     "SSL_set_verify": (None, c_int, c_void_p),
     "SSL_write": (c_int, c_void_p, c_int),
@@ -72,27 +70,25 @@ class Context:
 
 
 class TlsLink(RankLink):
-    def __init__(
-        self, plain: socket.socket, context: Context, calls: bool, timeout_s: float
-    ) -> None:
-        """Makes the handshake, as the side that `calls` or as the other."""
-        self._socket, self._session = plain, _function("SSL_new")(context.handle)
-        plain.setblocking(False)
-        self._call("SSL_set_fd", plain.fileno())
+    def __init__(self, stream: Stream, context: Context, calls: bool) -> None:
+        """As the side that `calls`, or as the other."""
+        self._handshake = "SSL_connect" if calls else "SSL_accept"
+        self._context, self._session = context, _function("SSL_new")(context.handle)
+        self._call("SSL_set_bio", bio := stream.bio(), bio)
         self._call("SSL_set_read_ahead", True)  # A record then takes one system call, and not two.
         # Only the key will do: the caller trusts no certificate, and the other side has none.
         self._call("SSL_set_verify", calls, None)
         functions = map(_function, ("SSL_read", "SSL_write", "SSL_get_error"))
         self.addresses = (self._session, *(ctypes.cast(each, c_void_p).value for each in functions))
-        deadline, poller = time.monotonic() + timeout_s, select.poll()
-        while (result := self._call("SSL_connect" if calls else "SSL_accept")) <= 0:
-            poller.register(plain, self._awaited(result))
-            if not poller.poll(max(deadline - time.monotonic(), 0) * 1000):
-                raise TimeoutError("the other side did not finish the handshake")
+
+    def shake_hands(self) -> bool:
+        """Never waits. Returns whether the link is ready."""
+        if (result := self._call(self._handshake)) <= 0:
+            self._check(result)
+        return result > 0
 
     def __del__(self) -> None:
         self._call("SSL_free")
-        self._socket.close()
 
     def send(self, data: Any) -> int:
         return self._move("SSL_write", np.frombuffer(data, np.uint8))
@@ -111,13 +107,12 @@ class TlsLink(RankLink):
         if not len(data):
             return 0
         if (moved := self._call(name, data.ctypes.data, min(len(data), _CALL_BYTES_MAX))) <= 0:
-            self._awaited(moved)
+            self._check(moved)
         return max(moved, 0)
 
-    def _awaited(self, result: int) -> int:
-        if (error := self._call("SSL_get_error", result)) not in _WAITS:
+    def _check(self, result: int) -> None:
+        if self._call("SSL_get_error", result) not in _MUST_WAIT:
             raise ConnectionResetError(libssl.take_error() or "the link to another rank has broken")
-        return _WAITS[error]
 
     def _call(self, name: str, *arguments: Any) -> int:
         result: int = _function(name)(self._session, *arguments)

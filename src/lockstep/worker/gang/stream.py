@@ -1,0 +1,56 @@
+"""A stream of bytes that outlives its TCP connections: Python's side of `stream.c`."""
+
+import ctypes
+import functools
+import socket
+from ctypes import c_char_p, c_double, c_int, c_int64, c_void_p
+from typing import Any
+
+from lockstep.net import libssl
+from lockstep.worker.gang.baton import native
+
+_SOURCE_AND_SINK = 0x400
+
+
+def _openssl(name: str, result: Any, *arguments: Any) -> Any:
+    return ctypes.CFUNCTYPE(result, *arguments)((name, libssl.lib))
+
+
+def _own(name: str, result: Any, *arguments: Any) -> Any:
+    return ctypes.CFUNCTYPE(result, *arguments)((f"lockstep_stream_{name}", native))
+
+
+@functools.cache
+def _bio_method() -> int:
+    needed = (_openssl(f"BIO_{name}", None) for name in ("get_data", "clear_flags", "set_flags"))
+    (c_void_p * 3).in_dll(native, "lockstep_bio")[:] = [ctypes.cast(f, c_void_p) for f in needed]
+    method: int = _openssl("BIO_meth_new", c_void_p, c_int, c_char_p)(_SOURCE_AND_SINK, b"stream")
+    for name in ("read", "write", "ctrl"):
+        _openssl(f"BIO_meth_set_{name}", c_int, c_void_p, c_void_p)(method, _own(name, None))
+    return method
+
+
+class Stream:
+    """It lasts as long as its process."""
+
+    def __init__(self, patience_s: float) -> None:
+        """Reading and writing fail once a connection has had no successor for so long."""
+        self._handle = _own("new", c_void_p, c_double)(patience_s)
+
+    def bio(self) -> int:
+        bio: int = _openssl("BIO_new", c_void_p, c_void_p)(_bio_method())
+        _openssl("BIO_set_data", None, c_void_p, c_void_p)(bio, self._handle)
+        _openssl("BIO_set_init", None, c_void_p, c_int)(bio, True)
+        return bio
+
+    def halt(self) -> int:
+        """Lets go of its connection. Returns how many bytes have ever come."""
+        return int(_own("halt", c_int64, c_void_p)(self._handle))
+
+    def resume(self, connection: socket.socket, arrived: int) -> None:
+        """`arrived` is from the other end's `halt`."""
+        _own("resume", None, c_void_p, c_int, c_int64)(self._handle, connection.fileno(), arrived)
+
+    def repeat(self) -> bool:
+        """Sends some of what was lost, and says whether there is more."""
+        return bool(_own("repeat", c_int, c_void_p)(self._handle))
