@@ -75,7 +75,8 @@ def _snapshots(program: lockstep.Program, board: Any, restarts: int) -> Iterator
     ranks, digests = [*range(program.partitions)], []
     first, states = 0, [{} for _ in ranks]
     while True:
-        launch = gang.Launch(pack_indices(0 for _ in ranks), ["localhost"], 0, first, states)
+        owners = pack_indices(0 for _ in ranks)
+        launch = gang.Launch(owners, ["localhost"], 0, first, states, owners)
         seats = [*map(board.seat, ranks)]
         turn = work.Turn(secrets.token_hex(8), first, True, False, launch, ranks, seats)
         attach = work.Attach(board.source, 0, -1)
@@ -89,12 +90,12 @@ def _snapshots(program: lockstep.Program, board: Any, restarts: int) -> Iterator
                 if turn.is_replay:
                     assert [each.digest for each in reports] == digests[step], "the replay differs"
                     continue
-                if all(each.blobs is None for each in reports):
+                if not (pieces := [piece for each in reports for piece in each.pieces or ()]):
                     raise lockstep.errors.Ended
                 digests.append([each.digest for each in reports])
                 if turn.wants_state:
-                    first, states = step + 1, [gang.state_of(each.blobs) for each in reports]
-                yield {rank: each.blobs for rank, each in enumerate(reports)}
+                    first, states = step + 1, [*map(gang.state_of, pieces)]
+                yield dict(enumerate(pieces))
                 if step < restarts:
                     break
 
@@ -103,5 +104,5 @@ def _reports(launcher: Launcher, turn: work.Turn, board: Any) -> list[gang.RankR
     if isinstance(reply := launcher.turn(turn), work.Raised):
         raise lockstep.ProgramError(reply.error)
     for rank, each in enumerate(reply.reports):
-        board.claim(rank, [*(each.blobs or {}).values()])
+        board.claim(rank, [blob for piece in each.pieces or () for blob in piece.values()])
     return reply.reports

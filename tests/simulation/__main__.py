@@ -13,7 +13,7 @@ from tests.promises import history
 from tests.simulation.faults import FAULTS
 from tests.simulation.ordering import give_orders
 from tests.simulation.resting import rest
-from tests.simulation.scenario import gangs, heal, play, shuffle
+from tests.simulation.scenario import elastic_gangs, gangs, heal, play, shuffle
 from tests.simulation.sickness import sicken
 from tests.simulation.storage import store
 
@@ -84,6 +84,9 @@ def main():
     )
     parser.add_argument(
         "--gangs", dest="play", action="store_const", const=gangs, help="simulate with gangs"
+    )
+    parser.add_argument(
+        "--elastic", dest="play", action="store_const", const=elastic_gangs, help="or elastic ones"
     )
     parser.add_argument(
         "--sick",

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from lockstep.node.core import events
 from lockstep.protocol import work
-from lockstep.protocol.gang import RANKS, STATE, RankReport, rings
+from lockstep.protocol.gang import RANKS, STATE, RankReport, dealt, rings
 from lockstep.protocol.graph import FORM_LITERAL, Side, digest_of
 from lockstep.protocol.layout import unpack_indices
 from tests.simulation.program import Program, _mix, value_of
@@ -19,6 +19,7 @@ _POLL_S = 0.02
 class GangProgram(Program):
     state_bytes: int = 100_000_000  # As the cores see it.
     launch_s: float = 0.2
+    ranks_max: int = 0
     # By a gang's name: its launchers. Through these its ranks reach each other.
     wires: dict = field(default_factory=lambda: defaultdict(dict))
     mishaps: set = field(default_factory=set)
@@ -26,7 +27,7 @@ class GangProgram(Program):
 
     @property
     def identity(self):
-        return {RANKS: str(self.partitions)}
+        return {} if self.ranks_max else {RANKS: str(self.partitions)}
 
     def content(self, form):
         return b"" if form.startswith(FORM_LITERAL) else super().content(form)
@@ -36,10 +37,14 @@ class Launcher(Worker):
     def __init__(self, agent, launch):
         super().__init__()
         self.agent, self.launch, self.step = agent, launch, launch.first_step
-        ranks = [r for r, node in enumerate(unpack_indices(launch.owners)) if node == launch.node]
+        ranks, partitions = (
+            [at for at, node in enumerate(unpack_indices(owners)) if node == launch.node]
+            for owners in (launch.owners, launch.partitions)
+        )
+        self.hands = dealt(partitions, len(ranks))
         self.states = {
             rank: value_of(state["image"]) if self.step else _mix(rank, [])[0]
-            for rank, state in zip(ranks, launch.states, strict=True)
+            for rank, state in zip(partitions, launch.states, strict=True)
         }
         self.sent = {}  # By step: the states from which it began.
         self.is_dead = False
@@ -69,6 +74,11 @@ class GangPool(Pool):
             return
         launcher.sent[turn.step] = launcher.states
         costs = [program.cost_s(Side.SIMULATION, turn.step, rank) for rank in launcher.states]
+        if program.ranks_max:
+            all_s = sum(
+                program.cost_s(Side.SIMULATION, turn.step, p) for p in range(program.partitions)
+            )
+            costs = [all_s / len(unpack_indices(launcher.launch.owners))] * len(launcher.hands)
         ring_s = max(sum(costs[at] for at in ring) for ring in rings(len(costs), len(effect.rows)))
         agent.after(ring_s / agent.host.speed / agent.host.clock, self._step, launcher, effect)
 
@@ -81,7 +91,7 @@ class GangPool(Pool):
         else:
             everyone = [*range(len(launcher.launch.hosts))]
             assert sorted(map(int, effect.message.data.split())) == everyone
-            self._agent.after(0.01, self._turned, launcher, [RankReport() for _ in launcher.states])
+            self._agent.after(0.01, self._turned, launcher, [RankReport() for _ in launcher.hands])
 
     def kill(self, worker, blame="was killed"):
         worker.is_dead = True
@@ -111,8 +121,12 @@ class GangPool(Pool):
             agent.after(_POLL_S, self._step, launcher, effect)
         else:
             reports = [self._advance(turn, rank, heard) for rank in launcher.states]
-            states = (value_of(each.blobs["state"]) for each in reports)
+            states = (value_of(each.pieces[0]["state"]) for each in reports)
             launcher.states = dict(zip(launcher.states, states, strict=True))
+            if program.ranks_max:
+                cpu_s = sum(each.cpu_s for each in reports) / len(launcher.hands)
+                hands = dealt([each.pieces[0] for each in reports], len(launcher.hands))
+                reports = [RankReport(pieces, cpu_s=cpu_s) for pieces in hands]
             launcher.step += 1
             if not turn.is_replay:
                 agent.host.worked(self._run, Side.SIMULATION)
@@ -145,7 +159,7 @@ class GangPool(Pool):
             blobs[STATE + "image"] = image = pickle.loads(pickle.dumps(blobs["state"]))
             image.nbytes = program.state_bytes
         cpu_s = program.cost_s(Side.SIMULATION, turn.step, rank) / self._agent.host.clock
-        return RankReport(blobs, digest, cpu_s=cpu_s)
+        return RankReport([blobs], digest, cpu_s=cpu_s)
 
     def _turned(self, launcher, reports):
         if effect := launcher.effect:

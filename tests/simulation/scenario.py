@@ -63,17 +63,21 @@ def shuffle(seed, nodes=None, faults=None):
         return play(seed, nodes, faults)
 
 
-def gangs(seed, nodes=None, faults=None, like=play):
+def gangs(seed, nodes=None, faults=None, like=play, ranks_max=0):
     """Like `play`, but every simulation is a gang."""
 
     def gang(*arguments, flaw="", **options):
         state_bytes = (1000, 10**8, 10**9)[seed % 3]
         options |= {"stored_bytes": _STORED_BYTES[-1]} if seed % 10 == 1 else {}
-        flaw = flaw.replace("stalls", "raises")
+        flaw, options["ranks_max"] = flaw.replace("stalls", "raises"), ranks_max
         return GangProgram(*arguments, flaw=flaw, state_bytes=state_bytes, **options)
 
     with mock.patch(f"{__name__}.Program", gang):
         return like(seed, nodes, faults)
+
+
+def elastic_gangs(seed, nodes=None, faults=None, like=play):
+    return gangs(seed, nodes, faults, like, ranks_max=(999, 999, 5, 1)[seed % 4])
 
 
 def heal(seed, nodes=None, faults=None):

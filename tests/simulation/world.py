@@ -104,6 +104,7 @@ class World:
             snapshot_bytes=size,
             nodes_min=nodes_min,
             identity=program.identity,
+            ranks_max=getattr(program, "ranks_max", 0),
         )
         self.programs[run] = program
         self.note(Begun, run, program.partitions)

@@ -262,6 +262,7 @@ def contents_of(
         identity=_identity(program),
         snapshot_bytes=int(program.snapshot_bytes),
         sleeping=bool(program.sleeping),
+        ranks_max=program.ranks_max,
         keep_every=program.keep_every,
         remedies=dict(program.remedies),
         module_folders={top: inside(at) for top, at in sorted(homes.items()) if at != entry.parent},

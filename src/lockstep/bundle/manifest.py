@@ -44,6 +44,7 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     identity: dict[str, str]
     snapshot_bytes: int
     sleeping: bool
+    ranks_max: int = 0
     keep_every: int = 0
     keep_last: bool = False
     readout: dict[str, str] = {}

@@ -15,8 +15,10 @@ from lockstep.worker.gang.launcher import Launcher
 
 def snapshots(program: Program, board: Board) -> Generator[dict[int, Piece], None, None]:
     """Each step's pieces. The board has a row for each rank."""
-    name, ranks = secrets.token_hex(8), [*range(program.partitions)]
-    launch = Launch(pack_indices(0 for _ in ranks), ["localhost"], 0, 0, [{} for _ in ranks])
+    name, ranks = secrets.token_hex(8), [*range(1 if program.ranks_max else program.partitions)]
+    states: list[Piece] = [{}] * program.partitions
+    owners, partitions = (pack_indices([0] * len(each)) for each in (ranks, states))
+    launch = Launch(owners, ["localhost"], 0, 0, states, partitions)
     turn = work.Turn(name, 0, True, False, launch, ranks, [*map(board.seat, ranks)])
     attach = work.Attach(board.source, 0, -1)
     with contextlib.closing(Launcher(lambda: program, attach, turn, bytes)) as launcher:
@@ -28,12 +30,12 @@ def snapshots(program: Program, board: Board) -> Generator[dict[int, Piece], Non
                 turn.launch = None
                 continue
             pieces = {
-                r: each.blobs for r, each in enumerate(reply.reports) if each.blobs is not None
+                r: each.pieces for r, each in enumerate(reply.reports) if each.pieces is not None
             }
             if not pieces:
                 raise Ended(work.LEFT_AT_ONCE)
             if left := sorted({*ranks} - pieces.keys()):
                 raise ProgramError(work.LEFT_ALONE.format(left[-1]))
-            for rank, piece in pieces.items():
-                board.claim(rank, [*piece.values()])
-            yield pieces
+            for rank, its in pieces.items():
+                board.claim(rank, [blob for piece in its for blob in piece.values()])
+            yield dict(enumerate(piece for its in pieces.values() for piece in its))

@@ -132,6 +132,7 @@ class Packed:
             identity=self.manifest.identity,
             snapshot_bytes=self.manifest.snapshot_bytes,
             sleeping=self.manifest.sleeping,
+            ranks_max=self.manifest.ranks_max,
             keep_every=self.manifest.keep_every,
             keep_last=self.manifest.keep_last,
             remedies=self.manifest.remedies,

@@ -1,5 +1,6 @@
-"""A simulation that keeps its own main loop: each partition is a process, called a rank."""
+"""A simulation that keeps its own main loop, in processes that are called ranks."""
 
+import math
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
@@ -7,8 +8,10 @@ from dataclasses import KW_ONLY, dataclass
 from pathlib import Path
 from typing import Any, NoReturn
 
-from lockstep.errors import ProgramError
+from lockstep.errors import ProgramError, whole_number
 from lockstep.protocol.gang import HIDDEN, STATE
+
+_RANKS_MAX = 1 << 40
 
 
 @dataclass(frozen=True)
@@ -22,10 +25,15 @@ class Gang:
     """`MPI_Init` in `main` joins the ranks in one `MPI_COMM_WORLD`."""
     replay: bool = True
     """A large state may be saved in only some steps, once a replay has proved to be exact."""
+    ranks_max: int | None = None
+    """Makes the gang elastic: it has a rank for each core, up to so many, and never replays."""
 
     def __post_init__(self) -> None:
         if not callable(self.main):
             raise ProgramError(f"a gang's main must be a function, not {self.main!r}")
+        most = self.ranks_max
+        if most is not None and not 1 <= whole_number("ranks_max", most) <= _RANKS_MAX:
+            raise ProgramError(f"ranks_max must be from 1 to {_RANKS_MAX:,}, not {most}")
 
 
 class RankStep:
@@ -37,7 +45,8 @@ class RankStep:
         wants_state: bool,
         is_replay: bool,
         first_on_cores: tuple[int, ...],
-        keep: Callable[[str, Any, bool], None],
+        partitions: tuple[int, ...],
+        keep: Callable[[int, str, Any, bool], None],
     ) -> None:
         self.number = number
         self.wants_state = wants_state
@@ -46,30 +55,46 @@ class RankStep:
         """The step is saved already. It is computed again, on the way from an older state."""
         self.first_on_cores = first_on_cores
         """Of the ranks `beside`, one for each core that they have in this step."""
-        self._keep: Callable[[str, Any, bool], None] | None = keep
-        self._names: set[str] = set()
+        self._partitions = partitions
+        self._keep: Callable[[int, str, Any, bool], None] | None = keep
+        self._names: set[tuple[int, str]] = set()
+        self._waited_s = 0.0
 
-    def save(self, name: str, value: Any, *, checked: bool = True) -> None:
-        """Copies a value into this rank's piece, which the analysis reads with `snapshot`.
+    def save(
+        self, name: str, value: Any, *, checked: bool = True, partition: int | None = None
+    ) -> None:
+        """Copies a value into a piece of this rank, which the analysis reads with `snapshot`.
 
         A replay must repeat its bytes if it is `checked`. A log with timings cannot be.
         """
-        self._save("", name, value, checked)
+        self._save(partition, "", name, value, checked)
 
-    def save_state(self, name: str, value: Any) -> None:
+    def save_state(self, name: str, value: Any, *, partition: int | None = None) -> None:
         """Copies what else the rank needs to go on after this step, if the step `wants_state`."""
         if self.wants_state:
-            self._save(STATE, name, value, False)
+            self._save(partition, STATE, name, value, False)
 
-    def _save(self, prefix: str, name: str, value: Any, checked: bool) -> None:
+    def waited(self, seconds: float) -> None:
+        """So much of this step went to spinning for other ranks. It does not count as work."""
+        if not 0 <= seconds < math.inf:
+            raise ProgramError(f"a rank cannot have waited for {seconds} s")
+        self._waited_s += float(seconds)
+
+    def _save(
+        self, partition: int | None, prefix: str, name: str, value: Any, checked: bool
+    ) -> None:
+        if partition is None and len(self._partitions) == 1:
+            [partition] = self._partitions
+        if partition is None or partition not in self._partitions:
+            raise ProgramError(f"{name!r} needs one of rank.partitions, not {partition=}")
         if self._keep is None:
             raise ProgramError(f"{name!r} is saved after the end of step {self.number}")
         if not isinstance(name, str) or name.startswith(HIDDEN):
             raise ProgramError(f"a block cannot have the name {name!r:.80}")
-        if name in self._names:
+        if (partition, name) in self._names:
             raise ProgramError(f"{name!r} is saved twice in step {self.number}")
-        self._names.add(name)
-        self._keep(prefix + name, value, checked)
+        self._names.add((partition, name))
+        self._keep(int(partition), prefix + name, value, checked)
 
 
 class RankLink(ABC):
@@ -98,8 +123,10 @@ class Rank(ABC):
     """What a gang's `main` is given."""
 
     number: int
-    """That of its partition, and its rank in `MPI_COMM_WORLD`."""
+    """Its rank in `MPI_COMM_WORLD`."""
     count: int
+    partitions: tuple[int, ...]
+    """Those that it restores and saves: that of its `number`, or in an elastic gang any or none."""
     beside: tuple[int, ...]
     """The ranks on this node, with this one. No result may depend on them."""
     nodes: tuple[tuple[int, ...], ...]
@@ -107,15 +134,26 @@ class Rank(ABC):
     scratch: Path
     """A folder in memory that those ranks share. It goes when they end."""
     first_step: int
-    """0, or the step after the one that `restored` is from."""
-    restored: Mapping[str, Any]
-    """What `save` and `save_state` got in that step. Read it before the first step begins."""
+    """0, or the step after the one that `pieces` are from."""
+    pieces: Mapping[int, Mapping[str, Any]]
+    """By partition: all that was saved in that step. Read it before the first step begins."""
     is_idle = False
     """Set by a rank that has nothing left to compute. Ranks that never talk can so end together."""
     all_are_idle = False
     """Whether every rank was when the present step began. Never in a replay."""
     replay_may_differ = False
     """Set by a rank that has gone on from `restored` inexactly, and tells its user so."""
+
+    @property
+    def restored(self) -> Mapping[str, Any]:
+        """The piece of a rank that has exactly one."""
+        if len(self.partitions) != 1:
+            raise ProgramError("in a gang with ranks_max, read rank.pieces and not rank.restored")
+        return self.pieces[self.partitions[0]]
+
+    @abstractmethod
+    def partitions_of(self, rank: int) -> tuple[int, ...]:
+        """Any rank's `partitions`."""
 
     def steps(self) -> Iterator[RankStep]:
         """Each step ends with the loop's body. Leaving the loop drops that step."""
@@ -133,7 +171,7 @@ class Rank(ABC):
 
     @abstractmethod
     def end_step(self) -> None:
-        """Completes this rank's piece. It is saved once every rank on the node has moved on."""
+        """Completes this rank's pieces. They are saved once every rank on the node has moved on."""
 
     @abstractmethod
     def connect(self, peers: Collection[int]) -> Mapping[int, RankLink]:

@@ -118,12 +118,18 @@ class Program:
                     f"{name} must be an integer from {least} to {limit:,}, not {value!r}"
                 )
             object.__setattr__(self, name, int(value))
-        if isinstance(self.simulate, Gang):
-            if self.start is not _nothing or self.sleeping:
-                raise ProgramError("a gang sets itself up in main(): it has no start or sleeping")
+        is_gang = isinstance(self.simulate, Gang)
+        if is_gang and (self.start is not _nothing or self.sleeping):
+            raise ProgramError("a gang sets itself up in main(): it has no start or sleeping")
+        if is_gang and not self.ranks_max:
             object.__setattr__(self, "identity", {**self.identity, RANKS: str(self.partitions)})
         elif RANKS in self.identity:
-            raise ProgramError(f"only a gang has {RANKS!r} in its identity")
+            raise ProgramError(f"only a gang without ranks_max has {RANKS!r} in its identity")
+
+    @property
+    def ranks_max(self) -> int:
+        """0 unless the simulation is an elastic gang."""
+        return int(self.simulate.ranks_max or 0) if isinstance(self.simulate, Gang) else 0
 
     def neighbours_of(self, partition: int) -> list[int]:
         try:

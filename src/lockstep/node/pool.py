@@ -330,7 +330,7 @@ def _claim_pieces(item: GangTurn, rows: tuple[int, ...], reply: work.Reply) -> b
     reports = reply.reports if isinstance(reply, work.Turned) else []
     fits = isinstance(reply, work.Raised) or len(reports) == len(item.ranks)
     for row, ring in zip(rows, rings(len(item.ranks), len(rows)), strict=True):
-        pieces = (each.blobs or {} for each in reports[ring.start : ring.stop])
+        pieces = (piece for each in reports[ring.start : ring.stop] for piece in each.pieces or ())
         fits &= item.lane.board.claim(row, [blob for piece in pieces for blob in piece.values()])
     return fits
 

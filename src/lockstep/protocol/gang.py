@@ -1,6 +1,7 @@
 """Gangs: simulations whose partitions are long-lived ranks. See journal/gangs.md."""
 
-from typing import Annotated
+from collections.abc import Sequence
+from typing import Annotated, TypeVar
 
 import msgspec
 import xxhash
@@ -10,13 +11,14 @@ from lockstep.protocol.graph import FORM_LITERAL, Blob
 from lockstep.protocol.graph import HIDDEN as HIDDEN
 
 RANKS = "gang ranks"
-"""The entry of a program's identity that marks it as a gang, and records its rank count."""
+"""The entry of a program's identity that marks it as a gang whose rank count is fixed."""
 
 STATE = HIDDEN + "state "
 TRAIL = HIDDEN + "trail 1"  # The number is its format.
 
 Seconds = Annotated[float, Meta(ge=0, le=1e12)]
 Piece = dict[str, Blob]
+T = TypeVar("T")
 
 
 class Trail(Struct, frozen=True, array_like=True):
@@ -66,6 +68,11 @@ def rings(ranks: int, rows: int) -> list[range]:
     return [range(-(-row * ranks // rows), -(-(row + 1) * ranks // rows)) for row in range(rows)]
 
 
+def dealt(pieces: Sequence[T], ranks: int) -> list[Sequence[T]]:
+    """Which of a node's pieces each of its ranks restores and saves."""
+    return [pieces[each.start : each.stop] for each in rings(len(pieces), ranks)]
+
+
 class Launch(Struct, array_like=True):
     """What one node needs to start its ranks."""
 
@@ -73,19 +80,21 @@ class Launch(Struct, array_like=True):
     hosts: list[str]  # Each node's address.
     node: int
     first_step: int
-    states: list[Piece]  # Of this node's ranks, in order.
+    states: list[Piece]  # Of this node's partitions, in order.
+    partitions: bytes  # Like `owners`, for each partition.
 
 
 class RankReport(Struct, array_like=True):
     """What one rank has done in a turn."""
 
-    blobs: Piece | None = None  # None unless it has ended a step.
+    pieces: list[Piece] | None = None  # Of its partitions. None unless it has ended a step.
     digest: bytes = b""  # Of the blocks that a replay must repeat.
     has_left: bool = False  # Its `main` has returned.
     cpu_s: Seconds = 0.0
     delay_s: Seconds = 0.0  # For which other processes had its core.
     is_idle: bool = False
     may_differ: bool = False
+    waited_s: Seconds = 0.0  # Of `cpu_s`: it spun, for other ranks.
 
 
 class Figures(Struct, frozen=True, array_like=True):

@@ -85,10 +85,16 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     trace: bool = False
     nodes_min: int = 1  # The run waits for this many before it starts or resumes.
     nodes_max: int = 0  # 0 means as many as it can use.
+    ranks_max: int = 0  # Of an elastic gang.
+
+    @property
+    def ranks(self) -> int:
+        """The most that its gang may have, or 0."""
+        return self.partitions if RANKS in self.identity else self.ranks_max
 
     @property
     def is_gang(self) -> bool:
-        return RANKS in self.identity
+        return self.ranks > 0
 
 
 class Phase(StrEnum):

@@ -20,7 +20,7 @@ from lockstep.model.gang import Gang, Rank, RankLink, RankStep
 from lockstep.model.program import Program
 from lockstep.net.frames import Channel, Codec, frame
 from lockstep.protocol import work
-from lockstep.protocol.gang import Launch, Piece, RankReport, rings
+from lockstep.protocol.gang import Launch, Piece, RankReport, dealt, rings
 from lockstep.protocol.graph import digest_of
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, prints
@@ -101,10 +101,8 @@ class RankProcess(Rank):
         scratch: Path,
     ) -> None:
         owners = unpack_indices(launch.owners)
-        ranks: dict[int, list[int]] = {}
-        for rank, node in enumerate(owners):
-            ranks.setdefault(node, []).append(rank)
-        self.nodes, self.beside = tuple(map(tuple, ranks.values())), tuple(ranks[launch.node])
+        self._ranks, self._partitions = _by_node(launch.owners), _by_node(launch.partitions)
+        self.nodes, self.beside = tuple(self._ranks.values()), self._ranks[launch.node]
         self.number, self.count = self.beside[seat], len(owners)
         self.scratch, self._owners = scratch, owners
         self._pmi: int | None = None
@@ -117,11 +115,13 @@ class RankProcess(Rank):
         self._board = attach.address and Attachment(attach.source, attach.address)
         self._heap = Heap(attach.source)
         self._hosts, self._node = launch.hosts, launch.node
-        self.restored = self._restored = _Restored(self._heap, launch.states[seat])
+        self.partitions = self.partitions_of(self.number)
+        states = zip(self.partitions, dealt(launch.states, len(self.beside))[seat], strict=True)
+        self.pieces = self._restored = {at: _Restored(self._heap, each) for at, each in states}
         self._steps_left = 0
         self._step: RankStep | None = None
         self._mpi: ctypes.c_void_p | None = None
-        self._blobs: Piece = {}
+        self._saved: dict[int, Piece] = {}
         self._checked: Piece = {}
         self._report = RankReport()
         self._times = self._child_times = (0.0, 0.0)
@@ -161,9 +161,13 @@ class RankProcess(Rank):
             os._exit(last is not None)
         while True:
             self._report.has_left = True
-            if last is None and self._report.blobs is None:
+            if last is None and self._report.pieces is None:
                 self._launcher.send(Leaving())
             self._park(last)
+
+    def partitions_of(self, rank: int) -> tuple[int, ...]:
+        ranks = self._ranks[node := self._owners[rank]]
+        return tuple(dealt(self._partitions[node], len(ranks))[ranks.index(rank)])
 
     def begin_step(self) -> RankStep | None:
         if self._step is not None:
@@ -174,15 +178,18 @@ class RankProcess(Rank):
         self.all_are_idle = begin.all_are_idle
         self._heap.begin(WorkerHandle(begin.seat))
         firsts = tuple(self.beside[ring[0]] for ring in rings(len(self.beside), begin.rows) if ring)
-        self._step = RankStep(begin.step, begin.wants_state, begin.is_replay, firsts, self._keep)
+        self._saved, self._checked = {each: {} for each in self.partitions}, {}
+        self._step = RankStep(
+            begin.step, begin.wants_state, begin.is_replay, firsts, self.partitions, self._keep
+        )
         return self._step
 
     def end_step(self) -> None:
         if self._step is None:
             raise ProgramError("no step has begun: call begin_step() first")
         digest = digest_of(self._step.number, self.number, self._checked)
-        self._report = RankReport(self._blobs, digest)
-        self._step._keep, self._step, self._blobs, self._checked = None, None, {}, {}
+        self._report = RankReport([*self._saved.values()], digest, waited_s=self._step._waited_s)
+        self._step._keep, self._step = None, None
         self._steps_left -= 1
 
     def connect(self, peers: Collection[int]) -> Mapping[int, RankLink]:
@@ -214,15 +221,16 @@ class RankProcess(Rank):
             for part in ("btl_sm", "osc_sm", "osc_rdma"):
                 os.environ[f"OMPI_MCA_{part}_backing_directory"] = str(self.scratch)
 
-    def _keep(self, name: str, value: Any, checked: bool) -> None:
+    def _keep(self, partition: int, name: str, value: Any, checked: bool) -> None:
         with baton.kept():
-            blob = self._blobs[name] = self._heap.write([value]).blob(0)
+            blob = self._saved[partition][name] = self._heap.write([value]).blob(0)
         blob.digest = self._heap.checksum(blob)
         if checked:
             self._checked[name] = blob
 
     def _park(self, failure: FromRank | None = None) -> Begin:
-        self._restored.is_open = False
+        for piece in self._restored.values():
+            piece.is_open = False
         self._heap.end()
         if self._checks_mpi and not (self._mpi or self._child):
             self._mpi = mpi.in_use()
@@ -234,6 +242,7 @@ class RankProcess(Rank):
         report.is_idle, report.may_differ = bool(self.is_idle), bool(self.replay_may_differ)
         (cpu_s, delay_s), self._times = self._times, self._read_times()
         report.cpu_s, report.delay_s = self._times[0] - cpu_s, self._times[1] - delay_s
+        report.waited_s = min(report.waited_s, report.cpu_s)
         uses_mpi = self._checks_mpi and (self._child_uses_mpi or bool(self._mpi))
         message = frame(failure or Parked(report, uses_mpi, self._may_replay))
         baton.park()
@@ -246,6 +255,13 @@ class RankProcess(Rank):
         """On a core, and waiting for one."""
         cpu_s, delay_s = self._child_times
         return time.process_time() + cpu_s, _schedule_times(os.getpid())[1] + delay_s
+
+
+def _by_node(owners: bytes) -> dict[int, tuple[int, ...]]:
+    numbers: dict[int, list[int]] = {}
+    for number, node in enumerate(unpack_indices(owners)):
+        numbers.setdefault(node, []).append(number)
+    return {node: tuple(its) for node, its in numbers.items()}
 
 
 def death_of(rank: int, code: int) -> work.Raised:

@@ -2,6 +2,7 @@
 
 Ranks wait for each other all the time, so a step lasts as long as the slowest core needs for its
 ranks. That is the gang's *pace*: 1 if each has a healthy core to itself.
+An elastic gang has its ranks wherever it has partitions, so only those are placed.
 """
 
 import heapq
@@ -10,6 +11,9 @@ import math
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
+
+from lockstep.controller.core.placement.balance import Balancer
+from lockstep.protocol.record import RunSpec
 
 _SLOW_BELOW, _WELL_ABOVE = 0.7, 0.85  # Of the median speed. Smaller differences are mostly noise.
 _GAIN_MIN = 1.2  # A move starts all ranks again.
@@ -26,11 +30,8 @@ def place(
 
     As few ranks move as can. The nodes that have `returned` get some, however slow they seem.
     """
-    loads, usual = Counter(before), statistics.median_high(speeds.values())
-    speeds = {
-        name: each / usual if each < usual * (_SLOW_BELOW if loads[name] else _WELL_ABOVE) else 1.0
-        for name, each in speeds.items()
-    } | dict.fromkeys(returned, 1.0)
+    loads = Counter(before)
+    speeds = _relative(speeds, loads, returned)
     pace, rooms = _best_pace(count, cores, speeds)
     empty = {name for name in rooms if not loads[name] and speeds[name] == 1}
     is_owed = empty if len(loads) < count else empty.intersection(returned)
@@ -46,6 +47,58 @@ def place(
     owners = _staying(before, shares) or [""] * count
     heirs = (shares - loads).elements()  # In rows, since consecutive ranks are mostly neighbours.
     return [owner or next(heirs) for owner in owners]
+
+
+def choose_nodes(
+    spec: RunSpec,
+    before: Sequence[str],
+    cores: Mapping[str, int],
+    speeds: Mapping[str, float],
+    returned: Collection[str] = (),
+) -> dict[str, int]:
+    """An elastic gang's, with their cores. It keeps its own, and takes no more than it needs."""
+    loads = Counter(before)
+    speeds, total, power, slowest = _relative(speeds, loads, returned), 0, 0.0, 1.0
+    for name in sorted(cores, key=lambda name: (-speeds[name], -cores[name]))[: spec.partitions]:
+        total += cores[name]
+        if (with_it := min(total, spec.ranks_max) * speeds[name]) > power:
+            power, slowest = with_it, speeds[name]
+    chosen, total = dict[str, int](), 0
+    for name in sorted(
+        cores, key=lambda name: (name not in returned, not loads[name], -cores[name])
+    ):
+        is_wanted = name in returned or loads[name] or total < spec.ranks_max
+        has_room = len(chosen) < min(spec.partitions, spec.ranks_max)
+        if is_wanted and has_room and speeds[name] >= slowest:
+            chosen[name], total = cores[name], total + cores[name]
+    return chosen
+
+
+def spread(
+    count: int, before: Sequence[str], cores: Mapping[str, int], balancer: Balancer
+) -> list[str]:
+    """An elastic gang's partitions: a compact region for each node, and none empty."""
+    if cores.keys() == {*before}:
+        return list(before)
+    divide = balancer.repair if cores.keys() <= {*before} else balancer.cut
+    owners = divide(before, [1.0] * count, cores)
+    loads = Counter(owners)
+    for name in (each for each in cores if each not in loads):
+        [(fullest, _)] = loads.most_common(1)
+        owners[owners.index(fullest)] = name
+        loads[fullest] -= 1
+    return owners
+
+
+def _relative(
+    speeds: Mapping[str, float], loads: Counter[str], returned: Collection[str]
+) -> dict[str, float]:
+    """1 for all but the nodes that are clearly slow."""
+    usual = statistics.median_high(speeds.values())
+    return {
+        name: each / usual if each < usual * (_SLOW_BELOW if loads[name] else _WELL_ABOVE) else 1.0
+        for name, each in speeds.items()
+    } | dict.fromkeys(returned, 1.0)
 
 
 def _pace(loads: Counter[str], cores: Mapping[str, int], speeds: Mapping[str, float]) -> float:

@@ -209,7 +209,7 @@ class Queue:
             return 0.0
         if record.phase is Phase.RUNNING and record.saved >= max(record.last_step - 1, 0):
             return 0.0
-        ranks = record.spec.partitions * record.spec.is_gang  # Those that share a core do not show.
+        ranks = record.spec.ranks  # Those that share a core do not show.
         return min(max(ranks, self._appetites[record.id].cores), room.cores_max(record))
 
     def _admit(
@@ -278,7 +278,7 @@ class _Room:
     def ceiling(self, record: RunRecord) -> int:
         spec = record.spec
         most = spec.partitions
-        if spec.is_gang:  # Its ranks spread over all its nodes, and each link slows them.
+        if spec.is_gang and not spec.ranks_max:  # It spreads over all nodes, and links slow it.
             most = max(with_spares(math.ceil(most / self.node_cores)), self.floor(record))
         return min(self.nodes, spec.nodes_max or max(most, spec.nodes_min))
 

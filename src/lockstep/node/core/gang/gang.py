@@ -17,6 +17,7 @@ from lockstep.node.core.effects import Effect, Log, SettleAgain, TellLauncher
 from lockstep.node.core.gang import sharing
 from lockstep.node.core.gang.fences import Fences
 from lockstep.node.core.gang.schedule import Order, Schedule
+from lockstep.node.core.gang.sizing import Sizing
 from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.ready_queue import GangTurn, Tenant
 from lockstep.node.core.scheduling.steps import Pipeline, Stage
@@ -32,7 +33,7 @@ from lockstep.protocol.gang import (
     with_earlier_state,
 )
 from lockstep.protocol.graph import Packed
-from lockstep.protocol.layout import Layout
+from lockstep.protocol.layout import Layout, pack_indices
 from lockstep.protocol.peer import Fence
 from lockstep.protocol.record import RunRecord
 
@@ -68,11 +69,12 @@ class _Replay:
 
 @dataclass
 class _Stint:
-    """The gang for as long as its ranks stay on their nodes. A move starts all of them again."""
+    """The gang for as long as its partitions stay on their nodes. A move starts all ranks again."""
 
     name: str
     layout: Layout
-    ranks: list[int]
+    partitions: list[int]  # This node's.
+    sizing: Sizing | None  # Without it, each partition is a rank.
     step: int  # The first that is not computed.
     schedule: Schedule
     replay: _Replay | None
@@ -84,10 +86,15 @@ class _Stint:
     has_work: bool = True
     turns: int = 0
     fences: int = 0
+    sizes: int = 0  # How many it has had.
     left_at: float | None = None
 
+    @property
+    def ranks(self) -> list[int]:
+        return self.sizing.own if self.sizing and self.sizes else self.partitions
+
     def launcher(self, is_trial: bool) -> str:
-        return self.name + "t" * is_trial
+        return f"{self.name}{self.sizes or ''}" + "t" * is_trial
 
 
 class Gang:
@@ -117,16 +124,16 @@ class Gang:
         self._stint: _Stint | None = None
         self._has_stopped = False
 
-    def offer(self, step: int, rank: int, piece: Piece) -> None:
-        """A step has its credit, and this is the rank's piece of the step before."""
-        self._pieces[step][rank] = piece
+    def offer(self, step: int, partition: int, piece: Piece) -> None:
+        """A step has its credit, and this is the partition's piece of the step before."""
+        self._pieces[step][partition] = piece
 
     def arrange(self, table: CoreTable, now: float) -> None:
         """Asks for the next turn if it is time."""
         owned, running = table.owned, table.running
         lane, policy, stint = self._lane, self.record.spec.policy, self._current_stint()
         if stint is not None:
-            lane.width = sharing.rows_for(len(stint.ranks), policy, lane.siblings, owned)
+            lane.width = sharing.rows_for(len(stint.ranks), self._cores(table))
             if not stint.is_busy and self._is_ready(stint, owned, running, now):
                 self._muster(stint, table)
         if policy.lends:
@@ -158,19 +165,23 @@ class Gang:
         if not (stint and stint.order and item.turn.launcher in self.launchers):
             return
         order, reports = stint.order, dict(zip(stint.ranks, reply.reports, strict=True))
-        left = [rank for rank, each in reports.items() if each.has_left and each.blobs is None]
+        left = [rank for rank, each in reports.items() if each.has_left and each.pieces is None]
         stint.is_busy, stint.is_in_turn, stint.may_replay = False, False, reply.may_replay
         if not order.is_trial:
             stint.has_work = not all(each.is_idle for each in reply.reports)
         stint.figures = Figures(
             turn_s=reply.turn_s,
-            state_bytes=max(_state_bytes(each.blobs or {}) for each in reply.reports),
+            state_bytes=max(_state_bytes(each.pieces or []) for each in reply.reports),
             ended=max(reports.keys() - left, default=-1),
             left=max(left, default=-1),
             differs=-1 if order.is_new else self._compare(stint, order, reply.reports, left),
         )
         if left:
             stint.left_at = now
+        elif order.is_new and len(stint.partitions) != sum(
+            len(r.pieces or ()) for r in reply.reports
+        ):
+            self.fail("its ranks have not made one piece for each partition", tries=2)
         elif order.is_new:
             self._keep(stint, order, reply.reports, now)
 
@@ -215,22 +226,25 @@ class Gang:
 
     def _new_stint(self, step: int) -> _Stint | None:
         record, layout = self.record, self.record.plan.placement(step)
-        ranks = layout.partitions_of[self._here]
-        if len(self._pieces[step]) < len(ranks):
+        partitions, sizing = layout.partitions_of[self._here], None
+        if len(self._pieces[step]) < len(partitions):
             return None
-        replay = _Replay.after(step - 1, [self._pieces[step][rank] for rank in ranks])
+        replay = _Replay.after(step - 1, [self._pieces[step][each] for each in partitions])
+        if record.spec.ranks_max:
+            sizing = Sizing(
+                len(layout.nodes), layout.nodes.index(self._here), record.spec.ranks_max
+            )
         root = record.plan.member[layout.nodes[0]].incarnation
         name = xxhash.xxh3_64_hexdigest(f"{record.id} {record.generation} {step} {root}".encode())
-        return _Stint(
-            name, layout, ranks, step, Schedule(replay.wanted[0].state_step, step), replay
-        )
+        schedule = Schedule(replay.wanted[0].state_step, step)
+        return _Stint(name, layout, partitions, sizing, step, schedule, replay)
 
     def _is_ready(
         self, stint: _Stint, owned: Mapping[Tenant, int], running: Mapping[Tenant, int], now: float
     ) -> bool:
         if stint.left_at is not None:
             return True
-        if len(self._pieces.get(stint.step, ())) < len(stint.ranks):
+        if len(self._pieces.get(stint.step, ())) < len(stint.partitions):
             return False
         policy, analysis, rows = self.record.spec.policy, self._analysis.lane, self._lane.width
         if not policy.lends or self._analysis.computed_through() >= stint.step - 1:
@@ -247,7 +261,8 @@ class Gang:
 
     def _muster(self, stint: _Stint, table: CoreTable) -> None:
         record, step = self.record, stint.step
-        must_save = not stint.may_replay or step == record.last_step or record.keeps(step)
+        may_replay = stint.may_replay and not stint.sizing
+        must_save = not may_replay or step == record.last_step or record.keeps(step)
         figures = structs.replace(
             stint.figures,
             must_save=must_save,
@@ -256,7 +271,8 @@ class Gang:
         )
         stint.is_busy, stint.turns = True, stint.turns + 1
         self._courtesy.reset()
-        part = self._part(f"{stint.name} turn {stint.turns}", b"", figures)
+        news = stint.sizing.news(self._cores(table)) if stint.sizing else b""
+        part = self._part(f"{stint.name} turn {stint.turns}", news, figures)
         self._fences.enter(
             stint.layout.nodes, part, functools.partial(self._queue_up, stint, table)
         )
@@ -268,7 +284,7 @@ class Gang:
             return
         self._lane.ticket = table.last_ticket = table.last_ticket + 1
         figures = structs.replace(total.figures, ticket=table.last_ticket)
-        part = self._part(f"{total.key} ticket", b"", figures)
+        part = self._part(f"{total.key} ticket", total.data, figures)
         self._fences.enter(
             stint.layout.nodes, part, functools.partial(self._begin_turn, stint, table)
         )
@@ -278,6 +294,10 @@ class Gang:
         self._lane.ticket, table.last_ticket = None, max(table.last_ticket, figures.ticket)
         if stint is not self._stint or (not was_trial and self._stops(stint, figures)):
             return
+        if stint.sizing and stint.sizing.follow(
+            total.data, figures.turn_s, stint.schedule.launch_s
+        ):
+            self._resize(stint, table)
         order = stint.order = stint.schedule.next(figures)
         if was_trial and not order.is_trial:
             self.launchers.remove(stint.launcher(is_trial=True))
@@ -293,6 +313,20 @@ class Gang:
         self._lane.ticket = figures.ticket
         self._lane.push(GangTurn(self._lane, turn, stint.ranks, figures.turn_s))
 
+    def _cores(self, table: CoreTable) -> int:
+        return sharing.cores_for(self.record, table)
+
+    def _resize(self, stint: _Stint, table: CoreTable) -> None:
+        """The old ranks can go at once, since those of all nodes have ended their turn."""
+        self.launchers.discard(stint.launcher(is_trial=False))
+        stint.schedule, stint.sizes = Schedule(stint.step - 1, stint.step), stint.sizes + 1
+        stint.replay = self._replay_from_here(stint)
+        self._lane.width = sharing.rows_for(len(stint.ranks), self._cores(table))
+
+    def _replay_from_here(self, stint: _Stint) -> _Replay:
+        pieces = [self._pieces[stint.step][each] for each in stint.partitions]
+        return _Replay.after(stint.step - 1, pieces)
+
     def _stops(self, stint: _Stint, figures: Figures) -> bool:
         if figures.differs >= 0:
             self.fail(_DIFFERS.format(figures.differs))
@@ -303,21 +337,23 @@ class Gang:
         return figures.differs >= 0 or figures.left >= 0
 
     def _begin_step(self, stint: _Stint, order: Order) -> None:
-        for rank in stint.ranks:
-            costs = {GangTurn.NAME: self._lane.predictor.cost_s(GangTurn.NAME, rank)}
-            self._simulation.stages[order.step].add(rank, _ONE_TASK, costs)
+        for partition in stint.partitions:
+            costs = {GangTurn.NAME: self._lane.predictor.cost_s(GangTurn.NAME, partition)}
+            self._simulation.stages[order.step].add(partition, _ONE_TASK, costs)
         if not order.is_sampled:
             stint.replay = None
         elif stint.replay is None:
-            pieces = [self._pieces[order.step][rank] for rank in stint.ranks]
-            stint.replay = _Replay.after(order.step - 1, pieces)
+            stint.replay = self._replay_from_here(stint)
 
     def _launch(self, stint: _Stint, order: Order) -> Launch:
         assert stint.replay is not None
         layout = stint.layout
         hosts = [self.record.plan.member[node].host for node in layout.nodes]
         here = layout.nodes.index(self._here)
-        return Launch(layout.owners, hosts, here, order.step, stint.replay.states)
+        owners = layout.owners
+        if stint.sizing:
+            owners = b"".join(pack_indices([at]) * n for at, n in enumerate(stint.sizing.counts))
+        return Launch(owners, hosts, here, order.step, stint.replay.states, layout.owners)
 
     def _compare(
         self, stint: _Stint, order: Order, reports: list[RankReport], left: list[int]
@@ -339,13 +375,15 @@ class Gang:
         stage, before = self._simulation.stages[step], self._pieces.pop(step)
         if stint.replay is not None:
             stint.replay.wanted = _extended(stint.replay.wanted, reports)
-        for rank, report in zip(stint.ranks, reports, strict=True):
-            piece = report.blobs or {}
+        made = [(report, piece) for report in reports for piece in report.pieces or ()]
+        mean_s = sum(each.cpu_s - each.waited_s for each in reports) / len(made)
+        for partition, (report, piece) in zip(stint.partitions, made, strict=True):
             if not order.wants_state:
-                piece = with_earlier_state(piece, report.digest, step, before[rank])
-            self._lane.predictor.learn(GangTurn.NAME, rank, report.cpu_s, 0)
-            stage.tallies[rank].add(GangTurn.NAME, 1, report.cpu_s, report.cpu_s)
-            self._made(stage, rank, piece, now)
+                piece = with_earlier_state(piece, report.digest, step, before[partition])
+            work_s = max(0.0, mean_s if stint.sizing else report.cpu_s - report.waited_s)
+            self._lane.predictor.learn(GangTurn.NAME, partition, work_s, 0)
+            stage.tallies[partition].add(GangTurn.NAME, 1, work_s, work_s)
+            self._made(stage, partition, piece, now)
 
     def _fenced(self, launcher: str, total: Fence) -> None:
         self._out.append(TellLauncher(self.record.id, launcher, work.Fenced(total.data)))
@@ -361,5 +399,5 @@ def _extended(trails: list[Trail], reports: list[RankReport]) -> list[Trail]:
     return [trail.then(each.digest) for trail, each in zip(trails, reports, strict=True)]
 
 
-def _state_bytes(blobs: Piece) -> int:
-    return sum(blob.nbytes for name, blob in blobs.items() if name.startswith(STATE))
+def _state_bytes(pieces: list[Piece]) -> int:
+    return sum(each[name].nbytes for each in pieces for name in each if name.startswith(STATE))

@@ -44,7 +44,7 @@ class Schedule:
         self._queue = deque(self._replay(state_step + 1, is_trial=False))
         self._last: Order | None = None
         self._sampled = 0
-        self._launch_s = self._step_s = self._state_s = 0.0
+        self.launch_s = self._step_s = self._state_s = 0.0
         self._replay_s = 0.0  # What a recovery would now take for it.
         self._wasted_s = 0.0  # On states that a proof would have spared.
 
@@ -56,7 +56,7 @@ class Schedule:
 
     def _learn(self, last: Order, figures: Figures) -> None:
         if last.is_launch:
-            self._launch_s = figures.turn_s
+            self.launch_s = figures.turn_s
         elif not last.is_trial:
             self._step_s = figures.turn_s
             self._replay_s = 0.0 if last.wants_state else self._replay_s + figures.turn_s
@@ -75,7 +75,7 @@ class Schedule:
         if self.replays is not Replays.UNTRIED:
             return Order(step, wants_state=is_due or self.replays is Replays.INEXACT)
         self._wasted_s += 0.0 if is_due else self._state_s
-        trial_s = self._launch_s + _TRIAL_STEPS * self._step_s
+        trial_s = self.launch_s + _TRIAL_STEPS * self._step_s
         if self._sampled or self._wasted_s > _TRIAL_FROM * trial_s:
             self._sampled += 1
         if self._sampled == _TRIAL_STEPS:

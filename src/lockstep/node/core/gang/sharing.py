@@ -1,10 +1,8 @@
 """How a gang and its analysis share a node's cores. See journal/gang-cores.md."""
 
-from collections.abc import Mapping, Sequence
-
+from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.priority import is_overdue
-from lockstep.node.core.scheduling.ready_queue import ReadyQueue, Tenant
-from lockstep.protocol.policy import Policy
+from lockstep.protocol.graph import Side
 from lockstep.protocol.record import RunRecord
 
 _PATIENCE = 0.01
@@ -18,12 +16,19 @@ def patience_s(record: RunRecord, step_s: float) -> float:
     return max(_PATIENCE * step_s, _OVERDUE_S * is_overdue(record))
 
 
-def rows_for(
-    ranks: int, policy: Policy, lanes: Sequence[ReadyQueue], owned: Mapping[Tenant, int]
-) -> int:
+def cores_for(record: RunRecord, table: CoreTable) -> int:
+    """Those that a gang's ranks may use on a node. Its first turn may come before its grant."""
+    lends = record.spec.policy.lends
+    if lends and record.id not in table.granted:
+        return max(1, len(table.rows) // (len(table.granted) + 1))
+    return max(
+        1, sum(table.owned[record.id, side] for side in (Side if lends else [Side.SIMULATION]))
+    )
+
+
+def rows_for(ranks: int, cores: int) -> int:
     """The fullest row sets the pace, so a gang takes no row that would not make that emptier."""
-    allowed = max(1, sum(owned[lane.tenant] for lane in (lanes if policy.lends else lanes[:1])))
-    return -(-ranks // -(-ranks // allowed))
+    return -(-ranks // -(-ranks // cores))
 
 
 class Courtesy:

@@ -1,0 +1,46 @@
+"""Gangs whose ranks follow the cores. `python -m tests.simulation --elastic` replays a seed."""
+
+from lockstep.protocol.layout import unpack_indices
+from tests.simulation import faults
+from tests.simulation.gangs import GangProgram
+from tests.simulation.scenario import elastic_gangs
+from tests.simulation.test_gangs import GangStory
+
+
+def counts(program):
+    return [len(unpack_indices(turn.launch.owners)) for turn in program.turns if turn.launch]
+
+
+def test_the_promises_hold():
+    outcomes = {seed: elastic_gangs(seed)[1] for seed in range(12)}
+    assert {seed: problems for seed, problems in outcomes.items() if problems} == {}
+
+
+def test_a_lost_node_costs_only_its_cores_until_it_returns():
+    story = GangStory(nodes=20, ranks=23, steps=100, state_bytes=1000, ranks_max=99).reach(10)
+    story.begin(faults.cut_from_all, 20, story.hosts[2])
+    story.finish()
+    assert counts(story.program) == [40, 38, 40]
+    assert story.step_s(2, 9) > 0.9 * story.step_s(20, 28)
+
+
+def test_the_ranks_follow_a_fair_share():
+    story = GangStory(ranks=4, steps=150, state_bytes=1000, ranks_max=99).reach(3)
+    story.submit("other", other := GangProgram(4, 30, lambda *_: 0.3, ranks_max=99))
+    story.finish()
+    own = counts(story.program)
+    assert (own[0], min(own), own[-1], counts(other)[-1]) == (8, 4, 8, 4) and len(own) <= 6
+
+
+def test_the_program_bounds_its_ranks_and_so_its_nodes():
+    story = GangStory(ranks_max=3, steps=20)
+    story.finish()
+    assert counts(story.program) == [3] and len(story.loads) == 2
+    assert all(turn.wants_state for turn in story.new_steps())
+
+
+def test_a_slow_node_is_left():
+    story = GangStory(nodes=5, state_bytes=1000, ranks_max=99).reach(3)
+    (slow := story.holders(2)[0]).speed = 0.5
+    story.finish()
+    assert slow.name not in story.loads and counts(story.program) == [10, 8]
