@@ -8,3 +8,7 @@ One blocked read stopped a run for good. No timeout can tell a hung task from a 
 - **A hung task that nobody needs still holds a core.** Seed 8307 of `--sick` hung the only core of a node just before a recovery. Shipped tasks and those of earlier attempts are now raced too, for the proof alone.
 
 One hang among 95 ms tasks delays a result by 4.3 s. Unfoldings, wide tasks and the runtime's own tasks are not raced.
+
+**Spare runs kept earlier steps from their cores.** After a recovery, step 7's long task of the old attempt held a node's only core, and steps 5 and 6 had to be analysed again. They waited for as long as it ran.
+A test of Slurm's takeover met this once in some ten runs. Two rivals could fill the other cores in the same way. So an overdue spare run of a later step now ends when the run's own work waits on its node.
+Ending every old task at a recovery would be simpler, but the memo reuses those that finish, which matters when all tasks are long.

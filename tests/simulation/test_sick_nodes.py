@@ -4,6 +4,7 @@ import pytest
 
 from lockstep.node.core.scheduling.ready_queue import Rerun
 from lockstep.protocol import client
+from lockstep.protocol.control import Broken
 from lockstep.protocol.record import Phase
 from tests.promises.checkers import resumptions
 from tests.simulation import faults, sickness
@@ -203,3 +204,19 @@ def test_a_task_that_is_merely_long_ends_where_it_began(usual_s, monkeypatch):
     assert 35 < times[4] - times[3] < 46
     record = story.audit.records["long"]
     assert not survey(story) and not record.totals.recoveries
+
+
+def test_a_long_task_of_an_earlier_attempt_gives_its_core_to_the_step_that_is_awaited():
+    story = Story(2, steps=1).reach(0)
+    costs_s = {(1, 2, 0): 5, (1, 3, 1): 1e4}  # By side, step and partition.
+    long = Program(2, 8, lambda *at: costs_s.get(at, 0.1), tasks=1)
+    story.submit("long", long, "static:1", nodes_min=2)
+    story.run_until(lambda: "long" in story.audit.records)
+    story.run_until(lambda: story.audit.records["long"].published == 0, every_s=0.001)
+    story.wait(2)
+    record = story.audit.records["long"]
+    story.hosts[0].agent.node.runs["long"]._announce(Broken("long", record.generation, cause="x"))
+    story.run_until(lambda: story.audit.records["long"].attempt > record.attempt)
+    assert story.audit.records["long"].published == 0
+    story.run_until(lambda: story.audit.records["long"].published == 2, limit_s=30)
+    assert not survey(story)

@@ -376,8 +376,17 @@ class Run:
             self._out.append(EndTask(record.id, seen.row.index))
             if not isinstance(task, Rerun):
                 self._tell_leader(Mishap(record.id, record.generation, seen.untold_s(), hangs=True))
+        elif self._is_in_the_way(task):
+            task.is_moot = not isinstance(task, Rerun)  # Its asker must hear of the end.
+            self._out.append(EndTask(record.id, seen.row.index))
         elif self.attempt and isinstance(task, OwnTask | StolenTask):
             self.attempt.overdue.on_overdue(task, seen.ran_s)
+
+    def _is_in_the_way(self, task: Item) -> bool:
+        """Whether a spare run of a later step's task may keep the next result from a core."""
+        is_spare = isinstance(task, Rerun) or not self.is_current(task)
+        waits = any(lane.waiting for lane in (self.attempt.lanes if self.attempt else ()))
+        return is_spare and waits and task.step > self.record.published + 1
 
     def on_ended(self, item: Item | None) -> Item | None:
         """A task has left its row. Returns it, unless its outcome no longer matters."""
