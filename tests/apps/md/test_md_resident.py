@@ -86,7 +86,7 @@ def test_lists_that_break_unforeseen_change_no_byte(tmp_path, divide, monkeypatc
     keys = MELT | {"timesteps_per_step": 200}
     expected = bytes_of(run(tmp_path, **keys))
     divide(4, 2)
-    monkeypatch.setattr(placement.Placement, "_within_limits", lambda *_: 0.01)
+    monkeypatch.setattr(tuning, "within_limits", lambda *_: 0.01)
     place = worker._place.load()
 
     def blindly(*arguments):
@@ -138,7 +138,7 @@ def test_the_skin_and_the_cuts_follow_the_times():
     def record(steps, slower, renewing_s):
         found = tuning.Record(np.zeros(2))
         for _ in range(steps):
-            found = found.after([[tuning.Times(s, 0, 0, renewing_s, 9)] for s in (1, slower)])
+            found = found.after([tuning.Times(s, 0, 0, renewing_s, 9) for s in (1, slower)], [1, 1])
         return found
 
     assert record(1, 1, 0.01).best_skin(1, 5) < 1 < record(1, 1, 0.9).best_skin(1, 5)

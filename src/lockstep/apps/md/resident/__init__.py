@@ -4,7 +4,7 @@ See journal/md-resident.md. In reading order:
 
     From a run file to a gang   program
     A step and its timesteps    worker
-    Who holds which atoms       space, division, domain, sorting
+    Who holds which atoms       placement, tuning, cuts, space, division, domain, mail, sorting
     Forces                      pair_lists, chunks, rounds, sweep, totals
-    Within and between nodes    crew, post
+    Within and between nodes    crew, post, tree
 """

@@ -77,6 +77,16 @@ class Crew:
         self.meet()
         return values
 
+    def tell(self, value: Any) -> Any:
+        """The first worker's value."""
+        if not self.worker:
+            note = pickle.dumps(value)
+            self._notes[0, : len(note)] = np.frombuffer(note, np.uint8)
+        self.meet()
+        value = pickle.loads(self._notes[0].data) if self.worker else value
+        self.meet()
+        return value
+
     def reduce(self, values: Reals, combine: Any) -> Reals:
         """Of all workers' values, which have one shape."""
         each = self._show(values)

@@ -1,92 +1,194 @@
-"""Cuts the box into one domain for each crew, and says where the domains overlap.
+"""A division of the box into one domain for each crew, and where those domains overlap.
 
 A box is a row with a low and a high corner. A domain *owns* the atoms that lay in its box when the
 lists were made. It *holds* and moves those, and all atoms and images within the lists' reach above
-it (the eighth-shell method).
+it (the eighth-shell method), and for a many-body potential below it too.
 """
 
-import itertools
-from collections.abc import Sequence
+import math
 from typing import NamedTuple
 
 import numpy as np
 
-from lockstep.apps.kernels.kernel import Reals, also_compiled
+import lockstep
+from lockstep.apps.kernels.kernel import In1, In2, Kernel, Reals, also_compiled, unsigned
+from lockstep.apps.md.resident.crew import Longs, Longs2
 from lockstep.apps.md.resident.space import Space
 
 HIGH = 3
-ORIGIN, LENGTH, RATE, COUNT, FIRST, SHAPE, LOW, CORNER, TOP = range(9)
-"""The rows of `Layout.bins`, which has a column for each axis."""
+ORIGIN, LENGTH, LOW, CORNER, BOTTOM, TOP, PERIOD, RATE, SHAPE = range(9)
+"""Rows of `Layout.bins`, which has a column for each axis: the whole, owned and held boxes first.
 
-_LAPS = np.array([*itertools.product((-1.0, 0.0, 1.0), repeat=3)])
-_BINS_PER_REACH = (1, 1, 12)
+Each axis is cut into *slabs*, `RATE` to a unit of length. A bin is one or more of them.
+"""
+_START, _SLABS, _PER_LAP, _FIRST, _BIN_OF_SLAB = range(9, 14)
+
+_SLABS_PER_REACH = (1.0, 1.0, 12.0)
+_SLABS_MAX = 1 << 14
 _BINS_PER_ATOM = 4
-# Workers share a domain out along y, so a cut across x gives each a part of the border. The cells
-# in which ranks read and analyse the atoms are also numbered along x first.
-_LIKING = np.array([1.0, 0.9, 0.6])
+_BEYOND = 1e15  # Where the outermost domains end along an open axis.
 
 
-class Division(NamedTuple):
-    boxes: Reals
-    skin: float
+class Survey(NamedTuple):
+    """Where the atoms are, so that there are many bins there and few in a vacuum."""
+
+    atoms: int
+    shares: Reals
+    """For each axis, those of some atoms, in order."""
 
 
-def bisect(box: Reals, sample: Reals, cores: Sequence[int]) -> Reals:
-    """A box for each number of `cores`. The `sample` has rows of a position and a cost."""
-    if len(cores) == 1:
-        return box[None]
-    half, lower, upper = len(cores) // 2, box.copy(), box.copy()
-    axis, cut = 0, box[0]
-    if len(sample):
-        axis = int(np.argmax(sample[:, :3].std(axis=0) * _LIKING))
-        sample = sample[np.argsort(sample[:, axis])]
-        costs = sample[:, 3].cumsum()
-        cut = sample[costs.searchsorted(costs[-1] * sum(cores[:half]) / sum(cores)), axis]
-    lower[HIGH + axis] = upper[axis] = cut
-    below = bisect(lower, sample[sample[:, axis] < cut], cores[:half])
-    return np.concatenate([below, bisect(upper, sample[sample[:, axis] >= cut], cores[half:])])
+class Views(NamedTuple):
+    """Some domains, each shifted by whole box lengths."""
+
+    domains: Longs
+    laps: Reals
 
 
 class Layout:
-    """A division as one domain sees it. A *view* is a domain, shifted by whole box lengths."""
+    """A division as one domain sees it.
 
-    def __init__(self, division: Division, here: int, space: Space, cutoff: float, atoms: int):
-        self.division, self.reach = division, cutoff + division.skin
-        count, held = len(division.boxes), division.boxes.copy()
-        held[:, HIGH:] += space.snapped(self.reach)
-        self.owned, self.held = division.boxes[here], held[here]
-        self.bins = self._bins(space, atoms)
+    The `boxes` are in shares of the whole, so that they stretch with it, and infinite at its faces.
+    """
+
+    def __init__(
+        self, boxes: Reals, survey: Survey, here: int, space: Space, reach: float, around: bool
+    ) -> None:
+        if 2 * reach > space.room:
+            raise lockstep.ProgramError(
+                "the box has shrunk to a fraction of its size within one step. "
+                "If that is meant, set fewer timesteps_per_step"
+            )
+        self.boxes, self.survey, self.here, self.space = boxes, survey, here, space
+        self.reach, margin = reach, space.snapped(reach)
+        self._owned = _corners(boxes, space)
+        self._held = self._widened(self._owned, margin * around, margin)
+        self.owned, self.held = self._owned[here], self._held[here]
+        corners = np.array([space.origin, space.lengths, *self.owned.reshape(2, 3)])
+        head = np.concatenate([corners, self.held.reshape(2, 3), space.periods[None]])
+        self.bins = _bins(head, survey.shares, reach, _BINS_PER_ATOM * survey.atoms)
 
         # Two domains list their overlaps in the same order. This one's own images come last.
-        self.partners = [other for other in range(count) if other != here]
-        laps = [_LAPS if here < other else -_LAPS for other in self.partners]
-        self.laps = np.concatenate([*laps, _LAPS[_LAPS.any(axis=1)]])
-        self.domains = np.repeat([*self.partners, here], len(_LAPS))[:-1]
-        self.views = held[self.domains] + np.tile(self.laps * space.lengths, 2)
-        """What each holds."""
-        meets = (self.views[:, :HIGH] < self.held[HIGH:]) & (
-            self.held[:HIGH] < self.views[:, HIGH:]
-        )
-        self.overlaps = self.views[meets.all(axis=1)]
-        self.places = np.flatnonzero(meets.all(axis=1)) // len(_LAPS)
+        domains, laps = self.holders_of(self.held)
+        turns = np.arange(len(domains)) * np.where(domains < here, -1, 1)
+        order = np.lexsort([turns, domains, domains == here])
+        self.overlaps = self.held_by(views := Views(domains[order], laps[order]))
+        self.partners = sorted({*domains.tolist()} - {here})
+        self.places = np.cumsum(np.diff(views.domains, prepend=views.domains[:1]) != 0)
         """For each of the `overlaps`, its domain's place among the `partners`, or after them."""
 
-    def _bins(self, space: Space, atoms: int) -> Reals:
-        """All domains use one grid, so that they sort the atoms that they share alike."""
-        counts = np.floor(space.lengths / (self.reach * (1 + 1e-9)) * _BINS_PER_REACH)
-        while counts.prod() > _BINS_PER_ATOM * atoms:  # A thin gas.
-            counts = np.maximum(np.floor(counts / 1.25), 1)
-        bins = np.zeros((TOP + 1, 3))
-        bins[:FIRST] = space.origin, space.lengths, counts / space.lengths, counts
-        bins[LOW:] = self.owned[:HIGH], self.owned[HIGH:], self.held[HIGH:]
-        bins[FIRST] = [bin_of(bins, axis, bins[LOW, axis]) for axis in range(3)]
-        bins[SHAPE] = [bin_of(bins, axis, bins[TOP, axis]) + 1 for axis in range(3)]
-        return bins
+    def holders_of(self, box: Reals) -> Views:
+        """The views that hold some of it, apart from this domain itself."""
+        return self._meeting(self._held, box)
+
+    def neighbours(self, drift: float) -> Views:
+        """Those that an atom of this domain can reach by moving so far, or the other way round."""
+        margin = self.space.snapped(drift / 2)
+        wider = self._widened(self._held, margin, margin)
+        return self._meeting(wider, wider[self.here])
+
+    def held_by(self, views: Views) -> Reals:
+        return np.asarray(self._held[views.domains] + np.tile(views.laps * self.space.periods, 2))
+
+    def _meeting(self, boxes: Reals, box: Reals) -> Views:
+        found = _meeting(boxes, box, self.space.periods, self.here)
+        return Views(found[:, 0].copy(), found[:, 1:].astype(float))
+
+    @staticmethod
+    def _widened(boxes: Reals, below: Reals, above: Reals) -> Reals:
+        """An empty box stays empty."""
+        has_room = (boxes[:, :HIGH] < boxes[:, HIGH:]).all(axis=1, keepdims=True)
+        return np.asarray(boxes + has_room * np.concatenate([-below, above]))
+
+
+def _corners(boxes: Reals, space: Space) -> Reals:
+    shares = boxes.reshape(-1, 3)
+    inside = space.origin + space.snapped(shares.clip(0, 1) * space.lengths)
+    anywhere = (space.origin + shares * space.lengths).clip(-_BEYOND, _BEYOND)
+    return np.where(space.periodic, inside, anywhere).reshape(boxes.shape)
+
+
+@Kernel
+def _meeting(boxes: In2, box: In1, periods: In1, here: int) -> Longs2:
+    """Rows of a domain and its laps, in order. All this arithmetic is exact."""
+    found, count, ranges = np.empty((64, 4), np.int64), 0, np.empty((3, 2), np.int64)
+    for domain in range(len(boxes)):
+        for axis in range(3):
+            low, high = boxes[domain, axis], boxes[domain, HIGH + axis]
+            least, most, first, end = box[axis] - high, box[HIGH + axis] - low, 0, 0
+            if low < high and box[axis] < box[HIGH + axis]:
+                end = int(least < 0 < most)
+                if periods[axis]:
+                    first = math.floor(least / periods[axis]) + 1
+                    end = math.ceil(most / periods[axis])
+            ranges[axis, 0], ranges[axis, 1] = first, end
+        for x in range(ranges[0, 0], ranges[0, 1]):
+            for y in range(ranges[1, 0], ranges[1, 1]):
+                for z in range(ranges[2, 0], ranges[2, 1]):
+                    if count == len(found):
+                        found = np.concatenate((found, found))
+                    row = found[count]
+                    row[0], row[1], row[2], row[3] = domain, x, y, z
+                    count += (domain != here) | (x != 0) | (y != 0) | (z != 0)
+    return found[:count]
+
+
+@Kernel
+def _bins(head: In2, shares: In2, reach: float, most: int) -> Reals:
+    """All domains use one grid, so that they sort the atoms that they share alike.
+
+    A bin begins at each slab with a surveyed atom. In a thin gas, only some of those count.
+    """
+    surveyed, grid = shares.shape[1], np.zeros((_BIN_OF_SLAB, 3))
+    for axis in range(3):
+        origin, length = head[ORIGIN, axis], head[LENGTH, axis]
+        rate = _SLABS_PER_REACH[axis] / (reach * (1 + 1e-9))
+        if head[PERIOD, axis]:
+            slabs = min(max(np.floor(length * rate), 1.0), _SLABS_MAX)
+            rate = slabs / length
+        else:
+            middle = shares[axis, surveyed // 2] * length
+            low = max(shares[axis, 0] * length, middle - _SLABS_MAX / 2 / rate)
+            slabs = min(np.floor((shares[axis, -1] * length - low) * rate) + 1, _SLABS_MAX)
+            origin += low
+        grid[_START, axis], grid[RATE, axis], grid[_SLABS, axis] = origin, rate, slabs
+    longest = max(grid[_SLABS, 0], grid[_SLABS, 1], grid[_SLABS, 2])
+    bins, counted = np.zeros((_BIN_OF_SLAB + int(longest), 3)), surveyed
+    for row in range(_BIN_OF_SLAB):
+        for axis in range(3):
+            bins[row, axis] = head[row, axis] if row < len(head) else grid[row, axis]
+    while True:
+        for axis in range(3):
+            slab = number = 0
+            for each in range(counted):
+                share = shares[axis, each * surveyed // counted]
+                x = bins[ORIGIN, axis] + share * bins[LENGTH, axis]
+                edge = _slab_of(bins, axis, x - bins[_START, axis]) if each else 0
+                for at in range(slab, edge):
+                    bins[_BIN_OF_SLAB + at, axis] = number
+                slab, number = edge, number + (edge > slab)
+            for at in range(slab, int(bins[_SLABS, axis])):
+                bins[_BIN_OF_SLAB + at, axis] = number
+            bins[_PER_LAP, axis] = number + 1
+        if counted == 1 or bins[_PER_LAP, 0] * bins[_PER_LAP, 1] * bins[_PER_LAP, 2] <= most:
+            break
+        counted = counted * 3 // 4
+    for axis in range(3):
+        bins[_FIRST, axis] = bin_of(bins, axis, bins[BOTTOM, axis])
+        bins[SHAPE, axis] = bin_of(bins, axis, bins[TOP, axis]) + 1
+    return bins
 
 
 @also_compiled
 def bin_of(bins: Reals, axis: int, x: float) -> int:
-    along = x - bins[ORIGIN, axis]
-    lap = along >= bins[LENGTH, axis]
-    within = min((along - lap * bins[LENGTH, axis]) * bins[RATE, axis], bins[COUNT, axis] - 1)
-    return int(within) + int(lap * bins[COUNT, axis] - bins[FIRST, axis])
+    """It never falls as `x` grows. The outermost bins take all that lies beyond the held box."""
+    along, lap = min(max(x, bins[BOTTOM, axis]), bins[TOP, axis]) - bins[_START, axis], 0.0
+    if bins[PERIOD, axis] and not 0 <= along < bins[PERIOD, axis]:
+        lap = np.floor(along / bins[PERIOD, axis])
+    slab = _slab_of(bins, axis, along - lap * bins[PERIOD, axis])
+    within = bins[unsigned(_BIN_OF_SLAB + slab), axis]
+    return int(within + lap * bins[_PER_LAP, axis] - bins[_FIRST, axis])
+
+
+@also_compiled
+def _slab_of(bins: Reals, axis: int, along: float) -> int:
+    return int(min(max(along * bins[RATE, axis], 0.0), bins[_SLABS, axis] - 1))

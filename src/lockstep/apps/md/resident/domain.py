@@ -4,49 +4,48 @@ Every holder of an atom moves it, so positions never travel. In a round, two dom
 totals for the atoms that both hold. That message is cut into *stripes*, each for one worker's link.
 """
 
-import pickle
-from collections.abc import Sequence
+import math
 from typing import Any
 
 import numpy as np
 
+from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.forces.columns import FAR, WIDTH
-from lockstep.apps.md.resident import pair_lists, sorting, sweep, totals
+from lockstep.apps.md.resident import sorting, sweep, totals
 from lockstep.apps.md.resident.chunks import BLOCK, QUEUE, Lists
 from lockstep.apps.md.resident.crew import MEETING, Crew
 from lockstep.apps.md.resident.division import SHAPE, Layout
-from lockstep.apps.md.resident.post import Post, await_recovery
-from lockstep.apps.md.resident.rounds import DENSITIES, FORCES, TALLIES, Form, Sweep
+from lockstep.apps.md.resident.mail import Mail
+from lockstep.apps.md.resident.post import Post, check
+from lockstep.apps.md.resident.rounds import Form, Rounds, Sweep
 from lockstep.apps.md.timestep.layout import ATOM, POINT
 
-_ROWS_MAX = 1 << 25
-_ROWS_PER_ATOM = 64  # It has up to 8 copies in one domain, which overlap each other.
+_ROWS_MIN, _ROWS_MAX = 1 << 20, 1 << 25
 _STRIPE_ROWS = 680  # Their forces fill one TLS record.
-_EVERYWHERE = np.repeat([-np.inf, np.inf], 3)
+_SIDE, _HELD, _WITH_ARRIVALS = range(3)  # The census. Its last entry is there for each side.
 
 
-def _buffers(crew: Crew, rows: int, form: Form) -> list[Reals]:
-    shapes = {"parts": (crew.seats, rows, form.width), "outbox": (rows, form.used)}
-    shapes |= {"inbox": (rows, form.used), "totals": (rows, form.width)}
-    return [crew.array(f"{name} {form.width}", shape) for name, shape in shapes.items()]
+def _rows_for(system: System, looks_around: bool) -> int:
+    """An atom can have many copies in one domain, each of which shares its totals with all."""
+    margins = 2 * system.cutoff * (1 + looks_around)
+    copies = math.prod(math.ceil(1 + margins / length) for length in system.periods)
+    # An odd number of blocks keeps the workers' arrays out of each other's cache sets.
+    return (min(max(copies**2 * system.atoms, _ROWS_MIN), _ROWS_MAX) // BLOCK + 1000 | 1) * BLOCK
 
 
 class Domain:
-    def __init__(self, number: int, crew: Crew, post: Post, atoms: int) -> None:
-        """The whole system has so many `atoms`."""
-        self.number, self._crew, self._post = number, crew, post
-        # An odd number of blocks keeps the workers' arrays out of each other's cache sets.
-        rows, seats = min(_ROWS_PER_ATOM * atoms, _ROWS_MAX) + 1001 * BLOCK, crew.seats
+    def __init__(self, crew: Crew, post: Post, system: System, rounds: Rounds) -> None:
+        self.number, self._crew, self._post, self._potential = post.here, crew, post, rounds
+        rows, seats = _rows_for(system, rounds.looks_around), crew.seats
         self._sides = crew.array("atoms", (2, rows, ATOM))
-        self._census = crew.array("census", (3 + seats,), np.int64)
-        """The side in use, its atoms, those with the new arrivals, and each worker's mail."""
+        self._census = crew.array("census", (_WITH_ARRIVALS + 2,), np.int64)
         self.points, self.sloped = crew.array("points", (2, rows, POINT))
         self.points[-1, :3] = self.sloped[-1, :3] = FAR
         self._table = crew.array("table", (3, rows))
-        self._mail = crew.array("mail", (seats, rows, ATOM))
+        self.mail = Mail(crew, post, rows)
         self._keys, self._routes = crew.array("keys", (2, rows), np.int32)
-        self._starts = crew.array("starts", (_ROWS_PER_ATOM * atoms,), np.int32)
+        self._starts = crew.array("starts", (32 * rows,), np.int32)
         self._columns = crew.array("columns", (seats, len(self._starts)), np.int32)
         self._shared, self._overlaps = crew.array("overlaps", (2, seats, rows), np.int32)
         self._marks = crew.array("marks", (rows // BLOCK,), np.int64)
@@ -58,87 +57,46 @@ class Domain:
             crew.array("blocks", (seats, rows), np.int32),
             crew.array("stamps", (seats, rows // BLOCK), np.int64),
         )
-        self._buffers = {form: _buffers(crew, rows, form) for form in (DENSITIES, FORCES, TALLIES)}
+        self._buffers: dict[Form, list[Reals]] = {}
         self._rounds: dict[Form, sweep.Round] = {}
         self.progress = np.zeros(sweep.PROGRESS, np.int64)
+        self.progress[sweep.OPENS_VOTE] = True
         self.first = self.end = 0
         self.atoms: Reals = self._sides[0, :0]
         """This worker's rows, which are those from `first` to `end`."""
 
     def everyone(self, value: Any) -> list[list[Any]]:
         """The value of each worker of each domain."""
-        values = {self.number: self._crew.gather(value)}
-        if not self._crew.worker:
-            notes = self._post.swap(dict.fromkeys(self._post.links, pickle.dumps(values)))
-            for note in notes.values():
-                values |= pickle.loads(note)
-        values = self._crew.gather(None if self._crew.worker else values)[0]
-        return [values[domain] for domain in range(len(values))]
+        values = self._crew.gather(value)
+        return list(self._crew.tell(None if self._crew.worker else self._post.gather(values)))
 
     def fill(self, atoms: Reals) -> None:
-        """With atoms from anywhere in the box. The first renewal sends them to their holders."""
+        """With atoms from anywhere in the box. The next renewal sends them to their holders."""
+        side = 1 - int(self._census[_SIDE])
         counts = self._crew.gather(len(atoms))
-        self._check_room(sum(counts))
-        self._sides[0, sum(counts[: self._crew.worker]) :][: len(atoms)] = atoms
-        self._census[1] = sum(counts)
-        self._crew.meet()
+        if sum(counts) + 2 * BLOCK > len(self.points):
+            raise MemoryError(f"a node cannot hold {sum(counts):,} atoms")
+        self._sides[side, sum(counts[: self._crew.worker]) :][: len(atoms)] = atoms
+        self._turn_to(side, sum(counts))
 
     def all_atoms(self) -> Reals:
-        side, count = self._census[:2].tolist()
+        side, count = self._census[:_WITH_ARRIVALS].tolist()
         return np.asarray(self._sides[side, :count])
 
-    def renew(self, old: Layout | None, new: Layout, lanes: Sequence[tuple[int, int]]) -> None:
-        """Hands on the atoms that have crossed a border, sorts all, and lists their pairs.
-
-        For each partner, `lanes` has this worker's place among those with a link, and their number.
-        """
-        crew, census = self._crew, self._census
-        worker, size, (side, count) = crew.worker, crew.size, census[:2].tolist()
-        before, (first, end), columns = (
-            self._sides[side],
-            crew.share(count, BLOCK),
-            self._columns[worker],
-        )
-        owned, was = (old.owned, old.views) if old else (_EVERYWHERE, np.zeros_like(new.views))
-        census[3 + worker] = sorting.address(
-            before[first:end],
-            owned,
-            was,
-            new.views,
-            new.laps,
-            new.domains,
-            new.bins,
-            self._mail[worker],
-        )
-        columns[: int(new.bins[SHAPE, 0] * new.bins[SHAPE, 1])] = 0
-        sorting.find_bins(before[first:end], new.held, new.bins, self._keys[first:], columns)
-        crew.meet()
-        if not worker:
-            arrived = self._swap_mail()
-            self._check_room(count + len(arrived))
-            before[count:][: len(arrived)], census[2] = arrived, count + len(arrived)
-            sorting.find_bins(arrived, new.held, new.bins, self._keys[count:], columns)
-        crew.meet()
-
-        keys, mark, partners = (
-            self._keys[: census[2]],
-            int(crew.standing[MEETING]),
-            len(new.partners),
-        )
-        shared, overlaps, atoms = (
-            self._shared[worker],
-            self._overlaps[worker],
-            self._sides[1 - side],
-        )
+    def renew(self, old: Layout | None, new: Layout) -> None:
+        """Hands on the atoms that have crossed a border, sorts all, and lists their pairs."""
+        crew, (side, count) = self._crew, self._census[:_WITH_ARRIVALS].tolist()
+        worker, size, partners = crew.worker, crew.size, len(new.partners)
+        before, atoms = self._sides[side], self._sides[1 - side]
+        keys, mark = self._swap_atoms(side, count, old, new), int(crew.standing[MEETING])
+        shared, overlaps = self._shared[worker], self._overlaps[worker]
         order, first, count = sorting.order_columns(
             before, keys, self._columns[:size], worker, new.bins, self._starts
         )
         sorting.arrange(before, order, first, atoms, self.points, self._table)
         sorting.find_shared(self._table, first, first + len(order), new.overlaps, shared, overlaps)
         sorting.mark_border(shared, overlaps, new.places, partners, self._marks, mark)
-        if not worker:
-            census[:2] = 1 - side, count
-        crew.meet()
+        self._turn_to(1 - side, count)
 
         self.first, self.end = own = crew.share(count, BLOCK)
         self.atoms = atoms[self.first : self.end]
@@ -147,22 +105,25 @@ class Domain:
         spans, heads = sorting.join_shared(
             shared, self._overlaps[:size], worker, new.places, partners, self._routes
         )
-        near = (self._table, self._starts, new.bins, new.reach)
-        pair_lists.build(*near, *own, len(atoms) - 1, self._marks, mark, self._lists, worker)
-        stripes = self._stripes(new.partners, heads.tolist(), lanes)
+        near = (atoms[:count], self._table, self._starts, new.bins, new.reach, *own)
+        self._potential.make_lists(*near, len(atoms) - 1, self._marks, mark, self._lists, worker)
+        post = self._post.votes, self._stripes(new.partners, heads.tolist()), self._routes
         crew.meet()
         found, self.progress[: sweep.END + 1] = np.empty((len(spans) + 1, 3), np.int32), own
         spans = found[: totals.own_spans(self._routes, spans, int(heads[-1]), *own, found)]
-        common = (self._lists, crew.arrivals, crew.standing, self.progress, stripes, self._routes)
-        for form, (parts, *boxes) in self._buffers.items():
-            self._rounds[form] = sweep.Round(*common, spans, parts, parts[worker], *boxes)
+        self._common = (self._lists, crew.arrivals, crew.standing, self.progress, *post, spans)
+        self._rounds.clear()
 
-    def add_up(self, terms: Sweep, form: Form, vote: int) -> tuple[Reals, int]:
-        """One round: the totals of this worker's rows, and the highest of all workers' votes."""
-        (kernel, arguments), job = terms, self._rounds[form]
+    def add_up(self, terms: Sweep, form: Form, vote: int, last: bool = True) -> tuple[Reals, int]:
+        """One round: the totals of this worker's rows, and the highest of all workers' votes.
+
+        Of several rounds, the first takes the votes, and only the `last` waits for the outcome.
+        """
+        (kernel, arguments), job = terms, self._rounds.get(form) or self._round(form)
         self._last = job.out, int(self._crew.standing[MEETING]) + 1
-        if (vote := kernel(job, vote, *arguments)) == sweep.CUT_OFF:
-            await_recovery(ConnectionResetError("the link to another rank has broken"))
+        self.progress[sweep.CLOSES_VOTE] = last
+        vote = check(kernel(job, vote, *arguments))
+        self.progress[sweep.OPENS_VOTE] = last
         return job.totals[self.first : self.end], vote
 
     def parts(self) -> tuple[Reals, Any, int]:
@@ -170,25 +131,42 @@ class Domain:
         out, stamp = self._last
         return out, self._lists.stamps[self._crew.worker], stamp
 
-    def _stripes(
-        self, partners: list[int], heads: list[int], lanes: Sequence[tuple[int, int]]
-    ) -> Any:
-        found = []
-        for to, first, end, (lane, count) in zip(partners, heads, heads[1:], lanes, strict=False):
-            if 0 <= lane < (count := min(count, -(-(end - first) // _STRIPE_ROWS))):
-                ends = (first + (end - first) * each // count for each in (lane, lane + 1))
-                found.append([*self._post.links[to].addresses, *ends, not lane, 0, 0])
+    def _swap_atoms(self, side: int, count: int, old: Layout | None, new: Layout) -> Any:
+        """Appends those that arrive. Returns the bins of all, as from `sorting.find_bins`."""
+        atoms, total = self._sides[side], self._census[_WITH_ARRIVALS + side :]
+        (first, end), columns = self._crew.share(count, BLOCK), self._columns[self._crew.worker]
+        deep, across, high = map(int, new.bins[SHAPE])
+        if deep * across * high >= len(self._starts):
+            raise MemoryError("a node cannot hold so large a part of the box")
+        columns[: deep * across] = 0
+        sorting.find_bins(atoms[first:end], new.held, new.bins, self._keys[first:], columns)
+        for arrived in self.mail.swap(atoms[first:end], old, new):
+            first = sorting.take_in(arrived, atoms, total)
+            sorting.find_bins(arrived, new.held, new.bins, self._keys[first:], columns)
+        self._crew.meet()
+        return self._keys[: total[0]]
+
+    def _turn_to(self, side: int, count: int) -> None:
+        if not self._crew.worker:
+            self._census[[_SIDE, _HELD, _WITH_ARRIVALS + side]] = side, count, count
+        self._crew.meet()
+
+    def _stripes(self, partners: list[int], heads: list[int]) -> Any:
+        firsts, found = dict(zip(partners, heads, strict=False)), []
+        sizes = {to: end - firsts[to] for to, end in zip(partners, heads[1:], strict=True)}
+        for to, (lane, count) in self._post.open_lanes(sizes, _STRIPE_ROWS).items():
+            ends = (firsts[to] + sizes[to] * each // count for each in (lane, lane + 1))
+            found.append([*self._post.links[to].addresses, *ends, 0, 0])
         return np.array(found, np.int64).reshape(-1, sweep.STRIPE)
 
-    def _swap_mail(self) -> Reals:
-        counts = self._census[3 : 3 + self._crew.size].tolist()
-        self._check_room(max(counts))
-        mail = np.concatenate([self._mail[worker, :count] for worker, count in enumerate(counts)])
-        addresses = mail[:, sorting.ADDRESS]
-        parcels = self._post.swap({to: mail[addresses == to].tobytes() for to in self._post.links})
-        arrived = (np.frombuffer(each).reshape(-1, ATOM) for each in parcels.values())
-        return np.concatenate([mail[addresses == self.number], *arrived])
-
-    def _check_room(self, atoms: int) -> None:
-        if atoms > len(self.points) - 2 * BLOCK:
-            raise MemoryError(f"a node cannot hold {atoms:,} atoms")
+    def _round(self, form: Form) -> sweep.Round:
+        crew, rows = self._crew, len(self.points)
+        if form not in self._buffers:
+            shapes = {"parts": (crew.seats, rows, form.width), "outbox": (rows, form.used)}
+            shapes |= {"inbox": (rows, form.used), "totals": (rows, form.width)}
+            self._buffers[form] = [
+                crew.array(f"{name} {form}", each) for name, each in shapes.items()
+            ]
+        parts, *boxes = self._buffers[form]
+        self._rounds[form] = sweep.Round(*self._common, parts, parts[crew.worker], *boxes)
+        return self._rounds[form]

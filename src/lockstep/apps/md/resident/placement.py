@@ -1,86 +1,100 @@
 """Where a rank works: its crew, its links, and the part of the box that its domain has."""
 
+import functools
 import time
+from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
 
 import lockstep
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.kernels.kernel import Indices, Reals
-from lockstep.apps.md.resident import sorting
+from lockstep.apps.atoms.units import UNITS
+from lockstep.apps.kernels.kernel import Indices, Kernel, Reals
+from lockstep.apps.md.resident import cuts, division, mail, sorting, space, tree, tuning
 from lockstep.apps.md.resident.crew import WAITED, WORKERS_MAX, Crew
-from lockstep.apps.md.resident.division import HIGH, Division, Layout, bisect
+from lockstep.apps.md.resident.division import Layout, Survey
 from lockstep.apps.md.resident.domain import Domain
-from lockstep.apps.md.resident.post import Post, await_recovery
+from lockstep.apps.md.resident.post import Post
 from lockstep.apps.md.resident.rounds import Rounds
 from lockstep.apps.md.resident.space import Space
 from lockstep.apps.md.resident.sweep import WAITED_FOR_POST
 from lockstep.apps.md.resident.tuning import Record, Times
 
-_SAMPLE = 4096
-_SKIN_MIN = 0.02  # In cutoffs.
+_SAMPLE_MIN, _SAMPLE_PER_DOMAIN = 16_384, 512  # The atoms by which the box is cut.
+_SURVEYED, _SURVEY_RENEWALS = 2048, 32
+
+
+def load() -> None:
+    for module in (cuts, division, mail, sorting, space, tree):
+        for each in vars(module).values():
+            if isinstance(each, Kernel):
+                each.load()
 
 
 class _Verdict(NamedTuple):
-    known: Division | None
-    has_new_crews: bool
-    costs_s: Reals | None
-    """If the box is to be cut again."""
-    skin: float | None
-    """If the division changes at all."""
+    seated: list[int] | None
+    """If the crews have changed."""
+    skin: float
+    cost_s: float | None
+    """This domain's, if the box is to be cut again. It is 0 until it has been measured."""
 
 
 class Placement:
     def __init__(self, rank: lockstep.Rank, system: System, rounds: Rounds, skin: float) -> None:
         """The `skin` is the one to begin with."""
-        self._system, self._rounds, self._first_skin = system, rounds, skin
-        self.space, self._rank = Space(system), rank.number
-        crews = [
+        self._system, self._rounds, self._rank = system, rounds, rank.number
+        self._cells_of = rank.partitions_of
+        self.space, self._skin = Space(system), tuning.within_limits(skin, system.cutoff)
+        self.crews: list[list[int]] = [
             part.tolist()
             for ranks in rank.nodes
             for part in np.array_split(ranks, -(-len(ranks) // WORKERS_MAX))
         ]
-        [number] = (at for at, ranks in enumerate(crews) if rank.number in ranks)
-        self._ranks, self._seat = crews[number], crews[number].index(rank.number)
-        peers = {
-            at: ranks[self._seat]
-            for at, ranks in enumerate(crews)
-            if self._seat < len(ranks) and at != number
-        }
-        try:
-            links = rank.connect(peers.values())
-        except OSError as error:
-            await_recovery(error)
-        self._post = Post({domain: links[peer] for domain, peer in peers.items()})
-        self.crew = Crew(rank.scratch / f"domain-{number}", self._seat, len(self._ranks))
-        self.domain = Domain(number, self.crew, self._post, system.atoms)
-        self._seated = [[*range(len(ranks))] for ranks in crews]
-        """The seats of each domain's workers."""
-        self._division: Division | None = None
+        """The ranks of each domain."""
+        self._post = post = Post(rank, self.crews)
+        self.crew = Crew(
+            rank.scratch / f"domain-{post.here}", post.seat, len(self.crews[post.here])
+        )
+        self.domain = Domain(self.crew, post, system, rounds)
+        self._boxes = np.empty((0, 6))
         self._layout: Layout | None = None
         """That of the lists. Without one the atoms are *loose*: each is in some domain, once."""
-        self._record = Record(np.zeros(len(crews)))
+        self._survey, self._survey_left = Survey(0, np.empty((3, 0))), 0
+        self._record = Record(np.zeros(len(self.crews)))
         self._turn, self.times = 0, Times()
 
     def begin(self, step: lockstep.RankStep) -> bool:
         """Whether this rank works in the step. It would only slow down one whose core it shares."""
-        working = [each for each in self._ranks if each in (self._ranks[0], *step.first_on_cores)]
+        post, ranks = self._post, self.crews[self._post.here]
+        working = [each for each in ranks if each in (ranks[0], *step.first_on_cores)]
         self._turn += 1
         if self._rank not in working:
             self.times = Times()
             return False
         self.crew.muster(working.index(self._rank), len(working), self._turn)
-        self._began, self._post.waited_s = time.perf_counter(), 0.0
+        self._began, post.waited_s = time.perf_counter(), 0.0
         self.domain.progress[WAITED_FOR_POST] = 0
-        self._renewing_s, self._renewals = 0.0, 0
+        self._renewing_s = self._renewals = self._cutting_s = 0.0
+        times = self.crew.reduce(np.array([*self.times, self.times.all_s > 0]), np.add)
+        verdict = (
+            None if post.seat else self._judge(sum(1 << ranks.index(n) for n in working), times)
+        )
+        seated, skin, self._cost_s = self.crew.tell(verdict)
+        self._has_new_skin, self._skin = skin != self._skin, skin
+        self._has_new_crews = seated is not None
+        if seated:  # This worker may have sat out the last step.
+            post.seated = seated
+            self.space, self._boxes, self._layout, self._survey, self._survey_left = self.crew.tell(
+                (self.space, self._boxes, self._layout, self._survey, self._survey_left)
+            )
         return True
 
     def end(self) -> None:
         for_post_s = self._post.waited_s + self.domain.progress[WAITED_FOR_POST] / 1e9
         waits = (self.crew.standing[WAITED] / 1e9, for_post_s)
         all_s = time.perf_counter() - self._began
-        self.times = Times(all_s, *waits, self._renewing_s, self._renewals)
+        self.times = Times(all_s, *waits, self._renewing_s, self._renewals, self._cutting_s)
 
     def loose_atoms(self) -> Reals:
         """This worker's share of what the domain was last filled with."""
@@ -89,48 +103,41 @@ class Placement:
 
     def enter(self, frame: System) -> None:
         """Takes the loose atoms into the space of that box. The cuts stretch with the box."""
-        old, self.space, self._system, self._layout = self.space, Space(frame), frame, None
+        self.space, self._layout = Space(frame), None
         self.space.enter(self.loose_atoms())
-        if self._division:
-            boxes = self._division.boxes.copy()
-            for axis in np.flatnonzero(frame.periodic):
-                ends = (each.origin[axis] + [0, each.lengths[axis]] for each in (old, self.space))
-                boxes[:, axis::HIGH] = np.interp(boxes[:, axis::HIGH], *ends)
-            self._division = self._division._replace(boxes=boxes)
 
     def plan(self) -> tuple[bool, bool]:
         """Fits the division to the cores that each domain has now, and to the measured costs.
 
-        The first worker of all decides, since rounding and sorting differ between processors.
         Returns whether the lists must be renewed, and whether the workers' rows are void too.
         """
-        notes, here = self.domain.everyone((self._seat, self.times)), self.domain.number
-        seated = [[seat for seat, _ in crew] for crew in notes]
-        cores, verdict = [*map(len, seated)], None
-        if not (self._seat or here):
-            verdict = self._judge(seated, [[times for _, times in crew] for crew in notes])
-        known, is_new, costs_s, skin = self.domain.everyone(verdict)[0][0]
-        self._seated, self._division = seated, known
-        if is_new:  # This worker may have sat out the last step.
-            mine = (self._system, self.space, self._layout)
-            self._system, self.space, self._layout = self.crew.gather(mine)[0]
-            self._lanes = [self._lane(other) for other in range(len(notes)) if other != here]
-        if skin is not None:
-            boxes = known.boxes if costs_s is None else self._cut(costs_s[here], cores)
-            self._division = Division(boxes, skin)
-        return skin is not None or self._layout is None, is_new
+        cost_s, self._cost_s, began = self._cost_s, None, time.perf_counter()
+        is_new, self._has_new_crews = self._has_new_crews, False
+        if cost_s is not None:
+            self._boxes = self._cut(cost_s)
+            self._cutting_s += (time.perf_counter() - began) * (not is_new)
+        return cost_s is not None or self._has_new_skin or self._layout is None, is_new
 
     def renew(self, cutoff: float) -> float:
         """Returns how far the new lists reach. A box that has shrunk needs a longer `cutoff`."""
-        began, new, division = time.perf_counter(), self._layout, self._division
-        assert division is not None
-        if not (new and new.reach == cutoff + division.skin and _is_same(new.division, division)):
-            new = Layout(division, self.domain.number, self.space, cutoff, self._system.atoms)
-        self.domain.renew(self._layout, new, self._lanes)
-        self._layout = new
-        self._renewing_s += time.perf_counter() - began
-        self._renewals += 1
-        return new.reach
+        began, new, reach = time.perf_counter(), self._layout, cutoff + self._skin
+        if not (old := self._layout):
+            self.crew.meet()
+        if not self._survey_left:
+            self._survey, self._survey_left = self._surveyed(), _SURVEY_RENEWALS
+        if not (
+            new and new.reach == reach and new.boxes is self._boxes and new.survey is self._survey
+        ):
+            around = self._rounds.looks_around
+            new = Layout(self._boxes, self._survey, self._post.here, self.space, reach, around)
+        self.domain.renew(old, new)
+        self._layout, self._survey_left = new, self._survey_left - 1
+        if old and old.boxes is not new.boxes:
+            self._cutting_s += time.perf_counter() - began
+        elif old:  # No thicker skin would have spared any other renewal.
+            self._renewing_s += time.perf_counter() - began
+            self._renewals += 1
+        return reach
 
     def owned_rows(self) -> Indices:
         """Among this worker's."""
@@ -140,59 +147,79 @@ class Placement:
     def reduce(self, values: Reals, combine: Any = np.add) -> Reals:
         """Of all workers' values, which have one shape. The order must not matter to `combine`."""
         values = self.crew.reduce(values, combine)
-        if len(self._seated) == 1:
+        if len(self.crews) == 1:
             return values
-        if not self._seat:
-            for each in self._post.swap(dict.fromkeys(self._post.links, values.tobytes())).values():
-                values = combine(values, np.frombuffer(each).reshape(values.shape))
+        if not self.crew.worker and combine is np.add:
+            values = self._post.add_up(values)
+        elif not self.crew.worker:
+            values = self._post.reduce(values, combine)
         return self.crew.broadcast(values)
+
+    def deliver(self, parcels: Mapping[int, Reals]) -> list[Reals]:
+        """See `Mail.deliver`."""
+        return self.domain.mail.deliver(parcels)
 
     def renew_keys(self) -> None:
         self._post.renew_keys()
 
-    def _within_limits(self, skin: float) -> float:
-        """Lists reach under half a box, so a domain overlaps only the nearest images of any."""
-        cutoff = self._system.cutoff
-        return min(max(skin, _SKIN_MIN * cutoff), cutoff, 0.49 * min(self._system.lengths) - cutoff)
-
-    def _judge(self, seated: list[list[int]], times: list[list[Times]]) -> _Verdict:
-        record, self._record = self._record.after(times), Record(np.zeros(len(times)))
-        if (known := self._division) is None:
-            return _Verdict(None, True, record.costs_s, self._within_limits(self._first_skin))
-        if seated != self._seated:
-            return _Verdict(known, True, record.costs_s, known.skin)
-        skin = self._within_limits(record.best_skin(known.skin, self._system.cutoff))
-        if record.is_uneven([*map(len, seated)]):
-            return _Verdict(known, False, record.costs_s, skin)
-        if skin != known.skin:
-            return _Verdict(known, False, None, skin)
-        self._record = record
-        return _Verdict(known, False, None, None)
-
-    def _cut(self, cost_s: float, cores: list[int]) -> Reals:
-        sample, low, lengths = None, self.space.origin, self.space.lengths
-        if not self._seat:
-            atoms = self.domain.all_atoms()
-            rows = (
-                sorting.owned_rows(atoms, self._layout.owned)
-                if self._layout
-                else np.arange(len(atoms))
+    def _judge(self, seats: int, sums: Reals) -> _Verdict:
+        """`sums` has the last `Times` of the workers that are still here, and their number."""
+        post, cutoff = self._post, self._system.cutoff
+        cores = [each.bit_count() for each in post.seated]
+        notes = post.gather((seats, (sums[:-1] * cores[post.here] / max(sums[-1], 1)).tolist()))
+        seated = [each for each, _ in notes]
+        if not len(self._boxes):
+            return _Verdict(seated, self._skin, 0.0)
+        self._record = record = self._record.after([Times(*each) for _, each in notes], cores)
+        skin = tuning.within_limits(record.best_skin(self._skin, cutoff), cutoff)
+        if seated != post.seated or record.is_uneven(cores):
+            self._record = Record(np.zeros(len(cores)))
+            return _Verdict(
+                None if seated == post.seated else seated, skin, record.costs_s[post.here]
             )
-            chosen = rows[np.linspace(0, len(rows), min(len(rows), _SAMPLE), False, dtype=int)]
-            weight = (cost_s or len(rows)) / max(len(chosen), 1)
-            sample = np.insert(atoms[chosen, :3].clip(low, low + lengths), 3, weight, axis=1)
-        samples, boxes = [crew[0] for crew in self.domain.everyone(sample)], None
-        if not (self._seat or self.domain.number):
-            boxes = bisect(np.concatenate([low, low + lengths]), np.concatenate(samples), cores)
-        return np.array(self.domain.everyone(boxes)[0][0])
+        if skin != self._skin:
+            self._record = Record(np.zeros(len(cores)), owed_s=record.owed_s)
+        return _Verdict(None, skin, None)
 
-    def _lane(self, partner: int) -> tuple[int, int]:
-        """As `Domain.renew` takes it. Short messages are spread over the workers."""
-        seats = sorted({*self._seated[self.domain.number]} & {*self._seated[partner]})
-        if self._seat not in seats:
-            return -1, len(seats)
-        return (seats.index(self._seat) + self.domain.number + partner) % len(seats), len(seats)
+    def _cut(self, cost_s: float) -> Reals:
+        """The first worker of all does it, since sorting differs between processors."""
+        crew, post, (atoms, rows) = self.crew, self._post, self._owned()
+        weights = cuts.weigh(atoms, rows, UNITS[self._system.units].spacing)
+        cost = weights.sum(keepdims=True)
+        if cost_s:
+            cost *= cost_s / max(*crew.reduce(cost, np.add), 1e-9)
+        wanted = max(_SAMPLE_MIN, _SAMPLE_PER_DOMAIN * len(self.crews))
+        rows = rows[cuts.scattered(weights, round(wanted * cost[0] / self.reduce(cost)[0]))]
+        samples, boxes = crew.gather(self.space.shares(atoms[rows, :3]).astype(np.float32)), None
+        if not crew.worker:
+            if samples := post.gather_at_first(np.concatenate(samples)):
+                cores, sample = [each.bit_count() for each in post.seated], np.concatenate(samples)
+                boxes = cuts.bisect(
+                    sample, cores, self._homes, self.space.lengths, self._rounds.cells
+                )
+            boxes = post.gather(boxes)[0]
+        return np.asarray(crew.tell(boxes))
 
+    @functools.cached_property
+    def _homes(self) -> Reals:
+        """The middle of the cells that each domain's ranks read and save."""
+        grid = self._system.grid
+        cells = ([at for rank in ranks for at in self._cells_of(rank)] for ranks in self.crews)
+        return np.array([np.mean(np.unravel_index(each or [0], grid.shape), 1) for each in cells])
 
-def _is_same(one: Division, other: Division) -> bool:
-    return one.skin == other.skin and np.array_equal(one.boxes, other.boxes)
+    def _surveyed(self) -> Survey:
+        atoms, rows = self._owned()
+        count = int(_SURVEYED * len(rows) / self._system.atoms + self._rank * cuts.GOLDEN % 1)
+        rows = rows[cuts.scattered(np.ones(len(rows)), min(count, len(rows)))]
+        found = self.crew.gather(self.space.shares(atoms[rows, :3]))
+        if not self.crew.worker:
+            found = [np.sort(np.concatenate(self._post.gather(np.concatenate(found))).T.copy())]
+        return Survey(self._system.atoms, self.crew.tell(found)[0])
+
+    def _owned(self) -> tuple[Reals, Indices]:
+        """This worker's share of the domain's atoms, and the rows that count in it."""
+        self.crew.meet()
+        atoms = self.loose_atoms()
+        if self._layout is None:
+            return atoms, np.arange(len(atoms), dtype=np.int32)
+        return atoms, sorting.owned_rows(atoms, self._layout.owned)

@@ -1,59 +1,133 @@
-"""One worker's links to the workers in the same seat of the other domains."""
+"""One worker's links to the workers in the same seat of other domains, each made when first needed.
 
+The first worker of a crew also has links of their own for the `tree`.
+"""
+
+import functools
+import itertools
+import operator
 import os
+import pickle
 import time
-from collections.abc import Mapping
-from typing import Any, NoReturn
+from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+import lockstep
+from lockstep.apps.kernels.kernel import Reals
+from lockstep.apps.md.resident import tree
 
 _LENGTH_BYTES = 8
-_PATIENCE_S = 30.0
 
-Transfer = tuple[int, memoryview]
-"""A domain, and the bytes that go to it or come from it."""
+Lanes = dict[int, tuple[int, int]]
+"""For some partners: this worker's place among those that carry a message, and their number."""
 
 
 class Post:
-    def __init__(self, links: Mapping[int, Any]) -> None:
-        self.links, self.waited_s = links, 0.0
-        self._unsent: list[Transfer] = []
+    def __init__(self, rank: lockstep.Rank, crews: Sequence[Sequence[int]]) -> None:
+        """`crews` has the ranks of each domain."""
+        [self.here] = (at for at, ranks in enumerate(crews) if rank.number in ranks)
+        self._rank, self._crews, self.seat = rank, crews, crews[self.here].index(rank.number)
+        self.seated = [(1 << len(ranks)) - 1 for ranks in crews]
+        """For each domain, a bit for each seat whose rank works in this step."""
+        self.links: dict[int, Any] = {}
+        self.waited_s = 0.0
+        self._stages = [] if self.seat else tree.stages(self.here, len(crews))
+        kin = {each for stage in self._stages for each in (*stage.sources, *stage.targets)}
+        self._tree_links = self._connect(kin - {self.here})
+        self.votes = tree.relay_of(self._stages, self._tree_links, 1, adds=False)
+        self._relays: dict[int, tree.Relay] = {}
 
-    def swap(self, messages: Mapping[int, bytes]) -> dict[int, bytearray]:
-        """For messages whose lengths only their senders know."""
-        framed = {to: len(each).to_bytes(_LENGTH_BYTES) + each for to, each in messages.items()}
-        self._unsent = _transfers(framed)
-        lengths = {other: bytearray(_LENGTH_BYTES) for other in messages}
-        self._receive(_transfers(lengths), flush=False)
-        answers = {other: bytearray(int.from_bytes(each)) for other, each in lengths.items()}
-        self._receive(_transfers(answers), flush=True)
-        return answers
+    def open_lanes(self, sizes: Mapping[int, int], grain: int) -> Lanes:
+        """For messages of those sizes, in parts of about `grain`. Short ones go by other seats."""
+        lanes = {}
+        for partner, size in sizes.items():
+            seats = self.seated[self.here] & self.seated[partner]
+            place, count = (seats % (1 << self.seat)).bit_count(), seats.bit_count()
+            turn = (self.here + partner + self.here * partner) * 0x9E3779B1 >> 16
+            lane, used = (place + turn) % count, min(count, -(-size // grain))
+            if seats >> self.seat & 1 and lane < used:
+                lanes[partner] = lane, used
+        if missing := lanes.keys() - self.links:
+            self.links |= self._connect(missing)
+        return lanes
+
+    def swap(self, messages: Mapping[int, bytes]) -> list[bytearray]:
+        """With partners to which a lane is open."""
+        return [*self._swap(self.links, messages, messages).values()]
+
+    def gather(self, value: Any) -> list[Any]:
+        """That of each domain. Only first workers call this, and the next three."""
+        return list(self.reduce([value], operator.add))
+
+    def gather_at_first(self, value: Any) -> list[Any]:
+        """All other domains get nothing."""
+        values = [value]
+        for stage in self._stages:
+            if stage.sources[0] != self.here:
+                return self._pass_on(values, stage.sources[:1], [])
+            values = [*itertools.chain(*self._pass_on(values, [], stage.sources))]
+        return values
+
+    def reduce(self, value: Any, combine: Callable[[Any, Any], Any]) -> Any:
+        for stage in self._stages:
+            value = functools.reduce(combine, self._pass_on(value, stage.targets, stage.sources))
+        return value
+
+    def add_up(self, values: Reals) -> Reals:
+        if (relay := self._relays.get(values.size)) is None:
+            relay = tree.relay_of(self._stages, self._tree_links, values.size, adds=True)
+            self._relays[values.size] = relay
+        relay.values[-1], began = values.ravel(), time.perf_counter()
+        check(tree.combine(relay))
+        self.waited_s += time.perf_counter() - began
+        return np.array(relay.values[-1]).reshape(values.shape)
 
     def renew_keys(self) -> None:
-        for link in self.links.values():
+        for link in (*self.links.values(), *self._tree_links.values()):
             link.renew_key()
 
-    def _receive(self, wanted: list[Transfer], flush: bool) -> None:
-        while wanted or (flush and self._unsent):
-            began, before = time.perf_counter(), _bytes_in(wanted + self._unsent)
-            try:
-                unsent = [(to, data[self.links[to].send(data) :]) for to, data in self._unsent]
-                wanted = [(at, room[self.links[at].receive_into(room) :]) for at, room in wanted]
-            except OSError as error:
-                await_recovery(error)
-            self._unsent, wanted = ([each for each in left if each[1]] for left in (unsent, wanted))
-            if before and _bytes_in(wanted + self._unsent) == before:
+    def _connect(self, domains: Collection[int]) -> dict[int, Any]:
+        peers = {self._crews[each][self.seat]: each for each in domains}
+        return {peers[peer]: link for peer, link in self._rank.connect(peers).items()}
+
+    def _pass_on(self, value: Any, targets: list[int], sources: list[int]) -> list[Any]:
+        messages = dict.fromkeys(targets, pickle.dumps(value) if targets else b"")
+        notes = self._swap(self._tree_links, messages, {*sources} - {self.here})
+        return [pickle.loads(notes[each]) if each in notes else value for each in sources]
+
+    def _swap(
+        self, links: Mapping[int, Any], messages: Mapping[int, bytes], sources: Collection[int]
+    ) -> dict[int, bytearray]:
+        unsent = [
+            (links[to].send, memoryview(len(each).to_bytes(_LENGTH_BYTES) + each))
+            for to, each in messages.items()
+        ]
+        lengths = {other: bytearray(_LENGTH_BYTES) for other in sources}
+        rooms = {other: memoryview(each) for other, each in lengths.items()}
+        answers: dict[int, bytearray] = {}
+        while rooms or unsent:
+            began, moved = time.perf_counter(), [send(data) for send, data in unsent]
+            unsent = [
+                (to, data[n:]) for (to, data), n in zip(unsent, moved, strict=True) if data[n:]
+            ]
+            for other, room in [*rooms.items()]:
+                moved.append(links[other].receive_into(room))
+                rooms[other] = room[moved[-1] :]
+                if not (rooms[other] or other in answers):
+                    answers[other] = bytearray(int.from_bytes(lengths[other]))
+                    rooms[other] = memoryview(answers[other])
+                if not rooms[other]:
+                    del rooms[other]
+            if not any(moved):
                 os.sched_yield()
                 self.waited_s += time.perf_counter() - began
+        return answers
 
 
-def await_recovery(error: OSError) -> NoReturn:
-    """A link breaks when a node or a rank is lost. The runtime sees that, and ends this gang."""
-    time.sleep(_PATIENCE_S)
-    raise error
-
-
-def _transfers(buffers: Mapping[int, bytes | bytearray]) -> list[Transfer]:
-    return [(domain, memoryview(each)) for domain, each in buffers.items()]
-
-
-def _bytes_in(transfers: list[Transfer]) -> int:
-    return sum(len(data) for _, data in transfers)
+def check(result: int) -> int:
+    """Of compiled code that has used the links."""
+    if result == tree.CUT_OFF:
+        raise ConnectionResetError("the link to another rank has broken")
+    return result

@@ -24,7 +24,7 @@ from lockstep.apps.md.domains.decomposition import divide
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.integrate import opening, thermo
 from lockstep.apps.md.integrate.integrator import MOVE_MAX, Integrator
-from lockstep.apps.md.resident import crew, pair_lists, sorting, space, totals, worker
+from lockstep.apps.md.resident import crew, pair_lists, placement, totals, worker
 from lockstep.apps.md.resident.rounds import rounds_of
 from lockstep.apps.md.resident.worker import Job, Worker
 from lockstep.apps.md.timestep.layout import ENERGY, FORCE, TALLY, VIRIAL
@@ -77,7 +77,8 @@ def convert(
         analysis.declare_anywhere(step, system, timestep, stage.time(timestep))
 
     def load() -> None:
-        for module in (crew, pair_lists, sorting, space, totals, worker):
+        placement.load()
+        for module in (crew, pair_lists, totals, worker):
             for each in vars(module).values():
                 if isinstance(each, Kernel):
                     each.load()

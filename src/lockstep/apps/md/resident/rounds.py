@@ -8,7 +8,7 @@ import numpy as np
 from lockstep.apps.kernels.kernel import In2, In3, In4, Indices, Kernel, Reals, also_compiled
 from lockstep.apps.md.forces import Potential, eam, lennard_jones, pairwise
 from lockstep.apps.md.forces.columns import WIDTH
-from lockstep.apps.md.resident import sweep
+from lockstep.apps.md.resident import pair_lists, sweep
 from lockstep.apps.md.resident.sweep import CHUNK, RoundIn
 from lockstep.apps.md.timestep.layout import ENERGY, FORCE, TALLY
 
@@ -44,11 +44,20 @@ class Scene(NamedTuple):
 class Rounds:
     """For a potential that needs only one."""
 
+    looks_around = False
+    """Whether a domain must hold the lists' reach below its box too."""
+    cells: tuple[int, ...] | None = None
+    """If the box may be cut only between cells: their number along each axis."""
+
     def __init__(self, potential: Any) -> None:
         self._potential = potential
 
     def load(self) -> None:
         _sweep_lennard_jones.load()
+
+    def make_lists(self, atoms: Reals, *given: Any) -> None:
+        """From all the domain's atoms, and what `pair_lists.build` takes."""
+        pair_lists.build(*given)
 
     def fit(self, force_max: float, coarser: float = 1.0) -> float:
         """Chooses the grid to which terms are rounded. Returns the force up to which it is exact.
@@ -64,7 +73,7 @@ class Rounds:
         """The totals of this worker's rows, whose points are in place, and the highest vote."""
         rows = slice(domain.first, domain.end)
         if first := self.densities(domain.points):
-            densities, vote = domain.add_up(first, DENSITIES, vote)
+            densities, vote = domain.add_up(first, DENSITIES, vote, last=False)
             counting = np.arange(len(densities), dtype=np.int32)
             self.embed(domain.points[rows], densities, counting, domain.sloped[rows])
         forces = self.forces(domain.points, domain.sloped)

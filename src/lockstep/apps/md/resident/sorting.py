@@ -5,7 +5,7 @@ Atoms are sorted into columns that stand along z, then into fine bins, and then 
 
 import numpy as np
 
-from lockstep.apps.kernels import simd
+from lockstep.apps.kernels import atomics, simd
 from lockstep.apps.kernels.kernel import (
     In1,
     In2,
@@ -21,16 +21,13 @@ from lockstep.apps.kernels.kernel import (
 )
 from lockstep.apps.md.resident.chunks import BLOCK
 from lockstep.apps.md.resident.crew import Indices2, Longs
-from lockstep.apps.md.resident.division import HIGH, LENGTH, SHAPE, bin_of
-from lockstep.apps.md.timestep.layout import ANCHOR, ID, IMAGE, POINT
+from lockstep.apps.md.resident.division import HIGH, SHAPE, bin_of
+from lockstep.apps.md.timestep.layout import ANCHOR, ID, POINT
 from lockstep.apps.md.timestep.rows import copy
-
-ADDRESS = ANCHOR
-"""The column in which an atom in the mail has its domain."""
 
 
 @inlined
-def _is_in(box: Reals, atoms: Reals, i: int, column: int) -> bool:
+def is_in(box: Reals, atoms: Reals, i: int, column: int) -> bool:
     inside = True
     for axis in range(3):
         x = atoms[unsigned(i), column + axis]
@@ -43,49 +40,19 @@ def owned_rows(atoms: In2, box: In1) -> Indices:
     rows, count = np.empty(len(atoms) + 1, np.int32), 0
     for i in range(len(atoms)):
         rows[count] = i
-        count += _is_in(box, atoms, i, ANCHOR)
+        count += is_in(box, atoms, i, ANCHOR)
     return rows[:count]
 
 
 @Kernel
-def address(
-    atoms: In2,
-    owned: In1,
-    before: In2,
-    views: In2,
-    laps: In2,
-    domains: Longs,
-    bins: In2,
-    mail: Out2,
-) -> int:
-    """Copies each owned atom for the views that hold it now, and did not. Returns how many."""
-    count, low, high = 0, np.empty(3), np.empty(3)
-    for first in range(0, len(atoms), BLOCK):
-        end = min(first + BLOCK, len(atoms))
-        for axis in range(3):
-            least = most = atoms[first, axis]
-            for i in range(unsigned(first), unsigned(end)):
-                least, most = min(least, atoms[i, axis]), max(most, atoms[i, axis])
-            low[axis], high[axis] = least, most
-        for view in range(len(views)):
-            is_near = True
-            for axis in range(3):
-                is_near &= (views[view, axis] <= high[axis]) & (
-                    low[axis] < views[view, HIGH + axis]
-                )
-            if not is_near:
-                continue
-            now, then = views[view], before[view]
-            for i in range(first, end):
-                is_new = _is_in(now, atoms, i, 0) > _is_in(then, atoms, i, ANCHOR)
-                if is_new and _is_in(owned, atoms, i, ANCHOR) and count < len(mail):
-                    copy(mail, count, atoms, i, ANCHOR)
-                    for axis in range(3):
-                        mail[count, axis] -= laps[view, axis] * bins[LENGTH, axis]
-                        mail[count, IMAGE + axis] += laps[view, axis]
-                    mail[count, ADDRESS] = domains[view]
-                    count += 1
-    return count
+def take_in(arrived: In2, atoms: Out2, count: Longs) -> int:
+    """Appends to the `atoms`, while other workers do so too. Returns where."""
+    first = signed(atomics.add(count, 0, len(arrived)))
+    if first + len(arrived) + 2 * BLOCK > len(atoms):
+        raise MemoryError("a node cannot hold so many atoms")
+    for at in range(len(arrived)):
+        copy(atoms, first + at, arrived, at, ANCHOR)
+    return first
 
 
 @Kernel
@@ -94,7 +61,7 @@ def find_bins(atoms: In2, held: In1, bins: In2, keys: IndicesOut, counts: Indice
     deep, high = int(bins[SHAPE, 0]), int(bins[SHAPE, 2])
     for i in range(len(atoms)):
         keys[i] = -1
-        if _is_in(held, atoms, i, 0):
+        if is_in(held, atoms, i, 0):
             column = bin_of(bins, 1, atoms[i, 1]) * deep + bin_of(bins, 0, atoms[i, 0])
             keys[i] = column * high + bin_of(bins, 2, atoms[i, 2])
             counts[unsigned(column)] += 1
@@ -182,20 +149,20 @@ def join_shared(
     partners: int,
     routes: IndicesOut,
 ) -> tuple[Indices, Indices]:
-    """Puts a worker's `rows` among all workers' `routes`. Each message gets one spare entry first.
+    """Puts a worker's `rows` among all workers' `routes`.
 
     Returns where each overlap begins and ends, and where each message begins and the last ends.
     """
     spans, heads = np.empty((len(places), 2), np.int32), np.empty(partners + 1, np.int32)
     at = done = overlap = 0
     for place in range(partners + 1):
-        heads[place], at = at, at + 1
-        routes[at - 1] = 0
+        heads[place] = at
+        at += place == partners  # Its own images never begin at 0: see `totals.own_spans`.
         while overlap < len(places) and places[overlap] == place:
             spans[overlap, 0] = at
             for other in range(len(counts)):
                 count = counts[other, overlap]
-                if at + count + partners >= len(routes):
+                if at + count + 1 >= len(routes):
                     raise MemoryError("a domain shares too many atoms")
                 for each in range(count * (other == worker)):
                     routes[unsigned(at + each)], done = rows[unsigned(done)], done + 1

@@ -2,13 +2,14 @@
 
 It meets the crew, and takes chunks. Once the border is complete, it sends its stripes, and goes on
 with the interior. Then it receives, meets the crew again, and adds up the totals of its rows.
+Meanwhile, the first worker passes the crew's vote along the `tree`.
 """
 
 from typing import Annotated, NamedTuple
 
 from lockstep.apps.kernels import atomics
-from lockstep.apps.kernels.kernel import IndicesOut, Out2, inlined, signed
-from lockstep.apps.md.resident import chunks, totals
+from lockstep.apps.kernels.kernel import IndicesOut, Out2, inlined
+from lockstep.apps.md.resident import chunks, totals, tree
 from lockstep.apps.md.resident.chunks import ListsIn
 from lockstep.apps.md.resident.crew import (
     MEETING,
@@ -21,15 +22,14 @@ from lockstep.apps.md.resident.crew import (
     fields_of,
     meet,
 )
+from lockstep.apps.md.resident.tree import ADDRESSES, CUT_OFF, READ, WRITE, RelayIn
 
-CUT_OFF = -1
-"""In place of a vote: a link has broken."""
-FIRST, END, WAITED_FOR_POST, _VOTE, _IS_PACKED, CHUNK = range(6)
+FIRST, END, WAITED_FOR_POST, OPENS_VOTE, CLOSES_VOTE, _VOTE, _IS_PACKED, CHUNK = range(8)
 PROGRESS = CHUNK + 3
 """The entries of `Round.progress`. The last three are as from `chunks.take`."""
 
-# A stripe has its link's `addresses`, and its range of entries. A message's first has the vote.
-_SESSION, _READ, _WRITE, _ERROR, _FROM, _TO, _HAS_VOTE, _SENT, _RECEIVED, STRIPE = range(10)
+# A stripe has its link's `addresses`, and its range of entries.
+_FROM, _TO, _SENT, _RECEIVED, STRIPE = range(ADDRESSES, ADDRESSES + 5)
 
 
 class Round(NamedTuple):
@@ -38,6 +38,7 @@ class Round(NamedTuple):
     standing: Longs
     """Those two are the crew's."""
     progress: Longs
+    votes: RelayIn
     stripes: Longs2
     routes: IndicesOut
     spans: Indices2
@@ -56,11 +57,15 @@ RoundIn = Annotated[Round, fields_of(Round)]
 def begin(job: Round, vote: int) -> None:
     job.progress[_VOTE] = meet(job.arrivals, job.standing, vote)
     job.progress[_IS_PACKED] = not len(job.stripes)
+    if job.progress[OPENS_VOTE]:
+        job.votes.values[-1, 0] = job.progress[_VOTE]
+        tree.begin(job.votes)
 
 
 @inlined
 def take_chunk(job: Round) -> bool:
     progress, worker, stamp = job.progress, job.standing[WORKER], job.standing[MEETING]
+    tree.poll(job.votes)
     while True:
         chunk = chunks.take(job.lists, worker, stamp, not progress[_IS_PACKED], job.out)
         progress[CHUNK], progress[CHUNK + 1], progress[CHUNK + 2] = chunk
@@ -79,22 +84,19 @@ def _send(job: Round, stamp: int) -> None:
         totals.pack(
             job.parts, job.lists.stamps, stamp, job.routes, stripe[_FROM], stripe[_TO], job.outbox
         )
-        if stripe[_HAS_VOTE]:
-            job.outbox[stripe[_FROM], 0] = job.progress[_VOTE]
         stripe[_SENT] = stripe[_RECEIVED] = 0
-        _transfer(stripe, _WRITE, _SENT, job.outbox)
+        _transfer(stripe, WRITE, _SENT, job.outbox)
     job.progress[_IS_PACKED] = True
 
 
 @inlined
 def end(job: Round) -> int:
-    """Returns the highest vote of all crews."""
+    """Returns the highest vote of all crews, if the round closes the vote."""
     progress, stamp, vote = job.progress, job.standing[MEETING], job.progress[_VOTE]
     if not _finish_transfers(job):
         return CUT_OFF
-    for at in range(len(job.stripes)):
-        if job.stripes[at, _HAS_VOTE]:
-            vote = max(vote, int(job.inbox[job.stripes[at, _FROM], 0]))
+    if progress[CLOSES_VOTE]:
+        vote = int(job.votes.values[-1, 0])
     vote = meet(job.arrivals, job.standing, vote)
     chunks.put_back(job.lists.queues, job.standing[WORKER])
     totals.collect(
@@ -115,12 +117,16 @@ def end(job: Round) -> int:
 def _finish_transfers(job: Round) -> bool:
     before = -1
     while True:
-        began, left = atomics.now_ns(), 0
+        began = atomics.now_ns()
         if before >= 0:
             atomics.give_way()
+        left = tree.advance(job.votes)
+        if left == CUT_OFF:
+            return False
+        left *= job.progress[CLOSES_VOTE]
         for at in range(len(job.stripes)):
-            unsent = _transfer(job.stripes[at], _WRITE, _SENT, job.outbox)
-            missing = _transfer(job.stripes[at], _READ, _RECEIVED, job.inbox)
+            unsent = _transfer(job.stripes[at], WRITE, _SENT, job.outbox)
+            missing = _transfer(job.stripes[at], READ, _RECEIVED, job.inbox)
             if min(unsent, missing) == CUT_OFF:
                 return False
             left += unsent + missing
@@ -133,14 +139,4 @@ def _finish_transfers(job: Round) -> bool:
 
 @inlined
 def _transfer(stripe: Longs, function: int, counter: int, box: Out2) -> int:
-    """As much as the link takes or has. Returns the bytes that are left."""
-    start = signed(box.ctypes.data) + stripe[_FROM] * box.strides[0]
-    size = (stripe[_TO] - stripe[_FROM]) * box.strides[0]
-    while stripe[counter] < size:
-        done, session = stripe[counter], stripe[_SESSION]
-        moved = atomics.call_with_three(stripe[function], session, start + done, size - done)
-        if moved <= 0:
-            must_wait = 2 <= atomics.call_with_two(stripe[_ERROR], session, moved) <= 3
-            return int(size - done) if must_wait else CUT_OFF
-        stripe[counter] += moved
-    return 0
+    return tree.transfer(stripe, function, counter, box, stripe[_FROM], stripe[_TO])

@@ -1,0 +1,80 @@
+"""Cuts the box by recursive bisection, so that each core gets the same cost."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from lockstep.apps.kernels.kernel import In2, Indices, IndicesIn, Kernel, Reals, unsigned
+from lockstep.apps.md.resident.division import HIGH
+
+# Workers share a domain out along y, so a cut across x gives each a part of the border. The cells
+# in which ranks read and analyse the atoms are also numbered along x first.
+_LIKING = np.array([1.0, 0.9, 0.6])
+_WHOLE = np.repeat([-np.inf, np.inf], 3)
+GOLDEN = 0.6180339887498949
+_SOME = np.arange(512) * GOLDEN % 1
+_CELL, _CROWD = 4.0, 16  # In spacings, and the atoms from which such a cell counts as condensed.
+_LONE_COST = 0.25  # Of an atom without neighbours, relative to the pairs of a condensed one.
+
+
+def bisect(
+    sample: Reals, cores: Sequence[int], homes: Reals, lengths: Reals, cells: Sequence[int] | None
+) -> Reals:
+    """A box for each number of `cores`, near its home. Each row of the `sample` costs the same.
+
+    All places are in shares of the `lengths`. If there are `cells`, no cut goes through one.
+    """
+    boxes, weights = np.zeros((len(cores), 6)), np.array(cores)
+    parts = [(_WHOLE, sample.T.copy(), np.arange(len(cores)))]
+    while parts:
+        box, points, domains = parts.pop()
+        ends = np.round(box.reshape(2, 3).clip(0, 1) * cells) if cells else np.array([[0], [2]])
+        count, may_cut = points.shape[1], ends[1] - ends[0] > 1
+        if len(domains) == 1 or not (count and may_cut.any()):
+            boxes[domains[weights[domains].argmax()]] = box
+            continue
+        some = np.sort(points[:, (_SOME * count).astype(int)])
+        spreads = (some[:, -len(_SOME) // 16] - some[:, len(_SOME) // 16]) * lengths * _LIKING
+        axis = int(np.where(may_cut, spreads, -1).argmax())
+        domains = domains[homes[domains, axis].argsort(kind="stable")]
+        shares, half = weights[domains].cumsum() / weights[domains].sum(), len(domains) // 2
+        below = int(count * shares[half - 1])
+        points = points.take(points[axis].argpartition(below), axis=1)
+        cut, lower, upper = float(points[axis, below]), box.copy(), box.copy()
+        if cells:
+            cut = np.round(cut * cells[axis]).clip(*ends[:, axis] + (1, -1)) / cells[axis]
+            points = points.take(points[axis].argsort(), axis=1)
+            below = int(points[axis].searchsorted(cut))
+            half = 1 + int(np.abs(shares[:-1] - below / count).argmin())
+        lower[HIGH + axis] = upper[axis] = cut
+        parts += (
+            (lower, points[:, :below], domains[:half]),
+            (upper, points[:, below:], domains[half:]),
+        )
+    return boxes
+
+
+def scattered(weights: Reals, count: int) -> Indices:
+    """So many places, each from an equal part of the weights. No lattice is in step with them."""
+    if not (len(weights) and count):
+        return np.empty(0, np.int32)
+    parts, sums = np.arange(count), weights.cumsum()
+    marks = (parts + (parts + 1) * GOLDEN % 1) * (sums[-1] / count)
+    return np.asarray(sums[:-1].searchsorted(marks), np.int32)
+
+
+@Kernel
+def weigh(atoms: In2, rows: IndicesIn, spacing: float) -> Reals:
+    """The rough cost of each of some atoms, by whether it is in a vapour or condensed."""
+    counts, slots = np.zeros(2 * len(rows) + 1, np.int32), np.empty(len(rows), np.uint64)
+    for at, row in enumerate(rows):
+        key = unsigned(0)
+        for axis in range(3):
+            cell = unsigned(np.int64(np.floor(atoms[row, axis] / (_CELL * spacing))))
+            key = (key + cell) * unsigned(0x9E3779B97F4A7C15)
+        slots[at] = (key >> unsigned(32)) * unsigned(len(counts)) >> unsigned(32)
+        counts[slots[at]] += 1
+    weights = np.empty(len(rows))
+    for at in range(len(rows)):
+        weights[at] = _LONE_COST + min((counts[slots[at]] - 1) / _CROWD, 1.0)
+    return weights

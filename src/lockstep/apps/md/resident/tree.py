@@ -1,0 +1,138 @@
+"""How all domains combine their values in a few hops, with a few links each.
+
+The domains form nested groups. In each *stage*, a domain that knows its own group's total gets that
+of each sibling group from one member. Up to 10 domains need one stage, and up to 1,000 three.
+"""
+
+import itertools
+from collections.abc import Mapping
+from typing import Annotated, Any, NamedTuple
+
+import numpy as np
+
+from lockstep.apps.kernels import atomics
+from lockstep.apps.kernels.kernel import Kernel, Out2, inlined, signed
+from lockstep.apps.md.resident.crew import Longs, Longs2, fields_of
+
+CUT_OFF = -1
+"""In place of a count or a vote: a link has broken."""
+SESSION, READ, WRITE, ERROR, ADDRESSES = range(5)
+"""A row that describes a transfer begins with its link's `addresses`."""
+
+GROUPS_MAX = 10
+
+_STAGE, _FUNCTION, _MOVED = range(ADDRESSES, ADDRESSES + 3)
+_NEXT, _DUE, _ADDS = range(3)
+_POLL_NS = 20_000
+
+
+class Stage(NamedTuple):
+    sources: list[int]
+    """A member of each group, in order. For its own group, that is the domain itself."""
+    targets: list[int]
+
+
+def stages(here: int, domains: int) -> list[Stage]:
+    """From the smallest groups to the whole."""
+    depth = next(each for each in itertools.count(1) if GROUPS_MAX**each >= domains)
+    width = next(each for each in itertools.count(1) if each**depth >= domains)
+    found, whole = [], range(domains)
+    while len(whole) > 1:
+        count = min(width, len(whole))
+        ends = [len(whole) * each // count for each in range(count + 1)]
+        groups = [whole[first:end] for first, end in itertools.pairwise(ends)]
+        [whole] = (each for each in groups if here in each)
+        place = whole.index(here)
+        targets = [to for each in groups if each != whole for to in each[place :: len(whole)]]
+        found.append(Stage([each[place % len(each)] for each in groups], targets))
+    return found[::-1]
+
+
+class Relay(NamedTuple):
+    """Finds the sums or the maxima of all domains' values, in compiled code that never waits."""
+
+    transfers: Longs2
+    values: Out2
+    """What each transfer has brought, and last the result so far."""
+    state: Longs
+
+
+RelayIn = Annotated[Relay, fields_of(Relay)]
+
+
+def relay_of(plan: list[Stage], links: Mapping[int, Any], size: int, adds: bool) -> Relay:
+    rows = [
+        [*links[other].addresses, number, function, 0]
+        for number, stage in enumerate(plan)
+        for function, others in ((WRITE, stage.targets), (READ, stage.sources))
+        for other in others
+        if other in links
+    ]
+    transfers = np.array(rows, np.int64).reshape(-1, _MOVED + 1)
+    return Relay(transfers, np.zeros((len(rows) + 1, size)), np.array([len(rows), 0, adds]))
+
+
+@Kernel
+def combine(relay: RelayIn) -> int:
+    """From the last row of its values, and into it. Returns 0, or `CUT_OFF`."""
+    begin(relay)
+    while True:
+        left = advance(relay)
+        if left <= 0:
+            return left
+        atomics.give_way()
+
+
+@inlined
+def begin(relay: Relay) -> None:
+    relay.state[_NEXT] = relay.state[_DUE] = 0
+    for at in range(len(relay.transfers)):
+        relay.transfers[at, _MOVED] = 0
+
+
+@inlined
+def poll(relay: Relay) -> None:
+    """For a worker that has other things to do."""
+    if relay.state[_NEXT] < len(relay.transfers) and atomics.now_ns() > relay.state[_DUE]:
+        advance(relay)
+        relay.state[_DUE] = atomics.now_ns() + _POLL_NS
+
+
+@inlined
+def advance(relay: Relay) -> int:
+    """Returns how many transfers are left, or `CUT_OFF`."""
+    transfers, values = relay.transfers, relay.values
+    while relay.state[_NEXT] < len(transfers):
+        first = end = relay.state[_NEXT]
+        waiting = 0
+        while end < len(transfers) and transfers[end, _STAGE] == transfers[first, _STAGE]:
+            function = transfers[end, _FUNCTION]
+            row = end if function == READ else len(transfers)
+            if function == WRITE or not waiting:
+                left = transfer(transfers[end], function, _MOVED, values, row, row + 1)
+                if left == CUT_OFF:
+                    return CUT_OFF
+                waiting += left
+            end += 1
+        if waiting:
+            return signed(len(transfers) - first)
+        for at in range(first, end):
+            for column in range(values.shape[1] * (transfers[at, _FUNCTION] == READ)):
+                ours, theirs = values[-1, column], values[at, column]
+                values[-1, column] = ours + theirs if relay.state[_ADDS] else max(ours, theirs)
+        relay.state[_NEXT] = end
+    return 0
+
+
+@inlined
+def transfer(row: Longs, function: int, counter: int, box: Out2, first: int, end: int) -> int:
+    """Of some rows of the `box`, as much as the link takes or has. Returns the bytes left."""
+    start, size = signed(box.ctypes.data) + first * box.strides[0], (end - first) * box.strides[0]
+    while row[counter] < size:
+        done, session = row[counter], row[SESSION]
+        moved = atomics.call_with_three(row[function], session, start + done, size - done)
+        if moved <= 0:
+            must_wait = 2 <= atomics.call_with_two(row[ERROR], session, moved) <= 3
+            return int(size - done) if must_wait else CUT_OFF
+        row[counter] += moved
+    return 0
