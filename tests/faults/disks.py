@@ -30,10 +30,13 @@ class Found(NamedTuple):
     apart: dict[Path, int]  # The sizes of its blocks that lie in files of their own.
 
     def middle(self):
-        """A file and a place in it. Steps that share a file differ, or two flips would cancel."""
-        for path, nbytes in self.apart.items():
-            return path, (nbytes // 2 + self.manifest.key.step) % nbytes
-        return self.path, self.offset + self.manifest.nbytes // 2
+        """A file and a place in it. A copy's files take turns, by its step and partition."""
+        key, within = self.manifest.key, self.manifest.nbytes - sum(self.apart.values())
+        # Steps that share a block's file differ in the place, or two flips would cancel.
+        places = [(path, (nbytes // 2 + key.step) % nbytes) for path, nbytes in self.apart.items()]
+        if within or not places:
+            places.append((self.path, self.offset + within // 2))
+        return places[(key.step + key.partition) % len(places)]
 
 
 def copies(disk, shelf="pieces"):
