@@ -90,7 +90,7 @@ def _snapshots(program: lockstep.Program, board: Any, restarts: int) -> Iterator
                 if turn.is_replay:
                     assert [each.digest for each in reports] == digests[step], "the replay differs"
                     continue
-                if not (pieces := [piece for each in reports for piece in each.pieces or ()]):
+                if not (pieces := [p for each in reports for p in (each.pieces or {}).values()]):
                     raise lockstep.errors.Ended
                 digests.append([each.digest for each in reports])
                 if turn.wants_state:
@@ -104,5 +104,7 @@ def _reports(launcher: Launcher, turn: work.Turn, board: Any) -> list[gang.RankR
     if isinstance(reply := launcher.turn(turn), work.Raised):
         raise lockstep.ProgramError(reply.error)
     for rank, each in enumerate(reply.reports):
-        board.claim(rank, [blob for piece in each.pieces or () for blob in piece.values()])
+        board.claim(
+            rank, [blob for piece in (each.pieces or {}).values() for blob in piece.values()]
+        )
     return reply.reports

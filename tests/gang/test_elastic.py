@@ -4,7 +4,13 @@ import json
 import subprocess
 import sys
 
+import pytest
+from msgspec import structs
+
 import lockstep
+from lockstep.client.leader import Leader
+from lockstep.client.packing import Packed
+from lockstep.cluster.local.local import LocalCluster
 
 COUNTERS = """import operator
 import lockstep
@@ -51,3 +57,24 @@ def test_an_inline_run_has_one_rank(tmp_path):
     subprocess.run(command, check=True)
     lines = (tmp_path / "out/results.jsonl").read_text().splitlines()
     assert [*map(json.loads, lines)] == expected([1, 1])
+
+
+def test_a_program_that_an_earlier_release_submitted_with_tasks_runs_as_a_gang(
+    tmp_path, monkeypatch
+):
+    spec = Packed.spec
+    monkeypatch.setattr(Packed, "spec", lambda *a, **k: structs.replace(spec(*a, **k), ranks_max=0))
+    (path := tmp_path / "counters.py").write_text(COUNTERS % (GANG, 2))
+    with LocalCluster(tmp_path / "cluster", 2, 1, virtual=True) as local:
+        run = lockstep.Cluster(Leader(local.access)).submit(path, nodes_min=2)
+        assert [*run.results()] == expected([2, 2])
+        assert run.status().record.spec.ranks_max == 5
+
+
+def test_an_inline_rank_raises_its_own_error_after_the_steps_before(tmp_path):
+    text = COUNTERS.replace("*= 2", "*= (2, 2)[step.number]")
+    (path := tmp_path / "counters.py").write_text(text % (GANG, 9))
+    lines = []
+    with pytest.raises(IndexError):
+        lines.extend(lockstep.run_inline(path))
+    assert lines == expected([1, 1])

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from lockstep.node.core import events
 from lockstep.protocol import work
-from lockstep.protocol.gang import RANKS, STATE, RankReport, dealt, rings
+from lockstep.protocol.gang import RANKS, STATE, RankReport, dealt, joined, rings
 from lockstep.protocol.graph import FORM_LITERAL, Side, digest_of
 from lockstep.protocol.layout import unpack_indices
 from tests.simulation.program import Program, _mix, value_of
@@ -121,12 +121,12 @@ class GangPool(Pool):
             agent.after(_POLL_S, self._step, launcher, effect)
         else:
             reports = [self._advance(turn, rank, heard) for rank in launcher.states]
-            states = (value_of(each.pieces[0]["state"]) for each in reports)
-            launcher.states = dict(zip(launcher.states, states, strict=True))
+            pieces = joined(reports, launcher.states)
+            launcher.states = {at: value_of(each["state"]) for at, each in pieces.items()}
             if program.ranks_max:
                 cpu_s = sum(each.cpu_s for each in reports) / len(launcher.hands)
-                hands = dealt([each.pieces[0] for each in reports], len(launcher.hands))
-                reports = [RankReport(pieces, cpu_s=cpu_s) for pieces in hands]
+                hands = ({at: pieces[at] for at in hand} for hand in launcher.hands)
+                reports = [RankReport(hand, cpu_s=cpu_s) for hand in hands]
             launcher.step += 1
             if not turn.is_replay:
                 agent.host.worked(self._run, Side.SIMULATION)
@@ -159,12 +159,14 @@ class GangPool(Pool):
             blobs[STATE + "image"] = image = pickle.loads(pickle.dumps(blobs["state"]))
             image.nbytes = program.state_bytes
         cpu_s = program.cost_s(Side.SIMULATION, turn.step, rank) / self._agent.host.clock
-        return RankReport([blobs], digest, cpu_s=cpu_s)
+        return RankReport({rank: blobs}, digest, cpu_s=cpu_s)
 
     def _turned(self, launcher, reports):
         if effect := launcher.effect:
             turn_s = self._agent.clock.now - launcher.began_at
             wall_s = turn_s * len(effect.rows)
-            usage = work.Usage(wall_s, wall_s * self._agent.host.speed, 0.0)
+            usage = work.Usage(
+                wall_s, wall_s * self._agent.host.speed, sum(r.cpu_s for r in reports)
+            )
             self._program.turns.extend([effect.message] * (0 in launcher.states))
             self._reply(launcher, work.Turned(reports, usage, turn_s, True))

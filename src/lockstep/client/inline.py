@@ -15,7 +15,7 @@ from lockstep.board import Job, WorkerHandle
 from lockstep.board import pack as pack_graph
 from lockstep.bundle import leftovers, loading, reloading, sealing
 from lockstep.bundle.factory import Factory
-from lockstep.client import seeded
+from lockstep.client import rank_count, seeded
 from lockstep.client.packing import Source, factory_of, run_name, with_arguments
 from lockstep.errors import Ended, LockstepError, ProgramError
 from lockstep.model import context, symbols, tracebacks
@@ -154,7 +154,7 @@ class _Runner(context.Context):
     def __init__(self, program: Program, is_loaded: bool) -> None:
         """A program that `is_loaded` as on a node also names its code as there."""
         self._program, self._is_loaded, self._symbols = program, is_loaded, symbols.Table()
-        self._board = shared_board(program.partitions if isinstance(program.simulate, Gang) else 1)
+        self._board = shared_board(rank_count.inline(program) or 1)
         self._board.limit(memory_bytes())
         self._seat = WorkerHandle(self._board.seat(0))
         self._heap = Heap(self._board.source)
@@ -168,10 +168,14 @@ class _Runner(context.Context):
             yield from self._results(simulated)
 
     def _snapshots(self) -> Generator[Pieces, None, None]:
-        if isinstance(self._program.simulate, Gang):
-            from lockstep.client import inline_gang  # It loads a library.
+        if isinstance(gang := self._program.simulate, Gang):
+            from lockstep.client import inline_gang, inline_rank  # They load a library.
 
-            yield from inline_gang.snapshots(self._program, self._board)
+            count = rank_count.inline(self._program)
+            if gang.ranks_max and count == 1 and not gang.mpi:
+                yield from inline_rank.snapshots(self._program, self._board, self._seat)
+            else:
+                yield from inline_gang.snapshots(self._program, self._board)
             return
         pieces: Pieces = {partition: {} for partition in range(self._program.partitions)}
         pieces = self._step(Side.SIMULATION, START, pieces, {})

@@ -5,17 +5,18 @@ import secrets
 from collections.abc import Generator
 
 from lockstep.board import Board
+from lockstep.client import rank_count
 from lockstep.errors import Ended, ProgramError
 from lockstep.model.program import Program
 from lockstep.protocol import work
-from lockstep.protocol.gang import Launch, Piece
+from lockstep.protocol.gang import Launch, Piece, joined
 from lockstep.protocol.layout import pack_indices
 from lockstep.worker.gang.launcher import Launcher
 
 
 def snapshots(program: Program, board: Board) -> Generator[dict[int, Piece], None, None]:
     """Each step's pieces. The board has a row for each rank."""
-    name, ranks = secrets.token_hex(8), [*range(1 if program.ranks_max else program.partitions)]
+    name, ranks = secrets.token_hex(8), [*range(rank_count.inline(program))]
     states: list[Piece] = [{}] * program.partitions
     owners, partitions = (pack_indices([0] * len(each)) for each in (ranks, states))
     launch = Launch(owners, ["localhost"], 0, 0, states, partitions)
@@ -37,5 +38,5 @@ def snapshots(program: Program, board: Board) -> Generator[dict[int, Piece], Non
             if left := sorted({*ranks} - pieces.keys()):
                 raise ProgramError(work.LEFT_ALONE.format(left[-1]))
             for rank, its in pieces.items():
-                board.claim(rank, [blob for piece in its for blob in piece.values()])
-            yield dict(enumerate(piece for its in pieces.values() for piece in its))
+                board.claim(rank, [blob for piece in its.values() for blob in piece.values()])
+            yield joined(reply.reports, range(program.partitions))

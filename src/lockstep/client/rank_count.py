@@ -1,13 +1,16 @@
 """How many ranks a gang gets."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from lockstep.errors import ProgramError, whole_number
 from lockstep.node.cpus import usable_cpus
 from lockstep.protocol.client import ClusterStatus
 from lockstep.protocol.gang import RANKS, spares_among
 from lockstep.protocol.policy import Policy
+
+if TYPE_CHECKING:
+    from lockstep.model.program import Program
 
 
 class Offer(NamedTuple):
@@ -34,6 +37,11 @@ class Offer(NamedTuple):
 
 
 offer = Offer()
+
+
+def inline(program: "Program") -> int:
+    """The ranks of an inline run, if it has a gang."""
+    return min(program.ranks_max, offer.ranks or 1) or int(program.identity.get(RANKS, 0))
 
 
 def rank_count(at_most: int | None = None, *, inline: int | None = None) -> int:

@@ -9,9 +9,7 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 from lockstep.errors import ProgramError, whole_number
-from lockstep.protocol.gang import HIDDEN, STATE
-
-_RANKS_MAX = 1 << 40
+from lockstep.protocol.gang import HIDDEN, RANKS_MAX, STATE
 
 
 @dataclass(frozen=True)
@@ -32,8 +30,8 @@ class Gang:
         if not callable(self.main):
             raise ProgramError(f"a gang's main must be a function, not {self.main!r}")
         most = self.ranks_max
-        if most is not None and not 1 <= whole_number("ranks_max", most) <= _RANKS_MAX:
-            raise ProgramError(f"ranks_max must be from 1 to {_RANKS_MAX:,}, not {most}")
+        if most is not None and not 1 <= whole_number("ranks_max", most) <= RANKS_MAX:
+            raise ProgramError(f"ranks_max must be from 1 to {RANKS_MAX:,}, not {most}")
 
 
 class RankStep:
@@ -45,7 +43,7 @@ class RankStep:
         wants_state: bool,
         is_replay: bool,
         first_on_cores: tuple[int, ...],
-        partitions: tuple[int, ...],
+        rank: "Rank",
         keep: Callable[[int, str, Any, bool], None],
     ) -> None:
         self.number = number
@@ -55,7 +53,7 @@ class RankStep:
         """The step is saved already. It is computed again, on the way from an older state."""
         self.first_on_cores = first_on_cores
         """Of the ranks `beside`, one for each core that they have in this step."""
-        self._partitions = partitions
+        self._rank = rank
         self._keep: Callable[[int, str, Any, bool], None] | None = keep
         self._names: set[tuple[int, str]] = set()
         self._waited_s = 0.0
@@ -83,10 +81,10 @@ class RankStep:
     def _save(
         self, partition: int | None, prefix: str, name: str, value: Any, checked: bool
     ) -> None:
-        if partition is None and len(self._partitions) == 1:
-            [partition] = self._partitions
-        if partition is None or partition not in self._partitions:
-            raise ProgramError(f"{name!r} needs one of rank.partitions, not {partition=}")
+        if partition is None and len(self._rank.partitions) == 1:
+            [partition] = self._rank.partitions
+        if partition is None or partition not in self._rank.partitions_beside:
+            raise ProgramError(f"{name!r} needs one of rank.partitions_beside, not {partition=}")
         if self._keep is None:
             raise ProgramError(f"{name!r} is saved after the end of step {self.number}")
         if not isinstance(name, str) or name.startswith(HIDDEN):
@@ -127,6 +125,8 @@ class Rank(ABC):
     count: int
     partitions: tuple[int, ...]
     """Those that it restores and saves: that of its `number`, or in an elastic gang any or none."""
+    partitions_beside: tuple[int, ...]
+    """Those that it may save. In an elastic gang, they are all of this node's."""
     beside: tuple[int, ...]
     """The ranks on this node, with this one. No result may depend on them."""
     nodes: tuple[tuple[int, ...], ...]

@@ -108,7 +108,7 @@ class Pool:
         self._placed: dict[Place, Worker] = {}
         self._outbox: defaultdict[Worker, list[work.ToWorker | work.ToLauncher]] = defaultdict(list)
         self._unasked: deque[tuple[work.Fork, socket.socket]] = deque()
-        self._forks_asked = self._timeouts = 0
+        self._forks_asked = self._timeouts = self._ranks_max = 0
         self._loaded = self._stopping = self._suspended = False
         self._last_words = ""
         self._server_fate: str | None = None
@@ -223,7 +223,8 @@ class Pool:
 
     def _on_server(self, message: work.FromServer) -> None:
         match message:
-            case work.Loaded():
+            case work.Loaded(ranks_max):
+                self._ranks_max = ranks_max
                 self._on_loaded()
             case work.Raised(error) if self._loaded:
                 self._last_words = f" after {error}"
@@ -245,7 +246,7 @@ class Pool:
 
     def _on_loaded(self) -> None:
         self._loaded = True
-        self._tell(events.ProgramLoaded(self._run))
+        self._tell(events.ProgramLoaded(self._run, self._ranks_max))
 
     def _on_server_closed(self) -> None:
         self._host.tasks.create_task(self._bury_server())
@@ -330,7 +331,9 @@ def _claim_pieces(item: GangTurn, rows: tuple[int, ...], reply: work.Reply) -> b
     reports = reply.reports if isinstance(reply, work.Turned) else []
     fits = isinstance(reply, work.Raised) or len(reports) == len(item.ranks)
     for row, ring in zip(rows, rings(len(item.ranks), len(rows)), strict=True):
-        pieces = (piece for each in reports[ring.start : ring.stop] for piece in each.pieces or ())
+        pieces = (
+            p for each in reports[ring.start : ring.stop] for p in (each.pieces or {}).values()
+        )
         fits &= item.lane.board.claim(row, [blob for piece in pieces for blob in piece.values()])
     return fits
 

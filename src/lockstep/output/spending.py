@@ -24,7 +24,7 @@ GROUPS = (
         (Use.WORKER_OVERHEAD, Use.UNFOLDING, *SERVICES, Use.WAIT_DISPATCH, Use.WAIT_UNFOLDING),
     ),
     Group("other processes or runs", "#b0695a", (Use.OTHER_PROCESSES, Use.WAIT_OTHER_RUN)),
-    Group("unused inside a task", "#c9b8e8", (Use.BLOCKED, Use.WIDE_TASK)),
+    Group("unused inside a task", "#c9b8e8", (Use.BLOCKED, Use.WIDE_TASK, Use.WAIT_RANKS)),
     Group("waiting for a local task", "#b5d3f0", (Use.WAIT_TASK,)),
     Group("waiting for another node", "#8fd0c2", (Use.WAIT_HALO,)),
     Group("waiting for the network", "#d9609b", (Use.WAIT_NETWORK,)),

@@ -280,6 +280,14 @@ class Broken(Message, frozen=True):
     thrift: Thrift = Thrift.NONE  # What the next attempt needs of all nodes.
 
 
+class Recast(Message, frozen=True):
+    """A program that had tasks in an earlier release loads as an elastic gang in this one."""
+
+    run: str
+    generation: int
+    ranks_max: int
+
+
 class Duplicated(Message, frozen=True):
     """Answers `Duplicate`. In a running run, a holder sends it as its restored pieces arrive."""
 
@@ -303,7 +311,7 @@ class KeptOrders(Message, frozen=True):
     revision: int
 
 
-AboutRun = Progress | Inventory | Fatal | Mishap | Disagreement | Broken | Duplicated
+AboutRun = Progress | Inventory | Fatal | Mishap | Disagreement | Broken | Duplicated | Recast
 FromNode = Present | Hello | Outranked | Recalled | Report | AboutRun | Reached | KeptOrders
 
 

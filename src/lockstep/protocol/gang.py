@@ -1,17 +1,20 @@
 """Gangs: simulations whose partitions are long-lived ranks. See journal/gangs.md."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Annotated, TypeVar
 
 import msgspec
 import xxhash
 from msgspec import Meta, Struct
 
+from lockstep.errors import ProgramError
 from lockstep.protocol.graph import FORM_LITERAL, Blob
 from lockstep.protocol.graph import HIDDEN as HIDDEN
 
 RANKS = "gang ranks"
 """The entry of a program's identity that marks it as a gang whose rank count is fixed."""
+
+RANKS_MAX = 1 << 40
 
 STATE = HIDDEN + "state "
 TRAIL = HIDDEN + "trail 1"  # The number is its format.
@@ -87,7 +90,7 @@ class Launch(Struct, array_like=True):
 class RankReport(Struct, array_like=True):
     """What one rank has done in a turn."""
 
-    pieces: list[Piece] | None = None  # Of its partitions. None unless it has ended a step.
+    pieces: dict[int, Piece] | None = None  # By partition. None unless it has ended a step.
     digest: bytes = b""  # Of the blocks that a replay must repeat.
     has_left: bool = False  # Its `main` has returned.
     cpu_s: Seconds = 0.0
@@ -95,6 +98,18 @@ class RankReport(Struct, array_like=True):
     is_idle: bool = False
     may_differ: bool = False
     waited_s: Seconds = 0.0  # Of `cpu_s`: it spun, for other ranks.
+
+
+def joined(reports: Iterable[RankReport], partitions: Iterable[int]) -> dict[int, Piece]:
+    """A node's pieces. In an elastic gang, any of its ranks may have added to each."""
+    pieces: dict[int, Piece] = {each: {} for each in partitions}
+    for partition, blobs in (its for each in reports for its in (each.pieces or {}).items()):
+        if partition not in pieces:
+            raise ProgramError(f"a rank has saved partition {partition}, which another node has")
+        if twice := blobs.keys() & pieces[partition]:
+            raise ProgramError(f"two ranks have saved {min(twice)!r} of partition {partition}")
+        pieces[partition] |= blobs
+    return pieces
 
 
 class Figures(Struct, frozen=True, array_like=True):

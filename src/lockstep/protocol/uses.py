@@ -43,6 +43,8 @@ class Use(IntEnum):
     # The node had nothing to do for the run.
     NO_PARTITION = 22
     RECOVERY = 23  # Or the program was loading there.
+    # A gang's turn held the core, and its rank waited for other ranks.
+    WAIT_RANKS = 24
 
 
 SERVICES = (Use.AGENT, Use.LINKS, Use.VAULT)
@@ -80,7 +82,7 @@ def rounded(amounts: Iterable[float]) -> Amounts:
 
 
 def held_s(core_s: Sequence[float]) -> float:
-    return sum(core_s[: Use.WAIT_DISPATCH])
+    return sum(core_s[: Use.WAIT_DISPATCH]) + sum(core_s[Use.WAIT_RANKS :][:1])
 
 
 def by_name(amounts: Sequence[float], uses: Iterable[Use] = Use) -> dict[str, float]:

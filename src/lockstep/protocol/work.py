@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from lockstep.protocol.arena import Source
-from lockstep.protocol.gang import Launch, RankReport, Seconds
+from lockstep.protocol.gang import RANKS_MAX, Launch, RankReport, Seconds
 from lockstep.protocol.graph import Blob, Packed, Side
 from lockstep.protocol.result import Receipt
 
@@ -157,6 +157,8 @@ class Fork(Message):
 
 class Loaded(Message):
     """From the fork server, once the program is imported and compiled."""
+
+    ranks_max: Annotated[int, Meta(ge=0, le=RANKS_MAX)] = 0
 
 
 class Forked(Message):

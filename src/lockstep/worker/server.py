@@ -43,7 +43,7 @@ def serve(agent: socket.socket, folder: Path, mode: str, preload: bool) -> None:
         os.chdir(folder)
         os.execve(sys.executable, [*sys.orig_argv, NO_PRELOAD], environment)
     gc.freeze()  # Keeps the collector off the pages that workers share.
-    agent.sendall(frame(Loaded()))
+    agent.sendall(frame(Loaded(program.ranks_max if program else 0)))
     try:
         _Server(agent, program or folder, mode == "timers").run()
     except Exception as error:

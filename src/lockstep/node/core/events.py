@@ -69,6 +69,7 @@ class FromVault:
 @dataclass(slots=True)
 class ProgramLoaded:
     run: str
+    ranks_max: int = 0
 
 
 @dataclass(slots=True)

@@ -52,6 +52,7 @@ from lockstep.protocol.control import (
     Inspect,
     Inventory,
     Mishap,
+    Recast,
     Thrift,
     Widen,
 )
@@ -69,7 +70,7 @@ _ERROR_END_CHARS = 16_000
 _ALTERATIONS_MAX = 3
 _READ_ONLY = "A program must not write to its own files: let it copy one, and change the copy."
 
-_News = Inventory | Fatal | Disagreement | Broken | Duplicated
+_News = Inventory | Fatal | Disagreement | Broken | Duplicated | Recast
 """What is repeated to a new leader."""
 
 
@@ -112,6 +113,7 @@ class Run:
         self._rebuild: Rebuild | None = None
         self._duplication: Duplication | None = None
         self._surveyed = False
+        self._recast = 0  # The `ranks_max` of a program that the record takes for one of tasks.
         self._tells_waits = False  # They can be long, and few runs need them.
         self._held: dict[Key, Copy] = {}
         self._unlisted = False  # A copy has come since the last inventory.
@@ -333,8 +335,13 @@ class Run:
             self._distrust_files(f"found that {reply.detail}" if altered else "")
             self._reload()
 
-    def on_program_loaded(self) -> None:
-        if self.program == "loading":  # Or else the shell has yet to stop it.
+    def on_program_loaded(self, ranks_max: int) -> None:
+        if self.program != "loading":  # The shell has yet to stop it.
+            return
+        if ranks_max and not self.record.spec.is_gang:
+            self._recast = ranks_max
+            self._manage_program()
+        else:
             self.program = "loaded"
 
     def on_program_failed(self, error: str, what: str = "does not load", retry: str = "") -> None:
@@ -553,6 +560,7 @@ class Run:
         return self.record.plan.member.get(self._me.name) == self._me
 
     def _stop_program(self) -> None:
+        self._recast = 0
         if self.program != "absent":
             self.program = "absent"
             self._out.append(StopProgram(self.record.id))
@@ -562,8 +570,11 @@ class Run:
         needed = self.active and self._named() and self._me.name in record.plan.workers
         # Loading it again could take longer than a node has to return to work.
         kept = needed or (self.active and self._returning)
-        if not (kept and self._bundle == record.spec.bundle):
+        is_recast = self._recast and record.spec.is_gang  # Its processes need another library.
+        if is_recast or not (kept and self._bundle == record.spec.bundle):
             self._stop_program()
+        if self._recast:
+            self._announce(Recast(record.id, record.generation, self._recast))
         if self.program == "absent" and needed:
             self.program, self._bundle = "unpacking", record.spec.bundle
             self._out.append(AskVault(vault.Unpack(record.id, self._bundle)))

@@ -109,7 +109,8 @@ class Launcher:
                 failure.reply.tries = _BREAKS_MAX
             return failure.reply
         turn_s = time.monotonic() - began
-        wall_s, cpu_s = turn_s * len(turn.cpus), sum(each.cpu_s for each in reports)
+        wall_s = turn_s * len(turn.cpus)
+        cpu_s = sum(each.cpu_s - each.waited_s for each in reports)
         cost_s = max(0.0, wall_s - sum(each.delay_s for each in reports))
         return work.Turned(reports, work.Usage(wall_s, cost_s, cpu_s), turn_s, self._may_replay)
 

@@ -115,7 +115,7 @@ class RankProcess(Rank):
         self._board = attach.address and Attachment(attach.source, attach.address)
         self._heap = Heap(attach.source)
         self._hosts, self._node = launch.hosts, launch.node
-        self.partitions = self.partitions_of(self.number)
+        self.partitions = self.partitions_beside = self.partitions_of(self.number)
         states = zip(self.partitions, dealt(launch.states, len(self.beside))[seat], strict=True)
         self.pieces = self._restored = {at: _Restored(self._heap, each) for at, each in states}
         self._steps_left = 0
@@ -125,7 +125,7 @@ class RankProcess(Rank):
         self._checked: Piece = {}
         self._report = RankReport()
         self._times = self._child_times = (0.0, 0.0)
-        self._checks_mpi = self._may_replay = False
+        self._checks_mpi = self._may_replay = self._is_elastic = False
 
     def run(self, program: Program, wiring: dict[str, str]) -> None:
         """Never returns. Its MPI library keeps its links until the launcher ends the process."""
@@ -133,6 +133,9 @@ class RankProcess(Rank):
         assert isinstance(gang, Gang)
         self._checks_mpi, self._may_replay = gang.mpi and self.count > 1, gang.replay
         self._steps_left = program.steps - self.first_step
+        self._is_elastic = bool(gang.ranks_max)
+        if self._is_elastic:
+            self.partitions_beside = self._partitions[self._node]
         self._pmi = None if gang.mpi else int(wiring["PMI_FD"])
 
         def main() -> None:
@@ -180,7 +183,7 @@ class RankProcess(Rank):
         firsts = tuple(self.beside[ring[0]] for ring in rings(len(self.beside), begin.rows) if ring)
         self._saved, self._checked = {each: {} for each in self.partitions}, {}
         self._step = RankStep(
-            begin.step, begin.wants_state, begin.is_replay, firsts, self.partitions, self._keep
+            begin.step, begin.wants_state, begin.is_replay, firsts, self, self._keep
         )
         return self._step
 
@@ -188,7 +191,7 @@ class RankProcess(Rank):
         if self._step is None:
             raise ProgramError("no step has begun: call begin_step() first")
         digest = digest_of(self._step.number, self.number, self._checked)
-        self._report = RankReport([*self._saved.values()], digest, waited_s=self._step._waited_s)
+        self._report = RankReport(self._saved, digest, waited_s=self._step._waited_s)
         self._step._keep, self._step = None, None
         self._steps_left -= 1
 
@@ -203,6 +206,8 @@ class RankProcess(Rank):
         return mesh.connect(self._pmi, self.number, hosts, {*peers})
 
     def execute(self, command: Sequence[str | os.PathLike[str]]) -> None:
+        if self._is_elastic:
+            raise ProgramError("a gang with ranks_max cannot execute() a program")
         if isinstance(command, str | os.PathLike) or not command:
             raise ProgramError("execute() takes a list: the program, and then its arguments")
         if (program := shutil.which(command[0])) is None:
@@ -223,7 +228,8 @@ class RankProcess(Rank):
 
     def _keep(self, partition: int, name: str, value: Any, checked: bool) -> None:
         with baton.kept():
-            blob = self._saved[partition][name] = self._heap.write([value]).blob(0)
+            blob = self._heap.write([value]).blob(0)
+        self._saved.setdefault(partition, {})[name] = blob
         blob.digest = self._heap.checksum(blob)
         if checked:
             self._checked[name] = blob

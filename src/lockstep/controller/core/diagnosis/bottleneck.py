@@ -152,6 +152,13 @@ class Bottleneck:
                 return self._analysis()
             case Use.WIDE_TASK:
                 return self._wide()
+            case Use.WAIT_RANKS if self._slow:
+                return self._slowness()
+            case Use.WAIT_RANKS:
+                detail = (
+                    f"their shares of the work on {count(self._cores, 'core')} are small or uneven"
+                )
+                return Cause("waiting ranks", detail, "")
             case Use.OTHER_PROCESSES:
                 return self._slowness()
             case Use.WAIT_DISK | Use.WAIT_COPY:

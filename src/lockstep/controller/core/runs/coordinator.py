@@ -208,6 +208,8 @@ class Coordinator:
                     self._leave(f"{few(message.nodes)} computed wrong numbers")
             case Broken() if record.phase.active:
                 self._on_broken(node, message, now)
+            case control.Recast():
+                self.edit(functools.partial(self._recast, message))
 
     def on_recalled(self, node: str, theirs: RunRecord) -> None:
         self.audience.add(node, theirs)
@@ -270,6 +272,13 @@ class Coordinator:
         if lineage.contradictions(theirs, ours):  # The nodes that could say so may be gone.
             record = split_brain.stop(ours.keepers[0], ours, record)
         return orders.obey(self.orders, record)
+
+    def _recast(self, news: control.Recast, record: RunRecord) -> RunRecord:
+        """An edit. No attempt changes its kind of simulation, so another begins."""
+        if news.generation != record.generation or not record.phase.active:
+            return record
+        spec = structs.replace(record.spec, ranks_max=news.ranks_max)
+        return self._recovering(structs.replace(record, spec=spec))
 
     def _granted(self, node: str) -> int | None:
         return split.cores if (split := self.accounts.splits.get(node)) else None

@@ -92,6 +92,7 @@ def _with_order(order: Order, version: int, record: RunRecord) -> RunRecord:
 
 def _digest(spec: RunSpec) -> int:
     """Defaults are left out, so that a release can add fields."""
+    spec = structs.replace(spec, ranks_max=0)  # It follows from the bundle and the release.
     plain = RunSpec(name="", bundle=b"", partitions=0, steps=0)
     fields = {k: each for k, each in structs.asdict(spec).items() if each != getattr(plain, k)}
     return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(fields, order="deterministic"))

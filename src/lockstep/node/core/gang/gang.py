@@ -13,6 +13,7 @@ from typing import NamedTuple
 import xxhash
 from msgspec import structs
 
+from lockstep.errors import ProgramError
 from lockstep.node.core.effects import Effect, Log, SettleAgain, TellLauncher
 from lockstep.node.core.gang import sharing
 from lockstep.node.core.gang.fences import Fences
@@ -29,6 +30,7 @@ from lockstep.protocol.gang import (
     Piece,
     RankReport,
     Trail,
+    joined,
     state_of,
     with_earlier_state,
 )
@@ -171,17 +173,13 @@ class Gang:
             stint.has_work = not all(each.is_idle for each in reply.reports)
         stint.figures = Figures(
             turn_s=reply.turn_s,
-            state_bytes=max(_state_bytes(each.pieces or []) for each in reply.reports),
+            state_bytes=max(_state_bytes(each.pieces or {}) for each in reply.reports),
             ended=max(reports.keys() - left, default=-1),
             left=max(left, default=-1),
             differs=-1 if order.is_new else self._compare(stint, order, reply.reports, left),
         )
         if left:
             stint.left_at = now
-        elif order.is_new and len(stint.partitions) != sum(
-            len(r.pieces or ()) for r in reply.reports
-        ):
-            self.fail("its ranks have not made one piece for each partition", tries=2)
         elif order.is_new:
             self._keep(stint, order, reply.reports, now)
 
@@ -371,16 +369,22 @@ class Gang:
         return next((n for n, got, wanted, by in trails if got != wanted and not by.may_differ), -1)
 
     def _keep(self, stint: _Stint, order: Order, reports: list[RankReport], now: float) -> None:
+        try:
+            pieces = joined(reports, stint.partitions)
+        except ProgramError as error:
+            self.fail(str(error))
+            return
         step, stint.step = stint.step, stint.step + 1
         stage, before = self._simulation.stages[step], self._pieces.pop(step)
         if stint.replay is not None:
             stint.replay.wanted = _extended(stint.replay.wanted, reports)
-        made = [(report, piece) for report in reports for piece in report.pieces or ()]
-        mean_s = sum(each.cpu_s - each.waited_s for each in reports) / len(made)
-        for partition, (report, piece) in zip(stint.partitions, made, strict=True):
+        if stint.sizing:  # Its work belongs to no one partition.
+            mean_s = sum(each.cpu_s - each.waited_s for each in reports) / len(pieces)
+            reports = [RankReport(cpu_s=mean_s)] * len(pieces)
+        for (partition, piece), report in zip(pieces.items(), reports, strict=True):
             if not order.wants_state:
                 piece = with_earlier_state(piece, report.digest, step, before[partition])
-            work_s = max(0.0, mean_s if stint.sizing else report.cpu_s - report.waited_s)
+            work_s = max(0.0, report.cpu_s - report.waited_s)
             self._lane.predictor.learn(GangTurn.NAME, partition, work_s, 0)
             stage.tallies[partition].add(GangTurn.NAME, 1, work_s, work_s)
             self._made(stage, partition, piece, now)
@@ -399,5 +403,5 @@ def _extended(trails: list[Trail], reports: list[RankReport]) -> list[Trail]:
     return [trail.then(each.digest) for trail, each in zip(trails, reports, strict=True)]
 
 
-def _state_bytes(pieces: list[Piece]) -> int:
-    return sum(each[name].nbytes for each in pieces for name in each if name.startswith(STATE))
+def _state_bytes(pieces: Mapping[int, Piece]) -> int:
+    return sum(each[n].nbytes for each in pieces.values() for n in each if n.startswith(STATE))

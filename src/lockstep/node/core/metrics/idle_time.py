@@ -25,7 +25,7 @@ from lockstep.node.core.scheduling.steps import Pipeline, Stage
 from lockstep.protocol import uses
 from lockstep.protocol.graph import Side
 from lockstep.protocol.uses import Amounts, Awaited, Spent, Use
-from lockstep.protocol.work import Called, Reply
+from lockstep.protocol.work import Called, Reply, Turned
 
 T = TypeVar("T")
 
@@ -94,6 +94,12 @@ class Waits:
         """For what the agent gave a row to. The board counts a shift's tasks."""
         core_s, use = self._core_s, _use_of(item)
         core_s[use] += held_s - self._counted_s.pop(item, 0.0)
+        if isinstance(reply, Turned) and use is Use.SIMULATION:
+            lost_s = max(0.0, held_s - reply.usage.useful_s)
+            taken_s = min(lost_s, max(0.0, reply.usage.wall_s - reply.usage.cost_s))
+            core_s[use] -= lost_s
+            core_s[Use.OTHER_PROCESSES] += taken_s
+            core_s[Use.WAIT_RANKS] += lost_s - taken_s
         if not isinstance(reply, Called):
             return
         usage = reply.usage
