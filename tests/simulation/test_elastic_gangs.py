@@ -1,6 +1,9 @@
 """Gangs whose ranks follow the cores. `python -m tests.simulation --elastic` replays a seed."""
 
-from lockstep.protocol.layout import unpack_indices
+from lockstep.controller.core.placement.balance import Balancer
+from lockstep.controller.core.placement.gangs import spread
+from lockstep.controller.core.placement.geometry import Geometry
+from lockstep.protocol.layout import Topology, unpack_indices
 from tests.simulation import faults
 from tests.simulation.gangs import GangProgram
 from tests.simulation.scenario import elastic_gangs
@@ -44,3 +47,11 @@ def test_a_slow_node_is_left():
     (slow := story.holders(2)[0]).speed = 0.5
     story.finish()
     assert slow.name not in story.loads and counts(story.program) == [10, 8]
+
+
+def test_large_pieces_are_shared_out_once():
+    nbytes, cores = [1000] * 8 + [0] * 24, dict.fromkeys("abcd", 2)
+    balancer = Balancer(Geometry(Topology(), 32))
+    owners = spread(nbytes, spread([0] * 32, [], cores, balancer), cores, balancer)
+    assert max(map(owners[:8].count, cores)) <= 3
+    assert spread(nbytes, owners, cores, balancer) == owners

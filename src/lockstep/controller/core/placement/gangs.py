@@ -16,6 +16,7 @@ from lockstep.controller.core.placement.balance import Balancer
 from lockstep.protocol.record import RunSpec
 
 _SLOW_BELOW, _WELL_ABOVE = 0.7, 0.85  # Of the median speed. Smaller differences are mostly noise.
+_EMPTY_PIECE = 0.1  # Its cost, as a share of the mean piece's.
 _GAIN_MIN = 1.2  # A move starts all ranks again.
 
 
@@ -75,19 +76,31 @@ def choose_nodes(
 
 
 def spread(
-    count: int, before: Sequence[str], cores: Mapping[str, int], balancer: Balancer
+    nbytes: Sequence[int], before: Sequence[str], cores: Mapping[str, int], balancer: Balancer
 ) -> list[str]:
-    """An elastic gang's partitions: a compact region for each node, and none empty."""
-    if cores.keys() == {*before}:
+    """An elastic gang's partitions: a compact region for each node, and none empty.
+
+    Saving and analysing a piece cost about as much as it has `nbytes`.
+    """
+    floor = _EMPTY_PIECE * sum(nbytes) / len(nbytes) or 1.0
+    costs = [each + floor for each in nbytes]
+
+    def peak(owners: Sequence[str]) -> float:
+        loads = dict.fromkeys(cores, 0.0)
+        for name, cost in zip(owners, costs, strict=True):
+            loads[name] += cost / cores[name]
+        return max(loads.values())
+
+    may_stay, level = cores.keys() == {*before}, sum(costs) / sum(cores.values())
+    if may_stay and peak(before) < _GAIN_MIN * level + max(costs) / min(cores.values()):
         return list(before)
-    divide = balancer.repair if cores.keys() <= {*before} else balancer.cut
-    owners = divide(before, [1.0] * count, cores)
-    loads = Counter(owners)
+    divide = balancer.repair if cores.keys() < {*before} else balancer.cut
+    loads = Counter(owners := divide(before, costs, cores))
     for name in (each for each in cores if each not in loads):
         [(fullest, _)] = loads.most_common(1)
         owners[owners.index(fullest)] = name
         loads[fullest] -= 1
-    return owners
+    return list(before) if may_stay and peak(before) < _GAIN_MIN * peak(owners) else owners
 
 
 def _relative(

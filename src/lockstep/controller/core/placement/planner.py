@@ -248,7 +248,7 @@ class Planner:
         returned, self._away = self._away.intersection(crew), self._away.difference(crew)
         if record.spec.ranks_max:
             nodes = gangs.choose_nodes(record.spec, before, cores, speeds, returned)
-            return gangs.spread(record.spec.partitions, before, nodes, self.balancer_of(record))
+            return gangs.spread(self.costs.nbytes, before, nodes, self.balancer_of(record))
         return gangs.place(record.spec.partitions, before, cores, speeds, returned)
 
     def _awaits_room(self, record: RunRecord, ready: Sequence[str]) -> bool:
