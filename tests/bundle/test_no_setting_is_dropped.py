@@ -148,7 +148,40 @@ def test_matplotlibs_settings_arrive(tmp_path):
     assert found(tmp_path, script) == ["50.0", "[1.0, 2.0]", "cycler('color', ['r'])"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only listed settings are read")
-def test_so_do_those_of_any_other_library(tmp_path):
-    script = "np.set_printoptions(precision=2), send(program(lambda _: str(np.ones(1) / 3)))"
-    assert found(tmp_path, script) == "[0.33]"
+OTHER = """
+import _thread, sys, threading
+UNIT, _options, _local, _exact, _is_ready, _seen = 1, {"a": {"b": 1}}, threading.local(), 1, 0, {}
+getdepth, setdepth = sys.getrecursionlimit, sys.setrecursionlimit  # As if it were compiled.
+def choose(value): _options["a"]["b"] = _local.chosen = value
+def enable_exact():
+    global _exact
+    _exact = 2
+def state(n):
+    global _is_ready
+    was, _is_ready, _seen[str(n)] = [_is_ready, len(_seen)], 1, 1
+    return [UNIT, _options["a"]["b"], _local.chosen, _exact, getdepth(), *was]
+"""
+
+
+@pytest.mark.parametrize("way", ["", "lambda: "])
+def test_so_do_those_of_any_other_library_but_not_its_caches(tmp_path, monkeypatch, way):
+    (installed := tmp_path / "site-packages").mkdir()
+    (installed / "other.py").write_text(OTHER)
+    monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
+    script = "import other; other.UNIT = 2; other.choose(2), other.enable_exact()\n"
+    script += "other.setdepth(2000), other.state(9)\n"
+    script += "np.set_printoptions(precision=2, threshold=np.inf)\n"
+    script += f"send({way}program(lambda n: [str(np.ones(1) / 3), *other.state(n)]))"
+    assert found(tmp_path, script) == ["[0.33]", 2, 2, 2, 2, 2000, 0, 0]
+
+
+@pytest.mark.parametrize("way", ["", "lambda: "])
+def test_one_that_cannot_travel_is_refused_unless_the_program_makes_it(tmp_path, way):
+    setting = "np.set_printoptions(formatter={'float': lambda x: 'x'})\n"
+    script = f"send({way}program(lambda _: str(np.ones(lab.rate()))))"
+    with pytest.raises(AssertionError, match=r"(?s)ProgramError: .*formatter.float.*factory"):
+        found(tmp_path, setting + script)
+    assert found(tmp_path, script, LAB + setting) == "[x]"
+    script = f"build = lambda: program(lambda _: str(np.ones(1)), warm_up=lambda: {setting})\n"
+    script += f"[*lockstep.run_inline(build())], send({way}build())"
+    assert found(tmp_path, script) == "[x]"

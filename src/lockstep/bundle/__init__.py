@@ -5,6 +5,7 @@ In reading order:
     Loading             loading, reloading, imports
     Input files         listing, opened, prepared
     Packing             manifest, bundle, variables
-    From a script       sending, factory, objects, reach, fingerprint, library_settings
+    From a script       sending, factory, objects, reach, fingerprint
+    Libraries' settings library_state, library_settings
     Naming its code     sealing, places, stored
 """

@@ -12,7 +12,7 @@ from typing import IO, Any
 
 import numpy as np
 
-from lockstep.bundle import bundle, library_settings, loading, reloading, sending
+from lockstep.bundle import bundle, library_settings, library_state, loading, reloading, sending
 from lockstep.bundle.fingerprint import fingerprint, is_unseeded
 from lockstep.bundle.imports import MAIN_GUARD, Imports, script_name
 from lockstep.bundle.manifest import Manifest
@@ -39,6 +39,8 @@ class Factory:
         self._has_options, self._is_seeded = len(sys.argv) > 1, not is_unseeded()
         gc.collect()  # A notebook's earlier versions of a class may linger.
         self._state = State.of(sender.imports.files, inputs.values(), script)
+        found = library_settings.found(sender.imports.installed)
+        self._entry.library_settings, self._state.of_libraries = found
         reached = Reach(call, self._state).digests
         self._state.digests = {at: each for at, each in reached.items() if at[1] != NAMES}
 
@@ -56,9 +58,12 @@ class Factory:
         """Refuses a setting that the caller has made outside the factory, where it is lost."""
         sys.path[:], entry, state = self._search, self._entry, self._state
         undrawn = fingerprint(np.random.get_state())
-        call = loading.unpickled(entry.content)
+        call = loading.unpickled(entry.content, entry.library_settings)
         entry.digest = sending.digest(call, loading.origin.inputs, entry.content)
         fresh = Reach(call, state).digests
+        state.of_libraries = library_state.missing(
+            state.of_libraries
+        )  # The call may change others.
 
         def note(name: str) -> None:
             fresh.update(each for each in Reach(None, state).digests.items() if each[0][0] == name)

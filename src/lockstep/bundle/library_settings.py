@@ -1,14 +1,21 @@
 """The settings of libraries that decide a task's numbers.
 
-A node never runs the script of a `Program` object, so they travel in its manifest.
+A node never runs the script, so they travel in the manifest. `library_state` finds them in any
+library. Those that it cannot read or copy are listed here.
 """
 
 import importlib
 import json
+import linecache
+import re
 import sys
 from collections.abc import Callable, Collection, Container, Mapping
 from typing import Any, NamedTuple
 
+from lockstep.bundle import library_state
+from lockstep.bundle.imports import own_modules
+
+FOUND = "*"  # The key of those that `library_state` has found.
 _DRAWING = frozenset({"matplotlib", "pylab", "seaborn"})
 
 
@@ -80,6 +87,25 @@ def changed(imported: Collection[str] = _DRAWING) -> dict[str, Any]:
         loaded.pop("matplotlib", None)  # Most scripts style only their own plots.
     found = {name: each.read(sys.modules[name]) for name, each in loaded.items()}
     return {name: value for name, value in found.items() if value != loaded[name].default}
+
+
+def found(imported: Collection[str]) -> tuple[dict[str, Any], library_state.Values]:
+    """The other settings: those that travel, and all that a node must end up with."""
+    script = vars(sys.modules["__main__"])
+    files = [script.get("__file__"), *(each.__file__ for each in own_modules().values())]
+    texts = ["".join(linecache.getlines(file)) for file in files if file]
+    code = "\n".join([*texts, *script.get("_ih", ()), *sys.orig_argv])  # `_ih`: a notebook's cells.
+    others = {"lockstep", "mpmath", *_DRAWING, *sys.stdlib_module_names}
+    used = library_state.used_by({"numpy", *imported} - others) - others
+    values = library_state.changed(used.intersection({*re.findall(r"\w+", code), *imported}), code)
+    values = {at: values[at] for at in sorted(values) if at != '["numpy", "geterr"]'}  # Listed.
+    plain = {at: value for at, value in values.items() if not library_state.is_opaque(value)}
+    return {FOUND: plain} if plain else {}, values
+
+
+def apply_found(settings: Mapping[str, Any]) -> None:
+    """Once the pickle is read, and before a factory is called."""
+    library_state.write(settings.get(FOUND, {}))
 
 
 def variables(settings: Mapping[str, Any]) -> dict[str, str]:

@@ -217,17 +217,20 @@ def _load(path: Path) -> Program:
         case ".toml":
             return _from_run_file(path)
         case ".pickle":
-            if origin.has_travelled and origin.earlier:
-                library_settings.begin(origin.earlier.library_settings)
-            return built(unpickled(path.read_bytes()))
+            sent_with = origin.earlier if origin.has_travelled else None
+            return built(
+                unpickled(path.read_bytes(), sent_with.library_settings if sent_with else {})
+            )
     if _LAMMPS_COMMAND.search(path.read_bytes()):
         return _of_app("lammps", {"input": path.name})
     raise ProgramError(f"{path} is neither a .py program nor a .toml run file nor a LAMMPS script")
 
 
-def unpickled(data: bytes) -> Any:
+def unpickled(data: bytes, settings: Mapping[str, Any]) -> Any:
     """A `Program` object, or a factory with its arguments."""
+    library_settings.begin(settings)
     sent, origin.functions = load_program(data)
+    library_settings.apply_found(settings)
     return sent
 
 

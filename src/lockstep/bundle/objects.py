@@ -47,7 +47,8 @@ def pack(program: Program, output: IO[bytes]) -> None:
             state.digests[reach.holders[id(kind)]] = UNREADABLE
     # The script may have added to a registry, with its imports or with its own subclasses.
     first = [*map(sys.modules.get, state.modules), *reach.subclasses]
-    settings = library_settings.changed(sender.imports.installed)
+    settings, state.of_libraries = library_settings.found(sender.imports.installed)
+    settings |= library_settings.changed(sender.imports.installed)
     ways = [(program, settings), (_After(first, program), settings)]
     for count in range(len(state.modules) if "jax" in settings else 0):
         ways.append((ways[1][0], settings | {"jax": [*state.modules][: count + 1]}))
@@ -56,7 +57,7 @@ def pack(program: Program, output: IO[bytes]) -> None:
         sender = sender if sent is program else sending.Sender(sent, inputs)
         contents = _contents(program, sent, sender, inputs | sender.mentioned, settings)
         problem, read = "", variables.if_named(variables.of_script())
-        if state.modules or sender.copied:
+        if state.modules or sender.copied or state.of_libraries:
             problem, read = _try(contents, state)
         if not problem:
             return contents.write(output, read)

@@ -1,5 +1,6 @@
 """Digests every variable of the user's modules that some code can reach, to compare processes."""
 
+import contextlib
 import ctypes
 import dis
 import importlib
@@ -16,6 +17,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from lockstep.bundle import library_state
 from lockstep.bundle.fingerprint import Known, Walk, fingerprint
 from lockstep.bundle.imports import imported_by, module_of, own_modules, with_inner
 from lockstep.model import pickling
@@ -70,6 +72,7 @@ class State:
     script: str = ""  # The name under which other processes import the script, if they do.
     digests: dict[Variable, bytes] = field(default_factory=dict)
     leftovers: dict[Variable, Leftover] = field(default_factory=left_inline.copy)
+    of_libraries: library_state.Values = field(default_factory=dict)
 
     @classmethod
     def of(
@@ -99,6 +102,11 @@ class State:
             found = {each.get(at) for each in fresh} - {UNREADABLE}
             return digest in found or (is_left and digest != UNREADABLE and before in found)
 
+        if library_state.missing(self.of_libraries):
+            with contextlib.suppress(Exception):
+                program.warm_up()  # It may have made them, in an inline run.
+        if names := library_state.names(library_state.missing(self.of_libraries)):
+            return f"the script has set {few(names)} in a way that does not reach the nodes."
         if not (lost := sorted(at for at, each in self.digests.items() if not arrives(at, each))):
             return ""
         return (

@@ -79,6 +79,15 @@ def test_a_spread_run_marks_its_failed_step_and_stays_failed(tmp_path):
     assert 14 <= header["timestep"] < 20
 
 
+def test_a_spread_run_that_loses_an_atom_exports_the_timestep_of_its_error(tmp_path):
+    comparing.load(tmp_path, f"{GAS.format(13)}; {ESCAPE}; fix 1 all nve; run 50")
+    with pytest.raises(lockstep.RunFailed, match="by timestep 16"):
+        lockstep.run(tmp_path / "run.toml", out=tmp_path / "out", **CLUSTER).wait()
+    command("export", tmp_path / "out", path := tmp_path / "last.dump")
+    assert "ITEM: TIMESTEP\n16\n" in (text := path.read_text())
+    assert float(re.search(r"\n1 1 .*", text)[0].split()[4]) == pytest.approx(-23 * 16 * 0.005)
+
+
 def test_the_other_replicas_finish_and_the_run_then_names_those_that_failed(tmp_path):
     comparing.load(tmp_path, f"variable v index 0; {GAS.format(3)}; {SWEPT}; fix 1 all nve; run 40")
     path, out = tmp_path / "run.toml", tmp_path / "out"

@@ -385,6 +385,15 @@ def test_it_gives_the_numbers_and_files_of_lammps(name, tmp_path, any_size):
     assert spreading.differences(tmp_path / "in.test", program) == []
 
 
+@pytest.mark.parametrize("check", ["no", "yes"])
+def test_a_thin_open_box_has_the_pressure_of_lammps(check, tmp_path, any_size):
+    """With `check yes`, LAMMPS's faces lag behind the atoms, which changes it by a sixth."""
+    script = SLAB.replace("0 5 0 5 0 6", "0 8 0 8 -0.3 0.6").replace("check no", f"check {check}")
+    program = loading.load(run_file(tmp_path, script + "fix 1 all nve\nthermo 10\nrun 40"))
+    assert ("spread format" in program.identity) == (check == "no")
+    assert spreading.differences(tmp_path / "in.test", program) == []
+
+
 RUN = "fix 1 all nve\nrun 10\n"
 STAYING = [  # A script's last lines, and the one that keeps it on one node.
     ("fix 2 all viscous 0.1\n" + RUN, "fix 2 all viscous"),

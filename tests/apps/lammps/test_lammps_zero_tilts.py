@@ -6,6 +6,7 @@ from benchmarks.lammps import spreading
 from lockstep.apps.lammps.spread import translator
 from lockstep.bundle import loading
 from tests.apps.lammps.test_lammps_spread import LIQUID, run_file
+from tests.apps.md.test_md_export import command
 
 PRISM = LIQUID.replace("block 0 5 0 5 0 5", "prism 0 5 0 5 0 5 0 0 0")
 TURNED = LIQUID.replace(
@@ -45,3 +46,12 @@ def test_its_files_have_the_tilts_as_those_of_lammps_do(tmp_path):
 )
 def test_md_leaves_a_box_that_tilts_or_is_turned_to_lammps(script, tmp_path):
     assert "spread format" not in loading.load(run_file(tmp_path, f"{script}\nrun 10")).identity
+
+
+@pytest.mark.parametrize("keys", [{}, {"threads": 1}])
+def test_so_has_its_export(keys, tmp_path):
+    path, out = run_file(tmp_path, f"{PRISM}{NVE}run 10", **keys), tmp_path / "out"
+    assert command("run", path, "--inline", "--out", out).exit_code == 0
+    for name in ("a.data", "a.dump"):
+        command("export", out, tmp_path / name)
+        assert "xy xz yz" in (tmp_path / name).read_text()

@@ -124,10 +124,11 @@ def format_header(
     periodic: Periodic,
     more: list[str],
     first: tuple[str, ...] = _USUAL,
+    is_triclinic: bool = False,
 ) -> str:
     faces = ["pp" if each else "ff" for each in periodic]
     bounds = np.column_stack([prism.origin, np.add(prism.origin, prism.lengths)])
-    if any(prism.tilts):  # A dump then has the upright box around it.
+    if is_triclinic or any(prism.tilts):  # A dump then has the upright box around it.
         xy, xz, yz = prism.tilts
         bounds[0] += min(0, xy, xz, xy + xz), max(0, xy, xz, xy + xz)
         bounds[1] += min(0, yz), max(0, yz)

@@ -31,6 +31,7 @@ class Box(Struct, frozen=True):
     periodic: tuple[bool, bool, bool]
     tilts: Vector = UPRIGHT
     dimensions: int = 3
+    is_triclinic: bool = False  # Not noted before 0.8.0.
 
     @property
     def prism(self) -> Prism:
@@ -72,7 +73,8 @@ def obstacle_to_analysis(lammps: Any) -> str | None:
 def read_box(lammps: Any) -> Box:
     low, high, xy, yz, xz, (x, y, z), _ = lammps.extract_box()
     lengths, periodic = tuple(np.subtract(high, low).tolist()), (bool(x), bool(y), bool(z))
-    return Box(tuple(low), lengths, periodic, (xy, xz, yz), lammps.extract_setting("dimension"))
+    dimensions, triclinic = map(lammps.extract_setting, ("dimension", "triclinic"))
+    return Box(tuple(low), lengths, periodic, (xy, xz, yz), dimensions, bool(triclinic))
 
 
 def read_time(lammps: Any) -> float:

@@ -68,7 +68,7 @@ def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
         timestep=report.timestep,
         origin=origin,
         lengths=lengths,
-        tilts=tilts,
+        tilts=tilts if box.is_triclinic or any(tilts) else msgspec.UNSET,
         units=kinds.units,
         masses=tuple(np.nan_to_num(kinds.masses).tolist()),  # JSON has no NaN.
         type_names={},

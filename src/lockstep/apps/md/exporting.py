@@ -79,7 +79,7 @@ def _data_file(kept: Kept) -> list[Section]:
         f"LAMMPS data file from Lockstep, timestep = {header.timestep}, units = {header.units}\n",
         f"{kept.count} atoms\n{len(header.masses)} atom types\n",
         *(f"{low} {low + length} {axis}lo {axis}hi" for low, length, axis in sides),
-        *["{} {} {} xy xz yz".format(*header.prism.tilts)] * any(header.prism.tilts),
+        *["{} {} {} xy xz yz".format(*header.prism.tilts)] * header.is_triclinic,
         "\nMasses\n",
         *(f"{kind} {mass}{comments.get(kind, '')}" for kind, mass in enumerate(header.masses, 1)),
         *_coefficients({} if kept.has_own_potential else dict(header.pairs), len(header.masses)),
@@ -116,7 +116,12 @@ def _dump(kept: Kept) -> list[Section]:
     own = {title: name for title, name in _OWN_COLUMNS.items() if name in kept.names}
     more = {title: each for title, each in more.items() if title not in own}
     heading = format_header(
-        header.timestep, kept.count, header.prism, header.periodic, [*more, *own]
+        header.timestep,
+        kept.count,
+        header.prism,
+        header.periodic,
+        [*more, *own],
+        is_triclinic=header.is_triclinic,
     )
 
     def rows(batch: list[Slice]) -> bytes:

@@ -50,8 +50,8 @@ class Observer(ABC):
     @abstractmethod
     def failure(
         self, step: lockstep.SimulationStep, system: System, seen: Mapping[int, Piece], last: Piece
-    ) -> Any:
-        """The block `FAILURE`."""
+    ) -> Piece:
+        """The block `FAILURE`, and any that replace those of `last` to end at the failure."""
 
     @abstractmethod
     def per_atom(self, step: lockstep.Step, system: System, stage: Stage, piece: Piece) -> Piece:

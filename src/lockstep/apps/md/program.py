@@ -28,7 +28,7 @@ from lockstep.apps.md.domains.decomposition import choose_grid, divide
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.forces.pair_style.commands import note_folders
 from lockstep.apps.md.integrate import groups, thermo
-from lockstep.apps.md.observer import FAILURE, Observer
+from lockstep.apps.md.observer import Observer
 from lockstep.apps.md.resident import program as resident
 from lockstep.apps.md.timestep import accidents, layout
 from lockstep.apps.md.timestep.staging import Staging
@@ -114,8 +114,8 @@ def assemble(
         piece, seen = staging.declare(step, pauses, changed)
         if observer:
             observer.save(step, system, staging.stage, seen)
+            piece |= observer.failure(step, system, seen, piece)
             piece |= observer.per_atom(step, system, staging.stage, piece)
-            piece[FAILURE] = observer.failure(step, system, seen, piece)
         accident = piece.pop(accidents.BLOCK, None)
         if snapshot.STARTS in step.names and (settings.keep_every or step.when(lambda n: n == 0)):
             piece[snapshot.STARTS] = step.previous(snapshot.STARTS)

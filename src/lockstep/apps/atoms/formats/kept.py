@@ -39,7 +39,7 @@ class Header(Struct, frozen=True, kw_only=True):
     pair_style: str | None
     pairs: list[tuple[tuple[int, int], list[float]]]  # From a data file, for a branch to inherit.
     boundary: str = "ppp"
-    tilts: Vector | UnsetType = UNSET  # Never stored, for md has none.
+    tilts: Vector | UnsetType = UNSET  # Set if LAMMPS has a triclinic box, even an upright one.
     time: float | None = None  # Releases before 0.3.0 did not note it.
     gridded: tuple[Vector, Vector] | None = None  # As in `System`.
     faces: tuple[Vector, Vector] | None = None  # Likewise. Not noted before 0.8.0.
@@ -51,6 +51,10 @@ class Header(Struct, frozen=True, kw_only=True):
         enclosing, is_fixed = (self.origin, self.lengths), [each == "f" for each in self.boundary]
         origin, lengths = np.where(is_fixed, enclosing, self.faces or enclosing).tolist()
         return Prism(tuple(origin), tuple(lengths), self.tilts or UPRIGHT)
+
+    @property
+    def is_triclinic(self) -> bool:
+        return self.tilts is not UNSET
 
     @property
     def periodic(self) -> tuple[bool, bool, bool]:
@@ -69,6 +73,7 @@ def header_of(system: System, source: Source) -> Header:
         pair_style=source.pair_style,
         pairs=[*source.pair_coefficients.items()],
         boundary=system.boundary,
+        tilts=UPRIGHT if source.is_triclinic else UNSET,
         first=(system.origin, system.lengths),
     )
 

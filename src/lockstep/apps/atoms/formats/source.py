@@ -40,6 +40,7 @@ class Source:
     types: int
     boundary: str = "ppp"
     clearance: Vector | None = None
+    is_triclinic: bool = False  # Its tilts are zero, and an export says so.
     groups: tuple[str, ...] = ()
     timestep: int = 0
     time: float | None = 0.0

@@ -42,7 +42,7 @@ from lockstep.apps.lammps.spread.plan import (
 )
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.integrate import thermo
-from lockstep.apps.md.observer import Failure, Observer
+from lockstep.apps.md.observer import FAILURE, Failure, Observer
 from lockstep.apps.md.timestep import accidents
 from lockstep.apps.md.timestep.simulation import STATE
 
@@ -188,12 +188,22 @@ class Writer(Observer):
 
     def failure(
         self, step: lockstep.SimulationStep, system: System, seen: Mapping[int, Any], last: Any
-    ) -> Any:
+    ) -> dict[str, Any]:
         signs = [
             (at, piece.get(snapshot.BOX), piece.get(accidents.BLOCK))
             for at, piece in (*seen.items(), (None, last))
         ]
-        return step.allreduce(_earlier, self._first_failure(step.counter, system, signs))
+        blocks = {
+            FAILURE: step.allreduce(_earlier, self._first_failure(step.counter, system, signs))
+        }
+        if not (seen and "f" in system.boundary):
+            return blocks
+        (number, run, _, _), lost = self._place(step.number), None
+        for at, piece in seen.items():
+            stray = run.stray and run.stray * (at > self._counted[number])
+            lost = _at_first_loss(lost, piece, system, stray, at)
+        ends = _ending_at.options(outputs=len(names := [*{**last, accidents.BLOCK: None}]))
+        return blocks | dict(zip(names, ends(lost, {**last}, names), strict=True))
 
     def first_failure(self, step: int, system: System, signs: list[Any]) -> tuple[Any, ...] | None:
         """`signs` has the box and the accident of each pause, and then those of the step's end."""
@@ -480,6 +490,18 @@ def _loss(system: System, block: Any, stray: float | None) -> str:
                 "LAMMPS stops there too, with `Lost atoms`"
             )
     return ""
+
+
+@lockstep.task
+def _at_first_loss(found: Any, piece: Any, system: System, stray: float | None, at: int) -> Any:
+    if found or not _loss(system, piece.get(snapshot.BOX), stray):
+        return found
+    return piece | {accidents.BLOCK: piece.get(accidents.BLOCK) or accidents.Accident(at, "", at)}
+
+
+@lockstep.task
+def _ending_at(lost: Any, last: Any, names: list[str]) -> list[Any]:
+    return [(last | (lost or {})).get(name) for name in names]
 
 
 def _earlier(one: Any, other: Any) -> Any:
