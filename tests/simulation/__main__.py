@@ -11,7 +11,7 @@ from collections import Counter
 from lockstep.protocol.record import Phase
 from tests.promises import history
 from tests.simulation.faults import FAULTS
-from tests.simulation.ordering import give_orders
+from tests.simulation.ordering import give_orders, give_orders_apart
 from tests.simulation.resting import rest
 from tests.simulation.scenario import elastic_gangs, gangs, heal, play, shuffle
 from tests.simulation.sickness import sicken
@@ -81,6 +81,13 @@ def main():
         action="store_const",
         const=give_orders,
         help="judge users' orders among restores of the ledger",
+    )
+    parser.add_argument(
+        "--giving-up",
+        dest="play",
+        action="store_const",
+        const=give_orders_apart,
+        help="the same, while machines are given up and return",
     )
     parser.add_argument(
         "--gangs", dest="play", action="store_const", const=gangs, help="simulate with gangs"

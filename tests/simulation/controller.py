@@ -10,12 +10,15 @@ from tests.simulation.clock import Shell
 
 VERSION = "simulated"
 PORT = 1
+_UNIX_S = 1.8e9
 
 
 class ControllerProcess(Shell):
     def __init__(self, world, name):
         super().__init__(world.clock, name)
-        self.core = Controller(name, VERSION, lambda: f"{self.clock.random.getrandbits(64):x}")
+        offset_s = _UNIX_S - self.offset_s if world.has_right_clocks else 0.0
+        random = self.clock.random
+        self.core = Controller(name, VERSION, lambda: f"{random.getrandbits(64):x}", offset_s)
         self._world = world
         self._links = {}
         self._renewals = []

@@ -6,9 +6,10 @@ from collections import defaultdict
 
 from msgspec import structs
 
+from lockstep.controller.core.runs.orders import LOST_CHANGE
 from lockstep.protocol import client
 from lockstep.protocol.layout import Topology
-from lockstep.protocol.record import Phase
+from lockstep.protocol.record import LAG_STEPS_MAX, Phase
 from tests.promises.checkers import violations
 from tests.simulation import faults
 from tests.simulation.disk import Disk
@@ -20,13 +21,29 @@ _PATIENCE_S = 6.0
 _STEPS = 100_000
 
 
+class StoryWithRightClocks(Story):
+    has_right_clocks = True
+
+
 def give_orders(seed, nodes=None, faults=None):
     """Returns the world as it ended, and what was wrong."""
     count = nodes or 2 + seed % 6
     program = {"partitions": 1 + seed // 6 % count, "steps": _STEPS, "deterministic": True}
     world = Story(count, (0.5, 0.5), seed=seed, **program)
+    return _outcome(world, lambda: _Operator(world.reach(1)).play())
+
+
+def give_orders_apart(seed, nodes=None, faults=None):
+    """The machines that are off are given up, and return. The run never gets its nodes."""
+    count = nodes or 2 + seed % 6
+    world = StoryWithRightClocks(count, seed=seed, steps=_STEPS, nodes_min=count + 1)
+    world.wait(10)
+    return _outcome(world, _HastyOperator(world).play)
+
+
+def _outcome(world, play):
     try:
-        return world, _Operator(world).play()
+        return world, play()
     except Exception:
         return world, [traceback.format_exc(limit=-4)]
 
@@ -45,15 +62,18 @@ def call(world, request, patience_s=_PATIENCE_S):
 
 
 class _Operator:
+    _nodes_min = 1
+
     def __init__(self, world):
         self._world = world
         self._backups = [{}]
         self._spare_disks = int(len(world.hosts) > 2)
         # By subject: its last confirmed state, and those that were asked for in vain since.
         self._allowed = defaultdict(lambda: {False}, steps={_STEPS})
+        self._published_max = math.inf  # After a stop that came without a warning.
 
     def play(self):
-        world, random = self._world.reach(1), self._world.random
+        world, random = self._world, self._world.random
         world.owners[RUN].holds = 1
         orders = [self._stop, self._resume, self._change, self._drain, self._drain, self._revoke]
         mishaps = [self._switch, self._switch, self._restore, self._fail_over, self._empty_disk]
@@ -66,6 +86,7 @@ class _Operator:
             world.wait(random.choice([0, 0.1, 4, 8]))
             if world.record.phase is Phase.RUNNING and world.record.attempt > attempt:
                 problems += self._judge({"steps": world.record.spec.steps})
+            assert world.audit.published[RUN] <= self._published_max, "a stopped run computes on"
             random.choice(orders)()
         self._switch(world.hosts)
         world.wait(30)
@@ -74,10 +95,13 @@ class _Operator:
     def _states(self):
         status = cluster_status(self._world)
         [record] = (run.record for run in status.runs)
-        assert record.phase is not Phase.FAILED, record.error
         states = dict.fromkeys(self._allowed, False) | dict.fromkeys(status.revoked, True)
         states |= {each.member.name: each.state.startswith("drain") for each in status.nodes}
-        return states | {"stopped": record.phase.stopped, "steps": record.spec.steps}
+        return states | self._states_of_run(record)
+
+    def _states_of_run(self, record):
+        assert record.phase is not Phase.FAILED, record.error
+        return {"stopped": record.phase.stopped, "steps": record.spec.steps}
 
     def _judge(self, states):
         return [
@@ -92,10 +116,16 @@ class _Operator:
         confirmed = isinstance(reply, client.RunStatus | client.ClusterStatus)
         for subject, state in states.items():
             self._allowed[subject] = {state} | (set() if confirmed else self._allowed[subject])
+        if states.get("stopped") is False:
+            self._published_max = math.inf
         return reply if confirmed else None
 
     def _stop(self):
-        self._order(self._world.random.choice([client.Pause, client.Cancel])(RUN), stopped=True)
+        world = self._world
+        status = self._order(world.random.choice([client.Pause, client.Cancel])(RUN), stopped=True)
+        if status and not status.unaware:
+            begun = world.audit.published[RUN] + LAG_STEPS_MAX + 1
+            self._published_max = min(self._published_max, begun)
 
     def _resume(self):
         status = self._order(client.Resume(RUN), stopped=False)
@@ -104,7 +134,7 @@ class _Operator:
 
     def _change(self):
         steps = _STEPS + len(self._backups)
-        spec = structs.replace(self._world.record.spec, steps=steps, nodes_min=1)
+        spec = structs.replace(self._world.record.spec, steps=steps, nodes_min=self._nodes_min)
         if self._order(client.Cancel(RUN, to_change=True), stopped=True):
             self._order(client.Resume(RUN, spec, Topology()), stopped=False, steps=steps)
 
@@ -131,7 +161,8 @@ class _Operator:
 
     def _restore(self):
         self._world.begin(faults.kill_controllers, 0.2)
-        self._world.begin(faults.restore_ledger, 0.1, self._world.random.choice(self._backups))
+        backup = dict(self._world.random.choice(self._backups))
+        self._world.begin(faults.restore_ledger, 0.1, backup)
         self._world.wait(0.3)
 
     def _fail_over(self):
@@ -144,3 +175,24 @@ class _Operator:
             self._spare_disks -= 1
             self._world.log(f"EMPTIED {off[0].name}")
             replace_disk(self._world, off[0], Disk())
+
+
+class _HastyOperator(_Operator):
+    """Gives up every machine that is off, so any group of machines can confirm an order."""
+
+    _nodes_min = 99
+
+    def _order(self, request, **states):
+        self._world.wait(8)
+        for name in [host.name for host in self._world.hosts if not host.agent]:
+            status = call(self._world, client.Drain(name, give_up=True))
+            is_confirmed = isinstance(status, client.ClusterStatus) and not status.absent_voters
+            self._allowed[name] = {True} | (set() if is_confirmed else self._allowed[name])
+        return super()._order(request, **states)
+
+    def _states_of_run(self, record):
+        """If the other group's record got further, the run fails sooner than use its program."""
+        return {} if record.error == LOST_CHANGE else super()._states_of_run(record)
+
+    def _empty_disk(self):
+        """That machine may be the only one with an order."""

@@ -4,17 +4,13 @@ import functools
 
 import pytest
 
-from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from tests.simulation import faults
-from tests.simulation.ordering import call
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
-from tests.simulation.test_backups import restore
 from tests.simulation.test_draining_after_losses import ask, cancelled_with_a_silent_pair, status_of
 from tests.simulation.test_forks import forked
 from tests.simulation.test_gangs import GangStory
-from tests.simulation.test_orders import draining, held
 from tests.simulation.world import World
 
 open_fault = functools.partial(pytest.mark.xfail, strict=True, raises=AssertionError)
@@ -40,44 +36,6 @@ def test_a_restarted_node_can_be_drained_under_a_new_leader_while_its_partner_is
     story.begin(faults.kill_leader, 1)
     story.wait(10)
     assert is_drained(story, leaving)
-
-
-@open_fault(reason="runs go on without a quorum, and nothing that is up knows of the order")
-def test_a_cancelled_run_rests_on_a_restored_ledger_with_only_nodes_that_missed_that():
-    story = held(nodes=7, partitions=1)
-    backup, plan = dict(story.ledger.keys), story.record.plan
-    own = [*map(story.host, sorted(plan.holders))]
-    for host in own:
-        host.stop()
-    assert call(story, client.Cancel(RUN), 10)
-    published = story.audit.published[RUN]
-    for host in story.hosts:
-        host.restart() if host in own else host.stop()
-    restore(story, backup)
-    story.wait(30)
-    assert story.audit.published[RUN] <= published + 4
-
-
-@open_fault(reason="without the machines given up, no read meets the earlier write")
-def test_a_machine_that_was_given_up_brings_back_no_older_order():
-    story = held(nodes=5)
-    backup, staying, gone = dict(story.ledger.keys), story.hosts[:2], story.hosts[2:]
-    for host in staying:
-        host.stop()
-    for _ in range(4):
-        story.begin(faults.kill_leader, 1)
-        story.wait(6)
-    assert call(story, client.Drain("node-0"))
-    for host in story.hosts:
-        host.restart() if host in staying else host.stop()
-    restore(story, backup)
-    story.wait(10)
-    for host in gone:
-        assert call(story, client.Drain(host.name, give_up=True), 10)
-    assert call(story, client.Drain("node-0", draining=False))
-    gone[0].restart()
-    story.wait(20)
-    assert "node-0" not in draining(story)
 
 
 @open_fault(reason="only the leader's memory says that a node of the crew is owed ranks")

@@ -16,6 +16,8 @@ from tests.simulation.users import BUNDLE_DIGEST, Client, Owner, Reader
 
 
 class World:
+    has_right_clocks = False  # If not, each controller starts with a date that is hours off.
+
     def __init__(self, seed, cores, controllers=3, racks=None):
         """`cores` has an entry for each node, and each gets a machine of its own.
 

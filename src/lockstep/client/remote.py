@@ -33,7 +33,7 @@ from lockstep.protocol.bulk import TRACE_LOGS
 from lockstep.protocol.client import ClusterStatus, RunStatus
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase, RunRecord, RunSpec
-from lockstep.words import count, span
+from lockstep.words import count, few, span
 
 log = logging.getLogger(__name__)
 
@@ -206,12 +206,23 @@ class Run:
 
     def pause(self, wait: bool = True) -> RunStatus:
         """Stops the run once the steps under way are published."""
-        status = self._leader.ask(ask.Pause(self.id))
+        status = self._stop(ask.Pause(self.id))
         return self._until(lambda now: now.record.phase.stopped) if wait else status
 
     def cancel(self) -> RunStatus:
         """Stops the run at once. What it saved is kept, so it can be resumed."""
-        return self._leader.ask(ask.Cancel(self.id))
+        return self._stop(ask.Cancel(self.id))
+
+    def _stop(self, order: ask.Pause | ask.Cancel) -> RunStatus:
+        status = self._leader.ask(order)
+        if status.unaware:
+            log.warning(
+                "The nodes %s of run %s missed this. If the ledger is restored, and they return "
+                "while all other machines are off, the run computes on until one of those is up.",
+                few(status.unaware),
+                self.id,
+            )
+        return status
 
     @own_errors()
     def resume(

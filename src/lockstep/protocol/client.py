@@ -156,6 +156,7 @@ class RunStatus(Message, frozen=True):
     incomplete: str = ""  # Why readers may have seen results beyond `record.published`, if so.
     lost: bool = False  # It has failed because some piece has no copy left.
     alone: bool = False  # Its last machine has every saved step, and waits only for a second one.
+    unaware: list[str] = []  # They missed this stop, and could go on under a restored ledger.
 
 
 class NodeStatus(Struct, frozen=True):

@@ -12,9 +12,9 @@ class Service(IntEnum):
 
 
 class Decision(Struct, frozen=True, array_like=True, order=True):
-    """A later one has a higher epoch, or the same epoch and a higher count."""
+    """A later one has a higher ballot, or the same ballot and a higher count."""
 
-    epoch: int
+    ballot: int
     count: int
     service: Service
 

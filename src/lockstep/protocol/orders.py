@@ -18,10 +18,21 @@ V = TypeVar("V")
 SUBMITTED = 1
 """The version of the resume that ends an upload. No order for its run is older."""
 
+_UNIX_S_MAX = 15 << 28  # Leaves room for later ballots in the 32 bits that a version has for them.
 
-def version(epoch: int, count: int) -> int:
-    """Of the leader's `count`th order in its epoch."""
-    return epoch << 32 | count
+
+class Ballot(Struct, frozen=True, array_like=True, order=True):
+    """What one leader begins its orders' versions with."""
+
+    number: int = 0
+    holder: str = ""  # That of its term.
+
+    def successor(self, holder: str, epoch: int, unix_s: float) -> "Ballot":
+        """The clock orders two leaders if no voter knows both. Before 0.8.0, epochs did."""
+        return Ballot(max(self.number + 1, epoch, min(int(unix_s), _UNIX_S_MAX)), holder)
+
+    def version(self, count: int) -> int:
+        return self.number << 32 | count
 
 
 class RunOrders(Struct, frozen=True, array_like=True, gc=False):
@@ -56,6 +67,7 @@ class OrderRegister(Struct, frozen=True):
     drains: Drains = {}
     revoked: frozenset[str] = frozenset()
     voters: Voters = Voters()
+    ballot: Ballot = Ballot()  # The highest that a leader has claimed.
 
     def __or__(self, other: "OrderRegister") -> "OrderRegister":
         return OrderRegister(
@@ -63,15 +75,17 @@ class OrderRegister(Struct, frozen=True):
             _merged(self.drains, other.drains, max),
             self.revoked | other.revoked,
             max(self.voters, other.voters),
+            max(self.ballot, other.ballot),
         )
 
     def since(self, old: "OrderRegister") -> "OrderRegister":
-        """What a holder of `old` lacks, and the voters."""
+        """What a holder of `old` lacks, the voters and the ballot."""
         return OrderRegister(
             _changed(self.runs, old.runs),
             _changed(self.drains, old.drains),
             self.revoked - old.revoked,
             self.voters,
+            self.ballot,
         )
 
     def without(self, deleted: Deletions) -> "OrderRegister":

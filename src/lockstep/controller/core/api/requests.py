@@ -175,11 +175,15 @@ class ClientApi:
 
         def enter() -> None:
             registrar.enter(OrderRegister(runs={run.record.serial: run.record.obeyed}))
-            registrar.confirm(confirmed, _must_know(order, run.record))
+            matter = functools.partial(orders.could_go_on, run.record) if _stops(order) else bool
+            registrar.confirm(confirmed, _must_know(order, run.record), matter)
 
         def confirmed(absent: list[str], now: float) -> None:
-            absent = unheard or absent or self._would_miss(run.record, order)
-            self._reply(link, _unconfirmed(absent) if absent else self._status(run, now))
+            unaware = self._would_miss(run.record, order)
+            if absent := unheard or absent or ([] if _stops(order) else unaware):
+                self._reply(link, _unconfirmed(absent))
+            else:
+                self._reply(link, structs.replace(self._status(run, now), unaware=unaware))
 
         self._edit(link, run, edit, enter)
 
@@ -281,11 +285,12 @@ class ClientApi:
         head = f"run {run.record.id} cannot be changed yet"
         if run.may_be_old():
             return f"{head}, since {run.incomplete}"
-        absent = self._registrar.absent() or self._would_miss(run.record, request)
+        registrar = self._registrar
+        absent = registrar.unheard() or registrar.absent() or self._would_miss(run.record, request)
         return f"{head}, {_lacking(absent)}" if absent else ""
 
     def _would_miss(self, record: RunRecord, request: client.Request) -> list[str]:
-        """No run waits for the register's quorum, so its own nodes must know of a new spec."""
+        """No run waits for the register's quorum, so its own nodes must know of a stop or a spec."""
         unaware = self._registrar.unaware(_must_know(request, record))
         return sorted(unaware) if orders.could_go_on(record, unaware) else []
 
@@ -336,8 +341,12 @@ def _changes_spec(request: client.Request) -> bool:
     return isinstance(request, client.Resume) and request.spec is not None
 
 
+def _stops(request: client.Request) -> bool:
+    return isinstance(request, client.Pause | client.Cancel) and not _changes_spec(request)
+
+
 def _must_know(request: client.Request, record: RunRecord) -> frozenset[str]:
-    return orders.voters(record) if _changes_spec(request) else frozenset()
+    return orders.voters(record) if _changes_spec(request) or _stops(request) else frozenset()
 
 
 def _ends_upload(request: client.Request, record: RunRecord) -> bool:

@@ -2,7 +2,8 @@
 
 Any ledger may be a backup, so a leader first reads the register from a quorum's hellos. A node
 says hello only once the leader's epoch is on its disk, and refuses one that is not the highest.
-That epoch is therefore above that of every earlier order, and it begins each new version.
+The leader then claims a ballot above all that it has read, and numbers orders once a quorum has
+stored that. So its versions are above those of every earlier order, confirmed or not.
 """
 
 import itertools
@@ -16,12 +17,11 @@ from lockstep.controller.core.membership import quorum
 from lockstep.controller.core.membership.known_nodes import KnownNodes
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.errors import LockstepError
-from lockstep.protocol import orders
 from lockstep.protocol.client import Drain
 from lockstep.protocol.control import Hello, KeepOrders, KeptOrders, Revoked
 from lockstep.protocol.deletions import Deletions, Serial
 from lockstep.protocol.drains import Decision, Service
-from lockstep.protocol.orders import OrderRegister, RunOrders, Voters
+from lockstep.protocol.orders import Ballot, OrderRegister, RunOrders, Voters
 
 SETTINGS_KEY = "settings"
 SETTINGS_FORMAT = 3
@@ -44,6 +44,13 @@ class _Head(Struct, frozen=True):
     draining: tuple[str, ...] = ()  # Only in format 1.
 
 
+class _Pending(Struct, frozen=True):
+    revision: int
+    done: Confirmed
+    also: Set[str]
+    matter: Callable[[Set[str]], bool]
+
+
 class Registrar:
     def __init__(
         self,
@@ -59,14 +66,18 @@ class Registrar:
         self._own: set[str] = set()  # Those of `_provisional` that this leader was asked for.
         self._is_due = False  # For a write.
         self._term = context.term
+        self._unix_offset_s = context.unix_offset_s
         self._membership = membership
         self._census = census
         self._entry = Entry(context, SETTINGS_KEY, stored)
         self._counts = itertools.count(1)
         self._remembering: set[str] = set()  # The nodes whose hello had a whole register.
         self._read_in: int | None = None  # The first revision that has all that a quorum knew.
+        self._claim = self._ballot = Ballot()  # The first becomes the second by a quorum.
+        self._numbers_from: int | None = None  # The first revision after that.
+        self._is_outbid = True  # Also after the read, by a machine that had been given up.
         self._kept: dict[str, int] = {}  # By node: the revision on its disk.
-        self._waiting: list[tuple[int, Set[str], Confirmed]] = []  # The revision comes first.
+        self._waiting: list[_Pending] = []
         self._choose_at = 0.0
         self._apply_drains()
 
@@ -80,31 +91,28 @@ class Registrar:
         return self._known.runs
 
     def unheard(self) -> list[str]:
-        """The silent voters that may know an order that this leader does not."""
-        if self._read_in is not None:
+        """The voters for lack of whose word no order can get a version yet."""
+        if self._numbers_from is not None:
             return []
-        nodes, refusal = self._membership.nodes, self._membership.refusal
-        answered = {name for name in nodes if not refusal(name)}
-        remembering = self._remembering if self._known.voters.sets else answered
-        return quorum.unheard(self._voters(), remembering, answered | self._gone())
+        return self.absent() or sorted(self._membership.nodes)
 
     def absent(self) -> list[str]:
         """The voters for lack of whom no order can be confirmed now."""
         voters = self._voters()
         able = set(filter(self._is_able, itertools.chain(*voters)))
-        return self.unheard() or quorum.unstored(voters, able, self._gone())
+        return self._unread() or quorum.unstored(voters, able, self._gone())
 
     def unaware(self, nodes: Set[str]) -> set[str]:
         """Those that would miss an order now, and may return."""
         return set(itertools.filterfalse(self._is_able, nodes - self._gone()))
 
     def next_version(self) -> int:
-        assert not self.unheard()
-        return orders.version(self._term.epoch, next(self._counts))
+        assert self._ballot.number
+        return self._ballot.version(next(self._counts))
 
     def is_own(self, version: int) -> bool:
         """If so, no node can have a later order, not even one that was never confirmed."""
-        return version > orders.version(self._term.epoch, 0)
+        return version > self._ballot.version(0)
 
     def enter(self, news: OrderRegister) -> None:
         if (known := self._known | news) != self._known:
@@ -114,7 +122,7 @@ class Registrar:
         gone = request.give_up and not self._membership.is_linked(request.node)
         drained = Service.GIVEN_UP if gone else Service.DRAINING
         service = drained if request.draining else Service.IN_SERVICE
-        if self.unheard():  # To give voters up may be the only way to a quorum.
+        if self._numbers_from is None:  # To give voters up may be the only way to a quorum.
             self._own.add(request.node)
             self._propose(request.node, service)
         else:
@@ -123,9 +131,17 @@ class Registrar:
     def forget(self, nodes: Iterable[str]) -> None:
         self._forgotten, self._is_due = self._forgotten.union(nodes), True
 
-    def confirm(self, done: Confirmed, also: Set[str] = frozenset()) -> None:
-        """For all that has been entered so far. It `also` waits for these, while they are able."""
-        self._waiting.append((self._next_revision(), also, done))
+    def confirm(
+        self,
+        done: Confirmed,
+        also: Set[str] = frozenset(),
+        matter: Callable[[Set[str]], bool] = bool,
+    ) -> None:
+        """For all that has been entered so far.
+
+        It `also` waits for these nodes, while those that lack it `matter` and one of them is able.
+        """
+        self._waiting.append(_Pending(self._next_revision(), done, also, matter))
 
     def greet(self, hello: Hello) -> None:
         """Takes back what a node remembers and the ledger has lost, and tells it the rest."""
@@ -133,6 +149,8 @@ class Registrar:
         self._kept.pop(name, None)  # It may have another disk.
         if not self._membership.refusal(name):
             self.enter(hello.orders)
+            theirs = hello.orders.ballot
+            self._is_outbid |= theirs.number >= self._claim.number and theirs != self._claim
             if hello.orders.voters.sets:
                 self._remembering.add(name)
         self._brief([name], self._stored.since(hello.orders))
@@ -146,30 +164,42 @@ class Registrar:
         if self._is_due or self._entry.busy:
             return
         for name in filter(self._membership.is_linked, sorted(self._membership.given_up)):
-            if self._read_in is not None:
+            if self._numbers_from is not None:
                 self._decide(name, Service.DRAINING)  # It was not gone after all.
             elif name in self._provisional:
                 self._propose(name, Service.DRAINING)
-        if self._read_in is not None and now >= self._choose_at:
+        if self._numbers_from is not None and now >= self._choose_at:
             self._choose_at = now + _CHOOSE_EVERY_S
             self._change_voters(now)
 
     def settle(self, deleted: Deletions, now: float) -> None:
-        if self._read_in is None and self._membership.up and not self.unheard():
-            self._end_reading()
+        if self._is_outbid and self._membership.up and not self._unread():
+            self._claim_ballot(now)
+        if self._numbers_from is None and self._read_in and self._has_quorum(self._read_in):
+            self._begin_numbering()
         if self._is_due and not self._entry.busy:
             self._known = self._known.without(deleted)
             self._commit()
         waiting, self._waiting = self._waiting, []
-        for revision, also, done in waiting:
-            behind = (name for name in also if self._kept.get(name, 0) < revision)
-            landed = revision <= self._head.revision and not any(map(self._is_able, behind))
-            if landed and self._is_confirmed(revision):
-                done([], now)
+        for each in waiting:
+            behind = {name for name in each.also if self._kept.get(name, 0) < each.revision}
+            is_awaited = any(map(self._is_able, behind)) and each.matter(behind)
+            landed = each.revision <= self._head.revision and not is_awaited
+            if landed and self._is_confirmed(each.revision):
+                each.done([], now)
             elif landed and (absent := self.absent()):
-                done(absent, now)
+                each.done(absent, now)
             else:
-                self._waiting.append((revision, also, done))
+                self._waiting.append(each)
+
+    def _unread(self) -> list[str]:
+        """The silent voters that may know an order that this leader does not."""
+        if self._read_in is not None:
+            return []
+        nodes, refusal = self._membership.nodes, self._membership.refusal
+        answered = {name for name in nodes if not refusal(name)}
+        remembering = self._remembering if self._known.voters.sets else answered
+        return quorum.unheard(self._voters(), remembering, answered | self._gone())
 
     def _voters(self) -> tuple[tuple[str, ...], ...]:
         """A new cluster has yet to choose them, and so has one that was just upgraded."""
@@ -195,18 +225,27 @@ class Registrar:
         return self._head.revision + self._entry.busy + self._is_due
 
     def _is_confirmed(self, revision: int) -> bool:
-        if self._read_in is None:
-            return False
-        voters, needed = self._voters(), max(revision, self._read_in)
-        stored = {name for name in itertools.chain(*voters) if self._kept.get(name, 0) >= needed}
+        first = self._numbers_from
+        return first is not None and self._has_quorum(max(revision, first))
+
+    def _has_quorum(self, revision: int) -> bool:
+        voters = self._voters()
+        stored = {name for name in itertools.chain(*voters) if self._kept.get(name, 0) >= revision}
         return not quorum.unstored(voters, stored, self._gone())
 
-    def _end_reading(self) -> None:
-        self._is_due = True
-        self._read_in = self._next_revision()
+    def _claim_ballot(self, now: float) -> None:
+        term, unix_s = self._term, now + self._unix_offset_s
+        self._claim = self._known.ballot.successor(term.holder, term.epoch, unix_s)
+        self.enter(OrderRegister(ballot=self._claim))
+        self._read_in, self._numbers_from, self._is_outbid = self._next_revision(), None, False
+
+    def _begin_numbering(self) -> None:
+        self._ballot = self._claim
+        self._is_due |= bool(self._provisional)
         provisional, self._provisional = self._standing(), {}
         for node, (service, _) in provisional.items():
             self._decide(node, service)
+        self._numbers_from = self._next_revision()
 
     def _propose(self, node: str, service: Service) -> None:
         self._provisional[node] = (service, self._known.drains.get(node))
@@ -221,11 +260,11 @@ class Registrar:
         }
 
     def _decide(self, node: str, service: Service) -> None:
-        assert not self.unheard()
+        assert self._ballot.number
         self._provisional.pop(node, None)
         count, last = next(self._counts), self._known.drains.get(node)
-        if last is None or (last.epoch, last.service) != (self._term.epoch, service):
-            self.enter(OrderRegister(drains={node: Decision(self._term.epoch, count, service)}))
+        if last is None or (last.ballot, last.service) != (self._ballot.number, service):
+            self.enter(OrderRegister(drains={node: Decision(self._ballot.number, count, service)}))
 
     def _change_voters(self, now: float) -> None:
         """Both sets vote until both know of it, or a later leader could ask only the old one."""

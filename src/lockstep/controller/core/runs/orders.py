@@ -40,7 +40,7 @@ def voters(record: RunRecord) -> frozenset[str]:
 
 
 def could_go_on(record: RunRecord, unaware: Set[str]) -> bool:
-    """Whether these of its voters are enough for a restored ledger to run it with its old spec."""
+    """Whether these of its voters are enough for a restored ledger to run it as it was."""
     plan = record.plan
     others = {plan.member[n].machine for n in voters(record) - unaware if n in plan.member}
     pairs = plan.layout(record.saved).partner_of.items() if plan.layouts else ()

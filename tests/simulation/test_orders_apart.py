@@ -1,0 +1,117 @@
+"""Orders that a restored ledger and a whole group of machines know nothing of."""
+
+import pytest
+
+from lockstep.protocol import client, control
+from lockstep.protocol.record import LAG_STEPS_MAX, Phase
+from tests.simulation import faults
+from tests.simulation.ordering import StoryWithRightClocks, call, give_orders_apart
+from tests.simulation.stories import RUN
+from tests.simulation.test_backups import restore, status_of
+from tests.simulation.test_orders import draining, held
+
+
+def leave_on(story, hosts):
+    for host in story.hosts:
+        if bool(host.agent) != (host in hosts):
+            host.stop() if host.agent else host.restart()
+
+
+def fail_over_often(story):
+    for _ in range(4):
+        story.begin(faults.kill_leader, 1)
+        story.wait(6)
+
+
+def two_groups_disagree(story, first, second):
+    """The first drains node-0. The second, on a ledger that has forgotten that, takes it back."""
+    backup = dict(story.ledger.keys)
+    for group in (first, second):
+        leave_on(story, group)
+        restore(story, dict(backup))
+        fail_over_often(story) if group is first else story.wait(10)
+        for host in story.hosts if 2 * len(group) < len(story.hosts) else ():
+            assert host in group or call(story, client.Drain(host.name, give_up=True), 10)
+        assert call(story, client.Drain("node-0", draining=group is first))
+    leave_on(story, story.hosts)
+    story.wait(20)
+
+
+@pytest.mark.parametrize("first", [3, 2], ids=["given up after its order", "before it"])
+def test_a_machine_that_was_given_up_brings_back_no_older_order(first):
+    story = StoryWithRightClocks(nodes=5, nodes_min=6)
+    story.wait(10)
+    two_groups_disagree(story, story.hosts[:first], story.hosts[first:])
+    assert "node-0" not in draining(story)
+
+
+def test_an_order_outranks_one_that_a_returned_machine_has_from_a_clock_in_the_future():
+    story = StoryWithRightClocks(nodes=5, nodes_min=6)
+    story.wait(10)
+    backup, gone = dict(story.ledger.keys), story.hosts[2:]
+    leave_on(story, gone)
+    for each in story.controllers.values():
+        each.core._unix_offset_s += 1e12
+    story.begin(faults.kill_leader, 5)
+    assert call(story, client.Drain("node-0"), 10)
+    leave_on(story, story.hosts[:2])
+    restore(story, backup)
+    fail_over_often(story)
+    for host in gone:
+        assert call(story, client.Drain(host.name, give_up=True), 10)
+    gone[0].restart()
+    story.wait(5)
+    assert call(story, client.Drain("node-0", draining=False))
+    assert "node-0" not in draining(story)
+
+
+def test_the_last_order_holds_whoever_is_given_up():
+    outcomes = {seed: give_orders_apart(seed)[1] for seed in range(6)}
+    assert {seed: problems for seed, problems in outcomes.items() if problems} == {}
+
+
+@pytest.mark.parametrize("stop", [client.Pause, client.Cancel])
+@pytest.mark.parametrize("off", [1, 2, 3])
+def test_a_stop_names_the_nodes_that_could_compute_on_and_otherwise_the_run_rests(stop, off):
+    story = held(nodes=7, partitions=1)
+    backup, plan = dict(story.ledger.keys), story.record.plan
+    names = [plan.layouts[-1].arbiter, *plan.layouts[-1].holders(0)][:off]
+    missing = [*map(story.host, names)]
+    leave_on(story, [host for host in story.hosts if host not in missing])
+    unaware = call(story, stop(RUN), 10).unaware
+    begun = story.audit.published[RUN] + LAG_STEPS_MAX + 1
+    leave_on(story, missing)
+    restore(story, backup)
+    story.wait(15)
+    assert unaware == (sorted(names) if off > 1 else [])
+    assert unaware or story.audit.published[RUN] <= begun
+    next(host for host in story.hosts if not host.agent).restart()
+    story.wait(10)
+    record = status_of(story).record
+    assert record.phase.stopped or record.stop_after is not None
+
+
+def test_nodes_that_missed_a_stop_see_just_what_they_see_after_a_power_cut():
+    """A run must go on once all its machines are back, so they cannot wait for the others."""
+
+    def life_after(is_cancelled):
+        story, said = held(nodes=7, partitions=1), {}
+        own = [*map(story.host, sorted(story.record.plan.holders))]
+        backup = dict(story.ledger.keys)
+        leave_on(story, [host for host in story.hosts if host not in own])
+        assert not is_cancelled or call(story, client.Cancel(RUN), 10).unaware
+
+        def overhear(host, message):
+            if isinstance(message, control.Hello):
+                said.setdefault(host.name, (message.marks, message.orders, message.deletions))
+            return message
+
+        story.on_upstream = overhear
+        stored = [(h.disk.records.copy(), {*h.disk.files, *h.disk.results}) for h in own]
+        leave_on(story, own)
+        restore(story, dict(backup))
+        story.wait(15)
+        assert status_of(story).record.phase is Phase.RUNNING and len(said) == len(own)
+        return backup, stored, said
+
+    assert life_after(False) == life_after(True)
