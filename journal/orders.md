@@ -30,7 +30,7 @@ One register holds every run's latest resume, pause and cancel, the drains, the 
 
 | Option | Outcome |
 |---|---|
-| Rank by Unix time, or by each order's ancestry | Clocks decide nothing else. Ancestry shows that two orders are concurrent, and not which was later. Not built. |
+| Rank by Unix time, or by each order's ancestry | A wrong clock would undo orders. Ancestry shows that two orders are concurrent, and not which was later. The clock now [breaks only such ties](#groups-of-machines-that-never-met). |
 | A register in each run's record, with the run's voters | A run's write quorum has a holder of every piece, so a run with a silent pair could not be cancelled. Drains would need a second mechanism. Not built. |
 | The whole spec in the register | Up to 16 kB for each run in every hello, and the program would still lie on keepers that the backup does not name. Not built. |
 | No run recovers until the register is read | One line, but the loss of half a cluster with its leader would stop the small runs on the other half. Instead a new spec waits while silent nodes would be enough to run the old one. |
@@ -43,26 +43,41 @@ One register holds every run's latest resume, pause and cancel, the drains, the 
 - An order takes one more write of the ledger, and two fsyncs on each node. A submission takes none.
 - With over half of the machines lost at once, or half of them and the leader, a stop, a drain or a revocation acts, but its command fails and names the machines.
 - A Slurm job asks for its pause again and again, and does not wait. At first it did, and on two hosts it failed before it could give up the dead one.
-- A stopped run can compute some steps on a restored ledger, with the right program, if only nodes that missed the stop are up.
-- A machine that was given up, and returns, can bring an order that the others never knew. So can one whose fellow voters' disks were put back with the ledger.
 
-The last two have strict xfails in `tests/simulation/test_open_faults.py`. These rules were thought through, and not built:
+## Groups of machines that never met
+
+Two faults outlived the register. Both need a restored ledger, and machines that missed an order.
+
+**A stopped run computed on,** if only nodes that had missed the stop were up. `test_nodes_that_missed_a_stop_see_just_what_they_see_after_a_power_cut` plays that cluster with and without the cancel.
+The ledger, the disks and the hellos are equal, and without the cancel the run is promised to go on. So no rule after the restore can help. What was wrong was the confirmation:
+the register's write quorum need not meet the quorum with which a run goes on. A stop now also waits until the run's voters that lack it are too few to go on. If they are off, it names them in a warning.
+It does not fail, since to cancel a run whose machines are dead is a common need.
+
+**A machine that was given up brought back an older order.** One group confirms an order. The ledger is restored, the other group gives the first up, and confirms another.
+In the mirror image the give-up comes first. Each group sees the same in both, so only a clock can tell which order was later. Ancestry would only have shown the conflict, and left it to an operator.
+A version now begins with a *ballot*: one above all that the leader has read, and at least its Unix time. Where quorums meet, the clock cannot change the outcome. Where they do not, it is all that there is.
+
+A clock in the version alone would have been a new fault: an unconfirmed order from a leader with a fast clock could lie on a minority, and later outrank a confirmed one. So half of the voters store the ballot before it is used,
+which shares the write that already ended the read. A clock in the epoch needs no such write, but would have hidden restores, which nodes give away by their higher epoch.
+If a returning machine has a higher ballot than the leader's, the leader claims another, so repeating an order mends even a wrong clock.
+
+These rules were thought through, and not built:
 
 | Rule | Why not |
 |---|---|
 | A run rests until the register is read | The nodes that missed the stop see just what they see if nobody stopped the run, and the other machines died with the leader. That run would wait too. |
-| A stop is confirmed only once the run's own nodes have it | It makes no run wait, but the run still computes on, and `cancel` fails for a run whose machines are off. |
 | An order that needed a give-up outranks others, by an era or a leap of the epoch | It swaps one fault for its mirror image: give up, order, restore, and order again on the machines that were given up. After four failovers that ends right today. |
 | The leader repeats its ledger's orders when a given-up node returns | A backup from the time of the give-up would then repeat old orders over new ones. |
-
-In the last fault two groups of machines that never met have each confirmed an order, so no version tells which came later.
-A lead: let each order name those that it replaces. A leader could then see the conflict, and ask the operator.
 
 ## Tests
 
 `python -m tests.simulation --ordering` gives orders while random sets of machines are off, and restores any earlier ledger, also of an abandoned history.
 It demands that each subject ends as last confirmed, or as asked for in vain since. Its first eight failures were all its own: seven from stopping a stopped node, which then never started,
 and one from a program that was not deterministic. Its first 18 seeds pass on 0.7.0 too, so the three faults have directed tests in `tests/simulation/test_orders.py`.
+
+It also demands that a run publishes nothing new after a stop without a warning. Its controllers' dates are hours apart, and 160 seeds pass.
+`--giving-up` has right clocks, and gives up whatever is off. In 2 of its 120 seeds the other group's record had got further, and the run failed and asked for its file, sooner than use the older program.
+A restore used to hand the ledger the backup itself, so a second restore of one backup was none. It is now a copy.
 
 Two tries at the pause and the cancel passed on the old code. A cancel of a paused run was not counted, so the restored run must be admitted first.
 

@@ -290,7 +290,7 @@ class ClientApi:
         return f"{head}, {_lacking(absent)}" if absent else ""
 
     def _would_miss(self, record: RunRecord, request: client.Request) -> list[str]:
-        """No run waits for the register's quorum, so its own nodes must know of a stop or a spec."""
+        """No run waits for the register's quorum, so its own nodes must know a stop or a spec."""
         unaware = self._registrar.unaware(_must_know(request, record))
         return sorted(unaware) if orders.could_go_on(record, unaware) else []
 
