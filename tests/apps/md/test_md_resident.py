@@ -124,7 +124,6 @@ def test_more_domains_than_atoms(tmp_path, divide):
     [
         ({"thermostat": {"kind": "csvr", "temperature": 1, "damping": 1}}, "these conditions"),
         ({"boundary": "p p s"}, "open boundaries"),
-        ({"cutoff": 5.0}, "so narrow a box"),
         ({"dt": 1e-4}, "so short a timestep"),
         ({"dt": 0.1, "timesteps_per_step": 50}, "blew up at timestep"),
     ],

@@ -5,8 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from lockstep.apps.md.config import split_check
-from lockstep.apps.md.forces import eam_files
+from lockstep.apps.md.forces import eam_files, samples
 from lockstep.apps.md.forces.eam import EmbeddedAtom
 from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.engine import PairStyle
@@ -49,14 +48,14 @@ def assert_agree(style, files, names):
         Commands(style, [f"* * {files} {' '.join(names)}"], None), len(names), "metal"
     )
     ours = Vectorised(theirs)
-    assert ours.terms
+    assert ours.parts
     assert_same(ours, theirs, len(names))
 
 
 def assert_same(ours, theirs, types):
     for spacing, shake in ((1.9, 0.1), (2.5, 0.3), (3.3, 0.3)):
-        sample = split_check._sample(spacing, shake, types)
-        whole, found = theirs.whole(sample), split_check._split(ours, sample, 1, (2, 1, 1))
+        sample = samples.porous(spacing, shake, types)
+        whole, found = theirs.whole(sample), samples.evaluate(ours, sample, 1, (2, 1, 1))
         assert np.abs(found.forces - whole.forces).max() <= 1e-9 * np.abs(whole.forces).max()
         assert found.energies.sum() == pytest.approx(whole.energies.sum(), rel=1e-9)
 
@@ -120,7 +119,7 @@ def test_the_kernel_of_the_key_eam_agrees_too(style, file, names):
 def test_a_line_for_each_type(style, lines):
     theirs = PairStyle(Commands(style, lines, None), 2, "metal")
     ours = Vectorised(theirs)
-    assert ours.terms
+    assert ours.parts
     assert_same(ours, theirs, 2)
 
 

@@ -68,6 +68,13 @@ class Kernel(Generic[P, R]):
                 self._compiled = compiler(kernel_cache.named_for_its_sources(self._function))
         return self._compiled or _not_yet
 
+    def compiled(self) -> Any:
+        """What Numba has made of a kernel whose types are all given."""
+        self.load()
+        dispatcher: Any = self._compiled or _not_yet()
+        [result] = dispatcher.overloads.values()
+        return result
+
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
         return (self._compiled or self.load())(*args, **kwargs)
 

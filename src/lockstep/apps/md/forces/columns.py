@@ -13,6 +13,7 @@ import numpy as np
 
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import (
+    Array,
     In1,
     In2,
     Indices,
@@ -93,6 +94,16 @@ def neighbours(
     firsts, others = _both_ways(starts, paired, found.slots, found.first_ghost)
     order = np.arange(len(points), dtype=np.int32) if order is None else order
     return firsts, _in_shells(np.ascontiguousarray(points, float), firsts, others, order, cutoff)
+
+
+def in_entries(starts: Array, listed: Array, far: int) -> tuple[Indices, Indices]:
+    """Lists as from `neighbours`, in the form of a chunk. The point `far` fills the gaps."""
+    counts = np.diff(starts)
+    entries = np.maximum(-(-counts // WIDTH), 1)
+    others = np.full(entries.sum() * WIDTH, far, np.int32)
+    shifts = (entries.cumsum() - entries) * WIDTH - starts[:-1]
+    others[np.arange(len(listed)) + shifts.repeat(counts)] = listed
+    return np.arange(len(counts), dtype=np.int32).repeat(entries), others
 
 
 def crowds(points: Reals, cutoff: float) -> Reals:

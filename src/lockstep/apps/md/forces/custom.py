@@ -1,6 +1,7 @@
 """A pair potential that the user writes as a function of NumPy arrays."""
 
 import contextlib
+import functools
 import inspect
 import runpy
 from collections.abc import Callable
@@ -11,16 +12,32 @@ import numpy as np
 import lockstep
 from lockstep.apps.atoms.snapshot import TENSOR
 from lockstep.apps.kernels.exact_numpy import exact_numpy
-from lockstep.apps.kernels.kernel import Reals
-from lockstep.apps.md.forces import Cost, Points, Potential
+from lockstep.apps.kernels.kernel import (
+    In1,
+    In2,
+    Indices,
+    IndicesIn,
+    Kernel,
+    Out2,
+    Reals,
+    inlined,
+    load_all,
+    signed,
+    unsigned,
+)
+from lockstep.apps.kernels.terms import Term, of_function
+from lockstep.apps.md.forces import Cost, Points, Potential, Region
 from lockstep.apps.md.forces.pairwise import WIDTH
-from lockstep.apps.md.timestep.layout import TALLY, TYPE
+from lockstep.apps.md.timestep.layout import ENERGY, FULL_TALLY, TALLY, TYPE, VIRIAL
+
+_TENSOR = (*TENSOR.values(),)
 
 
 class CustomPair(Potential):
     """The function takes distances, and both types if it wants. It returns U and -dU/dr."""
 
     cost = Cost(1e-7, 6e-8)
+    chunk_atoms = 256
 
     def __init__(self, function: Callable[..., Any], cutoff: float) -> None:
         self.cutoff, self._function = cutoff, function
@@ -32,35 +49,32 @@ class CustomPair(Potential):
 
     def rehearse(self, types: int) -> None:
         """Makes the function open the files that it reads on first use. Errors wait for the run."""
+        strongest = 0.0
         for share in (0.3, 0.6, 0.99):
             pairs = np.array(np.triu_indices(types if self.is_typed else 1), np.int32) + 1
             with contextlib.suppress(Exception), np.errstate(all="ignore"):
                 r = np.full(pairs.shape[1], share * self.cutoff)
-                self._evaluate(r, [*pairs] if self.is_typed else [])
+                _, forces = self._evaluate(r, [*pairs] if self.is_typed else [])
+                strongest = max(strongest, np.abs(forces).max())
+        self.note_force(strongest)
+
+    def load(self) -> None:
+        super().load()
+        load_all(_within, _add)
+
+    def terms(self, region: Region) -> list[Term]:
+        return [of_function(functools.partial(self._add, region.points))]
 
     def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
-        table, size = points.rows.T.copy(), len(points.rows)
-        i, j = points.firsts.astype(np.intp).repeat(WIDTH), points.others.astype(np.intp)
-        apart = [axis[j] - axis[i] for axis in table[:3]]
-        r = np.sqrt(apart[0] ** 2 + apart[1] ** 2 + apart[2] ** 2)
-        near = np.flatnonzero(r < self.cutoff)
-        i, j, r, apart = i[near], j[near], r[near], [each[near] for each in apart]
-        kinds = table[TYPE].astype(np.int32) + 1
-        # In sorted order, so that a pair gets the same answer from whichever side it is seen.
-        types = [f(kinds[i], kinds[j]) for f in (np.minimum, np.maximum)] if self.is_typed else []
-        energy, force = self._evaluate(r, types)
-        push = force / r
-        rows = [
-            np.bincount(j, f, size) - np.bincount(i, f, size) for f in (push * d for d in apart)
-        ]
-        if tally:
-            shared = [energy, force * r]
-            if self.tally_width > TALLY:
-                shared += [apart[a] * apart[b] * push for a, b in TENSOR.values()]
-            rows += [
-                (np.bincount(i, each, size) + np.bincount(j, each, size)) / 2 for each in shared
-            ]
-        return np.column_stack(rows).astype(float, copy=False)
+        out = np.zeros((len(points.rows), self.tally_width if tally else 3))
+        self._add(points.rows, points.firsts, points.others, out)
+        return out
+
+    def _add(self, points: Reals, firsts: Indices, others: Indices, out: Reals) -> None:
+        ends, types, r = _within(firsts, others, points, self.cutoff)
+        found = self._evaluate(r, [*types[:, : len(r)]] if self.is_typed else [])
+        energy, force = (np.ascontiguousarray(each, float) for each in found)
+        _add(ends, points, r, energy, force, *self.rounders, out)
 
     def _evaluate(self, r: Reals, types: list[Any]) -> tuple[Reals, Reals]:
         if len(r) == 0:
@@ -73,6 +87,62 @@ class CustomPair(Potential):
                 "a force function must return (energy, force), each with one value per distance"
             )
         return result[0], result[1]
+
+
+@inlined
+def _apart(points: Reals, i: int, j: int) -> tuple[float, float, float]:
+    return points[j, 0] - points[i, 0], points[j, 1] - points[i, 1], points[j, 2] - points[i, 2]
+
+
+@Kernel
+def _within(
+    firsts: IndicesIn, others: IndicesIn, points: In2, cutoff: float
+) -> tuple[Indices, Indices, Reals]:
+    """Each pair's two ends, its types and its length."""
+    ends, types = np.empty(2 * len(others), np.int32), np.empty((2, len(others)), np.int32)
+    r, count = np.empty(len(others)), 0
+    for at in range(len(others)):
+        i, j = unsigned(firsts[at // WIDTH]), unsigned(others[at])
+        (x, y, z), a, b = _apart(points, i, j), points[i, TYPE], points[j, TYPE]
+        ends[unsigned(2 * count)], ends[unsigned(2 * count + 1)] = i, j
+        # In sorted order, so that a pair gets the same answer from whichever side it is seen.
+        types[0, unsigned(count)], types[1, unsigned(count)] = min(a, b) + 1, max(a, b) + 1
+        r[unsigned(count)] = length = np.sqrt(x * x + y * y + z * z)
+        count += length < cutoff
+    return ends, types, r[:count]
+
+
+@inlined
+def _share(out: Reals, i: int, j: int, column: int, value: float, rounder: float) -> None:
+    half = 0.5 * value + rounder - rounder
+    out[i, column] += half
+    out[j, column] += half
+
+
+@Kernel
+def _add(
+    ends: IndicesIn,
+    points: In2,
+    r: In1,
+    energy: In1,
+    force: In1,
+    force_rounder: float,
+    energy_rounder: float,
+    out: Out2,
+) -> None:
+    for pair in range(len(r)):
+        i, j = unsigned(ends[2 * pair]), unsigned(ends[2 * pair + 1])
+        apart, push = _apart(points, i, j), force[pair] / r[pair]
+        for axis in range(3):
+            part = apart[axis] * push + force_rounder - force_rounder
+            out[i, axis] -= part
+            out[j, axis] += part
+        if out.shape[1] >= TALLY:
+            _share(out, i, j, signed(ENERGY), energy[pair], energy_rounder)
+            _share(out, i, j, signed(VIRIAL), force[pair] * r[pair], energy_rounder)
+        for at in range(len(_TENSOR) * (out.shape[1] >= FULL_TALLY)):
+            a, b = _TENSOR[at]
+            _share(out, i, j, TALLY + at, apart[a] * apart[b] * push, energy_rounder)
 
 
 def find_function(reference: str) -> Callable[..., Any]:

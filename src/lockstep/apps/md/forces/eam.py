@@ -19,7 +19,8 @@ from lockstep.apps.kernels.kernel import (
     signed,
     unsigned,
 )
-from lockstep.apps.md.forces import Cost, Points, pairwise, splines
+from lockstep.apps.kernels.terms import Term, of_kernel
+from lockstep.apps.md.forces import Cost, Form, Points, Region, pairwise, rounder, splines
 from lockstep.apps.md.forces.eam_files import Tables
 from lockstep.apps.md.forces.pairwise import (
     BATCH,
@@ -40,6 +41,7 @@ from lockstep.apps.md.timestep.layout import ENERGY, POINT, TYPE
 _FELT, _GIVEN, _PAIR, _PLACES = (n * BATCH * WIDTH for n in range(4))
 _INTO = pairwise.SPARE  # How far its pairs are into their intervals.
 _DISTANCE = PUSH  # Until that is known.
+_DENSITIES = Form(1, 1)
 
 
 class EmbeddedAtom(pairwise.Pairwise):
@@ -62,27 +64,47 @@ class EmbeddedAtom(pairwise.Pairwise):
         super().__init__(1.0, 1.0)
         # Some tables soar where no atom gets, and a grid that held that would be far too coarse.
         largest = np.clip(np.abs(tables.density[both]).max(), tables.rho_max, 16 * tables.rho_max)
-        self._density_rounder = pairwise.rounder(16 * largest)
+        self._density_rounder = rounder(16 * largest)
 
     def load(self) -> None:
         super().load()
         load_all(_densities, _embed, _forces)
 
+    def evaluate(self, region: Region) -> Reals:
+        densities, rows, tables = region.add_up(_DENSITIES, self._first), region.rows, self._tables
+        sloped, grid = region.shared("sloped", POINT)[rows], (tables.drho, tables.rho_max)
+        energies = _embed(region.points[rows], densities, self._embedding, *grid, sloped)
+        totals = super().evaluate(region)
+        if region.tally:
+            totals[:, ENERGY] += energies + self.rounders[1] - self.rounders[1]
+            totals[:, self.tally_width] = densities[:, 0] > tables.rho_max
+        return totals
+
+    def _first(self, region: Region) -> list[Term]:
+        tables = (self._pairs, *self._grid)
+        return [of_kernel(_densities, region.points, *tables, self._density_rounder)]
+
+    def terms(self, region: Region) -> list[Term]:
+        sloped = region.shared("sloped", POINT)
+        sloped[-1] = region.points[-1]
+        return [of_kernel(_forces, region.points, sloped, self._pairs, *self._grid, *self.rounders)]
+
     def partial_sums(self, points: Points, sums: Reals) -> Reals:
         out = np.zeros((len(points.rows), 1))
-        listed = (points.rows, points.firsts, points.others)
-        _densities(*listed, self._pairs, *self._grid, self._density_rounder, out)
+        listed = (points.firsts, points.others, out, points.rows)
+        _densities(*listed, self._pairs, *self._grid, self._density_rounder)
         return out
 
     def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
         tables, out = self._tables, self.no_forces(len(points.rows), tally)
-        sloped, energies = _embed(
-            points.rows, sums, points.sources, self._embedding, tables.drho, tables.rho_max
+        sloped = points.rows.copy()
+        energies = _embed(
+            points.rows, sums[points.sources], self._embedding, tables.drho, tables.rho_max, sloped
         )
-        listed = (sloped, points.firsts, points.others)
-        _forces(points.rows, *listed, self._pairs, *self._grid, *self._rounders, out)
+        listed = (points.firsts, points.others, out, points.rows, sloped)
+        _forces(*listed, self._pairs, *self._grid, *self.rounders)
         if tally:
-            rounder = self._rounders[1]
+            rounder = self.rounders[1]
             out[points.owned, ENERGY] += energies[points.owned] + rounder - rounder
         return out
 
@@ -127,14 +149,14 @@ def _locate(
 
 @Kernel
 def _densities(
-    points: In2,
     firsts: IndicesIn,
     others: IndicesIn,
+    out: Out2,
+    points: In2,
     knots: In4,
     per_dr: float,
     limit: float,
     rounder: float,
-    out: Out2,
 ) -> None:
     kept, near = simd.on_stack(ROOM, np.float64), simd.on_stack(NEAR_ROOM, np.int32)
     places, is_alloy = simd.on_stack(_PLACES, np.int32), knots.shape[1] > 1
@@ -155,12 +177,13 @@ def _densities(
 
 @Kernel
 def _embed(
-    points: In2, densities: In2, sources: IndicesIn, cubics: In4, drho: float, rho_max: float
-) -> tuple[Reals, Reals]:
-    """The points with their embedding slopes in place of their types, and their energies."""
-    sloped, energies, intervals = points.copy(), np.empty(len(sources)), cubics.shape[2]
-    for i in range(len(sources)):
-        rho = densities[unsigned(sources[i]), 0]
+    points: In2, densities: In2, cubics: In4, drho: float, rho_max: float, sloped: Out2
+) -> Reals:
+    """Copies the points, with embedding slopes in place of their types. Returns their energies."""
+    energies, intervals = np.empty(len(densities)), cubics.shape[2]
+    for i in range(len(densities)):
+        sloped[i, 0], sloped[i, 1], sloped[i, 2] = points[i, 0], points[i, 1], points[i, 2]
+        rho = densities[i, 0]
         place = rho * (1 / drho)
         interval = math.floor(min(place, intervals - 1.0)) if place > 0 else 0
         t = min(place - interval, 1.0)
@@ -168,21 +191,21 @@ def _embed(
         sloped[i, POINT - 1] = slope = ((3 * cube * t + 2 * square) * t + linear) * (1 / drho)
         value = ((cube * t + square) * t + linear) * t + constant
         energies[i] = value + slope * max(rho - rho_max, 0.0)
-    return sloped, energies
+    return energies
 
 
 @Kernel
 def _forces(
-    points: In2,
-    sloped: In2,
     firsts: IndicesIn,
     others: IndicesIn,
+    out: Out2,
+    points: In2,
+    sloped: In2,
     knots: In4,
     per_dr: float,
     limit: float,
     force_rounder: float,
     energy_rounder: float,
-    out: Out2,
 ) -> None:
     kept, near = simd.on_stack(ROOM, np.float64), simd.on_stack(NEAR_ROOM, np.int32)
     places, is_alloy = simd.on_stack(_PLACES, np.int32), knots.shape[1] > 1

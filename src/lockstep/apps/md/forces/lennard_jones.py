@@ -4,7 +4,8 @@ import numpy as np
 
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import In2, In3, IndicesIn, Kernel, Out2, Reals, signed, unsigned
-from lockstep.apps.md.forces import Cost, Points, pairwise
+from lockstep.apps.kernels.terms import Term, of_kernel
+from lockstep.apps.md.forces import Cost, Points, Region, pairwise
 from lockstep.apps.md.forces.pairwise import (
     BATCH,
     FOURTH,
@@ -39,21 +40,24 @@ class LennardJones(pairwise.Pairwise):
         super().load()
         _forces.load()
 
+    def terms(self, region: Region) -> list[Term]:
+        return [of_kernel(_forces, region.points, self._terms, *self.rounders)]
+
     def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
         out = self.no_forces(len(points.rows), tally)
-        _forces(points.rows, points.firsts, points.others, self._terms, *self._rounders, out)
+        _forces(points.firsts, points.others, out, points.rows, self._terms, *self.rounders)
         return out
 
 
 @Kernel
 def _forces(
-    points: In2,
     firsts: IndicesIn,
     others: IndicesIn,
+    out: Out2,
+    points: In2,
     terms: In3,
     force_rounder: float,
     energy_rounder: float,
-    out: Out2,
 ) -> None:
     kinds, tally = len(terms), pairwise.is_tallying(out)
     repulsion, attraction = simd.doubles(terms[0, 0, 0]), simd.doubles(terms[0, 0, 1])

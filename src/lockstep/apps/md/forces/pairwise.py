@@ -9,14 +9,13 @@ Such pairs are a *chunk*. A kernel takes a batch of chunks through one short loo
 where in one long loop it waits for each result. See journal/md-pair-kernels.md.
 """
 
-import math
 from typing import Any
 
 import numpy as np
 
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import Indices, Reals, inlined, signed, unsigned
-from lockstep.apps.md.forces import Potential
+from lockstep.apps.md.forces import COARSEST, Potential
 from lockstep.apps.md.timestep.layout import ENERGY, FULL_TALLY, TALLY
 
 WIDTH, BATCH = simd.DOUBLES, 32
@@ -27,33 +26,16 @@ _X, _Y, _Z, SQUARE, FOURTH, PUSH, PAIR_ENERGY, SPARE = map(signed, range(_KEPT :
 ROOM = BATCH * _KEPT * WIDTH
 NEAR_ROOM = BATCH + WIDTH
 
-# The largest forces that stay exact, as multiples of the potential's own scale.
-FINEST, _HARDEST, COARSEST = 2**9, 2**12, 2**16
-
-
-def rounder(largest: float) -> float:
-    """For terms up to `largest`, and sums up to four times that."""
-    return math.ldexp(1.5, math.frexp(largest)[1] + 1)
-
-
-def exact_up_to(force_max: float, scale: float) -> float:
-    """Where the bound is too high to keep, the forces of hard collisions are still exact."""
-    if force_max < scale * COARSEST:
-        return max(scale * FINEST, force_max)
-    return scale * (_HARDEST if force_max < math.inf else FINEST)
-
 
 class Pairwise(Potential):
     def __init__(self, energy: float, length: float) -> None:
         """Those are its scales."""
-        self._force, self._length = energy / length, length
-        self.round_exactly(0.0)
+        self.scale = energy / length, length
+        self.fit(0.0)
 
     def round_exactly(self, force_max: float) -> bool:
-        largest = exact_up_to(force_max, self._force)
-        self._rounders = rounder(largest), rounder(largest * self._length)
-        """For forces, and for energies and virials."""
-        return force_max < self._force * COARSEST
+        self.fit(force_max)
+        return force_max < self.scale[0] * COARSEST
 
     def no_forces(self, count: int, tally: bool) -> Reals:
         """Kernels add to four columns at a time."""

@@ -4,13 +4,16 @@ Every holder of an atom moves it, so positions never travel. In a round, two dom
 totals for the atoms that both hold. That message is cut into *stripes*, each for one worker's link.
 """
 
+import functools
 import math
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Reals
+from lockstep.apps.md.forces import Form
 from lockstep.apps.md.forces.columns import FAR, WIDTH
 from lockstep.apps.md.resident import sorting, sweep, totals
 from lockstep.apps.md.resident.chunks import BLOCK, QUEUE, Lists
@@ -18,7 +21,7 @@ from lockstep.apps.md.resident.crew import MEETING, Crew
 from lockstep.apps.md.resident.division import SHAPE, Layout
 from lockstep.apps.md.resident.mail import Mail
 from lockstep.apps.md.resident.post import Post, check
-from lockstep.apps.md.resident.rounds import Form, Rounds, Sweep
+from lockstep.apps.md.resident.rounds import Rounds, Sweep
 from lockstep.apps.md.timestep.layout import ATOM, POINT
 
 _ROWS_MIN, _ROWS_MAX = 1 << 20, 1 << 25
@@ -40,8 +43,12 @@ class Domain:
         rows, seats = _rows_for(system, rounds.looks_around), crew.seats
         self._sides = crew.array("atoms", (2, rows, ATOM))
         self._census = crew.array("census", (_WITH_ARRIVALS + 2,), np.int64)
-        self.points, self.sloped = crew.array("points", (2, rows, POINT))
-        self.points[-1, :3] = self.sloped[-1, :3] = FAR
+        self.shared: Callable[[str, int], Reals] = functools.cache(
+            lambda name, width: crew.array(name, (rows, width))
+        )
+        """A row for each point."""
+        self.points = self.shared("points", POINT)
+        self.points[-1, :3] = FAR
         self._table = crew.array("table", (3, rows))
         self.mail = Mail(crew, post, rows)
         self._keys, self._routes = crew.array("keys", (2, rows), np.int32)

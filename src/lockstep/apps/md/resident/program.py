@@ -24,8 +24,8 @@ from lockstep.apps.md.domains.decomposition import divide
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.integrate import opening, thermo
 from lockstep.apps.md.integrate.integrator import MOVE_MAX, Integrator
-from lockstep.apps.md.resident import crew, pair_lists, placement, totals, worker
-from lockstep.apps.md.resident.rounds import rounds_of
+from lockstep.apps.md.resident import crew, placement, totals, worker
+from lockstep.apps.md.resident.rounds import Rounds
 from lockstep.apps.md.resident.worker import Job, Worker
 from lockstep.apps.md.timestep.layout import ENERGY, FORCE, TALLY, VIRIAL
 from lockstep.apps.md.timestep.simulation import STATE, atoms_of, state_of
@@ -37,7 +37,6 @@ TIMES = "times"
 
 _SWITCH, _ENTRY = "LOCKSTEP_MD_RESIDENT", "md timestep"
 _SUMS = "exact sums"
-_SIDE_MIN = 2.2  # In cutoffs: see `Job.within_limits`.
 
 
 def is_wanted() -> bool:
@@ -78,7 +77,7 @@ def convert(
 
     def load() -> None:
         placement.load()
-        for module in (crew, pair_lists, totals, worker):
+        for module in (crew, totals, worker):
             for each in vars(module).values():
                 if isinstance(each, Kernel):
                     each.load()
@@ -99,22 +98,19 @@ def convert(
 
 
 def _job(settings: Settings, system: System, potential: Potential, schedule: list[Stage]) -> Job:
-    stage, rounds, cutoff = schedule[0], rounds_of(potential), system.cutoff
+    stage, rounds, cutoff = schedule[0], Rounds(potential, system), system.cutoff
     # A greater force would blow the run up, whichever way its atom was moving.
     inertia = max(system.masses) * UNITS[system.units].kinetic
     force_max = 2 * MOVE_MAX * cutoff * inertia / stage.dt / stage.dt
     lacking = {
-        "this potential": rounds is None,
         "stages or groups": settings.steps is None or len(schedule) > 1 or stage.groups,
         "these conditions": not is_plain(stage) or stage.keys.velocities,
         "open boundaries": not all(system.periodic),
-        "so narrow a box": min(system.lengths) < _SIDE_MIN * cutoff,
+        "so short a timestep": rounds.fit(force_max / 2) < force_max / 2,
         "stresses": settings.pressure_tensor or potential.tally_width > TALLY,
-        "so short a timestep": rounds and not potential.round_exactly(force_max / 2),
     }
     if missing := [what for what, lacks in lacking.items() if lacks]:
         raise lockstep.ProgramError(f"{_SWITCH} does not work with {missing[0]}")
-    assert rounds is not None
     hottest = max(settings.initial_temperature or 0.0, stage.keys.hottest)
     paced = dataclasses.replace(system, timesteps_per_step=2)  # Lists outlast a step.
     skin = divide(paced, potential, settings, stage.dt, hottest).skin

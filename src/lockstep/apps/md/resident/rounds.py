@@ -1,33 +1,24 @@
-"""A potential as the *rounds* of a timestep. In each, its own kernel sweeps over all chunks."""
+"""A potential as the *rounds* of a timestep. In each, some of its terms sweep over all chunks."""
 
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-import numpy as np
-
-from lockstep.apps.kernels.kernel import In2, In3, In4, Indices, Kernel, Reals, also_compiled
-from lockstep.apps.md.forces import Potential, eam, lennard_jones, pairwise
+from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.kernels import terms
+from lockstep.apps.kernels.kernel import Kernel, Reals
+from lockstep.apps.kernels.terms import Term, Terms
+from lockstep.apps.md.forces import Chunks, Form, Potential, cells
 from lockstep.apps.md.forces.columns import WIDTH
-from lockstep.apps.md.resident import pair_lists, sweep
+from lockstep.apps.md.resident import cell_lists, pair_lists, sweep
 from lockstep.apps.md.resident.sweep import CHUNK, RoundIn
-from lockstep.apps.md.timestep.layout import ENERGY, FORCE, TALLY
 
 if TYPE_CHECKING:
     from lockstep.apps.md.resident.domain import Domain
 
-
-class Form(NamedTuple):
-    """Of a round's results."""
-
-    width: int
-    """As the kernels write them."""
-    used: int
-
-
-DENSITIES, FORCES, TALLIES = Form(1, 1), Form(4, FORCE), Form(8, TALLY)
-
 Sweep = tuple[Callable[..., int], tuple[Any, ...]]
 """A kernel, and what it gets after a `sweep.Round` and a vote."""
+
+_LISTERS = {Chunks.PAIRS: pair_lists.list_pairs, Chunks.NEIGHBOURS: pair_lists.list_neighbours}
 
 
 class Scene(NamedTuple):
@@ -42,134 +33,69 @@ class Scene(NamedTuple):
 
 
 class Rounds:
-    """For a potential that needs only one."""
+    """While it evaluates, it is the potential's `Region`."""
 
-    looks_around = False
-    """Whether a domain must hold the lists' reach below its box too."""
-    cells: tuple[int, ...] | None = None
-    """If the box may be cut only between cells: their number along each axis."""
-
-    def __init__(self, potential: Any) -> None:
-        self._potential = potential
+    def __init__(self, potential: Potential, system: System) -> None:
+        self._potential, self.fit = potential, potential.fit
+        self.looks_around = potential.chunks is not Chunks.PAIRS
+        """Whether a domain must hold the lists' reach below its box too."""
+        self.cells = (
+            cell_lists.shape(potential, system) if potential.chunks is Chunks.CELLS else None
+        )
+        """If the box may be cut only between cells: their number along each axis."""
+        self._terms: dict[Any, Terms] = {}
 
     def load(self) -> None:
-        _sweep_lennard_jones.load()
+        self._potential.load()
+        _sweep.load()
+        if not self.cells:
+            _LISTERS[self._potential.chunks].load()
 
     def make_lists(self, atoms: Reals, *given: Any) -> None:
-        """From all the domain's atoms, and what `pair_lists.build` takes."""
-        pair_lists.build(*given)
-
-    def fit(self, force_max: float, coarser: float = 1.0) -> float:
-        """Chooses the grid to which terms are rounded. Returns the force up to which it is exact.
-
-        That is `force_max` or more, if a grid that fine exists, times `coarser`.
-        """
-        own = self._potential
-        largest = pairwise.exact_up_to(force_max, own._force) * coarser
-        own._rounders = pairwise.rounder(largest), pairwise.rounder(largest * own._length)
-        return largest
+        """From all the domain's atoms, and the further fields of a `Listing`."""
+        self.atoms, self._terms, listing = atoms, {}, pair_lists.Listing(atoms, *given)
+        if self.cells:
+            self._frame = cell_lists.build(listing, self.cells)
+        else:
+            _LISTERS[self._potential.chunks](listing, self._potential.chunk_atoms)
 
     def evaluate(self, domain: "Domain", scene: Scene, vote: int) -> tuple[Reals, int]:
         """The totals of this worker's rows, whose points are in place, and the highest vote."""
-        rows = slice(domain.first, domain.end)
-        if first := self.densities(domain.points):
-            densities, vote = domain.add_up(first, DENSITIES, vote, last=False)
-            counting = np.arange(len(densities), dtype=np.int32)
-            self.embed(domain.points[rows], densities, counting, domain.sloped[rows])
-        forces = self.forces(domain.points, domain.sloped)
-        totals, vote = domain.add_up(forces, TALLIES if scene.tally else FORCES, vote)
-        if scene.tally:
-            self.complete(totals)
-        return totals, vote
+        self._domain, self._scene, self._vote, self.tally = domain, scene, vote, scene.tally
+        self.points, self.rows = domain.points, slice(domain.first, domain.end)
+        totals = self._potential.evaluate(self)
+        return totals, self._vote
 
-    def densities(self, points: Reals) -> Sweep | None:
-        return None
+    @property
+    def grid(self) -> cells.Grid:
+        box, origin = self._scene.box, self._scene.origin
+        return cells.Grid(self._frame, self._potential.cutoff, box[0] - origin, box)
 
-    def embed(self, points: Reals, densities: Reals, rows: Indices, sloped: Reals) -> None:
-        """Between the rounds, for one worker's points. `rows` counts them."""
+    def shared(self, name: str, width: int) -> Reals:
+        return self._domain.shared(name, width)
 
-    def forces(self, points: Reals, sloped: Reals) -> Sweep:
-        return _sweep_lennard_jones.load(), (
-            points,
-            self._potential._terms,
-            *self._potential._rounders,
-        )
-
-    def complete(self, tallies: Reals) -> None:
-        """Adds the energies that belong to no pair."""
+    def add_up(self, form: Form, make: Callable[..., list[Term]], *given: Any) -> Reals:
+        if not (bound := self._terms.get(key := (form, make, given))):
+            bound = self._terms[key] = Terms(make(self, *given))
+        work, is_last = (_sweep.load(), (bound.table,)), make == self._potential.terms
+        try:
+            totals, self._vote = self._domain.add_up(work, form, self._vote, is_last)
+        except _TermFailed:
+            raise bound.failure() from None
+        return totals
 
 
-class _Embedding(Rounds):
-    def load(self) -> None:
-        for kernel in (_sweep_densities, eam._embed, _sweep_embedded):
-            kernel.load()
-
-    def densities(self, points: Reals) -> Sweep | None:
-        own = self._potential
-        return _sweep_densities.load(), (points, own._pairs, *own._grid, own._density_rounder)
-
-    def embed(self, points: Reals, densities: Reals, rows: Indices, sloped: Reals) -> None:
-        cubics, tables = self._potential._embedding, self._potential._tables
-        sloped[:], self._energies = eam._embed(
-            points, densities, rows, cubics, tables.drho, tables.rho_max
-        )
-
-    def forces(self, points: Reals, sloped: Reals) -> Sweep:
-        own = self._potential
-        return _sweep_embedded.load(), (points, sloped, own._pairs, *own._grid, *own._rounders)
-
-    def complete(self, tallies: Reals) -> None:
-        rounder = self._potential._rounders[1]
-        tallies[:, ENERGY] += self._energies + rounder - rounder
-
-
-def rounds_of(potential: Potential) -> Rounds | None:
-    kind = {lennard_jones.LennardJones: Rounds, eam.EmbeddedAtom: _Embedding}.get(type(potential))
-    return kind(potential) if kind else None
-
-
-_lennard_jones = also_compiled(lennard_jones._forces._function)
-_densities, _embedded = (
-    also_compiled(eam._densities._function),
-    also_compiled(eam._forces._function),
-)
+class _TermFailed(Exception):
+    pass
 
 
 @Kernel
-def _sweep_lennard_jones(
-    job: RoundIn, vote: int, points: In2, terms: In3, force: float, energy: float
-) -> int:
+def _sweep(job: RoundIn, vote: int, table: terms.Table) -> int:
     sweep.begin(job, vote)
+    firsts, others, progress, out = job.lists.firsts, job.lists.others, job.progress, job.out
     while sweep.take_chunk(job):
-        firsts, others = _pairs(job.lists.firsts, job.lists.others, job.progress)
-        _lennard_jones(points, firsts, others, terms, force, energy, job.out)
+        owner, first, end = progress[CHUNK], progress[CHUNK + 1], progress[CHUNK + 2]
+        listed = others[owner, first * WIDTH : end * WIDTH]
+        if not terms.add(table, firsts[owner, first:end], listed, out):
+            raise _TermFailed
     return sweep.end(job)
-
-
-@Kernel
-def _sweep_densities(
-    job: RoundIn, vote: int, points: In2, cubics: In4, per_dr: float, limit: float, rounder: float
-) -> int:
-    sweep.begin(job, vote)
-    while sweep.take_chunk(job):
-        firsts, others = _pairs(job.lists.firsts, job.lists.others, job.progress)
-        _densities(points, firsts, others, cubics, per_dr, limit, rounder, job.out)
-    return sweep.end(job)
-
-
-@Kernel
-def _sweep_embedded(
-    job: RoundIn, vote: int,
-    points: In2, sloped: In2, cubics: In4, per_dr: float, limit: float, force: float, energy: float,
-) -> int:  # fmt: skip
-    sweep.begin(job, vote)
-    while sweep.take_chunk(job):
-        firsts, others = _pairs(job.lists.firsts, job.lists.others, job.progress)
-        _embedded(points, sloped, firsts, others, cubics, per_dr, limit, force, energy, job.out)
-    return sweep.end(job)
-
-
-@also_compiled  # An `inlined` function counts no references, so it must return no array.
-def _pairs(firsts: Indices, others: Indices, progress: Any) -> tuple[Indices, Indices]:
-    owner, first, end = progress[CHUNK], progress[CHUNK + 1], progress[CHUNK + 2]
-    return firsts[owner, first:end], others[owner, first * WIDTH : end * WIDTH]

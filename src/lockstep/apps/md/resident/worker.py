@@ -13,8 +13,8 @@ from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import In2, Kernel, Out2, Reals
 from lockstep.apps.md.integrate.integrator import Integrator
 from lockstep.apps.md.resident.placement import Placement
-from lockstep.apps.md.resident.rounds import TALLIES, Rounds, Scene
-from lockstep.apps.md.timestep.layout import ANCHOR, VELOCITY
+from lockstep.apps.md.resident.rounds import Rounds, Scene
+from lockstep.apps.md.timestep.layout import ANCHOR, TALLY, VELOCITY
 
 _HOLD, _EXPIRE, _BROKEN = range(3)  # Votes on the lists.
 _CAUTION = 0.98  # Of the skin. The rest is for what the next kick adds to a move.
@@ -42,7 +42,7 @@ class Worker:
         """Goes from timestep `first` to `last`. Returns its rows' owned atoms and tallies."""
         placement, integrator = self.placement, self._job.integrator
         if not placement.begin(step):
-            return self.domain.atoms[:0].copy(), np.empty((0, TALLIES.width))
+            return self.domain.atoms[:0].copy(), np.empty((0, TALLY))
         is_stale, is_new = placement.plan()
         self._vote = _EXPIRE if is_stale else self._vote
         if is_new:

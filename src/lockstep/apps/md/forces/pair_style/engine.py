@@ -17,12 +17,13 @@ import numpy as np
 
 from lockstep import ProgramError
 from lockstep.apps.kernels.kernel import Array, Indices, Reals
-from lockstep.apps.md.forces import Cost, Forces, ManyBody
+from lockstep.apps.kernels.terms import Term
+from lockstep.apps.md.forces import Chunks, Cost, Forces, ManyBody, Region
 from lockstep.apps.md.forces.atoms import Atoms, Sample
 from lockstep.apps.md.forces.pair_style import library, styles
 from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.room import Room
-from lockstep.apps.md.forces.pair_style.shim import Shim, StyleFailed
+from lockstep.apps.md.forces.pair_style.shim import Shim, StyleFailed, Wanted
 from lockstep.apps.md.timestep.layout import TALLY
 
 _NO_MASS = 1e-9
@@ -98,7 +99,13 @@ class PairStyle(ManyBody):
         self._is_local = self._shim.lends_lists and 0 < len(exchanges) == embedding
         self._exchanges = [] if self._is_local else exchanges
         self.ghost_work = 0.7 * self._is_local if self._shim.lends_lists else 2.0
-        self.rounds = sum(not each.is_derived for each in self._exchanges)
+        self.widths = (*(each.width for each in self._exchanges if not each.is_derived),)
+        self.rounds = len(self.widths)
+        self._goes_by_atom = self._shim.lends_lists and not (
+            self.widths or styles.takes_many_at_once(names)
+        )
+        if self._goes_by_atom and not self._is_local:  # Or each pair would be computed three times.
+            self.chunks, self.chunk_atoms = Chunks.NEIGHBOURS, 32
         self.lists, _ = self._shim.lists_of(None, types)
 
     def costs(self, replaced: Mapping[str, Cost]) -> tuple[Cost, Reals]:
@@ -112,7 +119,7 @@ class PairStyle(ManyBody):
         """The style of that name, if it is the only one, is unmodified and can be left out."""
         commands, kinds = self._commands, range(1, self._types + 1)
         lists, pairs = self._shim.lists_of(name, self._types)
-        if not (name in commands.style and lists and self._shim.lends_lists) or self.rounds:
+        if not (name in commands.style and lists and self._goes_by_atom):
             return None
         if (options := commands.options_of(name)) is None:
             return None
@@ -133,6 +140,20 @@ class PairStyle(ManyBody):
 
     def cost_of(self, types: Indices) -> Cost:
         return Cost(*self._costs[:, types - 1])
+
+    def terms(self, region: Region) -> list[Term]:
+        if self.chunks is Chunks.CELLS:
+            return super().terms(region)
+        has_stresses = region.tally and self.tally_width > TALLY
+        wanted = Wanted.FORCES | Wanted.STRESSES if has_stresses else Wanted.FORCES
+        return [self.atom_by_atom(region, self.rounders[0], wanted)]
+
+    def atom_by_atom(
+        self, region: Region, rounder: float, wanted: Wanted, left_out: int = 0
+    ) -> Term:
+        """LAMMPS's code for one atom at a time, so that its results can be rounded as ours are."""
+        flags = (wanted, self._is_local, left_out)
+        return self._shim.atom_by_atom(region.points, region.atoms, self.cutoff, rounder, *flags)
 
     def forces_on(self, atoms: Atoms, left_out: int = 0) -> Forces:
         """Without the parts whose lists are `left_out`."""

@@ -43,8 +43,31 @@ struct Call {
   int asked, width;
 };
 
+template <class Number>
+struct Rows {
+  Number *data;
+  int64_t count, width;
+  Number *operator[](int row) const { return data + row * width; }
+};
+
+// The words of a term: see kernels/terms.py, and `PairStyle.atom_by_atom`.
+struct Chunk {
+  const int *firsts;
+  int64_t entries;
+  const int *others;
+  int64_t listed;
+  Rows<double> out;
+  LAMMPS *lammps;
+  Rows<const double> points, atoms;
+  double cutoff, rounder;
+  int64_t wanted, is_local, left_out;
+};
+
 namespace {
 
+enum { FORCES = 1, STRESSES = 2 };                              // As `Wanted` in shim.py.
+enum { TYPE = 3, ID = 4, ENERGY = 3, VIRIAL = 4, TALLY = 5 };  // As in layout.py.
+constexpr int WIDTH = 8;
 enum { NOTHING, FORWARD, REVERSE };
 // Styles add two tags in 32 bits. Atoms whose tags are equal are told apart by their positions.
 constexpr uint64_t TAGS = (1 << 30) - 2;
@@ -211,6 +234,53 @@ void evaluate_locally(LAMMPS *lammps, Call *call) {
   compute(lammps, call, Share::BORDER, -1);
 }
 
+void evaluate(LAMMPS *lammps, Call *call) {
+  place_atoms(lammps, call);
+  call->is_local ? evaluate_locally(lammps, call) : compute(lammps, call, Share::HALF, 1);
+}
+
+// Evaluates one atom at the origin, with its neighbours as ghosts, and adds the rounded results.
+void add_atom(const Chunk &chunk, int begin, int end) {
+  const int i = chunk.firsts[begin];
+  const double *centre = chunk.points[i], reach = chunk.cutoff;
+  std::vector<int> rows{i}, types, others;
+  std::vector<double> positions(3);
+  std::vector<int64_t> ids;
+  for (const int *j = chunk.others + begin * WIDTH; j < chunk.others + end * WIDTH; j++) {
+    const double *point = chunk.points[*j];
+    const double x = point[0] - centre[0], y = point[1] - centre[1], z = point[2] - centre[2];
+    if (!(x * x + y * y + z * z < reach * reach)) continue;
+    others.push_back(rows.size());
+    rows.push_back(*j);
+    positions.insert(positions.end(), {x, y, z});
+  }
+  for (int row : rows) {
+    types.push_back(chunk.points[row][TYPE] + 1);
+    ids.push_back(chunk.atoms[row][ID]);
+  }
+  const int count = rows.size(), firsts[] = {0, count - 1};
+  const double box[] = {-2 * reach, -2 * reach, -2 * reach, 2 * reach, 2 * reach, 2 * reach};
+  std::vector<double> forces(3 * count), energies(count), virials(6 * count);
+  Call call{1, count, chunk.out.width > TALLY, true, int(chunk.is_local), 0, int(chunk.left_out)};
+  call.positions = positions.data(), call.types = types.data(), call.ids = ids.data();
+  call.firsts = firsts, call.others = others.data(), call.box = box;
+  call.forces = forces.data(), call.energies = energies.data();
+  if (chunk.wanted & STRESSES) call.virials = virials.data();
+  evaluate(chunk.lammps, &call);
+
+  const auto rounded = [&](double value) { return value + chunk.rounder - chunk.rounder; };
+  for (int at = 0; call.virials && at < 6 * count; at++)
+    chunk.out[rows[at / 6]][TALLY + at % 6] += rounded(virials[at]);
+  if (!(chunk.wanted & FORCES)) return;
+  for (int at = 3; at < 3 * count; at++) {
+    chunk.out[rows[at / 3]][at % 3] += rounded(forces[at]);
+    chunk.out[i][at % 3] -= rounded(forces[at]);
+  }
+  if (!call.tally) return;
+  for (int at = 0; at < count; at++) chunk.out[rows[at]][ENERGY] += rounded(energies[at]);
+  chunk.out[i][VIRIAL] += rounded(call.virial);
+}
+
 }  // namespace
 
 extern "C" {
@@ -270,14 +340,26 @@ int lockstep_attach(LAMMPS *lammps, Call *crowd) {
   return are_plain;
 }
 
-// Returns null, or what went wrong.
-const char *lockstep_evaluate(LAMMPS *lammps, Call *call) try {
-  place_atoms(lammps, call);
-  call->is_local ? evaluate_locally(lammps, call) : compute(lammps, call, Share::HALF, 1);
-  return nullptr;
+const char *lockstep_failure() { return failure.c_str(); }
+
+// This and the next return whether they have failed.
+int lockstep_evaluate(LAMMPS *lammps, Call *call) try {
+  evaluate(lammps, call);
+  return false;
 } catch (const std::exception &error) {
   failure = error.what();
-  return failure.c_str();
+  return true;
+}
+
+int lockstep_atom_by_atom(const Chunk *chunk) try {
+  for (int begin = 0, end = 0; begin < chunk->entries; begin = end) {
+    while (end < chunk->entries && chunk->firsts[end] == chunk->firsts[begin]) end++;
+    add_atom(*chunk, begin, end);
+  }
+  return false;
+} catch (const std::exception &error) {
+  failure = error.what();
+  return true;
 }
 
 }

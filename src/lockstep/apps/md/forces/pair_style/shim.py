@@ -5,6 +5,7 @@ It uses LAMMPS's C++ classes, whose layout changes between releases, so it canno
 
 import contextlib
 import ctypes
+import enum
 import os
 import shlex
 import subprocess
@@ -20,6 +21,7 @@ import xxhash
 
 from lockstep import LockstepError, ProgramError
 from lockstep.apps.kernels.kernel import Array, Reals
+from lockstep.apps.kernels.terms import Term, address_of
 from lockstep.apps.md.forces import Forces
 from lockstep.apps.md.forces.atoms import Atoms
 from lockstep.apps.md.forces.pair_style import library
@@ -34,6 +36,12 @@ _GIVEN = ("positions", "types", "ids", "firsts", "others", "box", "answers")
 
 class StyleFailed(LockstepError):
     """LAMMPS has raised an error."""
+
+
+class Wanted(enum.IntFlag):
+    FORCES = 1
+    """In a tally, also energies and the virial."""
+    STRESSES = 2
 
 
 class Question(NamedTuple):
@@ -59,7 +67,7 @@ class Shim:
     def __init__(self, lammps: Any, crowd: Atoms) -> None:
         """`crowd` has two atoms of each type, all close to each other."""
         self._lammps, self._native = lammps, _load(lammps)
-        self._native.lockstep_evaluate.restype = ctypes.c_char_p
+        self._native.lockstep_failure.restype = ctypes.c_char_p
         self._widest: int = self._native.lockstep_widest(lammps.lmp)
         self.lends_lists = False
         self.lends_lists = bool(self._call(self._native.lockstep_attach, crowd, [], _Call()))
@@ -107,10 +115,19 @@ class Shim:
         call.virials = None if virials is None else virials.ctypes.data
         return Forces(energies, forces, self._evaluate(atoms, answers, call).virial, virials)
 
+    def atom_by_atom(self, *bound: Any) -> Term:
+        """With the later fields of `Chunk` in shim.cpp."""
+        address = address_of(self._native.lockstep_atom_by_atom)
+        return Term(address, (self._lammps.lmp.value, *bound), self._failure)
+
+    def _failure(self) -> StyleFailed:
+        text = self._native.lockstep_failure().decode(errors="replace")
+        return StyleFailed(f"LAMMPS: {text.strip()}")
+
     def _evaluate(self, atoms: Atoms, answers: Sequence[Reals], call: _Call) -> _Call:
         atoms = atoms if self.lends_lists else packed(atoms)
-        if failure := self._call(self._native.lockstep_evaluate, atoms, answers, call):
-            raise StyleFailed(f"LAMMPS: {failure.decode(errors='replace').strip()}")
+        if self._call(self._native.lockstep_evaluate, atoms, answers, call):
+            raise self._failure()
         return call
 
     def _call(self, function: Any, atoms: Atoms, answers: Sequence[Reals], call: _Call) -> Any:

@@ -33,6 +33,7 @@ _COSTS = {
     r"pace.*|quip|kim|hdnnp|rann|mgpt|deepmd|mace|nequip|allegro": Cost(5e-5, 4e-6),
 }
 _BISPECTRUM = Cost(5e-5, 4e-6)  # Of SNAP with twojmax 6 and one element.
+_BY_BATCHES = r"mliap|quip|kim|hdnnp|rann|mgpt|python|deepmd|mace|nequip|allegro|e3gnn.*|grace.*"
 _C_MAX = 2.8  # MEAM's default.
 _PARAMETERS_BYTES_MAX = 1 << 20
 
@@ -60,6 +61,11 @@ def cost(words: Iterable[str], files: Iterable[Path], replaced: Mapping[str, Cos
             atom_s = _BISPECTRUM.atom_s * math.prod([size] * 6) * elements * elements
             parts.append(Cost(atom_s, _BISPECTRUM.pair_s * size * size * size))
     return Cost(*map(math.fsum, zip(*parts, strict=True)))
+
+
+def takes_many_at_once(words: Iterable[str]) -> bool:
+    """Whether a call costs much whatever its number of atoms, since it enters another library."""
+    return any(re.fullmatch(_BY_BATCHES, word) for word in words)
 
 
 def count_embedding(words: Iterable[str]) -> int:

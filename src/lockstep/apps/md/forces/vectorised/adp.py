@@ -8,14 +8,13 @@ import numpy as np
 
 from lockstep.apps.atoms.formats.text import reading
 from lockstep.apps.kernels import simd
-from lockstep.apps.kernels.kernel import In2, In4, IndicesIn, Kernel, Out2, Reals
+from lockstep.apps.kernels.kernel import In2, In3, In4, IndicesIn, Kernel, Out2, Reals
 from lockstep.apps.md.forces import Cost, eam_files, pairwise, splines
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import KIND, PER_R, UNIT, R, dot, get, put
-from lockstep.apps.md.timestep.layout import TALLY, VIRIAL
 
-EXCESS = TALLY
+EXCESS = -1
 """A spare column of a tally: by how much an atom's density exceeds the table."""
 
 _DENSITY, _PAIR, _DIPOLE, _QUADRUPOLE = range(0, 16, 4)
@@ -51,17 +50,10 @@ class AngularDependent:
 
 @Kernel
 def _add(
-    points: In2,
-    heads: IndicesIn,
-    table: IndicesIn,
-    cubics: In4,
-    embedding: In4,
-    per_dr: float,
-    per_drho: float,
-    rho_max: float,
-    out: Out2,
-    rounder: float,
-) -> None:
+    firsts: IndicesIn, others: IndicesIn, out: Out2, points: In2, limits: In3, rounder: float,
+    cubics: In4, embedding: In4, per_dr: float, per_drho: float, rho_max: float,
+) -> None:  # fmt: skip
+    heads, table = lanes.batches(firsts, others, points, limits, 1)
     kept, is_angular = lanes.room(lanes.longest(heads) * _KEPT), cubics.shape[3] > _DIPOLE
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, _KEPT)
@@ -96,10 +88,8 @@ def _add(
         excess = simd.maximum(rho - rho_max, 0.0)
         own = own + value + slope * excess + 0.5 * squares
         if pairwise.is_tallying(out):
-            first, far = heads[batch] * lanes.WIDTH, len(out) - 1
-            simd.add_to_rows(
-                out, VIRIAL, out.shape[1], table, first, far, 0, zero, excess, zero, zero
-            )
+            first, far, width = heads[batch] * lanes.WIDTH, len(out) - 1, out.shape[1]
+            simd.add_to_rows(out, width - 4, width, table, first, far, 0, zero, zero, zero, excess)
         for j in range(0, end, _KEPT):
             unit = lanes.get_three(kept, j + UNIT)
             push = get(kept, j + _PUSH) - slope * get(kept, j + _RISE)

@@ -10,10 +10,10 @@ import numpy as np
 
 from lockstep.apps.kernels import noise
 from lockstep.apps.kernels.kernel import Reals
-from lockstep.apps.md.forces import Points
-from lockstep.apps.md.forces.columns import FAR
+from lockstep.apps.md.forces.columns import FAR, in_entries
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.pairwise import WIDTH, Pairwise
+from lockstep.apps.md.forces.samples import Small
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.timestep.layout import ENERGY, FORCE, TYPE
 
@@ -25,21 +25,19 @@ _TOLERANCE, _NEGLIGIBLE = 1e-8, 1e-9
 def check(terms: lanes.Terms, part: Part) -> None:
     points = _clusters(terms.cutoffs, part)
     atoms = np.arange(len(points) - 1)
-    firsts = (np.arange(len(points)) * (_ATOMS - 1)).astype(np.int32)
-    others = (atoms[:, None] ^ np.arange(1, _ATOMS)).ravel().astype(np.int32)
-    out, limits = np.zeros_like(points), terms.cutoffs * terms.cutoffs * part.pairs
-    terms.kernel(points, *lanes.batches(points, firsts, others, limits), *terms.tables, out, 0.0)
+    others = (atoms[:, None] ^ np.arange(1, _ATOMS)).ravel()
+    chunk = in_entries(np.arange(len(points)) * (_ATOMS - 1), others, len(atoms))
+    out, limits = np.zeros_like(points), lanes.limits(terms.cutoffs * part.pairs)
+    terms.kernel(*chunk, out, points, limits, 0.0, *terms.tables)
     _compare(points, out, part)
 
 
 def check_pairwise(potential: Pairwise, cutoffs: Reals, part: Part) -> None:
-    rows = _clusters(cutoffs, part)
-    atoms = np.arange(len(rows) - 1, dtype=np.int32)
+    points = _clusters(cutoffs, part)
+    atoms = np.arange(len(points) - 1, dtype=np.int32)
     mates = (atoms[:, None] + np.arange(1, WIDTH + 1)).astype(np.int32)
     mates[mates // _ATOMS != atoms[:, None] // _ATOMS] = len(atoms)
-    points = Points(rows, atoms, atoms, mates.ravel(), rows, atoms, rows[:0])
-    sums = potential.partial_sums(points, rows[:, :0]) if potential.rounds else rows[:, :0]
-    _compare(rows, potential.forces(points, sums, True), part)
+    _compare(points, potential.evaluate(Small(points, atoms, [(atoms, mates.ravel())])), part)
 
 
 def _compare(points: Reals, out: Reals, part: Part) -> None:

@@ -7,7 +7,6 @@ those atoms, and then a row for each of their neighbours. Spare places name a po
 import itertools
 import math
 import re
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -15,13 +14,12 @@ import numpy as np
 
 from lockstep.apps.kernels import elementary, simd
 from lockstep.apps.kernels.kernel import (
-    In2,
     Indices,
-    IndicesIn,
     Kernel,
     Reals,
     also_compiled,
     inlined,
+    signed,
     unsigned,
 )
 from lockstep.apps.md.forces import Cost
@@ -48,9 +46,9 @@ class Terms(Protocol):
     cutoffs: Reals
     """For each type of atom and of neighbour."""
 
-    kernel: Callable[..., None]
+    kernel: Kernel[..., None]
     tables: tuple[Any, ...]
-    """The kernel takes the points, their `batches`, these, and the `out` and `rounder` of `end`."""
+    """The kernel takes a chunk, `out`, the points, their `limits`, a rounder, and then these."""
 
 
 def words_in(file: Path) -> list[str]:
@@ -67,45 +65,76 @@ def triplets(part: Part, count: int) -> Reals:
     return rows.T.reshape(count, *[len(labels)] * 3)
 
 
-@Kernel
+def limits(cutoffs: Reals) -> Reals:
+    """Their squares, in rows of four."""
+    return np.repeat((cutoffs * cutoffs)[..., None], 4, axis=2)
+
+
+@also_compiled
 def batches(
-    points: In2, firsts: IndicesIn, others: IndicesIn, limits: In2
+    firsts: Indices, others: Indices, points: Reals, limits: Reals, shells: int
 ) -> tuple[Indices, Indices]:
-    """Each batch's first row, and the table. `limits` are squares of cutoffs, or zero."""
-    owned, far, most = len(firsts) - 1, len(points) - 1, 0
-    for i in range(owned):
-        most = max(most, firsts[i + 1] - firsts[i])
-    heads = np.zeros(owned // WIDTH + len(limits) + 1, np.int32)
-    table, done = np.empty(len(heads) * (most + 2) * WIDTH, np.int32), 0
-    for kind in range(len(limits)):
-        i = 0 if limits[kind].max() else owned
-        while True:
-            top = heads[done] * WIDTH
-            lane = end = 0
-            table[top : top + (most + 2) * WIDTH] = far
-            while lane < WIDTH and i < owned:
-                if points[i, TYPE] == kind:
-                    table[top + lane], at = i, top + WIDTH + lane
-                    at = _list_near(points, i, others[firsts[i] : firsts[i + 1]], limits, table, at)
-                    table[at], end, lane = far, max(end, at - lane), lane + 1
-                i += 1
-            if not lane:
-                break
-            for spare in range(lane, WIDTH):  # Any real point is far from a spare atom.
-                table[top + WIDTH + spare : end : WIDTH] = 0
-            heads[done + 1], done = end // WIDTH, done + 1
+    """Each batch's first row, and the table. Neighbours keep their order within each shell."""
+    far, kinds, starts = len(points) - 1, len(limits), np.empty(len(firsts) + 1, np.int32)
+    atoms = most = done = 0
+    for entry in range(len(firsts)):
+        starts[unsigned(atoms)] = entry
+        atoms += (entry == 0) | (firsts[entry] != firsts[entry - 1])
+    starts[atoms] = len(firsts)
+    for atom in range(atoms):
+        most = max(most, (starts[atom + 1] - starts[atom] + 1) * WIDTH)
+    heads = np.zeros(atoms // WIDTH + kinds + 1, np.int32)
+    table, near = np.empty(len(heads) * most * WIDTH, np.int32), np.zeros(most * WIDTH, np.int32)
+    depths = _depths(firsts, others, points, limits, shells)
+    ends, chosen = simd.on_stack(WIDTH, np.int64), np.empty(atoms + 1, np.int32)
+    for kind in range(kinds):
+        count, is_used = 0, False
+        for other in range(kinds):
+            is_used |= limits[kind, other, 0] > 0
+        for atom in range(atoms * is_used):
+            chosen[unsigned(count)] = atom
+            count += points[unsigned(firsts[unsigned(starts[atom])]), TYPE] == kind
+        for first in range(0, count, WIDTH):
+            top, filled, rows = heads[done] * WIDTH, min(count - first, WIDTH), 0
+            for lane in range(filled):
+                atom, at = chosen[unsigned(first + lane)], lane * most
+                begin, end = starts[unsigned(atom)], starts[unsigned(atom + 1)]
+                for shell in range(shells):
+                    for entry in range(unsigned(begin), unsigned(end)):
+                        bits = depths[entry] >> shell * WIDTH
+                        at = simd.append_bits(near, at, bits, signed(entry) * WIDTH)
+                table[unsigned(top + lane)], ends[lane] = firsts[unsigned(begin)], at
+                rows = max(rows, at - lane * most)
+            for lane in range(filled):
+                for row in range(rows):
+                    at = lane * most + row
+                    j = others[unsigned(near[unsigned(at)])]
+                    table[unsigned(top + (row + 1) * WIDTH + lane)] = max(
+                        j, far * (at >= ends[lane])
+                    )
+            for lane in range(filled, WIDTH):  # Any real point is far from a spare atom.
+                for row in range(rows + 1):
+                    table[top + row * WIDTH + lane] = table[top] if row else far
+            heads[done + 1], done = heads[done] + rows + 1, done + 1
     return heads[: done + 1], table
 
 
-@inlined
-def _list_near(points: Reals, i: int, listed: Indices, limits: Reals, table: Any, at: int) -> int:
-    x, y, z, kind = points[i, 0], points[i, 1], points[i, 2], unsigned(points[i, TYPE])
-    for each in range(len(listed)):
-        table[unsigned(at)] = j = unsigned(listed[each])
-        dx, dy, dz = points[j, 0] - x, points[j, 1] - y, points[j, 2] - z
-        limit = limits[kind, unsigned(points[j, TYPE])] if len(limits) > 1 else limits[0, 0]
-        at += WIDTH * (dx * dx + dy * dy + dz * dz < limit)
-    return at
+@also_compiled
+def _depths(firsts: Indices, others: Indices, points: Reals, limits: Reals, shells: int) -> Any:
+    """For each entry, a byte for each shell, with a bit for each neighbour that lies in it."""
+    depths, share = np.empty(len(firsts), np.int64), 1 / shells
+    for entry in range(len(firsts)):
+        i = unsigned(firsts[entry])
+        x, y, z, types = simd.load_rows(points, others, entry * WIDTH)
+        apart = x - points[i, 0], y - points[i, 1], z - points[i, 2]
+        limit = look_up(limits, int(points[i, TYPE]) * len(limits) * 4, types * 4.0)[0]
+        square = dot(apart, apart)
+        bits = simd.less_bits(square, limit)
+        for shell in range(shells - 1, 0, -1):
+            inner = simd.less_bits(square, limit * (shell * share))
+            bits = (bits ^ inner) << WIDTH | inner
+        depths[entry] = bits
+    return depths
 
 
 @also_compiled

@@ -13,12 +13,13 @@ import numpy as np
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import In2, In3, In4, IndicesIn, Kernel, Out2, Reals, inlined
 from lockstep.apps.md.forces import Cost, splines
-from lockstep.apps.md.forces.columns import FAR
+from lockstep.apps.md.forces.columns import FAR, in_entries
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes, meam_files
 from lockstep.apps.md.forces.vectorised.lanes import KIND, PER_R, UNIT, R, get, get_three, put
 
 _INTERVALS, _TABLE_CUTOFFS = 1000, 1.1  # Of LAMMPS's table of the pair energy.
+_SHELLS = 7  # Neighbours come by shells, the nearest first.
 # In rows of four, for the types of an atom and its neighbour. A density is a height times the
 # exponential of a decay times (1 - r / spacing). An angular density's weight is a mean over the
 # neighbours' first densities, with one row `_ABOVE` the fraction's bar and one `_BELOW` it.
@@ -32,6 +33,7 @@ _SCREEN, _FADING, _SCREENED, _OVERLAPS, _BEND, _KEPT = (lanes.KEPT + n for n in 
 
 class Meam:
     cost = Cost(2e-7, 8e-8)
+    kernel: Kernel[..., None]
 
     def __init__(self, part: Part) -> None:
         elements, screening, options = meam_files.read(part)
@@ -62,14 +64,13 @@ class Meam:
         r = self._spacing * np.arange(1, int(cutoff / self._spacing) + 1)
         fade, fading = meam_files.fade((cutoff - r) / fade_width)
         found, count = np.zeros((2, *part.pairs.shape, len(r) + 2)), 2 * len(r)
-        firsts, others = np.arange(count + 1, dtype=np.int32), np.arange(count, dtype=np.int32) ^ 1
+        chunk = in_entries(np.arange(count + 1), np.arange(count) ^ 1, count)
         for a, b in np.argwhere(np.triu(part.pairs)).tolist():
             points = np.zeros((count + 1, 4))
             points[:-1, 1] = np.arange(len(r)).repeat(2) * 3 * cutoff
             points[1::2, 0], points[:-1, 3], points[-1, :3] = r, [a, b] * len(r), FAR
-            out, limits = np.zeros_like(points), self.cutoffs * self.cutoffs
-            heads, table = lanes.batches(points, firsts, others, limits)
-            _add(points, heads, table, *self.tables, out, 0.0)
+            out = np.zeros_like(points)
+            self.kernel(*chunk, out, points, lanes.limits(self.cutoffs), 0.0, *self.tables)
             energies, forces, *_ = part.evaluate(points[:-1])
             values = (energies - out[:-1, 3]).reshape(-1, 2).sum(axis=1) / fade
             rise = out[1::2, 0] - forces[1::2, 0] + values * fading / fade_width
@@ -206,17 +207,10 @@ def _quotient(a: Any, b: Any) -> Any:
 
 @Kernel
 def _add(
-    points: In2,
-    heads: IndicesIn,
-    table: IndicesIn,
-    parameters: In3,
-    owns: In2,
-    screening: In4,
-    per_spacing: float,
-    cubics: In4,
-    out: Out2,
-    rounder: float,
-) -> None:
+    firsts: IndicesIn, others: IndicesIn, out: Out2, points: In2, limits: In3, rounder: float,
+    parameters: In3, owns: In2, screening: In4, per_spacing: float, cubics: In4,
+) -> None:  # fmt: skip
+    heads, table = lanes.batches(firsts, others, points, limits, _SHELLS)
     kept, zero = lanes.room(lanes.longest(heads) * _KEPT), simd.doubles(0.0)
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, _KEPT)

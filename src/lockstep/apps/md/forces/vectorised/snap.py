@@ -141,20 +141,11 @@ def _rotation(kept: Reals, j: int, kind: int, pairs: Reals) -> Any:
 
 @Kernel
 def _add(
-    points: In2,
-    heads: IndicesIn,
-    table: IndicesIn,
-    pairs: In3,
-    constants: In1,
-    rows: IndicesIn,
-    mirrors: IndicesIn,
-    diagonal: IndicesIn,
-    starts: IndicesIn,
-    factors: IndicesIn,
-    weights: In2,
-    out: Out2,
-    rounder: float,
-) -> None:
+    firsts: IndicesIn, others: IndicesIn, out: Out2, points: In2, limits: In3, rounder: float,
+    pairs: In3, constants: In1, rows: IndicesIn, mirrors: IndicesIn, diagonal: IndicesIn,
+    starts: IndicesIn, factors: IndicesIn, weights: In2,
+) -> None:  # fmt: skip
+    heads, table = lanes.batches(firsts, others, points, limits, 1)
     size, zero, one = len(starts) - 1, simd.doubles(0.0), simd.doubles(1.0)
     sums, slopes = lanes.room(2 * size), lanes.room(2 * size)
     matrices, passed = lanes.room(2 * size), lanes.room(2 * size)

@@ -18,8 +18,8 @@ def of(style: PairStyle, by_pairs: bool) -> Iterator[tuple[list[str], Potential]
         if (part := style.part(name)) and part.lists == style.lists and part.pairs.all():
             with contextlib.suppress(*MISFITS):
                 yield [name], _eam(part) if name in EAM_STYLES else _lj(part, style.is_shifted)
-    if (vectorised := Vectorised(style)).terms:
-        yield [*vectorised.terms], vectorised
+    if (vectorised := Vectorised(style)).parts:
+        yield [*vectorised.parts], vectorised
 
 
 def _lj(part: Part, is_shifted: bool) -> Potential:

@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 
 from lockstep.apps.kernels import simd
-from lockstep.apps.kernels.kernel import In2, In4, IndicesIn, Kernel, Out2, Reals, inlined
+from lockstep.apps.kernels.kernel import In2, In3, In4, IndicesIn, Kernel, Out2, Reals, inlined
 from lockstep.apps.md.forces import Cost
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
@@ -73,8 +73,10 @@ def _crowding(kept: Reals, j: int, end: int, parameters: Reals, first: int) -> t
 
 @Kernel
 def _add(
-    points: In2, heads: IndicesIn, table: IndicesIn, parameters: In4, out: Out2, rounder: float
-) -> None:
+    firsts: IndicesIn, others: IndicesIn, out: Out2, points: In2, limits: In3, rounder: float,
+    parameters: In4,
+) -> None:  # fmt: skip
+    heads, table = lanes.batches(firsts, others, points, limits, 1)
     kept, kinds = lanes.room(lanes.longest(heads) * _KEPT), len(parameters)
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, _KEPT)

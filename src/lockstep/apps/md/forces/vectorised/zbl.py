@@ -49,8 +49,10 @@ def _at(r: float, rate: float) -> tuple[Any, Any, Any]:
 
 @Kernel
 def _add(
-    points: In2, heads: IndicesIn, table: IndicesIn, parameters: In3, out: Out2, rounder: float
-) -> None:
+    firsts: IndicesIn, others: IndicesIn, out: Out2, points: In2, limits: In3, rounder: float,
+    parameters: In3,
+) -> None:  # fmt: skip
+    heads, table = lanes.batches(firsts, others, points, limits, 1)
     kept = lanes.room(lanes.longest(heads) * KEPT)
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, KEPT)

@@ -1,0 +1,154 @@
+"""Lets one compiled loop call any kernel, C function or Python function, by its address.
+
+A *term* takes a chunk of work, which is `firsts` and `others`, and adds its results to `out`. Its
+further arguments are bound beforehand. All of them lie in a row of 64-bit *words*: a number as it
+is, and an array as its address and then its shape.
+"""
+
+import ctypes
+import functools
+import struct
+from collections.abc import Callable, Sequence
+from typing import Annotated, Any, NamedTuple
+
+import numpy as np
+from llvmlite import ir  # type: ignore[import-untyped, unused-ignore]
+from numba import types
+from numba.core.compiler_lock import global_compiler_lock
+from numba.np.arrayobj import populate_array
+from numpy.typing import NDArray
+
+from lockstep.apps.kernels import atomics
+from lockstep.apps.kernels.kernel import Indices, IndicesIn, Kernel, Out2, Reals, inlined, signed
+
+Table = Annotated[NDArray[np.int64], types.Array(types.int64, 2, "C")]
+"""A row for each term."""
+
+_ADDRESS, _HAS_FAILED, _CHUNK, _BOUND = 0, 1, 2, 9
+_INT, _WORD = ir.IntType(32), ir.IntType(64)
+_Memory = ctypes.c_char * (1 << 46)  # It serves all lengths, since ctypes is slow to make a type.
+_CALLBACK = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.POINTER(ctypes.c_int64))
+
+
+class Term(NamedTuple):
+    address: int
+    """Of a C function that takes the words, and returns whether it has failed."""
+    bound: tuple[Any, ...]
+    failure: Callable[[], BaseException] = MemoryError
+    """Says why. It also keeps alive what the function needs."""
+
+
+def of_kernel(kernel: Kernel[..., None], *bound: Any) -> Term:
+    address, kinds = _entry(kernel)
+    typed = (float(x) if kind == types.float64 else x for x, kind in zip(bound, kinds, strict=True))
+    return Term(address, (*typed,))
+
+
+def of_function(function: Callable[[Indices, Indices, Reals], None]) -> Term:
+    errors = []
+
+    def call(words: Any) -> bool:
+        firsts, entries, others, listed, out, rows, width = words[: _BOUND - _CHUNK]
+        try:
+            lists = _array_at(firsts, entries, np.int32), _array_at(others, listed, np.int32)
+            function(*lists, _array_at(out, rows * width, np.float64).reshape(rows, width))
+        except BaseException as error:
+            errors.append(error)
+        return bool(errors)
+
+    callback = _CALLBACK(call)
+    return Term(address_of(callback), (), functools.partial(lambda _: errors[0], callback))
+
+
+def address_of(function: Any) -> int:
+    return ctypes.cast(function, ctypes.c_void_p).value or 0
+
+
+class Terms:
+    def __init__(self, terms: Sequence[Term]) -> None:
+        self._terms, bound = terms, [_words(term.bound) for term in terms]
+        self.table = np.zeros((len(terms), _BOUND + max(map(len, bound))), np.int64)
+        for row, term, words in zip(self.table, terms, bound, strict=True):
+            row[_ADDRESS], row[_BOUND : _BOUND + len(words)] = term.address, words
+
+    def add(self, firsts: Indices, others: Indices, out: Reals) -> None:
+        if not _add(self.table, firsts, others, out):
+            raise self.failure()
+
+    def failure(self) -> BaseException:
+        return self._terms[int(self.table[:, _HAS_FAILED].argmax())].failure()
+
+
+@inlined
+def add(table: Table, firsts: Indices, others: Indices, out: Reals) -> bool:
+    """Calls all terms, and returns whether none has failed."""
+    for at in range(len(table)):
+        row = table[at, _CHUNK:]
+        row[0], row[1] = signed(firsts.ctypes.data), len(firsts)
+        row[2], row[3] = signed(others.ctypes.data), len(others)
+        row[4], row[5], row[6] = signed(out.ctypes.data), len(out), out.shape[1]
+        if atomics.call_with_two(table[at, _ADDRESS], signed(row.ctypes.data), 0):
+            table[at, _HAS_FAILED] = True
+            return False
+    return True
+
+
+@Kernel
+def _add(table: Table, firsts: IndicesIn, others: IndicesIn, out: Out2) -> bool:
+    return add(table, firsts, others, out)
+
+
+def _words(values: tuple[Any, ...]) -> list[int]:
+    words: list[int] = []
+    for value in values:
+        if isinstance(value, np.ndarray):
+            assert value.flags.c_contiguous
+            words += [value.ctypes.data, *value.shape]
+        else:
+            words += struct.unpack("q", struct.pack("d" if type(value) is float else "q", value))
+    return words
+
+
+def _array_at(address: int, count: int, dtype: Any) -> Any:
+    memory: Any = _Memory.from_address(address)
+    return np.frombuffer(memory, dtype, count)
+
+
+@functools.cache
+@global_compiler_lock  # type: ignore[untyped-decorator]
+def _entry(kernel: Kernel[..., None]) -> tuple[int, tuple[Any, ...]]:
+    """A C function that hands the words on to the kernel, and the types of those that are bound."""
+    compiled = kernel.compiled()
+    context, name = compiled.target_context, compiled.fndesc.llvm_func_name
+    library, kinds = context.codegen().create_library("term"), compiled.signature.args
+    module = library.create_ir_module("term")
+    entry = ir.Function(module, ir.FunctionType(_INT, [_WORD.as_pointer()]), f"term.{name}")
+    builder, places = ir.IRBuilder(entry.append_basic_block()), iter(range(1 << 16))
+
+    def take(kind: Any) -> Any:
+        place = builder.gep(entry.args[0], [_WORD(next(places))])
+        return builder.load(builder.bitcast(place, kind.as_pointer()))
+
+    def argument(kind: Any) -> Any:
+        if not isinstance(kind, types.Array):
+            return take(context.get_value_type(kind))
+        item, array = context.get_data_type(kind.dtype), context.make_array(kind)(context, builder)
+        data, shape = take(item.as_pointer()), [take(_WORD) for _ in range(kind.ndim)]
+        strides = [_WORD(context.get_abi_sizeof(item))]
+        for length in shape[:0:-1]:
+            strides.insert(0, builder.mul(strides[0], length))
+        return populate_array(array, data, shape, strides, strides[-1], None)._getvalue()
+
+    target = builder.inttoptr(
+        _WORD(compiled.library.get_pointer_to_function(name)),
+        context.call_conv.get_function_type(types.none, kinds).as_pointer(),
+    )
+    given = [argument(kind) for kind in kinds]
+    result, error = (builder.alloca(each.pointee) for each in target.type.pointee.args[:2])
+    flat = context.get_arg_packer(kinds).as_arguments(builder, given)
+    status = context.call_conv._get_return_status(
+        builder, builder.call(target, [result, error, *flat]), builder.load(error)
+    )
+    builder.ret(builder.zext(status.is_error, _INT))
+    library.add_ir_module(module)
+    return library.get_pointer_to_function(entry.name), kinds[3:]

@@ -1,0 +1,74 @@
+"""Makes a chunk of each of a domain's `cells`, for the potentials that need those."""
+
+import math
+
+import numpy as np
+
+from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.atoms.units import UNITS
+from lockstep.apps.kernels.kernel import Array, Reals
+from lockstep.apps.md.forces import Potential, cells
+from lockstep.apps.md.forces.columns import WIDTH
+from lockstep.apps.md.resident.chunks import BLOCK, BORDER, INTERIOR, LISTED
+from lockstep.apps.md.resident.division import CORNER, LENGTH, LOW, ORIGIN, PERIOD, SHAPE, bin_of
+from lockstep.apps.md.resident.pair_lists import Listing
+from lockstep.apps.md.timestep.layout import ID
+
+_CELL_S, _CELL_ATOMS = 0.002, (60, 600)
+_FINER_MAX = 8  # Than if the atoms filled the box evenly.
+
+
+def shape(potential: Potential, system: System) -> tuple[int, ...]:
+    """It follows from the input alone, since the digits depend on it."""
+    spacing, cutoff = UNITS[system.units].spacing, potential.cutoff
+    even = system.atoms / math.prod(system.lengths)
+    density = max(even, 1 / (spacing * spacing * spacing))  # Sparse atoms may be in clusters.
+    atom_s = potential.cost.of(1, 2 * math.pi / 3 * cutoff * cutoff * cutoff * density)
+    fewest, most = _CELL_ATOMS
+    atoms = max(min(_CELL_S / atom_s, most), fewest, most * potential.ghost_work)
+    wanted, counts = system.atoms / atoms * min(density / even, _FINER_MAX), [1, 1, 1]
+    while math.prod(counts) * math.sqrt(2) < wanted:  # Powers of two suit most clusters.
+        axis = max(range(3), key=lambda axis: system.lengths[axis] / counts[axis])
+        counts[axis] *= 2
+    return (*counts,)
+
+
+def build(listing: Listing, counts: tuple[int, ...]) -> Reals:
+    """Lists a worker's share of the cells, and returns their `cells.Grid.frame`."""
+    bins, lists, worker = listing.bins, listing.lists, listing.worker
+    frame, numbers = np.array([bins[ORIGIN], bins[LENGTH], counts, bins[PERIOD] > 0]), np.zeros(1)
+    for axis, count in enumerate(counts):
+        middles = bins[ORIGIN, axis] + (np.arange(count) + 0.5) / count * bins[LENGTH, axis]
+        owned = np.flatnonzero((bins[LOW, axis] <= middles) & (middles < bins[CORNER, axis]))
+        numbers = np.add.outer(numbers * count, owned).ravel()
+    queue, listed, touched = lists.queues[worker], 0, 0
+    queue[: LISTED + INTERIOR + 1] = 0
+    for cell in map(int, np.array_split(numbers, len(lists.queues))[worker]):
+        if not len(rows := _rows_near(listing, frame, cell)):
+            continue
+        blocks, end = np.unique(rows // BLOCK), listed - (-len(rows) // WIDTH)
+        if end > lists.firsts.shape[1] or touched + len(blocks) > lists.blocks.shape[1]:
+            raise MemoryError("a core has too many atoms")
+        lists.firsts[worker, listed:end] = cell
+        others = lists.others[worker, listed * WIDTH : end * WIDTH]
+        others[len(rows) :] = listing.far
+        others[: len(rows)] = rows[np.argsort(listing.atoms[rows, ID], kind="stable")]
+        lists.blocks[worker, touched : touched + len(blocks)] = blocks
+        kind = BORDER if (listing.marks[blocks] == listing.mark).any() else INTERIOR
+        ranges = listed, end, touched, touched + len(blocks)
+        lists.chunks[worker, kind, queue[LISTED + kind]] = ranges
+        queue[LISTED + kind] += 1
+        listed, touched = ranges[1::2]
+    return frame
+
+
+def _rows_near(listing: Listing, frame: Reals, cell: int) -> Array:
+    spans = np.add(
+        [cells.span(frame, cell, axis) for axis in range(3)], [-listing.reach, listing.reach]
+    )
+    x, y, z = ([bin_of(listing.bins, axis, end) for end in spans[axis]] for axis in range(3))
+    deep, _, high = map(int, listing.bins[SHAPE])
+    columns = np.add.outer(np.arange(y[0], y[1] + 1) * deep, np.arange(x[0], x[1] + 1)).ravel()
+    firsts, ends = (listing.starts[columns * high + each] for each in (z[0], z[1] + 1))
+    counts = ends - firsts
+    return np.asarray(np.arange(counts.sum()) + (ends - counts.cumsum()).repeat(counts))

@@ -1,0 +1,78 @@
+"""Each way of evaluating a potential: no byte depends on the crews, the cuts or the skin."""
+
+import itertools
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+import lockstep
+from lockstep.apps.md.forces import Chunks, samples
+from lockstep.apps.md.forces.pair_style.commands import Commands
+from lockstep.apps.md.forces.pair_style.engine import PairStyle
+from lockstep.apps.md.resident import cell_lists, placement, tuning
+from lockstep.client import rank_count
+from tests.apps.md.harness import BLOCKS, error, lammps, potential_file, run
+from tests.apps.md.test_md_forces import MORSE
+from tests.apps.md.test_md_many_body import ROOT
+from tests.apps.md.test_md_pair_styles import STYLES, system
+
+MELT = {"lattice": {"cells": [7, 5, 1], "density": 0.8}, "initial_temperature": 1.5}
+
+
+@pytest.fixture
+def alike(tmp_path, monkeypatch):
+    """Runs on one rank, and then on several with lists of their own. Returns the last step."""
+    monkeypatch.setenv("LOCKSTEP_MD_RESIDENT", "1")
+    monkeypatch.setenv("LAMMPS_POTENTIALS", potential_file(""))
+    monkeypatch.setattr(cell_lists, "_CELL_ATOMS", (20, 20))
+
+    def compare(**keys):
+        *_, alone = run(tmp_path, **keys, steps=4, timesteps_per_step=3)
+        skins = itertools.cycle([0.0, 2.0, 0.2])
+        monkeypatch.setattr(tuning.Record, "best_skin", lambda *_: next(skins))
+        monkeypatch.setattr(tuning.Record, "is_uneven", lambda *_: True)
+        monkeypatch.setattr(rank_count, "offer", rank_count.Offer(5))
+        monkeypatch.setattr(placement, "WORKERS_MAX", 2)
+        *_, divided = run(tmp_path, **keys, steps=4, timesteps_per_step=3)
+        for block in BLOCKS:
+            assert getattr(alone, block).tobytes() == getattr(divided, block).tobytes()
+        assert (alone.pressure, alone.total_energy) == (divided.pressure, divided.total_energy)
+        return divided
+
+    return compare
+
+
+@pytest.mark.parametrize(
+    "name", ["sw", "meam", "snap", "vashishta", "eam/fs beside lj", "eim", "airebo"]
+)
+def test_pair_styles(tmp_path, alike, name):
+    setup, keys = system(name, 14, 0.5, "velocity all create 6000 5 loop geom")
+    theirs, ours = lammps(tmp_path, setup, 12), alike(**keys)
+    for each in ("velocities", "energies", "pressure"):
+        assert error(getattr(ours, each), getattr(theirs, each)) < 1e-9
+
+
+@pytest.mark.parametrize(
+    "keys", [{"force": "mine.py:morse", "cutoff": 2.2}, {"potential": {"name": "mine.py:Root"}}]
+)
+def test_users_potentials_in_a_narrow_box(tmp_path, alike, keys):
+    (tmp_path / "mine.py").write_text(MORSE + ROOT)
+    alike(**MELT, **keys)
+
+
+def test_an_error_in_a_users_function_ends_the_run(tmp_path, alike):
+    (tmp_path / "mine.py").write_text("def pair(r):\n    raise ValueError('no such table')\n")
+    with pytest.raises((ValueError, lockstep.LockstepError), match="no such table"):
+        alike(**MELT, force="mine.py:pair", cutoff=2.2)
+
+
+@pytest.mark.parametrize(("name", "chunks"), [("morse", Chunks.NEIGHBOURS), ("eim", Chunks.CELLS)])
+def test_a_probe_depends_only_on_its_number(monkeypatch, name, chunks):
+    monkeypatch.setenv("LAMMPS_POTENTIALS", potential_file(""))
+    potential = PairStyle(Commands(*STYLES[name][2:], None), 2, "metal")
+    probe = samples.probe_of(potential, SimpleNamespace(units="metal", masses=(1, 1)))
+    first, second = probe(1), probe(2)
+    potential.fit(1e4)
+    assert potential.chunks is chunks
+    assert np.array_equal(probe(1), first) and not np.array_equal(first, second)
