@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-AILING = Path(__file__).with_name("programs") / "ailing.py"
+PROGRAMS = Path(__file__).with_name("programs")
 
 
 def lockstep(folder, *words, steps=0):
@@ -18,10 +18,10 @@ def lockstep(folder, *words, steps=0):
     return subprocess.run(command, env=variables, cwd=folder, capture_output=True, text=True)
 
 
-def wrong_steps(folder, ailment, steps):
+def wrong_steps(folder, program, ailment, steps):
     (folder / "ailment").write_text(ailment)
     shape = ("--nodes", 3, "--cores", 2, "--virtual-cores")
-    done = lockstep(folder, "run", AILING, *shape, "--out", "out", steps=steps)
+    done = lockstep(folder, "run", PROGRAMS / program, *shape, "--out", "out", steps=steps)
     assert done.returncode == 0, done.stderr
     lines, xs, wrong = (folder / "out/results.jsonl").read_text().splitlines(), range(6), []
     assert len(lines) == steps
@@ -32,14 +32,23 @@ def wrong_steps(folder, ailment, steps):
 
 
 @pytest.mark.parametrize("ailment", ["dies 3", "fails 3", "hangs 5", "errs 0"])
-def test_one_sick_node_changes_no_result(tmp_path, ailment):
-    assert wrong_steps(tmp_path, ailment, 6) == []
+@pytest.mark.parametrize("program", ["ailing.py", "ailing_gang.py"])
+def test_one_sick_node_changes_no_result(tmp_path, program, ailment):
+    assert wrong_steps(tmp_path, program, ailment, 6) == []
     assert lockstep(tmp_path, "verify", "out").returncode == 0
 
 
 def test_the_output_names_the_steps_that_a_wrong_node_may_have_spoilt(tmp_path):
-    assert wrong_steps(tmp_path, "errs 3", 8)[0] == 3
+    assert wrong_steps(tmp_path, "ailing.py", "errs 3", 8)[0] == 3
     [[doubt]] = json.loads((tmp_path / "out/steps-in-doubt.json").read_text()).values()
     assert (doubt["nodes"], doubt["first"], doubt["last"]) == (["node-001"], 0, 6)
     done = lockstep(tmp_path, "verify", "out")
     assert done.returncode == 1 and "in doubt: steps 0 to 6," in done.stdout
+
+
+def test_ranks_that_go_wrong_spoil_only_steps_that_are_named(tmp_path):
+    """The clock decides which steps have a probe, but the last always has."""
+    wrong = wrong_steps(tmp_path, "ailing_gang.py", "errs 3", 8)
+    [[doubt]] = json.loads((tmp_path / "out/steps-in-doubt.json").read_text()).values()
+    assert doubt["nodes"] == ["node-001"] and doubt["first"] <= 3 and doubt["last"] < 7
+    assert wrong in ([], [*range(3, 8)]) and bool(wrong) == (doubt["last"] >= 3)

@@ -6,13 +6,18 @@ from dataclasses import dataclass, field
 
 from lockstep.node.core import events
 from lockstep.protocol import work
-from lockstep.protocol.gang import RANKS, STATE, RankReport, dealt, joined, rings
+from lockstep.protocol.gang import RANKS, STATE, Probed, RankReport, dealt, joined, rings
 from lockstep.protocol.graph import FORM_LITERAL, Side, digest_of
 from lockstep.protocol.layout import unpack_indices
 from tests.simulation.program import Program, _mix, value_of
 from tests.simulation.workers import Pool, Worker
 
+DAWDLING_S = 20
 _POLL_S = 0.02
+_LOSSES = {
+    "dies": ("rank {} was killed", work.KILLS_MAX),
+    "breaks": ("rank {} lost a connection", work.BREAKS_MAX),
+}
 
 
 @dataclass(frozen=True)
@@ -41,7 +46,7 @@ class Launcher(Worker):
             [at for at, node in enumerate(unpack_indices(owners)) if node == launch.node]
             for owners in (launch.owners, launch.partitions)
         )
-        self.hands = dealt(partitions, len(ranks))
+        self.hands, self.first_rank = dealt(partitions, len(ranks)), ranks[0]
         self.states = {
             rank: value_of(state["image"]) if self.step else _mix(rank, [])[0]
             for rank, state in zip(partitions, launch.states, strict=True)
@@ -69,9 +74,33 @@ class GangPool(Pool):
         assert launcher.effect is None and launcher.step == turn.step
         launcher.effect, launcher.began_at = effect, agent.clock.now
         agent.host.occupy(len(effect.rows))
+        launcher.fate = agent.host.ailment(turn) if agent.host.ailment else ""
         if turn.launch:
             agent.after(program.launch_s, self._enter_fence, launcher, effect)
             return
+        if launcher.fate in _LOSSES:
+            agent.after(_POLL_S, self._lose, launcher, effect)
+        elif launcher.fate in ("hangs", "dawdles"):
+            agent.after(1, self._straggle, launcher, effect, 0)
+        else:
+            self._compute(launcher, effect)
+
+    def _lose(self, launcher, effect):
+        if launcher.effect is effect:
+            error, tries = _LOSSES[launcher.fate]
+            self._reply(launcher, work.Raised(error.format(launcher.first_rank), tries=tries))
+
+    def _straggle(self, launcher, effect, stuck_s):
+        if launcher.effect is not effect:
+            return
+        self._from_launcher(launcher, work.Straggling(launcher.first_rank, stuck_s, 0))
+        if launcher.fate == "dawdles" and stuck_s == DAWDLING_S:
+            self._compute(launcher, effect)
+        else:
+            self._agent.after(1, self._straggle, launcher, effect, stuck_s + 1)
+
+    def _compute(self, launcher, effect):
+        agent, program, turn = self._agent, self._program, effect.message
         launcher.sent[turn.step] = launcher.states
         costs = [program.cost_s(Side.SIMULATION, turn.step, rank) for rank in launcher.states]
         if program.ranks_max:
@@ -120,7 +149,7 @@ class GangPool(Pool):
         elif len(heard) < program.partitions:
             agent.after(_POLL_S, self._step, launcher, effect)
         else:
-            reports = [self._advance(turn, rank, heard) for rank in launcher.states]
+            reports = [self._advance(turn, rank, heard, launcher.fate) for rank in launcher.states]
             pieces = joined(reports, launcher.states)
             launcher.states = {at: value_of(each["state"]) for at, each in pieces.items()}
             if program.ranks_max:
@@ -147,10 +176,10 @@ class GangPool(Pool):
                 return None
         return heard
 
-    def _advance(self, turn, rank, states):
+    def _advance(self, turn, rank, states, fate):
         program = self._program
         inputs = [states[rank], *(states[each] for each in program._around(rank))]
-        differs = turn.is_replay and "replays differ" in program.mishaps
+        differs = fate == "errs" or (turn.is_replay and "replays differ" in program.mishaps)
         noise = [] if program.deterministic and not differs else [self._random.getrandbits(60)]
         [state] = _mix(0, program._chunks(inputs + noise))
         blobs = {"state": program._blob(state, True), "parent": program._blob(states[rank], True)}
@@ -164,6 +193,8 @@ class GangPool(Pool):
     def _turned(self, launcher, reports):
         if effect := launcher.effect:
             turn_s = self._agent.clock.now - launcher.began_at
+            for each in reports if effect.message.is_probed else ():
+                each.probed = Probed(bytes([launcher.fate == "errs"]), cost_s=0.01)
             wall_s = turn_s * len(effect.rows)
             usage = work.Usage(
                 wall_s, wall_s * self._agent.host.speed, sum(r.cpu_s for r in reports)

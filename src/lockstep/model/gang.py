@@ -25,10 +25,16 @@ class Gang:
     """A large state may be saved in only some steps, once a replay has proved to be exact."""
     ranks_max: int | None = None
     """Makes the gang elastic: it has a rank for each core, up to so many, and never replays."""
+    probe: Callable[[int], Any] | None = None
+    """From a number alone, it computes a few others as `main` would. Nodes are compared on it."""
+    steady: bool = False
+    """No rank computes alone for long while the others wait, so one that does so hangs."""
 
     def __post_init__(self) -> None:
         if not callable(self.main):
             raise ProgramError(f"a gang's main must be a function, not {self.main!r}")
+        if not (self.probe is None or callable(self.probe)):
+            raise ProgramError(f"a gang's probe must be a function, not {self.probe!r}")
         most = self.ranks_max
         if most is not None and not 1 <= whole_number("ranks_max", most) <= RANKS_MAX:
             raise ProgramError(f"ranks_max must be from 1 to {RANKS_MAX:,}, not {most}")

@@ -286,7 +286,7 @@ class Pool:
             self._host.wake()
         elif isinstance(message, work.Marked) and worker.rows:
             self._tell(events.TaskMarked(self._run, worker.rows[0], message))
-        elif isinstance(message, work.Fenced) and worker.rows:
+        elif isinstance(message, work.Fenced | work.Straggling) and worker.rows:
             self._tell(events.FromLauncher(self._run, worker.rows[0], message))
             self._host.wake()
         elif isinstance(message, work.Reply) and worker.rows and self._accepts(worker, message):

@@ -14,6 +14,7 @@ from lockstep.protocol.orders import OrderRegister
 from lockstep.protocol.record import Copy, Key, Kind, Mark, Member, RunRecord, Term
 from lockstep.protocol.result import Kept, Receipt
 from lockstep.protocol.uses import Spent
+from lockstep.protocol.work import Straggling
 
 LONG_TASK_S = 2.0
 _LATE_FACTOR = 4
@@ -248,6 +249,15 @@ class Mishap(Message, frozen=True):
     generation: int
     lost_s: float
     hangs: bool
+    why: str = ""  # For a gang: a clause about the node.
+
+
+class Straggler(Message, frozen=True):
+    """Every second, while a gang may be waiting for some of this node's ranks."""
+
+    run: str
+    generation: int
+    news: Straggling
 
 
 class Disagreement(Message, frozen=True):
@@ -278,6 +288,7 @@ class Broken(Message, frozen=True):
     peer: str = ""
     cause: str = ""  # Set if neither is to blame: what happened to the node.
     thrift: Thrift = Thrift.NONE  # What the next attempt needs of all nodes.
+    is_outside: bool = False  # The `cause` does not lie in the run.
 
 
 class Recast(Message, frozen=True):
@@ -311,7 +322,9 @@ class KeptOrders(Message, frozen=True):
     revision: int
 
 
-AboutRun = Progress | Inventory | Fatal | Mishap | Disagreement | Broken | Duplicated | Recast
+AboutRun = (
+    Progress | Inventory | Fatal | Mishap | Straggler | Disagreement | Broken | Duplicated | Recast
+)
 FromNode = Present | Hello | Outranked | Recalled | Report | AboutRun | Reached | KeptOrders
 
 

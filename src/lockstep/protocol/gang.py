@@ -87,6 +87,14 @@ class Launch(Struct, array_like=True):
     partitions: bytes  # Like `owners`, for each partition.
 
 
+class Probed(Struct, frozen=True, array_like=True):
+    """What came of a computation that all ranks make alike."""
+
+    digest: bytes = b""
+    library: str = ""  # The C library's version.
+    cost_s: Seconds = 0.0
+
+
 class RankReport(Struct, array_like=True):
     """What one rank has done in a turn."""
 
@@ -98,6 +106,7 @@ class RankReport(Struct, array_like=True):
     is_idle: bool = False
     may_differ: bool = False
     waited_s: Seconds = 0.0  # Of `cpu_s`: it spun, for other ranks.
+    probed: Probed = Probed()
 
 
 def joined(reports: Iterable[RankReport], partitions: Iterable[int]) -> dict[int, Piece]:

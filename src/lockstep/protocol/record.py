@@ -175,6 +175,7 @@ class Plan(Struct, frozen=True, dict=True):
     # that told them so, and the last step to which such a task can belong.
     finishing: dict[str, tuple[int, int]] = {}
     vacated: tuple[str, ...] = ()  # Drained holders whose copies have all reached other nodes.
+    owed: tuple[str, ...] = ()  # They have been away from a gang, and have yet to get ranks again.
 
     @functools.cached_property
     def member(self) -> dict[str, Member]:

@@ -9,6 +9,11 @@ from lockstep.protocol.gang import RANKS_MAX, Launch, RankReport, Seconds
 from lockstep.protocol.graph import Blob, Packed, Side
 from lockstep.protocol.result import Receipt
 
+KILLS_MAX = 4
+"""How often one step may lose a rank to a signal, or to an error of its machine."""
+BREAKS_MAX = 1000
+"""The `tries` of a gang that has lost a connection. Only the leader's limits end those."""
+
 LEAVING_S = 30.0
 """When one rank has left its gang's `main`, the others have so long to do the same."""
 LEFT_ALONE = "rank {} has left main(), and other ranks have not"
@@ -64,6 +69,7 @@ class Turn(Message):
     seats: list[int] = []  # Where the ranks on each row get memory.
     is_pinned: bool = False
     all_are_idle: bool = False
+    is_probed: bool = False
 
 
 class Fenced(Message):
@@ -76,6 +82,14 @@ class Unanswered(Message):
     """What an agent finds out for a launcher: these of its gang's nodes acknowledge nothing."""
 
     nodes: list[int]
+
+
+class Straggling(Message):
+    """From a launcher: since its last look, some ranks have neither waited for others nor ended."""
+
+    rank: int  # The first of them.
+    stuck_s: Seconds  # For so long, none of them has shown progress.
+    computing: Annotated[float, Meta(ge=0, le=1)]  # Those that use a core, as a share of the gang.
 
 
 class Dismiss(Message):
@@ -144,7 +158,7 @@ class Nudge(Message):
 
 
 Reply = Called | Unfolded | Served | Turned | Raised
-FromWorker = Reply | Marked | Nudge | Fenced
+FromWorker = Reply | Marked | Nudge | Fenced | Straggling
 
 
 class Fork(Message):

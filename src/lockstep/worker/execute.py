@@ -1,6 +1,7 @@
 """Runs one task, or unfolds one graph, over blocks in an arena."""
 
 import contextlib
+import errno
 import functools
 import os
 import sys
@@ -80,6 +81,12 @@ def unfold_piece(
         return graph
     finally:
         heap.end()
+
+
+def may_be_local(error: BaseException) -> bool:
+    """Whether this machine's disks, mounts or limits may be to blame."""
+    numbers = {errno.EIO, errno.ESTALE, errno.ENOMEM, errno.ENOSPC, errno.EROFS, errno.ENFILE}
+    return isinstance(error, OSError) and error.errno in numbers
 
 
 def describe(error: BaseException) -> str:

@@ -1,6 +1,5 @@
 """A worker: runs one run's tasks on one core, and sleeps whenever it holds no row."""
 
-import errno
 import math
 import os
 import socket
@@ -20,7 +19,6 @@ from lockstep.worker import execute, prints, threads
 from lockstep.worker.agent_link import Line
 from lockstep.worker.values import Heap
 
-_OF_MACHINES = {errno.EIO, errno.ESTALE, errno.ENOMEM, errno.ENOSPC, errno.EROFS, errno.ENFILE}
 _SPIN_S = 0.005
 """Waking a core takes up to 100 µs. Longer than a tick, so that links need no timer to be set."""
 
@@ -55,7 +53,7 @@ class Worker(context.Context):
                 reply = self._handle(request)
             except BaseException as error:  # sys.exit() in a task is its failure, too.
                 kinds = isinstance(error, MemoryError), isinstance(error, Ended)
-                may_be_local = isinstance(error, OSError) and error.errno in _OF_MACHINES
+                may_be_local = execute.may_be_local(error)
                 reply = work.Raised(execute.describe(error), *kinds, may_be_local=may_be_local)
             prints.flush()
             if has_threads:

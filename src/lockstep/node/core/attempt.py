@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from lockstep.board import Board
 from lockstep.node.core.effects import CarryHalos, Effect, SettleAgain, ToPeer
 from lockstep.node.core.gang.gang import Gang
+from lockstep.node.core.gang.probes import Probes
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.metrics.idle_time import Waits
 from lockstep.node.core.replication.copies import Blobs, Copies
@@ -91,12 +92,15 @@ class Attempt:
             here, cores, hardware.memory_bytes, record, ring, self.lanes, self._send
         )
         self.homecoming = Rejoin(here, self.lanes, self.shipping, self._send)
-        self.gang: Gang | None = None
-        if record.spec.is_gang:
-            self.gang = Gang(here, record, self.pipelines, out, self._send_reliably, self._made)
         self.reruns = Reruns(here, record, self.lanes, sampling.signature, self._send, checks.after)
         self.overdue = Overdue(self.reruns, self.pipelines)
         self.comparisons = Comparisons(sampling, self.reruns, hardware.memory_bytes, checks.hold)
+        self.gang: Gang | None = None
+        if record.spec.is_gang:
+            probes = Probes(here, sampling, checks.hold, self.comparisons.found)
+            self.gang = Gang(
+                here, record, self.pipelines, out, self._send_reliably, self._made, probes
+            )
         self.reserve = Backfill(cores)
         self._deadline = Deadline()
         self.waits = Waits(board, self.pipelines)

@@ -113,7 +113,7 @@ class TaskMarked:
 class FromLauncher:
     run: str
     row: int
-    message: work.Fenced | work.Unanswered
+    message: work.Fenced | work.Unanswered | work.Straggling
 
 
 Event = (

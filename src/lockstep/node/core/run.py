@@ -19,7 +19,7 @@ from lockstep.node.core.effects import (
     StopProgram,
     TellLauncher,
 )
-from lockstep.node.core.gang.gang import Failure
+from lockstep.node.core.gang.failures import Failure, Failures
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.metrics.logs import RunLogs
 from lockstep.node.core.metrics.long_tasks import Sighting
@@ -53,6 +53,7 @@ from lockstep.protocol.control import (
     Inventory,
     Mishap,
     Recast,
+    Straggler,
     Thrift,
     Widen,
 )
@@ -60,7 +61,7 @@ from lockstep.protocol.graph import START, Side
 from lockstep.protocol.knots import Waits
 from lockstep.protocol.peer import PeerMessage, Returned
 from lockstep.protocol.record import Copy, Key, Member, Phase, RunRecord
-from lockstep.protocol.work import Dismiss, Fenced, Unanswered
+from lockstep.protocol.work import Dismiss, Fenced, Straggling, Unanswered
 
 TRIES_MAX = 4
 """How many workers a task, or the loading of a program, may kill."""
@@ -106,7 +107,7 @@ class Run:
         self._checks = FileChecks(out)
         self._alterations = Counter[str]()  # Of the program's files, since the last result.
         self._load_crashes = 0  # Since the last result.
-        self._gang_failures = Counter[int]()  # By step.
+        self._gang_failures = Failures(me.name)
         self._launchers: set[str] = set()
         self._altered_in: int | None = None  # The generation in which a block first changed.
         self._recorded_s = 0.0  # `busy_s` when the last record came.
@@ -140,7 +141,7 @@ class Run:
             self.busy_s = self.paused_s = 0.0
         if record.phase.stopped:
             self._altered_in, self._tells_waits = None, False
-            self._gang_failures.clear()
+            self._gang_failures = Failures(self._me.name)
             self.lookahead = MemoryWindow(self._hardware.memory_bytes)
         if not record.phase.active or (record.spec, record.doubts) != (old.spec, old.doubts):
             self.memo = Memo(self._hardware.memory_bytes)
@@ -369,8 +370,11 @@ class Run:
         lanes = self.attempt.lanes if self.attempt else []
         return item.lane in lanes and not item.lane.board.broken
 
-    def on_launcher(self, item: Item | None, message: Fenced | Unanswered) -> None:
-        if isinstance(item, GangTurn) and self.attempt and self.attempt.gang:
+    def on_launcher(self, item: Item | None, message: Fenced | Unanswered | Straggling) -> None:
+        if isinstance(message, Straggling):
+            if item and self.is_current(item):
+                self._tell_leader(Straggler(self.record.id, self.record.generation, message))
+        elif isinstance(item, GangTurn) and self.attempt and self.attempt.gang:
             self.attempt.gang.on_launcher(item, message)
 
     def on_overdue(self, seen: Sighting) -> None:
@@ -487,20 +491,13 @@ class Run:
             self._reload()
 
     def _on_gang_failed(self, failure: Failure) -> None:
-        """Ranks are tried again all together, by a recovery."""
-        step, error = failure.step, failure.error
-        self._gang_failures[step] += 1
-        may_move = failure.tries == TRIES_MAX  # Then another machine gets half of the tries.
-        tries = (
-            failure.tries // 2 if may_move and len(self.record.plan.holders) > 2 else failure.tries
-        )
-        if self._gang_failures[step] < tries:
-            cause = f"lost its gang in step {step}: {error.splitlines()[0]:.200}"
-            self._announce(Broken(self.record.id, self.record.generation, cause=cause))
+        mishap, outcome = self._gang_failures.judge(failure, self.record)
+        if mishap:
+            self._tell_leader(mishap)
+        if isinstance(outcome, Broken):
+            self._announce(outcome)
         else:
-            error = f"the gang failed in step {step}, on {self._me.name}:\n{error}"
-            retry = "the gang" * may_move
-            self.fail(step, error, failure.is_end, has_inputs=True, retry=retry)
+            self.fail(outcome.step, outcome.error, outcome.is_end, True, outcome.retry)
 
     def _retreats(self) -> bool:
         if how := self.lookahead.retreat(has_stalled=self._tells_waits):

@@ -11,7 +11,8 @@ import numpy as np
 from lockstep import linux, preload
 
 _FIELDS = ["may_run", "is_parked", "next", "is_pinned", "process", "is_asleep", "giver", "broken"]
-_SEAT = np.dtype({"names": _FIELDS, "formats": ["i4"] * 8, "itemsize": 64})  # As in `native.c`.
+_FIELDS += ["waits"]
+_SEAT = np.dtype({"names": _FIELDS, "formats": ["i4"] * 9, "itemsize": 64})  # As in `native.c`.
 
 native = ctypes.CDLL(preload.library(), use_errno=True)
 
@@ -33,8 +34,12 @@ class Batons:
         for ring in rings:
             native.lockstep_baton_give(ctypes.c_void_p(self._seats[ring[0] :].ctypes.data))
 
+    def waits(self) -> list[int]:
+        """How often each rank has let others have its core, which is how it waits for them."""
+        return [*map(int, self._seats["waits"])]
+
     def connection_error(self) -> int:
-        """The errno with which some rank's MPI library has lost a connection, or 0."""
+        """The errno with which some rank has lost a connection to another, or 0."""
         return int(self._seats["broken"].max())
 
 

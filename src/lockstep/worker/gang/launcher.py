@@ -26,7 +26,6 @@ from lockstep.worker.gang import baton
 from lockstep.worker.gang.pmi import Aborted, Pmi
 from lockstep.worker.gang.pmix import Pmix
 from lockstep.worker.gang.rank import (
-    KILLS_MAX,
     Begin,
     FromRank,
     Leaving,
@@ -35,13 +34,15 @@ from lockstep.worker.gang.rank import (
     death_of,
 )
 from lockstep.worker.gang.scratch import Scratch, remove_segments
+from lockstep.worker.gang.stragglers import Stragglers
 
 T = TypeVar("T")
 
 _WATCH_EVERY_S = 1.0
+_GLANCE_EVERY_S = 0.1  # At the connections, which takes no system call.
+_FINALIZING_S = 0.3  # From a reset in MPI_Finalize to the end of the turn.
 _STOPPED_LOOKS_MAX = 3
 _TAIL_BYTES = 2000
-_BREAKS_MAX = 1000  # In one step. The network is to blame, so the leader decides when to give up.
 
 _UNKNOWN_MPI = (
     "rank {} has initialised an MPI library that did not ask for the other ranks. "
@@ -77,13 +78,14 @@ class Launcher:
         """`fence` gives some bytes to all nodes, and returns those of all."""
         assert first.launch is not None
         self.selector = selectors.PollSelector()  # Each key's data is the function to call.
+        self.on_straggling: Callable[[work.Straggling], None] = lambda news: None
         self._program, self._attach, self._launch = program, attach, first.launch
         addresses, owners = first.launch.hosts, unpack_indices(first.launch.owners)
         numbers = {host: at for at, host in enumerate(dict.fromkeys(addresses))}
         hosts = [numbers[addresses[node]] for node in owners]
         self._ranks = [rank for rank, node in enumerate(owners) if node == first.launch.node]
-        self._is_on_one_host = len(numbers) == 1
-        self._may_replay = False
+        self._is_on_one_host, self._count = len(numbers) == 1, len(owners)
+        self._may_replay = self._is_steady = False
         self._left: list[int] = []
         self._pmi = Pmi(first.launcher, hosts, self.selector, fence)
         self._pmix: Pmix | None = None
@@ -99,14 +101,14 @@ class Launcher:
             for rank in self._ranks[len(self._children) :]:
                 self._fork(rank)
             self._wake(turn)
-            reports = self._await_reports()
+            reports = self._await_reports(turn.launch is not None)
         except _Failed as failure:
             # Killed, they would close their links, and ranks elsewhere would fail with that.
             self._signal_all(signal.SIGSTOP)
-            if self._is_on_one_host and failure.reply.tries < KILLS_MAX:
+            if self._is_on_one_host and failure.reply.tries < work.KILLS_MAX:
                 failure.reply.tries = 1  # No network can have caused it.
             elif failure.reply.tries > 1 and self._batons.connection_error():
-                failure.reply.tries = _BREAKS_MAX
+                failure.reply.tries = work.BREAKS_MAX
             return failure.reply
         turn_s = time.monotonic() - began
         wall_s = turn_s * len(turn.cpus)
@@ -189,24 +191,33 @@ class Launcher:
                             turn.seats[row],
                             len(sharing),
                             turn.all_are_idle,
+                            turn.is_probed,
                         )
                     )
             except ConnectionError:
                 self._mourn(child)
         self._batons.start(sharing, turn.is_pinned)
 
-    def _await_reports(self) -> list[RankReport]:
+    def _await_reports(self, is_launch: bool) -> list[RankReport]:
         look_at, looks_since_leaving = time.monotonic() + _WATCH_EVERY_S, 0
+        whole_at = time.monotonic()
+        stragglers = Stragglers(self._waits(), self._count, self._is_steady, is_launch)
         while not all(child.report for child in self._children):
-            for key, _ in self.selector.select(_WATCH_EVERY_S):
+            for key, _ in self.selector.select(_GLANCE_EVERY_S):
                 try:
                     key.data()
                 except Aborted as abort:
                     self._on_abort(*abort.args)
+            if not self._batons.connection_error():
+                whole_at = time.monotonic()
+            elif time.monotonic() > whole_at + _FINALIZING_S:
+                self._look_for_lost_connections()
             if time.monotonic() >= look_at:
                 look_at = time.monotonic() + _WATCH_EVERY_S
                 self._look_for_lost_ranks()
-                self._look_for_lost_connections()
+                busy = {child.rank: child.pid for child in self._children if not child.report}
+                if news := stragglers.look(busy, self._waits()):
+                    self.on_straggling(news)
                 looks_since_leaving += bool(self._left)
                 if looks_since_leaving * _WATCH_EVERY_S > work.LEAVING_S:
                     raise _Failed(work.Raised(work.LEFT_ALONE.format(self._left[0]), tries=2))
@@ -215,11 +226,14 @@ class Launcher:
             self._look_for_lost_connections()
         return reports
 
+    def _waits(self) -> dict[int, int]:
+        return dict(zip(self._ranks, self._batons.waits(), strict=True))
+
     def _look_for_lost_connections(self) -> None:
         """A message may have gone with one, and MPI would wait for it for ever."""
         if error := self._batons.connection_error():
-            text = f"MPI lost a connection between two ranks ({os.strerror(error)})"
-            raise _Failed(work.Raised(text, tries=_BREAKS_MAX))
+            text = f"a connection between two ranks was lost ({os.strerror(error)})"
+            raise _Failed(work.Raised(text, tries=work.BREAKS_MAX))
 
     def _look_for_lost_ranks(self) -> None:
         """A rank that a signal has stopped holds up all. A dead one's child may keep its link."""
@@ -249,6 +263,7 @@ class Launcher:
         if message.uses_mpi and not has_joined:
             raise _Failed(work.Raised(_UNKNOWN_MPI.format(child.rank)))
         child.report, self._may_replay = message.report, message.may_replay
+        self._is_steady = message.is_steady
 
     def _pmix_of(self, library: str) -> Pmix:
         if self._pmix is None:

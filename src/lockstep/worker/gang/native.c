@@ -36,8 +36,9 @@ typedef struct {  // `baton.py` lays out the rings.
     int32_t process;  // Of those that the rank has started, the one that now speaks for it.
     _Atomic int32_t is_asleep;
     int32_t giver;
-    _Atomic int32_t broken;  // The errno with which a connection of its MPI library has ended.
-    int32_t padding[8];
+    _Atomic int32_t broken;  // The errno with which it has lost a connection to another rank.
+    uint32_t waits;          // How often it has called sched_yield.
+    int32_t padding[7];
 } Seat;
 
 static Seat *seats, *mine;
@@ -123,6 +124,7 @@ int lockstep_baton_join(int fd, int seat) {
 
 int sched_yield(void) {
     static unsigned polls;
+    if (mine) mine->waits++;
     if (!may_pass) return syscall(SYS_sched_yield);
     if (successor() != mine) {
         if (lockstep_now_ns() - taken_ns > HOLD_NS_MIN) pass(0);

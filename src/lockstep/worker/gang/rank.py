@@ -24,7 +24,7 @@ from lockstep.protocol.gang import Launch, Piece, RankReport, dealt, rings
 from lockstep.protocol.graph import digest_of
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, prints
-from lockstep.worker.gang import baton, executable, mesh, mpi
+from lockstep.worker.gang import baton, executable, mesh, mpi, probe
 from lockstep.worker.values import Heap
 
 
@@ -37,12 +37,14 @@ class Begin(Struct, array_like=True):
     seat: int  # Where it gets memory. Only the rank that has the baton uses it.
     rows: int
     all_are_idle: bool
+    is_probed: bool
 
 
 class Parked(Struct, tag=True, array_like=True):
     report: RankReport
     uses_mpi: bool
     may_replay: bool
+    is_steady: bool
 
 
 class Leaving(Struct, tag=True, array_like=True):
@@ -56,9 +58,6 @@ class NeedsPmix(Struct, tag=True, array_like=True):
 
 
 FromRank = Parked | Leaving | NeedsPmix | work.Raised
-
-KILLS_MAX = 4
-"""How often one step may lose a rank to a signal."""
 
 _TOO_EARLY = (
     "MPI was initialised while the program loaded, so each rank would be alone. "
@@ -125,13 +124,16 @@ class RankProcess(Rank):
         self._checked: Piece = {}
         self._report = RankReport()
         self._times = self._child_times = (0.0, 0.0)
-        self._checks_mpi = self._may_replay = self._is_elastic = False
+        self._checks_mpi = self._may_replay = self._is_elastic = self._is_steady = False
+        self._probe_due: int | None = launch.first_step  # Its number, if this turn ends with one.
+        self._probe: Callable[[int], Any] | None = None
 
     def run(self, program: Program, wiring: dict[str, str]) -> None:
         """Never returns. Its MPI library keeps its links until the launcher ends the process."""
         gang, context.current = program.simulate, context.Context()
         assert isinstance(gang, Gang)
         self._checks_mpi, self._may_replay = gang.mpi and self.count > 1, gang.replay
+        self._probe, self._is_steady = gang.probe, gang.steady
         self._steps_left = program.steps - self.first_step
         self._is_elastic = bool(gang.ranks_max)
         if self._is_elastic:
@@ -158,6 +160,7 @@ class RankProcess(Rank):
         except BaseException as error:
             if not (isinstance(error, Ended) or (isinstance(error, SystemExit) and not error.code)):
                 tries = 1 if isinstance(error, LockstepError) else 2
+                tries = work.KILLS_MAX if execute.may_be_local(error) else tries
                 text = f"rank {self.number}: {execute.describe(error)}"
                 last = work.Raised(text, isinstance(error, MemoryError), tries=tries)
         if os.getpid() != pid:
@@ -179,6 +182,7 @@ class RankProcess(Rank):
             return None
         begin = self._park()
         self.all_are_idle = begin.all_are_idle
+        self._probe_due = begin.step if begin.is_probed else None
         self._heap.begin(WorkerHandle(begin.seat))
         firsts = tuple(self.beside[ring[0]] for ring in rings(len(self.beside), begin.rows) if ring)
         self._saved, self._checked = {each: {} for each in self.partitions}, {}
@@ -242,6 +246,8 @@ class RankProcess(Rank):
             self._mpi = mpi.in_use()
         if self._mpi and failure is None:
             mpi.drain(self._mpi)
+        if self._probe_due is not None and failure is None:
+            self._report.probed = probe.run(self._probe, self._probe_due)
         prints.flush()
         _libc.fflush(None)
         report, self._report = self._report, RankReport()
@@ -250,7 +256,7 @@ class RankProcess(Rank):
         report.cpu_s, report.delay_s = self._times[0] - cpu_s, self._times[1] - delay_s
         report.waited_s = min(report.waited_s, report.cpu_s)
         uses_mpi = self._checks_mpi and (self._child_uses_mpi or bool(self._mpi))
-        message = frame(failure or Parked(report, uses_mpi, self._may_replay))
+        message = frame(failure or Parked(report, uses_mpi, self._may_replay, self._is_steady))
         baton.park()
         self._launcher.socket.sendall(message)
         baton.wait()
@@ -272,7 +278,7 @@ def _by_node(owners: bytes) -> dict[int, tuple[int, ...]]:
 
 def death_of(rank: int, code: int) -> work.Raised:
     return work.Raised(
-        f"rank {rank} {linux.describe_exit(code)}", tries=KILLS_MAX if code < 0 else 2
+        f"rank {rank} {linux.describe_exit(code)}", tries=work.KILLS_MAX if code < 0 else 2
     )
 
 

@@ -10,7 +10,6 @@ from lockstep.net.frames import Codec, frame
 from lockstep.protocol import work
 from lockstep.worker import execute
 from lockstep.worker.gang.launcher import Launcher, receive
-from lockstep.worker.gang.rank import KILLS_MAX
 
 
 class _Dismissed(BaseException):
@@ -40,11 +39,12 @@ class Service:
 
     def _take(self, turn: work.Turn, attach: work.Attach) -> work.Turned | work.Raised:
         if self._launcher is None and turn.launch is None:
-            return work.Raised("the process that starts its ranks was killed", tries=KILLS_MAX)
+            return work.Raised("the process that starts its ranks was killed", tries=work.KILLS_MAX)
         try:
             if self._launcher is None:
                 self._launcher = Launcher(self._program, attach, turn, self._fence)
                 self._launcher.selector.register(self._link, selectors.EVENT_READ, self._next)
+                self._launcher.on_straggling = lambda news: self._link.sendall(frame(news))
             return self._launcher.turn(turn)
         except Exception as error:
             return work.Raised(execute.describe(error))

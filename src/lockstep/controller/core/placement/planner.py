@@ -2,7 +2,7 @@
 
 import itertools
 import operator
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any
 
 from msgspec import structs
@@ -17,6 +17,7 @@ from lockstep.controller.core.placement.replicas import (
     choose_keepers,
     choose_partners,
 )
+from lockstep.controller.core.placement.returns import Returns
 from lockstep.protocol.control import Work
 from lockstep.protocol.graph import START, Side
 from lockstep.protocol.layout import Layout, pack_indices
@@ -29,7 +30,6 @@ _LONG_STEP_S = 2.0  # Such a step hides the saving of the one before it.
 _SHORT_STEP_S = 0.1  # Such steps need the whole lag limit to hide their commits.
 _RESTLESS_STEPS = 16
 _GANG_REST_STEPS = 8  # Between two moves on the same nodes.
-_GANG_WAIT_S = 12.0  # For a node that has relapsed. It must run a rank within 30 s of its return.
 _TABLES_MAX = 8  # Layouts and restores in one record. Each has two bytes for each partition.
 
 
@@ -37,12 +37,12 @@ class Planner:
     def __init__(self, membership: Membership, partitions: int) -> None:
         self.costs = Costs(partitions)
         self.granted: Callable[[str], int | None] = lambda node: None  # The run's cores there.
+        self.returns = Returns(membership)
         self._membership = membership
         self._balancer: balance.Balancer | None = None
         self._clocks: dict[str, float] = {}  # Also of nodes that have gone.
         self._benched: frozenset[str] = frozenset()
         self._fitted: frozenset[str] | None = None  # The nodes that the last layout was made for.
-        self._away: set[str] = set()  # They have left a gang, and have yet to get ranks again.
         self._changes_seen = -1
         self._moved_at = -_RESTLESS_STEPS  # The first step of the last move.
         self._housed: object = None  # What the homes were last found right for.
@@ -55,6 +55,8 @@ class Planner:
     def amend(self, record: RunRecord, **changes: Any) -> RunRecord:
         """Changes the plan, and lists every node that the record then names."""
         plan = structs.replace(record.plan, **changes)
+        if record.spec.is_gang:
+            plan = structs.replace(plan, owed=tuple(sorted({*plan.owed, *plan.away})))
         up, known = self._membership.up, record.plan.member
         # A silent holder may return with an empty disk, and must still be asked what it has.
         silent = (restore.silent for restore in plan.restores)
@@ -103,15 +105,6 @@ class Planner:
         arbiter = choose_arbiter(layout.partner_of.items(), [layout.arbiter], racks)
         return arbiter not in ("", layout.arbiter) or self._reserve(layout) != layout.reserve
 
-    def returned_to_gang(self, record: RunRecord, has_loaded: Callable[[str], bool]) -> str:
-        """No rank can be shipped, and a move takes some steps. So such a node gets a recovery."""
-        if not record.spec.is_gang:
-            return ""
-        self._away.update(record.plan.away)
-        back = (name for name in sorted(self._away) if name in record.plan.crew)
-        back = (name for name in back if not self._is_kept_out(record, name))
-        return next((f"{name} is back" for name in back if has_loaded(name)), "")
-
     def with_homes(self, record: RunRecord) -> RunRecord:
         """Follows the membership and the latest layout."""
         if not home_pairs.are_needed(record):
@@ -142,6 +135,7 @@ class Planner:
         # A node that got nothing has its share once the run is under way.
         self._fitted, self._changes_seen = frozenset(owners), -1
         layout = self._layout(record, START, owners, partners, rates)
+        record = self._having_served(record, rates)
         record = self.with_keepers(record, layout.holders(0))
         placed = reach + _PLACED_AHEAD if self._places_late(record, crew) else None
         record = structs.replace(record, keeping=home_pairs.keeping(record), placed=placed)
@@ -188,6 +182,7 @@ class Planner:
             layouts += self._next_layout(record, step, old.last_credited + 1, ready)
         if layouts != plan.layouts or restores != plan.restores:
             record = self.amend(record, layouts=layouts, restores=restores)
+        record = self._having_served(record, record.plan.placement(record.reach + 1).nodes)
         return self.end_filling(self.with_homes(record)) if ready else record
 
     def end_filling(self, record: RunRecord) -> RunRecord:
@@ -195,6 +190,12 @@ class Planner:
         if homes.filling is None or not home_pairs.are_filled(record, self._membership):
             return record
         return self.amend(record, homes=structs.replace(homes, filling=None))
+
+    def _having_served(self, record: RunRecord, nodes: Collection[str]) -> RunRecord:
+        owed = tuple(
+            name for name in record.plan.owed if name not in nodes or name in record.plan.away
+        )
+        return record if owed == record.plan.owed else self.amend(record, owed=owed)
 
     def _with_layout(
         self, record: RunRecord, layout: Layout, crew: Sequence[str], restores: tuple[Restore, ...]
@@ -245,7 +246,7 @@ class Planner:
             count = node.cores if granted is None else max(granted, 1)
             cores[name] = min(count, policy.simulation_cores or count)
             speeds[name] = node.report.speed * self._clocks[name] if self._steers(record) else 1.0
-        returned, self._away = self._away.intersection(crew), self._away.difference(crew)
+        returned = {*record.plan.owed}.intersection(crew)
         if record.spec.ranks_max:
             nodes = gangs.choose_nodes(record.spec, before, cores, speeds, returned)
             return gangs.spread(self.costs.nbytes, before, nodes, self.balancer_of(record))
@@ -312,21 +313,16 @@ class Planner:
         speeds = {name: node.report.speed * self._clocks[name] for name, node in nodes.items()}
         if record.spec.policy.moves:
             self._benched = self._spared(record, too_slow(speeds, self._benched), crew)
-        benched = self._benched - self._away  # Those are owed ranks.
+        benched = self._benched.difference(record.plan.owed)
         cores = {name: node.cores for name, node in nodes.items() if name not in benched}
-        cores = {n: each for n, each in cores.items() if not self._is_kept_out(record, n)} or cores
+        cores = {
+            n: its for n, its in cores.items() if not self.returns.keeps_out(record, n)
+        } or cores
         if not self._steers(record):  # An idle CPU says too little of its speed under load.
             return [1.0] * record.spec.partitions, cores
         runs = max(1.0, sum(len(node.report.meters) for node in nodes.values()) / len(nodes))
         rates = {name: count * speeds[name] / runs for name, count in cores.items()}
         return self.costs.on_reference(self._clocks), rates
-
-    def _is_kept_out(self, record: RunRecord, name: str) -> bool:
-        """By its probation. No rank can be shipped, so a gang cuts that short where it may."""
-        case = self._membership.aside.get(name)
-        if case and record.spec.is_gang and not case.is_grave:
-            return case.is_relapse and case.term_s - case.left_s < _GANG_WAIT_S
-        return case is not None
 
     def _spared(
         self, record: RunRecord, slow: frozenset[str], crew: Sequence[str]

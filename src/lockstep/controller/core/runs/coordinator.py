@@ -42,6 +42,7 @@ from lockstep.protocol.control import (
     Meter,
     Mishap,
     Progress,
+    Straggler,
 )
 from lockstep.protocol.graph import Side
 from lockstep.protocol.orders import RunOrders
@@ -201,6 +202,8 @@ class Coordinator:
                 self._on_fatal(node, message, now)
             case Mishap() if record.phase.active:
                 self._leave(self._retrials.on_mishap(node, message, record))
+            case Straggler() if record.phase is Phase.RUNNING and not self._generation.trouble:
+                self._leave(self._retrials.on_straggler(node, message, record, now))
             case Disagreement():
                 self.edit(functools.partial(doubts.noted, message))
                 if message.outvoted:
@@ -314,7 +317,8 @@ class Coordinator:
             membership.tell(name, order)
         if message.cause:
             if not generation.trouble:
-                generation.trouble, generation.own_trouble = f"{node} {message.cause}", True
+                generation.trouble = f"{node} {message.cause}"
+                generation.own_trouble = not message.is_outside
         elif not peer:
             generation.trouble = generation.trouble or f"{node} has a bad copy or a failing disk"
             membership.blame_disk(node, now)
@@ -420,7 +424,7 @@ class Coordinator:
             self._checked = -1 if self._membership.warming_up(now) else self._membership.changes
             self._generation.followed = None
         has_loaded = functools.partial(crews.has_loaded, accounts=self.accounts)
-        trouble = self._generation.trouble or self.planner.returned_to_gang(record, has_loaded)
+        trouble = self._generation.trouble or self.planner.returns.trouble(record, has_loaded, now)
         if trouble := trouble or self.suspension.trouble(record, now):
             if error := self.setbacks.add(record, trouble, self._generation.own_trouble, now):
                 return edits.give_up(error, record)

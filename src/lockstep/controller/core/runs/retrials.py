@@ -4,7 +4,8 @@ from msgspec import structs
 
 from lockstep.controller.core.membership.health import Symptom
 from lockstep.controller.core.membership.nodes import Membership
-from lockstep.protocol.control import Fatal, Mishap
+from lockstep.controller.core.runs.hung_ranks import HungRanks
+from lockstep.protocol.control import Fatal, Mishap, Straggler
 from lockstep.protocol.record import RunRecord
 from lockstep.words import few
 
@@ -20,6 +21,7 @@ class Retrials:
         self._membership = membership
         self._failures: dict[tuple[int, str], Fatal] = {}  # By generation and machine.
         self._barred: dict[str, int] = {}  # By node: the step in which it failed.
+        self._hung = HungRanks()
 
     def judge(self, node: str, failure: Fatal, record: RunRecord) -> Fatal | None:
         """Returns the failure if it counts. Otherwise the run must recover without the machine."""
@@ -46,12 +48,25 @@ class Retrials:
         membership, plan = self._membership, record.plan
         is_leaving = node in plan.owners and node not in plan.crew
         is_urgent = mishap.hangs and is_leaving and node in membership.barred(record.id)
-        why = "tasks hang there" if mishap.hangs else "its workers keep dying"
+        why = mishap.why or ("tasks hang there" if mishap.hangs else "its workers keep dying")
         membership.charge(node, Symptom(why, mishap.lost_s, _TERM_S), record.id)
         # So a program that fails alike on all nodes runs up no debt on any.
         relief_s = _RELIEF * mishap.lost_s / max(1, len(plan.crew) - 1)
         membership.health.relieve_others(node, record.id, relief_s)
         return f"tasks keep hanging on {node}" if is_urgent else ""
+
+    def on_straggler(self, node: str, message: Straggler, record: RunRecord, now: float) -> str:
+        """Returns why the gang must start again, if so."""
+        if not (hung := self._hung.hear(node, message.news, record, now)):
+            return ""
+        if not self._hung.may_restart(rank := min(hung.values()), record):
+            self._acquit(record)
+            return ""
+        symptom = Symptom("ranks hang there", term_s=_TERM_S)
+        for name in hung:
+            self._barred[name] = record.reach + 1
+            self._membership.charge(name, symptom, record.id)
+        return f"rank {rank} seems to hang on {few(list(hung))}"
 
     def follow(self, record: RunRecord) -> None:
         """A step that other nodes have finished shows that its program was not to blame."""

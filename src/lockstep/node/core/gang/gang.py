@@ -8,7 +8,6 @@ import functools
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 import xxhash
 from msgspec import structs
@@ -16,7 +15,9 @@ from msgspec import structs
 from lockstep.errors import ProgramError
 from lockstep.node.core.effects import Effect, Log, SettleAgain, TellLauncher
 from lockstep.node.core.gang import sharing
+from lockstep.node.core.gang.failures import Failure
 from lockstep.node.core.gang.fences import Fences
+from lockstep.node.core.gang.probes import Probes
 from lockstep.node.core.gang.schedule import Order, Schedule
 from lockstep.node.core.gang.sizing import Sizing
 from lockstep.node.core.scheduling.core_table import CoreTable
@@ -46,13 +47,6 @@ _DIFFERS = (
     "depends on the machine, on timing or on something that its state lacks. "
     "On the processors and libraries that computed those steps, the run may resume"
 )
-
-
-class Failure(NamedTuple):
-    step: int
-    error: str
-    tries: int = 1  # It fails the run when it has happened so often in that step.
-    is_end: bool = False
 
 
 @dataclass
@@ -108,6 +102,7 @@ class Gang:
         out: list[Effect],
         send: Callable[[str, Fence, int], None],
         made: Callable[[Stage, int, Piece, float], None],
+        probes: Probes,
     ) -> None:
         self.record = record
         self.launchers: set[str] = set()  # Those that are to live on.
@@ -119,6 +114,7 @@ class Gang:
         self._lane = self._simulation.lane
         self._out = out
         self._made = made
+        self._probes = probes
         self._send_reliably = send
         self._fences = Fences(here, self._send)
         self._courtesy = sharing.Courtesy()
@@ -178,6 +174,8 @@ class Gang:
             left=max(left, default=-1),
             differs=-1 if order.is_new else self._compare(stint, order, reply.reports, left),
         )
+        if item.turn.is_probed and not left:
+            self._vote(stint, reply.reports)
         if left:
             stint.left_at = now
         elif order.is_new:
@@ -308,6 +306,8 @@ class Gang:
         launch = self._launch(stint, order) if order.is_launch else None
         turn = work.Turn(name, order.step, order.wants_state, order.is_replay, launch)
         turn.all_are_idle = order.is_new and not figures.has_work
+        end = self.record.spec.steps if order.is_new else stint.step
+        turn.is_probed = self._probes.is_due(order, figures.turn_s, end)
         self._lane.ticket = figures.ticket
         self._lane.push(GangTurn(self._lane, turn, stint.ranks, figures.turn_s))
 
@@ -367,6 +367,11 @@ class Gang:
             return -1
         trails = zip(stint.ranks, replay.trails, replay.wanted, reports, strict=True)
         return next((n for n, got, wanted, by in trails if got != wanted and not by.may_differ), -1)
+
+    def _vote(self, stint: _Stint, reports: list[RankReport]) -> None:
+        ballot, count = self._probes.vote(self.record, stint.step, [r.probed for r in reports])
+        part = self._part(f"{stint.name} probe {stint.turns}", ballot, Figures())
+        self._fences.enter(stint.layout.nodes, part, count)
 
     def _keep(self, stint: _Stint, order: Order, reports: list[RankReport], now: float) -> None:
         try:

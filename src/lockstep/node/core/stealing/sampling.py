@@ -45,7 +45,11 @@ class Sampling:
     @property
     def compared(self) -> int:
         """The node computed like its peers after it had done its part of all steps before this."""
-        return min((self._vouched.get(side, 0) for side in self.samples), default=0)
+        sides = (*self.samples, *self._vouched)
+        return min((self._vouched.get(side, 0) for side in sides), default=0)
+
+    def vouch_for_ranks(self, before: int) -> None:
+        self._vouched[Side.SIMULATION] = max(before, self._vouched.get(Side.SIMULATION, 0))
 
     def follow(self, old: RunRecord, record: RunRecord, works: bool) -> None:
         if not works or (old.doubts, old.spec.bundle) != (record.doubts, record.spec.bundle):

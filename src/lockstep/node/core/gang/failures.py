@@ -1,0 +1,45 @@
+"""Decides what follows when a node's ranks fail. They are tried again together, by a recovery."""
+
+from collections import Counter
+from typing import NamedTuple
+
+from lockstep.protocol.control import Broken, Fatal, Mishap
+from lockstep.protocol.record import RunRecord
+from lockstep.protocol.work import BREAKS_MAX, KILLS_MAX
+
+# A little less than a recovery costs, so that only a second one sets the node aside.
+_KILL_S = 4.0
+_BREAK_S = _KILL_S / 2  # Either end may be to blame.
+
+
+class Failure(NamedTuple):
+    step: int
+    error: str
+    tries: int = 1  # It fails the run when it has happened so often in that step.
+    is_end: bool = False
+
+
+class Failures:
+    """Of one run on one node, across its attempts."""
+
+    def __init__(self, here: str) -> None:
+        self._here = here
+        self._counts = Counter[int]()  # By step.
+
+    def judge(self, failure: Failure, record: RunRecord) -> tuple[Mishap | None, Broken | Fatal]:
+        """What it counts against this node, and whether the run recovers or fails."""
+        head, step, tries = (record.id, record.generation), failure.step, failure.tries
+        what = f"{failure.error.splitlines()[0]:.200}"
+        cause = f"lost its gang in step {step}: {what}"
+        if tries == BREAKS_MAX:
+            mishap = Mishap(*head, _BREAK_S, False, "the connections of its ranks keep breaking")
+            return mishap, Broken(*head, cause=cause, is_outside=True)
+        self._counts[step] += 1
+        may_be_local = tries == KILLS_MAX
+        if may_be_local and len(record.plan.holders) > 2:
+            tries //= 2  # Another machine gets the rest.
+        if self._counts[step] < tries:
+            mishap = Mishap(*head, _KILL_S, False, "its ranks keep dying")
+            return mishap if may_be_local else None, Broken(*head, cause=cause)
+        error = f"the gang failed in step {step}, on {self._here}:\n{failure.error}"
+        return None, Fatal(*head, step, error, failure.is_end, True, what * may_be_local)

@@ -1,0 +1,73 @@
+"""Notices the ranks of a node that others may be waiting for. See journal/gang-health.md."""
+
+import contextlib
+import time
+from collections.abc import Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+from lockstep import linux
+from lockstep.protocol.work import Straggling
+
+_BUSY_SHARE = 0.02  # Of a core. Passing the baton takes less.
+_UNSEEN_S_MAX = 2.0  # In a longer gap between two looks, the whole gang may have stood still.
+_IN_DOUBT = 1 / 8
+"""What a second counts for a rank that may yet go on by itself."""
+_IN_LAUNCH = 1 / 4  # Libraries then wait for name servers and for cold file systems.
+
+
+class _Activity(NamedTuple):
+    cpu_s: float
+    traffic: list[bytes]  # Its counts of bytes read and written.
+    sleeps: bool  # For a set time.
+
+
+class Stragglers:
+    """For one turn."""
+
+    def __init__(
+        self, waits: Mapping[int, int], ranks: int, is_steady: bool, is_launch: bool
+    ) -> None:
+        """`waits` says how often each rank here has waited for another of all the `ranks`."""
+        self._waits, self._ranks, self._is_steady = waits, ranks, is_steady
+        self._weight = _IN_LAUNCH if is_launch else 1.0
+        self._seen: dict[int, tuple[_Activity, float]] = {}  # With how long it has been stuck.
+        self._looked_at = time.monotonic()
+
+    def look(self, pids: Mapping[int, int], waits: Mapping[int, int]) -> Straggling | None:
+        """`pids` has the ranks that have not ended their turn."""
+        before_at, self._looked_at = self._looked_at, time.monotonic()
+        elapsed_s = min(self._looked_at - before_at, _UNSEEN_S_MAX)
+        before, self._seen, computing = self._seen, {}, 0
+        for rank in (each for each in pids if waits[each] == self._waits[each]):
+            now = _activity(pids[rank])
+            then, stuck_s = before.get(rank, (None, 0.0))
+            if then is None or now.traffic != then.traffic:
+                stuck_s = 0.0
+            elif abs(now.cpu_s - then.cpu_s) > _BUSY_SHARE * elapsed_s:
+                stuck_s = (stuck_s + _IN_DOUBT * elapsed_s) * self._is_steady
+                computing += 1
+            else:
+                stuck_s += elapsed_s * (_IN_DOUBT if now.sleeps else self._weight)
+            self._seen[rank] = now, stuck_s
+        self._waits = waits
+        times_s = [stuck_s for _, stuck_s in self._seen.values()]
+        if not times_s:
+            return None
+        return Straggling(min(self._seen), min(times_s), computing / self._ranks)
+
+
+def _activity(pid: int) -> _Activity:
+    """Of a process and all that it has started. To wait for a core counts as using one."""
+    cpu_ns, traffic, sleeps = 0, list[bytes](), False
+    for thread in linux.threads_below(pid):
+        cpu_ns += sum(map(int, _read(thread, "schedstat").split()[:2]))
+        traffic += (line for line in _read(thread, "io").splitlines() if b"sysc" not in line)
+        sleeps |= b"nanosleep" in _read(thread, "wchan")
+    return _Activity(cpu_ns / 1e9, traffic, sleeps)
+
+
+def _read(thread: int, name: str) -> bytes:
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{thread}/task/{thread}/{name}").read_bytes()
+    return b""

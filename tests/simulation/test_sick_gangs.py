@@ -1,0 +1,177 @@
+"""A sick node costs a gang no more than a dead one, and one with wrong numbers is found out."""
+
+import functools
+
+import pytest
+
+from lockstep.protocol.record import Phase
+from lockstep.protocol.work import Turn
+from tests.simulation import faults, sickness
+from tests.simulation.scenario import elastic_gangs, gangs
+from tests.simulation.test_gangs import GangStory
+from tests.simulation.test_sick_nodes import FOR_EVER_S, survey
+from tests.simulation.test_wrong_numbers import first_wrong_step
+
+KINDS = pytest.mark.parametrize("ranks_max", [0, 99], ids=["fixed", "elastic"])
+
+
+def started(nodes=6, ranks=10, steps=10_000, costs_s=(2.0, 0.3), **options):
+    return GangStory(nodes, ranks, costs_s, steps, **{"state_bytes": 1000} | options)
+
+
+def ail_ranks(host, fate, when=lambda turn: True):
+    """Its analysis's tasks stay well, and so give nothing away."""
+    host.ailment = lambda work: fate if isinstance(work, Turn) and when(work) else ""
+
+
+def steps_in(story, seconds):
+    """Saved ones, since a gang's results may come in pairs."""
+    before = story.record.saved
+    story.wait(seconds)
+    return story.record.saved - before
+
+
+@functools.cache
+def steps_without_a_node(ranks_max):
+    story = started(ranks_max=ranks_max).reach(2)
+    story.begin(faults.lose_power, FOR_EVER_S, story.hosts[2])
+    story.wait(30)
+    return steps_in(story, 60)
+
+
+@KINDS
+@pytest.mark.parametrize(
+    ("ailment", "why"),
+    [
+        ("dies", "for run run, since"),
+        ("hangs", "since ranks hang there"),
+        ("breaks", "since the connections of its ranks keep breaking"),
+        (sickness.crawl_disk, "since its disk is far slower"),
+        (sickness.flap, "since it was out of reach"),
+    ],
+)
+def test_a_sick_node_costs_no_more_than_a_dead_one(ailment, why, ranks_max):
+    story = started(ranks_max=ranks_max).reach(2)
+    if callable(ailment):
+        story.begin(ailment, FOR_EVER_S, story.hosts[2])
+    else:
+        ail_ranks(story.hosts[2], ailment)
+    story.wait(24)
+    [(name, [line])] = survey(story).items()
+    assert name == "node-2" and why in line
+    assert steps_in(story, 60) >= steps_without_a_node(ranks_max) - 1
+    assert story.record.totals.recoveries <= 3
+
+
+@pytest.mark.parametrize("kind", [gangs, elastic_gangs])
+def test_the_promises_hold_beside_a_sick_node(kind):
+    outcomes = {seed: kind(seed, like=sickness.sicken)[1] for seed in range(8)}
+    assert {seed: problems for seed, problems in outcomes.items() if problems} == {}
+
+
+def test_a_node_that_loses_a_rank_only_once_in_a_step_is_set_aside_too():
+    story, steps = started(steps=20), {3, 6, 9, 12}
+
+    def strikes(turn):
+        return not turn.launch and turn.step in steps and not steps.remove(turn.step)
+
+    ail_ranks(story.hosts[1], "dies", strikes)
+    story.finish()
+    assert story.record.totals.recoveries == 2
+
+
+@pytest.mark.parametrize("fate", ["dies", "hangs"])
+@pytest.mark.parametrize(("nodes", "sick"), [(2, [0]), (6, [1, 4])])
+def test_a_gang_outlives_its_sick_machines(nodes, sick, fate):
+    story = started(nodes, 2 * nodes, steps=8)
+    for index in sick:
+        ail_ranks(story.hosts[index], fate)
+    story.finish()
+
+
+def test_connections_that_break_for_minutes_stop_no_run():
+    story = started(3, 6, steps=8, launch_s=3).reach(2)
+    for host in story.hosts:
+        ail_ranks(host, "breaks", lambda turn: story.clock.now < 150)
+    story.wait(150)
+    assert story.reach(7).record.totals.recoveries > 30
+
+
+def test_a_rank_that_blocks_wherever_it_runs_costs_one_restart_and_no_node():
+    story = started(steps=12)
+    for host in story.hosts:
+
+        def has_rank_0(turn, name=host.name):
+            return turn.step % 3 == 2 and story.record.plan.placement(turn.step).owner(0) == name
+
+        ail_ranks(host, "dawdles", has_rank_0)
+    story.reach(3)
+    assert not survey(story)
+    story.finish()
+    assert story.record.totals.recoveries == 1
+
+
+def test_a_step_that_blocks_on_many_machines_is_never_interrupted():
+    story = started(steps=5)
+    for host in story.hosts[:3]:
+        ail_ranks(host, "dawdles", lambda turn: turn.step == 2)
+    story.finish()
+    assert not story.record.totals.recoveries
+
+
+@KINDS
+@pytest.mark.parametrize(("nodes", "wrong"), [(3, [0]), (6, [2, 3])])
+def test_wrong_nodes_are_set_aside_before_their_first_step_is_saved(nodes, wrong, ranks_max):
+    story = started(nodes, 2 * nodes, steps=5, ranks_max=ranks_max)
+    for index in wrong:
+        ail_ranks(story.hosts[index], "errs")
+        story.erring.add(f"node-{index}")
+    story.finish()
+    assert not story.record.steps_in_doubt
+    assert [*survey(story)] == [f"node-{index}" for index in wrong]
+
+
+def test_a_node_that_goes_wrong_is_found_and_its_steps_are_named():
+    story = started(4, 8, costs_s=(0.2, 0.02)).reach(40)
+    assert sum(turn.is_probed for turn in story.new_steps()) * 0.01 < 40 * 0.2 / 100
+    ail_ranks(story.hosts[1], "errs")
+    story.run_until(lambda: any(each.last for each in story.record.doubts))
+    story.wait(5)
+    [doubt] = story.record.steps_in_doubt
+    assert doubt.nodes == ("node-1",) and doubt.first <= first_wrong_step(story) <= doubt.last < 60
+    assert "node-1" not in story.record.plan.workers
+
+
+def test_a_wrong_node_that_joins_in_a_replay_does_not_fail_the_run():
+    story = GangStory(costs_s=(0.5, 0.001)).leave_out_states(4)
+    ail_ranks(story.hosts[1], "errs", lambda turn: turn.is_replay)
+    story.begin(faults.kill_node, 3, story.hosts[3])
+    story.reach(39)
+    assert [each.nodes for each in story.record.doubts] == [("node-1",)]
+
+
+def test_two_nodes_that_differ_go_on_and_say_so():
+    story = started(2, 4, steps=4)
+    ail_ranks(story.hosts[1], "errs")
+    story.reach(3).wait(1)
+    assert "the steps from 0 on, since node-0, node-1 differ on" in story.reason
+
+
+def test_a_slow_node_that_returns_as_the_leader_changes_gets_a_rank():
+    story = GangStory(ranks=4, steps=999, state_bytes=1000).reach(5)
+    story.begin(faults.kill_node, 10, healed := story.hosts[2])
+    healed.speed, healed.load_s = 0.2, 4
+    story.wait(9)
+    story.run_until(lambda: healed.name in story.record.plan.crew, every_s=0.001)
+    story.begin(faults.kill_leader, 1)
+    story.run_until(lambda: healed.name in story.loads, limit_s=30)
+
+
+def test_a_node_is_taken_back_when_that_loses_no_work():
+    story = started(4, 6, costs_s=(8.0, 0.1)).reach(1)
+    story.begin(faults.kill_node, 22, story.hosts[1])
+    story.wait(22)
+    saved = story.record.saved
+    story.run_until(lambda: story.record.saved > saved, every_s=0.01)
+    assert story.record.totals.recoveries == 1 or story.record.phase is Phase.RECOVERING
+    story.run_until(lambda: "node-1" in story.loads, limit_s=1)
