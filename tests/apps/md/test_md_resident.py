@@ -1,16 +1,14 @@
 """The resident timestep: its forces, and its bytes on any division and through faults."""
 
-import contextlib
 import itertools
-import os
-import signal
 
 import numpy as np
 import psutil
 import pytest
 
 import lockstep
-from lockstep.apps.md.resident import placement, tuning, worker
+from lockstep.apps.md import program
+from lockstep.apps.md.resident import placement, points, tuning
 from lockstep.client import rank_count
 from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster
@@ -31,6 +29,7 @@ def divide(monkeypatch):
     """Gives an inline run so many ranks, in crews of at most so many workers."""
 
     def into(ranks, workers):
+        monkeypatch.setattr(program, "ranks_for", lambda *_: ranks)
         monkeypatch.setattr(rank_count, "offer", rank_count.Offer(ranks))
         monkeypatch.setattr(placement, "WORKERS_MAX", workers)
 
@@ -87,27 +86,27 @@ def test_lists_that_break_unforeseen_change_no_byte(tmp_path, divide, monkeypatc
     expected = bytes_of(run(tmp_path, **keys))
     divide(4, 2)
     monkeypatch.setattr(tuning, "within_limits", lambda *_: 0.01)
-    place = worker._place.load()
+    place = points.place.load()
 
     def blindly(*arguments):
-        return worker._BROKEN * (place(*arguments) == worker._BROKEN)
+        return points.BROKEN * (place(*arguments) == points.BROKEN)
 
-    monkeypatch.setattr(worker, "_place", blindly)
+    monkeypatch.setattr(points, "place", blindly)
     assert bytes_of(run(tmp_path, **keys)) == expected
 
 
 def test_cores_that_come_and_go_change_no_byte(tmp_path, divide, monkeypatch):
-    keys, step = droplet(tmp_path), worker.Worker.step
+    keys, begin = droplet(tmp_path), placement.Placement.begin
     expected = bytes_of(run(tmp_path, **keys))
 
-    def on_some_cores(self, turn, *span):
+    def on_some_cores(self, turn):
         turn.first_on_cores = [(0, 3), (0, 2, 3, 4, 5), (0, 1, 3), range(6), (0, 3, 5)][turn.number]
-        atoms, tallies = step(self, turn, *span)
-        assert (self.placement.times.all_s > 0) == (self.placement._rank in turn.first_on_cores)
-        return atoms, tallies
+        works = begin(self, turn)
+        assert works == (self._rank in turn.first_on_cores)
+        return works
 
     divide(6, 3)
-    monkeypatch.setattr(worker.Worker, "step", on_some_cores)
+    monkeypatch.setattr(placement.Placement, "begin", on_some_cores)
     assert bytes_of(run(tmp_path, **keys)) == expected
 
 
@@ -117,20 +116,6 @@ def test_more_domains_than_atoms(tmp_path, divide):
     name = write_data(tmp_path / "a.data", positions, lengths)
     [step] = run(tmp_path, input=name)
     assert error(step.energies, harness.brute_force(step.positions, lengths, 2.5)[1]) < 1e-9
-
-
-@pytest.mark.parametrize(
-    ("keys", "words"),
-    [
-        ({"thermostat": {"kind": "csvr", "temperature": 1, "damping": 1}}, "these conditions"),
-        ({"boundary": "p p s"}, "open boundaries"),
-        ({"dt": 1e-4}, "so short a timestep"),
-        ({"dt": 0.1, "timesteps_per_step": 50}, "blew up at timestep"),
-    ],
-)
-def test_what_it_cannot_do_is_refused(tmp_path, keys, words):
-    with pytest.raises(lockstep.LockstepError, match=words):
-        run(tmp_path, **MELT, **keys)
 
 
 def test_the_skin_and_the_cuts_follow_the_times():
@@ -147,44 +132,48 @@ def test_the_skin_and_the_cuts_follow_the_times():
     assert record(5, 1.2, 0).is_uneven([1, 1])
 
 
+HALTING = """
+import os, signal
+from lockstep.apps import md
+from lockstep.apps.md.resident.worker import Worker
+
+def halting(self, integrate, atoms, timestep, *rest, move=Worker._move):
+    "In the middle of two steps, the first rank to get there names itself, and awaits its end."
+    if timestep in (70, 250):
+        try:
+            os.symlink(str(os.getpid()), f"{folder}/halted at {{timestep}}")
+            signal.sigwait([signal.SIGUSR2])
+        except FileExistsError:
+            pass
+    move(self, integrate, atoms, timestep, *rest)
+
+Worker._move = halting
+program = md.build({keys})
+"""
+
+
 def test_a_lost_rank_and_a_lost_node_change_no_byte(tmp_path):
-    path = run_file(
-        tmp_path, **MELT, steps=10**5, timesteps_per_step=20, analysis={"width": 64, "height": 48}
-    )
+    keys = MELT | {"steps": 24, "timesteps_per_step": 20, "analysis": {"width": 64, "height": 48}}
+    expected = [*lockstep.run_inline(run_file(tmp_path, **keys))]
+    (path := tmp_path / "halting.py").write_text(HALTING.format(folder=tmp_path, keys=keys))
     with LocalCluster(tmp_path / "cluster", 3, 2, virtual=True) as local:
         cluster = lockstep.Cluster(Leader(local.access))
         eventually(lambda: len(cluster.status().nodes) == 3)
         running = cluster.submit(path)
 
-        def recoveries():
-            return running.status().record.totals.recoveries
+        def halted_at(timestep):
+            mark = tmp_path / f"halted at {timestep}"
+            eventually(lambda: mark.is_symlink() or not running.status().record.phase.active)
+            return psutil.Process(int(mark.readlink().name))
 
-        def advance(steps):
-            last = running.status().record.published + steps
-            eventually(lambda: running.status().record.published >= last)
-            return last
+        def kill_and_await_recovery(process):
+            before = running.status().record.totals.recoveries
+            process.kill()
+            eventually(lambda: running.status().record.totals.recoveries > before)
 
-        def kill_a_rank():
-            """It may be one of a launch that is ending anyway, which costs no recovery."""
-            with contextlib.suppress(ProcessLookupError, psutil.NoSuchProcess):
-                for rank in itertools.islice(ranks_of(local), 1):
-                    os.kill(rank, signal.SIGKILL)
-
-        advance(3)
-        eventually(lambda: recoveries() or kill_a_rank())
-        advance(9)
-        before = recoveries()
-        os.kill(local.pids()["node-001"], signal.SIGKILL)
-        eventually(lambda: recoveries() > before)
-        steps = advance(12) + 1
-        lines = [*itertools.islice(running.results(), steps)]
-    with contextlib.closing(lockstep.run_inline(path)) as expected:
-        assert lines == [*itertools.islice(expected, steps)]
-
-
-def ranks_of(local):
-    for process in psutil.Process().children(recursive=True):
-        found = process.as_dict(["cmdline", "memory_maps"])
-        is_ours = str(local.state) in " ".join(found["cmdline"] or ())
-        if is_ours and any("/domain-" in each.path for each in found["memory_maps"] or ()):
-            yield process.pid
+        kill_and_await_recovery(halted_at(70))
+        nodes = {pid for name, pid in local.pids().items() if name.startswith("node-")}
+        [node] = (each for each in halted_at(250).parents() if each.pid in nodes)
+        kill_and_await_recovery(node)
+        assert [*running.results()] == expected
+        assert running.status().record.totals.recoveries >= 2

@@ -40,6 +40,17 @@ class Box(NamedTuple):
         lengths, origin = np.array(system.lengths), np.array(system.origin)
         return cls(lengths, lengths, lengths, origin, origin + lengths)
 
+    def block(self) -> Reals:
+        return np.append(self[:-1], self.ahead)
+
+    def after(self, variables: Reals | None, extent: Reals | None) -> "Box":
+        """Later in the step that began with this one. `variables` are given if they change it."""
+        box = self._replace(before=self.lengths)
+        if variables is not None:
+            box = box._replace(lengths=variables[LENGTHS].copy(), ahead=float(variables[AHEAD]))
+        # Zeros of either sign count as equal, so the order of the atoms would choose one.
+        return box if extent is None else box._replace(low=0.0 - extent[0], high=extent[1] + 0.0)
+
     def frame(self, system: System) -> System:
         """The system with the part of the box that its grid divides."""
         origin = system.origin + (system.lengths - self.lengths) / 2
@@ -90,6 +101,21 @@ def declare(
     if variables is not None:
         positions = _leave_frame(system, box, step.partition, positions, variables)
     return positions, _next(box, variables, extent)
+
+
+def extent(positions: Reals) -> Reals:
+    """Minus the low corner, and the high one, so that the larger of two extents holds both."""
+    return np.array(
+        [-positions.min(axis=0, initial=np.inf), positions.max(axis=0, initial=-np.inf)]
+    )
+
+
+def stretch(positions: Reals, old: System, new: System) -> None:
+    """From one box into another, in place."""
+    for axis in np.flatnonzero(np.not_equal(old.lengths, new.lengths)).tolist():
+        x = (positions[:, axis] - old.origin[axis]) * (new.lengths[axis] / old.lengths[axis])
+        low, high = new.edges(axis, 1)
+        positions[:, axis] = (x + low).clip(low, np.nextafter(high, -np.inf))
 
 
 @lockstep.task

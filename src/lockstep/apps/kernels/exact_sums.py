@@ -6,6 +6,7 @@ add up exactly too. Only `total` rounds.
 """
 
 import math
+from typing import Any
 
 import numpy as np
 
@@ -27,6 +28,35 @@ def add(sums: Reals, column: int, term: float) -> None:
         part = term + _ROUNDERS[limb] - _ROUNDERS[limb]
         sums[limb, column] += part
         term -= part
+
+
+@inlined
+def add_finely(sums: Reals, column: int, term: float) -> None:
+    for limb in range(LIMBS):
+        part = term + _ROUNDERS[limb] - _ROUNDERS[limb]
+        sums[limb, column] += part
+        term -= part
+
+
+@inlined
+def add_product(limbs: Reals, at: int, one: Any, other: Any) -> None:
+    """For lanes, without rounding their product. `limbs` has a vector for each from `at` on."""
+    high = one * other
+    low = simd.fma(one, other, simd.negative(high))
+    for limb in range(LIMBS):
+        a, b = high + _ROUNDERS[limb] - _ROUNDERS[limb], low + _ROUNDERS[limb] - _ROUNDERS[limb]
+        place = at + limb * simd.DOUBLES
+        simd.store(limbs, place, simd.load(limbs, place) + (a + b))
+        high, low = high - a, low - b
+
+
+@Kernel
+def of_columns(terms: In2) -> Reals:
+    sums = np.zeros((LIMBS, terms.shape[1]))
+    for row in range(len(terms)):
+        for column in range(terms.shape[1]):
+            add_finely(sums, column, terms[row, column])
+    return sums
 
 
 def total(sums: Reals) -> Reals:

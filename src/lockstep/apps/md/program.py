@@ -30,6 +30,9 @@ from lockstep.apps.md.forces.pair_style.commands import note_folders
 from lockstep.apps.md.integrate import groups, thermo
 from lockstep.apps.md.observer import Observer
 from lockstep.apps.md.resident import program as resident
+from lockstep.apps.md.resident.rounds import Rounds
+from lockstep.apps.md.resident.simulation import Job
+from lockstep.apps.md.resident.staging import Staging as ResidentStaging
 from lockstep.apps.md.timestep import accidents, layout
 from lockstep.apps.md.timestep.staging import Staging
 from lockstep.apps.md.timestep.start import Start
@@ -163,8 +166,26 @@ def assemble(
     )
     if observer or not resident.is_wanted():
         return program
-    start = resident.Start(source, temperature, has_starts)
-    return resident.convert(program, settings, system, choice.potential, schedule, start, gap)
+    rounds = Rounds(choice.potential, system)
+    plans: list[ResidentStaging] = []
+    for each in stagings:
+        earlier = plans[-1] if plans else None
+        plans.append(ResidentStaging(system, each.stage, settings.seed, each._reports, earlier))
+    paced = dataclasses.replace(system, timesteps_per_step=2)  # Lists outlast a step.
+    hottest = max(temperature or 0.0, first.keys.hottest)
+    skin = divide(paced, choice.potential, settings, first.dt, hottest).skin
+    start = (settings.seed, temperature, has_starts, bool(settings.keep_every))
+    job = Job(system, source, choice.potential, rounds, plans, skin, *start)
+    return dataclasses.replace(
+        program,
+        start=lockstep.Program.start,
+        simulate=resident.gang_for(job, ranks_for(system)),
+        warm_up=lambda: compiling.warm_up(analysis.warm_up, lambda: resident.load(job)),
+    )
+
+
+def ranks_for(system: System) -> int:
+    return max(system.atoms // 250, 1)
 
 
 def _stagings(

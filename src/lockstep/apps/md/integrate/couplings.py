@@ -3,7 +3,7 @@
 The equations and their order are those of LAMMPS's `nvt`, `npt`, `nph`, `temp/berendsen` and
 `deform`: Nose-Hoover chains and the barostat of Martyna, Tobias and Klein, in the form of Shinoda,
 Shiga and Mikami. All they do to an atom is to scale its velocity, so they work on sums alone. Every
-domain keeps its own copy of their *variables*, and gets the same factors from the same sums.
+worker keeps its own copy of their *variables*, and gets the same factors from the same sums.
 """
 
 import math
@@ -47,6 +47,13 @@ class Moment:
         rows = variables[sums_at + VIRIAL :].reshape(-1, 2, ROW)
         self.twice, self.counts = rows[..., :3], rows[..., 3]
         self.factors = np.ones(self.twice.shape)
+
+    def renewed(self, sums: Reals | None) -> "Moment":
+        """For the next timestep."""
+        if sums is not None:
+            self.variables[-len(sums) :] = sums
+        self.factors.fill(1.0)
+        return self
 
     def scale(self, rows: int | tuple[slice, int], factor: float | Reals) -> None:
         self.factors[rows] *= factor
@@ -225,10 +232,7 @@ class Couplings:
         variables[AHEAD] = box.ahead
         return variables
 
-    def moment(self, variables: Reals, sums: Reals | None) -> Moment:
-        variables = variables.copy()
-        if sums is not None:
-            variables[self._sums_at :] = sums[: self.sums]
+    def moment(self, variables: Reals) -> Moment:
         return Moment(variables, self._sums_at)
 
     def set_up(self, moment: Moment) -> None:

@@ -7,7 +7,6 @@ Bussi and Parrinello). Anywhere else they would hold other velocities at the tem
 
 import functools
 import math
-from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -16,42 +15,42 @@ import lockstep
 from lockstep.apps.atoms.box import Box
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
-from lockstep.apps.kernels import elementary, exact_sums, noise
+from lockstep.apps.kernels import elementary, noise
 from lockstep.apps.kernels.kernel import (
     In1,
     In2,
     Indices,
-    IndicesIn,
     Kernel,
     Out2,
     Reals,
     inlined,
-    load_all,
     signed,
     unsigned,
 )
 from lockstep.apps.md.config.conditions import Thermostat
 from lockstep.apps.md.config.stages import Stage
-from lockstep.apps.md.domains import charts
 from lockstep.apps.md.timestep.layout import ID, TYPE, VELOCITY
 
 MOVE_MAX = 0.49
-"""The longest move in one timestep, in cutoffs. It bounds who needs to hear of an atom."""
+"""The longest move in one timestep, in cutoffs."""
 
 _NOISE_BITS = 21  # Three components come from one draw.
-_NOISE_MAX = math.sqrt(3) * 2 ** (_NOISE_BITS - 1)
-SWERVE_GROWTH = 3  # From one timestep of a collision to the next.
 
 
 class BlowUp(lockstep.LockstepError):
     """The simulation has become unstable."""
 
+    atom = -1
+    """Of those to blame in one timestep, the one with the lowest id is named."""
+
     @classmethod
     def at(cls, timestep: int, atom: float, what: str) -> "BlowUp":
-        return cls(
+        error = cls(
             f"the simulation blew up at timestep {timestep}: atom {int(atom)} {what}; "
             "use a smaller dt, and check that no atoms overlap"
         )
+        error.atom = int(atom)
+        return error
 
 
 def freedoms(atoms: float) -> float:
@@ -76,11 +75,13 @@ def stochastic_scale(
 
 
 class Integrator:
-    """Its methods take and give what domains have `shared`, and some the `sums` of `measure`."""
+    """Each worker has one, for its own rows. Some need the `sums` of all workers' `measure`."""
 
-    measures = needs_virial = changes_box = False
-    combine: Callable[[Any, Any], Any] | None = None
-    """How two results of `measure` become one, unless by their sum."""
+    measures = needs_virial = False
+    variables: Any = None
+    """What it keeps from step to step. They are the same in all workers."""
+    combine: Any = np.add
+    """How two arrays that end with the results of `measure` become one."""
 
     def __init__(self, system: System, stage: Stage, seed: int) -> None:
         self._system, self._stage, self._seed, self.dt = system, stage, seed, stage.dt
@@ -90,69 +91,51 @@ class Integrator:
         self._memory = remaining(self.dt, thermostat.damping) if thermostat else 1.0
 
     def load(self) -> None:
-        load_all(_move, _kinetic)
+        _move.load()
         noise.load()
 
-    def resume(self, saved: Reals | None, box: Box, volume: float, is_new: bool) -> Reals | None:
-        """The variables that a step begins with, if it keeps any from step to step."""
-        return None
+    def resume(self, saved: Reals | None, box: Box, volume: float, is_new: bool) -> None:
+        """Begins a step with the variables of the one before."""
 
-    def is_done(self, shared: Any) -> bool:
+    def is_done(self) -> bool:
         """Whether further timesteps would change nothing."""
         return False
 
-    def set_up(self, shared: Any, sums: Any) -> Any:
+    def set_up(self, sums: Any) -> None:
         """Once the forces at the start of a stage are known."""
-        return shared
 
-    def start(self, atoms: Reals, forces: Reals, timestep: int, shared: Any) -> Any:
+    def start(self, atoms: Reals, forces: Reals, timestep: int) -> None:
         """As `advance`, for velocities that are level with the positions."""
         self._drift(atoms, forces, timestep, 0.0)
 
-    def advance(
-        self, atoms: Reals, forces: Reals, timestep: int, shared: Any, sums: Any
-    ) -> tuple[Reals, Any]:
-        """Moves the atoms on from `timestep`, and tells how far a kick takes each off course."""
-        return self._drift(atoms, forces, timestep, self.dt / 2), None
+    def advance(self, atoms: Reals, forces: Reals, timestep: int, sums: Any) -> None:
+        """Moves the atoms on from `timestep`."""
+        self._drift(atoms, forces, timestep, self.dt / 2)
 
-    def finish(self, atoms: Reals, forces: Reals, timestep: int, shared: Any, sums: Any) -> Any:
+    def finish(self, atoms: Reals, forces: Reals, timestep: int, sums: Any) -> None:
         """Brings the velocities level with the positions."""
         self._move(atoms, forces, timestep, (self.dt / 2, 0.0, 1.0, 0.0, 0))
 
     def measure(
-        self, atoms: Reals, forces: Reals, chart: Reals, virial: Reals | None, shared: Any
+        self, atoms: Reals, forces: Reals, rows: Indices, virial: Reals, is_level: bool
     ) -> Reals:
-        """If it `measures`: sums over the atoms that the chart's box owns, or all if it is empty.
+        """Exact sums over those rows, as a flat array. The `virial` is the worker's own."""
+        return np.empty(0)
 
-        Without `shared`, the velocities are level with the positions already.
-        """
-        raise NotImplementedError
+    def scales(self) -> Reals | None:
+        """The lengths that the potential is to see over those of the frame, if the box changes."""
+        return None
 
-    def skin_lost(self, shared: Any) -> float:
-        """Lists reach a fixed distance in the frame, so a box that shrinks uses up their skin."""
-        return 0.0
-
-    def view(self, points: Reals, chart: Reals, shared: Any) -> float:
-        """Takes the points from the step's frame to the box that the potential is to see.
-
-        The result is the time in which a velocity covers a timestep's move in the frame.
-        """
+    def stride(self) -> float:
+        """About the time for which the next move will follow the velocities."""
         return self.dt
 
-    def box(self, chart: Reals, shared: Any) -> Reals:
-        """The corners of that box."""
-        return chart[charts.FRAME, : charts.SKIN].reshape(2, 3)
-
-    def kinetic(self, atoms: Reals, rows: Indices) -> Reals:
-        """As `exact_sums`."""
-        return _kinetic(atoms, rows, self._inertia)
-
-    def _drift(self, atoms: Reals, forces: Reals, timestep: int, behind: float) -> Reals:
+    def _drift(self, atoms: Reals, forces: Reals, timestep: int, behind: float) -> None:
         memory, heat, key = 1.0, 0.0, 0
         if self._thermostat:
             memory, key = self._memory, noise.key(self._seed, timestep)
             heat = (1 - memory * memory) * self._thermal_energy(self._thermostat, timestep)
-        return self._move(atoms, forces, timestep, (behind, self.dt, memory, heat, key))
+        self._move(atoms, forces, timestep, (behind, self.dt, memory, heat, key))
 
     def _move(
         self,
@@ -160,10 +143,9 @@ class Integrator:
         forces: Reals,
         timestep: int,
         terms: tuple[float, float, float, float, int],
-    ) -> Reals:
-        swerves, runaway = _move(atoms, forces, self._inertia, *terms, self._longest / self.dt)
+    ) -> None:
+        runaway = _move(atoms, forces, self._inertia, *terms, self._longest / self.dt)
         self._check(atoms, runaway, timestep, self.dt)
-        return swerves
 
     def _check(self, atoms: Reals, runaway: int, timestep: int, dt: float) -> None:
         if runaway >= 0:
@@ -192,9 +174,9 @@ def jolted(velocity: float, memory: float, drawn: int, axis: int, jolt: float) -
 
 
 @inlined
-def jolt_max(square: float, memory: float, jolt: float) -> float:
-    """The most that friction and noise change a velocity of that square."""
-    return float((1 - memory) * math.sqrt(square) + jolt * _NOISE_MAX)
+def to_blame(atoms: Reals, runaway: int, i: int) -> int:
+    """The row with the lower id. The first may be -1."""
+    return i if runaway < 0 or atoms[i, ID] < atoms[runaway, ID] else runaway
 
 
 @Kernel
@@ -208,17 +190,16 @@ def _move(
     heat: float,
     key: int,
     speed_max: float,
-) -> tuple[Reals, int]:
+) -> int:
     """Kicks for the time that the velocities are `behind`, and for half of `dt`, and drifts.
 
-    The second result is the first atom that is too fast, or -1.
+    An atom that is too fast stays where it is. The result is the row `to_blame`, or -1.
     """
-    swerves, kind, bend, push, jolt = np.empty(len(atoms)), -1.0, 0.0, 0.0, 0.0
+    runaway, kind, push, jolt = -1, -1.0, 0.0, 0.0
     for i in range(len(atoms)):
         if atoms[i, TYPE] != kind:
             kind = atoms[i, TYPE]
             mass = inertia[int(kind)]
-            bend = dt * dt / mass
             push, jolt = (behind * memory + dt / 2) / mass, jolt_for(heat, mass)
         drawn = signed(noise.bits(unsigned(key), unsigned(atoms[i, ID]))) if heat else 0
         square = 0.0
@@ -227,23 +208,10 @@ def _move(
             if memory != 1:
                 speed = jolted(speed, memory, drawn, axis, jolt)
             atoms[i, VELOCITY + axis] = speed = speed + forces[i, axis] * push
-            atoms[i, axis] += speed * dt
             square += speed * speed
         if not square < speed_max * speed_max:
-            return swerves, i
-        force = math.sqrt(forces[i, 0] ** 2 + forces[i, 1] ** 2 + forces[i, 2] ** 2)
-        swerves[i] = force * bend
-        if memory != 1:
-            swerves[i] += jolt_max(square, memory, jolt) * dt / SWERVE_GROWTH
-    return swerves, -1
-
-
-@Kernel
-def _kinetic(atoms: In2, rows: IndicesIn, inertia: In1) -> Reals:
-    sums = np.zeros((exact_sums.ENERGY_LIMBS, 1))
-    for i in rows:
-        square = 0.0
+            runaway = to_blame(atoms, runaway, i)
+            continue
         for axis in range(3):
-            square += atoms[unsigned(i), VELOCITY + axis] ** 2
-        exact_sums.add(sums, 0, inertia[unsigned(atoms[unsigned(i), TYPE])] * square / 2)
-    return sums
+            atoms[i, axis] += atoms[i, VELOCITY + axis] * dt
+    return runaway

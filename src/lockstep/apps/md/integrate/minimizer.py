@@ -12,12 +12,12 @@ import numpy as np
 
 from lockstep.apps.atoms.box import Box
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.kernels.kernel import In1, In2, IndicesIn, Kernel, Out2, Reals, load_all
+from lockstep.apps.kernels import exact_sums
+from lockstep.apps.kernels.kernel import In1, In2, Indices, IndicesIn, Kernel, Out2, Reals, load_all
 from lockstep.apps.md.config.stages import Stage
-from lockstep.apps.md.domains.charts import owns
 from lockstep.apps.md.integrate.groups import Roles, felt, role_of
-from lockstep.apps.md.integrate.integrator import SWERVE_GROWTH, Integrator
-from lockstep.apps.md.timestep.layout import ANCHOR, GROUPS, TYPE, VELOCITY
+from lockstep.apps.md.integrate.integrator import Integrator, to_blame
+from lockstep.apps.md.timestep.layout import GROUPS, TYPE, VELOCITY
 
 # The variables begin with the sums of f . v, m v^2, f^2 / m and f^2.
 _POWER, _MOTION, _PULL, _SQUARE, _DT, _TURN, _DOWNHILL, _VARIABLES = range(8)
@@ -45,69 +45,66 @@ class Minimizer(Integrator):
         super().load()
         load_all(_measure, _descend)
 
-    def resume(self, saved: Reals | None, box: Box, volume: float, is_new: bool) -> Reals | None:
-        return np.array([0, 0, 0, math.inf, self.dt, _FIRST_TURN, 0]) if is_new else saved
+    def resume(self, saved: Reals | None, box: Box, volume: float, is_new: bool) -> None:
+        self.variables = np.array([0, 0, 0, math.inf, self.dt, _FIRST_TURN, 0] if is_new else saved)
 
-    def is_done(self, shared: Any) -> bool:
-        return force_norm(shared) <= self._tolerance
+    def is_done(self) -> bool:
+        return force_norm(self.variables) <= self._tolerance
 
-    def set_up(self, shared: Any, sums: Any) -> Any:
-        return np.concatenate([sums, shared[_DT:]])
+    def set_up(self, sums: Any) -> None:
+        self.variables[:_DT] = exact_sums.total(sums.reshape(-1, _DT))
 
-    def start(self, atoms: Reals, forces: Reals, timestep: int, shared: Any) -> Any:
-        return self.advance(atoms, forces, timestep, shared, shared[:_DT])[1]
+    def advance(self, atoms: Reals, forces: Reals, timestep: int, sums: Any) -> None:
+        self.set_up(sums)
+        self.start(atoms, forces, timestep)
 
-    def advance(
-        self, atoms: Reals, forces: Reals, timestep: int, shared: Any, sums: Any
-    ) -> tuple[Reals, Any]:
-        shared = self.set_up(shared, sums)
-        power, motion, pull, _, dt, turn, downhill = shared.tolist()
+    def start(self, atoms: Reals, forces: Reals, timestep: int) -> None:
+        power, motion, pull, _, dt, turn, downhill = self.variables.tolist()
         kept, push, (shortest, longest) = 0.0, 0.0, (each * self.dt for each in _DT_RANGE)
         if power < 0:
             dt, turn, downhill = max(dt * _SHORTER, shortest), _FIRST_TURN, 0
             push = dt
-        elif not self.is_done(shared):
+        elif not self.is_done():
             if (downhill := downhill + 1) > _PATIENCE:
                 dt, turn = min(dt * _LONGER, longest), turn * _LESS_TURN
             kept, motion = 1 - turn, motion + (2 * power + dt * pull) * dt
             push = kept * dt + turn * math.sqrt(motion / pull)
-        shared[_DT:], move = (dt, turn, downhill), _MOVE_MAX * self._system.cutoff
+        self.variables[_DT:], move = (dt, turn, downhill), _MOVE_MAX * self._system.cutoff
         if power < 0:  # Moves of one length could take a pair to and fro over a cliff for ever.
             move *= 1 - timestep * _GOLDEN % 1 / 2
-        push *= not self.is_done(shared)
+        push *= not self.is_done()
         broken = _descend(atoms, forces, *self._rules, kept, push, dt, move)
         self._check(atoms, broken, timestep, dt)
-        return np.full(len(atoms), move / SWERVE_GROWTH), shared
 
-    def finish(self, atoms: Reals, forces: Reals, timestep: int, shared: Any, sums: Any) -> Any:
-        shared, stage = self.set_up(shared, sums), self._stage
-        if self.is_done(shared) or timestep == stage.first_timestep + stage.timesteps:
-            atoms[:, VELOCITY : VELOCITY + 3] = shared[_POWER] = shared[_MOTION] = 0
-        return shared
+    def finish(self, atoms: Reals, forces: Reals, timestep: int, sums: Any) -> None:
+        self.set_up(sums)
+        if self.is_done() or timestep == self._stage.first_timestep + self._stage.timesteps:
+            atoms[:, VELOCITY : VELOCITY + 3] = self.variables[[_POWER, _MOTION]] = 0
 
     def measure(
-        self, atoms: Reals, forces: Reals, chart: Reals, virial: Reals | None, shared: Any
+        self, atoms: Reals, forces: Reals, rows: Indices, virial: Reals, is_level: bool
     ) -> Reals:
-        return _measure(atoms, forces, chart, *self._rules)
+        return _measure(atoms, forces, rows, *self._rules).ravel()
 
-    def view(self, points: Reals, chart: Reals, shared: Any) -> float:
-        """A velocity says little of the next move, so anchors go by the longest one."""
-        return 0.0
+    def stride(self) -> float:
+        return float(self.variables[_DT])
 
 
 @Kernel
 def _measure(
-    atoms: In2, forces: In2, chart: In2, inertia: In1, bits: IndicesIn, roles: In2
+    atoms: In2, forces: In2, rows: IndicesIn, inertia: In1, bits: IndicesIn, roles: In2
 ) -> Reals:
-    power = motion = pull = square = 0.0
-    for i in range(len(atoms)):
-        if not len(chart) or owns(chart, atoms, i, ANCHOR):
-            role, mass = role_of(atoms[i, GROUPS], bits), inertia[int(atoms[i, TYPE])]
-            for axis in range(3):
-                force, speed = felt(forces[i, axis], roles, role, axis), atoms[i, VELOCITY + axis]
-                power, motion = power + force * speed, motion + mass * speed * speed
-                pull, square = pull + force * force / mass, square + force * force
-    return np.array([power, motion, pull, square])
+    sums = np.zeros((exact_sums.LIMBS, _DT))
+    for i in rows:
+        role, mass = role_of(atoms[i, GROUPS], bits), inertia[int(atoms[i, TYPE])]
+        power = motion = pull = square = 0.0
+        for axis in range(3):
+            force, speed = felt(forces[i, axis], roles, role, axis), atoms[i, VELOCITY + axis]
+            power, motion = power + force * speed, motion + mass * speed * speed
+            pull, square = pull + force * force / mass, square + force * force
+        for column, term in enumerate((power, motion, pull, square)):
+            exact_sums.add_finely(sums, column, term)
+    return sums
 
 
 @Kernel
@@ -122,7 +119,8 @@ def _descend(
     dt: float,
     move: float,
 ) -> int:
-    """The result is the first atom whose force is not finite, or -1."""
+    """The result is the row `to_blame` for a force that is not finite, or -1."""
+    broken = -1
     for i in range(len(atoms)):
         role, mass, square = role_of(atoms[i, GROUPS], bits), inertia[int(atoms[i, TYPE])], 0.0
         for axis in range(3):
@@ -132,9 +130,10 @@ def _descend(
             )
             square += speed * speed
         if not square < np.inf:
-            return i
+            broken = to_blame(atoms, broken, i)
+            continue
         brake = min(move / (math.sqrt(square) * dt), 1.0)
         for axis in range(3):
             atoms[i, VELOCITY + axis] *= brake
             atoms[i, axis] += atoms[i, VELOCITY + axis] * dt
-    return -1
+    return broken

@@ -12,6 +12,7 @@ from lockstep.apps.kernels.kernel import (
     In1,
     In2,
     In3,
+    Indices,
     IndicesIn,
     Kernel,
     Out2,
@@ -20,55 +21,58 @@ from lockstep.apps.kernels.kernel import (
     load_all,
 )
 from lockstep.apps.md.config.conditions import AdaptiveDt
-from lockstep.apps.md.domains.charts import owns
-from lockstep.apps.md.integrate.couplings import ROW, VIRIAL
 from lockstep.apps.md.integrate.groups import DRIFTS, PACES, Roles, felt, role_of, row_of
-from lockstep.apps.md.timestep.layout import ANCHOR, GROUPS, TYPE, VELOCITY
+from lockstep.apps.md.timestep.layout import GROUPS, TYPE, VELOCITY
 
-# A pacer has the timestep that it allows, its mass, its velocity and its force.
-_MASS, _SPEED, _FORCE, _PACER = 1, 2, 5, 8
+# A pacer has the timestep that it allows, its id, its mass, its velocity and its force.
+_ID, _MASS, _SPEED, _FORCE, _PACER = 1, 2, 3, 6, 9
 
 
 class Pacing:
-    def __init__(self, keys: AdaptiveDt, roles: Roles, inertia: Reals) -> None:
-        self._keys, self._rules = keys, (inertia, roles.bits)
+    def __init__(self, keys: AdaptiveDt, roles: Roles, inertia: Reals, pacers: int) -> None:
+        self._keys, self._rules, self._pacers = keys, (inertia, roles.bits), pacers
         self._first, self._later = map(roles.for_pacing, (keys.first_forces, None))
         self._limits = (keys.move, keys.energy or math.inf)
 
     def load(self) -> None:
-        load_all(_find, _shortest)
+        load_all(_find, _combine, _shortest)
 
     def is_due(self, timestep: int) -> bool:
         return (timestep + self._keys.offset) % self._keys.every == 0
 
-    def with_pacers(
-        self, sums: Reals, atoms: Reals, forces: Reals, chart: Reals, kick: float
-    ) -> Reals:
-        pacers = np.zeros(((len(sums) - VIRIAL) // ROW, _PACER))
+    def find(self, atoms: Reals, forces: Reals, rows: Indices, kick: float) -> Reals:
+        pacers = np.zeros((self._pacers, _PACER))
         table = self._later if kick else self._first  # Only a stage's start has no kick.
-        _find(atoms, forces, chart, *self._rules, table, kick, *self._limits, pacers)
-        return np.concatenate([sums, pacers.ravel()])
+        _find(atoms, forces, rows, *self._rules, table, kick, *self._limits, pacers)
+        return pacers
+
+    def combine(self, one: Reals, other: Reals) -> Reals:
+        """Of sums that end with the pacers."""
+        return _combine(one, other, self._pacers)
 
     def choose(self, sums: Reals, factors: Reals, dt: float) -> float:
         """With no atom to limit it, and no `max`, the timestep stays `dt`."""
-        shortest = _shortest(_split(sums)[1].copy(), factors, *self._limits)
+        pacers = sums[-self._pacers * _PACER :].reshape(-1, _PACER)
+        shortest = _shortest(pacers.copy(), factors, *self._limits)
         chosen = min(max(shortest, self._keys.min or 0.0), self._keys.max or math.inf)
         return chosen if chosen < math.inf else dt
 
-    def leap(self, dt: float) -> tuple[float, float]:
-        """How much longer the next timestep can be, and the next move."""
-        return max((self._keys.max or 1e100) - dt, 0.0), self._keys.move
+
+@inlined
+def _wins(one: Reals, other: Reals) -> bool:
+    return bool(one[0] < other[0] or (one[0] == other[0] < math.inf and one[_ID] < other[_ID]))
 
 
-def combine(one: Reals, other: Reals) -> Reals:
-    (sums, pacers), (more, rivals) = _split(one), _split(other)
-    chosen = np.where(rivals[:, :1] < pacers[:, :1], rivals, pacers)
-    return np.concatenate([sums + more, chosen.ravel()])
-
-
-def _split(sums: Reals) -> tuple[Reals, Reals]:
-    at = len(sums) - (len(sums) - VIRIAL) // (ROW + _PACER) * _PACER
-    return sums[:at], sums[at:].reshape(-1, _PACER)
+@Kernel
+def _combine(one: In1, other: In1, pacers: int) -> Reals:
+    both, first = np.empty(len(one)), len(one) - pacers * _PACER
+    for at in range(first):
+        both[at] = one[at] + other[at]
+    for pacer in range(first, len(one), _PACER):
+        winner = one if _wins(one[pacer:], other[pacer:]) else other
+        for at in range(pacer, pacer + _PACER):
+            both[at] = winner[at]
+    return both
 
 
 @inlined
@@ -88,7 +92,7 @@ def _allowed(atom: Reals, move: float, energy: float) -> float:
 def _find(
     atoms: In2,
     forces: In2,
-    chart: In2,
+    rows: IndicesIn,
     inertia: In1,
     bits: IndicesIn,
     roles: In2,
@@ -98,17 +102,17 @@ def _find(
     pacers: Out2,
 ) -> None:
     atom, pacers[:, 0] = np.empty(_PACER), np.inf
-    for i in range(len(atoms)):
+    for i in rows:
         role = role_of(atoms[i, GROUPS], bits)
-        if roles[role, PACES] and (not len(chart) or owns(chart, atoms, i, ANCHOR)):
+        if roles[role, PACES]:
             atom[_MASS] = mass = inertia[int(atoms[i, TYPE])]
             own_kick = kick * roles[role, DRIFTS]
             for axis in range(3):
                 atom[_FORCE + axis] = force = felt(forces[i, axis], roles, role, axis)
                 atom[_SPEED + axis] = atoms[i, VELOCITY + axis] + force * own_kick / mass
             atom[0], row = _allowed(atom, move, energy), row_of(roles, role)
-            if atom[0] < pacers[row, 0]:
-                pacers[row] = atom
+            for at in range(_PACER * _wins(atom, pacers[row])):
+                pacers[row, at] = atom[at]
 
 
 @Kernel

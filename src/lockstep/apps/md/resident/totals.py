@@ -1,6 +1,9 @@
 """Adds up what the workers and the domains have found for each atom. All these sums are exact."""
 
-from lockstep.apps.kernels import simd
+import numpy as np
+
+from lockstep.apps.atoms.snapshot import TENSOR
+from lockstep.apps.kernels import exact_sums, simd
 from lockstep.apps.kernels.kernel import (
     In2,
     Indices,
@@ -12,8 +15,11 @@ from lockstep.apps.kernels.kernel import (
     unsigned,
 )
 from lockstep.apps.md.resident.chunks import BLOCK
-from lockstep.apps.md.resident.crew import Indices2, Longs2, Out3
+from lockstep.apps.md.resident.crew import Indices2, Longs, Longs2, Out3
 from lockstep.apps.md.timestep.layout import FORCE
+
+_AXES = tuple(TENSOR.values())
+_GRAINS = 2.0**57  # In a unit of length. Products with rounded forces then fit the last limb.
 
 
 @inlined
@@ -77,6 +83,44 @@ def own_spans(
         out[count, 0], out[count, 1], out[count, 2] = low, high, twin
         count += low < high
     return count
+
+
+@Kernel
+def virial(points: In2, parts: In2, stamps: Longs, stamp: int, columns: int) -> Reals:
+    """A worker's share of the first components of the tensor, as `exact_sums`.
+
+    Each term's forces add up to zero, so it does not matter which images the points are.
+    """
+    size = exact_sums.LIMBS * simd.DOUBLES
+    table, limbs = np.zeros((6, BLOCK)), np.zeros(columns * size)
+    for first in range(0, len(points), BLOCK):
+        if stamps[first // BLOCK] != stamp:
+            continue
+        count = min(BLOCK, len(points) - first)
+        for row in range(BLOCK):
+            i = unsigned(first + min(row, count - 1))
+            for axis in range(3):
+                table[axis, row] = points[i, axis]
+                table[3 + axis, row] = parts[i, axis] if row < count else 0.0
+        for column in range(columns):
+            along, pushed = _AXES[column]
+            for at in range(0, BLOCK, simd.DOUBLES):
+                x = simd.floor(simd.load_at(table, along, at) * _GRAINS) * (1 / _GRAINS)
+                exact_sums.add_product(limbs, column * size, x, simd.load_at(table, 3 + pushed, at))
+    sums = np.zeros((exact_sums.LIMBS, len(_AXES)))
+    for at in range(len(limbs)):
+        sums[at % size // simd.DOUBLES, at // size] += limbs[at]
+    return sums
+
+
+@Kernel
+def count_beyond(totals: In2, bound: float) -> float:
+    """The components of forces that are finite, and larger."""
+    count = 0
+    for i in range(len(totals)):
+        for axis in range(FORCE):
+            count += (bound < abs(totals[i, axis])) & (abs(totals[i, axis]) < np.inf)
+    return float(count)
 
 
 @inlined

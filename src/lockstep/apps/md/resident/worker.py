@@ -1,97 +1,159 @@
-"""What one rank does in a step, and in each of its timesteps.
+"""What one rank does in each timestep.
 
 All domains renew their lists at once. Their votes on that travel with the forces, a timestep ahead.
 If an atom has left the skin unforeseen, they renew the lists and evaluate the same positions again.
+They also do that, on a coarser grid, if a force is too large to be added up exactly.
 """
 
-from typing import NamedTuple
+import copy
+import math
+from collections.abc import Callable
+from typing import Any, NamedTuple
 
 import numpy as np
 
-import lockstep
-from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.kernels.kernel import In2, Kernel, Out2, Reals
-from lockstep.apps.md.integrate.integrator import Integrator
+from lockstep.apps.atoms.snapshot import TENSOR, System
+from lockstep.apps.kernels import exact_sums
+from lockstep.apps.kernels.kernel import Indices, Reals
+from lockstep.apps.md.integrate.integrator import BlowUp
+from lockstep.apps.md.resident import points, totals
 from lockstep.apps.md.resident.placement import Placement
+from lockstep.apps.md.resident.points import BLOWN_UP, BROKEN, EXPIRE
 from lockstep.apps.md.resident.rounds import Rounds, Scene
-from lockstep.apps.md.timestep.layout import ANCHOR, TALLY, VELOCITY
+from lockstep.apps.md.resident.staging import Staging
+from lockstep.apps.md.timestep.layout import ANCHOR
 
-_HOLD, _EXPIRE, _BROKEN = range(3)  # Votes on the lists.
-_CAUTION = 0.98  # Of the skin. The rest is for what the next kick adds to a move.
 _KEY_TIMESTEPS = 128  # Even the longest messages stay within what one key may encrypt.
+_COARSER = 256.0
+_SCALE_MIN = 1 / 16  # Of a box's length, within a step.
+_NO_VIRIAL = np.empty((0, len(TENSOR)))
 
 
-class Job(NamedTuple):
-    system: System
-    rounds: Rounds
-    integrator: Integrator
-    skin: float
+class Outcome(NamedTuple):
+    """The atoms that a worker owns, in the frame."""
+
+    atoms: Reals
+    tallies: Reals
+    virial: Reals
+    """The whole system's tensor, if the stage reports it."""
+    variables: Reals | None
 
 
 class Worker:
-    def __init__(self, rank: lockstep.Rank, job: Job) -> None:
-        self._job, self.placement = job, Placement(rank, job.system, job.rounds, job.skin)
-        self.domain, self._vote = self.placement.domain, _EXPIRE
+    def __init__(self, placement: Placement, rounds: Rounds) -> None:
+        self._placement, self._domain, self._rounds = placement, placement.domain, rounds
+        self._vote, self._reach = EXPIRE, 0.0
         self._totals: Reals = np.empty((0, 0))
+        self._sums: Reals | None = None
+        self._owned: Indices | None = None
 
-    def settle(self, atoms: Reals) -> None:
-        self.domain.fill(atoms)
-        self.placement.enter(self._job.system)
+    def begin(self, staging: Staging, frame: System, is_loose: bool, *saved: Any) -> None:
+        """Of a step. Loose atoms have their forces in place of anchors. `saved` is for `resume`."""
+        placement, self._staging, self._cutoff = self._placement, staging, frame.cutoff
+        self.integrator = copy.copy(staging.integrator)
+        self.integrator.resume(*saved)
+        self._exact_below = self._rounds.fit(staging.force_max)
+        self._needs_sums = self.integrator.measures or self._exact_below < staging.force_max
+        self._is_loose = is_loose
+        self._blow_up: BlowUp | None = None
+        if is_loose:
+            atoms = placement.loose_atoms()
+            self._totals, atoms[:, ANCHOR:] = atoms[:, ANCHOR:].copy(), 0
+            placement.enter(frame)
+        is_stale, has_new_rows = placement.plan()
+        box, space = map(np.array, (frame.origin, frame.lengths)), placement.space
+        self._frame = points.frame_of(*box, space.origin, space.lengths)
+        self._vote = EXPIRE if is_stale else self._vote
+        if has_new_rows and not is_loose:
+            self._evaluate(tally=True)
 
-    def step(self, step: lockstep.RankStep, first: int, last: int) -> tuple[Reals, Reals]:
-        """Goes from timestep `first` to `last`. Returns its rows' owned atoms and tallies."""
-        placement, integrator = self.placement, self._job.integrator
-        if not placement.begin(step):
-            return self.domain.atoms[:0].copy(), np.empty((0, TALLY))
-        is_stale, is_new = placement.plan()
-        self._vote = _EXPIRE if is_stale else self._vote
-        if is_new:
-            self._evaluate(tally=False)
-        for timestep in range(first, last):
+    def set_up(self) -> None:
+        """Finds the forces where the atoms are, as the start of a stage needs them."""
+        self._evaluate(tally=True, is_level=True)
+        self.integrator.set_up(self._sums)
+
+    def run(self, first: int, last: int) -> None:
+        """From one timestep to a later one. If it raises a `BlowUp`, all workers raise the same."""
+        integrator, domain, placement = self.integrator, self._domain, self._placement
+        atoms = placement.loose_atoms() if self._is_loose else domain.atoms
+        self._move(integrator.start, atoms, first)
+        for timestep in range(first + 1, last + 1):
             if not timestep % _KEY_TIMESTEPS:
                 placement.renew_keys()
-            if timestep == first:
-                integrator.start(self.domain.atoms, self._totals, timestep, None)
-            else:
-                integrator.advance(self.domain.atoms, self._totals, timestep, None, None)
-            self._evaluate(tally=timestep + 1 == last)
-        integrator.finish(self.domain.atoms, self._totals, last, None, None)
-        rows = placement.owned_rows()
-        placement.space.leave(atoms := self.domain.atoms[rows])
-        placement.end()
-        return atoms, self._totals[rows]
+            self._evaluate(tally=timestep == last)
+            move = integrator.finish if timestep == last else integrator.advance
+            self._move(move, domain.atoms, timestep, self._sums)
+        if placement.reduce(np.array([float(bool(self._blow_up))]))[0]:
+            raise self._first_blow_up()
 
-    def _evaluate(self, tally: bool) -> None:
-        """The forces where the atoms are now."""
-        domain, vote, system, space = (
-            self.domain,
-            self._vote,
-            self._job.system,
-            self.placement.space,
-        )
-        box = np.array([system.origin, np.add(system.origin, system.lengths)])
-        scene = Scene(box, space.origin, space.lengths, tally)
+    def outcome(self) -> Outcome:
+        """After `set_up` or `run`."""
+        rows, variables = self._owned_rows(), copy.copy(self.integrator.variables)
+        self._placement.space.leave(atoms := self._domain.atoms.take(rows, axis=0))
+        tallies = self._totals.take(rows, axis=0)
+        return Outcome(atoms, tallies, exact_sums.total(self._virial), variables)
+
+    def _move(self, move: Callable[..., None], atoms: Reals, *rest: Any) -> None:
+        try:
+            move(atoms, self._totals, *rest)
+        except BlowUp as error:
+            self._blow_up = error
+
+    def _first_blow_up(self) -> BlowUp:
+        found = [each for crew in self._domain.everyone(self._blow_up) for each in crew if each]
+        sudden = BlowUp("the box has collapsed or burst within one step; use a longer damping")
+        return min(found, key=lambda each: each.atom, default=sudden)
+
+    def _evaluate(self, tally: bool, is_level: bool = False) -> None:
+        """The forces where the atoms are now, and the sums over all atoms."""
+        self._find_forces(tally)
+        if not (tally or self._needs_sums):
+            return
+        coarser, bound = 1.0, self._exact_below
+        while not self._add_up(tally, is_level, bound):
+            bound = self._rounds.fit(self._staging.force_max, coarser := coarser * _COARSER)
+            self._find_forces(tally)
+            self._rounds.fit(self._staging.force_max)
+
+    def _find_forces(self, tally: bool) -> None:
+        domain, vote, box, least = self._domain, self._vote, self._frame, 1.0
+        if (scales := self.integrator.scales()) is not None:
+            least = min(each := scales.tolist())
+            if not (least > _SCALE_MIN and sum(each) < math.inf):
+                raise self._first_blow_up()
+        cutoff, stride = self._cutoff / min(least, 1.0), self.integrator.stride() / least
         while True:
             if vote:
-                self._reach = self.placement.renew(system.cutoff)
-            points, skin = domain.points[domain.first : domain.end], self._reach - system.cutoff
-            vote = _place(domain.atoms, points, self._job.integrator.dt, skin / 2)
-            self._totals, vote = self._job.rounds.evaluate(domain, scene, vote)
-            if vote != _BROKEN:
+                self._renew(cutoff)
+            own = domain.points[domain.first : domain.end]
+            vote = points.place(domain.atoms, own, stride, (self._reach - cutoff) / 2)
+            if scales is not None:
+                box = points.stretch(own, self._frame, scales, cutoff)
+            scene, vote = Scene(box[:2], box[2], box[3], tally), BLOWN_UP if self._blow_up else vote
+            self._totals, vote = self._rounds.evaluate(domain, scene, vote)
+            if vote == BLOWN_UP:
+                raise self._first_blow_up()
+            if vote != BROKEN:
                 self._vote = vote
                 return
 
+    def _renew(self, cutoff: float) -> None:
+        self._reach, self._is_loose, self._owned = self._placement.renew(cutoff), False, None
 
-@Kernel
-def _place(atoms: In2, points: Out2, dt: float, leeway: float) -> int:
-    """Copies the positions to the points, and votes on the lists."""
-    broken = expiring = False
-    for i in range(len(atoms)):
-        now = soon = 0.0
-        for axis in range(3):
-            points[i, axis] = atoms[i, axis]
-            moved = atoms[i, axis] - atoms[i, ANCHOR + axis]
-            now, soon = now + moved**2, soon + (moved + atoms[i, VELOCITY + axis] * dt) ** 2
-        broken |= now >= leeway**2 * (1 - 1e-9)
-        expiring |= soon >= (_CAUTION * leeway) ** 2
-    return _BROKEN if broken else _EXPIRE if expiring else _HOLD
+    def _add_up(self, tally: bool, is_level: bool, bound: float) -> bool:
+        """Returns whether all forces are within the bound."""
+        domain, integrator, virial = self._domain, self.integrator, _NO_VIRIAL
+        if integrator.needs_virial or (tally and self._staging.reports):
+            count, columns = len(domain.all_atoms()), len(TENSOR) if tally else 3
+            virial = totals.virial(domain.points[:count], *domain.parts(), columns)
+        own = integrator.measure(domain.atoms, self._totals, self._owned_rows(), virial, is_level)
+        beyond, shown = totals.count_beyond(self._totals, bound), virial.size * tally
+        sums = np.concatenate([[beyond], virial.ravel()[:shown], own])
+        sums = self._placement.reduce(sums, integrator.combine)
+        self._virial, self._sums = sums[1 : 1 + shown].reshape(-1, len(TENSOR)), sums[1 + shown :]
+        return not sums[0]
+
+    def _owned_rows(self) -> Indices:
+        if self._owned is None:
+            self._owned = self._placement.owned_rows()
+        return self._owned

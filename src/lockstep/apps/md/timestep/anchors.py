@@ -16,7 +16,7 @@ import numpy as np
 
 from lockstep.apps.kernels.kernel import In1, In2, Kernel, Out2, Reals, inlined, load_all
 from lockstep.apps.md.domains.charts import HIGH, LENGTHS, ORIGIN, owns
-from lockstep.apps.md.integrate.integrator import SWERVE_GROWTH
+from lockstep.apps.md.timestep.former.integrator import SWERVE_GROWTH
 from lockstep.apps.md.timestep.layout import ANCHOR, IMAGE, VELOCITY
 
 # How far an atom may be about to stray, in half skins, for each horizon in timesteps. The rest is

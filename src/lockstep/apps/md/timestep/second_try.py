@@ -24,9 +24,9 @@ from lockstep.apps.md.domains import charts
 from lockstep.apps.md.domains.charts import FRAME, SKIN
 from lockstep.apps.md.domains.domains import Division
 from lockstep.apps.md.forces import Potential
-from lockstep.apps.md.integrate.integrator import BlowUp, Integrator
 from lockstep.apps.md.timestep import accidents, anchors, halo
 from lockstep.apps.md.timestep.accidents import Accident
+from lockstep.apps.md.timestep.former.integrator import BlowUp, Integrator
 from lockstep.apps.md.timestep.layout import ENERGY, FORCE, ID
 from lockstep.apps.md.timestep.neighbour_lists import Lists
 from lockstep.apps.md.timestep.timestep import NO_SUMS, State, Timestep

@@ -18,8 +18,8 @@ from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.domains import charts
 from lockstep.apps.md.domains.domains import Division, Links
 from lockstep.apps.md.forces import Potential
-from lockstep.apps.md.integrate.integrator import BlowUp, Integrator
 from lockstep.apps.md.timestep import accidents, anchors, halo, layout, neighbour_lists
+from lockstep.apps.md.timestep.former.integrator import BlowUp, Integrator
 from lockstep.apps.md.timestep.layout import (
     ANCHOR,
     ATOM,

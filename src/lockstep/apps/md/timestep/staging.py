@@ -17,11 +17,11 @@ from lockstep.apps.md.domains.charts import HIGH
 from lockstep.apps.md.domains.decomposition import for_cores, force_max
 from lockstep.apps.md.domains.domains import Division, Links, subdivided
 from lockstep.apps.md.forces import Potential
-from lockstep.apps.md.integrate.couplings import Couplings
-from lockstep.apps.md.integrate.dynamics import Dynamics
-from lockstep.apps.md.integrate.integrator import Integrator
-from lockstep.apps.md.integrate.minimizer import Minimizer
-from lockstep.apps.md.integrate.opening import Opening
+from lockstep.apps.md.timestep.former.couplings import Couplings
+from lockstep.apps.md.timestep.former.dynamics import Dynamics
+from lockstep.apps.md.timestep.former.integrator import Integrator
+from lockstep.apps.md.timestep.former.minimizer import Minimizer
+from lockstep.apps.md.timestep.former.opening import Opening
 from lockstep.apps.md.timestep.simulation import STATE, Piece, Post, Simulation
 
 # How much a barostat may shrink the box in a step, besides what the skin allows: in the first step

@@ -8,7 +8,7 @@ import lockstep
 from lockstep.apps.atoms import box, snapshot
 from lockstep.apps.atoms.formats.source import Source
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.md.integrate import opening
+from lockstep.apps.md.timestep.former import opening
 from lockstep.apps.md.timestep.simulation import STATE
 from lockstep.apps.md.timestep.staging import Staging
 

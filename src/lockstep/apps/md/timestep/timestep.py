@@ -29,9 +29,9 @@ from lockstep.apps.kernels.kernel import (
 from lockstep.apps.md.domains import charts
 from lockstep.apps.md.domains.charts import FRAME, LENGTHS, PARTNERS, PLACE, SKIN, Routes
 from lockstep.apps.md.forces import Potential
-from lockstep.apps.md.integrate.integrator import BlowUp, Integrator
 from lockstep.apps.md.timestep import accidents, anchors, halo
 from lockstep.apps.md.timestep.accidents import Accident
+from lockstep.apps.md.timestep.former.integrator import BlowUp, Integrator
 from lockstep.apps.md.timestep.layout import ANCHOR, ATOM, FORCE, ID
 from lockstep.apps.md.timestep.neighbour_lists import Lists
 from lockstep.apps.md.timestep.rows import copy

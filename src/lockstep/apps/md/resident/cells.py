@@ -1,0 +1,158 @@
+"""Brings a copy of each atom to the worker that saves its cell.
+
+So a piece has the same bytes on any cluster, and the analysis finds its atoms in place.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+import lockstep
+from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.kernels.kernel import (
+    In1,
+    In2,
+    Indices,
+    IndicesIn,
+    Kernel,
+    Out1,
+    Reals,
+    unsigned,
+)
+from lockstep.apps.md.resident.crew import Longs, Longs2
+from lockstep.apps.md.resident.placement import Placement
+from lockstep.apps.md.timestep.layout import ANCHOR, ID
+
+_ROWS_MAX = 1 << 28
+
+
+class Cells:
+    def __init__(self, rank: lockstep.Rank, placement: Placement, system: System, width: int):
+        """Tallies have so many columns."""
+        self._placement, self._crew, self._width = placement, placement.crew, ANCHOR + width
+        cells = [
+            [cell for each in ranks for cell in rank.partitions_of(each)]
+            for ranks in placement.crews
+        ]
+        self._ends = np.cumsum([0, *map(len, cells)])
+        self._numbers = np.argsort(np.concatenate(cells)).astype(np.int32)
+        """Of each cell, if they are counted domain by domain."""
+        self._own, self._first = cells[here := placement.domain.number], self._ends[here]
+        self._table = self._crew.array("cells", (min(system.atoms, _ROWS_MAX) * self._width,))
+        self._counts = self._crew.array("counts", (self._crew.seats, len(self._own) + 1), np.int64)
+
+    def share(self) -> list[int]:
+        """The partitions that this worker saves in this step."""
+        return self._own[slice(*self._share())]
+
+    def sort(
+        self, atoms: Reals, tallies: Reals, frame: System
+    ) -> Iterator[tuple[int, Reals, Reals]]:
+        """From all workers' atoms to those of each cell in the `share`, in the order of the ids."""
+        homes = self._homes(atoms, frame)
+        parts = [(atoms, tallies, 0, homes)]
+        if len(self._ends) > 2:
+            arrived = self._placement.deliver(self._parcels(atoms, tallies, homes))
+            parts += [(each, each, ANCHOR, self._homes(each, frame)) for each in arrived]
+        crew, count = self._crew, len(self._own)
+        self._counts[crew.worker] = 0
+        for *_, homes in parts:
+            _count(homes, self._first, self._counts[crew.worker, :count])
+        crew.meet()
+        places, ends = _places(self._counts[: crew.size], crew.worker)
+        for part in parts:
+            _spread(*part, self._first, places[:count], self._width, self._table)
+        crew.meet()
+        rows = self._table.reshape(-1, self._width)
+        for at in range(*self._share()):
+            own = rows[ends[at] : ends[at + 1]]
+            yield self._own[at], *_take(own, np.argsort(own[:, ID]))
+
+    def _share(self) -> tuple[int, int]:
+        """The first worker has the first cell."""
+        worker, size, count = self._crew.worker, self._crew.size, len(self._own)
+        return -(-count * worker // size), -(-count * (worker + 1) // size)
+
+    def _homes(self, atoms: Reals, frame: System) -> Indices:
+        x, y, z = map(frame.edges, range(3))
+        return _find_homes(atoms, x, y, z, self._numbers)
+
+    def _parcels(self, atoms: Reals, tallies: Reals, homes: Indices) -> dict[int, Reals]:
+        _count(homes, 0, counts := np.zeros(len(self._numbers), np.int64))
+        own = slice(self._first, self._first + len(self._own))
+        counts[own] = 0
+        places = np.append(0, counts.cumsum())
+        rows, ends, places[own] = np.empty((places[-1], self._width)), places[self._ends], -1
+        _spread(atoms, tallies, 0, homes, 0, places, self._width, rows.reshape(-1))
+        return {to: rows[ends[to] : ends[to + 1]] for to in np.flatnonzero(np.diff(ends)).tolist()}
+
+
+@Kernel
+def _find_homes(atoms: In2, x: In1, y: In1, z: In1, numbers: IndicesIn) -> Indices:
+    """As `System.partitions_of`. Most atoms lie in or beside the cell of the one before."""
+    homes = np.zeros(len(atoms), np.int32)
+    for axis, edges in enumerate((x, y, z)):
+        at, last = 0, len(edges) - 2
+        for i in range(len(atoms) * (last > 0)):
+            while at < last and atoms[i, axis] >= edges[unsigned(at + 1)]:
+                at += 1
+            while at and atoms[i, axis] < edges[unsigned(at)]:
+                at -= 1
+            homes[i] = homes[i] * (last + 1) + at
+    for i in range(len(atoms)):
+        homes[i] = numbers[unsigned(homes[i])]
+    return homes
+
+
+@Kernel
+def _count(homes: IndicesIn, first: int, counts: Longs) -> None:
+    for home in homes:
+        if 0 <= home - first < len(counts):
+            counts[unsigned(home - first)] += 1
+
+
+@Kernel
+def _places(counts: Longs2, worker: int) -> tuple[Longs, Longs]:
+    """For each cell, where the worker's rows begin, and where all do."""
+    places, starts, at = np.empty(counts.shape[1], np.int64), np.empty(counts.shape[1], np.int64), 0
+    for cell in range(counts.shape[1]):
+        starts[cell] = at
+        for other in range(len(counts)):
+            if other == worker:
+                places[cell] = at
+            at += counts[other, cell]
+    return places, starts
+
+
+@Kernel
+def _spread(
+    atoms: In2,
+    tallies: In2,
+    skipped: int,
+    homes: IndicesIn,
+    first: int,
+    places: Longs,
+    width: int,
+    table: Out1,
+) -> None:
+    """Puts each row at the next place of its home, counted from the `first`, if that has one."""
+    for i in range(len(atoms)):
+        home = homes[i] - first
+        if 0 <= home < len(places) and places[home] >= 0:
+            at = places[home] * width
+            places[home] += 1
+            for column in range(ANCHOR):
+                table[unsigned(at + column)] = atoms[i, column]
+            for column in range(width - ANCHOR):
+                table[unsigned(at + ANCHOR + column)] = tallies[i, unsigned(skipped + column)]
+
+
+@Kernel
+def _take(rows: In2, order: Longs) -> tuple[Reals, Reals]:
+    atoms, tallies = np.empty((len(rows), ANCHOR)), np.empty((len(rows), rows.shape[1] - ANCHOR))
+    for i in range(len(rows)):
+        for column in range(ANCHOR):
+            atoms[i, column] = rows[unsigned(order[i]), column]
+        for column in range(tallies.shape[1]):
+            tallies[i, column] = rows[unsigned(order[i]), unsigned(ANCHOR + column)]
+    return atoms, tallies

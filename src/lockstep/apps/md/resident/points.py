@@ -1,0 +1,58 @@
+"""Turns a worker's atoms into the points that the potential sees, and votes on the lists.
+
+Atoms stay in the *frame*, which is the box as it was when the step began. Where the box changes,
+an image's point is that of its atom plus whole box lengths, so that no digit depends on the image.
+"""
+
+import math
+
+import numpy as np
+
+from lockstep.apps.kernels.kernel import In1, In2, Kernel, Out2, Reals
+from lockstep.apps.md.timestep.layout import ANCHOR, VELOCITY
+
+HOLD, EXPIRE, BROKEN, BLOWN_UP = range(4)
+"""Votes: the lists will hold in the next timestep, may not, or have not held in this one."""
+
+_CAUTION = 0.98  # Of the skin. The rest is for what the next kick adds to a move.
+
+
+@Kernel
+def place(atoms: In2, points: Out2, dt: float, leeway: float) -> int:
+    """An atom may be so far from its anchor."""
+    broken, expiring = not leeway > 0, False
+    for i in range(len(atoms)):
+        now = soon = 0.0
+        for axis in range(3):
+            points[i, axis] = atoms[i, axis]
+            moved = atoms[i, axis] - atoms[i, ANCHOR + axis]
+            now, soon = now + moved**2, soon + (moved + atoms[i, VELOCITY + axis] * dt) ** 2
+        broken |= now >= leeway**2 * (1 - 1e-9)
+        expiring |= soon >= (_CAUTION * leeway) ** 2
+    return BROKEN if broken else EXPIRE if expiring else HOLD
+
+
+@Kernel
+def stretch(points: Out2, frame: In2, scales: In1, cutoff: float) -> Reals:
+    """The `frame` has the rows of a `Scene`. Returns those of the stretched box."""
+    box = frame.copy()
+    for axis in range(3):
+        origin, length, scale = frame[2, axis], frame[3, axis], scales[axis]
+        if scale == 1:
+            continue
+        rounder = math.ldexp(1.5, math.frexp(2 * (length + 4 * cutoff) * scale)[1])
+        longer, more = length * scale + rounder - rounder, length * (scale - 1) / 2
+        box[0, axis], box[1, axis] = frame[0, axis] - more, frame[1, axis] + more
+        box[2, axis], box[3, axis] = rounder, longer
+        for i in range(len(points)):
+            along, laps = points[i, axis] - origin, 0.0
+            while along >= length:
+                along, laps = along - length, laps + 1
+            while along < 0:
+                along, laps = along + length, laps - 1
+            points[i, axis] = along * scale + rounder + laps * longer
+    return box
+
+
+def frame_of(origin: Reals, lengths: Reals, *in_space: Reals) -> Reals:
+    return np.array([origin, origin + lengths, *in_space])

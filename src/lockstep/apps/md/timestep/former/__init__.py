@@ -1,0 +1,1 @@
+"""The integrators as the timestep of tasks calls them. They go with it."""
