@@ -1,77 +1,81 @@
-"""One core: LAMMPS's own `lj` and `eam` benchmarks, and the same systems in Lockstep.
+"""One core: what an atom costs in the forces, in one listing, and in a whole timestep.
 
-    python -m benchmarks.md.kernels
+    python -m benchmarks.md.kernels lj eam sw tersoff@20000 --peer build/tuned-lammps
+    NUMBA_CPU_NAME=haswell NUMBA_CPU_FEATURES= python -m benchmarks.md.kernels lj
 
-Lockstep's time is for whole steps: sorting, ghosts, forces, integration, the graph and packing
-the snapshot. LAMMPS's is its loop time, with and without the OPT package.
+After the @ come the atoms. The second line measures AVX2. Our parts are the fastest tenth of their
+calls in the run's second half, so a busy machine spoils them little. Forces include adding up.
 """
 
+import contextlib
 import dataclasses
-import importlib.util
-import itertools
+import io
+import mmap
 import os
-import re
-import statistics
-import subprocess
-import sys
 import tempfile
 import time
 from pathlib import Path
+from unittest import mock
 
 import click
 import numpy as np
 
 import lockstep
+from benchmarks.md import grain
+from benchmarks.md.studies import POTENTIALS, STUDIES
+from lockstep.apps.md.resident.rounds import Rounds
 from lockstep.bundle import loading
 
-ATOMS, TIMESTEPS = 32_000, 100
-_COMMON = f'app = "md"\nsteps = 2\ntimesteps_per_step = {TIMESTEPS}\ndt = 0.005\n'
-_CASES = {
-    "lj": "initial_temperature = 1.44\nlattice = {{cells = 20, density = 0.8442}}",
-    "eam": 'initial_temperature = 1600\nlattice = {{cells = 20, constant = 3.615}}\neam = "{}"',
-}
+ATOMS = 8_000
 
 
-def _lammps_s(folder: Path, case: str, suffix: list[str]) -> float:
-    command = [Path(sys.executable).with_name("lmp"), "-log", "none", "-in", f"in.{case}", *suffix]
-    output = subprocess.run(command, cwd=folder, capture_output=True, text=True, check=True).stdout
-    return float(re.findall(r"Loop time of (\S+)", output)[0])
+@contextlib.contextmanager
+def _timing(method: str):
+    """Rows of a call's start and length. The rank is a forked process, so they are shared."""
+    times, plain = np.frombuffer(mmap.mmap(-1, 1 << 24)).reshape(-1, 2), getattr(Rounds, method)
+    rows = iter(times)
+
+    def timed(*arguments):
+        began, result = time.perf_counter(), plain(*arguments)
+        next(rows)[:] = began, time.perf_counter() - began
+        return result
+
+    with mock.patch.object(Rounds, method, timed):
+        yield times
 
 
-def _lockstep_s(folder: Path, case: str, whole: bool) -> float:
-    """The second step's time, because the first includes making the lattice."""
-    with tempfile.TemporaryDirectory() as scratch:
-        path = Path(scratch, "run.toml")
-        grid = "grid = [1, 1, 1]\n" if whole else ""
-        path.write_text(_COMMON + grid + _CASES[case].format(folder / "Cu_u3.eam"))
-        program = loading.load(path)
-
-    def analyse(step: lockstep.AnalysisStep) -> None:
-        step.publish("sums", step.reduce(np.add, step.snapshot("sums")))
-
-    results = lockstep.run_inline(dataclasses.replace(program, analyse=analyse))
-    first, second = (time.perf_counter() for _ in results)
-    return second - first
+def _lockstep(folder: Path, atoms: int) -> str:
+    with _timing("evaluate") as forces, _timing("make_lists") as lists:
+        program = loading.load(folder / "run.toml")
+        [*lockstep.run_inline(dataclasses.replace(program, analyse=lambda step: None))]
+    forces, lists = (each[each[:, 1] > 0] for each in (forces, lists))
+    late = [each[len(each) // 2 :] / atoms * 1e9 for each in (forces, lists)]
+    forces_ns, lists_ns = (np.quantile(each[:, 1], 0.1) for each in late)
+    return (
+        f"forces {forces_ns:.0f} ns, lists {lists_ns:.0f} every {len(forces) / len(lists):.0f}, "
+        f"timestep {np.diff(late[0][:, 0]).mean():.0f}"
+    )
 
 
-@click.command()
-@click.option("--repeats", default=5, show_default=True)
-@click.option("--divided", is_flag=True, help="The default 8 partitions, not one as in LAMMPS.")
-def main(repeats: int, divided: bool) -> None:
-    os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
-    folder = Path(importlib.util.find_spec("lammps").origin).parent / "share/lammps/bench"
-    contenders = {
-        "Lockstep": lambda case: _lockstep_s(folder, case, not divided),
-        "LAMMPS": lambda case: _lammps_s(folder, case, []),
-        "LAMMPS OPT": lambda case: _lammps_s(folder, case, ["-sf", "opt"]),
-    }
-    for case in _CASES:
-        times = {name: [] for name in contenders}
-        for _, name in itertools.product(range(repeats), contenders):
-            times[name].append(contenders[name](case) / ATOMS / TIMESTEPS * 1e9)
-        for name, ns in times.items():
-            median, worst = statistics.median(ns), max(ns)
-            click.echo(f"{case} {name}: {median:.0f} ns per atom and timestep, worst {worst:.0f}")
+@click.command(epilog=f"The studies are {', '.join(STUDIES)}.")
+@click.argument("jobs", nargs=-1, required=True)
+@click.option("--peer", type=click.Path(exists=True, path_type=Path), help="Time it as well.")
+def main(jobs, peer) -> None:
+    os.environ["LAMMPS_POTENTIALS"] = str(POTENTIALS)
+    os.sched_setaffinity(0, cpus := [max(os.sched_getaffinity(0))])
+    for job in jobs:
+        size, *more = job.split()
+        name, _, wanted = size.partition("@")
+        with tempfile.TemporaryDirectory(prefix="lockstep-kernels-") as scratch:
+            atoms = STUDIES[name].write(folder := Path(scratch), int(wanted or ATOMS), 1, more)
+            with contextlib.redirect_stderr(io.StringIO()):
+                line = f"{job}: {_lockstep(folder, atoms)}"
+            per_atom = 1e9 / atoms / int((folder / "in.peer").read_text().split()[-1])
+            for build, command in grain.BUILDS.items() if peer else ():
+                given = (folder, cpus, peer.resolve() / "bin", command)
+                loop_s, pair_s, _ = min(grain._lammps(*given, x) for x in grain.EVEN.values())
+                line += f"; {build} {pair_s * per_atom:.0f} of {loop_s * per_atom:.0f}"
+        click.echo(line)
 
 
 if __name__ == "__main__":

@@ -47,6 +47,9 @@ MOD_SILICON = Material("diamond", 5.432, (28.085,), "tersoff/mod", ("* * Si.ters
 ADP_NICKEL = Material("fcc", 3.52, (58.69,), "adp", ("* * Ni.adp Ni",))
 COPPER = Material("fcc", 3.615, (63.55,), "eam", ("1 1 Cu_u3.eam",))
 ARGON = Material("fcc", 5.6, (39.95,), "lj/cut 8.5", ("1 1 0.0104 3.4",))
+MORSE_NICKEL = Material("fcc", 3.52, (58.69,), "morse 6.5", ("1 1 0.42 1.42 2.78",))
+DIAMOND = Material("diamond", 3.567, (12.011,), "airebo 3.0", ("* * CH.airebo C",))
+CARBIDE = Material("diamond", 4.36, (28.085, 12.011), "vashishta", ("* * SiC.vashishta Si C",))
 _TWO = ("* * meam library.meam Ni4 Ni.meam Ni4 NULL", "* 2 morse 0.42 1.42 2.5 3.2")
 COATED_NICKEL = Material("fcc", 3.52, (58.69, 58.69), "hybrid meam morse 3.2", _TWO)
 
@@ -107,6 +110,8 @@ class Study:
         """Makes `run.toml` and `in.peer`, and returns the number of atoms."""
         material, (positions, lengths) = self.material, self.shape(self.material, atoms)
         types = 1 + (positions[:, 0] > 0.3 * lengths[0]) * (len(material.masses) - 1)
+        if material is CARBIDE:
+            types = 1 + np.arange(len(types)) // len(_FCC) % 2
         head = f"study\n\n{len(positions)} atoms\n{len(material.masses)} atom types\n"
         head += "".join(f"0 {x} {a}lo {a}hi\n" for x, a in zip(lengths, "xyz", strict=True))
         head += "\nMasses\n\n" + "".join(f"{n} {x}\n" for n, x in enumerate(material.masses, 1))
@@ -171,6 +176,9 @@ STUDIES = {
     "lj": Study(ARGON, crystal, 400, 10, temperature=300, dt=0.01),
     "adp": Study(ADP_NICKEL, crystal, 100, 8),
     "tersoff-mod": Study(MOD_SILICON, crystal, 200, 8),
+    "morse": Study(MORSE_NICKEL, crystal, 100, 8),
+    "vashishta": Study(CARBIDE, crystal, 40, 8),
+    "airebo": Study(DIAMOND, crystal, 5, 8, dt=0.0005),
     "nvt": Study(NICKEL, crystal, 50, 8, damping=0.1, ensemble="nvt"),
     "npt": Study(COPPER, crystal, 200, 8, damping=0.1, ensemble="npt"),
     "particle": Study(SILICON, particle, 150, 8, damping=0.1),
