@@ -1,0 +1,36 @@
+# Every potential on the resident timestep
+
+## The problem
+
+[The resident timestep](md-resident.md) lets the clock choose the cuts, the skin and who takes which chunk. That changes no digit only if all sums are exact.
+Our pair kernels round each pair. But the many-body kernels first add up over one atom's neighbours, and LAMMPS's styles and users' code add up as they like.
+Each kernel was also compiled twice, alone for the checks and again inside a sweep of its own, and a hybrid style would have needed a sweep for each combination.
+
+## One sweep calls any term
+
+A potential is a list of *terms*. Each is a C function that adds a chunk's results to an array, so the one compiled sweep calls a kernel, LAMMPS's code or Python alike, by its address.
+A kernel gets its C entry from a few lines of LLVM, made in each process. The checks before a run evaluate the same terms on a sample, so they test what will run.
+
+| Option | Verdict |
+|---|---|
+| A sweep for each kernel, as LJ and EAM had | It doubles the compiling, and has no room for hybrids. |
+| A sweep in Python | Not built. Three calls for each chunk would cost as much as 64 atoms of silicon. |
+| **Calls by address** | Kept. |
+
+## What is rounded
+
+The rule is to round the smallest unit whose input is the same on every division.
+
+| Potential | Unit | What makes its input the same |
+|---|---|---|
+| `[lj]`, `eam`, a user's pair function | A pair | Differences of positions are exact. |
+| Our many-body kernels | An atom | Its neighbours come in the order of their ids. MEAM wants the nearest first, and gets shells of the present distance, not of the anchors'. |
+| Most of LAMMPS's styles | An atom | LAMMPS is called with that one atom at the origin, and its neighbours as ghosts. |
+| Users' classes, styles with lists for ghosts (REBO), with exchanges (`eim`), or that enter another library (`mliap`) | A cell | Cells follow from the input alone. A cell's atoms are those that lie in it now, and they and their ghosts come in the order of their ids. |
+
+The plan had cells for all of LAMMPS's styles, with atoms assigned at fixed timesteps. Assigning them in every timestep is simpler, since forces then depend on positions alone.
+And cells are a poor unit: cuts must run between them, and a core has only one or two. A call for each atom has neither fault.
+
+We also thought of filling LAMMPS's force array with a large constant, so that its own `+=` rounds each term. Ties then round to even, which depends on the order. Rounding down instead would add a drift of momentum.
+
+A style's exchanged sums, such as densities, have no known scale. Each travels as two limbs.
