@@ -279,7 +279,7 @@ DENSITY = "#\n#\n1 41\n\n4.0 5.0\n1\n1\n0 40 1\n" + "".join(f"{-(n**0.5)}\n" for
     [
         (5.3, table_from(2.8), "table spline 1000", ["* * mine SOFT"]),
         (8.2, table_from(5.5), "table spline 1000", ["* * mine SOFT"]),
-        (2.6, "", "tersoff shift -0.05", ["* * BNC.tersoff B N"]),
+        (2.99, "", "tersoff shift -0.05", ["* * BNC.tersoff B N"]),  # Bonds past the usual cutoff.
         (
             5.3,
             DENSITY + "\n",

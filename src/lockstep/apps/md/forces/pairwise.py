@@ -25,6 +25,7 @@ WIDTH, BATCH = simd.DOUBLES, 32
 _X, _Y, _Z, SQUARE, FOURTH, PUSH, PAIR_ENERGY, SPARE = map(signed, range(_KEPT := 8))
 ROOM = BATCH * _KEPT * WIDTH
 NEAR_ROOM = BATCH + WIDTH
+_STEEPNESS = 8  # A hard collision's virial is some such multiple of its energy.
 
 
 class Pairwise(Potential):
@@ -125,7 +126,7 @@ def _add_tallies(
     out: Reals, i: int, others: Indices, at: int, energy: Any, virial: Any, rounder: float
 ) -> None:
     """Each end gets half."""
-    energy, virial = rounded(energy, 0.5, rounder), rounded(virial, 0.5, rounder)
+    energy, virial = rounded(energy, 0.5, rounder / _STEEPNESS), rounded(virial, 0.5, rounder)
     nothing = simd.doubles(0.0)
     simd.add_to_rows(out, ENERGY, out.shape[1], others, at, i, 1, energy, virial, nothing, nothing)
 
