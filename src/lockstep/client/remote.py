@@ -24,6 +24,7 @@ from lockstep.client.logs import read_log, save_logs
 from lockstep.client.packing import Packed, Source, differences, pack, with_arguments
 from lockstep.client.rank_count import Offer
 from lockstep.errors import LockstepError, whole_number
+from lockstep.net.authority import read_identity
 from lockstep.net.vault_client import Unavailable
 from lockstep.output import folder
 from lockstep.output.file_errors import own_errors
@@ -59,10 +60,18 @@ class Cluster:
 
     def runs(self) -> list["Run"]:
         """Every user's, oldest first."""
-        return [self.run(each.record.id) for each in self.status().runs]
+        return [Run(self._leader, each.record.id) for each in self.status().runs]
 
     def run(self, id: str) -> "Run":
-        return Run(self._leader, id)
+        """By its id, or by its name if only one of your own runs has that."""
+        if stores.RUN_ID.fullmatch(id):
+            return Run(self._leader, id)
+        user = read_identity(self._leader.access.credential.path).name
+        records = (each.record for each in self.status().runs)
+        ids = [each.id for each in records if (each.user, each.spec.name) == (user, id)]
+        if len(ids) > 1:
+            raise LockstepError(f"{len(ids)} of your runs are named {id!r}: choose from {few(ids)}")
+        return Run(self._leader, ids[0] if ids else id)
 
     @own_errors()
     def submit(

@@ -19,6 +19,7 @@ from lockstep.protocol.client import Inspect, Prepare, RunStatus
 from lockstep.protocol.record import Member
 from lockstep.scratch import OpenFile
 
+RUN_ID = re.compile("[a-z0-9-]+-[0-9a-f]{8}")
 _RETRY_S = 0.05
 _LOOK_EVERY_S = 2.0
 

@@ -11,6 +11,7 @@ import msgspec
 from lockstep.dashboard import documents
 from lockstep.dashboard.history import History, stride
 from lockstep.dashboard.sources import Source, identity, untimed
+from lockstep.dashboard.values import named_values
 from lockstep.errors import LockstepError
 from lockstep.protocol.client import RunStatus, StepStats
 
@@ -63,6 +64,12 @@ class Track:
                 view = documents.run_view(self.status, self._stats, self._history, spent)
                 self._document = documents.Document(view)
             return self._document
+
+    def values(self, step: int) -> dict[str, Any]:
+        try:
+            return named_values(self.results.line(self.status, step))
+        except msgspec.DecodeError:
+            raise LockstepError(f"the line of step {step} is damaged") from None
 
     def earlier(self, step: int) -> list[int]:
         """The steps whose images and values stand in for those that this one lacks."""
@@ -128,9 +135,8 @@ class Track:
     def _read(self, step: int) -> None:
         if (history := self._history).lacks(step):
             # A store may be just behind the leader, so the step stays in the backlog.
-            with suppress(LockstepError, msgspec.DecodeError):
-                line = self.results.line(self.status, step)
-                values = msgspec.json.decode(line, type=dict[str, Any])
+            with suppress(LockstepError):
+                values = self.values(step)
                 with self._lock:
                     history.add(step, values)
 

@@ -102,7 +102,7 @@ class _Routes:
 
     async def values(self, request: web.Request) -> web.Response:
         track, step = self._step(request)
-        line = await self._read(lambda: track.results.line(track.status, step))
+        line = await self._read(lambda: Document(track.values(step)).plain)
         return web.Response(body=line, content_type="application/json")
 
     async def earlier(self, request: web.Request) -> web.Response:

@@ -1,7 +1,9 @@
 import { digitsFor, share, ticks } from "./axis.js";
-import { html, number, show, svg } from "./dom.js";
+import { html, number, show, svg, tip } from "./dom.js";
 
-const TOP = 6, BOTTOM = 16, DIGIT_WIDTH = 6.2, NULL_WIDTH_MIN = 2;
+const TOP = 6, BOTTOM = 16, DIGIT_WIDTH = 6.2, NULL_WIDTH_MIN = 2, TIP_DIGITS = 10;
+
+let pointed = null; // The pointer's last move over a chart.
 
 // The indices of each unbroken stretch of values that pass the test.
 function stretches(ys, test) {
@@ -14,10 +16,27 @@ function stretches(ys, test) {
   return found;
 }
 
-// Each layer is {ys, kind}, and those with `area` are filled down to the axis.
+// Says what each named layer's nearest point is, and follows the data while the pointer rests.
+function explain(box, layers, place, label) {
+  const describe = (event) => {
+    const pointer = event.clientX - box.getBoundingClientRect().left;
+    const lines = layers.filter(({ name, xs }) => name && xs.length).map(({ name, xs, ys }) => {
+      const distances = xs.map((at) => Math.abs(place(at) - pointer)), index = distances.indexOf(Math.min(...distances));
+      return `${name}: ${ys[index] === null ? "NaN" : number(ys[index], TIP_DIGITS)} at ${label(xs[index])}`;
+    });
+    tip(event, lines.join("\n"));
+  };
+  box.onpointermove = (event) => describe((pointed = event));
+  box.onpointerleave = (event) => tip(event, "");
+  if (pointed && box.matches(":hover")) describe(pointed);
+}
+
+// Each layer is {ys, kind}, and may have a `name`, its own `xs`, or an `area` down to the axis.
 // A null, which is how NaN and infinity are published, breaks the line and is marked.
 // A value that is undefined, because nobody knows it, only breaks the line.
-export function draw(box, xs, layers, { cursor, floor, label = number } = {}) {
+export function draw(box, common, given, { cursor, floor, label = number } = {}) {
+  const layers = given.map((layer) => ({ xs: common, ...layer }));
+  const xs = layers.flatMap((layer) => layer.xs).sort((a, b) => a - b);
   const values = layers.flatMap((layer) => layer.ys).filter(Number.isFinite);
   if (!xs.length) return show(box);
   const levels = values.length ? ticks(floor ?? Math.min(...values), Math.max(...values, floor + 1e-3 || -Infinity)) : [];
@@ -30,7 +49,7 @@ export function draw(box, xs, layers, { cursor, floor, label = number } = {}) {
     svg("line", { class: "grid", x1: left, x2: width, y1: y(level), y2: y(level) }),
     svg("text", { x: left - 6, y: y(level), dy: 3, "text-anchor": "end" }, names[index]),
   ]);
-  for (const { ys, kind, area } of layers) {
+  for (const { xs, ys, kind, area } of layers) {
     for (const nulls of stretches(ys, (value) => value === null)) {
       const [from, to] = [x(xs[nulls[0]]), x(xs[nulls.at(-1)])];
       const band = { x: from - NULL_WIDTH_MIN / 2, width: to - from + NULL_WIDTH_MIN, y: TOP, height: base - TOP };
@@ -40,7 +59,7 @@ export function draw(box, xs, layers, { cursor, floor, label = number } = {}) {
     const path = (some) => some.map((line) => `M${line.join("L")}${area ? `V${base}H${parseFloat(line[0])}Z` : "h0"}`).join("");
     const lone = lines.filter((line) => line.length === 1);
     if (lines.length) parts.push(svg("path", { class: kind, d: path(lines) }));
-    if (lone.length && kind === "line") parts.push(svg("path", { class: "dots", d: path(lone) }));
+    if (lone.length && kind.startsWith("line")) parts.push(svg("path", { class: kind.replace("line", "dots"), d: path(lone) }));
   }
   if (cursor >= xs[0] && cursor < xs.at(-1)) {
     parts.push(svg("line", { class: "cursor", x1: x(cursor), x2: x(cursor), y1: TOP, y2: base }));
@@ -52,9 +71,11 @@ export function draw(box, xs, layers, { cursor, floor, label = number } = {}) {
     svg("text", { x: width, y: base + 14, "text-anchor": "end" }, last),
   );
   show(box, svg("svg", {}, ...parts));
+  explain(box, layers, x, label);
 }
 
 // Small plots side by side. Each is {name, value, warning, xs, ys}, with any of the options of `draw`.
+// Its `others` are layers that lie beneath its line.
 export function drawAll(parent, plots) {
   if (parent.children.length !== plots.length) {
     const blank = () => html("figure", {}, html("figcaption"), html("div", { class: "chart" }));
@@ -64,6 +85,6 @@ export function drawAll(parent, plots) {
     const [caption, box] = parent.children[index].children;
     const warning = plot.warning ? html("em", {}, plot.warning) : "";
     show(caption, html("span", { title: plot.name }, plot.name), warning, html("b", {}, plot.value));
-    draw(box, plot.xs, [{ ys: plot.ys, kind: "line" }], plot);
+    draw(box, plot.xs, [...(plot.others ?? []), { name: plot.legend ?? plot.name, ys: plot.ys, kind: "line" }], plot);
   });
 }

@@ -1,3 +1,4 @@
+import { comparedRuns, namedRun } from "./address.js";
 import { Denied, Missing, getJson, takePass } from "./api.js";
 import { $, count, duration, number, percent, show } from "./dom.js";
 import { showNodes } from "./nodes.js";
@@ -12,7 +13,7 @@ let freshAt = null, trouble = "", doubt = "";
 
 // The page never turns to another run by itself. A folder, though, has only one.
 function choose({ folder, runs }) {
-  const named = new URLSearchParams(location.hash.slice(1)).get("run");
+  const named = namedRun();
   const own = runs.filter((run) => run.user === user);
   const open = (own.length ? own : runs).filter((run) => !STOPPED.includes(run.phase));
   const likeliest = open.findLast((run) => run.phase === "running") ?? open.at(-1) ?? own[0] ?? runs[0];
@@ -53,6 +54,7 @@ async function refresh() {
   const cluster = await getJson("cluster"), surveyedAt = Date.now() - 1000 * cluster.age_s;
   const chosen = choose(cluster);
   const run = chosen && (await getRun(chosen));
+  const others = await Promise.all(comparedRuns().filter((id) => id !== chosen).map(getRun));
   freshAt = surveyedAt;
   trouble = cluster.trouble && (cluster.folder ? "The folder cannot be read" : "No controller leads");
   doubt = run?.doubtful ? "No controller answers: these figures are the folder’s, and may be old" : "";
@@ -64,7 +66,7 @@ async function refresh() {
   $("unknown").hidden = !chosen || Boolean(run);
   show($("unknown"), `There is no run “${chosen}” here. It may have been deleted.`);
   showCluster(cluster, run);
-  if (run) showRun(run);
+  if (run) showRun({ ...run, others: others.filter(Boolean) });
   else document.title = "Lockstep";
 }
 

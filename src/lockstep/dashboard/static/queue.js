@@ -1,5 +1,6 @@
 // The list of runs. Each run keeps its row, so that a click or the focus survives an update.
 
+import { COMPARED_MAX, address, comparedRuns } from "./address.js";
 import { $, count, html, number, show } from "./dom.js";
 import { phase } from "./run.js";
 
@@ -34,10 +35,12 @@ export function showQueue(listed, unlisted, shown, user) {
 
 function fillRow(row, run, chosen, own) {
   row.classList.toggle("chosen", chosen);
-  const link = html("a", { href: `#run=${run.id}`, "aria-current": chosen }, run.name);
+  const link = html("a", { href: address(run.id), "aria-current": chosen }, run.name);
   const who = [own ? `${run.user} (you)` : run.user, run.submitted && WHEN.format(1000 * run.submitted), run.id.split("-").at(-1)];
   const cores = run.nodes ? ` · ${number(run.cores[0])} + ${number(run.cores[1])} cores` : "";
-  const cells = [link, phase(run), who.filter(Boolean).join(" · "), `${number(run.published + 1)} / ${count(run.steps, "step")}${cores}`, run.reason];
+  const compared = comparedRuns().includes(run.id), mayCompare = !chosen && (compared || comparedRuns().length < COMPARED_MAX);
+  const button = html("button", { "aria-pressed": compared, ...(mayCompare ? {} : { disabled: "" }) }, "Compare");
+  const cells = [link, phase(run), html("div", {}, button, who.filter(Boolean).join(" · ")), `${number(run.published + 1)} / ${count(run.steps, "step")}${cores}`, run.reason];
   show(row, ...cells.map((cell) => html("td", {}, cell)));
 }
 
@@ -51,7 +54,10 @@ function arrange(ordered) {
 
 $("queue").onclick = ({ target }) => {
   const row = target.closest("tr");
-  if (row) location.hash = row.querySelector("a").hash;
+  if (!row) return;
+  const { run } = row.dataset, [, , shown] = latest, compared = comparedRuns();
+  const toggled = compared.includes(run) ? compared.filter((id) => id !== run) : [...compared, run];
+  location.hash = target.matches("button") && shown ? address(shown.id, toggled) : address(run);
 };
 $("queue").onpointerenter = () => (pointing = true);
 $("queue").onpointerleave = () => (pointing = false);

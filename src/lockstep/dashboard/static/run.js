@@ -87,17 +87,23 @@ function showPlots(run) {
   };
   drawAll($("delays"), [delay("lag, in steps", "lag"), delay("computed to published, s", "latency_s")]);
 
+  const title = ({ name, id }) => `${name} (${id.split("-").at(-1)})`;
+  const compared = run.others.map((other, index) => ({ name: title(other), kind: `line other-${index}`, series: other.series }));
+  const legend = compared.length ? [{ name: title(run), kind: "line" }, ...compared] : [];
+  show($("compared"), ...legend.map(({ name, kind }) => html("span", {}, html("i", { class: kind }), name)));
   const plots = run.series.map(({ name, xs, ys, nulls }) => {
     const warning = nulls && `NaN in ${count(nulls, "step")}`, value = viewer.values.get(name);
     const numbers = ys.filter(Number.isFinite), digits = digitsFor(Math.min(...numbers), Math.max(...numbers));
-    return { ...byStep, name, warning, value: (value === null ? "NaN" : number(value, digits)) + viewer.age(name), xs, ys };
+    const others = compared.flatMap((other) => other.series.filter((each) => each.name === name).map((each) => ({ ...each, ...other })));
+    const shown = (value === null ? "NaN" : number(value, digits)) + viewer.age(name);
+    return { ...byStep, name, warning, value: shown, xs, ys, others, legend: others.length ? title(run) : name };
   });
   const lists = curves([...viewer.values].filter(([, value]) => isCurve(value)));
   plots.push(...lists.slice(0, CURVES_MAX).map(plotCurve));
   showCoverage(run, [...run.unplotted, ...lists.slice(CURVES_MAX).map(([name]) => name)]);
   // Without images, the plots take their place.
   const home = $("frames").hidden ? $("stage") : $("measurements");
-  if ($("plots").parentNode !== home) home.append($("plots"));
+  if ($("plots").parentNode !== home) home.append($("compared"), $("plots"));
   $("stage").hidden = home !== $("stage");
   $("measurements").hidden = !plots.length || home !== $("measurements");
   drawAll($("plots"), plots);
