@@ -90,10 +90,10 @@ def main():
         help="the same, while machines are given up and return",
     )
     parser.add_argument(
-        "--gangs", dest="play", action="store_const", const=gangs, help="simulate with gangs"
+        "--gangs", dest="kind", action="store_const", const=gangs, help="simulate with gangs"
     )
     parser.add_argument(
-        "--elastic", dest="play", action="store_const", const=elastic_gangs, help="or elastic ones"
+        "--elastic", dest="kind", action="store_const", const=elastic_gangs, help="or elastic ones"
     )
     parser.add_argument(
         "--sick",
@@ -105,6 +105,8 @@ def main():
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--history", help="with one seed: the file to save its history in")
     options = parser.parse_args()
+    if options.kind:
+        options.play = functools.partial(options.kind, like=options.play)
     if len(options.seeds) == 1:
         world, problems = options.play(options.seeds[0], options.nodes, options.faults)
         if options.history:
