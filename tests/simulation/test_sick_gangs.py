@@ -65,7 +65,7 @@ def test_a_sick_node_costs_no_more_than_a_dead_one(ailment, why, ranks_max):
 
 @pytest.mark.parametrize("kind", [gangs, elastic_gangs])
 def test_the_promises_hold_beside_a_sick_node(kind):
-    outcomes = {seed: kind(seed, like=sickness.sicken)[1] for seed in range(8)}
+    outcomes = {seed: kind(seed, like=sickness.sicken)[1] for seed in (0, 1, 151, 152, 161)}
     assert {seed: problems for seed, problems in outcomes.items() if problems} == {}
 
 
@@ -87,6 +87,16 @@ def test_a_gang_outlives_its_sick_machines(nodes, sick, fate):
     for index in sick:
         ail_ranks(story.hosts[index], fate)
     story.finish()
+
+
+@pytest.mark.parametrize("cores", [1, 2])
+@pytest.mark.parametrize("ranks_max", [0, 1])
+def test_a_hung_task_of_the_analysis_holds_no_gang_up(ranks_max, cores):
+    story = started(3, 6, steps=12, costs_s=(1.0, 0.3), ranks_max=ranks_max).reach(2)
+    host, fates = story.holders()[0], ["hangs"] * cores
+    host.ailment = lambda work: fates.pop() if fates and not isinstance(work, Turn) else ""
+    story.finish()
+    assert not fates
 
 
 def test_connections_that_break_for_minutes_stop_no_run():

@@ -19,6 +19,9 @@ RANKS_MAX = 1 << 40
 STATE = HIDDEN + "state "
 TRAIL = HIDDEN + "trail 1"  # The number is its format.
 
+IN_DOUBT = 1 / 8
+"""What a second without progress counts, for a rank that may yet go on by itself."""
+
 Seconds = Annotated[float, Meta(ge=0, le=1e12)]
 Piece = dict[str, Blob]
 T = TypeVar("T")

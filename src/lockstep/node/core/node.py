@@ -1,6 +1,6 @@
 """A whole node, without I/O. The shell calls `handle` for each event, and then `settle`."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from msgspec import structs
 
@@ -21,7 +21,7 @@ from lockstep.node.core.effects import (
 from lockstep.node.core.fencing import Follower
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.metrics import story
-from lockstep.node.core.metrics.long_tasks import LongTaskWatch
+from lockstep.node.core.metrics.long_tasks import LongTaskWatch, shut_out
 from lockstep.node.core.replication.disk_watch import DiskWatch
 from lockstep.node.core.replication.retries import Retries, run_of
 from lockstep.node.core.run import Run
@@ -417,9 +417,13 @@ class Node:
             control.Report(nonce, speed, meters, *state, long_tasks, clock, self.is_leaving)
         )
         self._probe_speed()
-        for seen in self._long_tasks.overdue(self.table, speed):
+        overdue = [*self._long_tasks.overdue(self.table, speed)]
+        self.table.note_overdue(Counter(seen.run for seen in overdue for _ in seen.row.rows))
+        for seen in overdue:
             self.runs[seen.run].on_overdue(seen)
         for run in self._live:
+            if run.attempt and (news := shut_out(run.attempt.simulation.lane, self.table, overdue)):
+                self._tell_leader(control.Straggler(run.record.id, run.record.generation, news))
             run.logs.flush()
 
     def _probe_speed(self) -> None:

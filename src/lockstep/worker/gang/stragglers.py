@@ -7,12 +7,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 from lockstep import linux
+from lockstep.protocol.gang import IN_DOUBT
 from lockstep.protocol.work import Straggling
 
 _BUSY_SHARE = 0.02  # Of a core. Passing the baton takes less.
 _UNSEEN_S_MAX = 2.0  # In a longer gap between two looks, the whole gang may have stood still.
-_IN_DOUBT = 1 / 8
-"""What a second counts for a rank that may yet go on by itself."""
 _IN_LAUNCH = 1 / 4  # Libraries then wait for name servers and for cold file systems.
 
 
@@ -45,10 +44,10 @@ class Stragglers:
             if then is None or now.traffic != then.traffic:
                 stuck_s = 0.0
             elif abs(now.cpu_s - then.cpu_s) > _BUSY_SHARE * elapsed_s:
-                stuck_s = (stuck_s + _IN_DOUBT * elapsed_s) * self._is_steady
+                stuck_s = (stuck_s + IN_DOUBT * elapsed_s) * self._is_steady
                 computing += 1
             else:
-                stuck_s += elapsed_s * (_IN_DOUBT if now.sleeps else self._weight)
+                stuck_s += elapsed_s * (IN_DOUBT if now.sleeps else self._weight)
             self._seen[rank] = now, stuck_s
         self._waits = waits
         times_s = [stuck_s for _, stuck_s in self._seen.values()]

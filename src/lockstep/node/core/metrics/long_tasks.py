@@ -11,12 +11,15 @@ from lockstep.node.core.scheduling.ready_queue import (
     GangTurn,
     Item,
     OwnTask,
+    ReadyQueue,
     Rerun,
     StolenTask,
     Unfolding,
     WorkerLease,
 )
 from lockstep.protocol.control import LONG_TASK_S, LongTask
+from lockstep.protocol.gang import IN_DOUBT
+from lockstep.protocol.work import Straggling
 
 _UNSEEN_S_MAX = 1.0  # In a longer gap between two looks, the whole machine may have stood still.
 
@@ -87,6 +90,15 @@ class LongTaskWatch:
                     yield seen
             elif isinstance(item, Rerun) and seen.age_s >= LONG_TASK_S:
                 yield seen
+
+
+def shut_out(lane: ReadyQueue, table: CoreTable, overdue: list[Sighting]) -> Straggling | None:
+    """For a gang that waits while its run's overdue tasks hold all of its cores."""
+    ages_s = [seen.ran_s for seen in overdue if seen.run == lane.tenant[0]]
+    is_full = table.overdue[lane.tenant[0]] >= sum(table.owned[each] for each in lane.family)
+    if ages_s and is_full and lane.heap and isinstance(turn := lane.head(), GangTurn):
+        return Straggling(turn.ranks[0], IN_DOUBT * min(ages_s), 0)
+    return None
 
 
 def _sight(row: Row, item: Item, last: Sighting | None, now: float) -> Sighting | None:

@@ -71,6 +71,7 @@ class CoreTable:
         self.granted: list[str] = []  # The runs, in the grant's order.
         self.running: Counter[Tenant] = Counter()
         self.last_ticket = 0  # The highest that a gang's turn has had here.
+        self.overdue = Counter[str]()  # By run: the rows whose tasks may hang.
         self._expecting: set[str] = set()
         self._shifts: Counter[ReadyQueue] = Counter()
         self._typical_s = 0.0  # The mean of recent tasks.
@@ -91,6 +92,9 @@ class CoreTable:
     def expect(self, runs: set[str]) -> None:
         """These runs' simulations will want their cores back soon."""
         self._expecting = runs
+
+    def note_overdue(self, rows: Counter[str]) -> None:
+        self.overdue = rows
 
     def assign(self, lanes: Sequence[ReadyQueue], now: float) -> Iterator[tuple[Row, Item]]:
         """Gives out free rows: to owners first, then on loan."""
@@ -272,6 +276,8 @@ class CoreTable:
         return self.owned[lane.tenant] + lane.loan - self.running[lane.tenant]
 
     def _width(self, lane: ReadyQueue) -> int:
+        if lane.width and (held := self.overdue[lane.tenant[0]]):  # Its other nodes would spin.
+            return max(1, min(lane.width, sum(self.owned[each] for each in lane.family) - held))
         return lane.width or max(1, self.owned[lane.tenant])
 
     def _awaits_analysis(self, lane: ReadyQueue, lanes: Sequence[ReadyQueue]) -> bool:

@@ -45,7 +45,8 @@ class Overdue:
         if len(race.rivals) == _RIVALS_MAX:  # They may hang too.
             self._reruns.cancel([oldest := min(race.rivals)])
             race.rivals.remove(oldest)
-        nodes = [*self._reruns.peers(), self._reruns.here]
+        here, crew = self._reruns.here, self._reruns.record.plan.crew
+        nodes = [*(self._reruns.peers() or (each for each in crew if each != here)), here]
         node, call = nodes[race.tries % len(nodes)], task.message()
         race.tries, race.next_age_s = race.tries + 1, age_s * _AFTER_START
         if isinstance(task, OwnTask):
