@@ -5,23 +5,24 @@ snapshot lacks is missing, and an address outside it is wrong, as on another mac
 """
 
 import ctypes
+import dataclasses
 import gzip
-import itertools
 import math
 import multiprocessing
 import os
 import re
 import shutil
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, NamedTuple
-from unittest import mock
 
 import lockstep
-from lockstep.apps.lammps import build, columns, library, outputs, stepping
-from lockstep.model import context
+from lockstep.apps.lammps import build, columns, library, outputs
+from lockstep.errors import Ended
+from lockstep.protocol import gang
 
 _M_PERTURB = -6
 _TIMING = columns.TIMINGS
@@ -105,40 +106,58 @@ class Machines:
         while self._pools:
             self._pools.pop().shutdown()
 
-    def results(
-        self, program: lockstep.Program, cores: Sequence[int] = (1,)
-    ) -> Iterator[dict[str, Any]]:
-        """Steps get the numbers of `cores` in turn."""
-        counts = itertools.cycle(cores)
+    def results(self, program: lockstep.Program) -> Iterator[dict[str, Any]]:
+        """Of a script on one rank."""
+        self.snapshots: list[dict[str, Any]] = []
 
-        def take_step(*arguments: Any) -> Any:
-            while len(self._pools) < 2:
-                spawn = multiprocessing.get_context("spawn")
-                self._pools.append(ProcessPoolExecutor(1, spawn, _stop_spinning))
-            self._pools.reverse()
-            try:
-                return self._pools[0].submit(_take_step, next(counts), *arguments).result()
-            except BrokenExecutor:
-                self.close()
-                raise
+        def simulate(step: lockstep.SimulationStep) -> None:
+            before = self.snapshots[-1] if step.number else {}
+            blocks = self.call(_take_step, program.simulate.main, step.number, before)
+            self.snapshots.append(blocks)
+            for name, block in blocks.items():
+                step.save(name, block)
 
-        with mock.patch.object(stepping, "take_step", take_step):
-            yield from lockstep.run_inline(program)
+        return lockstep.run_inline(dataclasses.replace(program, simulate=simulate, identity={}))
 
-    def run(
-        self, script: Path, cores: Sequence[int] = (1,), **settings: Any
-    ) -> list[dict[str, Any]]:
-        table = {"input": str(script), "analysis": {"frame_every": 0}} | settings
-        return list(self.results(build(table), cores))
+    def run(self, script: Path, **settings: Any) -> list[dict[str, Any]]:
+        table = {"input": str(script), "ranks": 1, "analysis": {"frame_every": 0}} | settings
+        return list(self.results(build(table)))
 
-
-def _stop_spinning() -> None:
-    os.environ["OMP_WAIT_POLICY"] = "passive"  # As in a worker.
+    def call(self, *given: Any) -> Any:
+        while len(self._pools) < 2:
+            self._pools.append(ProcessPoolExecutor(1, multiprocessing.get_context("spawn")))
+        self._pools.reverse()
+        try:
+            return self._pools[0].submit(*given).result()
+        except BrokenExecutor:
+            self.close()
+            raise
 
 
-def _take_step(cores: int, *arguments: Any) -> Any:
-    with mock.patch.object(context.Context, "cores", cores):
-        return stepping.take_step(*arguments)
+class ThisProcess(Machines):
+    """Takes each step here, where a test can watch it, from the snapshot of the one before."""
+
+    def call(self, *given: Any) -> Any:
+        return given[0](*given[1:])
+
+
+def _take_step(main: Any, number: int, before: dict[str, Any]) -> dict[str, Any]:
+    """A rank's whole life, if it is killed after one step."""
+    blocks: dict[str, Any] = {}
+
+    def keep(partition: int, name: str, block: Any, checked: bool) -> None:
+        blocks[name] = block
+
+    def steps() -> Iterator[lockstep.RankStep]:
+        rank.all_are_idle = rank.is_idle
+        yield lockstep.RankStep(number, True, False, (0,), (0,), keep)
+
+    rank = SimpleNamespace(number=0, count=1, first_step=number, restored=before, steps=steps)
+    rank.scratch = tempfile.gettempdir()
+    main(rank)
+    if not blocks:
+        raise Ended
+    return gang.state_of(blocks)
 
 
 def joined(results: list[dict[str, Any]]) -> Outcome:

@@ -72,7 +72,7 @@ def _compare(script: Path, expected: differential.Outcome, ranks: int) -> dict[s
     table = {"input": str(script), "timesteps_per_step": max(7, sum(timesteps) // _STEPS + 1)}
     table["analysis"] = {"width": 64, "height": 48}
     try:
-        made = build(table | {"threads": 1})
+        made = build(table | {"ranks": 1})
     except ProgramError as error:
         return {"verdict": "refused at the start", "why": str(error)}
     try:

@@ -228,17 +228,6 @@ def test_a_slow_disk(tmp_path, monkeypatch):
         first_verdict(submit(lab, costs(4, 0.01, 0.01))).blames("disk-bound: node-")
 
 
-def test_a_lammps_script_that_stays_on_one_of_two_nodes(lab):
-    pytest.importorskip("lammps")
-    (lab.folder / "in.melt").write_text(
-        "lattice fcc 0.8442\nregion box block 0 12 0 12 0 12\ncreate_box 1 box\n"
-        "create_atoms 1 box\nmass 1 1\nvelocity all create 1.4 7\npair_style lj/cut 2.5\n"
-        "pair_coeff 1 1 1 1\nfix 1 all nve/limit 1\nrun 1000000\n"
-    )
-    text = 'app = "lammps"\ninput = "in.melt"\ntimesteps_per_step = 100\nthreads = 4\n'
-    first_verdict(submit(lab, text)).blames("wide task: run_lammps runs on one node")
-
-
 def test_a_wide_task_loses_nothing_on_fewer_nodes(lab):
     text = PROGRAM.format(task="lockstep.sleep(0.5)", unfolding="pass")
     text = text.replace(".task", ".task(wide=True)").replace("partitions=4", "partitions=1")

@@ -3,9 +3,16 @@
 import re
 from collections.abc import Mapping
 
+from lockstep.protocol.gang import RANKS
+
 # Until 0.3.0 it tied a script to one release of LAMMPS. Each snapshot now names its own build.
 _RETIRED = {"lammps format": "lammps version"}
 _LATER = re.compile(r".* from step (\d{1,18})")
+
+
+def has_fixed_ranks(identity: Mapping[str, str]) -> bool:
+    """Before 0.8.0, each replica of a script on LAMMPS was a task. It goes on as one rank."""
+    return RANKS in identity or "lammps format" in identity
 
 
 def changed_names(
@@ -16,6 +23,7 @@ def changed_names(
     if "lammps format" in old:
         # Earlier releases named no input, and took fewer files along. Contents must still agree.
         retired |= {name for name in old.keys() ^ new.keys() if name.startswith(("file ", "input"))}
+        retired |= {RANKS}  # Their partitions must still agree.
     if done is not None:
         later = filter(None, map(_LATER.fullmatch, {*old, *new}))
         retired |= {found[0] for found in later if int(found[1]) >= max(done, 1)}

@@ -9,7 +9,7 @@ from msgspec import Struct, structs
 
 from lockstep.protocol.deletions import Serial
 from lockstep.protocol.doubts import Doubt
-from lockstep.protocol.gang import RANKS
+from lockstep.protocol.identity import has_fixed_ranks
 from lockstep.protocol.layout import Layout, Topology, unpack_indices
 from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.policy import Policy
@@ -90,7 +90,7 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     @property
     def ranks(self) -> int:
         """The most that its gang may have, or 0."""
-        return self.partitions if RANKS in self.identity else self.ranks_max
+        return self.partitions if has_fixed_ranks(self.identity) else self.ranks_max
 
     @property
     def is_gang(self) -> bool:

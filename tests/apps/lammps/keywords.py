@@ -1,4 +1,4 @@
-"""Scripts for the keywords that `omp` styles must heed. tested.toml lists what these use."""
+"""Scripts for the keywords of everyday commands."""
 
 from tests.apps.lammps.styles import (
     BONDED,
@@ -95,8 +95,7 @@ KEYWORDS = {
     ),
 }
 
-# The `omp` styles of LAMMPS 22 Jul 2025 get these wrong.
-IGNORED = {
+KEYWORDS |= {
     "a part switched off": crystal(
         DIAMOND,
         "hybrid/overlay sw lj/cut 5",

@@ -1,7 +1,4 @@
-"""Small scripts that use the everyday commands and styles. `;` separates lines.
-
-tested.toml lists what these use. A script in `THREADED` must also be right on threads.
-"""
+"""Small scripts that use the everyday commands and styles. `;` separates lines."""
 
 from pathlib import Path
 
@@ -101,7 +98,7 @@ PPPM = "pppm 1e-3"
 CHUNKS = f"{NVE}; compute bins all chunk/atom bin/1d z lower 0.25 units reduced"
 MOLECULES = f"{BONDED}; fix move all nve; compute mols all chunk/atom molecule"
 
-THREADED = {
+COMMON = {
     "eam": crystal(FCC, "eam", "1 1 Cu_u3.eam"),
     "eam/alloy": crystal(FCC, "eam/alloy", "* * Cu_mishin1.eam.alloy Cu"),
     "eam/fs": crystal("bcc 2.86", "eam/fs", "* * Fe_mm.eam.fs Fe"),
@@ -327,7 +324,7 @@ THREADED = {
     ),
 }
 
-SERIAL = {
+FURTHER = {
     "meam": crystal(FCC, "meam", "* * library.meam Ni4 Ni.meam Ni4"),
     "snap": crystal(BCC, "snap", "* * Ta06A.snapcoeff Ta06A.snapparam Ta"),
     "lcbop": crystal("diamond 3.57", "lcbop", "* * C.lcbop C"),

@@ -8,6 +8,7 @@ import pytest
 import lockstep
 from benchmarks.lammps import differential
 from lockstep.apps.lammps import build, image, outputs, stepping
+from lockstep.client import rank_count
 from tests.apps.lammps.styles import FLUID, NVE, SLAB
 
 pytest.importorskip("lammps")
@@ -150,16 +151,22 @@ def test_a_script_writes_nowhere_but_in_its_results(write, tmp_path):
     assert [path.name for path in tmp_path.iterdir()] == ["in.test"]
 
 
-def test_threads_are_used_only_where_they_are_known_to_be_right(write, machines):
-    def threads(text, **settings):
-        return machines.run(write(text), [3], **settings)[0]["threads"]
-
-    assert threads(f"{NVE}; replicate 3 3 2; run 5") == 3
-    assert threads(f"{NVE}; replicate 3 3 2; run 5", threads=2) == 2
-    assert threads(f"{NVE}; run 5") == 1  # Too small to gain.
-    assert threads(f"{NVE}; replicate 3 3 2; suffix off; run 5") == 1
-    assert threads(f"{NVE}; replicate 3 3 2; fix 2 all atom/swap 5 1 3 1 types 1 2; run 5") == 1
-    assert threads(f"{FLUID}; fix 1 all nve/omp; run 5") == 1
+@pytest.mark.parametrize(
+    ("more", "settings", "ranks"),
+    [
+        ("", {}, 1),
+        ("replicate 3 3 2", {}, 7),
+        ("replicate 3 3 3", {}, 8),
+        ("replicate 3 3 2", {"threads": 2}, 2),
+        ("replicate 3 3 2", {"variables": {"a": [1, 2, 3]}}, 6),
+        ("replicate 3 3 2", {"variables": {"a": [*range(9)]}}, 9),
+        ("replicate 3 3 2; fix 2 all widom 5 1 1 3 1", {}, 1),
+    ],
+)
+def test_the_replicas_share_the_cores_as_ranks(more, settings, ranks, write, monkeypatch):
+    monkeypatch.setattr(rank_count, "offer", rank_count.Offer(8))
+    path = write(f"{NVE}; fix 9 all recenter INIT INIT INIT; {more}; run 5")
+    assert build({"input": str(path)} | settings).partitions == ranks
 
 
 def test_state_that_a_snapshot_loses_stops_the_run(write, monkeypatch):
@@ -172,18 +179,10 @@ def test_state_that_a_snapshot_loses_stops_the_run(write, monkeypatch):
         run(write(f"{NVE}; run 60"))
 
 
-@pytest.mark.parametrize(
-    ("module", "name", "values", "message"),
-    [
-        (image.instance, "build_id", [lambda: "a", lambda: "b"], "another build of LAMMPS"),
-        (stepping, "FORMAT", [99, stepping.FORMAT], "format 99: upgrade Lockstep"),
-    ],
-)
-def test_a_snapshot_that_does_not_fit_is_refused(module, name, values, message, write, monkeypatch):
-    def take_step(replica, step, before, real=stepping.take_step):
-        monkeypatch.setattr(module, name, values[min(step, 1)])
-        return real(replica, step, before)
-
-    monkeypatch.setattr(stepping, "take_step", take_step)
-    with pytest.raises(lockstep.ProgramError, match=message):
-        run(write(f"{NVE}; run 200"), timesteps_per_step=1)
+def test_a_snapshot_of_a_later_release_is_refused(write, monkeypatch):
+    results = differential.ThisProcess().results(build({"input": str(write(f"{NVE}; run 200"))}))
+    with monkeypatch.context() as later:
+        later.setattr(stepping, "FORMAT", 99)
+        next(results)
+    with pytest.raises(lockstep.ProgramError, match="format 99: upgrade Lockstep"):
+        next(results)

@@ -1,5 +1,6 @@
 """Plain LAMMPS reads an exported state, and finds the energies that the run published."""
 
+import dataclasses
 import gzip
 import shutil
 from pathlib import Path
@@ -93,9 +94,7 @@ class Saved:
             self._blocks = {name: step.snapshot(name).value for name in step.names}
             program.analyse(step)
 
-        watched = lockstep.Program(
-            simulate=program.simulate, analyse=analyse, partitions=1, steps=program.steps
-        )
+        watched = dataclasses.replace(program, analyse=analyse)
         *_, self.result = lockstep.run_inline(watched)
 
     def piece(self, _):

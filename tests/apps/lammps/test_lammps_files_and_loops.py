@@ -7,7 +7,7 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import build, stepping
+from lockstep.apps.lammps import build
 from lockstep.bundle import loading
 from tests.apps.lammps.styles import NVE
 
@@ -178,25 +178,18 @@ def test_a_node_ignores_a_newer_restart_file_on_a_shared_disk(write, tmp_path):
 
 
 @pytest.mark.parametrize("tail", ["", "; clear; read_restart s.*; run 1"])
-def test_snapshots_do_not_grow_with_the_restart_files(tail, write, monkeypatch):
-    def take_step(replica, step, before, real=stepping.take_step):
-        sizes.append(len(before.get("state", b"")))
-        return real(replica, step, before)
-
-    sizes = []
-    monkeypatch.setattr(stepping, "take_step", take_step)
+def test_snapshots_do_not_grow_with_the_restart_files(tail, write, machines):
     path = write(
         f"log none; write_restart s.*; clear; read_restart s.*; restart 5 s.*; run 90{tail}"
     )
-    files = differential.joined(list(lockstep.run_inline(on_a_node(path)))).files
-    assert max(sizes) - sizes[1] < len(files["s.5"])
+    files = differential.joined(list(machines.results(on_a_node(path)))).files
+    sizes = [len(each["state"]) for each in machines.snapshots[:-1]]
+    assert max(sizes) - sizes[0] < len(files["s.5"])
 
 
-def test_more_steps_change_neither_the_files_nor_the_threads(write):
+def test_more_steps_do_not_change_the_files(write):
     path = write("replicate 3 3 2; run 30; include hot.in; pair_modify compute no; run 10")
     assert on_a_node(path, "steps = 1").identity == on_a_node(path).identity
-    with pytest.raises(lockstep.ProgramError, match=r"compute no.*Remove `threads`"):
-        on_a_node(path, "steps = 1\nthreads = 2")
 
 
 def test_a_gzip_style_writes_gzip_under_any_name(write, machines):

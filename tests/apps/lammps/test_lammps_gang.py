@@ -71,10 +71,10 @@ def test_charged_molecules_in_a_tilted_box_have_the_bytes_of_mpiexec(seed, tmp_p
 
 
 @pytest.mark.parametrize("variables", [{"s": 1}, {"s": [1, 2]}])
-def test_the_analysis_is_that_of_one_process(variables, run, machines, tmp_path):
+def test_the_analysis_is_that_of_one_process(variables, run):
     keys = {"variables": variables, "analysis": ANALYSIS}
-    together = run(f"processors 1 1 7; {SLAB}; run 15; {CHANGES}; run 15", 3, **keys)
-    alone = machines.run(tmp_path / "in.test", timesteps_per_step=10, threads=1, **keys)
+    script = f"processors 1 1 7; {SLAB}; run 15; {CHANGES}; run 15"
+    together, alone = (run(script, ranks, **keys) for ranks in (3, 1))
     for expected, found in zip(alone, together, strict=True):
         assert found.keys() == expected.keys()
         for name, value in expected.items():

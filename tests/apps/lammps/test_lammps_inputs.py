@@ -11,7 +11,6 @@ import lockstep
 from benchmarks.lammps import differential
 from lockstep.apps.lammps import build, library
 from lockstep.bundle import loading
-from lockstep.model import context
 
 pytest.importorskip("lammps")
 
@@ -63,11 +62,9 @@ def last_row_of_reference(name):
 
 
 @pytest.mark.parametrize(("name", "timesteps"), [("lj", 20), ("eam", 30)])
-def test_benchmarks_match_every_digit_of_their_logs(name, timesteps, monkeypatch):
-    monkeypatch.setattr(context.Context, "cores", 2)
+def test_benchmarks_match_every_digit_of_their_logs(name, timesteps):
     results = run(library.shared_folder() / "bench" / f"in.{name}", timesteps_per_step=timesteps)
     assert [each["timestep"] for each in results] == [*range(timesteps, 100, timesteps), 100]
-    assert {each["threads"] for each in results} == {2}
     assert_same_thermo(results[-1], last_row_of_reference(name), rel=1e-7)
 
 
@@ -238,7 +235,6 @@ def test_files_whose_published_names_would_be_equal_are_all_kept(script):
         ("run 5\nthermo_style custom c_absent\nrun 5", {}, "line 13 .*absent"),
         ("run 5\nvariable a equal v_absent\nprint $a", {}, "line 14 .*absent"),
         ("run 5\nread_dump absent 5 x\nrun 5", {}, "line 13 .*absent"),
-        ("fix 1 all nvk\nrun 5", {"threads": 2}, "line 12 .*Remove `threads`"),
         ("dump 1 all atom 1 a\nrun 99999", {"timesteps_per_step": 99999}, "line 12 .*dump less"),
         ("run 5", {"variables": {"a": [1], "b": [1, 2]}}, "one value per replica"),
     ],

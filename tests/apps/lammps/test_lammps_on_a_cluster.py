@@ -1,4 +1,4 @@
-"""LAMMPS as a wide task on real nodes."""
+"""LAMMPS on real nodes."""
 
 import os
 import shutil
@@ -32,7 +32,7 @@ run 80
 """
 
 
-def test_replicas_resume_on_another_thread_count(tmp_path):
+def test_replicas_resume_on_other_cores(tmp_path):
     shutil.copy(library.shared_folder() / "bench" / "Cu_u3.eam", tmp_path / "ours.eam")
     (tmp_path / "in.copper").write_text(COPPER)
     run_file = tmp_path / "run.toml"
@@ -46,14 +46,14 @@ def test_replicas_resume_on_another_thread_count(tmp_path):
     with lockstep.run(run_file, policy="static:1", **cluster) as run:
         results = list(run)
 
-    assert [each["replica1.threads"] for each in results] == [2, 2, 1, 1]
+    assert b"on 2 procs" in results[-1]["replica1.log.lammps"]
     for result, expected in zip(results, lockstep.run_inline(run_file), strict=True):
         for name in ("replica0.Temp", "replica1.TotEng", "replica1.msd"):
             assert result[name] == pytest.approx(expected[name], rel=1e-9)
 
 
 def test_sums_noise_and_files_are_exact_through_the_loss_of_each_node(tmp_path):
-    text = styles.THREADED["averages"].replace("run 24", "fix noise all langevin 1 2 1 3\nrun 480")
+    text = styles.COMMON["averages"].replace("run 24", "fix noise all langevin 1 2 1 3\nrun 480")
     (tmp_path / "in.test").write_text(text)
     run_file = tmp_path / "run.toml"
     run_file.write_text('app = "lammps"\ninput = "in.test"\ntimesteps_per_step = 10')
@@ -84,3 +84,17 @@ def test_a_run_that_0_2_0_stopped_resumes(tmp_path, monkeypatch):
         for name in ("replica0.Temp", "replica0.msd", "replica1.Temp", "replica1.timestep"):
             assert result[name] == pytest.approx(expected[name], rel=1e-9)
     assert b"read_restart" in results[1]["replica0.log.lammps"]  # No step was simulated again.
+
+
+def test_a_sweep_that_0_7_0_began_on_threads_goes_on_as_a_gang(tmp_path):
+    """Its first replica has ended."""
+    with tarfile.open(Path(__file__).with_name("threads-0.7.0.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    run_file, script, out = tmp_path / "run.toml", tmp_path / "plain/in.test", tmp_path / "run"
+    run_file.write_text(run_file.read_text().replace("steps = 2", ""))
+    lockstep.run(run_file, out=out, nodes=2, cores=1, virtual_cores=True).wait()
+    script.parent.mkdir()
+    script.write_text((tmp_path / "in.test").read_text().replace("$n", "40"))
+    expected = differential.unbroken(script)._replace(thermo={})
+    found = differential.Outcome({}, differential.written_in(out / "whole/replica1"))
+    assert differential.differences(expected, found, 1e-8) == []

@@ -337,7 +337,7 @@ def test_a_step_holds_one_spare_copy_of_lammps_at_a_time(tmp_path, monkeypatch):
     monkeypatch.setattr(Instance, "undoer", counted)
     script = f"atom_modify map yes; {LIQUID}; compute sites all voronoi/atom occupation; run 10"
     table = 'dump_every = 1\ndump_columns = ["id", "c_sites[1]"]'
-    list(lockstep.run_inline(with_analysis(tmp_path, script, table)))
+    list(differential.ThisProcess().results(loading.load(with_analysis(tmp_path, script, table))))
     assert max(held) == 1
 
 

@@ -12,7 +12,7 @@ from tests.apps.lammps import styles
 
 pytest.importorskip("lammps")
 
-NOISY = styles.THREADED["averages"].replace("run 24", "fix noise all langevin 1 2 1 3\nrun 48")
+NOISY = styles.COMMON["averages"].replace("run 24", "fix noise all langevin 1 2 1 3\nrun 48")
 TILTED = (
     NOISY.replace("block 0 3 0 3 0 3", "prism 0 3 0 3 0 3 1 0 0")
     .replace("bin/1d z lower 0.25 units reduced", "type")
@@ -23,16 +23,19 @@ UPGRADED_AT = 3
 
 @pytest.fixture
 def run(tmp_path, monkeypatch):
-    """Runs a script with another build from `UPGRADED_AT` on, which computes `later` instead."""
+    """Runs a script with another build from `UPGRADED_AT` on, which may draw with another seed."""
 
-    def run(text, later=None, **settings):
+    def run(text, seed=3, **settings):
+        def command(instance, text, *rest, real=image.Instance.command):
+            real(instance, text.replace("langevin 1 2 1 3", f"langevin 1 2 1 {seed}"), *rest)
+
         script = tmp_path / "in.test"
         script.write_text(text)
         table = {"input": str(script), "timesteps_per_step": 12, "analysis": {"frame_every": 0}}
-        results = iter(lockstep.run_inline(build(table | settings)))
+        results = differential.ThisProcess().results(build(table | settings))
         first = list(itertools.islice(results, UPGRADED_AT))
         monkeypatch.setattr(image.instance, "build_id", lambda: "another")
-        script.write_text(later or text)
+        monkeypatch.setattr(image.Instance, "command", command)
         return [*first, *results]
 
     return run
@@ -50,7 +53,7 @@ def test_a_replay_keeps_sums_noise_and_files_exact(text, run, tmp_path, capfd):
 @pytest.mark.parametrize("text", [NOISY, TILTED], ids=["upright", "tilted"])
 def test_a_replay_that_takes_another_trajectory_stops_the_run(text, run):
     with pytest.raises(lockstep.ProgramError, match=r"another trajectory.*replay_may_differ"):
-        run(text, text.replace("langevin 1 2 1 3", "langevin 1 2 1 4"))
+        run(text, 4)
 
 
 def test_a_replay_stops_within_a_minimisation(run, tmp_path, monkeypatch):
@@ -62,7 +65,7 @@ def test_a_replay_stops_within_a_minimisation(run, tmp_path, monkeypatch):
 
 
 def test_another_trajectory_can_be_accepted_and_is_marked_in_its_first_step(run):
-    results = run(NOISY, NOISY.replace("1 2 1 3", "1 2 1 4"), replay_may_differ=True)
+    results = run(NOISY, 4, replay_may_differ=True)
     assert [each["step"] for each in results if "trajectory_changed" in each] == [UPGRADED_AT]
     assert [each["timestep"] for each in results] == [12, 24, 36, 48, 60]
 
@@ -75,7 +78,7 @@ BEGINS_AGAIN = pytest.mark.xfail(strict=True, reason="Only the user's cache has 
     [(b"", "cache", 2), (b"rot", "cache", 4), pytest.param(b"", "other", 2, marks=BEGINS_AGAIN)],
 )
 def test_a_replay_that_was_cut_off_goes_on(damage, home, steps, run, tmp_path, monkeypatch):
-    def take_step(*arguments, real=stepping.take_step):
+    def take_step(*arguments, real=differential._take_step):
         if arguments[1] != UPGRADED_AT:
             return real(*arguments)
         with mock.patch.object(stepping, "_run_one_step", wraps=stepping._run_one_step) as done:
@@ -94,7 +97,7 @@ def test_a_replay_that_was_cut_off_goes_on(damage, home, steps, run, tmp_path, m
 
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     monkeypatch.setattr(replay, "_SAVE_EVERY_S", 0)
-    monkeypatch.setattr(stepping, "take_step", take_step)
+    monkeypatch.setattr(differential, "_take_step", take_step)
     found = differential.joined(run(NOISY))
     assert differential.differences(differential.unbroken(tmp_path / "in.test"), found) == []
 
@@ -102,7 +105,7 @@ def test_a_replay_that_was_cut_off_goes_on(damage, home, steps, run, tmp_path, m
 def test_an_image_of_an_earlier_format_is_replayed_too(tmp_path, monkeypatch, capfd):
     (tmp_path / "in.test").write_text(NOISY)
     program = build({"input": str(tmp_path / "in.test"), "timesteps_per_step": 12})
-    results = iter(lockstep.run_inline(program))
+    results = differential.ThisProcess().results(program)
     next(results)
     monkeypatch.setattr(stepping, "FORMAT", stepping.FORMAT + 1)
     assert [each["timestep"] for each in results] == [24, 36, 48, 60]

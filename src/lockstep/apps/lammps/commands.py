@@ -1,10 +1,7 @@
 """Decides which commands may run: those whose effects a snapshot can hold."""
 
-import functools
 import re
-import tomllib
 from collections.abc import Collection
-from importlib import resources
 from typing import Any
 
 from lockstep import ProgramError
@@ -16,29 +13,16 @@ _STYLE_PLACES = {
     **dict.fromkeys(("atom_style", "min_style", "run_style", "kspace_style", "pair_style"), 1),
     **{f"{kind}_style": 1 for kind in ("bond", "angle", "dihedral", "improper")},
 }
-_BUILT_IN = (
-    "bond_write",
-    "box",
-    "package",
-    "suffix",
-    "reset_atom_ids",
-    "reset_ids",
-    "reset_mol_ids",
+_BUILT_IN = re.compile(
+    r"(angle|bond|dihedral|improper|pair)_coeff|(bond|pair)_write|(comm|thermo)_style|"
+    r"(atom|comm|compute|dump|fix|kspace|min|neigh|pair|thermo)_modify|un(compute|dump|fix)|"
+    r"reset_(atoms|(atom_|mol_)?ids|timestep)|boundary|box|clear|dielectric|dimension|echo|group|"
+    r"if|include|jump|label|labelmap|lattice|log|mass|molecule|neighbor|newton|next|package|print|"
+    r"processors|quit|region delete|restart|special_bonds|suffix|thermo|timer|timestep|units"
 )
-"""Further commands that LAMMPS does not list as styles."""
+"""The commands that LAMMPS does not list as styles."""
 _CATEGORIES = {"min_style": "minimize", "run_style": "integrate"}
 _VARIANT = re.compile(r"/(omp|opt|gz)$")
-_SEEN_BY_OMP = (
-    *("pair_style", "pair_modify", "kspace_style", "kspace_modify", "neighbor", "neigh_modify"),
-    *("atom_modify", "comm_modify", "comm_style", "fix_modify"),
-)
-_KEYWORD = re.compile(r"(?!(yes|no|on|off|true|false|v_\w+)$)[a-z][\w/]*")
-_NAMES_AFTER = {
-    **dict.fromkeys(("temp", "press", "dilate", "include", "first"), 1),
-    **dict.fromkeys(("molecule/intra", "molecule/inter"), 1),
-    "group": 2,
-}
-"""So many words after a keyword are the names of groups or computes."""
 
 _OUTSIDE = "a step may run on any node, and more than once"
 _CLOCK = "the result would depend on the clock or the machine"
@@ -75,18 +59,6 @@ _CLOCK_WORDS = {
 }
 
 
-@functools.cache
-def listed(*names: str) -> frozenset[str]:
-    """What some tables of tested.toml hold, as `features_of` names them."""
-    tables = tomllib.loads(resources.files(__package__).joinpath("tested.toml").read_text())
-    return frozenset(
-        f"{command} {style}".removeprefix("commands ")
-        for name in names
-        for command, styles in tables[name].items()
-        for style in styles.split()
-    )
-
-
 def features_of(words: list[str], lammps: Any) -> list[str]:
     """A command's name, or its name with each style that it chooses, such as `fix nve`."""
     name, place = words[0], _STYLE_PLACES.get(words[0])
@@ -102,27 +74,6 @@ def features_of(words: list[str], lammps: Any) -> list[str]:
     return [f"{name} {_VARIANT.sub('', style)}" for style in styles if style != "none"]
 
 
-def keywords_of(words: list[str], lammps: Any) -> list[str]:
-    """The settings that an `omp` style must know of, such as `pair_modify shift`."""
-    name, features = words[0], features_of(words, lammps)
-    if name == "fix" and features and _exists(name, f"{features[0][4:]}/omp", lammps):
-        arguments = words[4:]
-    elif name in _SEEN_BY_OMP:
-        arguments = words[2:] if name in ("fix_modify", "kspace_style") else words[1:]
-    else:
-        return []
-    keywords, names = list[str](), 0
-    for word in arguments:
-        is_style = name.startswith("pair_") and _exists("pair_style", word, lammps)
-        is_style &= name == "pair_style" or keywords[-1:] == ["pair"]
-        if not names and not is_style and _KEYWORD.fullmatch(word):
-            keywords.append(word)
-        names = (
-            names - 1 if names else _NAMES_AFTER.get(word, 0) * (name != "fix" or word != "temp")
-        )
-    return [f"{name} {word}" for word in keywords]
-
-
 def check(words: list[str], lammps: Any, allowed: Collection[str]) -> None:
     """`allowed` are features that the run file has taken on trust."""
     if words[0] == "shell" and shell.is_harmless(words[1:]):
@@ -136,7 +87,7 @@ def check(words: list[str], lammps: Any, allowed: Collection[str]) -> None:
         arguments = words[3:] if words[0] in _STYLE_PLACES else words
         if pattern and (found := pattern.search(_NOT_A_KEYWORD.sub("", " ".join(arguments)))):
             raise ProgramError(f"`{found[1]}` is not supported: {_CLOCK}. Remove it")
-        if feature in listed("threaded") or feature in _BUILT_IN or "$" in feature:
+        if _BUILT_IN.fullmatch(feature) or "$" in feature:
             continue
         name, _, style = feature.partition(" ")
         if not _exists(name if style else "command", style or name, lammps):

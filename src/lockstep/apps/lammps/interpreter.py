@@ -72,6 +72,10 @@ class Cursor(Struct):
     has_suffix: bool = False  # The script's own, such as `opt`.
     past: Past = field(default_factory=Past)
 
+    @property
+    def has_ended(self) -> bool:
+        return self.run is None and not any(self.pending)
+
     def lines_left(self) -> list[Line]:
         return [*itertools.chain(*self.pending), *(loop.line for loop in self.loops)]
 
@@ -180,7 +184,7 @@ class Interpreter:
                 cursor.skip_jump |= not all(self.lammps.has_id("variable", v) for v in variables)
             case ["shell", *rest]:
                 shell.perform(rest, self.instance.files)
-            case ["suffix", style, *_] if self._heeds_suffix(style):
+            case ["suffix", style, *_] if self.heeds_suffix(style):
                 self.execute(words)
                 cursor.has_suffix = True
             case ["processors", *grid] if not _fits(grid[:3], ranks.count()):
@@ -188,11 +192,10 @@ class Interpreter:
             case _ if not _is_ignored(plain):
                 self.execute(words)
 
-    def _heeds_suffix(self, style: str) -> bool:
-        """Outside a gang, the runtime's `omp` styles serve in place of `opt`."""
+    def heeds_suffix(self, style: str) -> bool:
         if style in ("on", "off"):
             return self.cursor.has_suffix
-        return style != "omp" and (style != "opt" or ranks.count() > 1)
+        return style not in ("omp", "opt")
 
     def quit(self, status: int = 0) -> None:
         self.status = status

@@ -1,4 +1,4 @@
-"""Makes a program of a run file. Its script is `spread`, runs as a `gang`, or is a task a step."""
+"""Makes a program of a run file. Its script is `spread` by md, or runs as a `gang`."""
 
 import dataclasses
 import hashlib
@@ -31,34 +31,26 @@ from lockstep.apps.lammps import (
     outputs,
     per_atom,
     renumbering,
-    replay,
     spread,
     stepping,
-    upgrade,
 )
-from lockstep.apps.lammps.gang.pieces import GRID
-from lockstep.apps.lammps.gang.program import RANKS, as_gang
+from lockstep.apps.lammps.gang import program as gang
+from lockstep.apps.lammps.gang.pieces import GRID, IS_IDLE, WAS_SKIPPED
 from lockstep.apps.lammps.rehearsal import Request, Sample, Survey, survey_all
 from lockstep.apps.lammps.script import read_lines
 from lockstep.apps.lammps.single_partition import Solo
 from lockstep.apps.lammps.stepping import Replica, Report
 from lockstep.apps.md import remedies
-from lockstep.errors import Ended
 
 Value = str | int | float
 _BYTES_PER_ATOM = 80  # The analysis's arrays.
-_ATOMS_PER_THREAD = 500
-_ATOMS_PER_RANK, _ATOMS_OF_A_GANG_MIN = 250, 1000
+_ATOMS_PER_RANK, _ATOMS_TO_DIVIDE_MIN = 250, 1000
 _PARTLY_SERIAL = ("fix gcmc", "fix widom", "fix sgcmc", "fix pimd", "fix pimd/nvt")
 """With some of their options, LAMMPS refuses several ranks."""
-_SHOWN_LAST = (*stepping.SEEN, "sample", "pages", "state", stepping.ENDED)
 _OPEN_STEPS = 1_000_000
 """The most steps of a script whose length depends on its results. The run ends when it does."""
 _MINIMISED_PER_STEP = 2_000_000
 """Atoms times iterations. Fewer are quick to repeat, and belong to the step of the next run."""
-_SKIPPED = ("the box is tilted", "the system has two dimensions")
-"""Why a release before 0.8.0 did not analyse a step, nor note where its atoms began."""
-_WAS_SKIPPED = "follows a skipped analysis"
 _MORE_RANKS = "start a new run with more `ranks`"
 _MORE_REPLICAS = "run more replicas at once, in [variables]"
 
@@ -68,7 +60,7 @@ class Settings(Struct, forbid_unknown_fields=True):
     timesteps_per_step: Annotated[int, Meta(ge=1, lt=2**31)] = 100
     steps: Annotated[int, Meta(ge=1)] | None = None
     keep_every: Annotated[int, Meta(ge=0, le=2**40)] = 0
-    threads: Annotated[int, Meta(ge=1, le=1024)] | None = None
+    threads: Annotated[int, Meta(ge=1, le=1024)] | None = None  # The most ranks.
     ranks: Annotated[int, Meta(ge=1, le=2**16)] | None = None
     variables: dict[str, Value | Annotated[list[Value], Meta(min_length=1, max_length=1024)]] = {}
     files: list[str] = []
@@ -97,7 +89,7 @@ def _job(settings: Settings, variables: list[dict[str, str]]) -> spread.Job:
     if settings.ranks is not None:
         raise spread.Obstacle("the run file sets `ranks`")
     if len(variables) > 1:
-        raise spread.Obstacle("each of its replicas has a node to itself")
+        raise spread.Obstacle("the run file has replicas")
     if settings.threads is not None:
         raise spread.Obstacle("the run file sets `threads`")
     return spread.Job(
@@ -118,10 +110,10 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
     is_open = "open length" in earlier or not earlier  # A run of 0.4.0 keeps its steps.
     replicas = _replicas(settings, variables, is_open)
     surveys = [each.survey for each in replicas]
-    description = why and f"{settings.input} stays on one node: {why}"
-    if ranks := _ranks_of_each(settings, surveys):
-        replicas = [msgspec.structs.replace(each, threads=1) for each in replicas]
-        description = why and f"{settings.input} runs across nodes on {ranks} MPI ranks: {why}"
+    ranks = _ranks_of_each(settings, surveys)
+    where = f"runs across nodes on {ranks} MPI ranks" if ranks > 1 else "stays on one node"
+    who = "Each replica of " * (len(replicas) > 1) + settings.input
+    description = why and f"{who} {where}: {why}"
     open_at = next(filter(None, (each.open_at for each in surveys if is_open)), None)
     cut = (e.survey.features.get("minimize") for e in replicas if e.minimised_per_step is not None)
     open_at = open_at or next(cut, None)
@@ -142,66 +134,15 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
         msgspec.structs.replace(e, per_atom=wanted, follows_atoms=follows) for e in replicas
     ]
 
-    # Paths differ from node to node, so a task finds them in its own copy of the program.
-    def run_lammps(replica: int, step: int, before: dict[str, Any]) -> list[Any]:
-        return stepping.take_step(replicas[replica], step, before)
-
-    # On one thread it holds one core, so that replicas and the analysis can have the others.
-    tasks = [
-        lockstep.task(outputs=len(stepping.BLOCKS), wide=wide)(run_lammps) for wide in (False, True)
-    ]
-
-    @lockstep.task(outputs=2)
-    def publish_files(replica: int, step: int, backlog: Any) -> list[Any]:
-        return stepping.publish(replicas[replica], step, backlog)
-
-    def simulate(step: lockstep.SimulationStep) -> None:
-        names = (*stepping.STATE, "report", "last report", *upgrade.BLOCKS)
-        before: dict[str, Any] = {name: step.previous(name) for name in names if name in step.names}
-        has_ended = "state" in before and before["state"].value is None
-        if stepping.ENDED in step.names:
-            has_ended |= step.previous(stepping.ENDED).value == replicas[0].edit
-        has_work = not has_ended or bool(before["backlog"].value)
-        ending = before["report"].value if has_ended else Report(None, 0, {})
-        failure = stepping.failure_of(replicas, step.partition, ending)
-        _end_unless(step.reduce(failures.together, (has_work, [failure] if failure else [])))
-        if has_ended:
-            last: Report = before["report"].value
-            files = publish_files(step.partition, step.number, before["backlog"])
-            blocks = dict(zip(("backlog", "outputs"), files, strict=True))
-            report = Report(None, last.timestep, last.values) if has_work else last.idle()
-            blocks |= {"state": None, "report": report}
-            # The last step is the one that is kept, so it has the last atoms and state.
-            kept = [name for name in _SHOWN_LAST if name in step.names]
-            blocks |= {name: step.previous(name) for name in kept}
-            blocks["last report"] = (
-                "last report" in before and before["last report"].value
-            ) or last
-        else:
-            if "state" in before and not stepping.can_load(before["state"].value):
-                before |= {name: step.previous(name) for name in replay.BLOCKS}
-            if seen := {name: step.previous(name) for name in stepping.SEEN if name in step.names}:
-                before[stepping.LAST_SEEN] = seen
-            is_wide = replicas[step.partition].threads > 1
-            made = tasks[is_wide](step.partition, step.number, before)
-            blocks = dict(zip(stepping.BLOCKS, made, strict=True))
-            survey = surveys[step.partition]
-            if "report" in before and before["report"].value.values.get("not_analysed") in _SKIPPED:
-                blocks[_WAS_SKIPPED] = True
-            # To render again.
-            blocks["sample"] = [msgspec.to_builtins(survey.sample), survey.sampled_atoms]
-        for name, block in blocks.items():
-            step.save(name, block)
-
     wider = _MORE_REPLICAS if len(replicas) > 1 else _MORE_RANKS
 
     def analyse(step: lockstep.AnalysisStep, solo: Solo, replica: int) -> None:
         _analyse(step, solo, analyses[replica], replicas, replica)
 
-    program = lockstep.Program(
-        simulate=simulate,
-        analyse=lambda step: analyse(step, Solo(step), step.partition),
-        partitions=len(replicas),
+    return lockstep.Program(
+        simulate=gang.simulation(replicas, ranks),
+        analyse=gang.analysis(replicas, ranks, analyse),
+        partitions=ranks * len(replicas),
         steps=replicas[0].steps,
         keep_every=settings.keep_every,
         keep_last=True,
@@ -216,6 +157,7 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
         identity={
             "lammps format": "1",  # Of the run. Each snapshot names its own.
             **({"open length": "yes"} if is_open else {}),
+            **({gang.RANKS: str(ranks)} if ranks > 1 else {}),
             "input": replicas[0].script,
             "timesteps_per_step": str(settings.timesteps_per_step),
             "variables": json.dumps(variables, sort_keys=True),
@@ -224,14 +166,6 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
         },
         snapshot_bytes=sum(each.memory_bytes + each.atoms * _BYTES_PER_ATOM for each in surveys),
     )
-    return as_gang(program, replicas, ranks, analyse) if ranks else program
-
-
-@lockstep.task
-def _end_unless(outlook: failures.Outlook) -> None:
-    has_work, failed = outlook
-    if not has_work:
-        raise ProgramError(failures.sum_up(failed)) if failed else Ended
 
 
 def _analyse(
@@ -247,7 +181,7 @@ def _analyse(
         report, files = report.idle(), failures.mark(files)
     failure = stepping.failure_of(replicas, number, report)
     is_last = step.number == replicas[number].steps - 1
-    solo.outlook = not is_last, []
+    solo.outlook = not (is_last or (IS_IDLE in step.names and step.snapshot(IS_IDLE).value)), []
     if failure:
         solo.outlook = failures.outlook(solo.snapshot("backlog"), failure)
     alone = cast(lockstep.AnalysisStep, solo)
@@ -256,7 +190,7 @@ def _analyse(
     elif STARTS in step.names:  # The first run has not begun before this step.
         solo.replace_carried(ORIGINS, None)
         solo.replace_carried(CHANGES, None)
-    if _WAS_SKIPPED in step.names:
+    if WAS_SKIPPED in step.names:
         solo.replace_carried(ORIGINS, _unless_empty(carried_origins(alone)))
         solo.replace_carried(CHANGES, None)
     solo.publish_all(({} if report.time is None else {"time": report.time}) | report.values)
@@ -341,8 +275,6 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
             replay_may_differ=settings.replay_may_differ,
             survey=survey,
             timesteps_per_step=settings.timesteps_per_step,
-            threads=settings.threads or _useful_threads(survey),
-            has_set_threads=settings.threads is not None,
             last_step=length - 1,
             may_stop_early=settings.steps is not None,
             steps=max(*lengths, publishing * is_whole),
@@ -373,22 +305,20 @@ def _most_steps(survey: Survey, iterations_per_step: int, is_open: bool) -> int:
 
 
 def _ranks_of_each(settings: Settings, surveys: list[Survey]) -> int:
-    """In a gang. It is 0 where each step of a replica is a task, which needs no MPI."""
     if settings.ranks and settings.threads:
         raise ProgramError("each of `ranks` has one thread: remove `threads`")
-    if settings.ranks and not image.has_mpi():
+    if (settings.ranks or 1) > 1 and not image.has_mpi():
         raise ProgramError("this LAMMPS was built without MPI: remove `ranks`")
-    if (earlier := lockstep.earlier_identity()) or settings.ranks:
-        return settings.ranks or int(earlier.get(RANKS, 0))
-    is_serial = not (image.has_mpi() and surveys[0].features.keys().isdisjoint(_PARTLY_SERIAL))
-    if settings.threads or len(surveys) > 1 or is_serial or surveys[0].atoms < _ATOMS_OF_A_GANG_MIN:
-        return 0
-    count = lockstep.rank_count(surveys[0].atoms // _ATOMS_PER_RANK, inline=1)
-    return count if count > 1 else 0
-
-
-def _useful_threads(survey: Survey) -> int:
-    return 1 if survey.obstacle_to_threads else max(1, survey.atoms // _ATOMS_PER_THREAD)
+    if settings.ranks:
+        return settings.ranks
+    if earlier := lockstep.earlier_identity():
+        return int(earlier.get(gang.RANKS, 1))
+    features = {name for each in surveys for name in each.features}
+    if not (image.has_mpi() and features.isdisjoint(_PARTLY_SERIAL)):
+        return 1
+    fewest = min(each.atoms for each in surveys)
+    most = settings.threads or (fewest // _ATOMS_PER_RANK if fewest >= _ATOMS_TO_DIVIDE_MIN else 1)
+    return max(1, lockstep.rank_count(most * len(surveys), inline=1) // len(surveys))
 
 
 def _check(survey: Survey, settings: Settings) -> None:
@@ -399,10 +329,6 @@ def _check(survey: Survey, settings: Settings) -> None:
         raise ProgramError(
             f"{survey.obstacle}, so they cannot be analysed. "
             f"Remove {', '.join(wishes)} from [analysis]"
-        )
-    if (settings.threads or 1) > 1 and (line := survey.obstacle_to_threads):
-        raise ProgramError(
-            f"{line}: this is not known to give the same result on threads. Remove `threads`"
         )
 
 

@@ -101,7 +101,6 @@ class Survey(Struct):
     density: float = 0  # The highest, in the sample's units.
     memory_bytes: int = 0
     features: dict[str, Line] = {}  # With the line that first uses each.
-    keywords: dict[str, Line] = {}  # Likewise.
     set_up: list[Line] = []  # What is executed before the first run or minimisation.
     names_omp: bool = False
     has_all_groups_at: Line | None = None  # The first run that leaves none of LAMMPS's free.
@@ -117,11 +116,6 @@ class Survey(Struct):
     @property
     def may_be_shorter(self) -> bool:
         return self.open_at is not None or "fix halt" in self.features
-
-    @property
-    def obstacle_to_threads(self) -> Line | None:
-        used, known = self.features | self.keywords, commands.listed("threaded", "keywords")
-        return next((line for name, line in used.items() if name not in known), None)
 
 
 def survey_all(request: Request, replicas: list[dict[str, str]]) -> list[Survey]:
@@ -149,8 +143,6 @@ def _survey(request: Request, variables: dict[str, str]) -> Survey:
             survey.names_omp, survey.set_up = True, []
             survey.steps = survey.unpublished_bytes = survey.iterations = 0
             _Rehearsal(instance, request, survey).perform(variables, has_omp=lammps_has_omp)
-        if not lammps_has_omp:
-            survey.features["no OPENMP package"] = Line(request.script, 1, "")
     survey.files = inputs.given
     if survey.sample is None:
         raise ProgramError(
@@ -179,7 +171,6 @@ class _Rehearsal(Interpreter):
         self._rehearsed: set[tuple[Line, int]] = set()  # Runs, with their numbers of atoms.
         self._has_branched = False  # On such a result.
         self._doubt, self._may_have_branched = Foresight(False), False
-        self._computes = {"thermo_temp": "temp"}  # Their styles.
 
     def perform(self, variables: dict[str, str], has_omp: bool) -> None:
         request, survey = self._request, self._survey
@@ -311,8 +302,6 @@ class _Rehearsal(Interpreter):
             execute(words)
         if (obstacle := atoms.obstacle_to_analysis(lammps)) and lammps.get_natoms():
             survey.obstacle = survey.obstacle or f"{self._line}: {obstacle}"
-        if lammps.extract_global("pair_style") == "none":  # Then threads drop the bonds' forces.
-            self._note_features(["pair_style", "none"])
         self._note_sample(is_analysed=not obstacle)
         survey.may_tilt |= any(atoms.read_box(lammps).tilts)
         if lammps.get_natoms() > survey.atoms:
@@ -417,28 +406,18 @@ class _Rehearsal(Interpreter):
                 self._restarts.clear()
 
     def _note_features(self, words: list[str]) -> None:
-        if words[:2] == ["suffix", "off"]:
-            self._survey.features.setdefault("suffix off", self._line)
-        elif words[:1] not in ([], ["suffix"], ["package"], ["shell"]):
+        if words[:1] not in ([], ["suffix"], ["package"], ["shell"]):
             for feature in commands.features_of(words, self.lammps):
                 self._survey.features.setdefault(feature, self._line)
-            for keyword in commands.keywords_of(words, self.lammps):
-                self._survey.keywords.setdefault(keyword, self._line)
         match words:
-            case ["compute", name, _, style, *rest]:
-                self._computes[name] = style
+            case ["compute", _, _, style, *rest]:
                 self._survey.remembers |= style in _REMEMBERING and _REMEMBERING[style] in rest
-            case ["fix_modify", _, *rest] if "temp" in rest[:-1]:  # Threads remove its bias.
-                style = self._computes.get(rest[rest.index("temp") + 1], "unknown")
-                self._survey.keywords.setdefault(f"fix_modify {style}", self._line)
 
     def _note_restored_styles(self) -> None:
         """A restart file brings styles that no line names. Those within a hybrid stay unknown."""
         for name in (f"{kind}_style" for kind in _IN_RESTARTS):
             style = self.lammps.extract_global(name) or "none"
             self._note_features([name, style])
-            if style.startswith("hybrid"):
-                self._survey.keywords.setdefault("read_restart hybrid", self._line)
 
     def _check_all_lines(self) -> None:
         """The true results, or more `steps`, may lead to any of them."""

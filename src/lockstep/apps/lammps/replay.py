@@ -21,12 +21,12 @@ from numpy.typing import NDArray
 
 from lockstep import ProgramError
 from lockstep.apps.atoms import snapshot
-from lockstep.apps.lammps.image import Image, instance
+from lockstep.apps.lammps.image import Image, instance, ranks
 from lockstep.apps.lammps.interpreter import Cursor
 
-BLOCKS = (snapshot.IDS, snapshot.POSITIONS, snapshot.IMAGES)
-"""What a snapshot must also hand to the step that replays."""
+NOT_COMPARED = "it rounds otherwise, and the steps since the last state cannot be compared"
 
+_BLOCKS = (snapshot.IDS, snapshot.POSITIONS, snapshot.IMAGES)
 _TOLERANCE = 1e-5
 """Of the mean distance between atoms, or of a thermo column. Chaos soon takes a replay past it."""
 _ZERO = 1e-9  # A column such as the total momentum is all rounding.
@@ -35,7 +35,7 @@ _SAVE_EVERY_S = 120
 
 
 class Progress:
-    """How far a replay has come. It is one task, and may need longer than a batch job lasts.
+    """How far a replay has come. It is no step, and may need longer than a batch job lasts.
 
     The user's cache keeps it, under a digest of the snapshot to arrive at and of the new build.
     """
@@ -48,7 +48,13 @@ class Progress:
         self._saved_at = time.monotonic()
 
     def load(self) -> tuple[int, Image, Cursor] | None:
-        """So many steps are done. The archive's checksums reveal a damaged file."""
+        """So many steps are done, by all ranks."""
+        found = self._read()
+        done = found[0] if found else 0
+        return None if ranks.anywhere(done != ranks.broadcast(done)) else found
+
+    def _read(self) -> tuple[int, Image, Cursor] | None:
+        """The archive's checksums reveal a damaged file."""
         try:
             with self._path.open("rb") as file, np.load(file) as found:
                 done, contents, cursor = msgspec.msgpack.decode(
@@ -59,7 +65,7 @@ class Progress:
             return None
 
     def is_due(self) -> bool:
-        return time.monotonic() - self._saved_at >= _SAVE_EVERY_S
+        return ranks.anywhere(time.monotonic() - self._saved_at >= _SAVE_EVERY_S)
 
     def save(self, done: int, image: Image, cursor: Cursor) -> None:
         rest = np.frombuffer(msgspec.msgpack.encode((done, image.contents, cursor)), np.uint8)
@@ -95,11 +101,24 @@ def steps(script: str, first: int, count: int) -> Iterator[int]:
             _say(f"{script}: replayed {step + 1:,} of {count:,} steps; {left_min:,.0f} min to go")
 
 
-def judge(
-    script: str, saved: Mapping[str, Any], replayed: Mapping[str, Any], may_differ: bool
-) -> dict[str, str]:
+def compare(saved: Mapping[str, Any], replayed: Mapping[str, Any]) -> tuple[str, bool]:
+    """How the replay differs, if it does by more than rounding, and whether it is exact."""
+    was, now = ({"report": each["report"], **_atoms_of(each)} for each in (saved, replayed))
+    is_exact = all(np.array_equal(was.get(name, ()), now.get(name, ())) for name in _BLOCKS)
+    return ranks.broadcast((_difference(was, now), is_exact))
+
+
+def _atoms_of(blocks: Mapping[str, Any]) -> dict[str, Any]:
+    """Rank 0 gets those of all ranks."""
+    if blocks.get(snapshot.IDS) is None:
+        return {}
+    parts = {name: ranks.gather(blocks[name]) for name in _BLOCKS}
+    return {name: np.concatenate(each) for name, each in parts.items() if each}
+
+
+def judge(script: str, difference: str, may_differ: bool) -> dict[str, str]:
     """The values that the step must publish, so that its reader sees a break in the trajectory."""
-    if not (difference := _difference(saved, replayed)):
+    if not difference:
         _say(f"{script}: the replay has arrived at the saved state, and the run goes on")
         return {}
     if not may_differ:
@@ -139,10 +158,11 @@ def _is_close(old: float, new: float) -> bool:
 
 
 def _unwrapped(blocks: Mapping[str, Any]) -> NDArray[np.float64]:
-    ids, positions, images = (blocks[name] for name in BLOCKS)
+    ids, positions, images = (blocks[name] for name in _BLOCKS)
     places: NDArray[np.float64] = positions + blocks["report"].box.prism.shifts(images)
     return places[np.argsort(ids)]
 
 
 def _say(text: str) -> None:
-    print(text, file=sys.stderr, flush=True)
+    if not ranks.number():
+        print(text, file=sys.stderr, flush=True)

@@ -1,9 +1,8 @@
-"""One step of one replica, in a task that loads LAMMPS's memory, or in a rank that keeps it."""
+"""Takes one replica's LAMMPS through its steps, and saves and restores it between them."""
 
 import contextlib
 import functools
 import math
-import os
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -11,7 +10,6 @@ from typing import Any
 import numpy as np
 from msgspec import Struct, msgpack, structs
 
-import lockstep
 from lockstep import ProgramError
 from lockstep.apps.atoms.snapshot import STARTS
 from lockstep.apps.lammps import (
@@ -34,29 +32,21 @@ from lockstep.apps.lammps.image import Image, Instance, Piece, Span, ranks
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run
 from lockstep.apps.lammps.jumps import Jumps
 from lockstep.apps.lammps.rehearsal import Survey
-from lockstep.apps.lammps.script import Line, read_lines, unquoted
+from lockstep.apps.lammps.script import Line, unquoted
 
 FORMAT = 6
 _ONLY_ADDED_FIELDS = ((2, 6), (3, 6), (4, 6), (5, 6))
-STATE = ("pages", "state", "backlog")
+STATE = ("pages", "state")
 SEEN = (*atoms.BLOCKS, "per_atom", whole_state.BLOCK)
 _LOOKED_AT = ("renumbered", "report", *SEEN, "jumps")
-ENDED = "ended as of edit"
-BLOCKS = (*STATE, "outputs", STARTS, *_LOOKED_AT, "last report", ENDED)
 PIECES = "pieces"
 
-LAST_SEEN = "last seen"
-"""The blocks in `SEEN` of the step before, which a step keeps if it fails."""
-
-_NOT_ON_THREADS = "this run has begun on threads, where this is not known to give the same result"
 _MINIMISING = "minimising"
 _LASTING = ("timestep", QUIT, FAILED)
-_THREADS_GROWTH = 4
 _PAUSING = ("cg", "sd", "quickmin", "fire")  # Other minimisers keep state on the stack.
 _WITH_FURTHER_FREEDOMS = ("electron", "wavepacket")
 _AHEAD = 2
-_CHECK_EVERY = 100
-"""Timesteps: so many are computed twice, at most once in so many."""
+"""Timesteps of each run that are computed twice."""
 
 
 class Replica(Struct, frozen=True):
@@ -67,8 +57,6 @@ class Replica(Struct, frozen=True):
     replay_may_differ: bool
     survey: Survey
     timesteps_per_step: int
-    threads: int  # The most.
-    has_set_threads: bool
     last_step: int  # In which the script runs.
     may_stop_early: bool
     steps: int  # Any further ones only publish its files.
@@ -115,6 +103,11 @@ class _Live(Interpreter):
     features: Collection[str] = ()
     halted_run: Run | None = None  # If `fix halt` has ended one in this step.
     _latest: Run | None = None
+
+    def heeds_suffix(self, style: str) -> bool:
+        if style == "opt":  # A release before 0.8.0 may have begun with `omp` in its place.
+            return not self.instance.may_use_threads
+        return super().heeds_suffix(style)
 
     def begin(self, run: Run) -> None:
         self._latest = run
@@ -212,60 +205,59 @@ class _Live(Interpreter):
         return self.cursor.columns.values(self.lammps.last_thermo() or {})
 
 
-def take_step(replica: Replica, step: int, before: Mapping[str, Any]) -> list[Any]:
-    """The blocks in `BLOCKS`, from those in `STATE`, `LAST_SEEN` and the last report."""
-    with image.session(replica.files, lockstep.cores()) as instance:
-        remarks: dict[str, Any] = {}
-        # The node that declared the task has judged by its own build, which may not be this one's.
-        if "state" in before and not can_load(before["state"]) and replay.BLOCKS[0] in before:
-            saved, before = before, {**before, **_replay(instance, replica, step, before)}
-            remarks = replay.judge(replica.script, saved, before, replica.replay_may_differ)
-        live, ahead = _resume(instance, replica, step, before)
-        stepper = Stepper(instance, replica, live.cursor, ahead, stays=False)
-        stepper.take_on_edits()
-        blocks = stepper.take(step, {**before, **before.get(LAST_SEEN, {})}, wants_state=True)
-    blocks["report"].values.update(remarks)
-    pieces = [*before.get("backlog", ()), *blocks[PIECES]]
-    blocks["backlog"], blocks["outputs"] = publish(replica, step, pieces)
-    return [blocks.get(name) for name in BLOCKS]
-
-
 class Stepper:
-    """Takes an instance through steps. Unless that `stays`, it is thrown away after the first."""
+    is_exact = True
+    """Whether it was restored to the last bit. Another build of LAMMPS may round otherwise."""
 
-    def __init__(
-        self,
-        instance: Instance,
-        replica: Replica,
-        cursor: Cursor,
-        ahead: list[float] | None,
-        stays: bool,
-    ) -> None:
-        self._instance, self._replica, self._stays = instance, replica, stays
-        self._cursor, self._ahead, self._has_failed = cursor, ahead, False
+    def __init__(self, instance: Instance, replica: Replica) -> None:
+        self._instance, self._replica = instance, replica
+        self._cursor, self._has_failed = Cursor([]), False
+        self._ahead: list[float] | None = None
         self._pieces: list[Piece] = []  # Of the present step.
 
-    @classmethod
-    def staying(cls, instance: Instance, replica: Replica, saved: Mapping[str, Any]) -> "Stepper":
-        """From the blocks `pages` and `state`, or without any from the script's start."""
-        if saved and saved["state"] is None:
-            stepper = cls(instance, replica, Cursor([]), None, stays=True)
-            stepper._has_failed = True
-            return stepper
-        live, ahead = _resume(instance, replica, 0, saved)
-        return cls(instance, replica, live.cursor, ahead, stays=True)
+    def restore(self, steps: int, saved: Mapping[str, Any]) -> dict[str, str]:
+        """From the blocks of the last of so many steps. Returns values for the next to publish."""
+        instance, replica = self._instance, self._replica
+        if "state" not in saved:
+            self._cursor = _without_image(instance, replica, steps, saved).cursor
+        elif saved["state"] is None:
+            self._has_failed = True
+        elif can_load(saved["state"]):
+            state = msgpack.decode(saved["state"], type=_State)
+            instance.load(Image(saved["pages"], state.contents))
+            self._cursor, self._ahead = state.cursor, state.ahead
+        else:
+            return self._replay(steps, saved)
+        return {}
+
+    def _replay(self, steps: int, saved: Mapping[str, Any]) -> dict[str, str]:
+        """Arrives where this build of LAMMPS would have, with the script as it then was."""
+        was = msgpack.decode(saved["state"], type=_State).cursor
+        progress = replay.Progress(FORMAT, saved["pages"], saved["state"])
+        live = _from_start(self._instance, self._replica, steps, progress, was.past.edition)
+        if was.has_ended:
+            _finishes(live, self._replica, is_last=True)
+            self._instance.files.take_pieces()
+        progress.remove()
+        found, self._cursor = dict(zip(_LOOKED_AT, live.seen, strict=True)), live.cursor
+        difference, self.is_exact = replay.compare(saved, found)
+        return self.judge(difference)
+
+    def judge(self, difference: str) -> dict[str, str]:
+        return replay.judge(self._replica.script, difference, self._replica.replay_may_differ)
+
+    @property
+    def has_edits(self) -> bool:
+        return self._cursor.past.edition not in ({}, self._replica.scripts)
 
     @property
     def has_ended(self) -> bool:
-        return self._cursor.run is None and not any(self._cursor.pending)
+        return self._cursor.has_ended
 
     def take_on_edits(self) -> None:
         """Not within a replay, which repeats the script as it was."""
         replica = self._replica
-        if replica.edit and self._instance.may_use_threads and replica.survey.obstacle_to_threads:
-            raise failures.InDoubt(f"{replica.survey.obstacle_to_threads}: {_NOT_ON_THREADS}")
-        scripts = {name: read_lines(replica.files[name], name) for name in replica.scripts}
-        if edits.take_on(self._cursor, scripts):
+        if edits.take_on(self._cursor, replica.scripts):
             read_later = _read_later(_live(self._instance, self._cursor, replica), replica)
             lacking = ranks.broadcast(ranks.gather(self._instance.files.lacking(read_later)))
             if name := next((names[0] for names in lacking if names), None):
@@ -292,7 +284,7 @@ class Stepper:
         if blocks["report"] is unseen[1] and "report" in before:  # As for an added `write_data`.
             blocks |= {name: before[name] for name in SEEN if name in before}
             blocks["last report"] = before.get("last report") or last
-        return blocks | {ENDED: self._replica.edit if self.has_ended else None}
+        return blocks
 
     def fail(self, error: ProgramError, seen: Mapping[str, Any]) -> dict[str, Any]:
         """Ends the script within a step, and returns that step's blocks."""
@@ -316,22 +308,21 @@ class Stepper:
             _run_one_step(live, replica, None)  # Its length depends on its results.
         starts, seen = live.starts, live.seen
         pieces += instance.files.take_pieces()
-        if self._stays:
-            _drop_published(live, replica)
+        _drop_published(live, replica)
         _look_at_halt(live, replica)
         self._cursor, self._ahead = live.cursor, None
         bookmark = _Bookmark(live, replica)
         if not self.has_ended:
             may_end = replica.survey.may_be_shorter or step + 1 >= replica.survey.steps
             may_end &= live.cursor.run is None or live.has_halted
-            self._ahead = _look_ahead(live, replica, bookmark, checks_often=not self._stays)
+            self._ahead = _look_ahead(live, replica, bookmark)
             if may_end:
                 bookmark.leave()
             if may_end and _finishes(live, replica, is_last):  # As after `write_data`.
                 seen, starts = live.seen, live.starts
                 pieces += instance.files.take_pieces()
                 bookmark = _Bookmark(live, replica)
-            elif self._stays:
+            else:
                 bookmark.go_back()
         self._cursor = bookmark.cursor()
         blocks = {PIECES: pieces, STARTS: starts, **dict(zip(_LOOKED_AT, seen, strict=True))}
@@ -412,10 +403,6 @@ def _iterations(live: _Live, replica: Replica) -> int:
     return iterations_per_step(count, replica.timesteps_per_step, most)
 
 
-def _decoded(state: bytes) -> _State:
-    return msgpack.decode(state, type=_State)
-
-
 def can_load(state: bytes) -> bool:
     """Whether a step can go on from this block `state`, and need not replay the script."""
     head = msgpack.decode(state, type=_Head)
@@ -447,23 +434,23 @@ def publish(replica: Replica, step: int, pieces: list[Piece]) -> list[Any]:
     return [backlog, values]
 
 
-def _resume(
-    instance: Instance, replica: Replica, step: int, before: Mapping[str, Any]
-) -> tuple[_Live, list[float] | None]:
-    if "state" in before:
-        state = _decoded(before["state"])
-        instance.load(Image(before["pages"], state.contents))
-        return _live(instance, state.cursor, replica), state.ahead
-    if before:
+def _without_image(
+    instance: Instance, replica: Replica, steps: int, saved: Mapping[str, Any]
+) -> _Live:
+    if saved:
         live = _start(instance, replica)
         with contextlib.suppress(ProgramError):
-            upgrade.restore(live, before["restart"], before["cursor"], step)
-            return live, None
-    return _from_start(instance, replica, step, None), None
+            upgrade.restore(live, saved["restart"], saved["cursor"], steps)
+            return live
+    return _from_start(instance, replica, steps, None, {})
 
 
 def _from_start(
-    instance: Instance, replica: Replica, steps: int, progress: replay.Progress | None
+    instance: Instance,
+    replica: Replica,
+    steps: int,
+    progress: replay.Progress | None,
+    edition: edits.Scripts,
 ) -> _Live:
     """The script after so many steps, whose files have been published already."""
     done, files = 0, instance.files
@@ -473,6 +460,7 @@ def _from_start(
         live = _live(instance, cursor, replica)
     else:
         live = _start(instance, replica)
+        live.cursor.past.edition = dict(edition)
         live.include(replica.script)
         live.cursor.is_preparing = True
     live.seen = _without_atoms(Report(None, 0, {}))
@@ -485,24 +473,8 @@ def _from_start(
     return live
 
 
-def _replay(
-    instance: Instance, replica: Replica, steps: int, saved: Mapping[str, Any]
-) -> dict[str, Any]:
-    """The snapshot that this build of LAMMPS would have made."""
-    progress = replay.Progress(FORMAT, saved["pages"], saved["state"])
-    live = _from_start(instance, replica, steps, progress)
-    progress.remove()
-    bookmark = _Bookmark(live, replica)
-    blocks = bookmark.blocks(_look_ahead(live, replica, bookmark, checks_often=True))
-    return blocks | dict(zip(_LOOKED_AT, live.seen, strict=True))
-
-
 def _start(instance: Instance, replica: Replica) -> _Live:
-    threads, cores = replica.threads, lockstep.cores()
-    if not replica.has_set_threads:  # Each thread that it may later use costs memory.
-        room = max(cores, min(_THREADS_GROWTH * cores, os.cpu_count() or 1))
-        threads = min(threads, room)
-    interpreter.start(instance, replica.variables, threads, replica.survey.names_omp)
+    interpreter.start(instance, replica.variables, 1, replica.survey.names_omp)
     return _live(instance, Cursor([]), replica)
 
 
@@ -566,16 +538,13 @@ def _without_atoms(
     ]
 
 
-def _look_ahead(
-    live: _Live, replica: Replica, bookmark: _Bookmark, checks_often: bool
-) -> list[float] | None:
+def _look_ahead(live: _Live, replica: Replica, bookmark: _Bookmark) -> list[float] | None:
     """Completes the report's columns. Returns a fingerprint, if the next step is to check one."""
     run, now, ahead = live.cursor.run, live.instance.timestep, None
     if not run or now <= run.first:
         return None
     has_thermo, length = live.lammps.last_thermo_step == now, replica.timesteps_per_step
-    period = max(_CHECK_EVERY, length) if checks_often else math.inf
-    is_due = (now - run.first - 1) % period < length
+    is_due = now - run.first <= length
     if is_due and not run.minimize and min(run.last - now, length) >= _AHEAD:
         bookmark.leave()
         with contextlib.suppress(ProgramError):  # The next step will report it.

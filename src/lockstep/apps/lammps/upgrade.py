@@ -13,8 +13,6 @@ from lockstep import ProgramError
 from lockstep.apps.lammps.interpreter import Interpreter, Run, blamed_on
 from lockstep.apps.lammps.script import Line, words_of
 
-BLOCKS = ("restart", "cursor")
-
 _RESTART = Path("lockstep.restart")
 _ENERGY_TOLERANCE = 2e-3
 """A restart changes the energy a little: long-range solvers retune, and constraints are reset."""

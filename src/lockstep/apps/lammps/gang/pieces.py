@@ -12,6 +12,9 @@ from lockstep.apps.lammps import atoms, whole_state
 
 GRID = "grid of ranks"
 """A block of a gang's pieces: how many of the replica's ranks lie along each axis."""
+IS_IDLE = "is idle"
+"""Another: whether the script has ended, and has nothing left for later steps to publish."""
+WAS_SKIPPED = "follows a skipped analysis"
 
 
 class Joined(Mapping[str, Any]):

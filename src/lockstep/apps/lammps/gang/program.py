@@ -1,6 +1,5 @@
-"""Turns the program of a script's replicas into that of a gang, whose partitions are ranks."""
+"""The two halves of the program of a script's replicas, whose partitions are ranks."""
 
-import dataclasses
 import functools
 import itertools
 import re
@@ -15,7 +14,7 @@ from lockstep.apps.lammps.single_partition import Solo
 from lockstep.apps.lammps.stepping import PIECES, Replica
 
 RANKS = "ranks of a replica"
-"""In the identity of a gang's run."""
+"""In the identity, if it has several."""
 
 _BY_THE_CLOCK = re.compile(r"\bweight\s+time\b")  # Of `balance`, so no replay would be exact.
 
@@ -23,11 +22,17 @@ Analyse = Callable[[lockstep.AnalysisStep, Solo, int], None]
 """Declares the analysis of the replica with that number."""
 
 
-def as_gang(
-    program: lockstep.Program, replicas: Sequence[Replica], each: int, analyse_replica: Analyse
-) -> lockstep.Program:
-    """`each` replica gets so many ranks."""
+def simulation(replicas: Sequence[Replica], each: int) -> lockstep.Gang:
+    """`each` replica has so many ranks."""
+    scripts = (lines for replica in replicas for lines in replica.survey.names.scripts.values())
+    is_exact = not any(_BY_THE_CLOCK.search(line.text) for line in itertools.chain(*scripts))
+    main = functools.partial(rank.main, replicas=replicas)
+    return lockstep.Gang(main, mpi=each > 1, replay=is_exact)
 
+
+def analysis(
+    replicas: Sequence[Replica], each: int, analyse_replica: Analyse
+) -> Callable[[lockstep.AnalysisStep], None]:
     # A replay writes other timings, so what is left to publish cannot be the ranks' own state.
     @lockstep.task(outputs=2)
     def publish_files(replica: int, step: int, backlog: Any, new: list[list[Piece]]) -> list[Any]:
@@ -36,24 +41,17 @@ def as_gang(
     def analyse(step: lockstep.AnalysisStep) -> None:
         members = rank.members_of(step.partition, step.partitions, len(replicas))
         team, number = teams.team_of(step, members), step.partition // each
-        files = team.gather(step.snapshot(PIECES))
-        outputs: Any = {}
-        backlog: Any = step.carried("backlog")
-        if not team.partition:
-            backlog, outputs = publish_files(number, step.number, backlog, files)
-        step.carry("backlog", backlog)
-        team.add_to_snapshot({"outputs": outputs, "backlog": backlog})
+        if PIECES in step.names:  # Before 0.8.0, a snapshot had its `outputs` and `backlog`.
+            files = team.gather(step.snapshot(PIECES))
+            outputs: Any = {}
+            backlog: Any = step.carried("backlog")
+            if not team.partition:
+                backlog, outputs = publish_files(number, step.number, backlog, files)
+            step.carry("backlog", backlog)
+            team.add_to_snapshot({"outputs": outputs, "backlog": backlog})
         analyse_replica(step, team, number)
 
-    scripts = (lines for each in replicas for lines in each.survey.names.scripts.values())
-    is_exact = not any(_BY_THE_CLOCK.search(line.text) for line in itertools.chain(*scripts))
-    return dataclasses.replace(
-        program,
-        simulate=lockstep.Gang(functools.partial(rank.main, replicas=replicas), replay=is_exact),
-        analyse=analyse,
-        partitions=each * len(replicas),
-        identity={**program.identity, RANKS: str(each)},
-    )
+    return analyse
 
 
 def _without_echoes(of_ranks: list[list[Piece]]) -> list[Piece]:

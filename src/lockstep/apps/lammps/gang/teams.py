@@ -12,6 +12,8 @@ _COLLECTIVE = ("exchange", "send", "receive", "reduce", "allreduce", "broadcast"
 
 
 def team_of(step: lockstep.AnalysisStep, members: range) -> Solo:
+    if len(members) == 1:
+        return Solo(step)
     if len(members) < step.partitions:
         team: Solo = _Some(step, members)
     else:

@@ -16,7 +16,6 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-import lockstep
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
 from lockstep.apps.lammps.image import handles, hooks, plugins, ranks, running
@@ -155,9 +154,7 @@ class Instance:
     def save(self, read_later: ReadLater = lambda _: ()) -> Image:
         heap = self._heap()
         numbers = _pages_in_use(heap)
-        empty: Any = np.empty if self._hooked.handles else lockstep.empty  # A rank's is copied.
-        pages = empty((len(numbers), heap.shape[1]), np.int64)
-        heap.take(numbers, axis=0, out=pages, mode="clip")
+        pages = heap.take(numbers, axis=0, mode="clip")
         variables = []
         for each in self._hooked.saved:
             changed = np.flatnonzero(each.variables() != self._hooked.initial[each])

@@ -1,4 +1,4 @@
-"""The ranks that compute one LAMMPS together. Outside a gang, this process is the only one.
+"""The ranks that compute one LAMMPS together. Until it joins some, this process is the only one.
 
 Every rank makes the same calls of this module in the same order.
 """
@@ -74,15 +74,12 @@ def own_error(message: str) -> ProgramError:
     return ProgramError(fail(message))
 
 
-def total(own: int, of_gang: bool = False) -> int:
-    """The sum over these ranks, or over those of all replicas in the gang."""
+def total(own: int) -> int:
     if not _joined:
         return own
     mpi, numbers = _joined.mpi, np.array([own, 0], np.int64)
-    among = mpi.world if of_gang else _joined.world
-    mpi.call(
-        "Allreduce", numbers, numbers[1:], 1, mpi.int64, mpi.sum, among, heeds_alarm=not of_gang
-    )
+    among = _joined.world
+    mpi.call("Allreduce", numbers, numbers[1:], 1, mpi.int64, mpi.sum, among, heeds_alarm=True)
     return int(numbers[1])
 
 
