@@ -153,7 +153,7 @@ def _take_step(main: Any, number: int, before: dict[str, Any]) -> dict[str, Any]
         yield lockstep.RankStep(number, True, False, (0,), (0,), keep)
 
     rank = SimpleNamespace(number=0, count=1, first_step=number, restored=before, steps=steps)
-    rank.scratch = tempfile.gettempdir()
+    rank.scratch, rank.is_retry = tempfile.gettempdir(), False
     main(rank)
     if not blocks:
         raise Ended
@@ -166,7 +166,8 @@ def joined(results: list[dict[str, Any]]) -> Outcome:
     for result in results:
         for name, value in result.items():
             if isinstance(value, bytes) and name != "frame":
-                files[name] = files.get(name, b"") * (name in result[outputs.CONTINUED]) + value
+                before, void = files.get(name, b""), result.get(outputs.TAKEN_BACK, {}).get(name, 0)
+                files[name] = before[: len(before) - void] * (name in result[outputs.CONTINUED]) + value
                 head = bytes.fromhex(result.get(outputs.HEADS, {}).get(name, ""))
                 files[name] = head + files[name][len(head) :]
     return Outcome(results[-1], {name: data for name, data in files.items() if data})

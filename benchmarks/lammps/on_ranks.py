@@ -81,10 +81,11 @@ def _snapshots(program: lockstep.Program, board: Any, restarts: int) -> Iterator
         turn = work.Turn(secrets.token_hex(8), first, True, False, launch, ranks, seats)
         attach = work.Attach(board.source, 0, -1)
         with contextlib.closing(Launcher(lambda: program, attach, turn, bytes)) as launcher:
-            _reports(launcher, turn, board)
+            reports = _reports(launcher, turn, board)
             turn.launch = None
             for step in range(first, program.steps):
                 turn.step, turn.is_replay = step, step < len(digests)
+                turn.all_are_idle = not turn.is_replay and all(each.is_idle for each in reports)
                 turn.wants_state = step % 2 == 0 or step == program.steps - 1
                 reports = _reports(launcher, turn, board)
                 if turn.is_replay:

@@ -11,13 +11,13 @@ from lockstep.protocol import result
 PROVENANCE = folder.Provenance(run="a", name="a", partitions=1, steps=9, identity={})
 
 
-def append(out, data, continues=True, path="sub/a.txt", head=""):
+def append(out, data, continues=True, path="sub/a.txt", head="", void=0):
     with Output(out) as output:
         output.claim(PROVENANCE)
         step = output.next_step
         line = {"step": step, "r.a": (file := f"files/r.a-{step:06}.txt")}
         line |= {"r.continued": ["a"] * continues, "r.whole_files": {"a": path}}
-        line = json.dumps(line | {"r.heads": {"a": head}}).encode()
+        line = json.dumps(line | {"r.heads": {"a": head}, "r.taken_back": {"a": void}}).encode()
         made = result.Result(step, b"", output.chain or b"", line, {file: data})
         output.append([(made, result.hash_of(result.pack(made)))])
     return out / "whole/r" / path
@@ -28,6 +28,15 @@ def test_parts_follow_replace_and_rewrite_the_start(tmp_path):
     append(tmp_path, b"1:one", continues=False)
     assert append(tmp_path, b"two", head=b"2".hex()).read_bytes() == b"2:onetwo"
     assert append(tmp_path, b"three", head=b"3".hex()).read_bytes() == b"3:onetwothree"
+
+
+@pytest.mark.parametrize("continues", [True, False])
+def test_what_a_failed_step_wrote_is_taken_back(continues, tmp_path):
+    append(tmp_path, b"one")
+    append(tmp_path, b"two, b")
+    append(tmp_path, b"ad", continues)
+    append(tmp_path, b"worse", void=5)
+    assert append(tmp_path, b"three", void=5).read_bytes() == b"onetwothree"
 
 
 @pytest.mark.parametrize("left", [None, b"on", b"onetwothr"])

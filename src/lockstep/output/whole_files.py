@@ -1,8 +1,9 @@
 """whole/: each file that a run publishes in parts, joined under its own name.
 
 A line's `whole_files` maps the names of its parts to paths. Those in its `continued` follow the
-earlier parts, and `heads` may give such a file a new start, in hexadecimal. The parts are the
-record: a file whose length is not the noted one is joined again. See journal/whole-files.md.
+earlier parts, and `heads` may give such a file a new start, in hexadecimal. `taken_back` first
+voids so many bytes of the latest parts. The parts are the record: a file whose length is not the
+noted one is joined again. See journal/whole-files.md.
 """
 
 import itertools
@@ -22,7 +23,7 @@ from lockstep.output import folder
 
 log = logging.getLogger(__name__)
 
-_PATHS, _CONTINUED, _HEADS = "whole_files", "continued", "heads"
+_PATHS, _CONTINUED, _HEADS, _TAKEN_BACK = "whole_files", "continued", "heads", "taken_back"
 
 
 class _Progress(Struct):
@@ -39,6 +40,7 @@ class _Part(NamedTuple):
     file: str
     continues: bool
     head: bytes
+    cut: int  # So many bytes at its end are void.
 
 
 class WholeFiles:
@@ -78,14 +80,16 @@ class WholeFiles:
         if PurePath(path).is_absolute() or ".." in PurePath(path).parts:
             raise ValueError("its path leads out of the folder")
         target, sizes = self._out / folder.WHOLE / path, self._progress.sizes
-        parts = _parts_of(name, self._lines(self._progress.step))
-        if parts[0].continues and target.is_file() and target.stat().st_size == sizes.get(path):
+        parts, void = _parts_of(self._out, name, self._lines(self._progress.step))
+        is_whole = target.is_file() and target.stat().st_size == sizes.get(path)
+        if parts[0].continues and is_whole and not void:
             with target.open("r+b") as file:
                 self._append(parts, file)
         else:
             if parts[0].continues and path in self._warned:  # It would only fail again.
                 return
-            parts, draft = _parts_of(name, self._unbroken_lines()), target.with_name(".partial")
+            parts, _ = _parts_of(self._out, name, self._unbroken_lines())
+            draft = target.with_name(".partial")
             target.parent.mkdir(parents=True, exist_ok=True)
             try:
                 with draft.open("wb") as file:
@@ -102,6 +106,8 @@ class WholeFiles:
             file.seek(0, os.SEEK_END)
             with (self._out / part.file).open("rb") as source:
                 shutil.copyfileobj(source, file, 1 << 20)
+            if part.cut:
+                file.truncate(file.tell() - part.cut)
             file.seek(0)
             file.write(part.head)
         file.flush()
@@ -130,15 +136,25 @@ def _paths_in(line: dict[str, Any]) -> Iterator[tuple[str, _Name]]:
                 yield str(PurePath(prefix.rstrip("."), str(path))), _Name(prefix, name)
 
 
-def _parts_of(of: _Name, lines: Iterator[dict[str, Any]]) -> list[_Part]:
-    """In order, since the file last began afresh. The lines go backwards."""
-    parts = []
+def _parts_of(out: Path, of: _Name, lines: Iterator[dict[str, Any]]) -> tuple[list[_Part], int]:
+    """In order, since the file last began afresh, and how many bytes before them are void.
+
+    The lines go backwards.
+    """
+    parts, void = [], 0
     for line in lines:
         if folder.FILE_NAME.fullmatch(file := line.get(of.prefix + of.name, "")):
-            head = bytes.fromhex(line.get(of.prefix + _HEADS, {}).get(of.name, ""))
-            parts.append(_Part(file, of.name in line.get(of.prefix + _CONTINUED, ()), head))
-            if not parts[-1].continues:
-                break
+            if void and void >= (size := (out / file).stat().st_size):
+                void -= size
+            else:
+                head = bytes.fromhex(line.get(of.prefix + _HEADS, {}).get(of.name, ""))
+                parts.append(
+                    _Part(file, of.name in line.get(of.prefix + _CONTINUED, ()), head, void)
+                )
+                void = 0
+                if not parts[-1].continues:
+                    break
+            void += line.get(of.prefix + _TAKEN_BACK, {}).get(of.name, 0)
     if not parts:
         raise ValueError("no file has that name")
-    return parts[::-1]
+    return parts[::-1], void

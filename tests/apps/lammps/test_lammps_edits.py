@@ -79,12 +79,34 @@ def test_a_replay_reads_the_scripts_as_they_were(tmp_path):
     assert line == ("./stage.in", 1, "print old")
 
 
-@pytest.mark.xfail(strict=True, raises=lockstep.RunFailed, reason="A failure leaves no state.")
-def test_a_script_that_has_failed_can_be_corrected(run):
+def differences(run, path, ranks):
+    found = differential.Outcome({}, differential.written_in(run.out / "whole"))
+    return differential.differences(on_ranks.unbroken(path, ranks), found, 1e-11)
+
+
+def test_a_script_that_has_failed_can_be_corrected(run, tmp_path):
     script = f"{START}; run 10; timestep 0.9; run 10"
-    with pytest.raises(lockstep.RunFailed, match="Lost atoms"):
-        run(script)
+    for timestep in ("0.9;", "0.8;"):
+        with pytest.raises(lockstep.RunFailed, match="Lost atoms"):
+            run(script.replace("0.9;", timestep))
     assert run(script.replace("0.9;", "0.001;"))[-1] == 20
+    assert differences(run, tmp_path / "in.test", 1) == []
+
+
+@pytest.mark.parametrize(("ranks", "end"), [(1, 20), (2, 23)])
+def test_a_run_that_has_failed_can_end_before_its_failure(ranks, end, run, tmp_path):
+    script = f"{START}; variable f atom 0/(step-25); fix bad all addforce v_f 0 0; run 50"
+    script = script.replace("langevin 1 1", "langevin 1 2")
+    corrected = script.replace("run 50", "run {}; unfix bad; run 15").format
+    for text, words in [
+        (script, "Divide by 0"),
+        (corrected(end), "Add `start 0 stop 50`"),
+        (corrected("19 start 0 stop 50"), "the run has reached 20"),
+    ][: 3 if ranks == 1 else 1]:
+        with pytest.raises(lockstep.RunFailed, match=words):
+            run(text, ranks=ranks)
+    assert run(corrected(f"{end} start 0 stop 50"), ranks=ranks)[-1] == end + 15
+    assert differences(run, tmp_path / "in.test", ranks) == []
 
 
 def test_a_run_under_a_ramp_cannot_grow_longer(run):

@@ -138,7 +138,6 @@ SMD = (
 )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The crash kills the worker.")
 def test_a_segmentation_fault_ends_only_its_replica(tmp_path):
     crash = f"clear; {SMD}; compute e all pe/atom; run 0"
     script = f"{GAS.format(3)}; {SWEPT}; fix 1 all nve; run 10; "
@@ -146,9 +145,10 @@ def test_a_segmentation_fault_ends_only_its_replica(tmp_path):
     comparing.load(tmp_path, f"variable v index 0; {script}", allow=["pair_style smd/hertz"])
     path, out = tmp_path / "run.toml", tmp_path / "out"
     path.write_text(f"variables.v = [0, 1]\n{path.read_text()}")
-    with pytest.raises(lockstep.RunFailed):
+    with pytest.raises(lockstep.RunFailed, match=r"replica 1.*\(run 0\): .*Segmentation fault"):
         lockstep.run(path, out=out, **CLUSTER).wait()
     assert b'"replica0.timestep":30' in b"".join(map(Path.read_bytes, out.glob("results.jsonl")))
+    assert "compute e all pe/atom" in (out / "whole/replica1/log.lammps").read_text()
 
 
 def test_the_energies_that_lockstep_asks_for_do_not_crash_a_hybrid_of_smd(tmp_path):

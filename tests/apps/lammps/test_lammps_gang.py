@@ -1,5 +1,6 @@
 """Scripts on several ranks, which are killed after every step: against mpiexec, and one process."""
 
+import dataclasses
 import multiprocessing
 import re
 import shutil
@@ -7,16 +8,18 @@ import subprocess
 import sys
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
 
 import lockstep
 from benchmarks.lammps import differential, on_ranks
-from lockstep.apps.lammps import library
+from lockstep.apps.lammps import build, library
+from lockstep.client import inline
 from tests.apps.lammps import comparing, random_molecules
 from tests.apps.lammps import test_lammps_files_and_loops as files_and_loops
-from tests.apps.lammps.test_lammps_failures import ESCAPE, GAS
+from tests.apps.lammps.test_lammps_failures import ESCAPE, GAS, SMD
 from tests.apps.lammps.test_lammps_on_one_node import CLUSTER, command
 
 pytest.importorskip("lammps")
@@ -98,6 +101,41 @@ def test_an_error_of_one_rank_leaves_the_other_replica_running(run):
     results = run(script, 2, restarts=3, variables={"t": [15, 99]})
     assert re.search("replica 0, t = 15: .* proc 1: Divide", results[-1]["run_failed"])
     assert [each["replica1.timestep"] for each in results] == [10, 20, 30, 40, 50]
+
+
+def test_a_crash_publishes_the_files_of_its_step(run):
+    crash = f"clear; {SMD}; compute e all pe/atom; run 0"
+    script = f"{GAS.format(5)}; velocity one set 0 0 1; fix 1 all nve; run 10; "
+    script += f'if "$(xcm(one,z)) == 0" then quit; print last file a.txt; {crash}'
+    results = run(script, 2)
+    assert "Segmentation fault" in results[-1]["run_failed"]
+    assert differential.joined(results).files["a.txt"] == b"last\n"
+
+
+def run_and_correct(path, corrected):
+    def build_both(table):
+        mains = [build(table).simulate.main]
+        path.write_text(corrected)
+        later = build(table)
+        failure_in.side_effect = lambda line: b"run_failed" in line and mains.append(later.simulate.main)
+        gang = lockstep.Gang(lambda rank: mains[-1](rank))
+        return dataclasses.replace(later, simulate=gang, steps=later.steps + 2)
+
+    with (
+        mock.patch.object(inline, "failure_in") as failure_in,
+        mock.patch.object(on_ranks, "build", build_both),
+    ):
+        return on_ranks.run(path, 2, timesteps_per_step=10)
+
+
+@pytest.mark.parametrize("fails_at", [15, 25], ids=["torn in the replay", "a step past the state"])
+def test_a_corrected_script_goes_back_before_an_error_of_one_rank(fails_at, apart, tmp_path):
+    script = f"{GAS.format(5)}; velocity all create 1 1; {DIVIDES.format(fails_at)}; fix 1 all nve; "
+    (path := tmp_path / "in.test").write_text(f"{script}run 50".replace("; ", "\n"))
+    corrected = f"{script}run {fails_at - 2}; unfix 2; run 20".replace("; ", "\n")
+    results = apart(run_and_correct, path, corrected)
+    assert [each["step"] for each in results if "failed" in each] == [fails_at // 10]
+    assert differential.differences(on_ranks.unbroken(path, 2), differential.joined(results)) == []
 
 
 def test_a_column_that_fails_only_between_the_scripts_lines_is_no_error(run):

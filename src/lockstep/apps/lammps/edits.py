@@ -8,10 +8,12 @@ import itertools
 import re
 from collections.abc import Iterable, Mapping
 
+from msgspec import structs
+
 from lockstep.apps.lammps.failures import InDoubt
 from lockstep.apps.lammps.file_names import FileNames
 from lockstep.apps.lammps.image import plain_name
-from lockstep.apps.lammps.interpreter import Cursor
+from lockstep.apps.lammps.interpreter import Cursor, Run
 from lockstep.apps.lammps.past import Past
 from lockstep.apps.lammps.script import Line, words_of
 
@@ -20,6 +22,7 @@ Scripts = Mapping[str, list[Line]]
 _SET_UP = "script before its first run"
 _REST = f"script from step {2**40}"  # An entry of that form may change. `take_on` judges it.
 _RUN = re.compile(r"run\s+(\d+)(\s+upto)?")
+_ANY_RUN = re.compile(rf"{_RUN.pattern}(?:\s+start\s+(\d+)\s+stop\s+(\d+))?")
 _ONLY_WRITES = re.compile(r"(write_\w+|print)\b(?!.*\bappend\b).*", re.DOTALL)
 _OF_THE_RUN = re.compile(r"\b(ramp\s*\(|elapsed\b)")
 _MOVES_FILES = re.compile(r"\bshell\s+(cd|cp|mv)\b")
@@ -40,7 +43,7 @@ def editable(names: FileNames, earlier: Mapping[str, str]) -> set[str]:
 
 
 def number_of(scripts: Scripts, earlier: Mapping[str, str]) -> int:
-    """How often the run's scripts have been edited. Each time may cost a further step."""
+    """How often the run's scripts have been edited. Each time may cost two further steps."""
     digest, _, number = earlier.get(_REST, "").partition(", edit ")
     return int(number) + (digest != _digest(itertools.chain(*scripts.values()))) if digest else 0
 
@@ -68,6 +71,9 @@ def _replace(cursor: Cursor, past: Past, name: str, old: list[Line], new: list[L
     for at, (was, now) in enumerate(pairs):
         if was and now and words_of(was.text) == words_of(now.text):
             continue
+        if now and at == reached - 1 and (cut := _shortened(cursor, old[at], now)):
+            cursor.run = cut
+            continue
         if not (was and now and (sequel := _sequel(past, old[at:reached], now))):
             raise InDoubt(f"{was or now}: the run has passed this, and it has changed. {_ADVICE}")
         reached = at + 1  # What follows it has only written files, and does so again.
@@ -87,6 +93,39 @@ def _replace(cursor: Cursor, past: Past, name: str, old: list[Line], new: list[L
     past.scripts[name], past.furthest[name] = new, new[reached - 1].number if reached else 0
 
 
+def _shortened(cursor: Cursor, was: Line, now: Line) -> Run | None:
+    """The run that is under way, if it `was` that line, and is `now` shorter."""
+    run, past = cursor.run, cursor.past
+    before, after = _ANY_RUN.fullmatch(was.text), _ANY_RUN.fullmatch(now.text)
+    is_longer = any(each[:2] == was[:2] for each in cursor.lines_left())  # By a sequel.
+    if not (run and past.run and past.run[0] == was and before and after) or is_longer:
+        return None
+    if (end := int(after[1]) + (0 if after[2] else past.run[1])) >= run.last:
+        return None
+    *_, start, stop = run.span
+    keeps_ramps = after.group(3, 4) == (str(start), str(stop))
+    if not keeps_ramps and (before[3] or after[3] or _ramps(past)):
+        raise InDoubt(
+            f"{now}: this is shorter, and a fix may ramp over its length. "
+            f"Add `start {start} stop {stop}`, which keeps what has run"
+        )
+    return structs.replace(run, line=now, cut_at=end)
+
+
+def check_cut(run: Run, timestep: int) -> None:
+    if run.end < timestep:
+        raise InDoubt(
+            f"{run.line}: this ends at timestep {run.end}, and the run has reached {timestep}. "
+            "Let it end there or later"
+        )
+
+
+def _ramps(past: Past) -> list[Line]:
+    """What may depend on the length of the latest run."""
+    lines = itertools.chain(*past.scripts.values())
+    return [*past.ramps.values(), *(each for each in lines if _OF_THE_RUN.search(each.text))]
+
+
 def _sequel(past: Past, since: list[Line], now: Line) -> Line | None:
     """A further run, if the first of the lines `since` a change is the latest run, `now` longer.
 
@@ -99,8 +138,7 @@ def _sequel(past: Past, since: list[Line], now: Line) -> Line | None:
         return None
     if (more := int(after[1]) - int(before[1])) <= 0 or bool(after[2]) != bool(before[2]):
         return None
-    lines = itertools.chain(*past.scripts.values())
-    if ramps := [*past.ramps.values(), *(each for each in lines if _OF_THE_RUN.search(each.text))]:
+    if ramps := _ramps(past):
         raise InDoubt(f"{now}: this is longer, and {ramps[0]} may depend on its length. {_ADVICE}")
     return now._replace(text=f"run {more} start {past.run[1]}")
 

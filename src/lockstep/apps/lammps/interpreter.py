@@ -42,6 +42,11 @@ class Run(Struct, frozen=True):
     options: dict[str, str]
     minimize: str = ""  # The command, if it is that. Its iterations count as timesteps.
     is_unflagged: bool = False  # A turn of a `Loop` that LAMMPS no longer counts as going on.
+    cut_at: int | None = None  # An edit has made it end there. LAMMPS still plans for `last`.
+
+    @property
+    def end(self) -> int:
+        return self.last if self.cut_at is None else self.cut_at
 
     @property
     def span(self) -> Span:
@@ -134,12 +139,15 @@ class Interpreter:
         """Does at most so many timesteps of the present run."""
         run, now = self.cursor.run, self.instance.timestep
         assert run is not None
-        timesteps = min(timesteps, run.last - now)
+        timesteps = min(timesteps, run.end - now)
+        if is_cut := now == run.cut_at:  # A last part, without timesteps.
+            prints_thermo = self.lammps.last_thermo_step != now
+            self.lammps.clearstep_compute()
         options = {k: v for k, v in run.options.items() if k != "pre" or now == run.first}
         command = run.minimize or " ".join(_words_of(run, options))
         with blamed_on(run.line):
             atoms.ask_for_energies(self.lammps, now + timesteps)
-            span, style = range(run.first, run.last), self.cursor.min_style
+            span, style = range(run.first, now if is_cut else run.last), self.cursor.min_style
             is_cg = bool(run.minimize) and style == "cg"
             if goes_on_leaping := run.minimize and now > run.first and style == LEAPFROG:
                 self._integrate_by("eulerimplicit")
@@ -149,6 +157,8 @@ class Interpreter:
                 self.cursor.run = None
             if goes_on_leaping:
                 self._integrate_by("leapfrog")
+        if self.cursor.run and self.instance.timestep == run.cut_at:
+            self.run(0)
 
     def _integrate_by(self, name: str) -> None:
         with self.instance.files.unwritten():  # Its echo would lie within the log's table.

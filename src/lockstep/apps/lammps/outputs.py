@@ -8,7 +8,7 @@ import lockstep
 from lockstep.apps.lammps.file_names import FileNames
 from lockstep.apps.lammps.image import Piece, local_name
 
-CONTINUED, HEADS, WHOLE_FILES = "continued", "heads", "whole_files"
+CONTINUED, HEADS, TAKEN_BACK, WHOLE_FILES = "continued", "heads", "taken_back", "whole_files"
 """The values by which an output folder joins the parts of each file."""
 
 
@@ -43,19 +43,25 @@ def take(backlog: list[Piece], size: int, others: list[str]) -> tuple[dict[str, 
             values.setdefault(WHOLE_FILES, {})[name] = piece.name
             if piece.head:
                 values.setdefault(HEADS, {})[name] = piece.head.hex()
+            if piece.takes_back:
+                values.setdefault(TAKEN_BACK, {})[name] = piece.takes_back
         if len(piece.data) > size:
             continues = piece.continues or size > 0
-            waiting.append(Piece(piece.name, piece.data[size:], continues, piece.head))
+            void = 0 if size > 0 else piece.takes_back
+            waiting.append(Piece(piece.name, piece.data[size:], continues, piece.head, void))
         size = max(0, size - len(piece.data))
     values[CONTINUED].sort()
-    for key in values.keys() & {HEADS, WHOLE_FILES}:
+    for key in values.keys() & {HEADS, TAKEN_BACK, WHOLE_FILES}:
         values[key] = dict(sorted(values[key].items()))
     return dict(sorted(values.items())), waiting
 
 
 def _joined(earlier: Piece, later: Piece) -> Piece:
     head = later.head + earlier.head[len(later.head) :]
-    return Piece(earlier.name, earlier.data + later.data, earlier.continues, head)
+    kept = len(earlier.data) - later.takes_back
+    data, void = earlier.data[: max(0, kept)] + later.data, earlier.takes_back + max(0, -kept)
+    is_void = later.takes_back > 0 and kept <= 0
+    return Piece(earlier.name, data, earlier.continues or is_void, head, void)
 
 
 def published_names(paths: list[str]) -> dict[str, tuple[str, str]]:

@@ -259,7 +259,7 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
     edit = edits.number_of(scripts, earlier)
     paces = [_iterations_per_step(each, settings) * is_open for each in surveys]
     most = [_most_steps(each, pace, is_open) for each, pace in zip(surveys, paces, strict=True)]
-    lengths = [settings.steps or each + edit for each in most]
+    lengths = [settings.steps or each + 2 * edit for each in most]
     publishing = max(
         (steps if pace and not settings.steps else each.steps)
         + math.ceil(max(0, each.unpublished_bytes) / output_bytes)

@@ -208,6 +208,8 @@ class _Live(Interpreter):
 class Stepper:
     is_exact = True
     """Whether it was restored to the last bit. Another build of LAMMPS may round otherwise."""
+    failed_scripts: edits.Scripts | None = None
+    """As they were when it failed."""
 
     def __init__(self, instance: Instance, replica: Replica) -> None:
         self._instance, self._replica = instance, replica
@@ -218,6 +220,7 @@ class Stepper:
     def restore(self, steps: int, saved: Mapping[str, Any]) -> dict[str, str]:
         """From the blocks of the last of so many steps. Returns values for the next to publish."""
         instance, replica = self._instance, self._replica
+        self._ahead, self._has_failed = None, False
         if "state" not in saved:
             self._cursor = _without_image(instance, replica, steps, saved).cursor
         elif saved["state"] is None:
@@ -258,6 +261,9 @@ class Stepper:
         """Not within a replay, which repeats the script as it was."""
         replica = self._replica
         if edits.take_on(self._cursor, replica.scripts):
+            if (run := self._cursor.run) and run.cut_at is not None:
+                edits.check_cut(run, self._instance.timestep)
+                self._ahead = None
             read_later = _read_later(_live(self._instance, self._cursor, replica), replica)
             lacking = ranks.broadcast(ranks.gather(self._instance.files.lacking(read_later)))
             if name := next((names[0] for names in lacking if names), None):
@@ -290,6 +296,7 @@ class Stepper:
         """Ends the script within a step, and returns that step's blocks."""
         if not failures.is_of_the_script(error):
             raise error
+        self.failed_scripts = self._cursor.past.edition
         self._cursor, self._ahead, self._has_failed = Cursor([]), None, True
         last: Report = seen.get("report") or Report(None, 0, {})
         values = last.values | {"timestep": self._instance.timestep, FAILED: str(error)}
@@ -545,7 +552,7 @@ def _look_ahead(live: _Live, replica: Replica, bookmark: _Bookmark) -> list[floa
         return None
     has_thermo, length = live.lammps.last_thermo_step == now, replica.timesteps_per_step
     is_due = now - run.first <= length
-    if is_due and not run.minimize and min(run.last - now, length) >= _AHEAD:
+    if is_due and not run.minimize and min(run.end - now, length) >= _AHEAD:
         bookmark.leave()
         with contextlib.suppress(ProgramError):  # The next step will report it.
             live.run(_AHEAD)

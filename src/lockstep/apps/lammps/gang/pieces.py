@@ -14,6 +14,8 @@ GRID = "grid of ranks"
 """A block of a gang's pieces: how many of the replica's ranks lie along each axis."""
 IS_IDLE = "is idle"
 """Another: whether the script has ended, and has nothing left for later steps to publish."""
+GOES_BACK = "goes back"
+"""Another: a script that had failed goes on, as corrected, from before its failed step."""
 WAS_SKIPPED = "follows a skipped analysis"
 
 

@@ -7,8 +7,9 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 import lockstep
-from lockstep.apps.lammps import stepping
+from lockstep.apps.lammps import failures, stepping
 from lockstep.apps.lammps.gang import rank, teams
+from lockstep.apps.lammps.gang.pieces import GOES_BACK
 from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.single_partition import Solo
 from lockstep.apps.lammps.stepping import PIECES, Replica
@@ -16,6 +17,7 @@ from lockstep.apps.lammps.stepping import PIECES, Replica
 RANKS = "ranks of a replica"
 """In the identity, if it has several."""
 
+_VOID = "pieces of the failed step"
 _BY_THE_CLOCK = re.compile(r"\bweight\s+time\b")  # Of `balance`, so no replay would be exact.
 
 Analyse = Callable[[lockstep.AnalysisStep, Solo, int], None]
@@ -46,12 +48,34 @@ def analysis(
             outputs: Any = {}
             backlog: Any = step.carried("backlog")
             if not team.partition:
+                backlog = _follow_failures(step, backlog, files)
                 backlog, outputs = publish_files(number, step.number, backlog, files)
             step.carry("backlog", backlog)
             team.add_to_snapshot({"outputs": outputs, "backlog": backlog})
         analyse_replica(step, team, number)
 
     return analyse
+
+
+def _follow_failures(step: lockstep.AnalysisStep, backlog: Any, files: Any) -> Any:
+    """The backlog. If a corrected script goes on, it takes back what the failed step wrote."""
+    goes_back = GOES_BACK in step.names
+    if failures.FAILED in step.snapshot("report").value.values:
+        step.carry(_VOID, _taking_back(None if goes_back else step.carried(_VOID), files))
+    return _together(backlog, step.carried(_VOID)) if goes_back else backlog
+
+
+@lockstep.task
+def _taking_back(before: list[Piece] | None, new: list[list[Piece]]) -> list[Piece]:
+    void = (
+        Piece(e.name, b"", True, takes_back=len(e.data)) for e in itertools.chain(*new) if e.data
+    )
+    return [*(before or ()), *void]
+
+
+@lockstep.task
+def _together(first: list[Piece] | None, second: list[Piece] | None) -> list[Piece]:
+    return [*(first or ()), *(second or ())]
 
 
 def _without_echoes(of_ranks: list[list[Piece]]) -> list[Piece]:

@@ -12,11 +12,13 @@ import numpy as np
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.lammps import failures, image, replay, stepping
-from lockstep.apps.lammps.gang import pieces
-from lockstep.apps.lammps.image import ranks
+from lockstep.apps.lammps.gang import fallback, pieces
+from lockstep.apps.lammps.gang.fallback import Fallback
+from lockstep.apps.lammps.image import crashes, ranks
 from lockstep.apps.lammps.stepping import PIECES, Replica, Report, Stepper
 
 _LAST = (*stepping.SEEN, "report", "last report")
+_RESTORED = (*stepping.STATE, *_LAST)
 _OWED = "unpublished bytes"
 _MARGIN = 1.01  # A replay's logs are not quite as long as those that were published.
 _SKIPPED = ("the box is tilted", "the system has two dimensions")
@@ -33,10 +35,9 @@ def main(rank: lockstep.Rank, replicas: Sequence[Replica]) -> None:
     members = members_of(rank.number, rank.count, len(replicas))
     number = rank.number // len(members)
     tempfile.tempdir = str(rank.scratch)  # A rank is killed, and removes nothing itself.
-    if len(members) > 1:
-        image.join(members)
+    image.join(members)
     with image.session(replicas[number].files, 1) as instance:
-        loop = _Loop(rank, instance, replicas, number)
+        loop = _Loop(rank, instance, replicas, number, members)
         ranks.when_torn = lambda message: rank.finish(lambda: loop.go_on_after(message))
         loop.run()
 
@@ -50,22 +51,32 @@ class _Loop:
         instance: image.Instance,
         replicas: Sequence[Replica],
         number: int,
+        members: range,
     ) -> None:
         self._rank, self._instance, self._replica = rank, instance, replicas[number]
         self._failure_of = functools.partial(stepping.failure_of, replicas, number)
-        saved = rank.restored
+        self._members, self._is_torn, saved = members, False, rank.restored
         self._stepper = Stepper(instance, self._replica)
         self._remarks = self._stepper.restore(rank.first_step, saved)
         self._backlog = copy.deepcopy(saved.get("backlog") or [])  # Of a release before 0.8.0.
         self._owed: int = saved.get(_OWED, 0)
         self._grid = saved.get(pieces.GRID, (ranks.count(), 1, 1))
         self._blocks = {name: copy.deepcopy(saved[name]) for name in _LAST if name in saved}
+        state = {name: saved[name] for name in _RESTORED if name in saved}
+        self._fallback = copy.deepcopy(
+            saved.get(fallback.BLOCK) or Fallback(rank.first_step, state)
+        )
         rank.is_idle = not self._has_work
+
+    @property
+    def _is_corrected(self) -> bool:
+        return self._fallback.failed not in (None, self._replica.scripts)
 
     @property
     def _has_work(self) -> bool:
         stepper = self._stepper
-        return not stepper.has_ended or stepper.has_edits or bool(self._owed or self._backlog)
+        is_edited = stepper.has_edits or self._is_corrected
+        return not stepper.has_ended or is_edited or bool(self._owed or self._backlog)
 
     def run(self) -> None:
         stepper = self._stepper
@@ -75,17 +86,34 @@ class _Loop:
                 if failure := self._failure_of(self._blocks["report"]):
                     raise ProgramError(failures.sum_up([failure]))
                 return
+            self._step, self._goes_back = step, self._is_corrected and not step.is_replay
+            if self._goes_back:
+                self._go_back()
             if not step.is_replay:
                 take_on_edits()
             elif not stepper.is_exact:
                 self._remarks = self._remarks or stepper.judge(replay.NOT_COMPARED)
                 self._rank.replay_may_differ = True
-            self._step = step
             self._save(self._after_the_end() if stepper.has_ended else self._compute())
+
+    def _go_back(self) -> None:
+        """Computes the steps between the last state and the failed one again."""
+        back, stepper = self._fallback, self._stepper
+        if self._is_torn:  # In this process's replay.
+            image.join(self._members)
+            self._instance.abandon_command()
+        back.failed, self._is_torn = None, False
+        self._remarks = stepper.restore(back.first_step, back.state)
+        if back.steps and not stepper.is_exact:
+            self._remarks = self._remarks or stepper.judge(replay.NOT_COMPARED)
+        self._blocks = {name: back.state[name] for name in _LAST if name in back.state}
+        for number in range(back.first_step, back.first_step + back.steps):
+            self._blocks = stepper.take(number, self._blocks, wants_state=False)
 
     def _compute(self) -> dict[str, Any]:
         step, last = self._step, self._blocks.get("report")
-        blocks = self._stepper.take(step.number, self._blocks, step.wants_state)
+        with crashes.caught(self._rank.is_retry):  # The first may be the machine's fault.
+            blocks = self._stepper.take(step.number, self._blocks, step.wants_state)
         if failures.FAILED not in (values := blocks["report"].values):
             step.save("thermo", repr(values))
         if not step.is_replay:
@@ -108,10 +136,24 @@ class _Loop:
         return blocks | {PIECES: []} | (self._stepper.state() if self._step.wants_state else {})
 
     def go_on_after(self, message: str) -> None:
-        """In place of a step that an error of some ranks has torn."""
+        """In place of a step that an error of some ranks has torn, or a crash."""
+        crashes.stop_catching()
+        self._is_torn = True
         self._save(self._stepper.fail(ProgramError(message), self._blocks))
         self._rank.end_step()
         self.run()
+
+    def _keep_way_back(self, blocks: dict[str, Any]) -> None:
+        back = self._fallback
+        if failures.FAILED in blocks["report"].values:
+            if back.failed is None:
+                back.failed = self._stepper.failed_scripts
+            self._step.save_state(fallback.BLOCK, back)
+        elif "state" in blocks:
+            state = {name: blocks[name] for name in _RESTORED if name in blocks}
+            self._fallback = Fallback(self._step.number + 1, state)
+        else:
+            back.steps += 1
 
     def _save(self, blocks: dict[str, Any]) -> None:
         step, survey, self._blocks = self._step, self._replica.survey, blocks
@@ -119,6 +161,9 @@ class _Loop:
         written = ranks.total(sum(len(each.data) for each in blocks[PIECES]))
         self._owed = max(0, self._owed + int(written * _MARGIN) - self._replica.output_bytes)
         step.save_state(_OWED, self._owed)
+        self._keep_way_back(blocks)
+        if self._goes_back:
+            blocks[pieces.GOES_BACK] = True
         for name in stepping.STATE:
             step.save_state(name, blocks.pop(name, None))
         blocks["sample"] = [msgspec.to_builtins(survey.sample), survey.sampled_atoms]

@@ -40,6 +40,7 @@ class Piece(Struct):
     data: bytes
     continues: bool  # It follows the file's earlier pieces. Otherwise it replaces them.
     head: bytes = b""  # It replaces the start of those, as when `dump dcd` counts its frames.
+    takes_back: int = 0  # So many bytes at the end of those are of a failed step, and void.
 
 
 class Stream(Struct):

@@ -11,7 +11,7 @@ from typing import Any
 
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
-from lockstep.apps.lammps.image import outside, ranks, relocated
+from lockstep.apps.lammps.image import crashes, outside, ranks, relocated
 from lockstep.apps.lammps.image.files import STREAM_BYTES, STREAMS_MAX, Files
 from lockstep.apps.lammps.image.handles import Handles
 from lockstep.apps.lammps.image.mpi import Mpi
@@ -177,14 +177,17 @@ class Hooked:
         return "MPI_Op_create" in self._lammps.imports()
 
     def join(self, members: range) -> None:
-        """From now on, this process computes one LAMMPS with those ranks of its gang."""
-        if not self.has_mpi:
+        """From now on, this process computes one LAMMPS with those ranks of its gang.
+
+        A second call leaves behind the messages of the LAMMPS that they have computed so far.
+        """
+        if len(members) == 1:
             return
         self.lammps_mpi_init()
         mpi = Mpi(self._original, self.native)
         world = mpi.communicator_of(members)
         none = self._stand_ins.get("ompi_mpi_comm_null", mpi.no_communicator)
-        self.handles = Handles(mpi, world, none)
+        is_first, self.handles = not self.handles, Handles(mpi, world, none)
         for name in self._lammps.imports():
             if name.startswith("MPI_") and hasattr(self.native, f"hook_{name}"):
                 self._lammps.redirect(name, address_of(self._original[name]))
@@ -194,7 +197,7 @@ class Hooked:
         }
         for name, callback in self._rank_callbacks.items():
             self._lammps.redirect(name, address_of(callback))
-        for name, hook in _WRAPPED_IN_RANKS.items():
+        for name, hook in _WRAPPED_IN_RANKS.items() if is_first else ():
             self._wrap(self._lammps, name, hook)
         for name, hook in _REPLACED_IN_RANKS.items():
             self._lammps.redirect(name, address_of(self.native[f"hook_{hook}"]))
@@ -298,6 +301,7 @@ class Hooked:
             **dict.fromkeys(("readdir", "readdir64"), self._on_files(Files.next_entry, 0)),
             "dlopen": CFUNCTYPE(c_void_p, c_char_p)(self._open_plugin),
             "dlsym": CFUNCTYPE(c_void_p, c_void_p, c_char_p)(self.plugins.symbol),
+            **{name: crashes.in_place_of(name) for name in ("exit", "abort")},
             "dlclose": self.native.hook_nothing,
             "rename": self._on_files(Files.rename, 2, c_int),
             "opendir": self._on_files(Files.open_folder, 1),

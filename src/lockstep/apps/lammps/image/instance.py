@@ -65,7 +65,7 @@ def has_mpi() -> bool:
 
 
 def join(members: range) -> None:
-    """Starts MPI. From now on, this process computes one LAMMPS with those ranks of its gang."""
+    """From now on, this process computes one LAMMPS with those ranks of its gang."""
     hooks.hooked().join(members)
 
 
@@ -243,6 +243,13 @@ class Instance:
             if name := self.files.misread:
                 raise ranks.own_error(f"one rank reads {name}, which another wrote: set ranks = 1")
         self.files.share_names()
+
+    def abandon_command(self) -> None:
+        """For one that will never return. `start` or `load` must follow."""
+        self._hooked.part.timestep = None
+        for name in ("is_running", "around_restart"):
+            ctypes.c_void_p.in_dll(self._hooked.native, name).value = None
+        ranks.blame.clear()
 
     def run_part(
         self,

@@ -66,6 +66,7 @@ void heap_close(void) {
 
 int heap_open(void *address, size_t bytes) {
     heap_close();
+    atomic_flag_clear(&lock);  // After a crash.
     heap = address;
     if (!reserve(bytes + PAGE)) return 0;
     heap->used = PAGE;

@@ -53,21 +53,25 @@ def count() -> int:
     return _joined.size if _joined else 1
 
 
-def fail(message: str = "") -> str:
+def fail(message: str = "", is_crash: bool = False) -> str:
     """For an error that other ranks may not have met. It returns only if all have."""
     global _joined
     if not _joined:
-        return message
+        return when_torn("".join([*blame[-1:], message])) if is_crash else message
     (before := _joined).alarm.sound()
     _joined, common = before._replace(world=before.spare), re.sub(r" on proc \d+", "", message)
     told = gather((common, message and "".join([*blame[-1:], message])))
     first = next((full for _, full in told if full), "")
     is_torn, first = broadcast((any(each != common for each, _ in told), first))
     before.alarm.reset()
-    if is_torn:
+    if is_torn or is_crash:
         when_torn(first)
     _joined = before
     return common
+
+
+def crash(message: str) -> None:
+    fail(message, is_crash=True)
 
 
 def own_error(message: str) -> ProgramError:
