@@ -22,7 +22,6 @@ from typing import Any, NamedTuple
 import lockstep
 from lockstep.apps.lammps import build, columns, library, outputs
 from lockstep.errors import Ended
-from lockstep.protocol import gang
 
 _M_PERTURB = -6
 _TIMING = columns.TIMINGS
@@ -145,19 +144,20 @@ def _take_step(main: Any, number: int, before: dict[str, Any]) -> dict[str, Any]
     """A rank's whole life, if it is killed after one step."""
     blocks: dict[str, Any] = {}
 
-    def keep(partition: int, name: str, block: Any, checked: bool) -> None:
+    def save(name: str, block: Any, checked: bool = True) -> None:
         blocks[name] = block
 
-    def steps() -> Iterator[lockstep.RankStep]:
+    def steps() -> Iterator[Any]:
         rank.all_are_idle = rank.is_idle
-        yield lockstep.RankStep(number, True, False, (0,), (0,), keep)
+        flags = {"wants_state": True, "is_replay": False}
+        yield SimpleNamespace(number=number, save=save, save_state=save, **flags)
 
     rank = SimpleNamespace(number=0, count=1, first_step=number, restored=before, steps=steps)
     rank.scratch, rank.is_retry = tempfile.gettempdir(), False
     main(rank)
     if not blocks:
         raise Ended
-    return gang.state_of(blocks)
+    return blocks
 
 
 def joined(results: list[dict[str, Any]]) -> Outcome:
@@ -166,8 +166,9 @@ def joined(results: list[dict[str, Any]]) -> Outcome:
     for result in results:
         for name, value in result.items():
             if isinstance(value, bytes) and name != "frame":
-                before, void = files.get(name, b""), result.get(outputs.TAKEN_BACK, {}).get(name, 0)
-                files[name] = before[: len(before) - void] * (name in result[outputs.CONTINUED]) + value
+                before = files.get(name, b"") * (name in result[outputs.CONTINUED])
+                void = result.get(outputs.TAKEN_BACK, {}).get(name, 0)
+                files[name] = before[: len(before) - void] + value
                 head = bytes.fromhex(result.get(outputs.HEADS, {}).get(name, ""))
                 files[name] = head + files[name][len(head) :]
     return Outcome(results[-1], {name: data for name, data in files.items() if data})

@@ -147,6 +147,8 @@ class Rank(ABC):
     """Set by a rank that has nothing left to compute. Ranks that never talk can so end together."""
     all_are_idle = False
     """Whether every rank was when the present step began. Never in a replay."""
+    is_retry = True
+    """False if this is a first try of the present step, so that a crash would get another."""
     replay_may_differ = False
     """Set by a rank that has gone on from `restored` inexactly, and tells its user so."""
 

@@ -69,6 +69,7 @@ class Turn(Message):
     seats: list[int] = []  # Where the ranks on each row get memory.
     is_pinned: bool = False
     all_are_idle: bool = False
+    is_retry: bool = True
     is_probed: bool = False
 
 

@@ -88,7 +88,7 @@ def test_what_cannot_be_done_is_refused_before_the_first_step(tmp_path):
 
 
 def test_msd_is_nan_if_an_earlier_release_did_not_note_the_start(tmp_path, monkeypatch):
-    results = iter(lockstep.run_inline(program_of(tmp_path, f"{FLAT}; run 150")))
+    results = differential.ThisProcess().results(program_of(tmp_path, f"{FLAT}; run 150"))
     with monkeypatch.context() as earlier:
         earlier.setattr(atoms, "obstacle_to_analysis", lambda _: "the system has two dimensions")
         assert "msd" not in next(results)

@@ -39,6 +39,7 @@ CHANGES = (
     "fix 2 all deposit 2 1 6 1 region high near 1 vz -1 -1"
 )
 DIVIDES = "variable f atom 0/(1-(step=={})*(z>14)); fix 2 all addforce v_f 0 0"
+WARM = "velocity all create 1 1; fix 1 all nve"
 ANALYSIS = {"width": 64, "height": 48, "msd": True, "colour": "c_k", "structures": True}
 
 
@@ -112,12 +113,12 @@ def test_a_crash_publishes_the_files_of_its_step(run):
     assert differential.joined(results).files["a.txt"] == b"last\n"
 
 
-def run_and_correct(path, corrected):
+def run_and_correct(path, corrected, restarts):
     def build_both(table):
         mains = [build(table).simulate.main]
         path.write_text(corrected)
-        later = build(table)
-        failure_in.side_effect = lambda line: b"run_failed" in line and mains.append(later.simulate.main)
+        main = (later := build(table)).simulate.main
+        failure_in.side_effect = lambda line: b"run_failed" in line and mains.append(main)
         gang = lockstep.Gang(lambda rank: mains[-1](rank))
         return dataclasses.replace(later, simulate=gang, steps=later.steps + 2)
 
@@ -125,15 +126,15 @@ def run_and_correct(path, corrected):
         mock.patch.object(inline, "failure_in") as failure_in,
         mock.patch.object(on_ranks, "build", build_both),
     ):
-        return on_ranks.run(path, 2, timesteps_per_step=10)
+        return on_ranks.run(path, 2, restarts, timesteps_per_step=10)
 
 
 @pytest.mark.parametrize("fails_at", [15, 25], ids=["torn in the replay", "a step past the state"])
 def test_a_corrected_script_goes_back_before_an_error_of_one_rank(fails_at, apart, tmp_path):
-    script = f"{GAS.format(5)}; velocity all create 1 1; {DIVIDES.format(fails_at)}; fix 1 all nve; "
+    script = f"{GAS.format(5)}; {DIVIDES.format(fails_at)}; {WARM}; "
     (path := tmp_path / "in.test").write_text(f"{script}run 50".replace("; ", "\n"))
     corrected = f"{script}run {fails_at - 2}; unfix 2; run 20".replace("; ", "\n")
-    results = apart(run_and_correct, path, corrected)
+    results = apart(run_and_correct, path, corrected, fails_at // 10 + 1)
     assert [each["step"] for each in results if "failed" in each] == [fails_at // 10]
     assert differential.differences(on_ranks.unbroken(path, 2), differential.joined(results)) == []
 

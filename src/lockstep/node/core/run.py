@@ -166,6 +166,8 @@ class Run:
     def follow_gang(self) -> None:
         """Acts on its failures, and dismisses the launchers that no attempt wants any more."""
         gang = self.attempt and self.attempt.gang
+        if gang:
+            gang.failed_steps = self._gang_failures
         while gang and gang.failures:
             self._on_gang_failed(gang.failures.pop(0))
         wanted = {*gang.launchers} if gang else set()

@@ -191,6 +191,7 @@ class Launcher:
                             turn.seats[row],
                             len(sharing),
                             turn.all_are_idle,
+                            turn.is_retry,
                             turn.is_probed,
                         )
                     )

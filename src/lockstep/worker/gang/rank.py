@@ -37,6 +37,7 @@ class Begin(Struct, array_like=True):
     seat: int  # Where it gets memory. Only the rank that has the baton uses it.
     rows: int
     all_are_idle: bool
+    is_retry: bool
     is_probed: bool
 
 
@@ -181,7 +182,7 @@ class RankProcess(Rank):
         if self._steps_left <= 0:
             return None
         begin = self._park()
-        self.all_are_idle = begin.all_are_idle
+        self.all_are_idle, self.is_retry = begin.all_are_idle, begin.is_retry
         self._probe_due = begin.step if begin.is_probed else None
         self._heap.begin(WorkerHandle(begin.seat))
         firsts = tuple(self.beside[ring[0]] for ring in rings(len(self.beside), begin.rows) if ring)

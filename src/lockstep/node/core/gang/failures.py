@@ -26,6 +26,9 @@ class Failures:
         self._here = here
         self._counts = Counter[int]()  # By step.
 
+    def __contains__(self, step: object) -> bool:
+        return step in self._counts
+
     def judge(self, failure: Failure, record: RunRecord) -> tuple[Mishap | None, Broken | Fatal]:
         """What it counts against this node, and whether the run recovers or fails."""
         head, step, tries = (record.id, record.generation), failure.step, failure.tries

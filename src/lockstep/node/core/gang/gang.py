@@ -6,7 +6,7 @@ so that no rank spins while another node lacks the step's credit, or is busy wit
 
 import functools
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from dataclasses import dataclass, field
 
 import xxhash
@@ -107,6 +107,7 @@ class Gang:
         self.record = record
         self.launchers: set[str] = set()  # Those that are to live on.
         self.failures: list[Failure] = []  # For the run to take.
+        self.failed_steps: Container[int] = ()  # On this node, in earlier attempts.
         self.turned: list[tuple[GangTurn, work.Turned]] = []  # Until the attempt collects.
         self.loan = 0  # The cores that it has from the analysis for now, or gives to it.
         self._here = here
@@ -306,6 +307,7 @@ class Gang:
         launch = self._launch(stint, order) if order.is_launch else None
         turn = work.Turn(name, order.step, order.wants_state, order.is_replay, launch)
         turn.all_are_idle = order.is_new and not figures.has_work
+        turn.is_retry = order.is_replay or order.step in self.failed_steps
         end = self.record.spec.steps if order.is_new else stint.step
         turn.is_probed = self._probes.is_due(order, figures.turn_s, end)
         self._lane.ticket = figures.ticket
