@@ -4,6 +4,7 @@ python -m tests.apps.lammps.random_scripts FIRST LAST
 """
 
 import random
+import re
 import sys
 import tempfile
 from collections import Counter
@@ -80,12 +81,21 @@ _AFTER_A_RUN = [
 ]
 
 
+_ONLY_LAMMPS = re.compile(
+    r"time yes|create 250|^set |displace|minimize|run 0|id 5:|restart|gyration"
+)
+
+
 def generate(seed):
+    """With an even seed, it has only commands that md knows."""
     choose, groups, fixes = random.Random(seed).choice, ["all", "low", "top"], []
     boundary = choose(["p p p", "p p p", "p p f", "p p s"])
     filled = "INF INF" if boundary == "p p p" else "-0.1 5.9"
     words = (choose(["yes", "no"]), seed + 1, choose(["x", "vz"]), choose(["", "", " c_most"]))
     lines = [_START.format(boundary, filled, *words)]
+
+    def pick(texts):
+        return choose([each for each in texts if seed % 2 or not _ONLY_LAMMPS.search(each)])
 
     def say(text):
         name, start = f"n{len(lines)}", choose([0, 5, 20, 100])
@@ -104,11 +114,11 @@ def generate(seed):
                 case "group":
                     groups.append(say(choose(_GROUPS)))
                 case "dump":
-                    say("dump {name} {group} " + choose(_DUMPS))
+                    say("dump {name} {group} " + pick(_DUMPS))
                 case _:
-                    say(choose(_ANY_TIME + _AFTER_A_RUN * bool(number)))
+                    say(pick(_ANY_TIME + _AFTER_A_RUN * bool(number)))
         say(f"run {choose([10, 17, 25])}")
-        say(choose(_AFTER_A_RUN))
+        say(pick(_AFTER_A_RUN))
     return "; ".join(lines)
 
 
@@ -121,10 +131,9 @@ def judge(folder, seed):
         return "invalid", [str(error)]
     with mock.patch.object(translator, "ATOMS_MIN", 0):
         program = comparing.load(folder, generate(seed))
-    if "runs across nodes" not in program.description:
-        return "on one node", [program.description]
-    found = comparing.differences(folder, program)
-    return "wrong" if found else "right", found
+    if found := comparing.differences(folder, program):
+        return "wrong", found
+    return "right" if "spread format" in program.identity else "right, by LAMMPS", []
 
 
 def main():

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from benchmarks.lammps import differential, spreading
+from benchmarks.lammps import spreading
 from lockstep.apps.lammps import outputs
 from lockstep.apps.lammps.spread import fixes, translator, trial, vocabulary
 from lockstep.bundle import loading
@@ -290,53 +290,6 @@ SCRIPTS = {
     run 25
     run 10
     """,
-    "dumps that only LAMMPS can write": BULK
-    + HALF
-    + """
-    fix 1 all nve
-    fix 2 half setforce 0 NULL 0
-    compute c all centro/atom fcc
-    compute n all cna/atom 3.1
-    compute e all pe/atom
-    dump 1 all cfg 10 frame.*.cfg mass type xs ys zs c_c c_e fx
-    dump_modify 1 element Cu sort id
-    dump 2 half custom 7 half.dump id c_n c_c
-    dump_modify 2 sort id thresh c_c > 0.3
-    run 20
-    run 10
-    """,
-    "minimised and heated between runs": BULK
-    + """
-    fix 1 all nve
-    thermo_style custom step time temp pe
-    run 20
-    minimize 0 0 7 100
-    reset_timestep 0
-    region spot sphere 2.5 2.5 2.5 1.4
-    group spot region spot
-    velocity spot create 900 5
-    fix 2 spot addforce 0.1 0 0
-    run 20
-    write_data end.data
-    """,
-    "atoms that change in a loop": LIQUID
-    + """
-    fix 1 all nve
-    thermo_style custom step density temp pe
-    variable i loop 2
-    label again
-    run 10
-    set atom $i type 2
-    set atom 100*200 type 1
-    displace_atoms all move 3.3 0 0
-    group g$i type 2
-    velocity all zero linear
-    print "$i $(count(g1)) $(temp)" append p.txt
-    next i
-    jump SELF again
-    fix 2 g2 setforce 0 0 0
-    run 10
-    """,
     "coefficients from a data file": """
     pair_style lj/cut 2.5
     read_data pairs.data
@@ -410,7 +363,6 @@ STAYING = [  # A script's last lines, and the one that keeps it on one node.
     ("compute c all displace/atom\ndump 1 all custom 5 d c_c[1]\n" + RUN, "dump 1 all"),
     ("fix 2 all langevin 1 1 1 1\nfix 3 all dt/reset 9 NULL 1 0.1 emax 1\n" + RUN, "fix 2 all"),
     (RUN + HALF + "fix 2 half nve\nrun 10", "fix 2 half"),
-    (RUN + "minimize 0 0 5 5\nrun 7", "run 7"),
     (RUN + "fix 2 all box/relax iso 0\nminimize 0 0 5 5\nreset_timestep 0\nrun 7", "minimize"),
     (RUN + "variable a equal $(temp)\nvelocity all set v_a 0 0\nrun 7", "velocity"),
     (RUN + "pair_coeff 1 1 2 1\nrun 10", "pair_coeff 1 1 2"),
@@ -491,25 +443,6 @@ def test_a_random_thermostat_gives_lammpss_own_numbers(style, tmp_path, any_size
     assert spreading.differences(tmp_path / "in.test", program) == []
 
 
-def test_lammps_goes_on_from_its_restart_files(tmp_path, any_size):
-    script = BULK + HALF + "fix 1 half nve\nrestart 7 a.restart b.restart\nrun 20\nrun 10"
-    script += "\nwrite_restart end.*"
-    program = loading.load(run_file(tmp_path, script))
-    assert program.partitions > 1
-    ours = differential.joined(list(lockstep.run_inline(program))).files
-    theirs = differential.unbroken(tmp_path / "in.test").files
-    assert ours.keys() == theirs.keys()
-
-    def going_on(data):
-        (tmp_path / "saved").write_bytes(data)
-        commands = "read_restart saved\npair_style eam\npair_coeff * * Cu_u3.eam\nfix 1 half nve"
-        (tmp_path / "in.more").write_text(f"{commands}\nneigh_modify check no\nrun 5")
-        return differential.unbroken(tmp_path / "in.more").thermo
-
-    for name in ("a.restart", "b.restart", "end.30"):
-        assert going_on(ours[name]) == pytest.approx(going_on(theirs[name]), rel=1e-9)
-
-
 def test_the_analysis_has_the_scripts_own_values_for_each_atom(tmp_path, any_size):
     script = BULK + "compute s all stress/atom NULL\ncompute k all ke/atom\n"
     path = run_file(tmp_path, script + "variable twice atom 2*c_k\n" + RUN)
@@ -529,19 +462,8 @@ def test_on_one_node_stresses_need_the_scripts_own_compute(tmp_path):
         loading.load(path)
 
 
-def test_lammps_changes_the_atoms_on_a_cluster_as_in_one_process(tmp_path):
-    script = LIQUID.replace("0 5", "0 8") + "compute c all centro/atom fcc\n"
-    script += "dump 1 all custom 5 d id c_c\n" + RUN + "velocity all create 1 7\nrun 10"
-    path, cluster = run_file(tmp_path, script), {"nodes": 2, "cores": 1, "virtual_cores": True}
-    inline = [*lockstep.run_inline(path)]
-    with lockstep.run(path, out=tmp_path / "out", **cluster) as running:
-        assert [each["Temp"] for each in running] == [each["Temp"] for each in inline]
-    assert (tmp_path / "out/files/d.txt-000001.txt").read_bytes() == inline[1]["d.txt"]
-    assert "threads" not in inline[0]
-
-
 def test_the_log_has_no_wall_clock_time(tmp_path, any_size):
-    script = LIQUID + "minimize 0 0 5 5\n" + RUN + "minimize 0 0 5 5\nreset_timestep 0\nrun 10"
+    script = LIQUID + "minimize 0 0 5 5\n" + RUN + "reset_timestep 0\nrun 10"
     steps = [*lockstep.run_inline(loading.load(run_file(tmp_path, script)))]
     log = b"".join(v for each in steps for name, v in each.items() if name.startswith("log."))
     assert (

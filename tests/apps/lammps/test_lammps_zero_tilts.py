@@ -23,7 +23,7 @@ def any_size(monkeypatch):
 
 
 def test_its_files_have_the_tilts_as_those_of_lammps_do(tmp_path):
-    dumps = "compute c all coord/atom cutoff 1.5\ndump 1 all atom 5 a\ndump 2 all custom 5 b id c_c"
+    dumps = "compute c all pe/atom\ndump 1 all atom 5 a\ndump 2 all custom 5 b id c_c"
     script = f"{PRISM}fix 1 all npt temp 1 1 1 aniso 0 0 5\n{dumps}\nrun 20\nwrite_data end.data"
     program = loading.load(run_file(tmp_path, script))
     assert "runs across nodes" in program.description

@@ -8,8 +8,8 @@ import msgspec
 import numpy as np
 
 import lockstep
-from lockstep.apps.lammps.spread import formulas, program
-from lockstep.apps.lammps.spread.checks import Shot, Witness
+from lockstep.apps.lammps.spread import formulas, potential, program
+from lockstep.apps.lammps.spread.checks import Shot
 from lockstep.apps.lammps.spread.plan import (
     Formula,
     Frame,
@@ -26,11 +26,12 @@ from lockstep.apps.lammps.spread.trial import Expected, Outcome, Trial
 _RELATIVE, _NOISE, _SPEED_NOISE = 1e-8, 1e-7, 1e-10
 """Rounding is all that there is of the stresses and speeds in a crystal at rest."""
 _STRESS_NOISE = 1e-2  # A rounding of 1e-8 eV, in bar times cubic angstroms.
-_RECOMPUTED = 1e-6  # Nothing tells how much cancels in such a value.
 
 
 def compare(job: Job, plan: Plan, tried: Trial, sample: Path) -> None:
-    program.assemble(job, plan, None)  # It may refuse the potential, or the analysis's distances.
+    made = program.assemble(job, plan, None)  # It may refuse the analysis's distances.
+    if "pair_style" in plan.potential and " vectorised)" not in made.description:
+        raise Obstacle(potential.NO_KERNEL)  # Its files ask for what the kernel lacks.
     marks = Marks(plan.marks)
     runs = [_writing_all(each, marks) for each in tried.outcomes]
     short = msgspec.structs.replace(plan, start=tried.start, runs=runs, marks=[*marks])
@@ -42,11 +43,6 @@ def compare(job: Job, plan: Plan, tried: Trial, sample: Path) -> None:
             if difference := _in_text(expected, result[f"{number}.txt"]):
                 what = f"md's first timesteps differ: {difference}"
                 raise Obstacle.at(expected.source.line, what)
-        for witness, text in outcome.witnessed:
-            if difference := _in_witness(witness, text, result.get(witness.file, b"")):
-                raise Obstacle.at(
-                    witness.line, f"a new LAMMPS would get other values: {difference}"
-                )
 
 
 def _writing_all(outcome: Outcome, marks: Marks) -> Run:
@@ -95,21 +91,6 @@ def _in_text(expected: Expected, text: bytes) -> str | None:
         allowed = _RELATIVE * scales
     for row, column in np.argwhere(~(np.abs(ours - theirs) <= allowed))[:1]:
         return f"{names[column]} is {ours[row, column]}, and {theirs[row, column]} in LAMMPS"
-    return None
-
-
-def _in_witness(witness: Witness, expected: bytes, text: bytes) -> str | None:
-    theirs, ours = (
-        np.array([row.split() for row in each.splitlines()], float, ndmin=2)
-        for each in (expected, text)
-    )
-    if ours.shape != theirs.shape:
-        return f"it has {len(text.splitlines())} atoms, and {len(theirs)} in LAMMPS"
-    allowed = _RECOMPUTED * (1 + np.abs(np.nan_to_num(theirs)).max(axis=0, initial=0))
-    for row, column in np.argwhere(~np.isclose(ours, theirs, 0, allowed, equal_nan=True))[:1]:
-        is_named = len(witness.names) == ours.shape[1]  # Not with a wildcard.
-        name = witness.names[column] if is_named else "a column"
-        return f"{name} is {ours[row, column]}, and {theirs[row, column]} in LAMMPS"
     return None
 
 

@@ -14,7 +14,6 @@ import numpy as np
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.lammps.atoms import Box
 from lockstep.apps.lammps.spread.fixes import YES, Spacing, Stage, Unfit, region_of
-from lockstep.apps.lammps.spread.plan import Rebuilds
 from lockstep.apps.md.config.conditions import Stretch
 
 WHY = (
@@ -32,17 +31,12 @@ class Faces:
         self._filled = atoms * UNITS[units].spacing ** 3 / math.prod(box.lengths)
         self._centre = np.add(box.origin, np.divide(box.lengths, 2))
         self._stretched, self._squeezed = [*box.lengths], [1.0] * 3
-        self.rebuilds = Rebuilds(1, 0, True, self._skin, [])  # In the latest run.
         self.stray = 0.0
         """How far beyond a face LAMMPS may now have an atom."""
 
-    def begin_run(self, stage: Stage, lists: Mapping[str, str], forced: list[int]) -> None:
+    def begin_run(self, stage: Stage, lists: Mapping[str, str]) -> None:
         skin, checks = float(lists.get("skin", self._skin)), lists.get("check", "yes") in YES
-        self.rebuilds = Rebuilds(int(lists["every"]), int(lists["delay"]), checks, skin, forced)
-        if lists["every"] != "1" or lists["delay"] not in ("0", "1"):
-            self.stray = skin
-        else:
-            self.stray = skin / 2 if checks else 0.0
+        self.stray = skin / 2 if checks else 0.0
         count, axes = stage["timesteps"], stage.get("barostat", {}).get("pressure", ())
         for at, axis in enumerate("xyz"):
             if keys := stage.get("deform", {}).get(axis):
@@ -77,10 +71,7 @@ class Faces:
     def check_region(self, words: list[str], spacing: Spacing) -> None:
         if not self.stray or "p" not in self._boundary:
             return
-        try:
-            table = region_of(words, spacing)
-        except Unfit:
-            raise Unfit(f"which atoms are in this region {WHY}") from None
+        table = region_of(words, spacing)
         for at in (at for at, face in enumerate(self._boundary) if face == "p"):
             low, high = np.subtract(_extent(table, at), self._centre[at])
             room = self._stretched[at] * self._squeezed[at] / 2 - self.stray

@@ -1,6 +1,5 @@
 """What is known of a script's groups before its runs are done."""
 
-import contextlib
 from collections.abc import Collection
 from typing import Any
 
@@ -31,31 +30,19 @@ class Groups:
 
     def __init__(self, lammps: Any, late: set[str]) -> None:
         self._lammps, self._late = lammps, late
-        self._first: dict[str, Flags] = {}
         self._tables: dict[str, dict[str, Any]] = {}
         self._shapes: dict[str, dict[str, Any]] = {}  # Of those made since atoms last moved.
 
-    def first_members(self, name: str) -> Flags:
-        """Before any change after a run, in LAMMPS's order."""
-        return self._first[name] if name in self._first else self._members(name)
-
-    def add_late(self, name: str, words: list[str], regions: Regions) -> None:
-        """Before LAMMPS gets the command."""
+    def add_late(self, name: str, table: dict[str, Any], is_shape: bool) -> None:
         self._late.add(name)
-        if self._lammps.has_id("group", name):
-            self._first.setdefault(name, self._members(name))
-            self._tables, self._shapes = {}, {}
-            return
-        with contextlib.suppress(Unfit):
-            known = self._shapes if words[0] == "region" else self._tables
-            known[name] = table_of(words, regions)
+        (self._shapes if is_shape else self._tables)[name] = table
 
     def note_motion(self) -> None:
         self._shapes = {}
 
     def may_overlap(self, one: str, other: str) -> bool:
         if self._late.isdisjoint([one, other]):
-            return bool((self._members(one) & self._members(other)).any())
+            return bool((self.members(one) & self.members(other)).any())
         return not (self._excludes(one, other) or self._excludes(other, one))
 
     def cover(self, wholes: Collection[str], part: str) -> bool:
@@ -69,11 +56,11 @@ class Groups:
     def _contain(self, wholes: set[str], parts: Collection[str]) -> bool:
         inside = np.zeros(self._lammps.get_natoms(), bool)
         for name in wholes - self._late:
-            inside |= self._members(name)
+            inside |= self.members(name)
 
         def has(part: str) -> bool:
             if part in wholes or part not in self._late:
-                return part in wholes or bool(inside[self._members(part)].all())
+                return part in wholes or bool(inside[self.members(part)].all())
             table = self._tables.get(part, {})
             return any(map(has, table.get("all_of", ()))) or all(
                 map(has, table.get("any_of", ["all"]))
@@ -94,7 +81,7 @@ class Groups:
         # Blocks may touch, since no atom that has moved lies on a plane.
         return any(shape[a][1] <= its[a][0] for a in "xyz" if a in shape and a in its)
 
-    def _members(self, name: str) -> Flags:
+    def members(self, name: str) -> Flags:
         place = self._lammps.available_ids("group").index(name)
         found: Flags = atoms.read(self._lammps, "mask") >> place & 1 == 1
         return found

@@ -224,7 +224,7 @@ class Plan(Struct, kw_only=True):
     files: list[str]  # All that the script may read, by their names as inputs.
     potential_files: dict[str, str]  # By the script's words for them.
     written_bytes: int  # By the set-up.
-    notes: list[str]
+    notes: list[str] = []
     paths: list[str] = []  # That it may write.
 
     def formulas(self) -> list[Formula]:

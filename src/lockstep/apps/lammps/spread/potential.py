@@ -1,4 +1,4 @@
-"""Says a script's pair style in the keys of `md`, whose own kernels take the commonest ones."""
+"""Says a script's pair style in the keys of `md`, if `md` has a kernel of its own for it."""
 
 import gzip
 import itertools
@@ -9,11 +9,13 @@ from pathlib import Path
 from typing import Any
 
 from lockstep.apps.lammps import library
-from lockstep.apps.lammps.script import Line, command_of
+from lockstep.apps.lammps.script import Line
 from lockstep.apps.lammps.spread.fixes import Unfit, options
 from lockstep.apps.lammps.spread.plan import Obstacle
 from lockstep.apps.md.forces.pair_style import styles
 
+NO_KERNEL = "md has no kernel of its own for this potential"
+_KERNELS = {"eam", "eam/alloy", "eam/fs", "adp", "meam", "sw", "snap", "tersoff", "zbl"}
 _PAIRS = 30  # For each atom of a solid.
 _SECTION = re.compile(rb"\s*Pair(IJ)? Coeffs")
 
@@ -61,22 +63,18 @@ class Potential:
             raise Obstacle.at(self.line, "md needs every `pair_coeff` again after this line")
         if self._is_restored and not any("shift" in words for _, words in self.modifiers):
             raise Obstacle.at(self.line, "md needs `pair_modify shift` again after this line")
-        if reason := styles.refusal(self.style):
-            raise Obstacle.at(self.line, reason)
-        if self.style[0].startswith("hybrid") and any("rebo" in each for each in self.style):
-            raise Obstacle.at(self.line, "md is far slower than LAMMPS for a hybrid with REBO")
+        if not self._has_kernels():
+            raise Obstacle.at(self.line, NO_KERNEL)
         for line, words in self.modifiers:
             try:
                 options(words, shift="no yes", mix="geometric arithmetic sixthpower", tail="no")
             except Unfit as error:
                 raise Obstacle.at(line, str(error)) from None
 
-    def commands(self) -> list[str]:
-        lines = [
-            ["pair_style", *self.style],
-            *(["pair_coeff", *each] for each in self.coefficients),
-        ]
-        return [*map(command_of, lines + [["pair_modify", *words] for _, words in self.modifiers])]
+    def _has_kernels(self) -> bool:
+        names = [word.removesuffix("/opt") for word in self.style if word[0].isalpha()]
+        parts = names[1:] if names[0] in ("hybrid", "hybrid/overlay") else names
+        return names == ["lj/cut"] or len(_KERNELS.intersection(parts)) == len(parts)
 
     def words(self) -> list[str]:
         return [*self.style, *itertools.chain(*self.coefficients)]

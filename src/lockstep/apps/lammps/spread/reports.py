@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import re
-from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from lockstep.apps.lammps.image import local_name
@@ -11,7 +10,7 @@ from lockstep.apps.lammps.script import Line, substitutions
 from lockstep.apps.lammps.spread import formulas
 from lockstep.apps.lammps.spread.atom_files import WHOLE
 from lockstep.apps.lammps.spread.fixes import YES, Fix, Unfit, keywords, number, options
-from lockstep.apps.lammps.spread.plan import Average, Formula, Frame, Handover, Periodic, Text
+from lockstep.apps.lammps.spread.plan import Average, Formula, Frame, Periodic, Text
 from lockstep.apps.lammps.spread.vocabulary import TIMINGS, WHOLE_NUMBERS, Vocabulary
 
 MARK = "@lockstep:{}@"
@@ -54,7 +53,6 @@ class Dump:
     modifiers: list[str] = field(default_factory=list)
     written_at: int | None = None
     has_run: bool = False
-    is_unsure: bool = False  # Of `written_at`, after a `minimize` that has not been done.
 
     def is_due(self, timestep: int) -> bool:
         """Where a run or a minimisation begins."""
@@ -70,10 +68,8 @@ class Dump:
         if (due := last if has_converged else last - last % period(self.words[2])) > first:
             self.written_at = due
 
-    def periodic(self, frame: Frame | Handover, first: int, last: int) -> list[Periodic]:
+    def periodic(self, frame: Frame, first: int, last: int) -> list[Periodic]:
         """For the run between two timesteps, after which it counts its frames as written."""
-        if self.is_unsure:
-            raise Unfit("md cannot go on with a dump after a `minimize` between runs")
         every, at_first, file = period(self.words[2]), self.is_due(first), self.words[3]
         due = [first] * at_first + [first - first % every + every, last - last % every]
         if due := [at for at in due if first + (not at_first) <= at <= last]:
@@ -86,22 +82,9 @@ class Dump:
         opened = [Periodic(0, True, Text(file_name(file), b"", continues=False))] * stays_empty
         return [*opened, Periodic(every, at_first, frame)]
 
-    def command(self) -> list[str]:
-        """A `write_dump` for one of its frames."""
-        group, style, _, file, *columns = self.words
-        if style.removesuffix("/gz") not in ("atom", "custom", "cfg", "xyz", "extxyz"):
-            raise Unfit(f"md writes no dump of the style {style}")
-        if "LAST" in self.modifiers:
-            raise Unfit("md does not compare a frame with the last")
-        kept = [w for key, rest in self._modifiers() if key != "first" for w in (key, *rest)]
-        file_name(file)
-        return ["write_dump", group, style, file, *columns, *["modify"] * bool(kept), *kept]
-
     def frame(self, vocabulary: Vocabulary) -> Frame:
         group, style, _, file, *headings = self.words
         given = dict(self._modifiers())
-        if lacking := given.keys() & {"unwrap", "time", "region"}:
-            raise Unfit(f"md has no equivalent of the keyword {min(lacking)}")
         style = style.removesuffix("/gz")
         if style == "atom":
             headings = [
@@ -142,12 +125,11 @@ class Dump:
 
     def _modifiers(self) -> list[tuple[str, list[str]]]:
         arities = dict.fromkeys(("sort", "pad", "first", "scale", "image", "flush", "buffer"), 1)
-        arities |= dict.fromkeys(("unwrap", "time", "region"), 1)
         found = [
             *keywords(self.modifiers, arities | {"format": 2, "thresh": 3, "element": self.types})
         ]
         for key, values in found:
-            if key not in ("pad", "format", "element", "thresh", "region"):
+            if key not in ("pad", "format", "element", "thresh"):
                 options([key, *values], **{key: "id off" if key == "sort" else "yes no"})
         return found
 
@@ -202,30 +184,6 @@ class Thermo:
 
 def column_of(word: str, vocabulary: Vocabulary) -> Formula:
     return 0.0 if word in TIMINGS else vocabulary.column(word)
-
-
-@dataclass
-class Restart:
-    """A `restart` command."""
-
-    line: Line
-    every: int
-    files: list[str]  # Two take turns, and the first is next.
-
-    def between(self, first: int, last: int) -> range:
-        return range(first - first % self.every + self.every, last + 1, self.every)
-
-    def periodic(self, write: Callable[[str], Handover], first: int, last: int) -> list[Periodic]:
-        names = self.files
-        if len(names) == 1:
-            names = [names[0] if "*" in names[0] else f"{names[0]}.*"]
-        due, cycle = self.between(first, last).start, self.every * len(names)
-        if len(self.between(first, last)) % 2:
-            self.files = self.files[::-1]
-        phases = [(due + at * self.every) % cycle for at in range(len(names))]
-        return [
-            Periodic(cycle, False, write(n), phases=[p]) for n, p in zip(names, phases, strict=True)
-        ]
 
 
 def averaged(name: str, fix: Fix, vocabulary: Vocabulary, first: int) -> Periodic:

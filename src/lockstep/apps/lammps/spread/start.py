@@ -33,7 +33,7 @@ def members_of(lammps: Any, names: list[str], groups: Groups) -> Members:
     members, order = np.zeros((2, len(ids)), _MEMBER), np.argsort(ids, kind="stable")
     members[0] = ids[order]
     for at, name in enumerate(names):
-        members[1, groups.first_members("all" if name == EVERY_ATOM else name)[order]] |= 1 << at
+        members[1, groups.members("all" if name == EVERY_ATOM else name)[order]] |= 1 << at
     return members
 
 

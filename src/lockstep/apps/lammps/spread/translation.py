@@ -88,7 +88,6 @@ def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[P
             files=sorted({*inputs.given.values()} - {job.script}),
             potential_files=named,
             written_bytes=sum(len(each.data) for each in pieces),
-            notes=[*translator.notes],
             paths=outputs.paths_in(inputs.names),
         )
         if any(word.startswith("eam") for word in potential.style):

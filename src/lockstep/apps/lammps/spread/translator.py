@@ -6,7 +6,6 @@ still follows the script, for its variables and loops, but its atoms no longer m
 
 import copy
 import re
-from pathlib import Path
 
 from lockstep.apps.atoms.prism import is_tilt
 from lockstep.apps.lammps import atoms
@@ -19,7 +18,7 @@ from lockstep.apps.lammps.spread.definitions import Definitions
 from lockstep.apps.lammps.spread.faces import Faces
 from lockstep.apps.lammps.spread.fixes import Unfit
 from lockstep.apps.lammps.spread.formulas import Unknown
-from lockstep.apps.lammps.spread.plan import Frame, Handover, Obstacle, Periodic, Text
+from lockstep.apps.lammps.spread.plan import Obstacle, Periodic, Text
 
 ATOMS_MIN = 2_000
 COSTLY = (250, 0.02)
@@ -28,13 +27,14 @@ COSTLY = (250, 0.02)
 _RUNS_MAX = 200
 _SET_UPS_MAX = 50
 _COMMANDS_MAX = 100_000
+_ITERATIONS_USUAL, _MINIMIZE_S_MAX = 100, 60
 
 _ANY_TIME = {
     *("variable", "next", "print", "log", "echo", "info", "lattice", "region", "timer"),
     *("fix", "unfix", "fix_modify", "compute", "uncompute", "dump", "undump", "dump_modify"),
     *("thermo", "thermo_style", "thermo_modify", "timestep", "reset_timestep"),
     *("neighbor", "neigh_modify", "comm_style", "comm_modify", "balance", "min_style"),
-    *("min_modify", "run_style", "restart"),
+    *("min_modify", "run_style"),
     *gap.CHANGING,
     *gap.WRITING,
 }
@@ -43,16 +43,11 @@ _SET_UP = {
     *("processors", "create_box", "create_atoms", "read_data", "read_dump", "read_restart"),
     *("replicate", "delete_atoms", "change_box", "reset_atoms", "labelmap"),
     *("pair_style", "pair_coeff", "pair_modify", "pair_write"),
+    *("set", "displace_atoms", "minimize", "run", "write_restart", "write_coeff"),
 }
 _ATOM_STYLES = ("atomic", "charge", "bond", "angle", "molecular", "full")
 _PLAIN_QUOTES = str.maketrans("\u2018\u2019\u201c\u201d", "''\"\"")  # As LAMMPS reads them.
 _MISSING_PAIRS = "under `neigh_modify every` or `delay`, LAMMPS may miss pairs that md would find"
-_FOLLOWING = (
-    "{}: a compute looks across a face that `fix deform` moves, so md follows when LAMMPS would "
-    "rebuild its lists. With `neigh_modify every 1 delay 0 check no` the run is much faster"
-)
-_LABELS = "lockstep.labels"
-_COUNTING = [{"variable", style} for style in ("index", "loop")]
 
 
 class Translator(Interpreter):
@@ -63,7 +58,6 @@ class Translator(Interpreter):
         self.runs: list[plan.Run] = []
         self.script: list[Entry] = []
         self.defined, self.has_minimised = Definitions(instance), False
-        self.notes: dict[str, None] = {}
         self.pieces: list[Piece] = []  # What the set-up wrote.
         self.saved: tuple[Image, Cursor]  # At the first run.
         self._minimises, self._line, self._commands = minimises, Line("", 0, ""), 0
@@ -91,8 +85,6 @@ class Translator(Interpreter):
         if line := self._gap.changed_by:
             raise Obstacle.at(line, "md's last step would not show what this does")
         self._gap.close()
-        if followed := [each.line for each in self.runs if each.rebuilds]:
-            self.notes[_FOLLOWING.format(followed[0])] = None
 
     def interpret(self, line: Line) -> None:
         self._line = self._gap.line = line
@@ -116,7 +108,8 @@ class Translator(Interpreter):
             when = " after a run" * (plain[0] in _SET_UP)
             raise Unfit(f"md has no equivalent of this command{when}")
         if not self.runs:
-            self.has_minimised |= plain[0] == "minimize"
+            if plain[0] == "minimize":
+                self._before_minimize(reports.period(plain[3]))
             is_tried = plain[0] == "minimize" and not self._minimises
             first = self.instance.timestep
             super().execute([*words[:3], "0", "0"] if is_tried else words)
@@ -126,17 +119,16 @@ class Translator(Interpreter):
             self._gap.write(plain)
         elif plain[0] in gap.CHANGING:
             self._gap.change(words, plain)
-        elif plain[0] != "restart":
-            if plain[0] in ("timestep", "reset_timestep"):
-                self._gap.before_clock(plain)
+        else:
             super().execute(words)
             self.script.append(words)
         self.defined.note(self._line, plain)
-        if self.runs and (plain[0] == "next" or {plain[0], *plain[2:3]} in _COUNTING):
-            for name in plain[1:] if plain[0] == "next" else plain[1:2]:
-                self._gap.commands += [f"variable {name} delete", *self.defined.variable(name)]
-        elif self.runs and plain[0] != "restart":
-            self._gap.commands.append(" ".join(words))
+
+    def _before_minimize(self, iterations: int) -> None:
+        self.has_minimised, potential = True, self.defined.potential
+        atom_s = potential.atom_s(self.instance.files.find) if potential else 0
+        if min(iterations, _ITERATIONS_USUAL) * self.lammps.get_natoms() * atom_s > _MINIMIZE_S_MAX:
+            raise Unfit("for md it would take one core too long")
 
     def _add_run(self, run: Run) -> None:
         lammps, vocabulary, dt = (
@@ -144,13 +136,10 @@ class Translator(Interpreter):
             self.defined.vocabulary,
             self.lammps.extract_global("dt"),
         )
-        opening, before = self._gap.close() if self.runs else None, self._gap
-        if not self.runs:
+        if self.runs:
+            self._gap.close()
+        else:
             self._begin_dynamics()
-        if not vocabulary.knows_step:
-            raise Obstacle.at(
-                run.line, "md needs a `reset_timestep` after a `minimize` between runs"
-            )
         if len(self.runs) == _RUNS_MAX:
             raise Obstacle.at(run.line, f"md takes at most {_RUNS_MAX} runs")
         if keyword := next((key for key in run.options if key != "post"), None):
@@ -161,10 +150,8 @@ class Translator(Interpreter):
         active, timesteps = [*self.defined.fixes.values()], run.last - run.first
         stage = fixes.stage_of(active, timesteps * dt)
         interplay.check(active, stage, self.defined.groups, self.defined.boundary)
-        stage |= ({} if opening else before.opening) | {"timesteps": timesteps, "dt": dt}
-        forced = [each.every for each in self.defined.restarts.values()]
-        forced += [int(fix.arguments[0]) for fix in active if fix.style == "balance"]
-        vocabulary.faces.begin_run(stage, self.defined.lists, [*filter(None, forced)])
+        stage |= self._gap.opening | {"timesteps": timesteps, "dt": dt}
+        vocabulary.faces.begin_run(stage, self.defined.lists)
         if "adaptive_dt" in stage:
             vocabulary.knows_time = vocabulary.knows_dt = False
         elif not vocabulary.knows_dt:
@@ -182,7 +169,6 @@ class Translator(Interpreter):
             time=lammps.extract_global("atime"),
             dt=dt,
             stage=stage,
-            opening=opening,
             stray=vocabulary.faces.stray,
             reductions=vocabulary.reductions,
             per_atom=per_atom,
@@ -201,7 +187,7 @@ class Translator(Interpreter):
             self.defined.log,
             self._line,
         )
-        watched = Watched(run, {}, [], [], {}, [], [])
+        watched = Watched(run, {}, [], [], {}, [])
         try:
             for name, fix in self.defined.fixes.items():
                 watched.hastened.extend(fixes.hastened(name, fix))
@@ -224,20 +210,8 @@ class Translator(Interpreter):
                     raise Unfit(f"md takes these values after `fix {fix.style}`: swap the lines")
             for dump in self.defined.dumps.values():
                 line = dump.line
-                frame: Frame | Handover
-                try:
-                    watched.dumps.append(Shot(line, frame := dump.frame(vocabulary)))
-                except (Unfit, Unknown):
-                    frame = self._writing(watched, line, dump.command())
-                    frame.appends = "*" not in dump.words[3]
+                watched.dumps.append(Shot(line, frame := dump.frame(vocabulary)))
                 run.periodic += dump.periodic(frame, run.first, run.last)
-            for restart in self.defined.restarts.values():
-                line = restart.line
-                run.periodic += self._restarts(watched, restart)
-            ends = (each.between(run.first, run.last) for each in self.defined.restarts.values())
-            self.defined.restarted_at = max(
-                (due[-1] for due in ends if due), default=self.defined.restarted_at
-            )
             line, every = self.defined.thermo_every[0], reports.period(self.defined.thermo_every[1])
             for modifier in thermo.modifiers:
                 line = modifier[0]
@@ -257,20 +231,6 @@ class Translator(Interpreter):
             run.periodic.append(Periodic(every, True, Text(log, row), at_last=True))
             run.after.append(Text(log, end.encode()))
         return watched
-
-    def _writing(self, watched: Watched, line: Line, words: list[str]) -> Handover:
-        made, witness = self.defined.writing(line, words)
-        self.defined.stretch(made, watched.run)
-        watched.witnesses.append(witness)
-        return made
-
-    def _restarts(self, watched: Watched, restart: reports.Restart) -> list[Periodic]:
-        first, last = watched.run.first, watched.run.last
-        if self.defined.restarted_at in restart.between(first, last)[:1]:
-            raise Unfit("LAMMPS would skip the file of a timestep that it has had before")
-        return restart.periodic(
-            lambda file: self._writing(watched, restart.line, ["write_restart", file]), first, last
-        )
 
     def _begin_dynamics(self) -> None:
         lammps, line = self.lammps, self._line
@@ -307,10 +267,6 @@ class Translator(Interpreter):
         self.saved = self.instance.save(list), copy.deepcopy(self.cursor)
         box, boundary = atoms.read_box(lammps), self.defined.boundary
         self.defined.vocabulary.faces = Faces(box, boundary, count, lammps.extract_global("units"))
-        lammps.command(f"labelmap write {_LABELS}")
-        self.defined.labels = Path(_LABELS).read_text().splitlines()
-        self.instance.files.remove(_LABELS)
-        self.instance.files.take_pieces()  # The log has echoed that.
 
 
 def _taken(watched: Watched) -> set[str]:

@@ -3,7 +3,6 @@
 Of a system that is large or costly it takes a part, with atoms of every combination of groups.
 """
 
-import itertools
 import re
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -15,14 +14,13 @@ from numpy.typing import NDArray
 from lockstep.apps.lammps import atoms, interpreter
 from lockstep.apps.lammps.image import Instance
 from lockstep.apps.lammps.interpreter import Interpreter
-from lockstep.apps.lammps.script import unquoted, words_of
+from lockstep.apps.lammps.script import unquoted
 from lockstep.apps.lammps.spread import fixes, start
-from lockstep.apps.lammps.spread.checks import Probe, Shot, Tables, Watched, Witness, dollars
+from lockstep.apps.lammps.spread.checks import Probe, Shot, Tables, Watched, dollars
 from lockstep.apps.lammps.spread.plan import (
     Average,
     Data,
     Dense,
-    Handover,
     Kept,
     Obstacle,
     Output,
@@ -40,7 +38,6 @@ _PARTS_MAX = 24
 _REST, _DATA = "lockstep_rest", "lockstep.data"
 _SHORT_TABLE = "lockstep.eam"
 _ENERGY, _ROWS, _LOG = "lockstep_energy", "lockstep.rows.", "lockstep.log"
-_RANDOM = re.compile(r"\b(create|random|type/(fraction|ratio|subset))\b")
 _EVERY_DIGIT = "thermo_modify format none format float %.17g"
 _THERMO = re.compile(r"^Per MPI rank memory.*?\n(.*?)^Loop time", re.DOTALL | re.MULTILINE)
 _WARNING = re.compile(r"^WARNING: (?:.*\n)*?.*\(\S+:\d+\)\n", re.MULTILINE)
@@ -61,7 +58,6 @@ class Outcome(NamedTuple):
     expected: list[Expected]
     positions: NDArray[np.float64]
     velocities: NDArray[np.float64]
-    witnessed: list[tuple[Witness, bytes]]
 
 
 class Trial(NamedTuple):
@@ -98,13 +94,10 @@ def perform(
             outcomes[-1].expected.append(Expected(entry, rows, False))
         elif isinstance(entry, Shot):
             outcomes[-1].expected.append(_dumped(player, entry))
-        elif isinstance(entry, Witness):
-            outcomes[-1].witnessed.append(_witnessed(lammps, entry))
         elif isinstance(entry, Tables):
             _copy_tables(player, *entry)
         elif entry[0] != "unfix" or lammps.has_id("fix", unquoted(entry[1])):
-            for command in _shortened(" ".join(entry)):
-                player.execute(words_of(command))
+            player.execute(entry)
     return Trial(begun, outcomes, (x, y, z))
 
 
@@ -137,23 +130,6 @@ def warn_of_densities(instance: Instance, runs: list[Run]) -> None:
         ]
 
 
-def _shortened(command: str) -> list[str]:
-    """What draws random numbers depends on the order of the atoms, or on their last digits."""
-    words = command.split()
-    if words[0] in ("velocity", "set", "displace_atoms") and _RANDOM.search(command):
-        return []
-    return [" ".join([*words[:3], "2", "4"]) if words[0] == "minimize" else command]
-
-
-def _tried(handover: Handover) -> Handover:
-    commands = [*map(_shortened, handover.commands), []]
-    for place, command in reversed(handover.witnesses):
-        commands[place].insert(0, command)
-    return msgspec.structs.replace(
-        handover, commands=[*itertools.chain(*commands)], last_frame=None
-    )
-
-
 def _cut(lammps: Any, size: int, members: start.Members, kinds: NDArray[Any]) -> start.Members:
     ids, box = atoms.read(lammps, "id"), atoms.read_box(lammps)
     positions, is_kept = lammps.numpy.extract_atom("x")[: len(ids)], np.zeros(len(ids), bool)
@@ -175,7 +151,7 @@ def _cut(lammps: Any, size: int, members: start.Members, kinds: NDArray[Any]) ->
 def _run(player: Interpreter, watched: Watched, timesteps: int) -> Outcome:
     lammps, first, run = player.lammps, player.instance.timestep, watched.run
     time, stop = lammps.extract_global("atime"), first + run.last - run.first
-    lammps.commands_list(["restart 0", *watched.hastened])
+    lammps.commands_list(watched.hastened)
     energy = Probe(run.line, {"c_thermo_pe": "potential_energy"})
     averages = [Average(e.name, e.formulas) for e in run.outputs if isinstance(e, Average)]
     for name, words in watched.sampled.items():
@@ -201,13 +177,10 @@ def _run(player: Interpreter, watched: Watched, timesteps: int) -> Outcome:
     changes = {"first": first, "last": first + timesteps, "time": time, "stage": stage}
     changes |= {"periodic": [Periodic(1, True, each) for each in averages]}
     after: list[Output] = [each for each in run.after if isinstance(each, Kept)]
-    after += [_tried(each) for each in run.outputs if isinstance(each, Handover)]
-    changes |= {"after": after, "stray": None, "rebuilds": None}
-    changes |= {"opening": run.opening and _tried(run.opening)}
+    changes |= {"after": after, "stray": None}
     short = msgspec.structs.replace(run, columns={}, fresh=[*watched.sampled], **changes)
     positions, velocities = (atoms.read(lammps, name)[order] for name in "xv")
-    witnessed = [_witnessed(lammps, each) for each in watched.witnesses]
-    outcome = Outcome(short, [], positions, velocities, witnessed)
+    outcome = Outcome(short, [], positions, velocities)
     log = Path(_LOG).read_text(errors="replace")
     table = _THERMO.findall(log)[0].splitlines()
     rows = np.loadtxt([row for row in table if "WARNING" not in row][1:], ndmin=2)
@@ -221,11 +194,6 @@ def _run(player: Interpreter, watched: Watched, timesteps: int) -> Outcome:
     outcome.expected.extend(_dumped(player, each) for each in watched.dumps)
     _name_columns(player, run, watched.words, _WARNING.findall(log.partition("Per MPI rank")[0]))
     return outcome
-
-
-def _witnessed(lammps: Any, witness: Witness) -> tuple[Witness, bytes]:
-    lammps.command(witness.command)
-    return witness, Path(witness.file).read_bytes()
 
 
 def _dumped(player: Interpreter, shot: Shot) -> Expected:

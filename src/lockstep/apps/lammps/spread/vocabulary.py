@@ -77,7 +77,7 @@ class Vocabulary:
         self.norm: bool | None = None
         self.normalises = False  # LAMMPS applies `norm` when a run begins.
         self.thermometer = "thermo_temp"
-        self.has_fixed_box = self.knows_step = self.knows_time = self.knows_dt = True
+        self.has_fixed_box = self.knows_time = self.knows_dt = True
 
     def begin_run(self) -> None:
         self.reductions = []
@@ -91,10 +91,9 @@ class Vocabulary:
 
     def is_foreseen(self, text: str, within: frozenset[str] = frozenset()) -> bool:
         """Whether LAMMPS knows a formula's value without having done the runs."""
-        known = FORESEEN | {"atoms", "xlat", "ylat", "zlat"}
+        known = FORESEEN | {"step", "atoms", "xlat", "ylat", "zlat"}
         known.update([*_BOX] * self.has_fixed_box)
-        known.update(["time"] * (self.knows_time and self.knows_step), ["dt"] * self.knows_dt)
-        known.update(["step"] * self.knows_step)
+        known.update(["time"] * self.knows_time, ["dt"] * self.knows_dt)
         counted = re.sub(r"\bcount\((\w+)\)", lambda m: m[0] if m[1] in self.late else "1", text)
         for name in NAME.findall(counted):
             if name.startswith("v_") and name[2:] in self.variables:

@@ -1,0 +1,19 @@
+# Which scripts `md` runs, now that LAMMPS can use all nodes
+
+## The problem
+
+The [translator](spreading-scripts.md) took as many scripts as it could, since any other got one node. For what `md` lacked, it gathered the atoms into a new LAMMPS, made from commands.
+So three things had to agree: `md`, a model of the script, and that LAMMPS. Of 44 bugs in the translator, 15 named the third. It also used one core, and ended at 4 million atoms.
+
+## The rule
+
+A script uses `md` in one shape: a set-up, runs with listed fixes, and outputs that `md` computes itself, with a potential for which it has a kernel. Anything else goes to [LAMMPS's own ranks](lammps-as-a-gang.md).
+
+| Choice | Why |
+|---|---|
+| No pair style without a kernel | `md` would call LAMMPS's own code, so it cannot be faster, and it would miss that code's warnings. |
+| A `minimize` stays in the set-up | Many scripts relax briefly and then run for long. It takes one core, so an estimate of over a minute for 100 iterations leaves the script to LAMMPS. That limit is a judgement, not a measurement. |
+| New groups, `velocity set` and `scale` stay between runs | They are keys of a stage. Cascades and tensile tests need them. |
+| Stored plans keep their hand-overs | Refusing them would save about 400 more lines, but a stopped run of 0.7.0 could not go on. A gang cannot take it over either, since the thermostats' state is `md`'s. `tests/fixtures/test_stored_plans.py` runs such plans. |
+
+The price: a final `write_restart`, or one dump of `centro/atom`, now costs a script `md`'s kernels. The analysis has centrosymmetry, and every step is saved anyway.
