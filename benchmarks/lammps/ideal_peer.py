@@ -84,7 +84,7 @@ JOBS = {
 }
 
 
-def _write(job: Job, folder: Path, cores: int, steps: int) -> None:
+def write(job: Job, folder: Path, cores: int, steps: int) -> None:
     cells, each = round((job.grain * cores / job.atoms_per_cell) ** (1 / 3)), job.timesteps_per_step
     end = f"thermo_style custom step temp press etotal; thermo {each}; run {each * steps}"
     (folder / "in.job").write_text(f"{job.script.format(n=cells)}; {end}\n".replace("; ", "\n"))
@@ -120,7 +120,7 @@ def main(jobs: tuple[str, ...], shape: tuple[int, int], repeats: int, steps: int
     for name in jobs or JOBS:
         whole, steady, outputs = [], [], set()
         with tempfile.TemporaryDirectory(prefix="lockstep-gang-") as scratch:
-            _write(JOBS[name], folder := Path(scratch), len(cpus), steps)
+            write(JOBS[name], folder := Path(scratch), len(cpus), steps)
             for out in (folder / f"out-{repeat}" for repeat in range(repeats)):
                 peer_s, theirs = _lammps(folder, cpus)
                 outputs.add(lines := _lockstep(folder, shape, out))

@@ -6,7 +6,7 @@ from lockstep.controller.core.placement.geometry import Geometry
 from lockstep.protocol.layout import Topology, unpack_indices
 from tests.simulation import faults
 from tests.simulation.gangs import GangProgram
-from tests.simulation.scenario import elastic_gangs
+from tests.simulation.scenario import elastic_gangs, heal
 from tests.simulation.test_gangs import GangStory
 
 
@@ -17,6 +17,10 @@ def counts(program):
 def test_the_promises_hold():
     outcomes = {seed: elastic_gangs(seed)[1] for seed in range(12)}
     assert {seed: problems for seed, problems in outcomes.items() if problems} == {}
+
+
+def test_a_healed_node_simulates_although_the_others_have_enough_cores():
+    assert elastic_gangs(35, like=heal)[1] == []
 
 
 def test_a_lost_node_costs_only_its_cores_until_it_returns():
@@ -35,10 +39,10 @@ def test_the_ranks_follow_a_fair_share():
     assert (own[0], min(own), own[-1], counts(other)[-1]) == (8, 4, 8, 4) and len(own) <= 6
 
 
-def test_the_program_bounds_its_ranks_and_so_its_nodes():
-    story = GangStory(ranks_max=3, steps=20)
+def test_the_program_bounds_its_ranks():
+    story = GangStory(ranks_max=5, steps=20)
     story.finish()
-    assert counts(story.program) == [3] and len(story.loads) == 2
+    assert counts(story.program) == [5]
     assert all(turn.wants_state for turn in story.new_steps())
 
 

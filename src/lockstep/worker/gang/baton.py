@@ -11,8 +11,8 @@ import numpy as np
 from lockstep import linux, preload
 
 _FIELDS = ["may_run", "is_parked", "next", "is_pinned", "process", "is_asleep", "giver", "broken"]
-_FIELDS += ["waits"]
-_SEAT = np.dtype({"names": _FIELDS, "formats": ["i4"] * 9, "itemsize": 64})  # As in `native.c`.
+_FIELDS += ["waits", "waited_ns"]  # As in `native.c`.
+_SEAT = np.dtype({"names": _FIELDS, "formats": ["i4"] * 9 + ["i8"], "itemsize": 64}, align=True)
 
 native = ctypes.CDLL(preload.library(), use_errno=True)
 
@@ -37,6 +37,12 @@ class Batons:
     def waits(self) -> list[int]:
         """How often each rank has let others have its core, which is how it waits for them."""
         return [*map(int, self._seats["waits"])]
+
+    def take_waits_s(self) -> list[float]:
+        """For how long each seat has polled since the last call. All must be parked."""
+        waits_s = [each / 1e9 for each in self._seats["waited_ns"].tolist()]
+        self._seats["waited_ns"] = 0
+        return waits_s
 
     def connection_error(self) -> int:
         """The errno with which some rank has lost a connection to another, or 0."""

@@ -27,6 +27,7 @@
 enum {
     SLICE_NS = 10000000,  // For waits that never yield, such as a read.
     HOLD_NS_MIN = 50000,  // Two ranks that both wait would otherwise do nothing but switch.
+    POLL_NS_MAX = 20000,  // Between two calls of sched_yield that are so close, a rank has waited.
     POLLS_A_YIELD = 64,   // Alone on a core. The node's own services then run during the wait.
 };
 
@@ -38,7 +39,8 @@ typedef struct {  // `baton.py` lays out the rings.
     int32_t giver;
     _Atomic int32_t broken;  // The errno with which it has lost a connection to another rank.
     uint32_t waits;          // How often it has called sched_yield.
-    int32_t padding[7];
+    int64_t waited_ns;
+    int32_t padding[4];
 } Seat;
 
 static Seat *seats, *mine;
@@ -125,9 +127,13 @@ int lockstep_baton_join(int fd, int seat) {
 int sched_yield(void) {
     static unsigned polls;
     if (mine) mine->waits++;
+    static int64_t polled_ns;
     if (!may_pass) return syscall(SYS_sched_yield);
+    int64_t now_ns = lockstep_now_ns(), since_ns = now_ns - polled_ns;
+    if (since_ns < POLL_NS_MAX) mine->waited_ns += since_ns;
+    polled_ns = now_ns;
     if (successor() != mine) {
-        if (lockstep_now_ns() - taken_ns > HOLD_NS_MIN) pass(0);
+        if (now_ns - taken_ns > HOLD_NS_MIN) pass(0);
         return 0;
     }
     return mine->is_pinned && ++polls % POLLS_A_YIELD ? 0 : syscall(SYS_sched_yield);

@@ -255,7 +255,6 @@ class RankProcess(Rank):
         report.is_idle, report.may_differ = bool(self.is_idle), bool(self.replay_may_differ)
         (cpu_s, delay_s), self._times = self._times, self._read_times()
         report.cpu_s, report.delay_s = self._times[0] - cpu_s, self._times[1] - delay_s
-        report.waited_s = min(report.waited_s, report.cpu_s)
         uses_mpi = self._checks_mpi and (self._child_uses_mpi or bool(self._mpi))
         message = frame(failure or Parked(report, uses_mpi, self._may_replay, self._is_steady))
         baton.park()

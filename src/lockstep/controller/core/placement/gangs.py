@@ -57,22 +57,16 @@ def choose_nodes(
     speeds: Mapping[str, float],
     returned: Collection[str] = (),
 ) -> dict[str, int]:
-    """An elastic gang's, with their cores. It keeps its own, and takes no more than it needs."""
+    """An elastic gang's, with their cores. It leaves out those that would slow the others."""
     loads = Counter(before)
     speeds, total, power, slowest = _relative(speeds, loads, returned), 0, 0.0, 1.0
     for name in sorted(cores, key=lambda name: (-speeds[name], -cores[name]))[: spec.partitions]:
         total += cores[name]
         if (with_it := min(total, spec.ranks_max) * speeds[name]) > power:
             power, slowest = with_it, speeds[name]
-    chosen, total = dict[str, int](), 0
-    for name in sorted(
-        cores, key=lambda name: (name not in returned, not loads[name], -cores[name])
-    ):
-        is_wanted = name in returned or loads[name] or total < spec.ranks_max
-        has_room = len(chosen) < min(spec.partitions, spec.ranks_max)
-        if is_wanted and has_room and speeds[name] >= slowest:
-            chosen[name], total = cores[name], total + cores[name]
-    return chosen
+    fast = (name for name in cores if speeds[name] >= slowest)
+    in_turn = sorted(fast, key=lambda name: (name not in returned, not loads[name], -cores[name]))
+    return {name: cores[name] for name in in_turn[: spec.partitions]}
 
 
 def spread(

@@ -191,7 +191,7 @@ class Queue:
         record, accounts = entrant.record, entrant.accounts
         if (appetite := self._appetites.get(record.id)) is None:
             # After a failover, the nodes that a run has are the best guess.
-            guess = len(entrant.crew) * room.node_cores
+            guess = len(entrant.crew) * room.node_cores or record.spec.ranks_max
             guess = guess or fair_share.TASKS_PER_PARTITION * record.spec.partitions
             return Demand(guess, now)
         if record.phase is not Phase.RUNNING:

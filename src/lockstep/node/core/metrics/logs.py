@@ -15,7 +15,7 @@ from lockstep.node.core.scheduling.ready_queue import (
 from lockstep.node.core.scheduling.steps import Stage
 from lockstep.protocol.uses import Spent, by_name
 from lockstep.protocol.vault import Append
-from lockstep.protocol.work import Called, Reply, Served, Span
+from lockstep.protocol.work import Called, Reply, Served, Span, Turned
 
 _encoder = msgspec.json.Encoder()
 
@@ -51,6 +51,7 @@ class RunLogs:
             partition = item.ranks[0] if isinstance(item, GangTurn) else partition
             name = f"{item.name} (for {item.owner})" if isinstance(item, StolenTask) else item.name
             wall_s = reply.usage.wall_s if isinstance(reply, Called) and not item.wide else held_s
+            wall_s = reply.turn_s if isinstance(reply, Turned) else wall_s
             spans = [Span(item.lane.side, item.step, partition, name, now, wall_s)]
         for span in spans:
             times = [round(span.ended_at + unix_offset_s - span.wall_s, 6), round(span.wall_s, 6)]
