@@ -162,3 +162,23 @@ program = lockstep.Program(simulate=gang, analyse=analyse, partitions=3, steps={
     path.write_text(text.format(5))
     run.resume(path)
     assert [*run.results()][-1]["shown"] == [[[61, 62, 63], [64, 65, 66]]] * 3
+
+
+def test_independent_ranks_take_whichever_core_is_free(cluster, tmp_path):
+    (path := tmp_path / "sweep.py").write_text("""import time, lockstep
+def main(rank):
+    for step in rank.steps():
+        (mark := rank.scratch / str(rank.number)).touch()
+        time.sleep(0.03)
+        step.save("at once", len([*rank.scratch.iterdir()]))
+        step.save("own", [rank.number, step.number])
+        mark.unlink()
+def analyse(step):
+    step.publish("at once", step.reduce(max, step.snapshot("at once")))
+    step.publish("own", step.gather(step.snapshot("own")))
+gang = lockstep.Gang(main, mpi=False, independent=True)
+program = lockstep.Program(simulate=gang, analyse=analyse, partitions=9, steps=3)
+""")
+    lines = [*cluster.submit(path).results()]
+    assert [line["own"] for line in lines] == [[[r, n] for r in range(9)] for n in range(3)]
+    assert max(line["at once"] for line in lines) <= 2

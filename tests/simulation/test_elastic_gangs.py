@@ -1,7 +1,7 @@
 """Gangs whose ranks follow the cores. `python -m tests.simulation --elastic` replays a seed."""
 
 from lockstep.controller.core.placement.balance import Balancer
-from lockstep.controller.core.placement.gangs import spread
+from lockstep.controller.core.placement.gangs import deal, spread
 from lockstep.controller.core.placement.geometry import Geometry
 from lockstep.protocol.layout import Topology, unpack_indices
 from tests.simulation import faults
@@ -59,3 +59,9 @@ def test_large_pieces_are_shared_out_once():
     owners = spread(nbytes, spread([0] * 32, [], cores, balancer), cores, balancer)
     assert max(map(owners[:8].count, cores)) <= 3
     assert spread(nbytes, owners, cores, balancer) == owners
+
+
+def test_independent_ranks_move_only_for_a_clear_gain():
+    cores, speeds = dict.fromkeys("ab", 1), dict.fromkeys("ab", 1.0)
+    assert deal([4, 1, 4, 1], [*"abab"], cores, speeds) == [*"aabb"]
+    assert deal([4, 3.9, 4, 3.9], [*"abab"], cores, speeds) == [*"abab"]

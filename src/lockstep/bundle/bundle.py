@@ -33,6 +33,7 @@ from lockstep.bundle.manifest import (
 )
 from lockstep.errors import LockstepError, ProgramError, require_utf8
 from lockstep.model import parallel, tracebacks
+from lockstep.model.gang import Gang
 from lockstep.model.program import Program
 from lockstep.model.topology import topology_of
 from lockstep.protocol.identity import changed_names
@@ -263,6 +264,7 @@ def contents_of(
         snapshot_bytes=int(program.snapshot_bytes),
         sleeping=bool(program.sleeping),
         ranks_max=program.ranks_max,
+        independent=isinstance(program.simulate, Gang) and bool(program.simulate.independent),
         keep_every=program.keep_every,
         remedies=dict(program.remedies),
         module_folders={top: inside(at) for top, at in sorted(homes.items()) if at != entry.parent},

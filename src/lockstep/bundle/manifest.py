@@ -45,6 +45,7 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     snapshot_bytes: int
     sleeping: bool
     ranks_max: int = 0
+    independent: bool = False
     keep_every: int = 0
     keep_last: bool = False
     readout: dict[str, str] = {}

@@ -133,6 +133,7 @@ class Packed:
             snapshot_bytes=self.manifest.snapshot_bytes,
             sleeping=self.manifest.sleeping,
             ranks_max=self.manifest.ranks_max,
+            independent=self.manifest.independent,
             keep_every=self.manifest.keep_every,
             keep_last=self.manifest.keep_last,
             remedies=self.manifest.remedies,

@@ -29,12 +29,16 @@ class Gang:
     """From a number alone, it computes a few others as `main` would. Nodes are compared on it."""
     steady: bool = False
     """No rank computes alone for long while the others wait, so one that does so hangs."""
+    independent: bool = False
+    """No rank waits for another within a step, so each core takes one rank after the other."""
 
     def __post_init__(self) -> None:
         if not callable(self.main):
             raise ProgramError(f"a gang's main must be a function, not {self.main!r}")
         if not (self.probe is None or callable(self.probe)):
             raise ProgramError(f"a gang's probe must be a function, not {self.probe!r}")
+        if self.independent and self.ranks_max:
+            raise ProgramError("a gang with ranks_max has a core for each rank: drop independent")
         most = self.ranks_max
         if most is not None and not 1 <= whole_number("ranks_max", most) <= RANKS_MAX:
             raise ProgramError(f"ranks_max must be from 1 to {RANKS_MAX:,}, not {most}")

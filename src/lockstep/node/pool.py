@@ -36,8 +36,7 @@ from lockstep.node.core.scheduling.ready_queue import (
 from lockstep.protocol import work
 from lockstep.protocol.arena import Source
 from lockstep.protocol.environment import OF_TASKS
-from lockstep.protocol.gang import rings
-from lockstep.protocol.graph import COUNTER, DIGEST
+from lockstep.protocol.graph import COUNTER, DIGEST, Blob
 
 _FROM_WORKER: Codec[work.FromWorker] = Codec(work.FromWorker)
 _FROM_SERVER: Codec[work.FromServer] = Codec(work.FromServer)
@@ -330,12 +329,13 @@ class Pool:
 def _claim_pieces(item: GangTurn, rows: tuple[int, ...], reply: work.Reply) -> bool:
     reports = reply.reports if isinstance(reply, work.Turned) else []
     fits = isinstance(reply, work.Raised) or len(reports) == len(item.ranks)
-    for row, ring in zip(rows, rings(len(item.ranks), len(rows)), strict=True):
-        pieces = (
-            p for each in reports[ring.start : ring.stop] for p in (each.pieces or {}).values()
-        )
-        fits &= item.lane.board.claim(row, [blob for piece in pieces for blob in piece.values()])
-    return fits
+    blobs: defaultdict[int, list[Blob]] = defaultdict(list)
+    for report in reports:
+        for piece in (report.pieces or {}).values():
+            blobs[report.row] += piece.values()
+    for at, row in enumerate(rows):
+        fits &= item.lane.board.claim(row, blobs.pop(at, []))
+    return fits and not blobs
 
 
 def _answers(item: Item, row: int, reply: work.Reply) -> bool:

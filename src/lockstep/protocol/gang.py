@@ -108,6 +108,7 @@ class RankReport(Struct, array_like=True):
     delay_s: Seconds = 0.0  # For which other processes had its core.
     is_idle: bool = False
     may_differ: bool = False
+    row: int = 0  # Of the turn's rows, the one that it ran on.
     waited_s: Seconds = 0.0  # Of `cpu_s`: it spun, for other ranks.
     probed: Probed = Probed()
 

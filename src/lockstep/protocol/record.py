@@ -86,6 +86,7 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     nodes_min: int = 1  # The run waits for this many before it starts or resumes.
     nodes_max: int = 0  # 0 means as many as it can use.
     ranks_max: int = 0  # Of an elastic gang.
+    independent: bool = False  # Of a gang: no rank waits for another within a step.
 
     @property
     def ranks(self) -> int:

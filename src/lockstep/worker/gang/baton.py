@@ -24,11 +24,11 @@ class Batons:
         self.fd = linux.shared_memory("lockstep-batons", count * _SEAT.itemsize)
         self._seats = np.frombuffer(mmap.mmap(self.fd, 0), _SEAT)
 
-    def start(self, rings: list[list[int]], is_pinned: bool) -> None:
-        """Wakes the first seat of each ring. All must be parked."""
+    def start(self, rings: list[list[int]], is_pinned: bool, giver: int | None = None) -> None:
+        """Wakes the first seat of each ring, once a `giver` sleeps. All must be parked."""
         for ring in rings:
             self._seats["next"][ring] = ring[1:] + ring[:1]
-            self._seats["giver"][ring] = ring
+            self._seats["giver"][ring] = ring if giver is None else giver
             self._seats["is_parked"][ring] = False
             self._seats["is_pinned"][ring] = is_pinned
         for ring in rings:

@@ -62,6 +62,8 @@ class _Child:
     link: Channel[FromRank]
     errors: socket.socket
     cpu: int | None = None
+    row: int = 0
+    cpu_s: float = 0.0  # In its last turn.
     report: RankReport | None = None
     tail: bytes = b""  # Of its standard error.
     stopped_looks: int = 0
@@ -85,7 +87,9 @@ class Launcher:
         hosts = [numbers[addresses[node]] for node in owners]
         self._ranks = [rank for rank, node in enumerate(owners) if node == first.launch.node]
         self._is_on_one_host, self._count = len(numbers) == 1, len(owners)
-        self._may_replay = self._is_steady = False
+        self._may_replay = self._is_steady = self._is_independent = False
+        self._turn = first
+        self._queued: list[int] = []  # Seats that wait for a row, the next one last.
         self._left: list[int] = []
         self._pmi = Pmi(first.launcher, hosts, self.selector, fence)
         self._pmix: Pmix | None = None
@@ -174,32 +178,46 @@ class Launcher:
             os._exit(1)
 
     def _wake(self, turn: work.Turn) -> None:
-        sharing = [[*ring] for ring in rings(len(self._children), len(turn.cpus))]
-        rows = (row for row, ring in enumerate(sharing) for _ in ring)
-        for row, child in zip(rows, self._children, strict=True):
+        self._turn, count = turn, len(turn.cpus)
+        sharing = [[*ring] for ring in rings(len(self._children), count)]
+        if self._is_independent and len(self._children) > count:
+            self._queued = sorted(range(len(self._children)), key=lambda n: self._children[n].cpu_s)
+            sharing = [[self._queued.pop()] for _ in turn.cpus]
+        for child in self._children:
             child.report = None
-            try:
-                if turn.is_pinned and child.cpu != turn.cpus[row]:
-                    child.cpu = turn.cpus[row]
-                    for thread in linux.threads_below(child.pid):
-                        with contextlib.suppress(ProcessLookupError):
-                            os.sched_setaffinity(thread, {child.cpu})
-                if turn.launch is None:
-                    child.link.send(
-                        Begin(
-                            turn.step,
-                            turn.wants_state,
-                            turn.is_replay,
-                            turn.seats[row],
-                            len(sharing),
-                            turn.all_are_idle,
-                            turn.is_retry,
-                            turn.is_probed,
-                        )
-                    )
-            except ConnectionError:
-                self._mourn(child)
+        for row, ring in enumerate(sharing):
+            for seat in ring:
+                self._prepare(self._children[seat], row)
         self._batons.start(sharing, turn.is_pinned)
+
+    def _hand_on(self, giver: _Child) -> None:
+        """Its row goes to the costliest of the independent ranks that are left."""
+        self._prepare(self._children[seat := self._queued.pop()], giver.row)
+        self._batons.start([[seat]], self._turn.is_pinned, self._children.index(giver))
+
+    def _prepare(self, child: _Child, row: int) -> None:
+        turn, child.row = self._turn, row
+        try:
+            if turn.is_pinned and child.cpu != turn.cpus[row]:
+                child.cpu = turn.cpus[row]
+                for thread in linux.threads_below(child.pid):
+                    with contextlib.suppress(ProcessLookupError):
+                        os.sched_setaffinity(thread, {child.cpu})
+            if turn.launch is None:
+                child.link.send(
+                    Begin(
+                        turn.step,
+                        turn.wants_state,
+                        turn.is_replay,
+                        turn.seats[row],
+                        len(turn.cpus),
+                        turn.all_are_idle,
+                        turn.is_probed,
+                        turn.is_retry,
+                    )
+                )
+        except ConnectionError:
+            self._mourn(child)
 
     def _await_reports(self, is_launch: bool) -> list[RankReport]:
         look_at, looks_since_leaving = time.monotonic() + _WATCH_EVERY_S, 0
@@ -218,10 +236,14 @@ class Launcher:
             if time.monotonic() >= look_at:
                 look_at = time.monotonic() + _WATCH_EVERY_S
                 self._look_for_lost_ranks()
-                busy = {child.rank: child.pid for child in self._children if not child.report}
+                busy = {
+                    child.rank: child.pid
+                    for seat, child in enumerate(self._children)
+                    if not (child.report or seat in self._queued)
+                }
                 if news := stragglers.look(busy, self._waits()):
                     self.on_straggling(news)
-                looks_since_leaving += bool(self._left)
+                looks_since_leaving += bool(self._left) and not self._is_independent
                 if looks_since_leaving * _WATCH_EVERY_S > work.LEAVING_S:
                     raise _Failed(work.Raised(work.LEFT_ALONE.format(self._left[0]), tries=2))
         reports = [child.report for child in self._children if child.report]
@@ -266,7 +288,10 @@ class Launcher:
         if message.uses_mpi and not has_joined:
             raise _Failed(work.Raised(_UNKNOWN_MPI.format(child.rank)))
         child.report, self._may_replay = message.report, message.may_replay
-        self._is_steady = message.is_steady
+        self._is_steady, self._is_independent = message.is_steady, message.is_independent
+        child.report.row, child.cpu_s = child.row, child.report.cpu_s
+        if self._queued:
+            self._hand_on(child)
 
     def _pmix_of(self, library: str) -> Pmix:
         if self._pmix is None:

@@ -46,6 +46,7 @@ class Parked(Struct, tag=True, array_like=True):
     uses_mpi: bool
     may_replay: bool
     is_steady: bool
+    is_independent: bool
 
 
 class Leaving(Struct, tag=True, array_like=True):
@@ -126,6 +127,7 @@ class RankProcess(Rank):
         self._report = RankReport()
         self._times = self._child_times = (0.0, 0.0)
         self._checks_mpi = self._may_replay = self._is_elastic = self._is_steady = False
+        self._is_independent = False
         self._probe_due: int | None = launch.first_step  # Its number, if this turn ends with one.
         self._probe: Callable[[int], Any] | None = None
 
@@ -135,6 +137,7 @@ class RankProcess(Rank):
         assert isinstance(gang, Gang)
         self._checks_mpi, self._may_replay = gang.mpi and self.count > 1, gang.replay
         self._probe, self._is_steady = gang.probe, gang.steady
+        self._is_independent = bool(gang.independent)
         self._steps_left = program.steps - self.first_step
         self._is_elastic = bool(gang.ranks_max)
         if self._is_elastic:
@@ -245,7 +248,7 @@ class RankProcess(Rank):
         self._heap.end()
         if self._checks_mpi and not (self._mpi or self._child):
             self._mpi = mpi.in_use()
-        if self._mpi and failure is None:
+        if self._mpi and failure is None and not self._is_independent:
             mpi.drain(self._mpi)
         if self._probe_due is not None and failure is None:
             self._report.probed = probe.run(self._probe, self._probe_due)
@@ -256,7 +259,8 @@ class RankProcess(Rank):
         (cpu_s, delay_s), self._times = self._times, self._read_times()
         report.cpu_s, report.delay_s = self._times[0] - cpu_s, self._times[1] - delay_s
         uses_mpi = self._checks_mpi and (self._child_uses_mpi or bool(self._mpi))
-        message = frame(failure or Parked(report, uses_mpi, self._may_replay, self._is_steady))
+        kind = (self._may_replay, self._is_steady, self._is_independent)
+        message = frame(failure or Parked(report, uses_mpi, *kind))
         baton.park()
         self._launcher.socket.sendall(message)
         baton.wait()

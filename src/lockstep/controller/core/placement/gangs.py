@@ -50,6 +50,32 @@ def place(
     return [owner or next(heirs) for owner in owners]
 
 
+def deal(
+    costs: Sequence[float],
+    before: Sequence[str],
+    cores: Mapping[str, int],
+    speeds: Mapping[str, float],
+    returned: Collection[str] = (),
+) -> list[str]:
+    """Independent ranks, the costliest first, each to the node that has least to do."""
+    speeds = _relative(speeds, Counter(before), returned)
+
+    def step_s(owners: Sequence[str]) -> float:
+        loads: defaultdict[str, list[float]] = defaultdict(list)
+        for name, cost in zip(owners, costs, strict=True):
+            loads[name].append(cost / speeds[name])
+        return max(max(*its, sum(its) / cores[name]) for name, its in loads.items())
+
+    in_turn = sorted(cores, key=lambda name: (name not in returned, -speeds[name]))
+    emptiest, owners = [(0.0, at, name) for at, name in enumerate(in_turn)], [""] * len(costs)
+    for rank in sorted(range(len(costs)), key=lambda rank: -costs[rank]):
+        load_s, at, owners[rank] = emptiest[0]
+        rate = cores[owners[rank]] * speeds[owners[rank]]
+        heapq.heapreplace(emptiest, (load_s + costs[rank] / rate, at, owners[rank]))
+    may_stay = before and {*returned} <= {*before} <= cores.keys()
+    return list(before) if may_stay and step_s(before) < _GAIN_MIN * step_s(owners) else owners
+
+
 def choose_nodes(
     spec: RunSpec,
     before: Sequence[str],

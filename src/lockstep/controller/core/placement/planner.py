@@ -250,6 +250,9 @@ class Planner:
         if record.spec.ranks_max:
             nodes = gangs.choose_nodes(record.spec, before, cores, speeds, returned)
             return gangs.spread(self.costs.nbytes, before, nodes, self.balancer_of(record))
+        if record.spec.independent:
+            costs = self.costs.on_reference(self._clocks)
+            return gangs.deal(costs, before, cores, speeds, returned)
         return gangs.place(record.spec.partitions, before, cores, speeds, returned)
 
     def _awaits_room(self, record: RunRecord, ready: Sequence[str]) -> bool:

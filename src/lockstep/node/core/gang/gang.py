@@ -132,7 +132,7 @@ class Gang:
         owned, running = table.owned, table.running
         lane, policy, stint = self._lane, self.record.spec.policy, self._current_stint()
         if stint is not None:
-            lane.width = sharing.rows_for(len(stint.ranks), self._cores(table))
+            lane.width = sharing.rows_for(len(stint.ranks), self.record, table)
             if not stint.is_busy and self._is_ready(stint, owned, running, now):
                 self._muster(stint, table)
         if policy.lends:
@@ -268,7 +268,7 @@ class Gang:
         )
         stint.is_busy, stint.turns = True, stint.turns + 1
         self._courtesy.reset()
-        news = stint.sizing.news(self._cores(table)) if stint.sizing else b""
+        news = stint.sizing.news(sharing.cores_for(record, table)) if stint.sizing else b""
         part = self._part(f"{stint.name} turn {stint.turns}", news, figures)
         self._fences.enter(
             stint.layout.nodes, part, functools.partial(self._queue_up, stint, table)
@@ -313,15 +313,12 @@ class Gang:
         self._lane.ticket = figures.ticket
         self._lane.push(GangTurn(self._lane, turn, stint.ranks, figures.turn_s))
 
-    def _cores(self, table: CoreTable) -> int:
-        return sharing.cores_for(self.record, table)
-
     def _resize(self, stint: _Stint, table: CoreTable) -> None:
         """The old ranks can go at once, since those of all nodes have ended their turn."""
         self.launchers.discard(stint.launcher(is_trial=False))
         stint.schedule, stint.sizes = Schedule(stint.step - 1, stint.step), stint.sizes + 1
         stint.replay = self._replay_from_here(stint)
-        self._lane.width = sharing.rows_for(len(stint.ranks), self._cores(table))
+        self._lane.width = sharing.rows_for(len(stint.ranks), self.record, table)
 
     def _replay_from_here(self, stint: _Stint) -> _Replay:
         pieces = [self._pieces[stint.step][each] for each in stint.partitions]

@@ -26,9 +26,10 @@ def cores_for(record: RunRecord, table: CoreTable) -> int:
     )
 
 
-def rows_for(ranks: int, cores: int) -> int:
+def rows_for(ranks: int, record: RunRecord, table: CoreTable) -> int:
     """The fullest row sets the pace, so a gang takes no row that would not make that emptier."""
-    return -(-ranks // -(-ranks // cores))
+    cores = cores_for(record, table)
+    return min(ranks, cores) if record.spec.independent else -(-ranks // -(-ranks // cores))
 
 
 class Courtesy:
