@@ -211,9 +211,9 @@ class Launcher:
                         turn.is_replay,
                         turn.seats[row],
                         len(turn.cpus),
-                        turn.all_are_idle,
-                        turn.is_probed,
-                        turn.is_retry,
+                        all_are_idle=turn.all_are_idle,
+                        is_probed=turn.is_probed,
+                        is_retry=turn.is_retry,
                     )
                 )
         except ConnectionError:
