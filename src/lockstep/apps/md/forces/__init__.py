@@ -115,6 +115,8 @@ class Potential(ABC):
 
     chunks = Chunks.PAIRS
     chunk_atoms = 64
+    is_halved = False
+    """Whether it ignores the neighbours that an atom does not take: see lists.cpp."""
     scale = (1.0, 1.0)
     """A usual force, and a usual length."""
     rounders = (0.0, 0.0)

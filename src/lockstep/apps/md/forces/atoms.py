@@ -39,7 +39,7 @@ class Atoms:
     def neighbours(self) -> tuple[Indices, Indices]:
         """Owned atom `i` has `others[firsts[i] : firsts[i + 1]]` within the cutoff."""
         if self.listed is None:
-            return columns.neighbours(self.positions, self.owned, self.cutoff)
+            return columns.near(self.positions, self.owned, self.cutoff, 0.0)
         return _within(*self.listed, self.cutoff)
 
 

@@ -53,17 +53,17 @@ _ListingIn = Annotated[Listing, fields_of(Listing)]
 
 
 @Kernel
-def list_pairs(job: _ListingIn, size: int) -> None:
-    _build(job, size, None)
+def list_pairs(job: _ListingIn, size: int, is_halved: bool) -> None:
+    _build(job, size, is_halved, None)
 
 
 @Kernel
-def list_neighbours(job: _ListingIn, size: int) -> None:
-    _build(job, size, np.empty(2 * (len(job.atoms) + WIDTH)))
+def list_neighbours(job: _ListingIn, size: int, is_halved: bool) -> None:
+    _build(job, size, is_halved, np.empty(2 * (len(job.atoms) + WIDTH)))
 
 
 @also_compiled
-def _build(job: Listing, size: int, keys: Reals | None) -> None:
+def _build(job: Listing, size: int, is_halved: bool, keys: Reals | None) -> None:
     """Chunks of so many points. With room for `keys`, they have all neighbours of owned ones."""
     atoms, table, starts, bins, reach, i, end, far, marks, mark, lists, worker = job
     firsts, others, blocks = lists.firsts[worker], lists.others[worker], lists.blocks[worker]
@@ -96,7 +96,9 @@ def _build(job: Listing, size: int, keys: Reals | None) -> None:
             if listed + (count + 1) * _GROUP > len(firsts) or touched + len(seen) > len(blocks):
                 raise MemoryError("a core has too many pairs of atoms")
             near = (table, reach, i, stop, candidates, count, far, firsts, others, listed)
-            listed = _list(bins, *near) if keys is None else _list_by_id(atoms, keys, *near)
+            listed = (
+                _list(bins, *near) if keys is None else _list_by_id(atoms, is_halved, keys, *near)
+            )
             i, left = stop, left - (stop - i)
         if listed > before[0]:
             row = lists.chunks[worker, kind, queue[LISTED + kind]]
@@ -150,6 +152,7 @@ def _find_runs(
 @inlined
 def _list_by_id(
     atoms: Reals,
+    is_halved: bool,
     keys: Reals,
     table: Reals,
     reach: float,
@@ -167,15 +170,18 @@ def _list_by_id(
     for i in range(first, end):
         place, at = (table[0, i], table[1, i], table[2, i]), listed * WIDTH
         stop = _append(table, place, None, reach, candidates, count, ~(1 << i - first), others, at)
-        for n in range(unsigned(stop - at)):
-            j = others[unsigned(at) + n]
-            keys[n], keys[unsigned(half) + n] = atoms[unsigned(j), ID], j
-            others[unsigned(at) + n] = far
+        own, n = int(atoms[i, ID]), 0
+        for each in range(unsigned(at), unsigned(stop)):
+            j, others[each] = others[each], far
+            keys[unsigned(n)], keys[unsigned(half + n)] = atoms[unsigned(j), ID], j
+            other = int(atoms[unsigned(j), ID])
+            n += (not is_halved) | ((own < other) == (own ^ other) & 1)
+        stop = at + n
         simd.store(keys, stop - at, simd.doubles(np.inf))
-        for n in range(unsigned(stop - at)):
-            rank, j = at, int(keys[unsigned(half) + n])
-            for each in range(0, stop - at, WIDTH):
-                rank += simd.count_less(simd.load(keys, each), keys[n])
+        for m in range(unsigned(n)):
+            rank, j = at, int(keys[unsigned(half) + m])
+            for some in range(0, n, WIDTH):
+                rank += simd.count_less(simd.load(keys, some), keys[m])
             while j != far:
                 there = others[unsigned(rank)]
                 others[unsigned(rank)], j, rank = min(j, there), max(j, there), rank + 1

@@ -57,7 +57,8 @@ class Rounds:
         if self.cells:
             self._frame = cell_lists.build(listing, self.cells)
         else:
-            _LISTERS[self._potential.chunks](listing, self._potential.chunk_atoms)
+            own = self._potential
+            _LISTERS[own.chunks](listing, own.chunk_atoms, own.is_halved)
 
     def evaluate(self, domain: "Domain", scene: Scene, vote: int) -> tuple[Reals, int]:
         """The totals of this worker's rows, whose points are in place, and the highest vote."""

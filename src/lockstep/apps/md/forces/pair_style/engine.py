@@ -24,7 +24,7 @@ from lockstep.apps.md.forces.pair_style import library, styles
 from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.room import Room
 from lockstep.apps.md.forces.pair_style.shim import Shim, StyleFailed, Wanted
-from lockstep.apps.md.timestep.layout import TALLY
+from lockstep.apps.md.timestep.layout import ID, TALLY
 
 _NO_MASS = 1e-9
 _SIDE = 100.0  # Of the box before there are atoms.
@@ -96,16 +96,17 @@ class PairStyle(ManyBody):
         except StyleFailed as error:
             raise ProgramError(f"{self.name} cannot be used: {error}") from None
         embedding = 2 * styles.count_embedding(names)
-        self._is_local = self._shim.lends_lists and 0 < len(exchanges) == embedding
+        self._is_local = 0 < len(exchanges) == embedding
         self._exchanges = [] if self._is_local else exchanges
-        self.ghost_work = 0.7 * self._is_local if self._shim.lends_lists else 2.0
+        self.ghost_work = 2.0 if self._shim.ghost_cutoff else 0.7 * self._is_local
         self.widths = (*(each.width for each in self._exchanges if not each.is_derived),)
         self.rounds = len(self.widths)
-        self._goes_by_atom = self._shim.lends_lists and not (
-            self.widths or styles.takes_many_at_once(names)
+        self._goes_by_atom = not (
+            self.widths or self._shim.ghost_cutoff or styles.takes_many_at_once(names)
         )
         if self._goes_by_atom and not self._is_local:  # Or each pair would be computed three times.
             self.chunks, self.chunk_atoms = Chunks.NEIGHBOURS, 32
+            self.is_halved = self._shim.is_halved()
         self.lists, _ = self._shim.lists_of(None, types)
 
     def costs(self, replaced: Mapping[str, Cost]) -> tuple[Cost, Reals]:
@@ -152,8 +153,10 @@ class PairStyle(ManyBody):
         self, region: Region, rounder: float, wanted: Wanted, left_out: int = 0
     ) -> Term:
         """LAMMPS's code for one atom at a time, so that its results can be rounded as ours are."""
-        flags = (wanted, self._is_local, left_out)
-        return self._shim.atom_by_atom(region.points, region.atoms, self.cutoff, rounder, *flags)
+        flags = (wanted, self._is_local, left_out, self._shim.is_halved(left_out))
+        ids = region.shared("ids", 1)  # Among the atoms, each would be a miss of the cache.
+        ids[region.rows, 0] = region.atoms[region.rows, ID]
+        return self._shim.atom_by_atom(region.points, ids, self.cutoff, rounder, *flags)
 
     def forces_on(self, atoms: Atoms, left_out: int = 0) -> Forces:
         """Without the parts whose lists are `left_out`."""

@@ -40,34 +40,44 @@ bool is_full(const NeighList *list) {
   return false;
 }
 
-// Exactly one end of a pair says yes, in whichever partitions the two lie.
+// Exactly one end of a pair says yes, in whichever domains the two lie. See also pair_lists.py.
+bool takes(int64_t mine, int64_t theirs) { return (mine < theirs) == bool((mine ^ theirs) & 1); }
+
 bool takes(const Atom *atom, int i, int ghost) {
   const tagint mine = atom->tag[i], theirs = atom->tag[ghost];
-  if (mine != theirs) return (mine < theirs) == bool((mine ^ theirs) & 1);
+  if (mine != theirs) return takes(mine, theirs);
   const double *here = atom->x[i], *there = atom->x[ghost];
   return std::lexicographical_compare(here, here + 3, there, there + 3);
 }
 
-// While this lives, a list points into its arrays.
+// While this lives, a list may point into its arrays.
 class Loan {
  public:
-  Loan(NeighList *list, const Atom *atom, const int *firsts, const int *others, Share share)
-      : list(list), kept(*list), counts(atom->nlocal), starts(atom->nlocal) {
-    const int owned = atom->nlocal;
-    pairs.resize(firsts[owned] + 1);
-    int *end = pairs.data();
-    for (int i = 0; i < owned; i++) {
+  Loan(NeighList *list, Share share) : list(list), share(share) {
+    kept = {list->inum, list->gnum, list->ilist, list->numneigh, list->firstneigh};
+  }
+
+  void fill(const Atom *atom, const int *firsts, const int *others) {
+    const int listed = atom->nlocal + (list->ghost ? atom->nghost : 0);
+    atoms.clear(), counts.assign(listed, 0), starts.resize(listed);
+    if (pairs.size() <= size_t(firsts[listed])) pairs.resize(firsts[listed] + 1);
+    int *end = pairs.data(), ghosts = 0;
+    for (int i = 0; i < listed; i++) {
       starts[i] = end;
       if (list->iskip && list->iskip[atom->type[i]]) continue;
       const int *skipped = list->ijskip ? list->ijskip[atom->type[i]] : nullptr;
-      for (const int *j = others + firsts[i]; j < others + firsts[i + 1]; j++) {
+      const int *j = others + firsts[i], *last = others + firsts[i + 1];
+      if (share == Share::ALL && !skipped) end = std::copy(std::exchange(j, last), last, end);
+      for (; j < last; j++) {
         *end = *j;
-        end += holds(share, atom, i, *j) && !(skipped && skipped[atom->type[*j]]);
+        end += holds(share, atom, i, *j) & !(skipped && skipped[atom->type[*j]]);
       }
       counts[i] = end - starts[i];
       if (share != Share::BORDER || counts[i]) atoms.push_back(i);
+      ghosts += i >= atom->nlocal;
     }
-    Arrays(atoms.size(), atoms.data(), counts.data(), starts.data()).give_to(*list);
+    const int owned = atoms.size() - ghosts;
+    Arrays{owned, ghosts, atoms.data(), counts.data(), starts.data()}.give_to(*list);
   }
 
   Loan(const Loan &) = delete;
@@ -75,20 +85,17 @@ class Loan {
 
  private:
   struct Arrays {
-    int inum, *ilist, *numneigh, **firstneigh;
-
-    Arrays(int inum, int *ilist, int *numneigh, int **firstneigh)
-        : inum(inum), ilist(ilist), numneigh(numneigh), firstneigh(firstneigh) {}
-    explicit Arrays(const NeighList &list)
-        : Arrays(list.inum, list.ilist, list.numneigh, list.firstneigh) {}
+    int inum, gnum, *ilist, *numneigh, **firstneigh;
 
     void give_to(NeighList &list) const {
+      list.gnum = gnum;
       list.inum = inum, list.ilist = ilist, list.numneigh = numneigh, list.firstneigh = firstneigh;
     }
   };
 
   NeighList *list;
   Arrays kept;
+  Share share;
   std::vector<int> atoms, counts, pairs;
   std::vector<int *> starts;
 

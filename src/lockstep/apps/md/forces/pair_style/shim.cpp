@@ -7,6 +7,7 @@
 #include <numeric>
 #include <stdexcept>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "atom.h"
@@ -28,13 +29,20 @@ class AtomVec {
 
 using namespace LAMMPS_NS;
 
+// Nodes of different ages may share the compiled file. Without fused operations, the digits agree.
+#if defined(__x86_64__) && !defined(__clang__)
+#define FAST __attribute__((target_clones("avx2", "default")))
+#else
+#define FAST
+#endif
+
 // As `_Call` in shim.py.
 struct Call {
   int owned, count, tally, is_last, is_local, answered, left_out;
   const double *positions;
   const int *types;
   const int64_t *ids;
-  const int *firsts, *others;  // Every neighbour of each owned atom, or null.
+  const int *firsts, *others;  // Every neighbour of each owned atom, and perhaps of each ghost.
   const double *box;
   double **answers;  // Of a reverse exchange, totals for the owned atoms; else values for ghosts.
   double *question, *forces, *energies;
@@ -58,15 +66,15 @@ struct Chunk {
   int64_t listed;
   Rows<double> out;
   LAMMPS *lammps;
-  Rows<const double> points, atoms;
+  Rows<const double> points, ids;
   double cutoff, rounder;
-  int64_t wanted, is_local, left_out;
+  int64_t wanted, is_local, left_out, is_halved;
 };
 
 namespace {
 
-enum { FORCES = 1, STRESSES = 2 };                              // As `Wanted` in shim.py.
-enum { TYPE = 3, ID = 4, ENERGY = 3, VIRIAL = 4, TALLY = 5 };  // As in layout.py.
+enum { FORCES = 1, STRESSES = 2 };                      // As `Wanted` in shim.py.
+enum { TYPE = 3, ENERGY = 3, VIRIAL = 4, TALLY = 5 };  // As in layout.py.
 constexpr int WIDTH = 8;
 enum { NOTHING, FORWARD, REVERSE };
 // Styles add two tags in 32 bits. Atoms whose tags are equal are told apart by their positions.
@@ -84,14 +92,13 @@ class Replay : public Comm {
 
   std::vector<bool> full, wanted;  // For each list. `pair_modify` can turn a part off.
 
-  // A local call needs no answers: see `evaluate_locally`.
+  // A local call needs no answers: see `for_each_pass`.
   void begin(Call *next, bool without_embedding = false) {
     call = next;
     first_zeroed = without_embedding ? 0 : call->owned;
     call->asked = NOTHING;
     seen = 0;
-    everyone.resize(call->count);
-    std::iota(everyone.begin(), everyone.end(), 0);
+    while (everyone.size() < size_t(call->count)) everyone.push_back(everyone.size());
   }
 
   void forward_comm(Pair *pair, int) override {
@@ -162,123 +169,174 @@ class Replay : public Comm {
   static void refuse() { throw std::runtime_error("it exchanges more than values of atoms"); }
 };
 
+tagint tag_of(int64_t id) { return uint64_t(id - 1) < TAGS ? id : uint64_t(id - 1) % TAGS + 1; }
+
+void make_room(LAMMPS *lammps, int count, const double *box) {
+  if (count >= lammps->atom->nmax) lammps->atom->avec->grow(count + count / 4 + 1);
+  std::fill_n(lammps->atom->mask, count, 1);
+  std::copy_n(box, 3, lammps->domain->boxlo);
+  std::copy_n(box + 3, 3, lammps->domain->boxhi);
+  lammps->domain->set_global_box();
+}
+
 void place_atoms(LAMMPS *lammps, const Call *call) {
   Atom *atom = lammps->atom;
-  if (call->count >= atom->nmax) atom->avec->grow(call->count + call->count / 4 + 1);
+  make_room(lammps, call->count, call->box);
   atom->nlocal = call->owned;
   atom->nghost = call->count - call->owned;
   std::copy_n(call->positions, 3 * call->count, atom->x[0]);
   std::copy_n(call->types, call->count, atom->type);
-  for (int i = 0; i < call->count; i++) atom->tag[i] = uint64_t(call->ids[i] - 1) % TAGS + 1;
-  std::fill_n(atom->mask, call->count, 1);
-  std::copy_n(call->box, 3, lammps->domain->boxlo);
-  std::copy_n(call->box + 3, 3, lammps->domain->boxhi);
-  lammps->domain->set_global_box();
+  std::transform(call->ids, call->ids + call->count, atom->tag, tag_of);
 }
 
-// The bins follow the whole box, because a half list gives a pair to one atom by their bins.
-void list_neighbours(LAMMPS *lammps, const Call *call) {
-  Domain *domain = lammps->domain;
-  std::copy_n(call->positions, 3, domain->sublo);
-  std::copy_n(call->positions, 3, domain->subhi);
-  for (int i = 0; i < call->count; i++) {
-    for (int axis = 0; axis < 3; axis++) {
-      domain->sublo[axis] = std::min(domain->sublo[axis], call->positions[3 * i + axis]);
-      domain->subhi[axis] = std::max(domain->subhi[axis], call->positions[3 * i + axis]);
+// Runs the style on the atoms that are in place. `share` is for half lists of parts that exchange.
+class Pass {
+ public:
+  Pass(LAMMPS *lammps, Call *call, Share share, bool is_halved = false)
+      : lammps(lammps), replay(static_cast<Replay *>(lammps->comm)), call(call), share(share) {
+    for (int index = 0; index < lammps->neighbor->nlist; index++) {
+      NeighList *list = lammps->neighbor->lists[index];
+      Pair *part = user_of(list);
+      if (!part) continue;
+      // Where only the exchanges matter, the other parts of a hybrid style have nothing to give.
+      part->compute_flag = exchanges(part) || (call->is_last && share != Share::BORDER);
+      if (!replay->wanted[index]) part->compute_flag = 0;
+      if (index < LISTS_MAX && call->left_out >> index & 1) part->compute_flag = 0;
+      if (!part->compute_flag) continue;
+      const bool takes_all = is_halved || replay->full[index];
+      loans.emplace_back(list, takes_all ? Share::ALL : exchanges(part) ? share : Share::HALF);
     }
   }
-  lammps->neighbor->setup_bins();
-  lammps->neighbor->build(0);
+
+  void run() {
+    replay->begin(call, share == Share::BORDER);
+    for (Loan &loan : loans) loan.fill(lammps->atom, call->firsts, call->others);
+    std::fill_n(lammps->atom->f[0], 3 * call->count, 0.0);
+    lammps->neighbor->ago = 0;
+    const int energy = ENERGY_GLOBAL | ENERGY_ATOM;
+    const int virial = VIRIAL_FDOTR | (call->virials ? VIRIAL_ATOM : 0);
+    lammps->force->pair->compute(call->tally ? energy : 0, call->tally ? virial : 0);
+  }
+
+ private:
+  LAMMPS *lammps;
+  Replay *replay;
+  Call *call;
+  Share share;
+  std::deque<Loan> loans;
+};
+
+// Calls `add` with the share and the sign of each pass.
+//
+// A local call is for styles whose energy is a term for each pair plus each atom's embedding in its
+// neighbours' density. With all their pairs listed, the owned atoms' densities are whole without an
+// exchange. Ghosts get an embedding of zero, since their owners compute it. That leaves the pair
+// terms on the border counted on both sides, so a pass without any embedding takes one side's away.
+template <class Add>
+void for_each_pass(bool is_local, Add add) {
+  add(is_local ? Share::HALF_AND_BORDER : Share::HALF, 1.0);
+  if (is_local) add(Share::BORDER, -1.0);
 }
 
-// Adds `sign` times what the style gives. `share` is for the half lists of parts that exchange.
-void compute(LAMMPS *lammps, Call *call, Share share, double sign) {
-  Neighbor *neighbor = lammps->neighbor;
-  auto *replay = static_cast<Replay *>(lammps->comm);
-  replay->begin(call, share == Share::BORDER);
-  if (!call->firsts) list_neighbours(lammps, call);
-  std::deque<Loan> loans;
-  for (int index = 0; index < neighbor->nlist; index++) {
-    NeighList *list = neighbor->lists[index];
-    Pair *part = user_of(list);
-    if (!part) continue;
-    // Where only the exchanges matter, the other parts of a hybrid style have nothing to give.
-    part->compute_flag = exchanges(part) || (call->is_last && share != Share::BORDER);
-    if (!replay->wanted[index]) part->compute_flag = 0;
-    if (index < LISTS_MAX && call->left_out >> index & 1) part->compute_flag = 0;
-    if (!call->firsts || !part->compute_flag) continue;
-    const Share its = replay->full[index] ? Share::ALL : exchanges(part) ? share : Share::HALF;
-    loans.emplace_back(list, lammps->atom, call->firsts, call->others, its);
-  }
-  Pair *pair = lammps->force->pair;
-  double *forces = lammps->atom->f[0];
-  std::fill_n(forces, 3 * call->count, 0.0);
-  neighbor->ago = 0;
-  const int virial_flags = VIRIAL_FDOTR | (call->virials ? VIRIAL_ATOM : 0);
-  pair->compute(call->tally ? ENERGY_GLOBAL | ENERGY_ATOM : 0, call->tally ? virial_flags : 0);
+double virial_of(const Pair *pair) { return pair->virial[0] + pair->virial[1] + pair->virial[2]; }
+
+void add_all(LAMMPS *lammps, Call *call, Share share, double sign) {
+  Pass(lammps, call, share).run();
   if (!call->is_last) return;
-  for (int i = 0; i < 3 * call->count; i++) call->forces[i] += sign * forces[i];
+  const Pair *pair = lammps->force->pair;
+  for (int i = 0; i < 3 * call->count; i++) call->forces[i] += sign * lammps->atom->f[0][i];
   if (!call->tally) return;
   for (int i = 0; i < call->count; i++) call->energies[i] += sign * pair->eatom[i];
-  call->virial += sign * (pair->virial[0] + pair->virial[1] + pair->virial[2]);
+  call->virial += sign * virial_of(pair);
   if (!call->virials) return;
   for (int i = 0; i < 6 * call->count; i++) call->virials[i] += sign * pair->vatom[0][i];
 }
 
-// For styles whose energy is a term for each pair plus each atom's embedding in its neighbours'
-// density. With all their pairs listed, the owned atoms' densities are whole without an exchange.
-// Ghosts get an embedding of zero, since their owners compute it. That leaves the pair terms on the
-// border counted on both sides, so a pass without any embedding takes one side's away.
-void evaluate_locally(LAMMPS *lammps, Call *call) {
-  compute(lammps, call, Share::HALF_AND_BORDER, 1);
-  compute(lammps, call, Share::BORDER, -1);
+// A row of four doubles at any address.
+typedef double Four __attribute__((vector_size(32), aligned(8), may_alias));
+
+// Puts `rows[0]` at the origin, and its neighbours around it. Returns how many `rows` that makes.
+FAST int place_around(const Chunk chunk, const int *j, const int *end, int *rows) {
+  const Atom *atom = chunk.lammps->atom;
+  const Four *const points = reinterpret_cast<const Four *>(chunk.points.data);
+  const Four centre = points[rows[0]] * Four{1, 1, 1, 0} - Four{0, 0, 0, 1};  // Types count from 1.
+  const double limit = chunk.cutoff * chunk.cutoff;
+  double *const positions = atom->x[0];
+  int *const types = atom->type;
+  tagint *const tags = atom->tag;
+  const int64_t own = chunk.ids.data[rows[0]];
+  std::fill_n(positions, 3, 0.0);
+  types[0] = points[rows[0]][TYPE] + 1, tags[0] = tag_of(own);
+  size_t count = 1;
+  for (; j < end; j += 64) {
+    uint64_t within = 0;  // A store whose address waits for a comparison would hold up all loads.
+    for (size_t at = 0, size = std::min<size_t>(end - j, 64); at < size; at++) {
+      const Four apart = points[j[at]] - centre, squares = apart * apart;
+      within |= uint64_t(squares[0] + squares[1] + squares[2] < limit) << at;
+    }
+    for (; within; within &= within - 1) {
+      const int row = j[__builtin_ctzll(within)];
+      const Four apart = points[row] - centre;
+      const int64_t id = chunk.ids.data[row];
+      if (chunk.is_halved) {
+        const auto place = std::tuple(apart[0], apart[1], apart[2]);
+        if (id != own ? !takes(own, id) : place < std::tuple(0.0, 0.0, 0.0)) continue;
+      }
+      *reinterpret_cast<Four *>(positions + 3 * count) = apart;
+      types[count] = apart[TYPE], tags[count] = tag_of(id), rows[count] = row;
+      count++;
+    }
+  }
+  return count;
 }
 
-void evaluate(LAMMPS *lammps, Call *call) {
-  place_atoms(lammps, call);
-  call->is_local ? evaluate_locally(lammps, call) : compute(lammps, call, Share::HALF, 1);
-}
-
-// Evaluates one atom at the origin, with its neighbours as ghosts, and adds the rounded results.
-void add_atom(const Chunk &chunk, int begin, int end) {
-  const int i = chunk.firsts[begin];
-  const double *centre = chunk.points[i], reach = chunk.cutoff;
-  std::vector<int> rows{i}, types, others;
-  std::vector<double> positions(3);
-  std::vector<int64_t> ids;
-  for (const int *j = chunk.others + begin * WIDTH; j < chunk.others + end * WIDTH; j++) {
-    const double *point = chunk.points[*j];
-    const double x = point[0] - centre[0], y = point[1] - centre[1], z = point[2] - centre[2];
-    if (!(x * x + y * y + z * z < reach * reach)) continue;
-    others.push_back(rows.size());
-    rows.push_back(*j);
-    positions.insert(positions.end(), {x, y, z});
-  }
-  for (int row : rows) {
-    types.push_back(chunk.points[row][TYPE] + 1);
-    ids.push_back(chunk.atoms[row][ID]);
-  }
-  const int count = rows.size(), firsts[] = {0, count - 1};
-  const double box[] = {-2 * reach, -2 * reach, -2 * reach, 2 * reach, 2 * reach, 2 * reach};
-  std::vector<double> forces(3 * count), energies(count), virials(6 * count);
-  Call call{1, count, chunk.out.width > TALLY, true, int(chunk.is_local), 0, int(chunk.left_out)};
-  call.positions = positions.data(), call.types = types.data(), call.ids = ids.data();
-  call.firsts = firsts, call.others = others.data(), call.box = box;
-  call.forces = forces.data(), call.energies = energies.data();
-  if (chunk.wanted & STRESSES) call.virials = virials.data();
-  evaluate(chunk.lammps, &call);
-
-  const auto rounded = [&](double value) { return value + chunk.rounder - chunk.rounder; };
-  for (int at = 0; call.virials && at < 6 * count; at++)
-    chunk.out[rows[at / 6]][TALLY + at % 6] += rounded(virials[at]);
+// The atom gets the recoil of its neighbours, so that the forces add up to exactly nothing.
+FAST void add_rounded(const Chunk chunk, const Call &call, const int *rows, double sign) {
+  const auto rounded = [&](double value) { return sign * value + chunk.rounder - chunk.rounder; };
+  const Pair *pair = chunk.lammps->force->pair;
+  for (int at = 0; call.virials && at < 6 * call.count; at++)
+    chunk.out[rows[at / 6]][TALLY + at % 6] += rounded(pair->vatom[0][at]);
   if (!(chunk.wanted & FORCES)) return;
-  for (int at = 3; at < 3 * count; at++) {
-    chunk.out[rows[at / 3]][at % 3] += rounded(forces[at]);
-    chunk.out[i][at % 3] -= rounded(forces[at]);
+  const double *const forces = chunk.lammps->atom->f[0];
+  double *const own = chunk.out[rows[0]];
+  Four total = {};
+  for (size_t at = 1, count = call.count; at < count; at++) {
+    Four force = *reinterpret_cast<const Four *>(forces + 3 * at);
+    force[3] = 0;
+    total += force = sign * force + chunk.rounder - chunk.rounder;
+    *reinterpret_cast<Four *>(chunk.out[rows[at]]) += force;
   }
+  *reinterpret_cast<Four *>(own) -= total;
   if (!call.tally) return;
-  for (int at = 0; at < count; at++) chunk.out[rows[at]][ENERGY] += rounded(energies[at]);
-  chunk.out[i][VIRIAL] += rounded(call.virial);
+  for (int at = 0; at < call.count; at++) chunk.out[rows[at]][ENERGY] += rounded(pair->eatom[at]);
+  own[VIRIAL] += rounded(virial_of(pair));
+}
+
+void add_each(const Chunk &chunk, Share share, double sign) {
+  std::vector<int> starts{0};
+  int most = 0, firsts[] = {0, 0};
+  for (int at = 1; at <= chunk.entries; at++) {
+    if (at < chunk.entries && chunk.firsts[at] == chunk.firsts[at - 1]) continue;
+    most = std::max(most, at * WIDTH - starts.back() + 1);
+    starts.push_back(at * WIDTH);
+  }
+  double side = 2 * chunk.cutoff, box[] = {-side, -side, -side, side, side, side};
+  make_room(chunk.lammps, most, box);
+  std::vector<int> rows(most + 1), others(most);
+  std::iota(others.begin(), others.end(), 1);
+  Call call{1, 1, chunk.out.width > TALLY, true, int(chunk.is_local), 0, int(chunk.left_out)};
+  call.firsts = firsts, call.others = others.data();
+  if (chunk.wanted & STRESSES) call.virials = chunk.out.data;
+  Pass pass(chunk.lammps, &call, share, chunk.is_halved);
+  for (size_t at = 1; at < starts.size(); at++) {
+    const int *listed = chunk.others + starts[at - 1];
+    rows[0] = chunk.firsts[starts[at - 1] / WIDTH];
+    call.count = place_around(chunk, listed, chunk.others + starts[at], rows.data());
+    chunk.lammps->atom->nlocal = 1;
+    chunk.lammps->atom->nghost = firsts[1] = call.count - 1;
+    pass.run();
+    add_rounded(chunk, call, rows.data(), sign);
+  }
 }
 
 }  // namespace
@@ -323,28 +381,48 @@ int lockstep_lists(LAMMPS *lammps, const char *name, bool *pairs) {
   return bits;
 }
 
-// `crowd` has two atoms of each type, all close. Returns whether every list can be lent its pairs.
-int lockstep_attach(LAMMPS *lammps, Call *crowd) {
+// `crowd` has two atoms of each type, all close. Returns how far the neighbours of ghosts must be
+// listed, or -1 if some list cannot be lent its pairs.
+double lockstep_attach(LAMMPS *lammps, Call *crowd) {
   auto *replay = new Replay(lammps);
   delete lammps->comm;
   lammps->comm = replay;
   place_atoms(lammps, crowd);
-  list_neighbours(lammps, crowd);
-  bool are_plain = true;
+  lammps->neighbor->build(0);
+  double ghost_cutoff = 0;
   for (int index = 0; index < lammps->neighbor->nlist; index++) {
     const NeighList *list = lammps->neighbor->lists[index];
-    are_plain &= !list->ghost && !list->occasional;
-    replay->full.push_back(are_plain && is_full(list));
-    replay->wanted.push_back(!user_of(list) || user_of(list)->compute_flag);
+    const Pair *part = user_of(list);
+    if (list->occasional) return -1;
+    replay->full.push_back(list->ghost || is_full(list));
+    replay->wanted.push_back(!part || part->compute_flag);
+    for (int a = 1; part && list->ghost && a <= lammps->atom->ntypes; a++) {
+      for (int b = a; b <= lammps->atom->ntypes; b++) {
+        const Pair *whole = lammps->force->pair;
+        const double its = whole->ghostneigh ? whole->cutghost[a][b] : whole->cutforce;
+        ghost_cutoff = std::max(ghost_cutoff, its);
+      }
+    }
   }
-  return are_plain;
+  return ghost_cutoff;
+}
+
+// Whether the lists that are not `left_out` all want each pair only once.
+int lockstep_is_halved(LAMMPS *lammps, int left_out) {
+  for (int index = 0; index < lammps->neighbor->nlist; index++) {
+    const Pair *part = user_of(lammps->neighbor->lists[index]);
+    if (!part || (index < LISTS_MAX && left_out >> index & 1)) continue;
+    if (exchanges(part) || static_cast<Replay *>(lammps->comm)->full[index]) return false;
+  }
+  return true;
 }
 
 const char *lockstep_failure() { return failure.c_str(); }
 
 // This and the next return whether they have failed.
 int lockstep_evaluate(LAMMPS *lammps, Call *call) try {
-  evaluate(lammps, call);
+  place_atoms(lammps, call);
+  for_each_pass(call->is_local, [&](auto... pass) { add_all(lammps, call, pass...); });
   return false;
 } catch (const std::exception &error) {
   failure = error.what();
@@ -352,10 +430,7 @@ int lockstep_evaluate(LAMMPS *lammps, Call *call) try {
 }
 
 int lockstep_atom_by_atom(const Chunk *chunk) try {
-  for (int begin = 0, end = 0; begin < chunk->entries; begin = end) {
-    while (end < chunk->entries && chunk->firsts[end] == chunk->firsts[begin]) end++;
-    add_atom(*chunk, begin, end);
-  }
+  for_each_pass(chunk->is_local, [&](auto... pass) { add_each(*chunk, pass...); });
   return false;
 } catch (const std::exception &error) {
   failure = error.what();

@@ -22,11 +22,10 @@ import xxhash
 from lockstep import LockstepError, ProgramError
 from lockstep.apps.kernels.kernel import Array, Reals
 from lockstep.apps.kernels.terms import Term, address_of
-from lockstep.apps.md.forces import Forces
+from lockstep.apps.md.forces import Forces, columns
 from lockstep.apps.md.forces.atoms import Atoms
 from lockstep.apps.md.forces.pair_style import library
 from lockstep.apps.md.forces.pair_style.builds import build_of
-from lockstep.apps.md.forces.pair_style.packing import packed
 
 _SOURCE = Path(__file__).with_name("shim.cpp")
 _FORWARD = 1
@@ -69,8 +68,11 @@ class Shim:
         self._lammps, self._native = lammps, _load(lammps)
         self._native.lockstep_failure.restype = ctypes.c_char_p
         self._widest: int = self._native.lockstep_widest(lammps.lmp)
-        self.lends_lists = False
-        self.lends_lists = bool(self._call(self._native.lockstep_attach, crowd, [], _Call()))
+        self._native.lockstep_attach.restype, self.ghost_cutoff = c_double, 0.0
+        self.ghost_cutoff = float(self._call(self._native.lockstep_attach, crowd, [], _Call()))
+        """Unless it is zero, the style wants the neighbours of ghosts too."""
+        if self.ghost_cutoff < 0:
+            raise StyleFailed("it wants a kind of neighbour list that md does not make")
 
     @staticmethod
     def cutoff_of(lammps: Any) -> float:
@@ -82,6 +84,10 @@ class Shim:
         """A bit for each list of one style or of all, and the pairs of types in those lists."""
         pairs, lammps = np.ones((types, types), bool), self._lammps.lmp
         return self._native.lockstep_lists(lammps, name and name.encode(), pairs.ctypes), pairs
+
+    def is_halved(self, left_out: int = 0) -> bool:
+        """Whether the other lists all want each pair only once."""
+        return bool(self._native.lockstep_is_halved(self._lammps.lmp, left_out))
 
     def coefficients(self, name: str | None, types: int) -> Reals:
         """For each two types, once mixed. The style must have them. None is the squared cutoff."""
@@ -125,7 +131,6 @@ class Shim:
         return StyleFailed(f"LAMMPS: {text.strip()}")
 
     def _evaluate(self, atoms: Atoms, answers: Sequence[Reals], call: _Call) -> _Call:
-        atoms = atoms if self.lends_lists else packed(atoms)
         if self._call(self._native.lockstep_evaluate, atoms, answers, call):
             raise self._failure()
         return call
@@ -138,9 +143,8 @@ class Shim:
         call.owned, call.count, call.answered = atoms.owned, len(atoms.ids), len(answers)
         call.positions, call.types = atoms.positions.ctypes.data, atoms.types.ctypes.data
         call.ids, call.box = atoms.ids.ctypes.data, atoms.box.ctypes.data
-        if self.lends_lists:
-            firsts, others = atoms.neighbours()
-            call.firsts, call.others = firsts.ctypes.data, others.ctypes.data
+        firsts, others = columns.near(atoms.positions, atoms.owned, atoms.cutoff, self.ghost_cutoff)
+        call.firsts, call.others = firsts.ctypes.data, others.ctypes.data
         return function(self._lammps.lmp, ctypes.byref(call))
 
 
