@@ -20,15 +20,11 @@ PARENT_VARIABLE = "LOCKSTEP_PARENT"
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _PR_SET_PDEATHSIG = 1
-_PR_SET_NO_NEW_PRIVS = 38
 _MFD_CLOEXEC = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _TCPI_MIN_RTT = slice(148, 152)
 _CPUCLOCK_SCHED = 2
 _SCHED_SETATTR = {"x86_64": 314, "aarch64": 274, "ppc64le": 355}
-_LANDLOCK_CREATE, _LANDLOCK_ADD_RULE, _LANDLOCK_RESTRICT = 444, 445, 446
-# By Landlock's version: to write, remove and make files; to move them; to truncate them.
-_LANDLOCK_WRITES = (1 << 1 | 1 << 4 | 1 << 5 | 1 << 8 | 1 << 12, 1 << 13, 1 << 14)
 
 
 def die_with_parent(parent: int) -> None:
@@ -66,35 +62,10 @@ def shared_memory(name: str, nbytes: int) -> int:
     return fd
 
 
-def can_confine_writes() -> bool:
-    return _landlock_version() > 0
-
-
-def confine_writes(*folders: str | os.PathLike[str]) -> None:
-    """From now on, this thread and its children can write files only below these folders."""
-    rights = sum(_LANDLOCK_WRITES[: _landlock_version()])
-    rules = _checked_call(_LANDLOCK_CREATE, struct.pack("Q", rights), 8, 0)
-    for folder in folders:
-        opened = os.open(folder, os.O_PATH)
-        _checked_call(_LANDLOCK_ADD_RULE, rules, 1, struct.pack("=Qi", rights, opened), 0)
-        os.close(opened)
-    _libc.prctl(_PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
-    _checked_call(_LANDLOCK_RESTRICT, rules, 0)
-    os.close(rules)
-
-
-def _landlock_version() -> int:
-    """0 before Linux 5.13, and where it is turned off."""
-    with contextlib.suppress(OSError):
-        return _checked_call(_LANDLOCK_CREATE, 0, 0, 1)
-    return 0
-
-
-def _checked_call(number: int, *arguments: int | bytes) -> int:
-    words = [ctypes.c_long(each) if isinstance(each, int) else each for each in arguments]
-    if (result := int(_libc.syscall(number, *words))) < 0:
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-    return result
+def die_first_without_memory() -> None:
+    """When memory runs out, the kernel should take user code and spare the agent."""
+    if int((score := Path("/proc/self/oom_score_adj")).read_text()) < 1000:
+        score.write_text("1000")
 
 
 def keep_freed_memory() -> None:

@@ -1,9 +1,12 @@
-"""File locks, which keep two processes from writing to one folder."""
+"""File locks, which keep a second writer out of a folder, or show that it is in use."""
 
+import contextlib
 import errno
 import fcntl
 import os
+import shutil
 import weakref
+from collections.abc import Iterable
 from pathlib import Path
 from typing import IO, Any
 
@@ -42,3 +45,25 @@ def flock(descriptor: int, operation: int, folder: Path) -> None:
             "Lockstep needs to keep a second writer out. Choose a folder on another file system, "
             "or ask for this one to be mounted with locks, as with Lustre's option `flock`"
         ) from None
+
+
+def hold_folder(path: Path) -> int:
+    """Makes a private folder, which `remove_unheld` leaves alone while the descriptor is open."""
+    while True:
+        path.mkdir(0o700, exist_ok=True)
+        with contextlib.suppress(FileNotFoundError):
+            fd = os.open(path, os.O_DIRECTORY | os.O_NOFOLLOW)
+            if os.fstat(fd).st_uid != os.getuid():
+                raise LockstepError(f"{path} belongs to another user")
+            fcntl.flock(fd, fcntl.LOCK_SH)
+            if os.fstat(fd).st_nlink:  # Or it was removed before it was locked.
+                return fd
+            os.close(fd)
+
+
+def remove_unheld(folders: Iterable[Path]) -> None:
+    for path in folders:
+        with contextlib.suppress(OSError, RecursionError), contextlib.ExitStack() as stack:
+            stack.callback(os.close, fd := os.open(path, os.O_DIRECTORY | os.O_NOFOLLOW))
+            fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            shutil.rmtree(path)

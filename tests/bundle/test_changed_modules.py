@@ -8,7 +8,7 @@ import sysconfig
 import pytest
 
 import lockstep
-from lockstep import linux
+from lockstep import landlock
 from lockstep.client.packing import pack
 from tests.bundle.test_same_program_everywhere import python
 
@@ -286,7 +286,7 @@ for _at in {places}:
     os.system(f"printf s >> {{_at}}/log")
 RATE = 1
 """
-needs_landlock = pytest.mark.skipif(not linux.can_confine_writes(), reason="Linux has no Landlock")
+needs_landlock = pytest.mark.skipif(not landlock.is_available(), reason="Linux has no Landlock")
 
 
 @pytest.mark.parametrize(

@@ -30,6 +30,7 @@ def lab(tmp_path_factory):
     folder = tmp_path_factory.mktemp("lab")
     state = folder / "state"
     start = ["cluster", "start", "--nodes=3", "--cores=2", "--virtual-cores", "--state", state]
+    start.append("--confine")
 
     def add(name):
         lockstep("user", "add", name, "--out", folder / f"{name}.pem")
@@ -140,7 +141,6 @@ def test_a_drained_node_can_be_lost_without_a_rollback(lab):
     assert "node-999" in refusal("drain", "node-999")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="tasks run as the cluster's account")
 def test_a_task_cannot_read_the_clusters_keys(lab, tmp_path):
     (program := tmp_path / "reads.py").write_text(
         "import lockstep\n"

@@ -20,7 +20,7 @@ from typing import IO, Any
 import msgspec
 import xxhash
 
-from lockstep import linux
+from lockstep import landlock
 from lockstep.bundle import bundle, library_settings, loading, sending, stored, variables
 from lockstep.bundle.manifest import EARLIER_NAME, MANIFEST_NAME, TOPOLOGY_NAME, read_manifest
 from lockstep.bundle.reach import UNREADABLE, Reach, State
@@ -133,8 +133,8 @@ def _try(contents: bundle.Contents, state: State) -> tuple[str, variables.Reads]
 
 def _child(state: State, assigned: set[str], home: Path, answer: Path) -> None:
     variables.of_submitter = assigned
-    if linux.can_confine_writes():  # An import must not write the user's files a second time.
-        linux.confine_writes(answer.parent, "/dev", "/proc")
+    if landlock.is_available():  # An import must not write the user's files a second time.
+        landlock.confine_writes(answer.parent, "/dev", "/proc")
     try:
         noting = variables.noting_reads(str(Path.cwd()), str(home))
         with bundle.users_errors(), noting as read:

@@ -58,6 +58,7 @@ def cluster() -> None:
 @click.option("--nodes", type=int, help="On this machine: how many.  [default: 2]")
 @click.option("--cores", type=int, help="On this machine: for each node.  [default: all, shared]")
 @click.option("--virtual-cores", "virtual", is_flag=True, help="On this machine: for tests.")
+@click.option("--confine", is_flag=True, help="On this machine: confine tasks, for other users.")
 @click.option("--foreground", is_flag=True, help="On this machine: stay until Ctrl-C.")
 @_data
 @_interface
@@ -69,6 +70,7 @@ def start(
     nodes: int | None,
     cores: int | None,
     virtual: bool,
+    confine: bool,
     foreground: bool,
     data: str | None,
     interface: str | None,
@@ -78,7 +80,7 @@ def start(
 
     With a FILE, hosts that run already are left alone, so this also brings back or adds hosts.
     """
-    is_local = nodes is not None or cores is not None or virtual or foreground
+    is_local = nodes is not None or cores is not None or virtual or confine or foreground
     if sum((file is not None, slurm, is_local)) > 1 or (
         not slurm and (data or interface or stand_in)
     ):
@@ -96,9 +98,9 @@ def start(
         nodes = 2 if nodes is None else nodes
         cores = max(1, len(free_cpus()) // max(nodes, 1)) if cores is None else cores
         if foreground:
-            launch.run_local(state, nodes, cores, virtual)
+            launch.run_local(state, nodes, cores, virtual, confine)
             return
-        status = launch.start_local(state, nodes, cores, virtual)
+        status = launch.start_local(state, nodes, cores, virtual, confine)
     _announce(status, state, virtual, is_default=not slurm and launch.make_default(state))
 
 

@@ -56,6 +56,7 @@ def _cpu_list(_context: click.Context, _option: click.Parameter, text: str | Non
 @click.option("--cores", type=click.IntRange(0), help="How many to use. With 0 it only stores.")
 @click.option("--memory-bytes", type=click.IntRange(1), help="For blocks.")
 @click.option("--rack", default="", help="Its second copies go to another one.")
+@click.option("--confine", metavar="JSON", help='Confine tasks: {"readable": [], "writable": []}.')
 @click.option("--machine", help="For tests: the name of a stand-in machine.")
 @click.option("--virtual-cores", "virtual", is_flag=True, help="For tests: pin and lock nothing.")
 @click.option("--slowdown", type=click.FloatRange(1), default=1.0, help="For tests: a factor.")
@@ -65,9 +66,17 @@ def node(
 ) -> None:
     """Run one node: its agent, its vault and its workers."""
     _begin(options["name"], log_level)
+    import msgspec
+
     from lockstep.node.agent import serve
     from lockstep.node.config import NodeConfig
+    from lockstep.protocol.confinement import Allowance
 
+    try:
+        text = options.pop("confine") or "null"
+        options["allowance"] = msgspec.json.decode(text, type=Allowance | None)
+    except msgspec.DecodeError as error:
+        raise click.BadParameter(str(error), param_hint="--confine") from None
     config = NodeConfig(
         machine=machine or machine_name(),
         controllers=[parse_address(each) for each in controllers.split(",")],

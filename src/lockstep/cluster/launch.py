@@ -75,6 +75,7 @@ def prepare(cluster: ClusterFile, state: Path, warn: Warn = log.warning) -> list
         warn("The control hosts have changed: write the users' access files again with `user add`.")
     (state / "hosts").mkdir(mode=0o700, exist_ok=True)
     for share in shares:
+        share.state = str(state.resolve())
         content = msgspec.json.encode(share)
         write_private(state / "hosts" / f"{share.name}.json", content, durable=False)
     operator = authority.issue(Role.ADMIN, account_name()).read_bytes()
@@ -88,6 +89,8 @@ def start_hosts(file: Path, state: Path, warn: Warn = log.warning) -> ClusterSta
     launch = Launch(cluster, prepare(cluster, state, warn))
     found = probe.examine(cluster, remote.over_ssh)  # A host that fails here also fails to start.
     found.require_own_disks()
+    if cluster.is_confined:
+        found.require_landlock()
     for warning in found.warnings:
         warn(warning)
     if earlier := _with_earlier_keys(cluster, launch.shares[0], found.tenant):
@@ -147,10 +150,12 @@ def start_step(cluster: ClusterFile, step: Step, warn: Warn = log.warning) -> Cl
     return status
 
 
-def start_local(state: Path, nodes: int, cores: int, virtual: bool = False) -> ClusterStatus:
+def start_local(
+    state: Path, nodes: int, cores: int, virtual: bool = False, confine: bool = False
+) -> ClusterStatus:
     """Starts a cluster of stand-in machines on this one, in the background."""
     options = {"state": state.absolute(), "nodes": nodes, "cores": cores, "virtual-cores": virtual}
-    daemon.detach(state, arguments("cluster start --foreground", options))
+    daemon.detach(state, arguments("cluster start --foreground", options | {"confine": confine}))
 
     def check(_missing: set[str]) -> None:
         if trouble := daemon.trouble(state):
@@ -163,13 +168,15 @@ def start_local(state: Path, nodes: int, cores: int, virtual: bool = False) -> C
         raise
 
 
-def run_local(state: Path, nodes: int, cores: int, virtual: bool = False) -> None:
+def run_local(
+    state: Path, nodes: int, cores: int, virtual: bool = False, confine: bool = False
+) -> None:
     """The same in the foreground, until SIGTERM or Ctrl-C."""
     ports = (0, 0)
     with contextlib.suppress(LockstepError, ValueError):  # Users' access files name these ports.
         (_, first), (_, second) = access.find(state / ACCESS_FILE).controllers
         ports = (first, second)
-    cluster = LocalCluster(state, nodes, cores, virtual, ports=ports)
+    cluster = LocalCluster(state, nodes, cores, virtual, ports=ports, confine=confine)
     with contextlib.ExitStack() as held:
         with daemon.claim(state):
             local_data.link(state)

@@ -9,7 +9,7 @@ import random
 import secrets
 import time
 
-from lockstep import linux, service
+from lockstep import landlock, linux, service
 from lockstep.board import Board
 from lockstep.errors import LockstepError
 from lockstep.net import dial
@@ -17,7 +17,7 @@ from lockstep.net.credentials import Credential, Role
 from lockstep.net.frames import Codec
 from lockstep.net.link import Link
 from lockstep.net.tls import format_address
-from lockstep.node import cpus, leaving, probe
+from lockstep.node import confining, cpus, leaving, probe
 from lockstep.node.boards import Boards
 from lockstep.node.children import Watchdog
 from lockstep.node.config import NodeConfig
@@ -30,6 +30,7 @@ from lockstep.node.pool import TIMER_STEP_S, Host, Pool
 from lockstep.node.vault_link import VaultLink
 from lockstep.node.virtual_pool import virtual_pool
 from lockstep.protocol import control, vault
+from lockstep.protocol.confinement import NO_LANDLOCK
 from lockstep.protocol.record import Member
 from lockstep.release import release
 
@@ -37,6 +38,7 @@ _PRESENT_EVERY_S = 1.0
 _CONNECT_S = 1.0
 _REDIAL_S, _REDIAL_AT_EASE_S = (0.05, 0.4), (0.5, 1.5)
 _UNREAD_MAX = 1000
+_SWEEP_EVERY_S = 5.0
 
 log = logging.getLogger(__name__)
 
@@ -47,6 +49,8 @@ def serve(config: NodeConfig) -> None:
     except UnicodeEncodeError:
         name = os.fsencode(config.data.absolute()).decode(errors="replace")
         raise LockstepError(f"the path of the data folder {name} is not UTF-8") from None
+    if config.allowance and not landlock.is_available():
+        raise LockstepError(NO_LANDLOCK)
     locks: dict[int, int] = {}
     if config.virtual:
         rows = list(range(1 if config.cores is None else config.cores))
@@ -94,6 +98,7 @@ class Agent:
             for host, port in config.controllers:
                 tasks.create_task(self._stay_connected(host, port))
             tasks.create_task(self._keep_house())
+            tasks.create_task(self._sweep())
             tasks.create_task(leaving.watch(config.data, self._node))
             try:
                 async for now in service.ticks(TICK_S):
@@ -225,6 +230,11 @@ class Agent:
             )
         self._node.handle(events.FromController(controller, message), time.monotonic())
         self._wake()
+
+    async def _sweep(self) -> None:
+        while self._config.allowance:
+            await asyncio.to_thread(confining.sweep, self._config)
+            await asyncio.sleep(_SWEEP_EVERY_S)
 
     async def _keep_house(self) -> None:
         watchdog = Watchdog()

@@ -23,13 +23,18 @@ class Tasks(Protocol):
 
 
 def spawn(
-    module: str, arguments: Sequence[object], fds: Sequence[int], **options: Any
+    module: str,
+    arguments: Sequence[object],
+    fds: Sequence[int],
+    wrapper: Sequence[str] = (),
+    **options: Any,
 ) -> tuple[subprocess.Popen[bytes], socket.socket]:
     """Runs `python -m module SOCKET_FD *arguments`, in a process group of its own."""
     ours, theirs = socket.socketpair()
+    python = [*wrapper, sys.executable, "-P"]
     with theirs:
         process = subprocess.Popen(
-            [sys.executable, "-P", "-m", module, str(theirs.fileno()), *map(str, arguments)],
+            [*python, "-m", module, str(theirs.fileno()), *map(str, arguments)],
             pass_fds=[theirs.fileno(), *fds],
             stdin=subprocess.DEVNULL,
             process_group=0,

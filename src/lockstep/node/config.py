@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from pathlib import Path
 
+from lockstep.protocol.confinement import Allowance
+
 
 @dataclass(frozen=True)
 class NodeConfig:
@@ -21,3 +23,4 @@ class NodeConfig:
     virtual: bool = False
     slowdown: float = 1.0  # Stretches sleeping tasks on virtual cores.
     memory_bytes: int | None = None  # For blocks. The default is most of the machine's.
+    allowance: Allowance | None = None  # With one, the runs' processes are confined.

@@ -18,7 +18,7 @@ from pathlib import Path
 from lockstep import linux, preload
 from lockstep.net.frames import Codec, frame
 from lockstep.net.link import Link
-from lockstep.node import children, silence
+from lockstep.node import children, confining, silence
 from lockstep.node.config import NodeConfig
 from lockstep.node.core import events
 from lockstep.node.core.effects import Execute, StartProgram, TellLauncher
@@ -73,17 +73,26 @@ class Host:
 
 
 class Worker:
-    def __init__(self, number: int, place: Place, cpu: int | None) -> None:
+    def __init__(self, number: int, place: Place, cpu: int | None, memory: socket.socket) -> None:
         self.number = number
         self.place = place
         self.cpu = cpu  # None if it is not pinned.
         self.link: Link[work.FromWorker] = Link(_FROM_WORKER)
+        self.memory = memory  # It carries the descriptors of each board.
+        memory.setblocking(False)
         self.pid = 0
         self.thread: linux.Thread | None = None  # Once it is forked, on a real core.
         self.fate: str | None = None
         self.rows: deque[int] = deque()  # Of the tasks that it has been given, in order.
         self.hosts: list[str] = []  # Of a launcher: those of its gang's nodes.
         self.source: Source | None = None  # The board that it has been told to use.
+
+    def hand_over(self, source: Source) -> None:
+        self.source = source
+        try:
+            socket.send_fds(self.memory, [b"."], [source.board_fd, source.arena_fd])
+        except OSError:
+            self.memory.close()  # If the worker still lives, it ends at that.
 
     def falls_asleep(self) -> bool:
         """Whether it sleeps, after a moment's wait. Its reply may have let the agent preempt it."""
@@ -106,21 +115,25 @@ class Pool:
         self._workers: dict[int, Worker] = {}
         self._placed: dict[Place, Worker] = {}
         self._outbox: defaultdict[Worker, list[work.ToWorker | work.ToLauncher]] = defaultdict(list)
-        self._unasked: deque[tuple[work.Fork, socket.socket]] = deque()
+        self._unasked: deque[tuple[work.Fork, socket.socket, socket.socket]] = deque()
         self._forks_asked = self._timeouts = self._ranks_max = 0
         self._loaded = self._stopping = self._suspended = False
         self._last_words = ""
         self._server_fate: str | None = None
         self._arrivals = select.epoll()
+        environment, folder, wrapper = os.environ | _ENVIRONMENT, start.files.folder, []
+        if host.config.allowance:
+            folder, wrapper = "/", confining.wrapper(host.config, start)
+        elif start.spec.is_gang:
+            environment |= preload.environment()
         with Path(start.files.output_log).open("ab") as log:
             self._server, connection = children.spawn(
                 "lockstep.worker",
                 [start.files.folder, self.mode],
                 [*host.core_locks, self._arrivals.fileno()],
-                cwd=start.files.folder,
-                env=os.environ
-                | _ENVIRONMENT
-                | (preload.environment() if start.spec.is_gang else {}),
+                wrapper,
+                cwd=folder,
+                env=environment,
                 stdout=log,
                 stderr=log,
             )
@@ -135,8 +148,8 @@ class Pool:
         worker.rows.append(row)
         board = self._item(row).lane.board
         if worker.source != board.source:
-            worker.source = board.source
             board.announce_arrivals(self._arrivals)
+            worker.hand_over(board.source)
             attach = work.Attach(board.source, board.address, self._arrivals.fileno())
             self._outbox[worker].append(attach)
         if isinstance(message, work.Call):
@@ -200,23 +213,27 @@ class Pool:
         if worker := self._placed.get(place):
             return worker
         cpu = None if isinstance(place, str) else self._cpu_of(place)
-        worker = self._placed[place] = Worker(next(self._numbers), place, cpu)
+        memory, their_memory = socket.socketpair()
+        worker = self._placed[place] = Worker(next(self._numbers), place, cpu, memory)
         self._workers[worker.number] = worker
         worker.link.on_message = functools.partial(self._on_worker, worker)
         worker.link.on_close = functools.partial(self._on_worker_closed, worker)
         ours, theirs = socket.socketpair()
-        self._unasked.append((work.Fork(worker.number, cpu, isinstance(place, str)), theirs))
+        fork = work.Fork(worker.number, cpu, isinstance(place, str))
+        self._unasked.append((fork, theirs, their_memory))
         self._ask_for_forks()
         self._host.tasks.create_task(children.attach(worker.link, ours))
         return worker
 
     def _ask_for_forks(self) -> None:
         while self._unasked and (self._forks_asked < _FORKS_ASKED_MAX or self._link.closed):
-            request, theirs = self._unasked.popleft()
+            request, theirs, memory = self._unasked.popleft()
             self._forks_asked += 1
-            with theirs:
+            with theirs, memory:
                 try:
-                    socket.send_fds(self._forks, [frame(request)], [theirs.fileno()])
+                    socket.send_fds(
+                        self._forks, [frame(request)], [theirs.fileno(), memory.fileno()]
+                    )
                 except OSError:
                     self._link.close()  # The server is dead. The worker ends with it.
 
@@ -273,6 +290,7 @@ class Pool:
         known = worker.fate or self._server_fate
         if worker.link.closed and known and self._workers.pop(worker.number, None):
             self._outbox.pop(worker, None)
+            worker.memory.close()
             while worker.rows:
                 row = worker.rows.popleft()
                 for each in self._row(row).rows:

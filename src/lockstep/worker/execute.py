@@ -16,10 +16,15 @@ from lockstep.model import builder, pickling, tracebacks
 from lockstep.model.program import Program
 from lockstep.model.task import Task
 from lockstep.model.unfold import unfold
+from lockstep.protocol.confinement import MEMORY_VARIABLE
 from lockstep.protocol.graph import Blob, Graph, Side
 from lockstep.worker.values import Heap
 
 _DEPTH_MAX = 20
+_CONFINED = (
+    "\nOn this cluster, a task can read only installed software and the run's input files, and "
+    "write only to TMPDIR and HOME. The operator can add `readable` and `writable` paths."
+)
 _ERROR_CHARS_MAX = 8000
 _CONTAINERS = (tuple, list, dict)
 
@@ -91,6 +96,7 @@ def may_be_local(error: BaseException) -> bool:
 
 def describe(error: BaseException) -> str:
     text = tracebacks.describe(error).encode(errors="replace").decode()
+    text += _CONFINED * (MEMORY_VARIABLE in os.environ and "Permission denied" in text)
     half = _ERROR_CHARS_MAX // 2
     return text if len(text) <= _ERROR_CHARS_MAX else f"{text[:half]}\n...\n{text[-half:]}"
 

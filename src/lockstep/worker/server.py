@@ -21,6 +21,7 @@ from lockstep.model.program import Program
 from lockstep.net.frames import HEADER, Codec, frame
 from lockstep.protocol.work import Exited, Fork, Forked, Loaded, Raised
 from lockstep.worker import execute, prints, threads
+from lockstep.worker.handover import Handover
 from lockstep.worker.worker import Worker
 
 NO_PRELOAD = "--no-preload"
@@ -28,8 +29,7 @@ NO_PRELOAD = "--no-preload"
 
 def serve(agent: socket.socket, folder: Path, mode: str, preload: bool) -> None:
     """`mode` is "timers" where the agent serves the tasks' sleep, and else "real"."""
-    # When memory runs out, the kernel should take user code and spare the agent.
-    Path("/proc/self/oom_score_adj").write_text("1000")
+    linux.die_first_without_memory()
     linux.keep_freed_memory()
     prints.take_over()
     environment = dict(os.environ)  # The program may change it.
@@ -86,15 +86,17 @@ class _Server:
                 self._reap()
             if self._agent.fileno() in readable:
                 # The kernel never joins messages that carry descriptors, so this is one.
-                data, fds, _, _ = socket.recv_fds(self._agent, 4096, 1)
+                data, fds, _, _ = socket.recv_fds(self._agent, 4096, 2)
                 if not data:
                     return
-                self._fork(codec.decode(data[HEADER.size :]), socket.socket(fileno=fds[0]))
+                link, memory = (socket.socket(fileno=fd) for fd in fds)
+                self._fork(codec.decode(data[HEADER.size :]), link, memory)
 
-    def _fork(self, request: Fork, link: socket.socket) -> None:
+    def _fork(self, request: Fork, link: socket.socket, memory: socket.socket) -> None:
         server = os.getpid()
         if pid := os.fork():
             link.close()
+            memory.close()
             self._workers[pid] = request.worker
             self._agent.sendall(frame(Forked(request.worker, pid)))
             return
@@ -105,6 +107,7 @@ class _Server:
             for inherited in (self._agent, self._signals, self._signal_sink):
                 inherited.close()
             link.set_inheritable(False)
+            memory.set_inheritable(False)
             execute.reseed()
             # Before the program starts its threads, which inherit both.
             if request.cpu is not None:
@@ -114,9 +117,9 @@ class _Server:
             if request.is_launcher:
                 from lockstep.worker.gang.service import Service  # It loads a library.
 
-                Service(link, self._loaded).run()
+                Service(link, Handover(memory), self._loaded).run()
             else:
-                Worker(link, self._loaded(), request.cpu, self._timers).run()
+                Worker(link, Handover(memory), self._loaded(), request.cpu, self._timers).run()
         except ConnectionError:
             pass  # The agent has let this worker go.
         except BaseException:

@@ -17,6 +17,7 @@ from lockstep.protocol import work
 from lockstep.protocol.graph import Side
 from lockstep.worker import execute, prints, threads
 from lockstep.worker.agent_link import Line
+from lockstep.worker.handover import Handover
 from lockstep.worker.values import Heap
 
 _SPIN_S = 0.005
@@ -29,9 +30,10 @@ class Worker(context.Context):
     _arrivals: int
 
     def __init__(
-        self, link: socket.socket, program: Program, cpu: int | None, timers: bool
+        self, link: socket.socket, memory: Handover, program: Program, cpu: int | None, timers: bool
     ) -> None:
         self._agent = Line(link)
+        self._memory = memory
         self._program = program
         self._cpu = cpu
         self._timers = timers
@@ -46,7 +48,7 @@ class Worker(context.Context):
         while True:
             request = self._agent.next_request()
             if isinstance(request, work.Attach):
-                self._attach = request
+                self._attach = self._memory.take(request)
                 continue
             reply: work.Reply
             try:

@@ -218,6 +218,8 @@ def _services(share: Share, folder: Path) -> list[Service]:
             },
         )
     if Role.NODE in share.credentials:
+        hidden = tuple(filter(None, (str(folder.parent), share.state)))
+        allowance = share.allowance and msgspec.structs.replace(share.allowance, hidden=hidden)
         add(
             Role.NODE,
             Tier.NODE,
@@ -235,6 +237,7 @@ def _services(share: Share, folder: Path) -> list[Service]:
                 "cores": share.cores if share.cores is not None else _allotted_cores(),
                 "virtual-cores": share.virtual_cores,
                 "slowdown": share.slowdown or None,
+                "confine": allowance or None,
             },
         )
     return services

@@ -17,6 +17,7 @@ from lockstep.model.settings import read_settings, read_toml
 from lockstep.net.authority import Authority
 from lockstep.net.credentials import Role, roots_in
 from lockstep.net.tls import Address, format_address
+from lockstep.protocol.confinement import Allowance
 from lockstep.protocol.racks import BURDEN_MAX, Place, Racks, overfull
 
 SHARE_FORMAT = 1
@@ -55,9 +56,16 @@ class ClusterFile(Struct, forbid_unknown_fields=True, kw_only=True):
     python: str = sys.executable
     etcd: str | None = None
     ssh: list[str] = []
+    confine: bool | None = None  # By default, unless the hosts are stand-ins.
+    readable: tuple[_Folder, ...] = ()
+    writable: tuple[_Folder, ...] = ()
     stand_in: bool = False
     virtual_cores: bool = False
     host: dict[str, Host] = {}
+
+    @property
+    def is_confined(self) -> bool:
+        return not self.stand_in if self.confine is None else self.confine
 
     def rack_of(self) -> dict[str, str]:
         return {name: rack for rack, names in self.racks.items() for name in names}
@@ -83,10 +91,16 @@ class Share(Struct, kw_only=True):
     slowdown: float | UnsetType = UNSET
     revoked: list[str] = []
     rack: str = ""
+    allowance: Allowance | UnsetType | None = UNSET  # None leaves tasks unconfined.
+    state: str = ""  # The operator's folder, which the host may see.
+
+    def __post_init__(self) -> None:
+        if self.allowance is UNSET:  # A release before 0.8.0 wrote it.
+            self.allowance = None if self.stand_in else Allowance()
 
     def has_settings_of(self, other: "Share") -> bool:
         """A host that runs learns of revocations from the leader."""
-        return self == msgspec.structs.replace(other, revoked=self.revoked)
+        return self == msgspec.structs.replace(other, revoked=self.revoked, state=self.state)
 
     def follows(self, earlier: "Share") -> bool:
         """Whether it is of the same cluster, which may change its keys or its control hosts."""
@@ -170,6 +184,7 @@ def divide(cluster: ClusterFile, authority: Authority) -> list[Share]:
     shares: dict[str, Share] = {}
     ports, rack_of = first_ports(cluster), cluster.rack_of()
     revoked = sorted(authority.revoked())
+    allowance = Allowance(cluster.readable, cluster.writable)
     for name, host in hosts.items():
         address, port = ports[name]
         plays = {Role.NODE: host.node, Role.CONTROLLER: name in control, Role.ETCD: name in members}
@@ -196,6 +211,7 @@ def divide(cluster: ClusterFile, authority: Authority) -> list[Share]:
             slowdown=host.slowdown,
             revoked=revoked,
             rack=rack_of.get(name, ""),
+            allowance=allowance if cluster.is_confined else None,
         )
     for share in shares.values():
         share.controllers = [shares[name].at(CONTROLLER_PORT) for name in control]
@@ -227,6 +243,8 @@ def _check(cluster: ClusterFile, hosts: dict[str, Host], control: list[str]) -> 
             raise LockstepError(f"{twice[0]} is in `{key}` twice")
     if unknown := [name for name in (*control, *cluster.host, *racked) if name not in hosts]:
         raise LockstepError(f"the cluster file speaks of {unknown[0]}, which is not in `hosts`")
+    if (cluster.readable or cluster.writable) and not cluster.is_confined:
+        raise LockstepError("`readable` and `writable` limit nothing without `confine = true`")
     if not cluster.virtual_cores and any(host.slowdown for host in hosts.values()):
         raise LockstepError("only virtual cores can be slowed: add `virtual_cores = true`")
     if sum(host.node for host in hosts.values()) < 2:

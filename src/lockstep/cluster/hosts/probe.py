@@ -17,12 +17,14 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct, structs
 
+from lockstep import landlock
 from lockstep.cluster.hosts.host import data_folder
 from lockstep.cluster.hosts.hosts import ClusterFile, Host, read_share
 from lockstep.cluster.hosts.left_data import Left, LeftData
 from lockstep.cluster.hosts.remote import Outcome
 from lockstep.cluster.machine import machine_name
 from lockstep.errors import LockstepError
+from lockstep.protocol.confinement import NO_LANDLOCK
 from lockstep.words import few
 
 IN_MEMORY = ("tmpfs", "ramfs")
@@ -60,6 +62,7 @@ class Answer(Struct, frozen=True, kw_only=True):
     occupied: bool = False  # Whether a cluster has used the host's folder in `data`.
     switch: str = ""  # The one that it is plugged into, if Slurm knows.
     tenant: Tenant | None = None
+    can_confine: bool = True
 
 
 @dataclass
@@ -75,6 +78,10 @@ class Findings:
                     "and two copies on one shared file system are one copy: "
                     "choose a data folder on each host's own disk"
                 )
+
+    def require_landlock(self) -> None:
+        if names := [name for name, answer in self.answers.items() if not answer.can_confine]:
+            raise LockstepError(f"on {few(names)}, {NO_LANDLOCK}")
 
     @property
     def tenant(self) -> Tenant | None:
@@ -163,6 +170,7 @@ def answer(probe: Probe) -> Answer:
         occupied=(data / probe.name).exists(),
         switch=_leaf_switch(),
         tenant=_tenant(data / probe.name),
+        can_confine=landlock.is_available(),
     )
 
 

@@ -110,6 +110,7 @@ def read_allocation(data: str | None) -> ClusterFile:
     return ClusterFile(
         hosts=list(hosts),
         host=hosts,
+        confine=False,  # A job has one user.
         data=slurm_data(data, slurm_start()),
         port=10_000 + job % 400 * 50,  # Jobs may share a host. All are below the kernel's own.
     )

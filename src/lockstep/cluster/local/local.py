@@ -8,6 +8,7 @@ import time
 from collections.abc import Mapping
 from pathlib import Path
 
+from lockstep import landlock
 from lockstep.client.access import Access
 from lockstep.cluster.daemon import claim
 from lockstep.cluster.supervisor import Service, Supervisor, Tier, arguments
@@ -19,6 +20,7 @@ from lockstep.net.credentials import Credential, Role
 from lockstep.net.tls import Address, format_address
 from lockstep.node.cpus import block_memory_bytes, free_cpus, usable_cpus
 from lockstep.output.folder import LocalShape
+from lockstep.protocol.confinement import NO_LANDLOCK, Allowance
 
 LOOPBACK = "127.0.0.1"
 NODES_MAX = 4096
@@ -51,7 +53,10 @@ class LocalCluster:
         ledger: str | None = None,
         ports: tuple[int, int] = (0, 0),
         last_cores: int | None = None,
+        confine: bool = False,
     ) -> None:
+        if confine and not landlock.is_available():
+            raise LockstepError(NO_LANDLOCK)
         if nodes < 2:
             raise LockstepError(
                 "a cluster needs at least 2 nodes, because every step is saved on two of them"
@@ -71,6 +76,9 @@ class LocalCluster:
         self.folders = (data or state).absolute() / "nodes"
         self.nodes, self.cores, self.virtual = nodes, cores, virtual
         self._node_cores = LocalShape(nodes, cores, virtual, last_cores).node_cores
+        self._allowance = (
+            Allowance(hidden=(str(self.state), str(self.folders))) if confine else None
+        )
         self._ledger = ledger
         self._ports = ports
         self._held = contextlib.ExitStack()
@@ -141,6 +149,7 @@ class LocalCluster:
                 "virtual-cores": self.virtual,
                 "cores": self._node_cores[working[name]] if name in working else 0,
                 "memory-bytes": memory_bytes,
+                "confine": self._allowance,
             }
             if (number := working.get(name)) is not None:
                 own = cpus[number * self.cores :][: self._node_cores[number]]

@@ -66,6 +66,7 @@ class StartProgram:
     run: str
     spec: RunSpec
     files: Unpacked
+    user: str
 
 
 @dataclass(slots=True)

@@ -317,7 +317,9 @@ class Run:
             if self._checks.request not in (None, files):
                 self._distrust_files()
             self.program, self._checks.request = "loading", files
-            self._out.append(StartProgram(self.record.id, self.record.spec, reply))
+            self._out.append(
+                StartProgram(self.record.id, self.record.spec, reply, self.record.user)
+            )
         elif isinstance(reply, vault.Failed) and reply.cause is vault.Cause.INVALID:
             self.on_program_failed(f"the program could not be unpacked: {reply.detail}")
         elif isinstance(reply, vault.Failed) and reply.cause is vault.Cause.DAMAGED:

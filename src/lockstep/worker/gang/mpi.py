@@ -12,6 +12,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from lockstep.protocol.confinement import MEMORY_VARIABLE
 from lockstep.worker.gang.baton import native
 
 _OTHER_LAUNCHERS = re.compile(r"PMI_|PMIX_(?!MCA_)|SLURM_STEP_?ID$")
@@ -34,6 +35,12 @@ _ALWAYS = {
     "OMPI_MCA_mpi_yield_when_idle": "1",
 }
 
+_NO_SINGLE_COPY = {
+    "MPIR_CVAR_CH4_CMA_ENABLE": "0",
+    "OMPI_MCA_smsc": "^cma",
+    "UCX_POSIX_USE_PROC_LINK": "n",
+}
+
 # As the process began, since a program may change it while it loads.
 _entries = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
 _of_node = dict(entry.partition("=")[::2] for entry in _entries)
@@ -50,6 +57,8 @@ def settings(hosts: list[str], own: str) -> dict[str, str]:
         chosen |= {"OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "self,sm,tcp"}
         if len(set(hosts)) > 1:
             chosen["MPIR_CVAR_CH4_NETMOD"] = "ofi"  # UCX refuses some routes, such as loopback's.
+    if MEMORY_VARIABLE in _of_node and len(set(hosts)) < len(hosts):
+        chosen |= _NO_SINGLE_COPY  # A confined rank cannot read the memory of another node's.
     return {name: _of_node.get(name, value) for name, value in (_ALWAYS | chosen).items()}
 
 

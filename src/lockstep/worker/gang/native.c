@@ -2,7 +2,6 @@
 //
 // The baton: the ranks on one row of the core table form a ring, and only one of them is awake.
 // It wakes the next when it waits, which MPI shows by calling sched_yield, or after a time slice.
-// Shared memory: shm_open makes its files in the gang's folder, which goes with the gang.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -162,17 +161,6 @@ void lockstep_mpi_drain(void *library) {
     barrier(world);
     barrier(world);
 }
-
-static const char *shared_path(char *path, const char *name) {
-    snprintf(path, PATH_MAX, "%s/%s", getenv("LOCKSTEP_GANG_FOLDER") ?: "/dev/shm", name);
-    return path;
-}
-
-int shm_open(const char *name, int flags, mode_t mode) {
-    return open(shared_path((char[PATH_MAX]){0}, name), flags | O_NOFOLLOW | O_CLOEXEC, mode);
-}
-
-int shm_unlink(const char *name) { return unlink(shared_path((char[PATH_MAX]){0}, name)); }
 
 // A program that a rank starts ends with the rank, however deep it lies.
 __attribute__((constructor)) static void follow_parent(void) {

@@ -10,6 +10,7 @@ from lockstep.net.frames import Codec, frame
 from lockstep.protocol import work
 from lockstep.worker import execute
 from lockstep.worker.gang.launcher import Launcher, receive
+from lockstep.worker.handover import Handover
 
 
 class _Dismissed(BaseException):
@@ -17,8 +18,11 @@ class _Dismissed(BaseException):
 
 
 class Service:
-    def __init__(self, link: socket.socket, program: Callable[[], Program]) -> None:
+    def __init__(
+        self, link: socket.socket, memory: Handover, program: Callable[[], Program]
+    ) -> None:
         self._link = link
+        self._memory = memory
         self._codec: Codec[work.ToLauncher] = Codec(work.ToLauncher)
         self._program = program
         self._launcher: Launcher | None = None
@@ -28,6 +32,7 @@ class Service:
         try:
             attach = self._next()
             assert isinstance(attach, work.Attach)
+            attach = self._memory.take(attach)
             while True:
                 if isinstance(turn := self._next(), work.Turn):
                     self._link.sendall(frame(self._take(turn, attach)))

@@ -1,0 +1,41 @@
+"""Gives each run's processes their own folders on a shared cluster, and clears those away."""
+
+import contextlib
+import os
+import sys
+import urllib.parse
+from pathlib import Path
+
+import msgspec
+from msgspec import structs
+
+from lockstep import locks
+from lockstep.node.config import NodeConfig
+from lockstep.node.core.effects import StartProgram
+from lockstep.protocol.confinement import MEMORY_ROOT, Confinement
+
+_MEMORY_PREFIX = f"lockstep-run-{os.getuid()}-"
+_ACCOUNTS_KEYS = ("~/.ssh", "~/.config/lockstep", "~/.local/state/lockstep")
+
+
+def wrapper(config: NodeConfig, start: StartProgram) -> list[str]:
+    """The words before the fork server's command."""
+    assert config.allowance is not None
+    data, credential = config.data.absolute(), config.credential.absolute()
+    hidden = (*config.allowance.hidden, str(data), str(credential), *_ACCOUNTS_KEYS)
+    confinement = Confinement(
+        structs.replace(config.allowance, hidden=hidden),
+        program=str(Path(start.files.folder).absolute()),
+        home=str(data / "homes" / f"user-{urllib.parse.quote(start.user, safe='')}"),
+        scratch=str(data / "scratch" / start.run),
+        memory=f"{MEMORY_ROOT}/{_MEMORY_PREFIX}{start.run}",
+    )
+    module = [sys.executable, "-P", "-m", "lockstep.worker.confine"]
+    return [*module, msgspec.json.encode(confinement).decode()]
+
+
+def sweep(config: NodeConfig) -> None:
+    """Removes the folders of the runs that have no process on this host any more."""
+    with contextlib.suppress(OSError):  # The vault reports a failing disk.
+        locks.remove_unheld((config.data / "scratch").glob("*"))
+    locks.remove_unheld(Path(MEMORY_ROOT).glob(f"{_MEMORY_PREFIX}*"))

@@ -1,0 +1,171 @@
+"""What a task can reach on a cluster that confines it. All that it tries is the test's own."""
+
+import json
+import os
+import socket
+from pathlib import Path
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+import lockstep as api
+from lockstep import landlock
+from lockstep.cluster import launch
+from lockstep.cluster.hosts import hosts, probe, remote
+from lockstep.errors import LockstepError, RunFailed
+from tests.cluster.rig import free_ports, lockstep
+from tests.waiting import eventually
+
+pytestmark = [
+    pytest.mark.xdist_group("confinement"),
+    pytest.mark.skipif(not landlock.is_available(), reason="Linux has no Landlock"),
+]
+
+HEAD = """
+import multiprocessing, os, socket, subprocess, tempfile
+from pathlib import Path
+import lockstep
+
+def outcomes():
+    found = {}
+    for name, code in DEEDS.items():
+        try:
+            found[name] = str(eval(code))
+        except PermissionError:
+            found[name] = "denied"
+    return found
+"""
+
+AS_TASK = """
+attempt = lockstep.task(lambda: outcomes())
+def simulate(step): step.save("x", b"")
+def analyse(step): step.publish("outcomes", attempt())
+program = lockstep.Program(
+    start=simulate, simulate=simulate, analyse=analyse, partitions=1, steps=1
+)
+"""
+
+AS_GANG = """
+def main(rank):
+    from mpi4py import MPI
+    for step in rank.steps():
+        assert MPI.COMM_WORLD.allgather(bytes(1 << 20)) == [bytes(1 << 20)] * 3
+        step.save("outcomes", outcomes())
+first = lockstep.task(lambda ours, theirs: ours)
+def analyse(step): step.publish("outcomes", step.reduce(first, step.snapshot("outcomes")))
+program = lockstep.Program(simulate=lockstep.Gang(main), analyse=analyse, partitions=3, steps=1)
+"""
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory, etcd_program):
+    """Its operator allows the folder that also holds its keys and its data."""
+    folder, other = tmp_path_factory.mktemp("lab"), tmp_path_factory.mktemp("other")
+    (folder / "drop").mkdir()
+    for each in (folder, other):
+        (each / "table").write_text("42")
+    (folder / "link").symlink_to(other)
+    (file := folder / "lab.toml").write_text(
+        f'hosts = ["a", "b"]\ncontrol = ["a"]\ndata = "{folder}/data"\nport = {free_ports(20)}\n'
+        f'etcd = "{etcd_program}"\nstand_in = true\nvirtual_cores = true\ncores = 2\n'
+        f'confine = true\nreadable = ["{folder}"]\nwritable = ["{folder}/drop"]\n'
+        '[host.a]\naddress = "127.0.0.1"\n[host.b]\naddress = "127.0.0.1"\n'
+    )
+    lockstep("cluster", "prepare", file)
+    shares = sorted(folder.glob("lab.state/hosts/*"))
+
+    def outcomes(form=AS_TASK, user="ada", **deeds):
+        (program := other / "deeds.py").write_text(f"{HEAD}\nDEEDS = {deeds!r}\n{form}")
+        [result] = api.connect(other / f"{user}.pem").submit(program)
+        return result["outcomes"]
+
+    try:
+        for share in shares:
+            lockstep("cluster", "host", "start", share)
+        for name in ("ada", "bob"):
+            out = other / f"{name}.pem"
+            lockstep(
+                "user", "add", name, "--out", out, "--cluster", folder / "lab.state/access.pem"
+            )
+        yield SimpleNamespace(folder=folder, other=other, outcomes=outcomes)
+    finally:
+        for share in shares:
+            lockstep("cluster", "host", "stop", share)
+
+
+@pytest.mark.parametrize("form", [AS_TASK, AS_GANG], ids=["task", "rank"])
+def test_only_the_listed_files_can_be_used(lab, form):
+    def read(path):
+        return f"Path('{path}').read_text()"
+
+    def write(path):
+        return f"Path('{path}').write_text('x')"
+
+    denied = {
+        "root key": read(lab.folder / "lab.state/authority/root-members.pem"),
+        "node key": read(lab.folder / "data/a/node.pem"),
+        "stored data": write(lab.folder / "data/b/node/new"),
+        "unlisted": read(lab.other / "table"),
+        "linked": read(lab.folder / "link/table"),
+        "read-only": write(lab.folder / "table"),
+        "new file": write(lab.other / "new"),
+        "our process": f"os.readlink('/proc/{os.getpid()}/cwd')",
+    }
+    allowed = {
+        "readable": read(lab.folder / "table"),
+        "writable": write(lab.folder / "drop/new"),
+        "program": "len(Path(__file__).read_text())",
+        "scratch": "tempfile.mkdtemp()",
+        "child": "subprocess.run('echo hello >/dev/null', shell=True, check=True)",
+        "semaphore": "multiprocessing.Lock().acquire()",
+    }
+    found = lab.outcomes(form, **denied, **allowed)
+    assert {name for name in found if found[name] == "denied"} == {*denied}
+
+
+def test_a_home_is_kept_for_its_user_alone_and_scratch_goes_with_its_run(lab):
+    ada = lab.outcomes(home="Path.home()", scratch="tempfile.mkdtemp()")
+    Path(ada["home"], "cache").write_text("kept")
+    look = f"Path('{ada['home']}/cache').read_text()"
+    assert lab.outcomes(user="bob", look=look) == {"look": "denied"}
+    eventually(lambda: not Path(ada["scratch"]).parent.exists())
+    assert Path(ada["home"], "cache").exists()
+
+
+@pytest.mark.skipif(landlock._version() < 9, reason="this Landlock does not cover sockets")
+def test_the_accounts_other_processes_are_out_of_reach(lab):
+    with socket.socket(socket.AF_UNIX) as ours, pytest.MonkeyPatch.context() as patch:
+        patch.chdir(lab.other)  # A socket's path must be short.
+        ours.bind("socket")
+        ours.listen()
+        found = lab.outcomes(
+            signal=f"os.kill({os.getpid()}, 0)",
+            socket=f"os.chdir('{lab.other}'), socket.socket(socket.AF_UNIX).connect('socket')",
+        )
+    assert found == {"signal": "denied", "socket": "denied"}
+
+
+def test_a_refused_task_is_told_what_it_may_use(lab):
+    form = AS_TASK.replace("outcomes()", f"open('{lab.other}/table').read()")
+    with pytest.raises(RunFailed, match=r"(?s)Permission denied.*operator can add"):
+        lab.outcomes(form)
+
+
+def test_real_hosts_are_confined_unless_the_operator_says_otherwise(tmp_path, monkeypatch):
+    def ask_here(cluster, probes, verb):
+        answers = (probe.answer(msgspec.structs.replace(p, mark="", others=None)) for p in probes)
+        return {p.name: (True, msgspec.json.encode(next(answers)).decode()) for p in probes}
+
+    monkeypatch.setattr(landlock, "is_available", lambda: False)
+    monkeypatch.setattr(remote, "over_ssh", ask_here)
+    monkeypatch.setattr(launch.Launch, "act", lambda *_: {"a": "as far as the test goes"})
+    (file := tmp_path / "lab.toml").write_text(f'hosts = ["a", "b"]\ndata = "{tmp_path}/data"\n')
+    with pytest.raises(LockstepError, match=r"on a.*b, the kernel cannot.*`confine = false`"):
+        launch.start_hosts(file, tmp_path / "state")
+    of_old_release = json.loads((tmp_path / "state/hosts/a.json").read_text())
+    del of_old_release["allowance"]
+    assert hosts.read_share(json.dumps(of_old_release).encode()).allowance
+    file.write_text(file.read_text() + "confine = false")
+    with pytest.raises(LockstepError, match="as far as the test goes"):
+        launch.start_hosts(file, tmp_path / "state")
