@@ -357,7 +357,6 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [With a restored state folder, `stop` and `stop --erase` missed hosts](stop-misses-forgotten-hosts.md)
 - [`cluster stop FILE` left a host running that had come back into the file](stop-skips-a-host-that-came-back.md)
 - [A stopping agent dialled its peers again](stopping-agent-dials-again.md)
-- [A task can read the cluster's keys (open)](tasks-read-keys.md)
 - [A third host could not join two running ones](third-host-cannot-be-added.md)
 - [A finished run was refused after an upgrade](upgrade-finished-run-refused.md)
 - [An upgraded run that carries only in some steps failed](upgrade-occasional-carry.md)
