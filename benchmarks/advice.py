@@ -54,12 +54,10 @@ class Case:
 CASES = {
     "tersoff": Case("tersoff"),
     "eam": Case("eam"),
-    "few-domains": Case("tersoff", {"domains": 4, "timesteps_per_step": 50}),
-    "many-domains": Case("tersoff", {"domains": 256, "timesteps_per_step": 50}),
     "every-timestep": Case("tersoff", {"timesteps_per_step": 1}),
     "melt": Case("lj", {"timesteps_per_step": 1}, grain=60_000),
     "clusters": Case("particles"),
-    "coarse-clusters": Case("particles", {"domains": 8, "timesteps_per_step": 1}),
+    "coarse-clusters": Case("particles", {"timesteps_per_step": 1}),
     "spread-script": Case("tersoff", {"timesteps_per_step": 5}, fix="nve"),
     "one-node-script": Case("tersoff", {"timesteps_per_step": 20}, fix="nve/limit 1"),
     "two-runs": Case("meam", {"timesteps_per_step": 20}, trouble="another run"),
@@ -106,8 +104,6 @@ def _watch(run: Run, timesteps: int) -> Seen:
 
 
 def _followed(table: dict[str, Any], line: str) -> dict[str, Any] | None:
-    if found := re.search(r"set domains = (\d+)", line):
-        return table | {"domains": int(found[1])}
     if found := re.search(r"make timesteps_per_step (\d+) times", line):
         return table | {"timesteps_per_step": table["timesteps_per_step"] * int(found[1])}
     if "so that it runs across nodes" in line:

@@ -2,7 +2,7 @@
 
     python -m benchmarks.md.grain snap meam tersoff eam
     python -m benchmarks.md.grain particle@500 front@20000 --repeats 3
-    python -m benchmarks.md.grain 'tersoff@1200 domains=128' --shape 2 4
+    python -m benchmarks.md.grain 'tersoff@1200 grid=[4,2,2]' --shape 2 4
 
 After the @ come the atoms a core, 1,200 by default, and then more keys for the run file. Lockstep
 saves two copies and renders; LAMMPS only simulates, with the best of several settings.
@@ -21,7 +21,6 @@ from pathlib import Path
 import click
 
 from benchmarks.md.studies import GRAIN, POTENTIALS, STUDIES, Study, crystal
-from lockstep import read_snapshot
 
 BIN = Path(sys.executable).parent
 ENVIRONMENT = os.environ | {"OMP_NUM_THREADS": "1"}
@@ -75,15 +74,6 @@ def _lockstep(folder: Path, command: Path, shape: tuple[int, int], out: str) -> 
     return summary, (folder / out / "results.jsonl").read_bytes()
 
 
-def _last_step(out: Path) -> str:
-    """The resident timestep's waits, which a run's summary counts as simulation."""
-    if not (times := [piece["times"] for piece in read_snapshot(out) if "times" in piece]):
-        return ""
-    all_s, crew_s, post_s, renewing_s, _ = sum(times) / len(times)
-    shares = f"waits {crew_s / all_s:.2f} + {post_s / all_s:.2f}, lists {renewing_s / all_s:.2f}"
-    return f"; last step {all_s:.3f} s, {shares}"
-
-
 @click.command(epilog=f"The studies are {', '.join(STUDIES)}.")
 @click.argument("jobs", nargs=-1, required=True)
 @click.option("--shape", type=(int, int), default=(2, 16), help="Local nodes, and cores a node.")
@@ -115,14 +105,13 @@ def main(jobs, shape, repeats, quick, lockstep, peer, record) -> None:
                 analysis_s = ours["spent"]["analysis"] / len(cpus)
                 ratio, true = ((each + analysis_s) / ours["wall_s"] for each in (peer_s, pair_s))
                 runs.append((ratio, true, peer_s, ours, results))
-            last_step = _last_step(folder / "out-0")
         ratios = sorted(each[0] for each in runs)
         _, true, peer_s, ours, _ = sorted(runs, key=lambda each: each[0])[len(runs) // 2]
         shares = {use: s / ours["core_s"] for use, s in ours["spent"].items()}
         uses = " ".join(f"{use[:9]} {share:.2f}" for use, share in shares.items() if share >= 0.03)
         click.echo(
             f"{job}: {statistics.median(ratios):.2f} (worst {ratios[0]:.2f}), true {true:.2f}; "
-            f"{ours['wall_s']:.1f} s, LAMMPS {peer_s:.1f} ({tuning}); {uses}{last_step}"
+            f"{ours['wall_s']:.1f} s, LAMMPS {peer_s:.1f} ({tuning}); {uses}"
         )
         if record:
             found = {"study": name, "grain": atoms / len(cpus), "ratios": ratios, "true": true}

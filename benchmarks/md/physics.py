@@ -1,7 +1,7 @@
 """What each kind of stage costs, in one process: python -m benchmarks.md.physics [CELLS [ROUNDS]]
 
 It prints the least CPU time of the rounds for copper under EAM, and its ratio to constant energy.
-The system has 32 domains at any size, and 37,000 atoms by default.
+The system has 37,000 atoms by default.
 """
 
 import sys
@@ -42,7 +42,6 @@ def main(cells: int = 21, rounds: int = 5) -> None:
         app = "md"
         eam = "Cu_u3.eam"
         steps = 3
-        domains = 32
         timesteps_per_step = {TIMESTEPS}
         initial_temperature = 900
         lattice = {{ cells = {cells}, constant = 3.65 }}

@@ -47,20 +47,20 @@ MELT = {"simulation": 24, "analysis": 33, "worker_overhead": 11, "unfolding": 9,
 @pytest.mark.parametrize(
     ("core_s", "width", "kind", "ending"),
     [
-        (FEW, 8, "too few tasks", "about 1.5 times as fast, set domains = 32"),
-        (MANY, 256, "too many tasks", "about 1.9 times as fast, set domains = 32"),
+        (FEW, 8, "too few tasks", "about 1.5 times as fast, set chunks = 32"),
+        (MANY, 256, "too many tasks", "about 1.9 times as fast, set chunks = 32"),
         (SMALL, 32, "short tasks", "no one change would gain much"),
         (MELT, 64, "short steps", "make timesteps_per_step 10 times as large"),
     ],
 )
-def test_md_is_advised_in_its_own_keys(core_s, width, kind, ending):
-    verdict = judge(core_s, width)
+def test_a_program_is_advised_in_its_own_keys(core_s, width, kind, ending):
+    verdict = judge(core_s, width, remedies=FOR_MD | {"tasks": "set chunks = {n}"})
     assert verdict.kind == kind and verdict.line.endswith(ending), verdict.line
 
 
 def test_a_script_is_not_advised_to_set_a_key_that_it_lacks():
     line = judge(FEW, 8, remedies=FOR_ANY_RUN_FILE).line
-    assert line.startswith("too few tasks: 8 at a time") and "domains" not in line
+    assert line.startswith("too few tasks: 8 at a time") and "32" not in line
 
 
 def test_two_like_causes_do_not_take_turns():

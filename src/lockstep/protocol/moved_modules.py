@@ -10,10 +10,6 @@ _MOVES = {
     ("apps.md.analysis.render", "apps.analysis.render"): (
         "camera colours fragments frame legend png shading tracer"
     ),
-    ("apps.md", "apps.md.timestep"): (
-        "anchors halo layout neighbour_lists rows second_try simulation staging start timestep"
-    ),
-    ("apps.md", "apps.md.domains"): ("balance charts decomposition domains histogram_tree shapes"),
     ("apps.md", "apps.atoms"): ("box periodic_table snapshot units"),
     ("apps.md", "apps.md.config"): (
         "conditions elements first_shell potentials settings split_check stages"

@@ -24,8 +24,7 @@ SCRIPTS = {
 
 @pytest.mark.parametrize("name", SCRIPTS)
 @pytest.mark.usefixtures("any_size")
-def test_it_gives_the_numbers_of_lammps(tmp_path, capsys, name):
+def test_it_gives_the_numbers_of_lammps(tmp_path, name):
     program = load(tmp_path, SCRIPTS[name], timesteps_per_step=100)
     assert "runs across nodes" in program.description and program.partitions > 1
     assert spreading.differences(tmp_path / "in.test", program) == []
-    assert name == "narrow partitions" or "again, with new lists" in capsys.readouterr().err

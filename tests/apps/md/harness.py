@@ -1,9 +1,11 @@
 """Runs the MD program in one process, and the two references that it is checked against."""
 
+import contextlib
 import dataclasses
 import importlib.util
 import itertools
 import json
+import math
 import pickle
 import subprocess
 import sys
@@ -15,7 +17,9 @@ import pytest
 
 import lockstep
 from lockstep.apps.atoms import formats
+from lockstep.apps.md.resident import placement
 from lockstep.bundle import loading
+from lockstep.client import rank_count
 
 BLOCKS = ("ids", "types", "positions", "velocities", "images", "energies")
 NO_ANALYSIS = {"frame_every": 0, "rdf_bins": 0, "clusters": False, "msd": False}
@@ -57,15 +61,30 @@ def _whole(pieces):
     return pickle.dumps({name: values[order] for name, values in merged.items()})
 
 
-def run(folder, **keys):
-    """Each step's published values, with all its atoms in the order of their ids."""
-    program = load(folder, **keys)
+@contextlib.contextmanager
+def _in_crews(ranks, workers):
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(rank_count, "offer", rank_count.Offer(ranks))
+        patch.setattr(placement, "WORKERS_MAX", workers)
+        yield
+
+
+def run(folder, crews=None, **keys):
+    """Each step's published values, with all its atoms in the order of their ids.
+
+    `crews` is a number of ranks, and the most in one domain. Keys that divide the box give a few.
+    """
+    ranks = min(keys.get("domains") or math.prod(keys.get("grid") or ()), 5)
+    crews, program = crews or (ranks, 1 + (ranks > 3)), load(folder, **keys)
+    gang = dataclasses.replace(program.simulate, ranks_max=crews[0])
 
     def analyse(step):
         program.analyse(step)
         step.publish("whole", _whole(step.gather({name: step.snapshot(name) for name in BLOCKS})))
 
-    results = lockstep.run_inline(dataclasses.replace(program, analyse=analyse))
+    variant = dataclasses.replace(program, simulate=gang, analyse=analyse)
+    with _in_crews(*crews):
+        results = [*lockstep.run_inline(variant)]
     return [SimpleNamespace(**pickle.loads(each.pop("whole")), **each) for each in results]
 
 

@@ -1,6 +1,5 @@
 """The trajectory on real clusters of processes."""
 
-import json
 import subprocess
 import sys
 from pathlib import Path
@@ -66,19 +65,32 @@ def test_a_run_keeps_the_grid_that_another_rule_has_chosen(tmp_path):
     assert (tmp_path / "out/results.jsonl").read_bytes().splitlines() == expected
 
 
+SIGNING = """
+import dataclasses, os
+from lockstep.apps import md
+
+made = md.build({keys})
+
+def main(rank):
+    os.makedirs(f"{folder}/ranks/{{rank.count}}", exist_ok=True)
+    made.simulate.main(rank)
+
+program = dataclasses.replace(made, simulate=dataclasses.replace(made.simulate, main=main))
+"""
+
+
 def test_domains_that_follow_the_cores_change_no_byte_of_a_snapshot(tmp_path):
     keys = {"lattice": {"cells": 14, "density": 0.8}, "grid": [2, 1, 1], "timesteps_per_step": 30}
     keys |= {"thermostat": {"temperature": 2.5, "damping": 0.5}, "steps": 2}
-    path, found = run_file(tmp_path, **keys), {}
+    path, found = tmp_path / "signing.py", {}
+    path.write_text(SIGNING.format(keys=keys, folder=tmp_path))
     for cores in (1, 6):
         out = tmp_path / f"on {cores}"
         with lockstep.run(
-            path, out=out, nodes=2, cores=cores, virtual_cores=True, trace=True
+            path, out=out, nodes=2, cores=cores, virtual_cores=True
         ) as run:
             results = list(run)
         pieces = [lockstep.read_snapshot(out, 1).piece(each) for each in (0, 1)]
         found[cores] = results, [bytes(each[name]) for each in pieces for name in sorted(each)]
-        subprocess.run([LOCKSTEP, "trace", out], check=True, capture_output=True)
-        events = json.loads((out / "trace.json").read_text())["traceEvents"]
-        assert sum(each["name"].startswith("begin") for each in events) == 2 * 2 * cores
+    assert {each.name for each in (tmp_path / "ranks").iterdir()} >= {"2", "12"}
     assert found[1] == found[6]

@@ -5,11 +5,7 @@ import pytest
 
 import lockstep
 from lockstep.apps.md.integrate.integrator import BlowUp
-from lockstep.apps.md.timestep import simulation
-from lockstep.board import pack
-from lockstep.model.unfold import unfold
-from lockstep.protocol.graph import Side
-from tests.apps.md.harness import INSTANT, error, jostled, load, run, run_file, write_data
+from tests.apps.md.harness import INSTANT, error, jostled, run, run_file, write_data
 
 MELT = {"lattice": {"cells": [10, 5, 5], "density": 0.8442}, "initial_temperature": 3.0}
 GAS = {"lattice": {"cells": 7, "density": 0.05, "fractions": [1, 1]}, "masses": [1, 5]}
@@ -94,14 +90,6 @@ def test_lattices_are_perfect_on_any_grid(tmp_path, kind, energy):
     assert np.array_equal(step.ids, np.arange(1, step.atoms + 1))
     assert np.ptp(step.energies) < 1e-11
     assert energy is None or step.energies[0] == pytest.approx(energy)
-
-
-def test_a_domain_takes_one_task_for_a_timestep(tmp_path):
-    program = load(tmp_path, **MELT, grid=[2, 1, 1], domains=8, timesteps_per_step=50)
-    piece = dict.fromkeys([*simulation.STATE, "forces"])
-    counts = pack(unfold(program, Side.SIMULATION, 1, 1, piece)).counts
-    assert counts["begin"] + counts["advance"] + counts["tally"] == 4 * 50
-    assert sum(counts.values()) < 4 * 50 + 12 + 5  # Five find out whether a second try is due.
 
 
 @pytest.mark.parametrize(("gap", "words"), [(0.0, "not finite"), (0.3, "would move by")])

@@ -143,7 +143,7 @@ def test_a_run_begins_by_saying_what_it_simulates(tmp_path, capsys):
         "Type 2: C, mass 12.011",
         "Potential: pair_style tersoff with SiC.tersoff (tersoff vectorised), cutoff 3 Å",
         "Timestep: 0.001 ps, 1 to a step",
-        "Grid: 1 x 1 x 1 partitions, 1 domain",
+        "Grid: 1 x 1 x 1 partitions, 1 core",
     ]
 
 

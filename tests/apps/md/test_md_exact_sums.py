@@ -1,13 +1,12 @@
-"""A run gets a domain for each core, and no byte of it depends on their number."""
+"""No byte of a run depends on its cores and domains."""
 
 import math
-from dataclasses import replace
 
 import numpy as np
 import pytest
 
 from lockstep.apps.kernels import exact_sums
-from lockstep.apps.md.timestep import staging
+from lockstep.apps.md.resident import totals
 from tests.apps.md.harness import droplet_in_gas, potential_file, run, write_data
 
 COPPER = {"eam": potential_file("Cu_u3.eam"), "lattice": {"cells": 9, "constant": 3.615}}
@@ -27,41 +26,30 @@ def as_bytes(step):
 
 @pytest.mark.parametrize("stages", STAGES)
 @pytest.mark.parametrize("material", [COPPER, SILICON], ids=["eam", "tersoff"])
-def test_the_cores_decide_the_domains_and_no_digit(tmp_path, monkeypatch, material, stages):
+def test_the_cores_decide_no_digit(tmp_path, material, stages):
     keys = material | {"initial_temperature": 2000, "timesteps_per_step": 12, "grid": [2, 1, 1]}
     first, *later = (each | {"steps": 2} for each in STAGES[stages])
     keys |= first | {"stages": later}
-    found, asked, for_cores = [], [], staging.for_cores
-    for cores in (2, 6):
-
-        def as_if(division, potential, _, cores=cores):
-            asked.append((chosen := for_cores(division, potential, cores)).count)
-            return chosen
-
-        monkeypatch.setattr(staging, "for_cores", as_if)
-        asked.clear()
-        found.append(as_bytes(run(tmp_path, **keys)[-1]))
-        assert asked.count(cores // 2) >= 2 * len(STAGES[stages])
-    assert found[0] == found[1]
+    few, many = (run(tmp_path, crews, **keys)[-1] for crews in ((1, 1), (6, 2)))
+    assert as_bytes(few) == as_bytes(many)
 
 
-def test_planned_domains_are_cut_further_for_more_cores(tmp_path, monkeypatch):
+def test_nor_do_they_for_an_uneven_system(tmp_path):
     name = write_data(tmp_path / "start.data", *droplet_in_gas())
     keys = {"input": name, "grid": [2, 2, 1], "steps": 3, "timesteps_per_step": 15}
     keys["thermostat"] = BATH | {"temperature": 1.5, "damping": 0.5}
-    found, cuts, subdivided = [], set(), staging.subdivided
-    monkeypatch.setattr(staging, "subdivided", lambda t, n: cuts.add(n) or subdivided(t, n))
-    for n in (1, 6):
-        monkeypatch.setattr(staging, "for_cores", lambda d, *_, n=n: replace(d, count=d.count * n))
-        found.append(as_bytes(run(tmp_path, **keys)[-1]))
-    assert cuts == {1, 6} and found[0] == found[1]
+    few, many = (run(tmp_path, crews, **keys)[-1] for crews in ((1, 1), (6, 1)))
+    assert as_bytes(few) == as_bytes(many)
 
 
 def test_the_virial_is_that_of_exact_arithmetic_however_forces_are_shared():
     random = np.random.default_rng(0)
     points = np.round(random.uniform(-700, 700, (1001, 4)) * 2**30) / 2**30
     one, other = np.round(random.normal(0, 9, (2, 1001, 3)) * 2**20) / 2**20
-    shared = exact_sums.total(exact_sums.virial(points, one) + exact_sums.virial(points, other))
+    stamps = np.ones(1001, np.int64)
+    shared = exact_sums.total(
+        sum(totals.virial(points[:-1], e, stamps, 1, 6) for e in (one, other))
+    )
     pairs = zip(points[:-1, 0] * 2**30, (one + other)[:-1, 1] * 2**20, strict=True)
     assert shared[3] == math.ldexp(sum(int(x) * int(force) for x, force in pairs), -50)
 

@@ -1,13 +1,13 @@
 """Many-body potentials in Python: the bundled one, the user's own, and what they cost."""
 
-import dataclasses
-
 import numpy as np
 import pytest
 
 import lockstep
 from lockstep.apps.md.forces.lennard_jones import LennardJones
 from lockstep.apps.md.forces.user import UserPotential
+from lockstep.apps.md.resident.rounds import Rounds
+from lockstep.apps.md.resident.simulation import Simulation
 from tests.apps.md.harness import (
     INSTANT,
     brute_force,
@@ -102,26 +102,23 @@ def test_a_wrong_potential_is_refused_before_the_run(tmp_path, table, words):
 @pytest.mark.parametrize("per_step", [1, 3])
 @pytest.mark.parametrize("kind", [LennardJones, UserPotential])
 def test_forces_are_evaluated_once_for_each_timestep(tmp_path, monkeypatch, kind, per_step):
-    calls, forces = [], kind.forces
-    monkeypatch.setattr(kind, "forces", lambda *a, **k: calls.append(1) or forces(*a, **k))
+    calls, forces = [], Rounds.evaluate
+    monkeypatch.setattr(Rounds, "evaluate", lambda *a, **k: calls.append(1) or forces(*a, **k))
     keys = {"potential": {"name": "stillinger_weber"}} if kind is UserPotential else {}
     program = load(tmp_path, **LIQUID, **keys, domains=4, steps=5, timesteps_per_step=per_step)
     calls.clear()
     assert len(list(lockstep.run_inline(program))) == 5
-    assert len(calls) == program.partitions * (1 + 5 * per_step)  # And once for the input.
+    assert len(calls) == 1 + 5 * per_step  # And once for the input.
 
 
-def test_pieces_without_forces_go_on_as_those_with_them(tmp_path):
+def test_pieces_without_forces_go_on_as_those_with_them(tmp_path, monkeypatch):
     """As the pieces of 0.2.0 must."""
     thermostat = {"kind": "csvr", "temperature": 1, "damping": 0.1}
     program = load(tmp_path, **LIQUID, steps=4, timesteps_per_step=5, thermostat=thermostat)
-
-    def simulate(step):
-        step.names = tuple(set(step.names) - {"forces", "domains"})
-        program.simulate(step)
-
     *_, usual = lockstep.run_inline(program)
-    *_, without = lockstep.run_inline(dataclasses.replace(program, simulate=simulate))
+    step = Simulation._step
+    monkeypatch.setattr(Simulation, "_step", lambda *given: step(*given)._replace(has_forces=False))
+    *_, without = lockstep.run_inline(program)
     assert without == pytest.approx(usual, rel=1e-10)
 
 

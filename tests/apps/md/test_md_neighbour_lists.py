@@ -3,20 +3,17 @@
 import numpy as np
 import pytest
 
-from lockstep.apps.md.domains import charts
-from lockstep.apps.md.timestep.neighbour_lists import Lists
+from lockstep.apps.md.resident import points
 from tests.apps.md.harness import brute_force, error, jostled, potential_file, run, write_data
 
 BLOCKS = ("positions", "velocities", "images", "energies")
 
 
 @pytest.fixture
-def builds(monkeypatch):
-    """The own box of each domain that builds its lists."""
-    seen, build = [], Lists.build
-    monkeypatch.setattr(
-        Lists, "build", lambda *given: seen.append(given[1][charts.OWN]) or build(*given)
-    )
+def votes(monkeypatch):
+    """On the lists, in each timestep of a run with one rank."""
+    seen, place = [], points.place.load()
+    monkeypatch.setattr(points, "place", lambda *given: seen.append(place(*given)) or seen[-1])
     return seen
 
 
@@ -38,31 +35,26 @@ def test_the_domains_change_no_digit_of_a_bundled_pair_potential(tmp_path, kind)
         assert np.array_equal(getattr(first, name), getattr(second, name)), name
 
 
-def test_a_fast_atom_misses_no_pair_and_stales_only_the_lists_around_it(tmp_path, builds):
+def test_a_fast_atom_misses_no_pair(tmp_path):
     positions, lengths = jostled((16, 5, 5), 1.56, amount=0.0)
     velocities = np.zeros_like(positions)
     velocities[np.linalg.norm(positions - [3.1, 3.1, 3.1], axis=1).argmin()] = [24, 15, 9]
     name = write_data(tmp_path / "start.data", positions, lengths, velocities=velocities)
     keys = {"input": name, "dt": 0.001, "grid": [4, 1, 1], "domains": 4}
     for timesteps in (7, 18, 29):
-        builds.clear()
         [ours] = run(tmp_path, **keys, timesteps_per_step=timesteps)
         assert error(ours.energies, brute_force(ours.positions, lengths, 2.5)[1]) < 1e-11
-    counts = np.bincount([int(each[6]) for each in builds])
-    assert counts[0] > counts[2] + 3
 
 
-def test_a_warm_crystal_keeps_its_lists_for_many_timesteps(tmp_path, builds):
+def test_a_warm_crystal_keeps_its_lists_for_many_timesteps(tmp_path, votes):
     keys = {"lattice": {"cells": 6, "constant": 3.615}, "eam": potential_file("Cu_u3.eam")}
-    run(
-        tmp_path, **keys, initial_temperature=600, timesteps_per_step=128, grid=[2, 1, 1], domains=2
-    )
-    assert len(builds) <= 2 * (2 + 128 // 16)
+    run(tmp_path, **keys, initial_temperature=600, timesteps_per_step=128)
+    assert len(votes) > 128 and np.count_nonzero(votes) <= 128 // 16
 
 
-def test_hot_atoms_with_a_long_timestep_get_a_skin_that_holds_them(tmp_path, capsys):
+def test_hot_atoms_with_a_long_timestep_get_a_skin_that_holds_them(tmp_path, votes):
     keys = {"lattice": {"cells": 8, "density": 0.3}, "thermostat": {"temperature": 6, "damping": 1}}
     keys["potential"] = {"name": "stillinger_weber", "a": 2.4, "A": 3.15, "three_body": 0.5}
     *_, last = run(tmp_path, **keys, dt=0.018, steps=4, timesteps_per_step=50)
     assert last.temperature == pytest.approx(6, rel=0.2)
-    assert "again, with new lists" not in capsys.readouterr().err
+    assert votes.count(points.BROKEN) <= len(votes) // 20

@@ -11,9 +11,6 @@ from lockstep.apps.md.forces.atoms import Atoms
 from lockstep.apps.md.forces.pair_style import library, styles
 from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.engine import PairStyle
-from lockstep.apps.md.timestep import simulation
-from lockstep.model.unfold import unfold
-from lockstep.protocol.graph import Side
 from tests.apps.md.harness import (
     INSTANT,
     error,
@@ -231,11 +228,8 @@ def test_the_default_grid_of_snap_fills_the_cores(
 ):
     keys = {"lattice": {"kind": "bcc", "constant": 3.316, "cells": cells}, "masses": [181]}
     program = load(tmp_path, **keys, pair_style=SNAP[0], pair_coeff=SNAP[1], vectorised=vectorised)
-    piece = dict.fromkeys([*simulation.STATE, "forces"])
-    tasks = unfold(program, Side.SIMULATION, 1, 1, piece).tasks
-    at_once = sum(task.name == "tally" for task in tasks)
     assert program.partitions >= a_node * nodes
-    assert program.partitions * at_once >= a_core * cores
+    assert program.ranks_max >= a_core * cores
 
 
 @pytest.mark.parametrize("name", ["mliap", "meam of two", "airebo"])

@@ -10,8 +10,7 @@ import lockstep
 from lockstep.apps.md.forces import Chunks, samples
 from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.engine import PairStyle
-from lockstep.apps.md.resident import cell_lists, placement, tuning
-from lockstep.client import rank_count
+from lockstep.apps.md.resident import cell_lists, tuning
 from tests.apps.md.harness import BLOCKS, error, lammps, potential_file, run
 from tests.apps.md.test_md_forces import MORSE
 from tests.apps.md.test_md_many_body import ROOT
@@ -23,7 +22,6 @@ MELT = {"lattice": {"cells": [7, 5, 1], "density": 0.8}, "initial_temperature": 
 @pytest.fixture
 def alike(tmp_path, monkeypatch):
     """Runs on one rank, and then on several with lists of their own. Returns the last step."""
-    monkeypatch.setenv("LOCKSTEP_MD_RESIDENT", "1")
     monkeypatch.setenv("LAMMPS_POTENTIALS", potential_file(""))
     monkeypatch.setattr(cell_lists, "_CELL_ATOMS", (20, 20))
 
@@ -32,9 +30,7 @@ def alike(tmp_path, monkeypatch):
         skins = itertools.cycle([0.0, 2.0, 0.2])
         monkeypatch.setattr(tuning.Record, "best_skin", lambda *_: next(skins))
         monkeypatch.setattr(tuning.Record, "is_uneven", lambda *_: True)
-        monkeypatch.setattr(rank_count, "offer", rank_count.Offer(5))
-        monkeypatch.setattr(placement, "WORKERS_MAX", 2)
-        *_, divided = run(tmp_path, **keys, steps=4, timesteps_per_step=3)
+        *_, divided = run(tmp_path, (5, 2), **keys, steps=4, timesteps_per_step=3)
         for block in BLOCKS:
             assert getattr(alone, block).tobytes() == getattr(divided, block).tobytes()
         assert (alone.pressure, alone.total_energy) == (divided.pressure, divided.total_energy)

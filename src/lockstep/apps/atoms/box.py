@@ -84,23 +84,9 @@ class Box(NamedTuple):
         return _vector(origin), _vector(lengths)
 
 
-def saved(step: lockstep.SimulationStep | lockstep.AnalysisStep, system: System) -> Box:
-    """That of the step's piece, which for the simulation is the one before."""
-    read = step.previous if isinstance(step, lockstep.SimulationStep) else step.snapshot
-    return Box.read(read(snapshot.BOX).value if snapshot.BOX in step.names else None, system)
-
-
-def declare(
-    step: lockstep.Step, system: System, box: Box, positions: Any, variables: Any = None
-) -> tuple[Any, Any]:
-    """From positions in the frame of `box` to those in the box that the variables have reached.
-
-    The results are the new positions and the new box.
-    """
-    extent = None if all(system.periodic) else step.allreduce(np.maximum, _extent(positions))
-    if variables is not None:
-        positions = _leave_frame(system, box, step.partition, positions, variables)
-    return positions, _next(box, variables, extent)
+def saved(step: lockstep.AnalysisStep, system: System) -> Box:
+    has_box = snapshot.BOX in step.names
+    return Box.read(step.snapshot(snapshot.BOX).value if has_box else None, system)
 
 
 def extent(positions: Reals) -> Reals:
@@ -116,41 +102,6 @@ def stretch(positions: Reals, old: System, new: System) -> None:
         x = (positions[:, axis] - old.origin[axis]) * (new.lengths[axis] / old.lengths[axis])
         low, high = new.edges(axis, 1)
         positions[:, axis] = (x + low).clip(low, np.nextafter(high, -np.inf))
-
-
-@lockstep.task
-def as_in_first_box(system: System, frame: System, positions: Reals) -> Reals:
-    """Atoms beyond an open face come to lie on it."""
-    across = ((positions - frame.origin) / frame.lengths).clip(0, 1)
-    moved: Reals = system.origin + across * system.lengths
-    return moved
-
-
-@lockstep.task
-def _extent(positions: Reals) -> Reals:
-    return np.array([(sign * positions).max(axis=0, initial=-np.inf) for sign in (-1, 1)])
-
-
-@lockstep.task
-def _next(box: Box, variables: Reals | None, extent: Reals | None) -> Reals:
-    low, high = (box.low, box.high) if extent is None else (-extent[0], extent[1])
-    lengths, ahead = box.lengths, box.ahead
-    if variables is not None:
-        lengths, ahead = variables[LENGTHS], variables[AHEAD]
-    return np.append([lengths, box.lengths, box.first, low, high], ahead)
-
-
-@lockstep.task
-def _leave_frame(system: System, box: Box, cell: int, positions: Reals, variables: Reals) -> Reals:
-    old, new = box.frame(system), box._replace(lengths=variables[LENGTHS]).frame(system)
-    positions, (low, high) = positions.copy(), new.bounds(cell)
-    for axis in np.flatnonzero(box.lengths != new.lengths):
-        x = (positions[:, axis] - old.origin[axis]) * (new.lengths[axis] / old.lengths[axis])
-        # Rounding must not take an atom out of its cell.
-        positions[:, axis] = (x + new.origin[axis]).clip(
-            low[axis], np.nextafter(high[axis], -np.inf)
-        )
-    return positions
 
 
 def _vector(values: Any) -> Vector:

@@ -19,7 +19,6 @@ A piece holds the `n` atoms of one partition (`n` may be 0), in no particular or
 | `variables`  | float64 | (k,)   | Those of `couplings`; absent in a stage that needs none       |
 | `dense`      | float64 | (1,)   | How many atoms lie beyond an EAM table, if an observer asks   |
 | `starts`     | float64 | (m, 4) | Id and unwrapped position of the atoms that began here        |
-| `domains`    | float64 | (m, 7) | The next step's boxes (see `balance`); may be empty or absent |
 
 Some systems also have `masses`, `charges` (float64) and `molecules` (int64), one for each atom.
 `bonded_to` has a row of ids for each, filled up with -1. Either atom of a bond, or both, lists it.
@@ -27,7 +26,7 @@ Some systems also have `masses`, `charges` (float64) and `molecules` (int64), on
 `starts` never changes. It is in step 0 if displacements are measured, and in every step if the run
 also has `keep_every`, so that a branch can go on with them.
 
-Pieces of earlier releases have a block `plan` or `domain` instead of `domains`, and a fifth sum.
+Pieces of earlier releases have a block `plan`, `domain` or `domains`, and perhaps a fifth sum.
 Those are not read.
 
 Where a piece has a `box`, its `System` is `Box.enclosing`. A cell may be narrower than the cutoff.

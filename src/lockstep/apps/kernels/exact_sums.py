@@ -6,6 +6,7 @@ add up exactly too. Only `total` rounds.
 """
 
 import math
+from fractions import Fraction
 from typing import Any
 
 import numpy as np
@@ -17,9 +18,6 @@ _ROUNDERS = tuple(1.5 * 2.0 ** (48 - 26 * limb) for limb in range(5))
 LIMBS = len(_ROUNDERS)
 ENERGY_LIMBS = 3
 """So many resolve an atom's energy to 1e-17."""
-
-_POSITION_ROUNDER = 1.5 * 2.0**14  # Products with rounded forces then fit the last limb.
-_TENSOR = ((0, 0), (1, 1), (2, 2), (0, 1), (0, 2), (1, 2))
 
 
 @inlined
@@ -63,28 +61,16 @@ def total(sums: Reals) -> Reals:
     return np.array([*map(math.fsum, sums.T.tolist())])
 
 
-@Kernel
-def virial(points: In2, forces: In2) -> Reals:
-    """The tensor. Products are not rounded either, since domains may share the force on a point."""
-    count = len(points) - 1
-    table, sums = np.zeros((6, count + simd.DOUBLES)), np.zeros((LIMBS, len(_TENSOR)))
-    for i in range(count):
-        for axis in range(3):
-            table[axis, i] = points[i, axis] + _POSITION_ROUNDER - _POSITION_ROUNDER
-            table[3 + axis, i] = forces[i, axis]
-    for column, (along, pushed) in enumerate(_TENSOR):
-        limbs = np.zeros((LIMBS, simd.DOUBLES))
-        for at in range(0, count, simd.DOUBLES):
-            x, force = simd.load_at(table, along, at), simd.load_at(table, 3 + pushed, at)
-            high = x * force
-            low = simd.fma(x, force, simd.negative(high))
-            for limb in range(LIMBS):
-                one, other = (
-                    (high + _ROUNDERS[limb]) - _ROUNDERS[limb],
-                    (low + _ROUNDERS[limb]) - _ROUNDERS[limb],
-                )
-                simd.store_at(limbs, limb, 0, simd.load_at(limbs, limb, 0) + (one + other))
-                high, low = high - one, low - other
-        for limb in range(LIMBS):  # Assigning to a slice would take seconds to compile.
-            sums[limb, column] = simd.total(simd.load_at(limbs, limb, 0))
-    return sums
+def as_fraction(terms: Reals) -> Fraction | float:
+    """For terms of any size. The sum is a float only if it is not finite."""
+    if not (is_finite := np.isfinite(terms)).all():
+        return float(terms[~is_finite].sum())
+    found = Fraction()
+    while largest := np.abs(terms).max(initial=0):  # Each turn takes the bits that add up exactly.
+        shift = 52 - math.frexp(largest)[1] - len(terms).bit_length()
+        high = np.trunc(np.ldexp(terms, shift))
+        found, terms = (
+            found + int(high.sum()) / Fraction(2) ** shift,
+            terms - np.ldexp(high, -shift),
+        )
+    return found

@@ -3,7 +3,6 @@
 In reading order:
 
     From a run file to a program  program, config
-    Who computes what             domains
     A step and its timesteps      timestep, forces, integrate
     For other programs            toolkit, observer
     Outside a run                 exporting, rendering, remedies, upgrade

@@ -5,9 +5,11 @@ from collections.abc import Collection, Mapping
 from typing import Any, NamedTuple
 
 import lockstep
+from lockstep.apps.atoms.box import Box
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.md.config.stages import Stage
-from lockstep.apps.md.timestep.simulation import Piece
+from lockstep.apps.md.resident.peers import Peers
+from lockstep.apps.md.resident.pieces import Piece
 
 FAILURE = "failure"
 """A block of every partition: None, or the fields of the `Failure` that has ended the step."""
@@ -23,38 +25,55 @@ class Failure(NamedTuple):
     """Whether the simulation got as far as that timestep."""
 
 
+def name_at(name: str, timestep: int) -> str:
+    """Of a block from a pause."""
+    return f"{name} at {timestep}"
+
+
 class Observer(ABC):
+    """Methods with `peers` run in each worker, on its atoms. *Notes* are blocks of partition 0."""
+
     analyses = True
     """Whether the run also has the usual frames and measurements."""
     survives = True
-    """Whether a blow-up is the observer's to report. Pieces then have the block of `accidents`."""
+    """Whether a blow-up is the observer's to report."""
     arrays: Collection[str] = ()
     """The values for each atom that it can save for the analysis."""
     counts_dense = False
     """Whether its pieces have the block `dense`."""
+    recalls: Collection[str] = ()
+    """The notes that it reads from the piece of the step before."""
 
     @abstractmethod
     def needs_virials(self, needs: Collection[str]) -> bool:
         """Is called once, with the names of all that the analysis uses."""
 
     @abstractmethod
-    def change(self, step: lockstep.SimulationStep, system: System, stage: Stage) -> Piece:
-        """Blocks that replace those of the step before, if a stage begins here."""
+    def change(self, peers: Peers, system: System, stage: Stage, before: Piece) -> Piece | None:
+        """Where a stage begins: the atoms that replace this worker's. Without blocks, none do."""
+
+    @abstractmethod
+    def begin(self, peers: Peers, system: System, before: Piece) -> Piece:
+        """The first notes of a step."""
 
     @abstractmethod
     def measure(
-        self, step: lockstep.Step, system: System, stage: Stage, timestep: int, piece: Piece
+        self, step: lockstep.Step | Peers, system: System, stage: Stage, timestep: int, piece: Piece
     ) -> Any:
         """The values of `thermo`, and its own."""
 
     @abstractmethod
     def failure(
-        self, step: lockstep.SimulationStep, system: System, seen: Mapping[int, Piece], last: Piece
-    ) -> Piece:
-        """The block `FAILURE`, and any that replace those of `last` to end at the failure."""
+        self, step: int, system: System, timestep: int, box: Box, blow_up: str | None
+    ) -> Failure | None:
+        """Whether the run ends at that pause, or at that end of a step."""
 
     @abstractmethod
-    def per_atom(self, step: lockstep.Step, system: System, stage: Stage, piece: Piece) -> Piece:
+    def error(self, failure: Failure) -> Exception:
+        """For the step after."""
+
+    @abstractmethod
+    def per_atom(self, step: int, system: System, stage: Stage, piece: Piece) -> Piece:
         """The `arrays` that are used."""
 
     @abstractmethod
@@ -80,33 +99,30 @@ class Observer(ABC):
     ) -> None:
         """By timestep, for the pauses and the step's end. `values` is a block on partition 0."""
 
-    def save(
-        self, step: lockstep.SimulationStep, system: System, stage: Stage, seen: dict[int, Piece]
+    def pause(
+        self, peers: Peers, system: System, stage: Stage, timestep: int, piece: Piece, notes: Piece
     ) -> None:
-        values = {at: self.measure(step, system, stage, at, piece) for at, piece in seen.items()}
-        if values and step.partition == 0:
-            step.save(_VALUES, _with(values, None, None))
-        for timestep, names in step.when(self.pauses).items():
-            for name in names:
-                step.save(f"{name} at {timestep}", seen[timestep][name])
+        values = self.measure(peers, system, stage, timestep, piece)
+        notes.setdefault(_VALUES, {})[timestep] = values
 
     def declare(
         self, step: lockstep.AnalysisStep, system: System, stage: Stage, piece: Piece
     ) -> bool:
         """Returns whether the step is to be analysed as usual."""
+        fields = piece[FAILURE].value if FAILURE in piece else None
+        failure = Failure(*fields) if fields else None
         pieces = {
-            timestep: {name: piece[f"{name} at {timestep}"] for name in names}
+            timestep: {name: piece[name_at(name, timestep)] for name in names}
             for timestep, names in self.pauses(step.number).items()
+            if not failure or timestep < failure.timestep + failure.has_atoms
         }
         last = stage.timestep(step.number)
         values = self.measure(step, system, stage, last, piece)
         together = _with(piece.get(_VALUES, {}), last, values)
-        fields = piece[FAILURE].value if FAILURE in piece else None
-        failure = Failure(*fields) if fields else None
         self.publish(step, system, stage.groups, pieces | {last: piece}, together, failure)
         return self.analyses and not failure
 
 
 @lockstep.task
-def _with(earlier: dict[int, Any], timestep: int | None, values: Any) -> dict[int, Any]:
-    return earlier if timestep is None else earlier | {timestep: values}
+def _with(earlier: dict[int, Any], timestep: int, values: Any) -> dict[int, Any]:
+    return earlier | {timestep: values}

@@ -1,6 +1,5 @@
 """Turns a run file into a program."""
 
-import dataclasses
 import hashlib
 import math
 from collections.abc import Mapping
@@ -14,28 +13,25 @@ from lockstep import ProgramError
 from lockstep.apps.analysis import Analysis
 from lockstep.apps.analysis.measures.shells import with_gap
 from lockstep.apps.atoms import box, snapshot
-from lockstep.apps.atoms.formats import kept, read_configuration
+from lockstep.apps.atoms.formats import read_configuration
 from lockstep.apps.atoms.formats.source import Source
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels import compiling
 from lockstep.apps.md import remedies, upgrade
-from lockstep.apps.md.config import elements, first_shell, potentials, stages
+from lockstep.apps.md.config import elements, first_shell, potentials, sizing, stages
 from lockstep.apps.md.config.lattice import Lattice
 from lockstep.apps.md.config.settings import Settings
 from lockstep.apps.md.config.stages import Stage
-from lockstep.apps.md.domains.decomposition import choose_grid, divide
-from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.forces.pair_style.commands import note_folders
+from lockstep.apps.md.forces.samples import probe_of
 from lockstep.apps.md.integrate import groups, thermo
 from lockstep.apps.md.observer import Observer
-from lockstep.apps.md.resident import program as resident
+from lockstep.apps.md.resident.job import Job
 from lockstep.apps.md.resident.rounds import Rounds
-from lockstep.apps.md.resident.simulation import Job
-from lockstep.apps.md.resident.staging import Staging as ResidentStaging
-from lockstep.apps.md.timestep import accidents, layout
-from lockstep.apps.md.timestep.staging import Staging
-from lockstep.apps.md.timestep.start import Start
+from lockstep.apps.md.resident.simulation import Simulation
+from lockstep.apps.md.resident.staging import Staging
+from lockstep.apps.md.timestep import layout
 
 _FORMAT = "1"  # Of the pieces. A run does not resume across a change.
 _STAGES_SHOWN = 8
@@ -64,15 +60,16 @@ def assemble(
             )
     choice = potentials.choose(settings, source, units)
     names, masses = elements.settle(settings, source, choice.claims, units)
+    potential, cost_s = choice.potential, sizing.timestep_s(source, choice.potential, units)
     system = System(
         origin=source.origin,
         lengths=source.lengths,
-        grid=choose_grid(source, choice.potential, units, settings),
+        grid=sizing.choose_grid(source, potential.cutoff, cost_s, settings),
         atoms=source.count,
         masses=masses,
         type_names=names,
         units=units,
-        cutoff=choice.potential.cutoff,
+        cutoff=potential.cutoff,
         dt=settings.dt or UNITS[units].dt,
         timesteps_per_step=settings.timesteps_per_step,
         boundary=source.boundary,
@@ -83,7 +80,7 @@ def assemble(
     temperature, first = settings.initial_temperature, schedule[0]
     if temperature is None and first.keys.thermostats and not source.has_velocities:
         temperature = first.temperature(first.keys.thermostats[0], first.first_timestep)
-    gap, header = first_shell.measure(system, source), kept.header_of(system, source)
+    gap = first_shell.measure(system, source)
     arrays = observer.arrays if observer else ()
     analysis = Analysis(system, with_gap(settings.analysis, system, gap), arrays=arrays)
 
@@ -91,41 +88,25 @@ def assemble(
     analyses = observer is None or observer.analyses
     needs_virials = observer and observer.needs_virials(analysis.needs)
     if needs_virials or snapshot.VIRIALS in analysis.needs:
-        choice.potential.tally_stresses()
-    choice.potential.counts_dense = bool(observer and observer.counts_dense)
-    stagings = _stagings(settings, system, source, choice.potential, schedule)
-    for staging in stagings if observer and observer.survives else ():
-        staging.simulation.survive_blow_ups()
+        potential.tally_stresses()
+    potential.counts_dense = bool(observer and observer.counts_dense)
+    job = Job(
+        system=system,
+        source=source,
+        potential=potential,
+        rounds=Rounds(potential, system),
+        stagings=_stagings(settings, system, source, schedule),
+        observer=observer,
+        skin=sizing.first_skin(system, first.dt, max(temperature or 0.0, first.keys.hottest)),
+        seed=settings.seed,
+        temperature=temperature,
+        has_starts=has_starts,
+        keeps_starts=bool(settings.keep_every),
+    )
+    probe, cores = probe_of(potential, system), sizing.cores_max(system, cost_s, settings)
 
-    def clock(stage: Stage, step: int) -> tuple[int, float]:
-        timestep = stage.timestep(step)
-        return observer.clock(step) if observer else (timestep, stage.time(timestep))
-
-    @lockstep.task
-    def dated(number: int, found: Any, accident: accidents.Accident | None) -> Any:
-        stage = schedule[stages.place_of(schedule, number)]
-        timestep, time = clock(stage, number)
-        if accident and accident.reached is not None:
-            undone = stage.timestep(number) - accident.reached
-            timestep, time = timestep - undone, time - undone * stage.dt
-        return kept.dated(header, system, timestep, time, found)
-
-    def simulate(step: lockstep.SimulationStep) -> None:
-        staging = stagings[step.when(lambda number: stages.place_of(schedule, number))]
-        pauses = step.when(observer.pauses) if observer else ()
-        changed = observer.change(step, system, staging.stage) if observer else {}
-        piece, seen = staging.declare(step, pauses, changed)
-        if observer:
-            observer.save(step, system, staging.stage, seen)
-            piece |= observer.failure(step, system, seen, piece)
-            piece |= observer.per_atom(step, system, staging.stage, piece)
-        accident = piece.pop(accidents.BLOCK, None)
-        if snapshot.STARTS in step.names and (settings.keep_every or step.when(lambda n: n == 0)):
-            piece[snapshot.STARTS] = step.previous(snapshot.STARTS)
-        for name, block in piece.items():
-            step.save(name, block)
-        if step.partition == 0:
-            step.save(kept.HEADER, dated(step.counter, piece.get(snapshot.BOX), accident))
+    def simulate(rank: lockstep.Rank) -> None:
+        Simulation(job, rank).run()
 
     def analyse(step: lockstep.AnalysisStep) -> None:
         stage = schedule[stages.place_of(schedule, step.number)]
@@ -133,24 +114,27 @@ def assemble(
         if not observer:
             step.publish_all(thermo.declare(step, system, stage, timestep, piece))
         if not observer or observer.declare(step, system, stage, piece):
-            found, (shown, time) = box.saved(step, system), clock(stage, step.number)
-            time += found.ahead
-            analysis.declare_in(step, found.enclosing(system), shown, time)
+            shown, time = (
+                observer.clock(step.number) if observer else (timestep, stage.time(timestep))
+            )
+            found = box.saved(step, system)
+            analysis.declare_in(step, found.enclosing(system), shown, time + found.ahead)
 
     def warm_up() -> None:
-        compiling.warm_up(*[analysis.warm_up] * analyses, *(each.warm_up for each in stagings))
+        compiling.warm_up(*[analysis.warm_up] * analyses, job.load, lambda: probe(0))
 
-    description = _describe(system, source, choice.description, stagings[0].domains, schedule)
+    description = _describe(system, source, choice.description, cores, schedule)
     if settings.keep_counting and has_starts and source.starts_at is None:
         description += (
             "\nThe snapshot does not say where its atoms began, so msd and displacement count from "
             f"timestep {source.timestep:,}"
         )
     more_bytes = 4 * bool(schedule[-1].groups) + 32 * bool(has_starts and settings.keep_every)
-    more_bytes += 48 * (choice.potential.tally_width > layout.TALLY)
-    program = lockstep.Program(
-        start=Start(system, source, temperature, settings.seed, stagings[0], has_starts).declare,
-        simulate=simulate,
+    more_bytes += 48 * (potential.tally_width > layout.TALLY)
+    return lockstep.Program(
+        simulate=lockstep.Gang(
+            simulate, mpi=False, ranks_max=cores, probe=probe, steady=observer is None
+        ),
         analyse=analyse,
         partitions=system.grid.size,
         steps=sum(stage.steps for stage in schedule),
@@ -164,48 +148,20 @@ def assemble(
         description="\n".join([description, *upgrade.notes(schedule, choice.corrected)]),
         snapshot_bytes=system.atoms * (snapshot.BYTES_PER_ATOM + more_bytes),
     )
-    if observer or not resident.is_wanted():
-        return program
-    rounds = Rounds(choice.potential, system)
-    plans: list[ResidentStaging] = []
-    for each in stagings:
-        earlier = plans[-1] if plans else None
-        plans.append(ResidentStaging(system, each.stage, settings.seed, each._reports, earlier))
-    paced = dataclasses.replace(system, timesteps_per_step=2)  # Lists outlast a step.
-    hottest = max(temperature or 0.0, first.keys.hottest)
-    skin = divide(paced, choice.potential, settings, first.dt, hottest).skin
-    start = (settings.seed, temperature, has_starts, bool(settings.keep_every))
-    job = Job(system, source, choice.potential, rounds, plans, skin, *start)
-    return dataclasses.replace(
-        program,
-        start=lockstep.Program.start,
-        simulate=resident.gang_for(job, ranks_for(system)),
-        warm_up=lambda: compiling.warm_up(analysis.warm_up, lambda: resident.load(job)),
-    )
-
-
-def ranks_for(system: System) -> int:
-    return max(system.atoms // 250, 1)
 
 
 def _stagings(
-    settings: Settings, system: System, source: Source, potential: Potential, schedule: list[Stage]
+    settings: Settings, system: System, source: Source, schedule: list[Stage]
 ) -> list[Staging]:
     """What a stage does and publishes never depends on later ones."""
     stagings: list[Staging] = []
-    whole, known = divide(system, potential, settings), source.groups
-    hottest = settings.initial_temperature or 0.0
+    known = source.groups
     for stage in schedule:
         groups.check(stage, known, len(system.masses))
-        paced = dataclasses.replace(system, timesteps_per_step=stage.timesteps_per_step)
-        hottest = max(hottest, stage.keys.hottest)
-        division = divide(paced, potential, settings, stage.dt, hottest)
-        division = dataclasses.replace(division, count=whole.count)
         reports = settings.pressure_tensor or not all(system.periodic) or bool(stage.groups)
         reports |= stage.number > 1 or settings.steps is None
         earlier, known = stagings[-1] if stagings else None, stage.groups
-        with lockstep.naming(f"stage {stage.number}"):
-            stagings.append(Staging(stage, division, potential, settings.seed, reports, earlier))
+        stagings.append(Staging(system, stage, settings.seed, reports, earlier))
     return stagings
 
 
@@ -243,7 +199,7 @@ def _units(settings: Settings, source: Source) -> str:
 
 
 def _describe(
-    system: System, source: Source, potential: str, domains: int, schedule: list[Stage]
+    system: System, source: Source, potential: str, cores: int, schedule: list[Stage]
 ) -> str:
     length, time = (" Å", " ps") if system.units == "metal" else ("", "")
     sides = " x ".join(f"{side:g}" for side in system.lengths)
@@ -263,8 +219,8 @@ def _describe(
         lines.append(f"{named} {pace}")
     if len(schedule) > _STAGES_SHOWN:
         lines.append(f"In all: {len(schedule):,} stages")
-    grid, domains = " x ".join(map(str, system.grid.shape)), domains * system.grid.size
-    lines.append(f"Grid: {grid} partitions, {domains:,} {'domains' if domains > 1 else 'domain'}")
+    grid, most = " x ".join(map(str, system.grid.shape)), f"up to {cores:,} cores"
+    lines.append(f"Grid: {grid} partitions, {most if cores > 1 else '1 core'}")
     return "\n".join(lines)
 
 

@@ -5,8 +5,4 @@ FOR_ANY_RUN_FILE = {
     "analysis": "in [analysis], raise frame_every, lower width and height, or measure less",
     **dict.fromkeys(("tasks", "partitions", "hot", "serial", "unfolding"), ""),
 }
-FOR_MD = FOR_ANY_RUN_FILE | {
-    "tasks": "set domains = {n}",
-    "hot": "set domains = {n}",
-    "partitions": "set a grid of at least {n} partitions",
-}
+FOR_MD = FOR_ANY_RUN_FILE | {"partitions": "set a grid of at least {n} partitions"}

@@ -10,8 +10,6 @@ again, and as the changes since. A step that does not measure drops them. They a
 the snapshot's `starts`, and without those they are NaN.
 """
 
-import math
-from fractions import Fraction
 from typing import Any
 
 import numpy as np
@@ -22,6 +20,7 @@ from lockstep.apps.analysis.halo import Around, join_records
 from lockstep.apps.analysis.routing import Parcel
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.prism import Prism
+from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import Array
 
 ORIGINS = "msd origins"
@@ -175,14 +174,7 @@ def distances_of(squares: Array) -> Array:
 @lockstep.task
 def add_squares(squares: Array) -> Array:
     """Their exact sum, so that it does not matter who has which atom, and their number."""
-    if not np.isfinite(squares).all():
-        return np.array([float(squares.sum()), len(squares)], object)
-    total, rest = Fraction(), squares
-    while largest := np.abs(rest).max(initial=0):  # Each turn takes the bits that add up exactly.
-        rounder = math.ldexp(1.5, math.frexp(largest)[1] + len(rest).bit_length() + 1)
-        high = rest + rounder - rounder
-        total, rest = total + Fraction(high.sum()), rest - high
-    return np.array([total, len(squares)], object)
+    return np.array([exact_sums.as_fraction(squares), len(squares)], object)
 
 
 @lockstep.task

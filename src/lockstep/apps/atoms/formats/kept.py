@@ -78,7 +78,6 @@ def header_of(system: System, source: Source) -> Header:
     )
 
 
-@lockstep.task
 def dated(header: Header, system: System, timestep: int, time: float, box: Reals | None) -> Any:
     """The block. Its box has all atoms inside."""
     found = Box.read(box, system)

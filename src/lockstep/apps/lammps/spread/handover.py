@@ -10,10 +10,8 @@ from typing import Any
 
 import numpy as np
 
-import lockstep
 from lockstep import ProgramError
 from lockstep.apps.atoms import snapshot
-from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.lammps import atoms, image, interpreter
 from lockstep.apps.lammps.image import Instance, Piece
 from lockstep.apps.lammps.script import Line
@@ -22,7 +20,7 @@ from lockstep.apps.lammps.spread.formulas import Values
 from lockstep.apps.lammps.spread.per_atom import Blocks, Constants
 from lockstep.apps.lammps.spread.plan import Handover
 from lockstep.apps.lammps.spread.vocabulary import EVERY_ATOM
-from lockstep.apps.md.timestep.simulation import STATE
+from lockstep.apps.md.resident.pieces import STATE
 
 ATOMS_MAX = 4_000_000
 _CLEARANCE = 1e-4  # LAMMPS keeps an `s` face off the atoms by so much of the box's first length.
@@ -62,10 +60,9 @@ def change(
     values: Values,
     given: Constants,
     files: Mapping[str, Path],
-    frame: System,
     held: rebuilds.Held | None,
-) -> list[list[Any]]:
-    """Each partition's blocks after the commands. Those that change atoms use no results."""
+) -> dict[str, Any]:
+    """The blocks of all atoms after the commands. Those that change atoms use no results."""
     with image.session(files, cores=1) as instance:
         _perform(instance, handover, pieces, values, _without_results, given, held)
         lammps = instance.lammps
@@ -73,16 +70,7 @@ def change(
         masks, known = atoms.read(lammps, "mask"), [EVERY_ATOM, *lammps.available_ids("group")[1:]]
     if given.groups:
         blocks.append(_with_groups(_joined(pieces), blocks[0], masks, known, given.groups))
-    positions, cells = blocks[STATE.index(snapshot.POSITIONS)], []
-    for axis, is_periodic in enumerate(frame.periodic):
-        edges = frame.edges(axis)
-        if is_periodic:  # Rounding must not take an atom out of the box.
-            positions[:, axis] = positions[:, axis].clip(edges[0], np.nextafter(edges[-1], -np.inf))
-        cells.append(edges[1:-1].searchsorted(positions[:, axis], "right"))
-    homes = np.ravel_multi_index(cells, frame.grid.shape)
-    order = np.lexsort((blocks[0], homes))
-    shares = np.split(order, np.searchsorted(homes[order], range(1, frame.grid.size)))
-    return [[block[rows] for block in blocks] for rows in shares]
+    return dict(zip(blocks_of(given.groups), blocks, strict=True))
 
 
 def _with_groups(
@@ -95,11 +83,6 @@ def _with_groups(
         if name in known:
             found = found & ~(1 << at) | (masks >> known.index(name) & 1) << at
     return found
-
-
-@lockstep.task
-def unpack(blocks: list[Any], place: int) -> Any:
-    return blocks[place]
 
 
 def _without_results(command: str) -> str:

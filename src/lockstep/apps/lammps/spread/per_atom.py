@@ -8,9 +8,11 @@ import numpy as np
 import lockstep
 from lockstep.apps.analysis.measures import mechanics
 from lockstep.apps.atoms import snapshot
+from lockstep.apps.kernels import exact_sums
 from lockstep.apps.lammps.spread import formulas
 from lockstep.apps.lammps.spread.formulas import Values
 from lockstep.apps.lammps.spread.plan import Formula, Reduction
+from lockstep.apps.md.resident.peers import Peers
 
 PLAIN = (
     *("id", "type", "mass"),
@@ -102,7 +104,11 @@ class Atoms(dict[str, Any]):
 
 
 def declare_reduced(
-    step: lockstep.Step, reductions: list[Reduction], piece: Blocks, values: Any, given: Constants
+    step: lockstep.Step | Peers,
+    reductions: list[Reduction],
+    piece: Blocks,
+    values: Any,
+    given: Constants,
 ) -> Any:
     """The values with those of the reductions, on partition 0."""
     names = set().union(*(blocks_for(each.group, each.formula) for each in reductions))
@@ -126,22 +132,26 @@ def column(formula: Formula, blocks: Blocks, given: Constants) -> Any:
 @lockstep.task
 def _reduce(
     reductions: list[Reduction], blocks: Blocks, values: Values, given: Constants
-) -> list[tuple[str, float]]:
+) -> list[tuple[str, Any]]:
+    """Sums are exact, so that it does not matter who has which atom."""
     whole = Atoms(blocks, values, given)
     groups = {name: whole.of(name) for name in {each.group for each in reductions}}
     found = []
     for each in reductions:
         combine, initial = _COMBINED[each.combine]
         numbers = np.asarray(groups[each.group].evaluate(each.formula), float)
-        found.append((each.combine, float(combine.reduce(numbers, initial=initial))))
+        if combine is np.add:
+            found.append((each.combine, exact_sums.as_fraction(numbers)))
+        else:
+            found.append((each.combine, float(combine.reduce(numbers, initial=initial)) + 0.0))
     return found
 
 
-def _combine(one: list[tuple[str, float]], other: list[tuple[str, float]]) -> Any:
+def _combine(one: list[tuple[str, Any]], other: list[tuple[str, Any]]) -> Any:
     pairs = zip(one, other, strict=True)
-    return [(how, float(_COMBINED[how][0](a, b))) for (how, a), (_, b) in pairs]
+    return [(how, _COMBINED[how][0](a, b)) for (how, a), (_, b) in pairs]
 
 
 @lockstep.task
-def _with_reduced(values: Values, found: list[tuple[str, float]]) -> Values:
-    return {**values, "reduced": {str(at): value for at, (_, value) in enumerate(found)}}
+def _with_reduced(values: Values, found: list[tuple[str, Any]]) -> Values:
+    return {**values, "reduced": {str(at): float(value) for at, (_, value) in enumerate(found)}}

@@ -16,6 +16,7 @@ from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.lammps.spread.per_atom import Blocks
 from lockstep.apps.lammps.spread.plan import Rebuilds, Run
 from lockstep.apps.md.config.conditions import Stretch
+from lockstep.apps.md.resident.peers import Peers
 
 HELD = "last rebuild"
 """A block of partition 0, as of the timestep before the step's last."""
@@ -28,7 +29,7 @@ _BLOCKS = (snapshot.IDS, snapshot.POSITIONS, snapshot.IMAGES)
 
 
 def declare(
-    step: lockstep.Step, system: System, run: Run, timestep: int, piece: Blocks, held: Any
+    step: lockstep.Step | Peers, system: System, run: Run, timestep: int, piece: Blocks, held: Any
 ) -> Any:
     """The last rebuild up to a timestep of the script, from that up to the one before."""
     pieces = step.gather([piece[name] for name in _BLOCKS])

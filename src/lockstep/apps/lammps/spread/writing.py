@@ -4,13 +4,14 @@ import bisect
 import itertools
 import math
 import re
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from typing import Any
 
 import numpy as np
 
 import lockstep
-from lockstep.apps.atoms import box, snapshot
+from lockstep.apps.atoms import snapshot
+from lockstep.apps.atoms.box import Box
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.lammps import failures, image, outputs
 from lockstep.apps.lammps.image import Piece
@@ -42,15 +43,12 @@ from lockstep.apps.lammps.spread.plan import (
 )
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.integrate import thermo
-from lockstep.apps.md.observer import FAILURE, Failure, Observer
-from lockstep.apps.md.timestep import accidents
-from lockstep.apps.md.timestep.simulation import STATE
+from lockstep.apps.md.observer import Failure, Observer, name_at
+from lockstep.apps.md.resident.peers import Peers
+from lockstep.apps.md.resident.pieces import STATE
 
-WRITTEN = "written by the set-up"
-"""A block of partition 0, in the initial state and in step 0."""
-
+_WRITTEN = "written by the set-up"  # A note of step 0.
 _ENDS, _AVERAGES, _WARNED = "ends of runs", "averages", "last run that warned"
-_CHANGED = "atoms from LAMMPS"
 _BOX = frozenset({"origin", "lengths"})  # As parameters of a function in [analysis].
 _PAUSES_MAX = 100
 _FOLLOWED_BYTES_MAX = 2 << 30
@@ -61,8 +59,13 @@ _MARK = re.compile(reports.MARK.format(r"(\d+)").encode())
 class Writer(Observer):
     """md counts timesteps on from the first run, whatever `reset_timestep` does to the script's."""
 
-    def __init__(self, plan: Plan, timesteps_per_step: int) -> None:
-        self._plan, self._pace = plan, timesteps_per_step
+    recalls = (rebuilds.HELD,)
+
+    def __init__(
+        self, plan: Plan, timesteps_per_step: int, written: Callable[[], list[Piece]]
+    ) -> None:
+        """`written` reads what the set-up has written."""
+        self._plan, self._pace, self._written = plan, timesteps_per_step, written
         lengths = [run.last - run.first for run in plan.runs]
         self._firsts = [*itertools.accumulate((-(-n // self._pace) for n in lengths), initial=0)]
         self._counted = [*itertools.accumulate(lengths, initial=0)]
@@ -88,42 +91,22 @@ class Writer(Observer):
                 for word, name in plan.potential_files.items()
             }
         self._hand_over = lockstep.task(self.hand_over)
-        self._changed = lockstep.task(self.changed)
-        self._first_failure = lockstep.task(self.first_failure)
 
-    def change(self, step: lockstep.SimulationStep, system: System, stage: Stage) -> dict[str, Any]:
-        number = step.when(lambda each: self._place(each)[0])
-        if not (self._plan.runs[number].opening and step.when(self._firsts.__contains__)):
+    def change(self, peers: Peers, system: System, stage: Stage, before: Any) -> Any:
+        number, run, _, _ = self._place(peers.number)
+        if not run.opening:
+            return None
+        found, earlier = Box.read(before[snapshot.BOX], system), self._plan.runs[number - 1]
+        pieces = peers.gather({name: before[name] for name in handover.blocks_of(stage.groups)})
+        held = _held_after(peers, system, earlier, earlier.last, before)
+        if peers.partition:
             return {}
-        found, earlier = box.saved(step, system), self._plan.runs[number - 1]
         values = self.values(
             number - 1, self._counted[number], {"time": 0}, *found.reported(system)
         )
         values = {**values, "atoms": system.atoms, "time": earlier.time + earlier.duration}
-        names = handover.blocks_of(stage.groups)
-        pieces = step.gather({name: step.previous(name) for name in names if name in step.names})
-        held = self._held_before(step, system, earlier, earlier.last)
-        if step.partition == 0:
-            changed = self._changed.options(outputs=step.partitions)
-            shares = changed(number, pieces, values, found.frame(system), stage.groups, held)
-            for partition, share in enumerate(shares if step.partitions > 1 else [shares]):
-                step.send(_CHANGED, share, partition)
-        own = step.receive(_CHANGED, 0)
-        return {name: handover.unpack(own, at) for at, name in enumerate(names)}
-
-    def changed(
-        self,
-        number: int,
-        pieces: list[Any],
-        values: Values,
-        frame: System,
-        groups: tuple[str, ...],
-        held: Any,
-    ) -> Any:
-        opening, given = self._plan.runs[number].opening, _constants(self._plan, frame, groups)
-        assert opening is not None
-        shares = handover.change(opening, pieces, values, given, self._files, frame, held)
-        return shares if len(shares) > 1 else shares[0]
+        given = _constants(self._plan, system, stage.groups)
+        return handover.change(run.opening, pieces, values, given, self._files, held)
 
     def hand_over(
         self,
@@ -161,11 +144,11 @@ class Writer(Observer):
         return snapshot.VIRIALS in per_atom.blocks_for("all", *wanted)
 
     def per_atom(
-        self, step: lockstep.Step, system: System, stage: Stage, piece: dict[str, Any]
+        self, step: int, system: System, stage: Stage, piece: dict[str, Any]
     ) -> dict[str, Any]:
         if not self._used:
             return {}
-        known, found = self._plan.runs[step.when(lambda each: self._place(each)[0])].per_atom, {}
+        known, found = self._place(step)[1].per_atom, {}
         for name in (name for name in self._used if name in known):
             blocks = {each: piece[each] for each in sorted(per_atom.blocks_for("all", known[name]))}
             found[name] = per_atom.column(
@@ -174,7 +157,7 @@ class Writer(Observer):
         return found
 
     def measure(
-        self, step: lockstep.Step, system: System, stage: Stage, timestep: int, piece: Any
+        self, step: lockstep.Step | Peers, system: System, stage: Stage, timestep: int, piece: Any
     ) -> Any:
         number, run, _, _ = self._place(step.number)
         of_md = thermo.declare(step, system, stage, timestep, piece)
@@ -187,38 +170,18 @@ class Writer(Observer):
         return per_atom.declare_reduced(step, run.reductions, piece, values, given)
 
     def failure(
-        self, step: lockstep.SimulationStep, system: System, seen: Mapping[int, Any], last: Any
-    ) -> dict[str, Any]:
-        signs = [
-            (at, piece.get(snapshot.BOX), piece.get(accidents.BLOCK))
-            for at, piece in (*seen.items(), (None, last))
-        ]
-        blocks = {
-            FAILURE: step.allreduce(_earlier, self._first_failure(step.counter, system, signs))
-        }
-        if not (seen and "f" in system.boundary):
-            return blocks
-        (number, run, _, _), lost = self._place(step.number), None
-        for at, piece in seen.items():
-            stray = run.stray and run.stray * (at > self._counted[number])
-            lost = _at_first_loss(lost, piece, system, stray, at)
-        ends = _ending_at.options(outputs=len(names := [*{**last, accidents.BLOCK: None}]))
-        return blocks | dict(zip(names, ends(lost, {**last}, names), strict=True))
+        self, step: int, system: System, timestep: int, box: Box, blow_up: str | None
+    ) -> Failure | None:
+        number, run, _, _ = self._place(step)
+        at = run.first + timestep - self._counted[number]
+        if blow_up:  # It has md's own count.
+            what = re.sub(r" at timestep \d+", "", blow_up)
+        elif not (what := _loss(system, box, run.stray and run.stray * (at > run.first))):
+            return None
+        return Failure(timestep, f"{run.line}: by timestep {at}, {what}", has_atoms=not blow_up)
 
-    def first_failure(self, step: int, system: System, signs: list[Any]) -> tuple[Any, ...] | None:
-        """`signs` has the box and the accident of each pause, and then those of the step's end."""
-        number, run, _, end = self._place(step)
-        shift = run.first - self._counted[number]
-        for counted, block, accident in signs:
-            at = end if counted is None else counted + shift
-            if accident:  # Its message has md's own count.
-                what = re.sub(r" at timestep \d+", "", accident.message)
-            else:
-                what = _loss(system, block, run.stray and run.stray * (at > run.first))
-            if what:
-                message = f"{run.line}: by timestep {at}, {what}"
-                return tuple(Failure(at - shift, message, has_atoms=not accident))
-        return None
+    def error(self, failure: Failure) -> Exception:
+        return lockstep.ProgramError(failures.sum_up([failure.message]))
 
     def pauses(self, step: int) -> dict[int, set[str]]:
         number, run, begin, end = self._place(step)
@@ -231,28 +194,23 @@ class Writer(Observer):
             )
         }
 
-    def save(
-        self, step: lockstep.SimulationStep, system: System, stage: Stage, seen: dict[int, Any]
-    ) -> None:
-        super().save(step, system, stage, seen)
-        if not step.when(lambda each: self._place(each)[1].rebuilds is not None):
-            return
-        number, run, begin, _ = self._place(step.number)
-        held = self._held_before(step, system, run, begin) if begin > run.first else None
-        for counted, piece in seen.items():
-            at = run.first + counted - self._counted[number]
-            held = rebuilds.declare(step, system, run, at, piece, held)
-            if step.partition == 0 and any(isinstance(each, Handover) for each in run.due(at)):
-                step.save(f"{rebuilds.HELD} at {counted}", held)
-        if step.partition == 0:
-            step.save(rebuilds.HELD, held)
+    def begin(self, peers: Peers, system: System, before: Any) -> dict[str, Any]:
+        _, run, begin, _ = self._place(peers.number)
+        notes: dict[str, Any] = {} if peers.number else {_WRITTEN: self._written()}
+        if run.rebuilds and begin > run.first:
+            notes[rebuilds.HELD] = _held_after(peers, system, run, begin, before)
+        return notes
 
-    def _held_before(self, step: lockstep.SimulationStep, system: System, run: Run, at: int) -> Any:
-        """LAMMPS's last rebuild, as of the end of the step before."""
-        if run.rebuilds is None:
-            return None
-        piece = {name: step.previous(name) for name in step.names}
-        return rebuilds.declare(step, system, run, at, piece, piece.get(rebuilds.HELD))
+    def pause(
+        self, peers: Peers, system: System, stage: Stage, timestep: int, piece: Any, notes: Any
+    ) -> None:
+        super().pause(peers, system, stage, timestep, piece, notes)
+        number, run, _, _ = self._place(peers.number)
+        if run.rebuilds:
+            at = run.first + timestep - self._counted[number]
+            notes[rebuilds.HELD] = held = _held_after(peers, system, run, at, piece | notes)
+            if any(isinstance(each, Handover) for each in run.due(at)):
+                notes[name_at(rebuilds.HELD, timestep)] = held
 
     def _blocks_for(self, output: Output) -> Collection[str]:
         if isinstance(output, Handover):
@@ -288,7 +246,7 @@ class Writer(Observer):
             if run.rebuilds and any(isinstance(each, Handover) for each in due):
                 held = self._held_at(step, system, counted, piece)
             entries.append((now, [*self._declare_files(step, due, piece, now, given, held)]))
-        written: Any = step.snapshot(WRITTEN) if WRITTEN in step.names else []
+        written: Any = step.snapshot(_WRITTEN) if step.number == step.partition == 0 else []
         names = (_ENDS, _AVERAGES, _WARNED)
         result, *carried = self._compose(
             number, written, entries, failure, *map(step.carried, names)
@@ -302,8 +260,8 @@ class Writer(Observer):
     ) -> Any:
         number, run, _, end = self._place(step.number)
         if run.first + counted - self._counted[number] == end:
-            return rebuilds.declare(step, system, run, end, piece, piece.get(rebuilds.HELD))
-        return step.snapshot(f"{rebuilds.HELD} at {counted}") if step.partition == 0 else None
+            return _held_after(step, system, run, end, piece)
+        return step.snapshot(name_at(rebuilds.HELD, counted)) if step.partition == 0 else None
 
     def _declare_files(
         self,
@@ -479,9 +437,8 @@ def _constants(plan: Plan, system: System, groups: tuple[str, ...]) -> Constants
     )
 
 
-def _loss(system: System, block: Any, stray: float | None) -> str:
+def _loss(system: System, found: Box, stray: float | None) -> str:
     """Says so if an atom is further beyond an `f` face than LAMMPS lets it `stray`."""
-    found = box.Box.read(block, system)
     for at in (at for at, face in enumerate(system.boundary) if face == "f"):
         low, high = system.origin[at], system.origin[at] + system.lengths[at]
         if stray is not None and (found.low[at] < low - stray or found.high[at] > high + stray):
@@ -492,20 +449,9 @@ def _loss(system: System, block: Any, stray: float | None) -> str:
     return ""
 
 
-@lockstep.task
-def _at_first_loss(found: Any, piece: Any, system: System, stray: float | None, at: int) -> Any:
-    if found or not _loss(system, piece.get(snapshot.BOX), stray):
-        return found
-    return piece | {accidents.BLOCK: piece.get(accidents.BLOCK) or accidents.Accident(at, "", at)}
-
-
-@lockstep.task
-def _ending_at(lost: Any, last: Any, names: list[str]) -> list[Any]:
-    return [(last | (lost or {})).get(name) for name in names]
-
-
-def _earlier(one: Any, other: Any) -> Any:
-    return min(filter(None, (one, other)), default=None)
+def _held_after(step: lockstep.Step | Peers, system: System, run: Run, at: int, piece: Any) -> Any:
+    """LAMMPS's last rebuild up to the piece's timestep. It has that up to the one before."""
+    return run.rebuilds and rebuilds.declare(step, system, run, at, piece, piece.get(rebuilds.HELD))
 
 
 @lockstep.task

@@ -33,6 +33,8 @@ _PULLS, _FELT, _CHAIN = CHAIN_MAX + 1, 2 * CHAIN_MAX + 1, 2 * CHAIN_MAX + 2
 # The barostat has a chain, the strain rates, its reference box, and the two energies of its masses.
 _RATES, _REFERENCE, _VOLUME, _OWN_HEAT, _HEAT, _SIZE = (_CHAIN + at for at in (0, 3, 6, 7, 8, 9))
 
+_SHORTEST = 1 / 32  # Of a length that changes, in cutoffs.
+
 VIRIAL, ROW = 3, 4
 """Sums begin with the virial's diagonal. A row follows for each bath and for the atoms in none,
 outside and inside the barostat's group: twice the kinetic energy along each axis, and a count."""
@@ -196,6 +198,7 @@ class Couplings:
     ) -> None:
         """`earlier` are those of the stage before."""
         self._stage, self._seed, self._stretches = stage, seed, stage.keys.stretches
+        self._changing, self._shortest = stage.keys.changing_axes, _SHORTEST * system.cutoff
         rescaling = [each for each in stage.keys.thermostats if each.kind != "langevin"]
         self._baths = [_Bath(keys, at, stage, system.units) for at, keys in enumerate(rescaling, 1)]
         self._chains = [each for each in self._baths if each.is_chain]
@@ -256,6 +259,7 @@ class Couplings:
             barostat.squeeze(moment)
             middle = lengths * (growth := barostat.growth(moment))
             lengths[:] = middle * growth
+            self._check(lengths)
         moment.variables[SEEN] = lengths
         moment.variables[AHEAD] += moment.dt - self._stage.dt
         return middle
@@ -278,9 +282,16 @@ class Couplings:
             if not bath.is_chain:
                 bath.rescale(moment, timestep, self._seed)
         for axis in self._stretches:
-            moment.variables[axis] = self.stretched(moment.variables[_FIRST][axis], axis, timestep)
+            moment.variables[axis] = self._stretched(moment.variables[_FIRST][axis], axis, timestep)
+            self._check(moment.variables[LENGTHS])
 
-    def stretched(self, first: float, axis: int, timestep: int) -> float:
+    def _check(self, lengths: Reals) -> None:
+        for axis in self._changing:
+            if not self._shortest < lengths[axis] < math.inf:
+                what = "collapsed" if lengths[axis] < math.inf else "burst"
+                raise BlowUp(f"the box has {what}; check the barostat, or deform")
+
+    def _stretched(self, first: float, axis: int, timestep: int) -> float:
         """The length of a deformed axis, which began the stage with the `first`."""
         stage, keys = self._stage, self._stretches[axis]
         length = keys.length_after(

@@ -33,6 +33,7 @@ from lockstep.apps.md.timestep.layout import ID, TYPE, VELOCITY
 
 MOVE_MAX = 0.49
 """The longest move in one timestep, in cutoffs."""
+NOT_FINITE = "feels a force that is not finite"
 
 _NOISE_BITS = 21  # Three components come from one draw.
 
@@ -153,7 +154,7 @@ class Integrator:
             what = (
                 f"would move by {speed * dt:.3g}, and the limit is {self._longest:.3g}"
                 if math.isfinite(speed)
-                else "feels a force that is not finite"
+                else NOT_FINITE
             )
             raise BlowUp.at(timestep, atoms[runaway, ID], what)
 

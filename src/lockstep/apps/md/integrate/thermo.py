@@ -11,18 +11,20 @@ from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.box import DT, Box
 from lockstep.apps.atoms.snapshot import TENSOR, Sum, System
 from lockstep.apps.atoms.units import UNITS
+from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.integrate import groups
 from lockstep.apps.md.integrate.integrator import BlowUp, freedoms
 from lockstep.apps.md.integrate.minimizer import force_norm
+from lockstep.apps.md.resident.peers import Peers
 
 _MOVING = (snapshot.TYPES, snapshot.VELOCITIES)
 _OF_GROUPS = (*_MOVING, snapshot.POSITIONS, snapshot.IMAGES, snapshot.FORCES, snapshot.ENERGIES)
 
 
 def declare(
-    step: lockstep.Step, system: System, stage: Stage, timestep: int, piece: dict[str, Any]
+    step: lockstep.Step | Peers, system: System, stage: Stage, timestep: int, piece: dict[str, Any]
 ) -> Any:
     """A block of all the values, on partition 0."""
     sums = step.reduce(np.add, piece[snapshot.SUMS])
@@ -64,10 +66,10 @@ def thermo(
 
 @lockstep.task
 def _works(system: System, types: Any, velocities: Reals, virial: Reals) -> Reals:
-    """The pressure tensor times the volume."""
+    """The pressure tensor times the volume, as `exact_sums`."""
     inertia = np.take(system.masses, types - 1) * UNITS[system.units].kinetic
-    kinetic = [(inertia * velocities[:, a] * velocities[:, b]).sum() for a, b in TENSOR.values()]
-    return np.asarray(virial + kinetic)
+    kinetic = [inertia * velocities[:, a] * velocities[:, b] for a, b in TENSOR.values()]
+    return np.vstack([virial, exact_sums.of_columns(np.column_stack(kinetic))])
 
 
 @lockstep.task
@@ -88,7 +90,8 @@ def _group_sums(
     moments = masses * (positions + images * Box.read(box, system).lengths)
     columns = [np.ones(len(types)), kinetic, energies, masses, moments, masses * velocities, forces]
     table = np.column_stack(columns)
-    return np.array([table[groups.members(masks, 1 << at)].sum(axis=0) for at in range(count)])
+    rows = (np.flatnonzero(groups.members(masks, 1 << at)) for at in range(count))
+    return np.array([exact_sums.of_columns(table.take(each, axis=0)) for each in rows])
 
 
 @lockstep.task
@@ -106,14 +109,14 @@ def _with_more(
     volume = math.prod(lengths)
     values = values | {
         "stage": stage,
-        "pressure_tensor": _named(TENSOR, works / volume * units.pressure),
+        "pressure_tensor": _named(TENSOR, exact_sums.total(works) / volume * units.pressure),
         "volume": volume,
         "origin": _named("xyz", origin),
         "lengths": _named("xyz", lengths),
         "strain": _named("xyz", box.lengths / box.first - 1),
     }
     if of_groups is not None:
-        described = (_of_group(row, units.boltzmann) for row in of_groups)
+        described = (_of_group(exact_sums.total(row), units.boltzmann) for row in of_groups)
         values["groups"] = dict(zip(names, described, strict=True))
     return values
 

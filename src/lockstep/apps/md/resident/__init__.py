@@ -1,9 +1,9 @@
-"""The resident timestep: a node's cores share one domain, whose atoms stay there between steps.
+"""The timestep: a node's cores share one domain, whose atoms stay there between steps.
 
-See journal/md-resident.md. In reading order:
+See docs/internals/timestep.md. In reading order:
 
-    From a run file to a gang   program
-    A step and its timesteps    worker
+    A step                      job, staging, simulation, pieces, cells, peers
+    Its timesteps               worker, points, layout, rows
     Who holds which atoms       placement, tuning, cuts, space, division, domain, mail, sorting
     Forces                      pair_lists, chunks, rounds, sweep, totals
     Within and between nodes    crew, post, tree

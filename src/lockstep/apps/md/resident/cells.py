@@ -31,24 +31,22 @@ class Cells:
         """Tallies have so many columns."""
         self._placement, self._crew, self._width = placement, placement.crew, ANCHOR + width
         cells = [
-            [cell for each in ranks for cell in rank.partitions_of(each)]
+            sorted(cell for each in ranks for cell in rank.partitions_of(each))
             for ranks in placement.crews
         ]
         self._ends = np.cumsum([0, *map(len, cells)])
         self._numbers = np.argsort(np.concatenate(cells)).astype(np.int32)
         """Of each cell, if they are counted domain by domain."""
+        self.first_domain = [0 in each for each in cells].index(True)
+        """Its first worker saves partition 0."""
         self._own, self._first = cells[here := placement.domain.number], self._ends[here]
         self._table = self._crew.array("cells", (min(system.atoms, _ROWS_MAX) * self._width,))
         self._counts = self._crew.array("counts", (self._crew.seats, len(self._own) + 1), np.int64)
 
-    def share(self) -> list[int]:
-        """The partitions that this worker saves in this step."""
-        return self._own[slice(*self._share())]
-
     def sort(
         self, atoms: Reals, tallies: Reals, frame: System
     ) -> Iterator[tuple[int, Reals, Reals]]:
-        """From all workers' atoms to those of each cell in the `share`, in the order of the ids."""
+        """From all workers' atoms to those of this worker's cells, each in the order of the ids."""
         homes = self._homes(atoms, frame)
         parts = [(atoms, tallies, 0, homes)]
         if len(self._ends) > 2:

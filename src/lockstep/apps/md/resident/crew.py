@@ -30,7 +30,7 @@ WORKER, SIZE, MEETING, WAITED = range(4)
 """The entries of `Crew.standing`. A meeting's number never comes again. Waits are in ns."""
 
 _VOTE_BITS = 2
-_NOTE_BYTES = 1 << 28
+_NOTE_BYTES = 1 << 31
 _VALUES_MAX = 1 << 14
 
 
@@ -68,12 +68,15 @@ class Crew:
     def meet(self) -> None:
         _meet(self.arrivals, self.standing)
 
-    def gather(self, value: Any) -> list[Any]:
-        """Every worker's value."""
+    def gather(self, value: Any, for_all: bool = True) -> list[Any]:
+        """Every worker's value. Unless it is `for_all`, only the first worker gets any."""
         note = pickle.dumps(value)
         self._notes[self.worker, : len(note)] = np.frombuffer(note, np.uint8)
         self.meet()
-        values = [pickle.loads(each.data) for each in self._notes[: self.size]]
+        values = [
+            pickle.loads(each.data)
+            for each in self._notes[: self.size * (for_all or not self.worker)]
+        ]
         self.meet()
         return values
 

@@ -51,10 +51,8 @@ def state_of(atoms: Reals, has_groups: bool) -> Piece:
     return piece | ({snapshot.GROUPS: atoms[:, GROUPS].astype(np.int32)} if has_groups else {})
 
 
-def tallied(atoms: Reals, tallies: Reals, inertia: Reals, counts_dense: bool) -> Piece:
-    """The blocks that follow from the forces. `SUMS` is still `exact_sums`."""
+def tallied(tallies: Reals, counts_dense: bool) -> Piece:
     piece = {snapshot.FORCES: tallies[:, :FORCE], snapshot.ENERGIES: tallies[:, ENERGY]}
-    piece[snapshot.SUMS] = add_up(atoms, tallies, inertia)
     if tallies.shape[1] >= FULL_TALLY:
         piece[snapshot.VIRIALS] = tallies[:, TALLY:FULL_TALLY]
     if counts_dense:
@@ -64,7 +62,7 @@ def tallied(atoms: Reals, tallies: Reals, inertia: Reals, counts_dense: bool) ->
 
 @Kernel
 def add_up(atoms: In2, tallies: In2, inertia: In1) -> Reals:
-    """In the order of `snapshot.Sum`."""
+    """As `exact_sums`, in the order of `snapshot.Sum`."""
     sums = np.zeros((exact_sums.ENERGY_LIMBS, 4))
     for i in range(len(atoms)):
         square = 0.0

@@ -76,7 +76,7 @@ class Rounds:
         return self._domain.shared(name, width)
 
     def add_up(self, form: Form, make: Callable[..., list[Term]], *given: Any) -> Reals:
-        if not (bound := self._terms.get(key := (form, make, given))):
+        if not (bound := self._terms.get(key := (form, make, given, self._potential.rounders))):
             bound = self._terms[key] = Terms(make(self, *given))
         work, is_last = (_sweep.load(), (bound.table,)), make == self._potential.terms
         try:

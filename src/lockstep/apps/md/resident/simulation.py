@@ -1,46 +1,32 @@
 """What one rank does in each step: from the input or the pieces before, to the next pieces."""
 
+import copy
 import math
+from collections.abc import Collection
 from typing import Any, NamedTuple
 
 import numpy as np
 
 import lockstep
-from lockstep.apps.atoms import box, snapshot
+from lockstep.apps.atoms import box
 from lockstep.apps.atoms.box import Box
 from lockstep.apps.atoms.formats import kept
-from lockstep.apps.atoms.formats.source import Source
-from lockstep.apps.atoms.snapshot import BOX, FORCES, STARTS, SUMS, VARIABLES, VIRIAL, System
+from lockstep.apps.atoms.snapshot import BOX, FORCES, STARTS, SUMS, VARIABLES, VIRIAL
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.config import stages
-from lockstep.apps.md.forces import Potential
+from lockstep.apps.md.integrate.integrator import BlowUp
 from lockstep.apps.md.integrate.opening import Opening
+from lockstep.apps.md.observer import FAILURE, Failure, Observer, name_at
 from lockstep.apps.md.resident import pieces
 from lockstep.apps.md.resident.cells import Cells
-from lockstep.apps.md.resident.pieces import STATE, Piece
+from lockstep.apps.md.resident.job import Job
+from lockstep.apps.md.resident.peers import Peers
+from lockstep.apps.md.resident.pieces import Piece
 from lockstep.apps.md.resident.placement import Placement
-from lockstep.apps.md.resident.rounds import Rounds
-from lockstep.apps.md.resident.staging import Staging
-from lockstep.apps.md.resident.worker import Outcome, Worker
-from lockstep.apps.md.timestep.layout import ANCHOR, ATOM, FORCE
-
-
-class Job(NamedTuple):
-    system: System
-    source: Source
-    potential: Potential
-    rounds: Rounds
-    stagings: list[Staging]
-    skin: float
-    """To begin with."""
-    seed: int
-    temperature: float | None
-    """Of the first velocities, unless the input's are used."""
-    has_starts: bool
-    keeps_starts: bool
-    """Whether steps after the first have that block too."""
+from lockstep.apps.md.resident.worker import Worker
+from lockstep.apps.md.timestep.layout import ANCHOR, ATOM, ENERGY, FORCE
 
 
 class _Shared(NamedTuple):
@@ -48,123 +34,204 @@ class _Shared(NamedTuple):
 
     box: Reals | None
     variables: Reals | None
+    failure: tuple[Any, ...] | None
     has_forces: bool
     is_loose: bool
     """Whether the domains have been filled anew, since the box or the stage has changed."""
 
 
+class _State(NamedTuple):
+    """Some atoms at one timestep, and the whole system's values."""
+
+    atoms: Reals
+    tallies: Reals
+    virial: Reals
+    variables: Reals | None
+    box: Box
+    timestep: int
+
+
 class Simulation:
     def __init__(self, job: Job, rank: lockstep.Rank) -> None:
-        self._job, self._rank, system, potential = job, rank, job.system, job.potential
-        self._placement = placement = Placement(rank, system, job.rounds, job.skin)
-        self._worker, self._schedule = (
-            Worker(placement, job.rounds),
-            [e.stage for e in job.stagings],
-        )
-        self._cells = Cells(rank, placement, system, potential.tally_width + potential.counts_dense)
-        self._inertia = np.array(system.masses) * UNITS[system.units].kinetic
-        self._header = kept.header_of(system, job.source)
+        self._job, self._rank, self._system = job, rank, job.system
+        self._schedule, self._staging = [each.stage for each in job.stagings], job.stagings[0]
+        self._placement = Placement(rank, job.system, job.rounds, job.skin)
+        self._worker = Worker(self._placement, job.rounds)
+        self._width = job.potential.tally_width + job.potential.counts_dense
+        self._cells = Cells(rank, self._placement, job.system, self._width)
+        self._inertia = np.array(job.system.masses) * UNITS[job.system.units].kinetic
+        self._header = kept.header_of(job.system, job.source)
+        self._notes: Piece = {}
+        """The observer's blocks for partition 0."""
+        self._last: dict[int, Piece] = {}
+        """The pieces that this rank has read or saved, if no timestep follows them."""
 
     def run(self) -> None:
-        placement, shared = self._placement, self._read()
+        placement, observer, shared = self._placement, self._job.observer, self._read()
         for step in self._rank.steps():
-            if placement.begin(step):
-                # Any worker but the first may have sat out the last step.
-                shared = self._step(step, placement.crew.tell(shared))
+            if observer and shared.failure:
+                raise observer.error(Failure(*shared.failure))
+            if not self._has_timesteps(step.number):
+                for partition, piece in self._last.items():
+                    self._keep(step, partition, piece)
+            elif placement.begin(step):
+                shared = self._step(step, placement.crew.tell(shared))  # Some may have sat out.
                 placement.end()
                 step.waited(placement.times.all_s - placement.times.busy_s)
 
+    def _has_timesteps(self, step: int) -> bool:
+        """An observer may add steps in which it only publishes."""
+        last = self._schedule[-1]
+        return last.timestep(step) > last.timestep(step - 1)
+
     def _read(self) -> _Shared:
-        rank, atoms, shared = self._rank, [np.empty((0, ATOM))], None
+        job, rank, atoms, shared = self._job, self._rank, [np.empty((0, ATOM))], None
         for partition in rank.partitions:
-            piece = rank.pieces[partition] if rank.first_step else self._first_piece(partition)
+            piece = rank.pieces[partition] if rank.first_step else job.first_piece(partition)
             atoms.append(pieces.atoms_of(piece))
-            block, variables = (piece[n].copy() if n in piece else None for n in (BOX, VARIABLES))
-            shared = _Shared(block, variables, FORCES in piece, is_loose=True)
+            shared = (*map(piece.get, (BOX, VARIABLES, FAILURE)), FORCES in piece, True)
             if STARTS in piece:  # Any worker on the node may come to save the partition.
                 np.save(rank.scratch / f"{STARTS} {partition}", piece[STARTS])
+            if job.observer and not partition:
+                self._notes = copy.deepcopy(
+                    {name: piece.get(name) for name in job.observer.recalls}
+                )
+            if not self._has_timesteps(rank.first_step):
+                self._last[partition] = copy.deepcopy(dict(piece))
         self._placement.domain.fill(np.concatenate(atoms))
         found = self._placement.domain.everyone(shared)  # A node's second crew may have no piece.
         return _Shared(*next(each for crew in found for each in crew if each))
 
-    def _first_piece(self, partition: int) -> Piece:
-        system, source = self._job.system, self._job.source
-        atoms = source.atoms_of(system, partition)
-        piece: Piece = dict(zip(STATE, atoms, strict=True))
-        if source.groups:
-            piece[snapshot.GROUPS] = source.groups_of(system, partition)
-        if self._job.has_starts:
-            if (starts := source.starts_of(atoms.ids)) is None:
-                starts = atoms.positions + atoms.images * system.lengths
-            piece[STARTS] = np.column_stack([atoms.ids, starts])
-        return piece
-
     def _step(self, step: lockstep.RankStep, shared: _Shared) -> _Shared:
-        system, worker = self._job.system, self._worker
-        staging = self._job.stagings[place := stages.place_of(self._schedule, step.number)]
+        job, system, worker = self._job, self._system, self._worker
+        self._staging = staging = job.stagings[stages.place_of(self._schedule, step.number)]
         stage, before = staging.stage, Box.read(shared.box, system)
-        if not step.number:
-            before = self._start(before)
+        peers = Peers(self._placement, step.number, self._cells.first_domain)
         if is_new := step.number == stage.first_step:
-            before = before._replace(first=before.lengths)
-            self._opening().begin(stage, self._job.seed)
+            before = self._open_stage(peers, before)
         saved = (shared.variables, before, math.prod(before.reported(system)[1]), is_new)
         worker.begin(staging, before.frame(system), shared.is_loose, *saved)
-        is_done = worker.integrator.is_done()
-        if is_new or is_done or not shared.has_forces:
+        if is_new or worker.is_done or not shared.has_forces:
             worker.set_up()
-        if not is_done:
-            worker.run(stage.timestep(step.number - 1), stage.timestep(step.number))
-        now = self._leave_frame(outcome := worker.outcome(), staging, before)
-        self._save(step, staging, outcome, now)
-        if is_loose := bool(stage.keys.changing_axes) or (
-            stages.place_of(self._schedule, step.number + 1) != place
-        ):
-            outcome.atoms[:, ANCHOR:] = outcome.tallies[:, :FORCE]
-            self._placement.domain.fill(outcome.atoms)
-        return _Shared(now.block() if staging.reports else None, outcome.variables, True, is_loose)
+        first, last, failure = stage.timestep(step.number - 1), stage.timestep(step.number), None
+        if job.observer:
+            state, failure = self._observe(job.observer, step, peers, before)
+        else:
+            worker.run(first, last)
+            state = self._state(before, last)
+        self._save(step, state, failure)
+        following = job.stagings[stages.place_of(self._schedule, step.number + 1)]
+        if is_loose := bool(stage.keys.changing_axes) or following is not staging:
+            state.atoms[:, ANCHOR:] = state.tallies[:, :FORCE]
+            self._placement.domain.fill(state.atoms)
+        block = state.box.block() if staging.reports else None
+        return _Shared(block, state.variables, failure, True, is_loose)
 
-    def _start(self, first: Box) -> Box:
-        if self._job.temperature is not None:
-            self._opening().warm(self._job.temperature, self._job.seed)
-        return first.after(None, self._extent(self._placement.loose_atoms()))
+    def _open_stage(self, peers: Peers, before: Box) -> Box:
+        job, system, placement, stage = (
+            self._job,
+            self._system,
+            self._placement,
+            self._staging.stage,
+        )
+        if not peers.number:
+            before = before.after(None, self._extent(placement.loose_atoms()))
+        elif job.observer:
+            piece = pieces.state_of(placement.loose_atoms(), bool(stage.groups))
+            piece |= self._notes | {BOX: before.block()}
+            if (changed := job.observer.change(peers, system, stage, piece)) is not None:
+                placement.domain.fill(pieces.atoms_of(changed) if changed else np.empty((0, ATOM)))
+        opening = Opening(system, placement.loose_atoms(), placement.reduce)
+        if not peers.number and job.temperature is not None:
+            opening.warm(job.temperature, job.seed)
+        opening.begin(stage, job.seed)
+        return before._replace(first=before.lengths)
 
-    def _opening(self) -> Opening:
-        return Opening(self._job.system, self._placement.loose_atoms(), self._placement.reduce)
+    def _observe(
+        self, observer: Observer, step: lockstep.RankStep, peers: Peers, before: Box
+    ) -> tuple[_State, Failure | None]:
+        """Runs from pause to pause. A blow-up ends the step with the atoms of the last one."""
+        system, stage, pauses = self._system, self._staging.stage, observer.pauses(step.number)
+        state = self._state(before, stage.timestep(step.number - 1))
+        piece = pieces.state_of(state.atoms, False) | self._notes | {BOX: before.block()}
+        self._notes = observer.begin(peers, system, piece)
+        for timestep in (*pauses, stage.timestep(step.number)):
+            accident = None
+            try:
+                self._worker.run(state.timestep, timestep)
+                state = self._state(before, timestep)
+            except BlowUp as error:
+                if not observer.survives:
+                    raise
+                tallies, accident = np.zeros((len(state.atoms), self._width)), str(error)
+                tallies[:, :FORCE], tallies[:, ENERGY] = state.tallies[:, :FORCE], np.nan
+                state = state._replace(tallies=tallies, virial=np.zeros_like(state.virial))
+            failure = observer.failure(step.number, system, timestep, state.box, accident)
+            if timestep in pauses and not accident:
+                piece = self._piece(state, peers.partition)
+                sums = exact_sums.total(peers.reduce(np.add, piece[SUMS])) * (not peers.partition)
+                observer.pause(peers, system, stage, timestep, piece | {SUMS: sums}, self._notes)
+                self._save_pause(step, state, pauses[timestep])
+            if failure:
+                break
+        return state, failure
 
     def _extent(self, atoms: Reals) -> Reals | None:
-        if all(self._job.system.periodic):
+        if all(self._system.periodic):
             return None
         return self._placement.reduce(box.extent(atoms[:, :3]), np.maximum)
 
-    def _leave_frame(self, outcome: Outcome, staging: Staging, before: Box) -> Box:
-        """Takes the atoms to the box that they have reached, and returns that."""
-        system, keys = self._job.system, staging.stage.keys
-        variables = outcome.variables if keys.changing_axes or keys.adaptive_dt else None
-        now = before.after(variables, self._extent(outcome.atoms))
-        box.stretch(outcome.atoms, before.frame(system), now.frame(system))
-        return now
+    def _state(self, before: Box, timestep: int) -> _State:
+        """This worker's atoms, taken from the step's frame to the box that they have reached."""
+        (atoms, tallies, virial, variables), keys = self._worker.outcome(), self._staging.stage.keys
+        changing = variables if keys.changing_axes or keys.adaptive_dt else None
+        now = before.after(changing, self._extent(atoms))
+        if keys.changing_axes:
+            box.stretch(atoms, before.frame(self._system), now.frame(self._system))
+        return _State(atoms, tallies, virial, variables, now, timestep)
 
-    def _save(self, step: lockstep.RankStep, staging: Staging, outcome: Outcome, now: Box) -> None:
-        system, stage = self._job.system, staging.stage
-        for partition, atoms, tallies in self._cells.sort(*outcome[:2], now.frame(system)):
-            piece = self._piece(staging, outcome._replace(atoms=atoms, tallies=tallies), now)
+    def _piece(self, state: _State, partition: int) -> Piece:
+        atoms, tallies, staging = state.atoms, state.tallies[:, : self._width], self._staging
+        piece = pieces.state_of(atoms, bool(staging.stage.groups))
+        piece |= pieces.tallied(tallies, self._job.potential.counts_dense)
+        piece[SUMS] = pieces.add_up(atoms, state.tallies, self._inertia)
+        if staging.reports:
+            piece[BOX] = state.box.block()
+            piece[VIRIAL] = np.zeros_like(state.virial) if partition else state.virial
+        return piece if state.variables is None else piece | {VARIABLES: state.variables}
+
+    def _pieces(self, state: _State) -> list[tuple[int, Piece]]:
+        found = self._cells.sort(state.atoms, state.tallies, state.box.frame(self._system))
+        return [
+            (partition, self._piece(state._replace(atoms=atoms, tallies=tallies), partition))
+            for partition, atoms, tallies in found
+        ]
+
+    def _save_pause(self, step: lockstep.RankStep, state: _State, names: Collection[str]) -> None:
+        for partition, piece in self._pieces(state) if names else ():
+            wanted = {name_at(name, state.timestep): piece[name] for name in sorted(names)}
+            self._keep(step, partition, wanted)
+
+    def _save(self, step: lockstep.RankStep, state: _State, failure: Failure | None) -> None:
+        system, stage, observer = self._system, self._staging.stage, self._job.observer
+        for partition, piece in self._pieces(state):
             piece[SUMS] = exact_sums.total(piece[SUMS])
             starts = self._rank.scratch / f"{STARTS} {partition}.npy"
             if (self._job.keeps_starts or not step.number) and starts.exists():
                 piece[STARTS] = np.load(starts)
+            if observer:
+                piece |= observer.per_atom(step.number, system, stage, piece)
+                piece[FAILURE] = failure and tuple(failure)
             if not partition:
-                clock = (timestep := stage.timestep(step.number), stage.time(timestep))
+                end = stage.timestep(step.number)
+                timestep, time = observer.clock(step.number) if observer else (end, stage.time(end))
+                clock = (timestep - (undone := end - state.timestep), time - undone * stage.dt)
                 piece[kept.HEADER] = kept.dated(self._header, system, *clock, piece.get(BOX))
-            elif VIRIAL in piece:
-                piece[VIRIAL] = np.zeros_like(piece[VIRIAL])
-            for name, block in piece.items():
-                step.save(name, block, partition=partition)
+                piece |= self._notes
+            self._keep(step, partition, piece)
 
-    def _piece(self, staging: Staging, outcome: Outcome, now: Box) -> Piece:
-        atoms, tallies, virial, variables = outcome
-        piece: dict[str, Any] = pieces.state_of(atoms, bool(staging.stage.groups))
-        piece |= pieces.tallied(atoms, tallies, self._inertia, self._job.potential.counts_dense)
-        if staging.reports:
-            piece |= {BOX: now.block(), VIRIAL: virial}
-        return piece if variables is None else piece | {VARIABLES: variables}
+    def _keep(self, step: lockstep.RankStep, partition: int, blocks: Piece) -> None:
+        for name, block in blocks.items():
+            step.save(name, block, partition=partition)
+        if not self._has_timesteps(step.number + 1):
+            self._last[partition] = blocks

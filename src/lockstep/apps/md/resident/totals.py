@@ -115,12 +115,13 @@ def virial(points: In2, parts: In2, stamps: Longs, stamp: int, columns: int) -> 
 
 @Kernel
 def count_beyond(totals: In2, bound: float) -> float:
-    """The components of forces that are finite, and larger."""
-    count = 0
+    """The components of forces that are larger, or NaN if one is not finite."""
+    count = finite = 0
     for i in range(len(totals)):
         for axis in range(FORCE):
-            count += (bound < abs(totals[i, axis])) & (abs(totals[i, axis]) < np.inf)
-    return float(count)
+            count += bound < abs(totals[i, axis])
+            finite += abs(totals[i, axis]) < np.inf
+    return float(count) if finite == FORCE * len(totals) else np.nan
 
 
 @inlined

@@ -6,6 +6,7 @@ They also do that, on a coarser grid, if a force is too large to be added up exa
 """
 
 import copy
+import itertools
 import math
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -15,17 +16,16 @@ import numpy as np
 from lockstep.apps.atoms.snapshot import TENSOR, System
 from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import Indices, Reals
-from lockstep.apps.md.integrate.integrator import BlowUp
+from lockstep.apps.md.integrate.integrator import NOT_FINITE, BlowUp
 from lockstep.apps.md.resident import points, totals
 from lockstep.apps.md.resident.placement import Placement
 from lockstep.apps.md.resident.points import BLOWN_UP, BROKEN, EXPIRE
 from lockstep.apps.md.resident.rounds import Rounds, Scene
 from lockstep.apps.md.resident.staging import Staging
-from lockstep.apps.md.timestep.layout import ANCHOR
+from lockstep.apps.md.timestep.layout import ANCHOR, FORCE, ID
 
 _KEY_TIMESTEPS = 128  # Even the longest messages stay within what one key may encrypt.
-_COARSER = 256.0
-_SCALE_MIN = 1 / 16  # Of a box's length, within a step.
+_COARSER = 64.0
 _NO_VIRIAL = np.empty((0, len(TENSOR)))
 
 
@@ -44,6 +44,7 @@ class Worker:
         self._placement, self._domain, self._rounds = placement, placement.domain, rounds
         self._vote, self._reach = EXPIRE, 0.0
         self._totals: Reals = np.empty((0, 0))
+        self._virial, self._are_finite = _NO_VIRIAL, True
         self._sums: Reals | None = None
         self._owned: Indices | None = None
 
@@ -52,9 +53,9 @@ class Worker:
         placement, self._staging, self._cutoff = self._placement, staging, frame.cutoff
         self.integrator = copy.copy(staging.integrator)
         self.integrator.resume(*saved)
-        self._exact_below = self._rounds.fit(staging.force_max)
-        self._needs_sums = self.integrator.measures or self._exact_below < staging.force_max
-        self._is_loose = is_loose
+        force_max = staging.force_max
+        self._needs_sums = self.integrator.measures or self._rounds.fit(force_max) < force_max
+        self._is_loose, self.is_done = is_loose, self.integrator.is_done()
         self._blow_up: BlowUp | None = None
         if is_loose:
             atoms = placement.loose_atoms()
@@ -73,7 +74,9 @@ class Worker:
         self.integrator.set_up(self._sums)
 
     def run(self, first: int, last: int) -> None:
-        """From one timestep to a later one. If it raises a `BlowUp`, all workers raise the same."""
+        """From one timestep to another. If it raises a `BlowUp`, all workers raise the same."""
+        if first == last or self.is_done:
+            return
         integrator, domain, placement = self.integrator, self._domain, self._placement
         atoms = placement.loose_atoms() if self._is_loose else domain.atoms
         self._move(integrator.start, atoms, first)
@@ -87,40 +90,48 @@ class Worker:
             raise self._first_blow_up()
 
     def outcome(self) -> Outcome:
-        """After `set_up` or `run`."""
-        rows, variables = self._owned_rows(), copy.copy(self.integrator.variables)
-        self._placement.space.leave(atoms := self._domain.atoms.take(rows, axis=0))
-        tallies = self._totals.take(rows, axis=0)
+        """Until `set_up` or `run`, only the forces among its tallies are known."""
+        if self._is_loose:
+            atoms, tallies = self._placement.loose_atoms().copy(), self._totals
+        else:
+            rows = self._owned_rows()
+            atoms, tallies = self._domain.atoms.take(rows, axis=0), self._totals.take(rows, axis=0)
+        self._placement.space.leave(atoms)
+        variables = copy.copy(self.integrator.variables)
         return Outcome(atoms, tallies, exact_sums.total(self._virial), variables)
 
-    def _move(self, move: Callable[..., None], atoms: Reals, *rest: Any) -> None:
+    def _move(self, move: Callable[..., None], atoms: Reals, timestep: int, *sums: Any) -> None:
         try:
-            move(atoms, self._totals, *rest)
+            if self._are_finite:  # Or the sums would pass the blame to all atoms.
+                move(atoms, self._totals, timestep, *sums)
+            elif len(ids := atoms[~np.isfinite(self._totals[:, :FORCE]).all(axis=1), ID]):
+                raise BlowUp.at(timestep, ids.min(), NOT_FINITE)
         except BlowUp as error:
             self._blow_up = error
 
     def _first_blow_up(self) -> BlowUp:
         found = [each for crew in self._domain.everyone(self._blow_up) for each in crew if each]
-        sudden = BlowUp("the box has collapsed or burst within one step; use a longer damping")
-        return min(found, key=lambda each: each.atom, default=sudden)
+        return min(found, key=lambda each: each.atom)
 
     def _evaluate(self, tally: bool, is_level: bool = False) -> None:
-        """The forces where the atoms are now, and the sums over all atoms."""
-        self._find_forces(tally)
+        """The forces where the atoms are now, and the sums over all atoms if any are needed.
+
+        Those sums show a force that is too large, so with them the finest grid is tried first.
+        """
         if not (tally or self._needs_sums):
-            return
-        coarser, bound = 1.0, self._exact_below
-        while not self._add_up(tally, is_level, bound):
-            bound = self._rounds.fit(self._staging.force_max, coarser := coarser * _COARSER)
-            self._find_forces(tally)
             self._rounds.fit(self._staging.force_max)
+            self._find_forces(tally)
+            return
+        for turn in itertools.count():
+            bound = self._rounds.fit(math.inf, _COARSER**turn)
+            self._find_forces(tally)
+            if self._add_up(tally, is_level, bound):
+                return
 
     def _find_forces(self, tally: bool) -> None:
         domain, vote, box, least = self._domain, self._vote, self._frame, 1.0
         if (scales := self.integrator.scales()) is not None:
-            least = min(each := scales.tolist())
-            if not (least > _SCALE_MIN and sum(each) < math.inf):
-                raise self._first_blow_up()
+            least = min(scales.tolist())
         cutoff, stride = self._cutoff / min(least, 1.0), self.integrator.stride() / least
         while True:
             if vote:
@@ -151,7 +162,8 @@ class Worker:
         sums = np.concatenate([[beyond], virial.ravel()[:shown], own])
         sums = self._placement.reduce(sums, integrator.combine)
         self._virial, self._sums = sums[1 : 1 + shown].reshape(-1, len(TENSOR)), sums[1 + shown :]
-        return not sums[0]
+        self._are_finite = not math.isnan(sums[0])
+        return not sums[0] > 0
 
     def _owned_rows(self) -> Indices:
         if self._owned is None:

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.apps.md.timestep import anchors
+from lockstep.apps.md.resident import points
 from tests.apps.md.harness import (
     brute_force,
     error,
@@ -18,7 +18,6 @@ from tests.apps.md.harness import (
     write_data,
 )
 
-AGAIN = "again, with new lists"
 NVT = {"kind": "nose-hoover", "temperature": 1.0, "damping": 0.5}
 SW = {"name": "stillinger_weber", "a": 2.0, "A": 3.15, "three_body": 0.5}
 
@@ -34,10 +33,9 @@ def collision(folder):
 
 
 @pytest.mark.parametrize(("grid", "domains"), [([1, 1, 1], 1), ([2, 2, 1], 16), ([3, 3, 2], 18)])
-def test_a_hard_collision_ends_as_in_lammps(tmp_path, capsys, grid, domains):
+def test_a_hard_collision_ends_as_in_lammps(tmp_path, grid, domains):
     keys = {"input": collision(tmp_path), "grid": grid, "domains": domains, "pressure_tensor": True}
     *_, ours = run(tmp_path, **keys, steps=2, timesteps_per_step=8)
-    assert AGAIN in capsys.readouterr().err
     setup = "read_data in.data\npair_style lj/cut 2.5\npair_coeff * * 1 1"
     theirs = lammps(tmp_path, setup, 16)
     assert error(ours.velocities, theirs.velocities) < 1e-8
@@ -45,7 +43,7 @@ def test_a_hard_collision_ends_as_in_lammps(tmp_path, capsys, grid, domains):
     assert ours.pressure == pytest.approx(theirs.pressure, rel=1e-8)
 
 
-def test_a_second_try_gives_the_same_bytes_on_a_cluster_and_across_a_resume(tmp_path):
+def test_a_hard_collision_gives_the_same_bytes_on_a_cluster_and_across_a_resume(tmp_path):
     keys = {"input": collision(tmp_path), "grid": [2, 2, 1], "timesteps_per_step": 3}
     inline = list(lockstep.run_inline(run_file(tmp_path, **keys, steps=6)))
     for steps, nodes in ((1, 2), (6, 3)):
@@ -68,27 +66,32 @@ def test_a_second_try_gives_the_same_bytes_on_a_cluster_and_across_a_resume(tmp_
     ],
     ids=lambda keys: "+".join(keys),
 )
-def test_a_second_try_does_all_that_the_first_would_have(tmp_path, monkeypatch, capsys, keys):
+def test_lists_that_break_unforeseen_change_no_digit(tmp_path, monkeypatch, keys):
     hot = {"lattice": {"cells": 6, "density": 0.9}, "initial_temperature": 3.0}
     if "eam" in keys:
         hot = {"lattice": {"cells": 6, "constant": 3.615}, "initial_temperature": 9000}
         keys = keys | {"eam": potential_file(keys["eam"])}
     keys = hot | keys | {"steps": 2, "timesteps_per_step": 40, "grid": [2, 1, 2], "domains": 8}
     *_, first = run(tmp_path, **keys)
-    assert AGAIN not in capsys.readouterr().err
-    monkeypatch.setattr(anchors, "renew", lambda *_: None)
+    place, mark = points.place.load(), tmp_path / "broken"
+
+    def blindly(*arguments):
+        if place(*arguments) != points.BROKEN:
+            return points.HOLD
+        mark.touch()
+        return points.BROKEN
+
+    monkeypatch.setattr(points, "place", blindly)
     *_, second = run(tmp_path, **keys)
-    assert AGAIN in capsys.readouterr().err
-    assert error(second.velocities, first.velocities) < 1e-7
-    assert (second.pressure, second.time) == pytest.approx((first.pressure, first.time), rel=1e-7)
+    assert mark.exists()
+    np.testing.assert_equal(vars(second), vars(first))
 
 
 @pytest.mark.parametrize(("timesteps", "damping"), [(500, 2.0), (1, 0.05)])
-def test_a_box_may_shrink_by_any_share_in_one_step(tmp_path, capsys, timesteps, damping):
+def test_a_box_may_shrink_by_any_share_in_one_step(tmp_path, timesteps, damping):
     keys = {"lattice": {"cells": 5, "density": 0.1}, "thermostat": NVT, "grid": [2, 1, 1]}
     keys["barostat"] = {"pressure": 15 if timesteps > 1 else 4, "damping": damping}
     results = run(tmp_path, **keys, steps=1 if timesteps > 1 else 8, timesteps_per_step=timesteps)
-    assert AGAIN in capsys.readouterr().err
     for each in results:
         lengths = np.array([*each.lengths.values()])
         assert error(each.energies, brute_force(each.positions, lengths, 2.5)[1]) < 1e-9
@@ -108,9 +111,8 @@ def test_last_forces_too_large_to_add_up_exactly_follow_no_domains(tmp_path):
     assert set(few.splitlines()) == set(many.splitlines())
 
 
-def test_first_forces_that_large_get_a_second_try_too(tmp_path, capsys):
+def test_first_forces_that_large_are_right_too(tmp_path):
     name = write_data(tmp_path / "in.data", np.array([[14.7, 5, 5], [15.28, 5, 5]]), [30.0] * 3)
     [ours] = run(tmp_path, input=name, timesteps_per_step=2, grid=[2, 1, 1])
-    assert "timesteps 0 to 0 again" in capsys.readouterr().err
     theirs = lammps(tmp_path, "read_data in.data\npair_style lj/cut 2.5\npair_coeff * * 1 1", 2)
     assert error(ours.velocities, theirs.velocities) < 1e-10

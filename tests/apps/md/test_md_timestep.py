@@ -1,4 +1,4 @@
-"""The resident timestep: its forces, and its bytes on any division and through faults."""
+"""The timestep: its forces, and its bytes on any division and through faults."""
 
 import itertools
 
@@ -7,9 +7,7 @@ import psutil
 import pytest
 
 import lockstep
-from lockstep.apps.md import program
 from lockstep.apps.md.resident import placement, points, tuning
-from lockstep.client import rank_count
 from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster
 from tests.apps.md import harness
@@ -17,23 +15,6 @@ from tests.apps.md.harness import BLOCKS, error, run, run_file, write_data
 from tests.waiting import eventually
 
 MELT = {"lattice": {"cells": [7, 9, 6], "density": 0.85}, "initial_temperature": 2.5}
-
-
-@pytest.fixture(autouse=True)
-def resident(monkeypatch):
-    monkeypatch.setenv("LOCKSTEP_MD_RESIDENT", "1")
-
-
-@pytest.fixture
-def divide(monkeypatch):
-    """Gives an inline run so many ranks, in crews of at most so many workers."""
-
-    def into(ranks, workers):
-        monkeypatch.setattr(program, "ranks_for", lambda *_: ranks)
-        monkeypatch.setattr(rank_count, "offer", rank_count.Offer(ranks))
-        monkeypatch.setattr(placement, "WORKERS_MAX", workers)
-
-    return into
 
 
 def bytes_of(steps):
@@ -50,8 +31,7 @@ def droplet(folder):
     return keys | {"thermostat": bath, "analysis": harness.NO_ANALYSIS | {"msd": True}}
 
 
-def test_an_alloy_moves_as_in_lammps(tmp_path, divide):
-    divide(3, 2)
+def test_an_alloy_moves_as_in_lammps(tmp_path):
     file, (positions, lengths) = (
         harness.potential_file("CuNi.eam.alloy"),
         harness.jostled((5, 6, 4), 3.6),
@@ -62,7 +42,7 @@ def test_an_alloy_moves_as_in_lammps(tmp_path, divide):
         tmp_path / "a.data", positions % lengths, lengths, types, (58.7, 63.5), velocities
     )
     keys = {"input": name, "eam": file, "type_names": ["Ni", "Cu"], "dt": 0.002}
-    ours = run(tmp_path, **keys, steps=2, timesteps_per_step=20)[-1]
+    ours = run(tmp_path, (3, 2), **keys, steps=2, timesteps_per_step=20)[-1]
     setup = f"units metal\nread_data {name}\npair_style eam/alloy\npair_coeff * * {file} Ni Cu"
     theirs = harness.lammps(tmp_path, f"{setup}\ntimestep 0.002", 40)
     assert error(ours.positions + ours.images * lengths, theirs.unwrapped) < 1e-11
@@ -70,21 +50,19 @@ def test_an_alloy_moves_as_in_lammps(tmp_path, divide):
         assert error(getattr(ours, each), getattr(theirs, each)) < 1e-10
 
 
-def test_no_byte_depends_on_the_crews_the_cuts_or_the_skin(tmp_path, divide, monkeypatch):
+def test_no_byte_depends_on_the_crews_the_cuts_or_the_skin(tmp_path, monkeypatch):
     keys = droplet(tmp_path)
     expected = bytes_of(run(tmp_path, **keys))
     skins = itertools.cycle([0.0, 2.0, 0.2])
     monkeypatch.setattr(tuning.Record, "best_skin", lambda *_: next(skins))
     monkeypatch.setattr(tuning.Record, "is_uneven", lambda *_: True)
     for shape in [(3, 3), (5, 2), (7, 1)]:
-        divide(*shape)
-        assert bytes_of(run(tmp_path, **keys)) == expected
+        assert bytes_of(run(tmp_path, shape, **keys)) == expected
 
 
-def test_lists_that_break_unforeseen_change_no_byte(tmp_path, divide, monkeypatch):
+def test_lists_that_break_unforeseen_change_no_byte(tmp_path, monkeypatch):
     keys = MELT | {"timesteps_per_step": 200}
     expected = bytes_of(run(tmp_path, **keys))
-    divide(4, 2)
     monkeypatch.setattr(tuning, "within_limits", lambda *_: 0.01)
     place = points.place.load()
 
@@ -92,10 +70,10 @@ def test_lists_that_break_unforeseen_change_no_byte(tmp_path, divide, monkeypatc
         return points.BROKEN * (place(*arguments) == points.BROKEN)
 
     monkeypatch.setattr(points, "place", blindly)
-    assert bytes_of(run(tmp_path, **keys)) == expected
+    assert bytes_of(run(tmp_path, (4, 2), **keys)) == expected
 
 
-def test_cores_that_come_and_go_change_no_byte(tmp_path, divide, monkeypatch):
+def test_cores_that_come_and_go_change_no_byte(tmp_path, monkeypatch):
     keys, begin = droplet(tmp_path), placement.Placement.begin
     expected = bytes_of(run(tmp_path, **keys))
 
@@ -105,16 +83,59 @@ def test_cores_that_come_and_go_change_no_byte(tmp_path, divide, monkeypatch):
         assert works == (self._rank in turn.first_on_cores)
         return works
 
-    divide(6, 3)
     monkeypatch.setattr(placement.Placement, "begin", on_some_cores)
-    assert bytes_of(run(tmp_path, **keys)) == expected
+    assert bytes_of(run(tmp_path, (6, 3), **keys)) == expected
 
 
-def test_more_domains_than_atoms(tmp_path, divide):
+NVT = {"kind": "nose-hoover", "temperature": 2.0, "damping": 0.5}
+FOOT = {"groups": {"foot": {"z": [0, 2]}}}
+STAGES = [
+    FOOT | {"freeze": ["foot"], "thermostat": NVT, "adaptive_dt": {"move": 0.04}},
+    {"thermostat": NVT, "barostat": {"pressure": {"x": 9, "z": 1}, "damping": 0.4}},
+    {"deform": {"x": {"scale": 1.3}}, "velocities": [{"group": "foot", "scale_to": 1}]},
+    {"minimize": {"force_tolerance": 0}},
+    {"move": {"foot": [0.5, 0, 0]}, "velocities": [{"temperature": 1}]},
+]
+
+
+def test_no_stage_has_a_byte_that_depends_on_the_crews(tmp_path, monkeypatch):
+    first, *later = (each | {"steps": 2} for each in STAGES)
+    keys = MELT | first | {"stages": later, "boundary": "p s p", "timesteps_per_step": 12}
+    expected, begin = bytes_of(run(tmp_path, **keys)), placement.Placement.begin
+
+    def on_some_cores(self, turn):
+        turn.first_on_cores = [(0, 2, 4), range(5), (0, 1, 2, 4)][turn.number % 3]
+        return begin(self, turn)
+
+    monkeypatch.setattr(placement.Placement, "begin", on_some_cores)
+    assert bytes_of(run(tmp_path, (5, 2), **keys)) == expected
+
+
+def test_forces_too_large_for_the_finest_grid_change_no_byte(tmp_path):
+    positions, lengths = harness.jostled((6, 5, 5), 1.2, amount=0.3)
+    keys = {"input": write_data(tmp_path / "a.data", positions % lengths, lengths), "dt": 1e-7}
+    alone, divided = (run(tmp_path, each, **keys, timesteps_per_step=3) for each in (None, (5, 2)))
+    assert bytes_of(alone) == bytes_of(divided)
+    setup = "read_data a.data\npair_style lj/cut 2.5\npair_coeff * * 1 1\ntimestep 1e-7"
+    theirs = harness.lammps(tmp_path, setup, 3)
+    assert np.abs(theirs.forces).max() > 1e6
+    assert error(alone[0].velocities, theirs.velocities) < 1e-10
+
+
+@pytest.mark.parametrize("keys", [{}, {"thermostat": NVT}])
+def test_all_crews_blame_the_same_atom_for_a_blow_up(tmp_path, keys):
+    keys = MELT | keys | {"dt": 0.1, "timesteps_per_step": 50}
+    with pytest.raises(lockstep.LockstepError, match="blew up at timestep") as alone:
+        run(tmp_path, **keys)
+    with pytest.raises(lockstep.LockstepError) as divided:
+        run(tmp_path, (5, 2), **keys)
+    assert str(alone.value) in str(divided.value)
+
+
+def test_more_domains_than_atoms(tmp_path):
     positions, lengths = np.array([[0.0, 0, 0], [8.9, 0, 0], [0, 8.8, 8.9]]), np.full(3, 10.0)
-    divide(8, 2)
     name = write_data(tmp_path / "a.data", positions, lengths)
-    [step] = run(tmp_path, input=name)
+    [step] = run(tmp_path, (8, 2), input=name)
     assert error(step.energies, harness.brute_force(step.positions, lengths, 2.5)[1]) < 1e-9
 
 

@@ -1,0 +1,57 @@
+"""What every rank knows of the run."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from lockstep.apps.atoms import snapshot
+from lockstep.apps.atoms.formats.source import Source
+from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.kernels import exact_sums
+from lockstep.apps.kernels.kernel import Kernel
+from lockstep.apps.md.forces import Potential
+from lockstep.apps.md.observer import Observer
+from lockstep.apps.md.resident import cells, crew, pieces, placement, points, totals
+from lockstep.apps.md.resident.pieces import STATE, Piece
+from lockstep.apps.md.resident.rounds import Rounds
+from lockstep.apps.md.resident.staging import Staging
+
+
+class Job(NamedTuple):
+    system: System
+    source: Source
+    potential: Potential
+    rounds: Rounds
+    stagings: list[Staging]
+    observer: Observer | None
+    skin: float
+    """To begin with."""
+    seed: int
+    temperature: float | None
+    """Of the first velocities, unless the input's are used."""
+    has_starts: bool
+    keeps_starts: bool
+    """Whether steps after the first have that block too."""
+
+    def first_piece(self, partition: int) -> Piece:
+        system, source = self.system, self.source
+        atoms = source.atoms_of(system, partition)
+        piece: Piece = dict(zip(STATE, atoms, strict=True))
+        if source.groups:
+            piece[snapshot.GROUPS] = source.groups_of(system, partition)
+        if self.has_starts:
+            if (starts := source.starts_of(atoms.ids)) is None:
+                starts = atoms.positions + atoms.images * system.lengths
+            piece[snapshot.STARTS] = np.column_stack([atoms.ids, starts])
+        return piece
+
+    def load(self) -> None:
+        """Compiles its kernels."""
+        self.rounds.load()
+        placement.load()
+        for module in (cells, crew, exact_sums, pieces, points, totals):
+            for each in vars(module).values():
+                if isinstance(each, Kernel):
+                    each.load()
+        for staging in self.stagings:
+            staging.integrator.load()
