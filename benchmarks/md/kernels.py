@@ -23,7 +23,7 @@ import numpy as np
 import lockstep
 from benchmarks.md import grain
 from benchmarks.md.studies import POTENTIALS, STUDIES
-from lockstep.apps.md.resident.rounds import Rounds
+from lockstep.apps.md.timestep.rounds import Rounds
 from lockstep.bundle import loading
 
 ATOMS = 8_000

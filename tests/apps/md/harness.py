@@ -17,7 +17,7 @@ import pytest
 
 import lockstep
 from lockstep.apps.atoms import formats
-from lockstep.apps.md.resident import placement
+from lockstep.apps.md.timestep import placement
 from lockstep.bundle import loading
 from lockstep.client import rank_count
 

@@ -86,9 +86,7 @@ def test_domains_that_follow_the_cores_change_no_byte_of_a_snapshot(tmp_path):
     path.write_text(SIGNING.format(keys=keys, folder=tmp_path))
     for cores in (1, 6):
         out = tmp_path / f"on {cores}"
-        with lockstep.run(
-            path, out=out, nodes=2, cores=cores, virtual_cores=True
-        ) as run:
+        with lockstep.run(path, out=out, nodes=2, cores=cores, virtual_cores=True) as run:
             results = list(run)
         pieces = [lockstep.read_snapshot(out, 1).piece(each) for each in (0, 1)]
         found[cores] = results, [bytes(each[name]) for each in pieces for name in sorted(each)]

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.apps.md.resident import points
+from lockstep.apps.md.timestep import points
 from tests.apps.md.harness import (
     brute_force,
     error,

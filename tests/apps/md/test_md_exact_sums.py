@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from lockstep.apps.kernels import exact_sums
-from lockstep.apps.md.resident import totals
+from lockstep.apps.md.timestep import totals
 from tests.apps.md.harness import droplet_in_gas, potential_file, run, write_data
 
 COPPER = {"eam": potential_file("Cu_u3.eam"), "lattice": {"cells": 9, "constant": 3.615}}

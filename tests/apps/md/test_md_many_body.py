@@ -6,8 +6,8 @@ import pytest
 import lockstep
 from lockstep.apps.md.forces.lennard_jones import LennardJones
 from lockstep.apps.md.forces.user import UserPotential
-from lockstep.apps.md.resident.rounds import Rounds
-from lockstep.apps.md.resident.simulation import Simulation
+from lockstep.apps.md.timestep.rounds import Rounds
+from lockstep.apps.md.timestep.simulation import Simulation
 from tests.apps.md.harness import (
     INSTANT,
     brute_force,

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lockstep.apps.md.resident import points
+from lockstep.apps.md.timestep import points
 from tests.apps.md.harness import brute_force, error, jostled, potential_file, run, write_data
 
 BLOCKS = ("positions", "velocities", "images", "energies")

@@ -7,9 +7,9 @@ import pytest
 
 import lockstep
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.md.resident import cuts, tree
-from lockstep.apps.md.resident.division import SHAPE, Layout, Survey, bin_of
-from lockstep.apps.md.resident.space import Space
+from lockstep.apps.md.timestep import cuts, tree
+from lockstep.apps.md.timestep.division import SHAPE, Layout, Survey, bin_of
+from lockstep.apps.md.timestep.space import Space
 
 
 def space_of(lengths, boundary="ppp"):

@@ -10,7 +10,7 @@ import lockstep
 from lockstep.apps.md.forces import Chunks, samples
 from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.engine import PairStyle
-from lockstep.apps.md.resident import cell_lists, tuning
+from lockstep.apps.md.timestep import cell_lists, tuning
 from tests.apps.md.harness import BLOCKS, error, lammps, potential_file, run
 from tests.apps.md.test_md_forces import MORSE
 from tests.apps.md.test_md_many_body import ROOT

@@ -7,7 +7,7 @@ import psutil
 import pytest
 
 import lockstep
-from lockstep.apps.md.resident import placement, points, tuning
+from lockstep.apps.md.timestep import placement, points, tuning
 from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster
 from tests.apps.md import harness
@@ -156,7 +156,7 @@ def test_the_skin_and_the_cuts_follow_the_times():
 HALTING = """
 import os, signal
 from lockstep.apps import md
-from lockstep.apps.md.resident.worker import Worker
+from lockstep.apps.md.timestep.worker import Worker
 
 def halting(self, integrate, atoms, timestep, *rest, move=Worker._move):
     "In the middle of two steps, the first rank to get there names itself, and awaits its end."

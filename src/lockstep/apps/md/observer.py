@@ -8,8 +8,8 @@ import lockstep
 from lockstep.apps.atoms.box import Box
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.md.config.stages import Stage
-from lockstep.apps.md.resident.peers import Peers
-from lockstep.apps.md.resident.pieces import Piece
+from lockstep.apps.md.timestep.peers import Peers
+from lockstep.apps.md.timestep.pieces import Piece
 
 FAILURE = "failure"
 """A block of every partition: None, or the fields of the `Failure` that has ended the step."""

@@ -27,11 +27,11 @@ from lockstep.apps.md.forces.pair_style.commands import note_folders
 from lockstep.apps.md.forces.samples import probe_of
 from lockstep.apps.md.integrate import groups, thermo
 from lockstep.apps.md.observer import Observer
-from lockstep.apps.md.resident.job import Job
-from lockstep.apps.md.resident.rounds import Rounds
-from lockstep.apps.md.resident.simulation import Simulation
-from lockstep.apps.md.resident.staging import Staging
 from lockstep.apps.md.timestep import layout
+from lockstep.apps.md.timestep.job import Job
+from lockstep.apps.md.timestep.rounds import Rounds
+from lockstep.apps.md.timestep.simulation import Simulation
+from lockstep.apps.md.timestep.staging import Staging
 
 _FORMAT = "1"  # Of the pieces. A run does not resume across a change.
 _STAGES_SHOWN = 8

@@ -20,7 +20,7 @@ from lockstep.apps.lammps.spread.formulas import Values
 from lockstep.apps.lammps.spread.per_atom import Blocks, Constants
 from lockstep.apps.lammps.spread.plan import Handover
 from lockstep.apps.lammps.spread.vocabulary import EVERY_ATOM
-from lockstep.apps.md.resident.pieces import STATE
+from lockstep.apps.md.timestep.pieces import STATE
 
 ATOMS_MAX = 4_000_000
 _CLEARANCE = 1e-4  # LAMMPS keeps an `s` face off the atoms by so much of the box's first length.

@@ -12,7 +12,7 @@ from lockstep.apps.kernels import exact_sums
 from lockstep.apps.lammps.spread import formulas
 from lockstep.apps.lammps.spread.formulas import Values
 from lockstep.apps.lammps.spread.plan import Formula, Reduction
-from lockstep.apps.md.resident.peers import Peers
+from lockstep.apps.md.timestep.peers import Peers
 
 PLAIN = (
     *("id", "type", "mass"),

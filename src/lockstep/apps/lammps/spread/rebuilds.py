@@ -16,7 +16,7 @@ from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.lammps.spread.per_atom import Blocks
 from lockstep.apps.lammps.spread.plan import Rebuilds, Run
 from lockstep.apps.md.config.conditions import Stretch
-from lockstep.apps.md.resident.peers import Peers
+from lockstep.apps.md.timestep.peers import Peers
 
 HELD = "last rebuild"
 """A block of partition 0, as of the timestep before the step's last."""

@@ -44,8 +44,8 @@ from lockstep.apps.lammps.spread.plan import (
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.integrate import thermo
 from lockstep.apps.md.observer import Failure, Observer, name_at
-from lockstep.apps.md.resident.peers import Peers
-from lockstep.apps.md.resident.pieces import STATE
+from lockstep.apps.md.timestep.peers import Peers
+from lockstep.apps.md.timestep.pieces import STATE
 
 _WRITTEN = "written by the set-up"  # A note of step 0.
 _ENDS, _AVERAGES, _WARNED = "ends of runs", "averages", "last run that warned"

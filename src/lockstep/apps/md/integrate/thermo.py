@@ -17,7 +17,7 @@ from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.integrate import groups
 from lockstep.apps.md.integrate.integrator import BlowUp, freedoms
 from lockstep.apps.md.integrate.minimizer import force_norm
-from lockstep.apps.md.resident.peers import Peers
+from lockstep.apps.md.timestep.peers import Peers
 
 _MOVING = (snapshot.TYPES, snapshot.VELOCITIES)
 _OF_GROUPS = (*_MOVING, snapshot.POSITIONS, snapshot.IMAGES, snapshot.FORCES, snapshot.ENERGIES)

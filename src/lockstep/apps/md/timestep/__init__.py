@@ -1,7 +1,10 @@
-"""The tasks of a step and of its timesteps.
+"""The timestep: a node's cores share one domain, whose atoms stay there between steps.
 
-In reading order:
+See docs/internals/timestep.md. In reading order:
 
-    A step      start, staging, simulation, second_try
-    A timestep  timestep, layout, rows, halo, anchors, neighbour_lists
+    A step                      job, staging, simulation, pieces, cells, peers
+    Its timesteps               worker, points, layout, rows
+    Who holds which atoms       placement, tuning, cuts, space, division, domain, mail, sorting
+    Forces                      pair_lists, chunks, rounds, sweep, totals
+    Within and between nodes    crew, post, tree
 """

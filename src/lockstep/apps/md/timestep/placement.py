@@ -11,15 +11,15 @@ import lockstep
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels.kernel import Indices, Kernel, Reals
-from lockstep.apps.md.resident import cuts, division, mail, sorting, space, tree, tuning
-from lockstep.apps.md.resident.crew import WAITED, WORKERS_MAX, Crew
-from lockstep.apps.md.resident.division import Layout, Survey
-from lockstep.apps.md.resident.domain import Domain
-from lockstep.apps.md.resident.post import Post
-from lockstep.apps.md.resident.rounds import Rounds
-from lockstep.apps.md.resident.space import Space
-from lockstep.apps.md.resident.sweep import WAITED_FOR_POST
-from lockstep.apps.md.resident.tuning import Record, Times
+from lockstep.apps.md.timestep import cuts, division, mail, sorting, space, tree, tuning
+from lockstep.apps.md.timestep.crew import WAITED, WORKERS_MAX, Crew
+from lockstep.apps.md.timestep.division import Layout, Survey
+from lockstep.apps.md.timestep.domain import Domain
+from lockstep.apps.md.timestep.post import Post
+from lockstep.apps.md.timestep.rounds import Rounds
+from lockstep.apps.md.timestep.space import Space
+from lockstep.apps.md.timestep.sweep import WAITED_FOR_POST
+from lockstep.apps.md.timestep.tuning import Record, Times
 
 _SAMPLE_MIN, _SAMPLE_PER_DOMAIN = 16_384, 512  # The atoms by which the box is cut.
 _SURVEYED, _SURVEY_RENEWALS = 2048, 32

@@ -17,12 +17,12 @@ from lockstep.apps.atoms.snapshot import TENSOR, System
 from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import Indices, Reals
 from lockstep.apps.md.integrate.integrator import NOT_FINITE, BlowUp
-from lockstep.apps.md.resident import points, totals
-from lockstep.apps.md.resident.placement import Placement
-from lockstep.apps.md.resident.points import BLOWN_UP, BROKEN, EXPIRE
-from lockstep.apps.md.resident.rounds import Rounds, Scene
-from lockstep.apps.md.resident.staging import Staging
+from lockstep.apps.md.timestep import points, totals
 from lockstep.apps.md.timestep.layout import ANCHOR, FORCE, ID
+from lockstep.apps.md.timestep.placement import Placement
+from lockstep.apps.md.timestep.points import BLOWN_UP, BROKEN, EXPIRE
+from lockstep.apps.md.timestep.rounds import Rounds, Scene
+from lockstep.apps.md.timestep.staging import Staging
 
 _KEY_TIMESTEPS = 128  # Even the longest messages stay within what one key may encrypt.
 _COARSER = 64.0
@@ -110,7 +110,8 @@ class Worker:
             self._blow_up = error
 
     def _first_blow_up(self) -> BlowUp:
-        found = [each for crew in self._domain.everyone(self._blow_up) for each in crew if each]
+        crews: list[list[BlowUp | None]] = self._domain.everyone(self._blow_up)
+        found = [each for crew in crews for each in crew if each]
         return min(found, key=lambda each: each.atom)
 
     def _evaluate(self, tally: bool, is_level: bool = False) -> None:

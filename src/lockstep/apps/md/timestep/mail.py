@@ -9,13 +9,13 @@ from typing import NamedTuple
 import numpy as np
 
 from lockstep.apps.kernels.kernel import In1, In2, IndicesOut, Kernel, Out2, Reals, unsigned
-from lockstep.apps.md.resident.chunks import BLOCK
-from lockstep.apps.md.resident.crew import LINE, Crew, Indices2, Longs, Longs2, Out3
-from lockstep.apps.md.resident.division import HIGH, Layout, Views
-from lockstep.apps.md.resident.post import Post
-from lockstep.apps.md.resident.sorting import is_in
+from lockstep.apps.md.timestep.chunks import BLOCK
+from lockstep.apps.md.timestep.crew import LINE, Crew, Indices2, Longs, Longs2, Out3
+from lockstep.apps.md.timestep.division import HIGH, Layout, Views
 from lockstep.apps.md.timestep.layout import ANCHOR, IMAGE
+from lockstep.apps.md.timestep.post import Post
 from lockstep.apps.md.timestep.rows import copy
+from lockstep.apps.md.timestep.sorting import is_in
 
 _LANE_DOUBLES = 1 << 14
 _CROSSING = 0.03  # About this share of a domain's atoms enters another between two renewals.

@@ -9,11 +9,11 @@ from lockstep.apps.kernels.kernel import Kernel, Reals
 from lockstep.apps.kernels.terms import Term, Terms
 from lockstep.apps.md.forces import Chunks, Form, Potential, cells
 from lockstep.apps.md.forces.columns import WIDTH
-from lockstep.apps.md.resident import cell_lists, pair_lists, sweep
-from lockstep.apps.md.resident.sweep import CHUNK, RoundIn
+from lockstep.apps.md.timestep import cell_lists, pair_lists, sweep
+from lockstep.apps.md.timestep.sweep import CHUNK, RoundIn
 
 if TYPE_CHECKING:
-    from lockstep.apps.md.resident.domain import Domain
+    from lockstep.apps.md.timestep.domain import Domain
 
 Sweep = tuple[Callable[..., int], tuple[Any, ...]]
 """A kernel, and what it gets after a `sweep.Round` and a vote."""

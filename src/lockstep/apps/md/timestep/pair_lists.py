@@ -22,9 +22,9 @@ from lockstep.apps.kernels.kernel import (
     unsigned,
 )
 from lockstep.apps.md.forces.columns import FAR, WIDTH
-from lockstep.apps.md.resident.chunks import BLOCK, BORDER, INTERIOR, LISTED, ListsIn, put_back
-from lockstep.apps.md.resident.crew import Longs, fields_of
-from lockstep.apps.md.resident.division import CORNER, LOW, RATE, SHAPE, bin_of
+from lockstep.apps.md.timestep.chunks import BLOCK, BORDER, INTERIOR, LISTED, ListsIn, put_back
+from lockstep.apps.md.timestep.crew import Longs, fields_of
+from lockstep.apps.md.timestep.division import CORNER, LOW, RATE, SHAPE, bin_of
 from lockstep.apps.md.timestep.layout import ID
 
 _GROUP = 8  # So many points of one column share their candidates.

@@ -15,14 +15,14 @@ from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.forces import Form
 from lockstep.apps.md.forces.columns import FAR, WIDTH
-from lockstep.apps.md.resident import sorting, sweep, totals
-from lockstep.apps.md.resident.chunks import BLOCK, QUEUE, Lists
-from lockstep.apps.md.resident.crew import MEETING, Crew
-from lockstep.apps.md.resident.division import SHAPE, Layout
-from lockstep.apps.md.resident.mail import Mail
-from lockstep.apps.md.resident.post import Post, check
-from lockstep.apps.md.resident.rounds import Rounds, Sweep
+from lockstep.apps.md.timestep import sorting, sweep, totals
+from lockstep.apps.md.timestep.chunks import BLOCK, QUEUE, Lists
+from lockstep.apps.md.timestep.crew import MEETING, Crew
+from lockstep.apps.md.timestep.division import SHAPE, Layout
 from lockstep.apps.md.timestep.layout import ATOM, POINT
+from lockstep.apps.md.timestep.mail import Mail
+from lockstep.apps.md.timestep.post import Post, check
+from lockstep.apps.md.timestep.rounds import Rounds, Sweep
 
 _ROWS_MIN, _ROWS_MAX = 1 << 20, 1 << 25
 _STRIPE_ROWS = 680  # Their forces fill one TLS record.

@@ -14,7 +14,7 @@ from lockstep.apps.kernels.kernel import (
     signed,
     unsigned,
 )
-from lockstep.apps.md.resident.crew import LINE, Indices2, Indices4, Longs2, fields_of
+from lockstep.apps.md.timestep.crew import LINE, Indices2, Indices4, Longs2, fields_of
 
 BLOCK = 32
 BORDER, INTERIOR = 0, 1

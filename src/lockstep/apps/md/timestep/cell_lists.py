@@ -9,10 +9,10 @@ from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels.kernel import Array, Reals
 from lockstep.apps.md.forces import Potential, cells
 from lockstep.apps.md.forces.columns import WIDTH
-from lockstep.apps.md.resident.chunks import BLOCK, BORDER, INTERIOR, LISTED
-from lockstep.apps.md.resident.division import CORNER, LENGTH, LOW, ORIGIN, PERIOD, SHAPE, bin_of
-from lockstep.apps.md.resident.pair_lists import Listing
+from lockstep.apps.md.timestep.chunks import BLOCK, BORDER, INTERIOR, LISTED
+from lockstep.apps.md.timestep.division import CORNER, LENGTH, LOW, ORIGIN, PERIOD, SHAPE, bin_of
 from lockstep.apps.md.timestep.layout import ID
+from lockstep.apps.md.timestep.pair_lists import Listing
 
 _CELL_S, _CELL_ATOMS = 0.002, (60, 600)
 _FINER_MAX = 8  # Than if the atoms filled the box evenly.

@@ -19,14 +19,14 @@ from lockstep.apps.md.config import stages
 from lockstep.apps.md.integrate.integrator import BlowUp
 from lockstep.apps.md.integrate.opening import Opening
 from lockstep.apps.md.observer import FAILURE, Failure, Observer, name_at
-from lockstep.apps.md.resident import pieces
-from lockstep.apps.md.resident.cells import Cells
-from lockstep.apps.md.resident.job import Job
-from lockstep.apps.md.resident.peers import Peers
-from lockstep.apps.md.resident.pieces import Piece
-from lockstep.apps.md.resident.placement import Placement
-from lockstep.apps.md.resident.worker import Worker
+from lockstep.apps.md.timestep import pieces
+from lockstep.apps.md.timestep.cells import Cells
+from lockstep.apps.md.timestep.job import Job
 from lockstep.apps.md.timestep.layout import ANCHOR, ATOM, ENERGY, FORCE
+from lockstep.apps.md.timestep.peers import Peers
+from lockstep.apps.md.timestep.pieces import Piece
+from lockstep.apps.md.timestep.placement import Placement
+from lockstep.apps.md.timestep.worker import Worker
 
 
 class _Shared(NamedTuple):

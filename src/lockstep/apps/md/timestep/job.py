@@ -11,10 +11,10 @@ from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import Kernel
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.observer import Observer
-from lockstep.apps.md.resident import cells, crew, pieces, placement, points, totals
-from lockstep.apps.md.resident.pieces import STATE, Piece
-from lockstep.apps.md.resident.rounds import Rounds
-from lockstep.apps.md.resident.staging import Staging
+from lockstep.apps.md.timestep import cells, crew, pieces, placement, points, totals
+from lockstep.apps.md.timestep.pieces import STATE, Piece
+from lockstep.apps.md.timestep.rounds import Rounds
+from lockstep.apps.md.timestep.staging import Staging
 
 
 class Job(NamedTuple):

@@ -16,7 +16,7 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.kernels.kernel import Reals
-from lockstep.apps.md.resident import tree
+from lockstep.apps.md.timestep import tree
 
 _LENGTH_BYTES = 8
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from lockstep.apps.kernels.kernel import In2, Indices, IndicesIn, Kernel, Reals, unsigned
-from lockstep.apps.md.resident.division import HIGH
+from lockstep.apps.md.timestep.division import HIGH
 
 # Workers share a domain out along y, so a cut across x gives each a part of the border. The cells
 # in which ranks read and analyse the atoms are also numbered along x first.

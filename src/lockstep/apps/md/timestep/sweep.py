@@ -9,9 +9,9 @@ from typing import Annotated, NamedTuple
 
 from lockstep.apps.kernels import atomics
 from lockstep.apps.kernels.kernel import IndicesOut, Out2, inlined
-from lockstep.apps.md.resident import chunks, totals, tree
-from lockstep.apps.md.resident.chunks import ListsIn
-from lockstep.apps.md.resident.crew import (
+from lockstep.apps.md.timestep import chunks, totals, tree
+from lockstep.apps.md.timestep.chunks import ListsIn
+from lockstep.apps.md.timestep.crew import (
     MEETING,
     WAITED,
     WORKER,
@@ -22,7 +22,7 @@ from lockstep.apps.md.resident.crew import (
     fields_of,
     meet,
 )
-from lockstep.apps.md.resident.tree import ADDRESSES, CUT_OFF, READ, WRITE, RelayIn
+from lockstep.apps.md.timestep.tree import ADDRESSES, CUT_OFF, READ, WRITE, RelayIn
 
 FIRST, END, WAITED_FOR_POST, OPENS_VOTE, CLOSES_VOTE, _VOTE, _IS_PACKED, CHUNK = range(8)
 PROGRESS = CHUNK + 3

@@ -14,8 +14,8 @@ from lockstep.apps.kernels.kernel import (
     inlined,
     unsigned,
 )
-from lockstep.apps.md.resident.chunks import BLOCK
-from lockstep.apps.md.resident.crew import Indices2, Longs, Longs2, Out3
+from lockstep.apps.md.timestep.chunks import BLOCK
+from lockstep.apps.md.timestep.crew import Indices2, Longs, Longs2, Out3
 from lockstep.apps.md.timestep.layout import FORCE
 
 _AXES = tuple(TENSOR.values())

@@ -19,9 +19,9 @@ from lockstep.apps.kernels.kernel import (
     signed,
     unsigned,
 )
-from lockstep.apps.md.resident.chunks import BLOCK
-from lockstep.apps.md.resident.crew import Indices2, Longs
-from lockstep.apps.md.resident.division import HIGH, SHAPE, bin_of
+from lockstep.apps.md.timestep.chunks import BLOCK
+from lockstep.apps.md.timestep.crew import Indices2, Longs
+from lockstep.apps.md.timestep.division import HIGH, SHAPE, bin_of
 from lockstep.apps.md.timestep.layout import ANCHOR, ID, POINT
 from lockstep.apps.md.timestep.rows import copy
 

@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from lockstep.apps.md.resident.placement import Placement
+from lockstep.apps.md.timestep.placement import Placement
 
 
 class Peers:

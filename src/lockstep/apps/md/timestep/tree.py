@@ -12,7 +12,7 @@ import numpy as np
 
 from lockstep.apps.kernels import atomics
 from lockstep.apps.kernels.kernel import Kernel, Out2, inlined, signed
-from lockstep.apps.md.resident.crew import Longs, Longs2, fields_of
+from lockstep.apps.md.timestep.crew import Longs, Longs2, fields_of
 
 CUT_OFF = -1
 """In place of a count or a vote: a link has broken."""

@@ -19,9 +19,9 @@ from lockstep.apps.kernels.kernel import (
     Reals,
     unsigned,
 )
-from lockstep.apps.md.resident.crew import Longs, Longs2
-from lockstep.apps.md.resident.placement import Placement
+from lockstep.apps.md.timestep.crew import Longs, Longs2
 from lockstep.apps.md.timestep.layout import ANCHOR, ID
+from lockstep.apps.md.timestep.placement import Placement
 
 _ROWS_MAX = 1 << 28
 

@@ -12,8 +12,8 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.kernels.kernel import In1, In2, Kernel, Reals, also_compiled, unsigned
-from lockstep.apps.md.resident.crew import Longs, Longs2
-from lockstep.apps.md.resident.space import Space
+from lockstep.apps.md.timestep.crew import Longs, Longs2
+from lockstep.apps.md.timestep.space import Space
 
 HIGH = 3
 ORIGIN, LENGTH, LOW, CORNER, BOTTOM, TOP, PERIOD, RATE, SHAPE = range(9)
