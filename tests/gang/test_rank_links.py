@@ -2,6 +2,7 @@
 
 import os
 import random
+import select
 import socket
 import ssl
 import struct
@@ -12,6 +13,7 @@ import pytest
 
 from lockstep.net.authority import Authority
 from lockstep.net.credentials import Role
+from lockstep.worker.gang import baton
 from lockstep.worker.gang.stream import Stream
 from lockstep.worker.gang.switchboard import Switchboard
 from lockstep.worker.gang.tls_link import Context, TlsLink
@@ -98,6 +100,26 @@ def test_a_rank_that_makes_no_more_calls_still_sends_its_last_message_again():
         count += 1
     ranks[1].reset()
     assert read(other, count * len(record)) == record * count
+
+
+@pytest.mark.parametrize("to", [0, 1])
+def test_a_message_that_a_connection_has_swallowed_is_sent_again(to, monkeypatch):
+    monkeypatch.setattr("lockstep.worker.gang.switchboard.OVERDUE_S", 0.1)
+    links = linked(*(ranks := (Rank(0), Rank(1))))
+    assert links[1 - to].send(b"lost")
+    select.select([path := ranks[to].switchboard._lines[1 - to, 0].connection], [], [])
+    assert path.recv(999)
+    assert read(links[to], 4) == b"lost"
+
+
+def test_bytes_that_change_on_their_way_count_as_a_broken_connection(monkeypatch):
+    monkeypatch.setattr(baton.native, "lockstep_note_broken", (noted := []).append)
+    near, far = socket.socketpair()
+    _, other = shake_hands(link_on(near, b"a", False), link_on(far, b"a", True))
+    near.send(b"\x17\3\3\0\x20" + bytes(32))
+    with pytest.raises(ConnectionError):
+        read(other, 1)
+    assert noted
 
 
 def test_two_ranks_can_have_several_links():

@@ -22,9 +22,10 @@ typedef struct {
 } Buffer;
 
 typedef struct {
+    int64_t sent, received, empty_reads;  // Python reads these three.
     pthread_mutex_t lock;
     int fd, is_up;
-    int64_t patience_ns, lost_at_ns, sent, received;
+    int64_t patience_ns, lost_at_ns;
     Buffer out, in;  // The second has only what was left in ended connections.
 } Stream;
 
@@ -35,7 +36,7 @@ struct {  // Python fills it in, from the OpenSSL that it uses.
 
 Stream *lockstep_stream_new(double patience_s) {
     Stream *stream = malloc(sizeof *stream);
-    *stream = (Stream){PTHREAD_MUTEX_INITIALIZER, -1, 0, patience_s * 1e9, INT64_MAX};
+    *stream = (Stream){0, 0, 0, PTHREAD_MUTEX_INITIALIZER, -1, 0, patience_s * 1e9, INT64_MAX};
     return stream;
 }
 
@@ -107,6 +108,7 @@ int lockstep_stream_read(void *bio, char *room, int size) {
         in->next += count;
     } else if (stream->is_up) {
         stream->received += count = moved(stream, recv(stream->fd, room, size, MSG_DONTWAIT));
+        stream->empty_reads += !count;
     }
     return answer(bio, stream, count, BIO_READ);
 }

@@ -4,7 +4,7 @@ import ctypes
 import functools
 import socket
 from ctypes import c_char_p, c_double, c_int, c_int64, c_void_p
-from typing import Any
+from typing import Any, NamedTuple
 
 from lockstep.net import libssl
 from lockstep.worker.gang.baton import native
@@ -30,12 +30,21 @@ def _bio_method() -> int:
     return method
 
 
+class Counts(NamedTuple):
+    sent: int = 0
+    received: int = 0
+    empty_reads: int = 0
+
+
 class Stream:
     """It lasts as long as its process."""
 
     def __init__(self, patience_s: float) -> None:
         """Reading and writing fail once a connection has had no successor for so long."""
         self._handle = _own("new", c_void_p, c_double)(patience_s)
+
+    def counts(self) -> Counts:
+        return Counts(*(c_int64 * 3).from_address(self._handle))
 
     def bio(self) -> int:
         bio: int = _openssl("BIO_new", c_void_p, c_void_p)(_bio_method())

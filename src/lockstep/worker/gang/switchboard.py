@@ -17,8 +17,8 @@ from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from lockstep.net import tls
-from lockstep.net.resending import Patience, is_final
-from lockstep.worker.gang.stream import Stream
+from lockstep.net.resending import OVERDUE_S, Patience, is_final
+from lockstep.worker.gang.stream import Counts, Stream
 from lockstep.worker.gang.tls_link import Context, TlsLink
 
 _SILENCE_S = 60.0
@@ -26,6 +26,8 @@ _PROBE_S = 2  # So soon, a caller that only waits learns of a reset that reached
 _PATIENCE_S = 5.0  # If a rank or a node was lost, the gang has been dismissed by then.
 _GREETING = struct.Struct("!3I2Q")
 _SIGNATURE_BYTES = 32
+_INQUIRY = 0
+"""A call that leaves its line as it is, and is answered with the bytes that were sent on it."""
 
 Address = tuple[str, int]
 
@@ -34,7 +36,7 @@ class _Greeting(NamedTuple):
     sender: int
     receiver: int
     line: int  # Two ranks may have several.
-    call: int  # Each is taken once.
+    call: int  # Each is taken once, except `_INQUIRY`.
     received: int  # All the bytes that its sender has got on that line.
 
 
@@ -43,6 +45,15 @@ class _Line:
         self.peer, self.number, self.calls = peer, number, 0
         self.stream, self.lock = Stream(_PATIENCE_S), threading.Lock()
         self.connection: socket.socket | None = None
+        self.counts, self.starved_looks = Counts(), 0
+
+    def is_overdue(self) -> bool:
+        """Whether its rank has waited for it in vain for 1, 2, 4 or more such looks."""
+        before, self.counts = self.counts, self.stream.counts()
+        has_waited = before.empty_reads < self.counts.empty_reads
+        is_starved = has_waited and before.received == self.counts.received
+        self.starved_looks = (self.starved_looks + 1) * is_starved
+        return self.starved_looks.bit_count() == 1
 
     def hang_up(self) -> int:
         received = self.stream.halt()
@@ -64,8 +75,9 @@ class Switchboard:
         self._rank, self._listener = rank, listener
         self._context, self._key = Context(key), hmac.digest(key, b"greetings", "sha256")
         self._lines: dict[tuple[int, int], _Line] = {}
+        self._addresses: dict[int, Address] = {}
         self._links = Counter[int]()  # By peer.
-        self._called: dict[int, tuple[_Line, Address]] = {}  # By file descriptor.
+        self._called: dict[int, _Line] = {}  # By file descriptor.
         self._events = select.epoll()
         self._events.register(listener, select.EPOLLIN)
         listener.setblocking(False)
@@ -74,11 +86,12 @@ class Switchboard:
     def link(self, peers: Mapping[int, Address]) -> dict[int, TlsLink]:
         """New links to the ranks that listen there. It waits until they have asked for them too."""
         links = {}
-        for peer, address in peers.items():
+        self._addresses |= peers
+        for peer in peers:
             line, calls = self._line(peer, self._links[peer]), peer < self._rank
             self._links[peer] += 1
             if calls:
-                self._call(line, address)
+                self._call(line)
             links[peer] = TlsLink(line.stream, self._context, calls)
         waiting = [*links.values()]
         while waiting := [link for link in waiting if not link.shake_hands()]:
@@ -92,33 +105,50 @@ class Switchboard:
     def _serve(self) -> None:
         with self._listener:
             while True:
-                for fd, _ in self._events.poll():
-                    if fd in self._called:
-                        self._events.unregister(fd)
-                        _in_thread(self._call, *self._called.pop(fd))
-                    else:
-                        with contextlib.suppress(BlockingIOError, ConnectionError):
-                            _in_thread(self._answer, self._listener.accept()[0])
+                look_at = time.monotonic() + OVERDUE_S
+                while (left_s := look_at - time.monotonic()) > 0:
+                    for fd, _ in self._events.poll(left_s):
+                        self._on_event(fd)
+                for line in filter(_Line.is_overdue, [*self._lines.values()]):
+                    _in_thread(self._inquire, line)
 
-    def _call(self, line: _Line, address: Address) -> None:
+    def _on_event(self, fd: int) -> None:
+        if fd in self._called:
+            self._events.unregister(fd)
+            _in_thread(self._call, self._called.pop(fd))
+        else:
+            with contextlib.suppress(BlockingIOError, ConnectionError):
+                _in_thread(self._answer, self._listener.accept()[0])
+
+    def _inquire(self, line: _Line) -> None:
+        """Ends a connection that has swallowed bytes. The other rank may just be late."""
+        with socket.create_connection(self._addresses[line.peer], _SILENCE_S) as connection:
+            self._greet(connection, line, _INQUIRY, 0)
+            sent = self._hear(connection).received
+        received = line.stream.counts().received
+        time.sleep(OVERDUE_S / 2)
+        if line.stream.counts().received == received < sent and line.connection:
+            line.connection.shutdown(socket.SHUT_RDWR)
+
+    def _call(self, line: _Line) -> None:
         patience = Patience()
         while True:
             try:
-                return self._dial(line, address)
+                return self._dial(line)
             except OSError as error:
                 if (pause_s := patience.next_pause_s(is_final(error))) is None:
                     raise
                 time.sleep(pause_s)
 
-    def _dial(self, line: _Line, address: Address) -> None:
+    def _dial(self, line: _Line) -> None:
         received, line.calls = line.hang_up(), line.calls + 1
-        with socket.create_connection(address) as connection:
+        with socket.create_connection(self._addresses[line.peer]) as connection:
             _tune(connection)
-            self._greet(connection, line, received)
+            self._greet(connection, line, line.calls, received)
             theirs = self._hear(connection)
             if (theirs.sender, theirs.line, theirs.call) != (line.peer, line.number, line.calls):
                 raise ConnectionResetError("another rank has answered")
-            self._called[fd := line.go_on(connection, theirs.received)] = line, address
+            self._called[fd := line.go_on(connection, theirs.received)] = line
             self._events.register(fd, select.EPOLLRDHUP)
             _repeat(line.stream, connection)
 
@@ -128,15 +158,17 @@ class Switchboard:
             connection.settimeout(_SILENCE_S)
             theirs = self._hear(connection)
             with (line := self._line(theirs.sender, theirs.line)).lock:
+                if theirs.call == _INQUIRY:
+                    self._greet(connection, line, _INQUIRY, line.stream.counts().sent)
                 if theirs.call <= line.calls:
                     return
                 line.calls = theirs.call
-                self._greet(connection, line, line.hang_up())
+                self._greet(connection, line, line.calls, line.hang_up())
                 line.go_on(connection, theirs.received)
             _repeat(line.stream, connection)
 
-    def _greet(self, connection: socket.socket, line: _Line, received: int) -> None:
-        ours = _Greeting(self._rank, line.peer, line.number, line.calls, received)
+    def _greet(self, connection: socket.socket, line: _Line, call: int, received: int) -> None:
+        ours = _Greeting(self._rank, line.peer, line.number, call, received)
         connection.sendall(self._signed(_GREETING.pack(*ours)))
 
     def _hear(self, connection: socket.socket) -> _Greeting:

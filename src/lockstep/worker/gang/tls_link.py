@@ -1,6 +1,7 @@
 """A rank's TLS link. It calls OpenSSL directly, so that compiled code can use it too."""
 
 import ctypes
+import errno
 import functools
 import ssl
 from ctypes import c_int, c_uint, c_void_p
@@ -11,14 +12,16 @@ import numpy as np
 from lockstep.errors import LockstepError
 from lockstep.model.gang import RankLink
 from lockstep.net import libssl
+from lockstep.worker.gang import baton
 from lockstep.worker.gang.stream import Stream
 
 _MUST_WAIT = (2, 3)  # Results of `SSL_get_error`.
-_SET_MIN_VERSION = 123
+_SET_MIN_VERSION, _ALERT = 123, 0x4000
 _KEY_NAME = b"gang\0"
 _CALL_BYTES_MAX = 1 << 30
 _SIGNATURES: dict[str, tuple[Any, ...]] = {  # The result, then the arguments after the first.
     "SSL_CTX_set_ciphersuites": (c_int, c_void_p),
+    "SSL_CTX_set_info_callback": (None, c_void_p),
     "SSL_CTX_set_psk_client_callback": (None, c_void_p),
     "SSL_CTX_set_psk_server_callback": (None, c_void_p),
     "SSL_accept": (c_int,),
@@ -40,6 +43,13 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {  # The result, then the arguments af
 def _function(name: str) -> Any:
     result, *arguments = _SIGNATURES[name]
     return ctypes.CFUNCTYPE(result, c_void_p, *arguments)((name, libssl.lib))
+
+
+@ctypes.CFUNCTYPE(None, c_void_p, c_int, c_int)  # type: ignore[untyped-decorator]
+def _on_event(session: int, kind: int, detail: int) -> None:
+    """Only bytes that have changed on their way cause an alert, so the program is not to blame."""
+    if kind & _ALERT:
+        baton.native.lockstep_note_broken(errno.EBADMSG)
 
 
 class Context:
@@ -66,6 +76,7 @@ class Context:
             raise LockstepError(f"OpenSSL cannot link the ranks: {libssl.take_error()}")
         _function("SSL_CTX_set_psk_server_callback")(handle, self._server)
         _function("SSL_CTX_set_psk_client_callback")(handle, self._client)
+        _function("SSL_CTX_set_info_callback")(handle, _on_event)
         libssl.lib.SSL_CTX_set_num_tickets(handle, 0)
 
 
