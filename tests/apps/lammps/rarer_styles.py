@@ -1,4 +1,4 @@
-"""More scripts like those in styles.py, for styles that run on one thread."""
+"""More scripts like those in styles.py, for rarer styles."""
 
 from tests.apps.lammps.styles import (
     BCC,

@@ -225,7 +225,7 @@ def test_files_whose_published_names_would_be_equal_are_all_kept(script):
         ("jump SELF nowhere", {}, "no label nowhere"),
         ("print hello", {}, "computes nothing"),
         ('run 5\nif "$(temp) > 1" then "runn 5"', {}, "line 13 .*has no `runn`"),
-        ("run 5\nvariable t equal cpu", {}, "line 13 .*`cpu` is not supported.*Remove it"),
+        ("run 5\nvariable t equal cpu\nrun $t", {}, "line 13 .*`cpu` is not supported.*Remove it"),
         ("timer timeout 0:10\nrun 5", {}, "line 12 .*`timeout` is not supported"),
         ("run 5\nshell mv log.lammps a.log", {}, "line 13 .*still open"),
         ('run 5\nif "$(temp) < 1" then "shell make"', {}, "line 13 .*`shell` is not supported"),
@@ -242,3 +242,20 @@ def test_files_whose_published_names_would_be_equal_are_all_kept(script):
 def test_what_cannot_work_is_refused_at_the_start(tail, settings, message, script):
     with pytest.raises(lockstep.ProgramError, match=message):
         build({"input": str(script(CRYSTAL + tail))} | settings)
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        "thermo_style custom v_u",
+        'if "$u > 1" then quit',
+        "variable f format t %g",
+        "print a file $t",
+    ],
+)
+def test_a_variable_may_read_the_clock_if_it_is_only_printed(use, script):
+    text = f"{CRYSTAL}variable t equal cpu\nvariable u equal v_t/60\n"
+    text += 'fix p all print 2 "$(step) ${u}" file t.txt\nrun 5\n'
+    assert run(script(text))[-1]["t.txt"].count(b"\n") == 4
+    with pytest.raises(lockstep.ProgramError, match="`cpu` is not supported"):
+        build({"input": str(script(text + use))})

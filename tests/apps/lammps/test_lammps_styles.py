@@ -48,3 +48,13 @@ def test_the_comparison_sees_a_difference(change, tmp_path):
         differential.unbroken(write(tmp_path, each)) for each in (text, text.replace(*change))
     ]
     assert differential.differences(*outcomes, 1e-11)
+
+
+def test_a_state_lacks_the_lists_that_reaxff_fills_in_each_timestep(machines, tmp_path):
+    sizes = []
+    for text in (RARER["reaxff"], RARER["reaxff"].replace("reaxff/atom", "property/atom x y")):
+        path = write(tmp_path, text)
+        found = differential.joined(machines.run(path, timesteps_per_step=10))
+        assert differential.differences(differential.unbroken(path), found, 1e-11) == []
+        sizes.append(machines.snapshots[0]["pages"].nbytes)
+    assert sizes[1] < sizes[0] / 2

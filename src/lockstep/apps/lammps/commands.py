@@ -1,11 +1,12 @@
 """Decides which commands may run: those whose effects a snapshot can hold."""
 
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import Any
 
 from lockstep import ProgramError
 from lockstep.apps.lammps import shell
+from lockstep.apps.lammps.script import Line, commands_in
 
 _STYLE_PLACES = {
     **dict.fromkeys(("fix", "compute", "dump"), 3),
@@ -52,6 +53,8 @@ _REFUSED = {
 }
 _TIMINGS = re.compile(r"\b(cpu|tpcpu|spcpu|cpuuse|cpuremain|timeremain)\b")
 _NOT_A_KEYWORD = re.compile(r"\bis_\w+\([^)]*\)|\$\{\w+\}|\b(count|mass|charge|.cm|ke)\(\w+")
+_VARIABLE = re.compile(r"\$\{(\w+)\}|\$(\w)|\bv_(\w+)")
+_COMPOSED_NAME = re.compile(r"(\bv_|\$\{)\w*\$")
 _CLOCK_WORDS = {
     **dict.fromkeys(("variable equal", "variable vector", "variable atom"), _TIMINGS),
     "timer": re.compile(r"\b(timeout)\b(?! +(off|unlimited))"),
@@ -74,9 +77,31 @@ def features_of(words: list[str], lammps: Any) -> list[str]:
     return [f"{name} {_VARIANT.sub('', style)}" for style in styles if style != "none"]
 
 
+def only_printed(lines: Iterable[Line]) -> set[str]:
+    """The variables that may read the clock, as `v_name`: their values go only into text."""
+    defined, used = dict[str, set[str]](), set[str]()
+    for words in (each for line in lines for each in commands_in(line.text)):
+        text = " ".join(words)
+        if _COMPOSED_NAME.search(text):
+            return set()
+        names = {"".join(each) for each in _VARIABLE.findall(text)}
+        if words[0] == "variable" and words[2:3] == ["equal"] and "$" not in words[1]:
+            defined.setdefault(words[1], set()).update(names)
+        elif words[0] != "print" and (words[0], words[3:4]) != ("fix", ["print"]):
+            used |= names | {*words[3:4] * (words[2:3] == ["format"])}
+        else:  # But for the text itself.
+            rest = words[2:] if words[0] == "print" else [*words[:5], *words[6:]]
+            used |= {"".join(each) for each in _VARIABLE.findall(" ".join(rest))}
+    while more := {name for each in used for name in defined.get(each, ())} - used:
+        used |= more
+    return {f"v_{name}" for name in defined.keys() - used}
+
+
 def check(words: list[str], lammps: Any, allowed: Collection[str]) -> None:
-    """`allowed` are features that the run file has taken on trust."""
+    """`allowed` are features that the run file has taken on trust, and `only_printed` variables."""
     if words[0] == "shell" and shell.is_harmless(words[1:]):
+        return
+    if words[0] == "variable" and words[2:3] == ["equal"] and f"v_{words[1]}" in allowed:
         return
     for feature in features_of(words, lammps):
         if feature in allowed and feature not in _NEVER:

@@ -85,16 +85,11 @@ class Cursor(Struct):
         return [*itertools.chain(*self.pending), *(loop.line for loop in self.loops)]
 
 
-def start(instance: Instance, variables: dict[str, str], threads: int, has_omp: bool) -> None:
-    """With one thread, LAMMPS computes exactly what it does alone."""
+def start(instance: Instance, variables: dict[str, str], has_omp: bool) -> None:
     arguments = ["-screen", "none", "-nocite"]
     for name, value in variables.items():
         arguments += ["-var", name, value]
-    if has_omp or threads > 1:
-        arguments += ["-package", "omp", str(threads)]
-    if threads > 1:
-        arguments += ["-suffix", "omp"]
-    instance.start(arguments, threads)
+    instance.start(arguments + ["-package", "omp", "1"] * has_omp)
 
 
 class Interpreter:
@@ -359,7 +354,7 @@ def _loosened(grid: list[str]) -> list[str]:
 
 
 def _is_ignored(words: list[str]) -> bool:
-    """By LAMMPS. Threads are the runtime's to choose."""
+    """By LAMMPS. A rank has one thread."""
     match words:
         case [] | ["label", _] | ["package", "omp", *_]:
             return True

@@ -271,7 +271,7 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
             script=PurePath(settings.input).name,
             variables=each,
             files=files,
-            allowed=settings.allow,
+            allowed=[*settings.allow, *sorted(survey.only_printed)],
             replay_may_differ=settings.replay_may_differ,
             survey=survey,
             timesteps_per_step=settings.timesteps_per_step,

@@ -1,6 +1,7 @@
 """Rehearses a script without its dynamics: checks it, and finds its files, system and length."""
 
 import functools
+import itertools
 import math
 import mmap
 import re
@@ -114,6 +115,15 @@ class Survey(Struct):
         return round(self.density * math.prod(self.sample.box.lengths)) if self.sample else 0
 
     @property
+    def only_printed(self) -> set[str]:
+        return commands.only_printed(itertools.chain(*self.names.scripts.values()))
+
+    @property
+    def needs_scratch(self) -> bool:
+        """ReaxFF's lists: this compute reads them at any time, and `omp` keeps pointers there."""
+        return "compute reaxff/atom" in self.features or self.names_omp
+
+    @property
     def may_be_shorter(self) -> bool:
         return self.open_at is not None or "fix halt" in self.features
 
@@ -134,7 +144,7 @@ def survey_all(request: Request, replicas: list[dict[str, str]]) -> list[Survey]
 def _survey(request: Request, variables: dict[str, str]) -> Survey:
     inputs = Inputs(request.script, variables, request.files)
     survey = Survey(names=inputs.names, paths=outputs.paths_in(inputs.names))
-    with image.session(inputs, cores=1) as instance:
+    with image.session(inputs) as instance:
         lammps_has_omp = instance.has_package("OPENMP")
         rehearsal = _Rehearsal(instance, request, survey)
         try:
@@ -157,7 +167,7 @@ class _NeedsOmp(BaseException):
 
 class _Rehearsal(Interpreter):
     def __init__(self, instance: image.Instance, request: Request, survey: Survey) -> None:
-        super().__init__(instance, Cursor([]), request.allowed)
+        super().__init__(instance, Cursor([]), {*request.allowed, *survey.only_printed})
         self._request, self._survey, self._foresight = request, survey, Foresight(True)
         self._scripts: dict[str, list[Line]] = {}
         self._is_printed: dict[str, bool] = {}  # By the script itself, for each of those.
@@ -174,7 +184,7 @@ class _Rehearsal(Interpreter):
 
     def perform(self, variables: dict[str, str], has_omp: bool) -> None:
         request, survey = self._request, self._survey
-        interpreter.start(self.instance, variables, 1, has_omp)
+        interpreter.start(self.instance, variables, has_omp)
         for each in (self._foresight, self._doubt):
             each.texts |= variables
         self.include(PurePath(request.script).name)
@@ -305,7 +315,9 @@ class _Rehearsal(Interpreter):
         self._note_sample(is_analysed=not obstacle)
         survey.may_tilt |= any(atoms.read_box(lammps).tilts)
         if lammps.get_natoms() > survey.atoms:
+            self.instance.needs_scratch = survey.needs_scratch
             survey.atoms, survey.memory_bytes = lammps.get_natoms(), self.instance.image_bytes()
+            self.instance.needs_scratch = True  # A later line may.
         if not newcomers.free_bits(lammps):
             survey.has_all_groups_at = survey.has_all_groups_at or self._line
         survey.defined |= per_atom.defined_in(lammps)

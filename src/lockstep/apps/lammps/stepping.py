@@ -182,7 +182,7 @@ class _Live(Interpreter):
     def look(self) -> None:
         lammps, timestep = self.lammps, self.instance.timestep
         values = {"timestep": timestep, "atoms": lammps.get_natoms(), **self.thermo()}
-        values["threads"] = self.instance.threads
+        values["threads"] = 1
         is_wanted = self.may_be_kept or self.cursor.run is None or self.has_halted
         whole = whole_state.read(self.instance, self.features) if is_wanted else None
         if obstacle := atoms.obstacle_to_analysis(lammps):
@@ -213,6 +213,7 @@ class Stepper:
 
     def __init__(self, instance: Instance, replica: Replica) -> None:
         self._instance, self._replica = instance, replica
+        instance.needs_scratch = replica.survey.needs_scratch
         self._cursor, self._has_failed = Cursor([]), False
         self._ahead: list[float] | None = None
         self._pieces: list[Piece] = []  # Of the present step.
@@ -481,7 +482,7 @@ def _from_start(
 
 
 def _start(instance: Instance, replica: Replica) -> _Live:
-    interpreter.start(instance, replica.variables, 1, replica.survey.names_omp)
+    interpreter.start(instance, replica.variables, replica.survey.names_omp)
     return _live(instance, Cursor([]), replica)
 
 

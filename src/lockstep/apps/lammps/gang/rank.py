@@ -36,7 +36,7 @@ def main(rank: lockstep.Rank, replicas: Sequence[Replica]) -> None:
     number = rank.number // len(members)
     tempfile.tempdir = str(rank.scratch)  # A rank is killed, and removes nothing itself.
     image.join(members)
-    with image.session(replicas[number].files, 1) as instance:
+    with image.session(replicas[number].files) as instance:
         loop = _Loop(rank, instance, replicas, number, members)
         ranks.when_torn = lambda message: rank.finish(lambda: loop.go_on_after(message))
         loop.run()

@@ -75,6 +75,14 @@ _METHODS = {
         for method, name in (("5setupEi", "setup"), ("3runEi", "run"), ("7cleanupEv", "cleanup"))
     },
 }
+_NAMING = {
+    "_ZN9LAMMPS_NS6Memory7smallocElPKc": "named",
+    f"_ZN6ReaxFF7smallocEPN9LAMMPS_NS5ErrorElRK{_STRING}": "reaxff",
+}
+_SCRATCH = (c_char_p * 7)(
+    *b"list:far_nbrs list:bonds list:hbonds list:three_bodies qeq:H.jlist qeq:H.val".split()
+)
+"""The arrays that each timestep fills anew, and then NULL. They are most of ReaxFF's memory."""
 _REPLACED_IN_RANKS = {"MPI_Wait": "wait", "MPI_Sendrecv": "send_and_receive"}
 _WRAPPED_IN_RANKS = {
     "MPI_Waitall": "wait_all",
@@ -236,6 +244,9 @@ class Hooked:
                     f"{self.path} cannot be paused within a run: build it without "
                     f"-Bsymbolic and link-time optimisation, or {library.INSTALL}"
                 )
+        c_void_p.in_dll(self.native, "scratch_names").value = ctypes.addressof(_SCRATCH)
+        for symbol, hook in _NAMING.items():
+            self._wrap(self._lammps, symbol, hook)
         has_omp = self._wrap(self._lammps, _OMP_INIT, "omp_init")
         for symbol, name in (_CALLED | (_CALLED_OF_OMP if has_omp else {})).items():
             function = self._lammps.function(self._original[symbol])

@@ -23,6 +23,7 @@ from lockstep.apps.lammps.image.files import LAB, Files, ReadLater, SavedFiles
 from lockstep.apps.lammps.image.relocated import address_of, words_at
 
 _PAGE_BYTES = 4096
+_SCRATCH_MAX = 16  # As in native.c.
 _PRESENT_OR_SWAPPED = np.uint64(62)  # The two highest bits of an entry of /proc/self/pagemap.
 
 
@@ -75,7 +76,7 @@ def fits(contents: bytes) -> bool:
 
 
 @contextlib.contextmanager
-def session(inputs: Mapping[str, Path], cores: int) -> Iterator["Instance"]:
+def session(inputs: Mapping[str, Path]) -> Iterator["Instance"]:
     """While it lasts, the working directory is an empty folder for whatever LAMMPS writes."""
     hooked, potentials = hooks.hooked(), library.potentials_folder()
     before = os.environ.get("LAMMPS_POTENTIALS")
@@ -85,7 +86,7 @@ def session(inputs: Mapping[str, Path], cores: int) -> Iterator["Instance"]:
         hooked.lammps_mpi_init()
         library.remove_mpi_segments()
         try:
-            yield Instance(hooked, cores)
+            yield Instance(hooked)
         finally:
             hooked.files.close_all()
             hooked.native.heap_close()
@@ -99,10 +100,12 @@ class Instance:
     """`lammps` is the usual Python interface, from `start` or `load` on."""
 
     lammps: Any
-    _threads_max = 1
+    needs_scratch = True
+    """Whether a copy of its memory must have the arrays that the next timestep fills anew."""
+    _threads_max = 0
 
-    def __init__(self, hooked: hooks.Hooked, cores: int) -> None:
-        self._hooked, self._cores, self.files = hooked, cores, hooked.files
+    def __init__(self, hooked: hooks.Hooked) -> None:
+        self._hooked, self.files = hooked, hooked.files
 
     @property
     def timestep(self) -> int:
@@ -119,24 +122,21 @@ class Instance:
         self.timestep = ctypes.c_int64.from_address(self._address(b"atimestep")).value = last
 
     @property
-    def threads(self) -> int:
-        """So many compute the timesteps. `start` sets the most that there can be."""
-        return min(self._threads_max, self._cores)
-
-    @property
     def may_use_threads(self) -> bool:
+        """As some of a release before 0.8.0 do. They take turns while LAMMPS sets up."""
         return self._threads_max > 1
 
     def image_bytes(self) -> int:
-        return len(_pages_in_use(self._heap())) * _PAGE_BYTES
+        return len(self._pages_needed()) * _PAGE_BYTES
 
     def has_package(self, name: str) -> bool:
         return bool(self._hooked.lammps_config_has_package(name.encode()))
 
-    def start(self, arguments: Sequence[str], threads: int) -> None:
+    def start(self, arguments: Sequence[str]) -> None:
         self.files.load(SavedFiles({}, {}))
         self._hooked.plugins.load([], self.files.input)
-        self._reset(threads, 0)
+        self._open_heap(0)
+        self._reset(1)
         for each in reversed(self._hooked.saved):
             each.construct()
         words = [word.encode() for word in ("lammps", *arguments)]
@@ -147,13 +147,9 @@ class Instance:
         if not handle:
             raise ProgramError(f"LAMMPS did not start with {' '.join(arguments)}")
         self._attach(handle)
-        self._hooked.native.thread_count.restype = ctypes.POINTER(ctypes.c_int)
-        if threads > 1 and self._hooked.native.thread_count(self.lammps.lmp)[0] != threads:
-            raise ProgramError("this LAMMPS cannot change its number of threads: set threads = 1")
 
     def save(self, read_later: ReadLater = lambda _: ()) -> Image:
-        heap = self._heap()
-        numbers = _pages_in_use(heap)
+        heap, numbers = self._heap(), self._pages_needed()
         pages = heap.take(numbers, axis=0, mode="clip")
         variables = []
         for each in self._hooked.saved:
@@ -175,8 +171,9 @@ class Instance:
                 f"the snapshot is of another build of LAMMPS ({contents.build}) than "
                 f"{self._hooked.path} ({build_id()}): install the same on every node"
             )
-        self._reset(contents.threads, contents.heap_pages)
-        self._heap(contents.heap_pages)[np.frombuffer(contents.numbers, np.int64)] = image.pages
+        numbers = np.frombuffer(contents.numbers, np.int64)
+        self._put_back(contents.heap_pages, numbers, image.pages)
+        self._reset(contents.threads)
         for each, (changed, values) in zip(self._hooked.saved, contents.variables, strict=True):
             each.variables()[np.frombuffer(changed, np.int64)] = np.frombuffer(values, np.int64)
         self.files.load(contents.files)
@@ -188,7 +185,7 @@ class Instance:
     def undoer(self) -> Callable[[], None]:
         """A function that puts the memory back as it is now. No file may be opened meanwhile."""
         heap = self._heap()
-        count, numbers = len(heap), _pages_in_use(heap)
+        count, numbers = len(heap), self._pages_needed()
         pages, variables = heap[numbers], [each.variables().copy() for each in self._hooked.saved]
         recipes = made.save() if (made := self._hooked.handles) else {}
         loaded = self._hooked.plugins.save()
@@ -197,8 +194,8 @@ class Instance:
             self._hooked.plugins.load(loaded, self.files.input)
             if made:
                 made.load(recipes)
-            self._reset(self._threads_max, count)
-            self._heap(count)[numbers] = pages
+            self._put_back(count, numbers, pages)
+            self._reset(self._threads_max)
             for each, values in zip(self._hooked.saved, variables, strict=True):
                 each.variables()[:] = values
 
@@ -250,6 +247,7 @@ class Instance:
         for name in ("is_running", "around_restart"):
             ctypes.c_void_p.in_dll(self._hooked.native, name).value = None
         ranks.blame.clear()
+        self._open_heap(0)
 
     def run_part(
         self,
@@ -297,13 +295,35 @@ class Instance:
         pages = pages or -(-int(words_at(hooks.HEAP_AT, 8)[0]) // _PAGE_BYTES)  # Its first field.
         return words_at(hooks.HEAP_AT, pages * _PAGE_BYTES).reshape(pages, -1)
 
-    def _reset(self, threads: int, pages: int) -> None:
-        native, self._threads_max = self._hooked.native, threads
-        if not native.heap_open(
-            ctypes.c_void_p(hooks.HEAP_AT), ctypes.c_size_t(pages * _PAGE_BYTES)
-        ):
+    def _pages_needed(self) -> NDArray[np.int64]:
+        return _pages_in_use(heap := self._heap(), self._is_needed(len(heap)))
+
+    def _is_needed(self, count: int) -> NDArray[np.bool_]:
+        is_needed, spans = np.ones(count, bool), np.zeros((_SCRATCH_MAX, 2), np.int64)
+        found = 0 if self.needs_scratch else self._hooked.native.scratch_spans(spans.ctypes)
+        for start, end in spans[:found]:
+            is_needed[-(-start // _PAGE_BYTES) : end // _PAGE_BYTES] = False
+        return is_needed
+
+    def _put_back(self, count: int, numbers: NDArray[np.int64], pages: NDArray[np.int64]) -> None:
+        """Makes the heap one of `count` pages. It reuses them, for new ones are slow."""
+        if not self._threads_max or len(heap := self._heap()) < count:
+            self._open_heap(count)
+            self._heap(count)[numbers] = pages
+            return
+        heap[numbers] = pages
+        is_stale = self._is_needed(len(heap))
+        is_stale[numbers] = False
+        heap[_pages_in_use(heap, is_stale)] = 0
+
+    def _open_heap(self, pages: int) -> None:
+        at, size = ctypes.c_void_p(hooks.HEAP_AT), ctypes.c_size_t(pages * _PAGE_BYTES)
+        if not self._hooked.native.heap_open(at, size):
             raise MemoryError("there is no room for LAMMPS's heap")
-        native.set_threads(threads, self.threads)
+
+    def _reset(self, threads: int) -> None:
+        self._threads_max = threads
+        self._hooked.native.set_threads(threads, 1)
         for each, variables in self._hooked.initial.items():
             each.variables()[:] = variables
 
@@ -318,15 +338,15 @@ def gist(message: str) -> str:
     return " ".join(message.partition("Last input line")[0].split())
 
 
-def _pages_in_use(heap: NDArray[np.int64]) -> NDArray[np.int64]:
+def _pages_in_use(heap: NDArray[np.int64], among: NDArray[np.bool_]) -> NDArray[np.int64]:
     """Most of the heap may never have been touched, and reading that would take seconds."""
     scale = mmap.PAGESIZE // _PAGE_BYTES
-    is_used, pagemap = np.ones(len(heap), bool), Path("/proc/self/pagemap")
+    is_used, pagemap = among.copy(), Path("/proc/self/pagemap")
     if os.access(pagemap, os.R_OK):  # Some sandboxes have none.
         count, offset = -(-len(heap) // scale), hooks.HEAP_AT // mmap.PAGESIZE * 8
         with pagemap.open("rb") as file:
             entries = np.frombuffer(os.pread(file.fileno(), 8 * count, offset), np.uint64)
-        is_used = (entries >> _PRESENT_OR_SWAPPED).astype(bool).repeat(scale)[: len(heap)]
+        is_used &= (entries >> _PRESENT_OR_SWAPPED).astype(bool).repeat(scale)[: len(heap)]
     for start, stop in np.flatnonzero(np.diff(is_used, prepend=False, append=False)).reshape(-1, 2):
         is_used[start:stop] = np.bitwise_or.reduce(heap[start:stop], axis=1)
     return np.flatnonzero(is_used)

@@ -17,6 +17,7 @@
 #define PAGE ((size_t)1 << 16)  // A multiple of every machine's.
 #define GROWTH ((size_t)64 << 20)
 #define RELEASED_FROM ((size_t)1 << 20)
+#define SCRATCH_MAX 16
 #define ROUND_UP(n, to) (((n) + (to) - 1) / (to) * (to))
 
 typedef struct {
@@ -26,6 +27,7 @@ typedef struct {
     void *free[256];
     double *direction, *box_direction;  // In which the minimiser searches.
     int box_freedoms;                   // The length of the second.
+    void *scratch[SCRATCH_MAX];         // Large arrays that each timestep fills anew.
 } Heap;
 
 typedef struct {
@@ -36,6 +38,10 @@ typedef struct {
 static Heap *heap;
 static size_t mapped;
 static atomic_flag lock = ATOMIC_FLAG_INIT;
+static struct { int most, now, team; } threads;
+
+static void take_lock(void) { while (threads.most > 1 && atomic_flag_test_and_set(&lock)) {} }
+static void drop_lock(void) { atomic_flag_clear_explicit(&lock, memory_order_release); }
 
 // Four classes to each doubling: 64, 80, 96, 112, 128, 160...
 static size_t bytes_of(unsigned size_class) {
@@ -66,7 +72,7 @@ void heap_close(void) {
 
 int heap_open(void *address, size_t bytes) {
     heap_close();
-    atomic_flag_clear(&lock);  // After a crash.
+    drop_lock();  // After a crash.
     heap = address;
     if (!reserve(bytes + PAGE)) return 0;
     heap->used = PAGE;
@@ -80,7 +86,7 @@ void *hook_aligned_alloc(size_t alignment, size_t size) {
     if (size >> 46) return NULL;
     if (alignment < sizeof(Header)) alignment = sizeof(Header);
     unsigned size_class = class_of(size + alignment);
-    while (atomic_flag_test_and_set(&lock)) {}
+    take_lock();
     void **block = heap->free[size_class];
     if (block) {
         heap->free[size_class] = *block;
@@ -89,7 +95,7 @@ void *hook_aligned_alloc(size_t alignment, size_t size) {
         block = (void **)((char *)heap + heap->used);
         heap->used += bytes_of(size_class);
     }
-    atomic_flag_clear(&lock);
+    drop_lock();
     if (!block) return NULL;
     char *p = (char *)ROUND_UP((size_t)block + sizeof(Header), alignment);
     ((Header *)p)[-1] = (Header){size_class, p - (char *)block, size};
@@ -100,6 +106,8 @@ void hook_free(void *p) {
     if (!is_ours(p)) return free(p);
     Header header = ((Header *)p)[-1];
     char *block = (char *)p - header.offset, *end = (char *)p + header.size;
+    for (int at = 0; header.size >= PAGE && at < SCRATCH_MAX; at++)
+        if (heap->scratch[at] == p) heap->scratch[at] = NULL;
     if (header.size >= RELEASED_FROM) {
         char *first = (char *)ROUND_UP((size_t)block, PAGE), *last = end - (size_t)end % PAGE;
         madvise(first, last - first, MADV_DONTNEED);
@@ -107,10 +115,10 @@ void hook_free(void *p) {
         end = first;
     }
     memset(block, 0, end - block);
-    while (atomic_flag_test_and_set(&lock)) {}
+    take_lock();
     *(void **)block = heap->free[header.size_class];
     heap->free[header.size_class] = block;
-    atomic_flag_clear(&lock);
+    drop_lock();
 }
 
 void *hook_malloc(size_t size) { return hook_aligned_alloc(16, size); }
@@ -142,6 +150,38 @@ char *hook_strdup(const char *text) {
     return copy ? strcpy(copy, text) : copy;
 }
 
+// LAMMPS names its arrays. hooks.py lists the names of those that an image need not hold.
+
+const char **scratch_names;
+void *(*real_named)(void *, int64_t, const char *), *(*real_reaxff)(void *, int64_t, const char **);
+
+static void *note_scratch(void *p, const char *name) {
+    if (!is_ours(p) || ((Header *)p)[-1].size < PAGE) return p;
+    for (const char **each = scratch_names; *each; each++)
+        for (int at = 0; !strcmp(*each, name) && at < SCRATCH_MAX; at++)
+            if (!heap->scratch[at]) return heap->scratch[at] = p;
+    return p;
+}
+
+void *hook_named(void *self, int64_t size, const char *name) {
+    return note_scratch(real_named(self, size, name), name);
+}
+
+void *hook_reaxff(void *error, int64_t size, const char **name) {
+    return note_scratch(real_reaxff(error, size, name), *name);
+}
+
+// Their starts and ends within the heap. Returns how many there are.
+int scratch_spans(size_t (*spans)[2]) {
+    int count = 0;
+    for (char **each = (char **)heap->scratch; each < (char **)heap->scratch + SCRATCH_MAX; each++) {
+        if (!*each) continue;
+        spans[count][0] = *each - (char *)heap;
+        spans[count][1] = spans[count][0] + ((Header *)*each)[-1].size, count++;
+    }
+    return count;
+}
+
 int hook_nothing(void) { return 0; }
 
 // In place of zlib's `gzopen`, LAMMPS gets a pipe to gzip.
@@ -149,10 +189,10 @@ int hook_nothing(void) { return 0; }
 int hook_gzwrite(FILE *file, const void *data, unsigned size) { return fwrite(data, 1, size, file); }
 int hook_gzflush(FILE *file) { return fflush(file); }
 
-// Threads. LAMMPS sets up for the `most` that it will ever have, and so has arrays for them all.
+// Threads, for runs that a release before 0.8.0 began on several.
+// LAMMPS sets up for the `most` that it will ever have, and so has arrays for them all.
 // Its timesteps are computed by `now` of them. While it sets up, they take turns on the cores.
 
-static struct { int most, now, team; } threads;
 static sem_t turns;
 void (*real_parallel)(void (*)(void *), void *, unsigned, unsigned);
 void (*real_barrier)(void), (*real_loop_end)(void);
@@ -164,8 +204,8 @@ void set_threads(int most, int now) {
     sem_init(&turns, 0, now);
 }
 
-// The library gives out the address of the field after it. instance.py checks that this is so.
-int *thread_count(void *lammps) { return real_extract_global(lammps, "procgrid") - 1; }
+// The library gives out the address of the field after it.
+static int *thread_count(void *lammps) { return real_extract_global(lammps, "procgrid") - 1; }
 
 static void set_team(int count) {
     if (count != threads.team) *thread_count(heap->lammps) = threads.team = count;

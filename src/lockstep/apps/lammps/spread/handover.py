@@ -46,7 +46,7 @@ def write(
     held: rebuilds.Held | None,
 ) -> list[Piece]:
     """What the commands write."""
-    with image.session(files, cores=1) as instance:
+    with image.session(files) as instance:
         _perform(instance, handover, pieces, values, fill, given, held)
         written = timings.zeroed(instance.files.take_pieces())
     if handover.appends and values["timestep"] != handover.opens_at:
@@ -63,7 +63,7 @@ def change(
     held: rebuilds.Held | None,
 ) -> dict[str, Any]:
     """The blocks of all atoms after the commands. Those that change atoms use no results."""
-    with image.session(files, cores=1) as instance:
+    with image.session(files) as instance:
         _perform(instance, handover, pieces, values, _without_results, given, held)
         lammps = instance.lammps
         *blocks, _ = atoms.read_atoms(lammps, atoms.read_box(lammps))
@@ -98,7 +98,7 @@ def _perform(
     given: Constants,
     held: rebuilds.Held | None,
 ) -> None:
-    interpreter.start(instance, {}, 1, has_omp=False)
+    interpreter.start(instance, {}, has_omp=False)
     lammps, player = instance.lammps, interpreter.Interpreter(instance, interpreter.Cursor([]), ())
     whole, stretched = _joined(pieces), [*handover.stretches] if values["elapsed"] else []
     sides, behind = _sides(values), int(bool(stretched))

@@ -51,8 +51,8 @@ def _in_child(function: Callable[..., T], *arguments: Any) -> T:
 def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[Plan, Trial] | None:
     """Unless it `minimises`, a script that does so is only searched for obstacles."""
     inputs = Inputs(job.script, job.variables, job.files)
-    with image.session(inputs, cores=1) as instance:
-        interpreter.start(instance, job.variables, 1, has_omp=False)
+    with image.session(inputs) as instance:
+        interpreter.start(instance, job.variables, has_omp=False)
         translator = Translator(instance, minimises)
         translator.translate(PurePath(job.script).name)
         if translator.has_minimised and not minimises:

@@ -103,7 +103,7 @@ def perform(
 
 def warn_of_densities(instance: Instance, runs: list[Run]) -> None:
     """The trial is too short to meet them, so md looks at each thermo line. Ends the instance."""
-    interpreter.start(instance, {}, 1, has_omp=False)
+    interpreter.start(instance, {}, has_omp=False)
     Path(_SHORT_TABLE).write_text("short\n1 1 1 FCC\n5 0.01 5 0.5 2\n" + "1 1 1 1 1\n" * 3)
     box = ["lattice sc 1", "region box block 0 2 0 2 0 2", "create_box 1 box", "create_atoms 1 box"]
     eam = ["pair_style eam", f"pair_coeff 1 1 {_SHORT_TABLE}", "fix 1 all nve"]
