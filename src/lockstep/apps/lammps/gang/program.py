@@ -29,7 +29,7 @@ def simulation(replicas: Sequence[Replica], each: int) -> lockstep.Gang:
     scripts = (lines for replica in replicas for lines in replica.survey.names.scripts.values())
     is_exact = not any(_BY_THE_CLOCK.search(line.text) for line in itertools.chain(*scripts))
     main = functools.partial(rank.main, replicas=replicas)
-    return lockstep.Gang(main, mpi=each > 1, replay=is_exact)
+    return lockstep.Gang(main, mpi=each > 1, independent=each == 1, replay=is_exact)
 
 
 def analysis(
