@@ -39,7 +39,7 @@ BUILDS = {"intel": f"lmp {_INTEL}", "gather": f"lmp-gather {_INTEL}", "opt": "lm
 _AGREEMENT = 0.01  # LAMMPS draws other velocities.
 
 
-def _call(command: list, folder: Path) -> None:
+def call(command: list, folder: Path) -> None:
     done = subprocess.run([*map(str, command)], cwd=folder, env=ENVIRONMENT, capture_output=True)
     if done.returncode:
         raise click.ClickException((done.stdout + done.stderr).decode()[-1500:])
@@ -60,14 +60,14 @@ def _lammps(
     (folder / "tuning").write_text(tuning + "\n")
     ranks = [peer / "mpiexec", "-n", len(cpus), "-bind-to", f"user:{','.join(map(str, cpus))}"]
     program, *flags = command.split()
-    _call([*ranks, peer / program, *flags, "-screen", "none", "-nocite", "-in", "in.peer"], folder)
+    call([*ranks, peer / program, *flags, "-screen", "none", "-nocite", "-in", "in.peer"], folder)
     before, after = (folder / "log.lammps").read_text().split("Loop time of ")
     pair_s = re.search(r"Pair +\| *\S+ *\| *(\S+)", after)[1]
     return float(after.split()[0]), float(pair_s), float(before.split()[-1])
 
 
 def _lockstep(folder: Path, command: Path, shape: tuple[int, int], out: str) -> tuple[dict, bytes]:
-    _call(
+    call(
         [command, "run", "run.toml", "--nodes", shape[0], "--cores", shape[1], "--out", out], folder
     )
     summary = json.loads((folder / out / "summary.json").read_text())

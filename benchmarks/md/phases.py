@@ -1,0 +1,105 @@
+"""Where md's ranks spend their time, in core-nanoseconds for an atom and a timestep.
+
+    python -m benchmarks.md.phases lj npt eam@30000 --shape 2 4
+
+The jobs are those of `grain`. A phase leaves out those within it. After a + come its waits.
+"""
+
+import json
+import tempfile
+import tomllib
+from pathlib import Path
+
+import click
+import numpy as np
+
+from benchmarks.md.grain import BIN, call
+from benchmarks.md.studies import GRAIN, STUDIES
+
+_TIMED = """
+import collections, json, time
+from lockstep.apps import md
+from lockstep.apps.md.timestep import crew, placement, rounds, simulation, sweep, worker
+
+spent, stack, found = collections.defaultdict(lambda: [0.0, 0.0]), [[0.0, 0.0]], []
+
+def waited():
+    if not found:
+        return 0.0
+    at = found[0]._placement
+    ns = at.crew.standing.item(crew.WAITED) + at.domain.progress.item(sweep.WAITED_FOR_POST)
+    return ns / 1e9 + at._post.waited_s
+
+def timed(kind, method, name):
+    function = getattr(kind, method)
+
+    def wrapper(self, *given):
+        stack.append([0.0, 0.0])
+        began, before = time.perf_counter(), waited() * (name not in ("plan", "rest"))
+        result = function(self, *given)
+        times, inner = (time.perf_counter() - began, waited() - before), stack.pop()
+        for at in (0, 1):
+            spent[name][at] += times[at] - inner[at]
+            stack[-1][at] += times[at]
+        if name == "read":
+            found.append(self)
+        elif name == "rest" and given[0].number == KEYS["steps"] - 1:
+            with open(f"{FOLDER}/rank-{self._rank.number}.json", "w") as file:
+                json.dump(spent, file)
+        return result
+
+    setattr(kind, method, wrapper)
+
+for each in [
+    (simulation.Simulation, "__init__", "connect"),
+    (simulation.Simulation, "_read", "read"),
+    (simulation.Simulation, "_open_stage", "open"),
+    (simulation.Simulation, "_step", "rest"),
+    (simulation.Simulation, "_state", "save"),
+    (simulation.Simulation, "_save", "save"),
+    (placement.Placement, "begin", "plan"),
+    (placement.Placement, "plan", "cut"),
+    (placement.Placement, "renew", "sort"),
+    (rounds.Rounds, "make_lists", "list"),
+    (rounds.Rounds, "evaluate", "forces"),
+    (worker.Worker, "_move", "move"),
+    (worker.Worker, "_find_forces", "place"),
+    (worker.Worker, "_add_up", "sums"),
+]:
+    timed(*each)
+program = md.build(KEYS)
+"""
+
+
+@click.command(epilog=f"The studies are {', '.join(STUDIES)}.")
+@click.argument("jobs", nargs=-1, required=True)
+@click.option("--shape", type=(int, int), default=(2, 16), help="Local nodes, and cores a node.")
+def main(jobs, shape) -> None:
+    cores, options = shape[0] * shape[1], ["--nodes", shape[0], "--cores", shape[1], "--out", "out"]
+    for job in jobs:
+        name, _, grain = job.partition("@")
+        with tempfile.TemporaryDirectory(prefix="lockstep-phases-") as scratch:
+            folder = Path(scratch)
+            atoms = STUDIES[name].write(folder, int(grain or GRAIN) * cores, cores, [])
+            keys = tomllib.loads((folder / "run.toml").read_text())
+            del keys["app"]
+            (folder / "timed.py").write_text(f"KEYS, FOLDER = {keys!r}, {scratch!r}\n{_TIMED}")
+            call([BIN / "lockstep", "run", "timed.py", *options], folder)
+            summary = json.loads((folder / "out/summary.json").read_text())
+            ranks = [json.loads(each.read_text()) for each in folder.glob("rank-*.json")]
+        unit = 1e9 / (atoms * keys["steps"] * keys["timesteps_per_step"])
+        phases = {name: np.sum([each[name] for each in ranks], axis=0) * unit for name in ranks[0]}
+        shown = (
+            f"{name} {whole - waits:.0f}" + f"+{waits:.0f}" * bool(waits >= 1)
+            for name, (whole, waits) in phases.items()
+            if whole >= 1
+        )
+        click.echo(
+            f"{job}: run {summary['core_s'] * unit:.0f} ({summary['wall_s']:.2f} s), analysis "
+            f"{summary['spent']['analysis'] * unit:.0f}, {len(ranks)} ranks "
+            f"{sum(phases.values())[0]:.0f}: {', '.join(shown)}"
+        )
+
+
+if __name__ == "__main__":
+    main()
