@@ -7,9 +7,18 @@ import pytest
 
 import lockstep
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.md.timestep import cuts, tree
+from lockstep.apps.md import rendering
+from lockstep.apps.md.config import dividers
+from lockstep.apps.md.timestep import cuts, tree, tuning
 from lockstep.apps.md.timestep.division import SHAPE, Layout, Survey, bin_of
 from lockstep.apps.md.timestep.space import Space
+from tests.apps.md import harness
+from tests.apps.md.test_md_timestep import bytes_of
+
+_ROUNDED_IN_EACH_CELL = (
+    *("potential_energy", "kinetic_energy", "total_energy"),
+    *("temperature", "pressure", "pressure_tensor"),
+)
 
 
 def space_of(lengths, boundary="ppp"):
@@ -19,7 +28,7 @@ def space_of(lengths, boundary="ppp"):
 
 
 def divided(sample, cores, cells=None):
-    return cuts.bisect(sample, cores, np.zeros((len(cores), 3)), np.ones(3), cells)
+    return cuts.Bisection(np.zeros((len(cores), 3)), cells).boxes(sample, cores, np.ones(3))
 
 
 def counts_in(boxes, points):
@@ -56,6 +65,17 @@ def test_cuts_give_each_core_its_share_of_a_droplet():
     assert (inside.sum(axis=1) - 200_000 / sum(cores) * np.array(cores)).max() < 400
 
 
+def test_cuts_settle_on_nodes_of_unequal_speeds():
+    random, bisection = np.random.default_rng(0), cuts.Bisection(np.zeros((64, 3)), None)
+    points, slowness = random.normal(0.5, 0.1, (100_000, 3)), random.choice([1, 1.4, 2], 64)
+    costs, excesses = np.ones(len(points)), []
+    for _ in range(8):
+        boxes = bisection.boxes(points[cuts.scattered(costs, len(points))], [1] * 64, np.ones(3))
+        costs = slowness[owners := counts_in(boxes, points).argmax(axis=0)]
+        excesses.append(np.bincount(owners, costs).max() * 64 / costs.sum())
+    assert max(excesses[4:]) < 1.1
+
+
 def test_no_cut_goes_through_a_cell_and_no_cell_is_left_out():
     points = np.random.default_rng(0).random((5000, 3))
     boxes = divided(points, [2] * 9, cells=(3, 2, 1))
@@ -83,3 +103,68 @@ def test_a_droplet_and_its_vapour_in_a_huge_box_get_few_bins_and_none_is_crowded
     found = [[bin_of(bins, axis, x) for axis, x in enumerate(each)] for each in places]
     assert math.prod(bins[SHAPE]) < 8 * len(shares)
     assert np.unique(found, axis=0, return_counts=True)[1].max() < 30
+
+
+def spray(folder, lengths):
+    """A hot droplet across a corner of the box, which bursts."""
+    positions, _ = harness.jostled((5, 4, 4), 1.6)
+    velocities = (positions - positions.mean(axis=0)) * 1.5 + [4, 0, -3]
+    return harness.write_data(folder / "a.data", positions - 2, lengths, velocities=velocities)
+
+
+@pytest.mark.parametrize(("boundary", "side"), [("ppp", 9.0), ("sfm", 9.0), ("pps", 4000.0)])
+def test_a_spray_has_the_same_bytes_in_any_domains(tmp_path, monkeypatch, boundary, side):
+    keys = {"input": spray(tmp_path, lengths := np.full(3, side)), "boundary": boundary}
+    keys |= {"steps": 3, "timesteps_per_step": 50}
+    expected = harness.run(tmp_path, **keys)
+    periods = np.where([each == "p" for each in boundary], lengths, 1e4)
+    for step in expected:
+        energies = harness.brute_force(step.positions, periods, 2.5)[1]
+        assert harness.error(step.energies, energies) < 1e-8
+    monkeypatch.setattr(tuning.Record, "is_uneven", lambda *_: True)
+    monkeypatch.setattr(tree, "GROUPS_MAX", 2)
+    assert bytes_of(harness.run(tmp_path, (7, 1), **keys)) == bytes_of(expected)
+
+
+@pytest.mark.parametrize("cells", [[1, 1, 1], [1, 2, 9], [3, 3, 3]])
+def test_a_narrow_box_has_the_same_bytes_in_any_domains(tmp_path, cells):
+    keys = {"lattice": {"cells": cells, "constant": 1.7}, "initial_temperature": 3.0}
+    keys |= {"steps": 2, "timesteps_per_step": 60}
+    expected = harness.run(tmp_path, **keys)
+    energies = harness.brute_force(expected[-1].positions, 1.7 * np.array(cells), 2.5)[1]
+    assert harness.error(expected[-1].energies, energies) < 1e-9
+    assert bytes_of(harness.run(tmp_path, (5, 2), **keys)) == bytes_of(expected)
+
+
+@pytest.mark.parametrize("kind", ["file", "lattice"])
+def test_cells_that_follow_an_uneven_input_change_no_result(tmp_path, monkeypatch, kind):
+    ball = {"centre": [30, 90, 60], "radius": 9}
+    keys = {"lattice": {"cells": 150, "constant": 1.6, "regions": [ball]}}
+    if kind == "file":
+        positions = harness.jostled((9, 9, 9), 1.6)[0] + [20, 80, 130]
+        keys = {"input": harness.write_data(tmp_path / "a.data", positions, [240.0] * 3)}
+    keys |= {"initial_temperature": 1.0, "steps": 2, "timesteps_per_step": 10, "boundary": "pps"}
+    keys |= {"deform": {"x": {"rate": 0.1}}, "analysis": {"width": 320, "height": 240}}
+    expected = harness.run(tmp_path, **keys)
+    assert not dividers.recall(harness.load(tmp_path, **keys).identity)
+    monkeypatch.setattr(dividers, "_FULL", 100)
+    monkeypatch.setattr(dividers, "_GAIN_MIN", 1.1)
+    assert dividers.recall(harness.load(tmp_path, **keys).identity)[0][0] < 0.4
+    found = harness.run(tmp_path, (3, 2), **keys)
+    for ours, theirs in zip(bytes_of(found), bytes_of(expected), strict=True):
+        for name in _ROUNDED_IN_EACH_CELL:
+            assert ours.pop(name) == pytest.approx(theirs.pop(name), rel=1e-13, abs=1e-18)
+        assert ours == theirs
+
+
+def test_a_run_keeps_its_uneven_cells_through_a_resume_and_for_pictures(tmp_path):
+    positions = harness.jostled((22, 22, 22), 1.6)[0] + 10
+    keys = {"input": harness.write_data(tmp_path / "a.data", positions, [96.0] * 3)}
+    keys |= {"initial_temperature": 1.0, "analysis": {"width": 160, "height": 120}}
+    for steps in (1, 2):
+        path = harness.run_file(tmp_path, **keys, steps=steps)
+        lockstep.run(path, out=tmp_path / "out", nodes=2, cores=steps, virtual_cores=True).wait()
+    stored = lockstep.read_snapshot(tmp_path / "out")
+    assert max(len(piece["ids"]) for piece in stored) < len(positions) / 2
+    *_, expected = lockstep.run_inline(path)
+    assert rendering.render(stored, keys)["frame"] == expected["frame"]

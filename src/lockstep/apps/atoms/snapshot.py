@@ -73,6 +73,8 @@ TENSOR = {"xx": (0, 0), "yy": (1, 1), "zz": (2, 2), "xy": (0, 1), "xz": (0, 2), 
 BYTES_PER_ATOM = 104
 _BEYOND = 1e15
 
+Dividers = tuple[tuple[float, ...], ...]
+
 
 def periodic_axes(boundary: str) -> tuple[bool, bool, bool]:
     x, y, z = (letter == "p" for letter in boundary)
@@ -112,8 +114,10 @@ class System:
     """Those that have bonds, which pictures then show."""
     clearance: Vector | None = None
     """Between a face that follows the atoms and the outermost one, if the input has its own."""
+    dividers: Dividers = ()
+    """Unless the cells are equal: where they meet along each axis, in shares of its length."""
     gridded: tuple[Vector, Vector] | None = None
-    """The origin and lengths that the cells divide equally, if the outermost reach further."""
+    """The origin and lengths that the cells divide, if the outermost reach further."""
     faces: tuple[Vector, Vector] | None = None
     """The origin and lengths of the true box, if this one has been widened to hold all cells."""
 
@@ -146,9 +150,11 @@ class System:
 
     def edges(self, axis: int, count: int = 0) -> NDArray[np.float64]:
         """Where the cells, or `count` equal parts, begin along an axis, and where the last ends."""
-        count = count or self.grid.shape[axis]
         origin, lengths = self.gridded or (self.origin, self.lengths)
-        edges = origin[axis] + lengths[axis] * (np.arange(count + 1) / count)
+        shares = np.arange((parts := count or self.grid.shape[axis]) + 1) / parts
+        if self.dividers and not count:
+            shares[1:-1] = self.dividers[axis]
+        edges = origin[axis] + lengths[axis] * shares
         edges[0], edges[-1] = self.origin[axis], self.origin[axis] + self.lengths[axis]
         return edges
 

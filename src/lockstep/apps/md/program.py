@@ -1,5 +1,6 @@
 """Turns a run file into a program."""
 
+import dataclasses
 import hashlib
 import math
 from collections.abc import Mapping
@@ -19,7 +20,7 @@ from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels import compiling
 from lockstep.apps.md import remedies, upgrade
-from lockstep.apps.md.config import elements, first_shell, potentials, sizing, stages
+from lockstep.apps.md.config import dividers, elements, first_shell, potentials, sizing, stages
 from lockstep.apps.md.config.lattice import Lattice
 from lockstep.apps.md.config.settings import Settings
 from lockstep.apps.md.config.stages import Stage
@@ -81,6 +82,8 @@ def assemble(
     if temperature is None and first.keys.thermostats and not source.has_velocities:
         temperature = first.temperature(first.keys.thermostats[0], first.first_timestep)
     gap = first_shell.measure(system, source)
+    if settings.grid is None or lockstep.earlier_identity():
+        system = dataclasses.replace(system, dividers=dividers.choose(system, source))
     arrays = observer.arrays if observer else ()
     analysis = Analysis(system, with_gap(settings.analysis, system, gap), arrays=arrays)
 
@@ -103,7 +106,8 @@ def assemble(
         has_starts=has_starts,
         keeps_starts=bool(settings.keep_every),
     )
-    probe, cores = probe_of(potential, system), sizing.cores_max(system, cost_s, settings)
+    longest = max(stage.timesteps_per_step for stage in schedule)
+    probe, cores = probe_of(potential, system), sizing.cores_max(system, cost_s, longest, settings)
 
     def simulate(rank: lockstep.Rank) -> None:
         Simulation(job, rank).run()
@@ -257,7 +261,7 @@ def _identity(
         identity["potential files"] = " ".join(map(_digest, choice.files))
         identity |= note_folders() if settings.eam or settings.pair_style else {}
     identity |= stages.identity(schedule[settings.steps is not None :])
-    return identity | {**choice.identity, "md format": _FORMAT}
+    return identity | dividers.note(system) | {**choice.identity, "md format": _FORMAT}
 
 
 def _entry(key: str, value: Any) -> str:

@@ -11,7 +11,7 @@ from lockstep.apps.analysis.measures.shells import with_gap
 from lockstep.apps.analysis.view import Moment
 from lockstep.apps.atoms.formats.kept import Kept
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.md.config import first_shell
+from lockstep.apps.md.config import dividers, first_shell
 
 
 def render(stored: lockstep.Snapshot, run_file: Mapping[str, Any]) -> dict[str, Any]:
@@ -30,6 +30,7 @@ def render(stored: lockstep.Snapshot, run_file: Mapping[str, Any]) -> dict[str, 
         dt=dt,
         timesteps_per_step=1,
         boundary=header.boundary,
+        dividers=dividers.recall(identity),
         gridded=header.gridded,
         faces=header.faces,
     )

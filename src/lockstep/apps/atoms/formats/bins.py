@@ -42,6 +42,10 @@ class Bins(Struct, frozen=True):
         x, y = np.indices(high[:2] - low[:2] + 1).reshape(2, -1) + low[:2, None]
         return np.column_stack([self._number(x, y, low[2]), self._number(x, y, high[2]) + 1])
 
+    def numbers(self) -> NDArray[np.int64]:
+        """Of all bins, in the grid's shape."""
+        return self._number(*np.indices(self.shape, sparse=True))
+
     def _cells(self, positions: Reals) -> NDArray[np.int64]:
         scaled = (positions - self.origin) * np.divide(self.shape, self.lengths)
         return np.asarray(scaled.clip(0, np.subtract(self.shape, 1)).astype(np.int64))

@@ -15,7 +15,7 @@ from lockstep.apps.atoms.formats.source import Atoms, Source
 from lockstep.apps.atoms.formats.table import InputError
 from lockstep.apps.atoms.periodic_table import MASSES
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.kernels.kernel import Reals
+from lockstep.apps.kernels.kernel import Array, Reals
 
 FORMAT = 1
 INDEX = np.dtype("<i8")
@@ -105,13 +105,23 @@ class Configuration(Source):
             masses[self._numbers[kind] - 1] = mass
         return masses
 
-    def atoms_within(self, bounds: Reals) -> Atoms:
+    def census(self) -> Reals:
+        return np.diff(self._index())[self._summary.bins.numbers()].astype(float)
+
+    def _index(self) -> Array:
+        """Where each bin's records begin, and where the last end."""
         assert self._path is not None, "a run with a saved step never starts again"
         summary = self._summary
-        with Path(self._path).open("rb") as file:
-            entries = summary.bins.groups * summary.bins.per_group + 1
-            index = np.memmap(file, INDEX, "r", summary.count * summary.record.itemsize, entries)
-            found = read_ranges(file.fileno(), summary.record, index[summary.bins.covering(bounds)])
+        entries = summary.bins.groups * summary.bins.per_group + 1
+        return np.memmap(
+            Path(self._path), INDEX, "r", summary.count * summary.record.itemsize, entries
+        )
+
+    def atoms_within(self, bounds: Reals) -> Atoms:
+        summary = self._summary
+        ranges = self._index()[summary.bins.covering(bounds)]
+        with Path(self._path or "").open("rb") as file:
+            found = read_ranges(file.fileno(), summary.record, ranges)
         inside = ((bounds[0] <= found["position"]) & (found["position"] < bounds[1])).all(axis=1)
         rows = np.flatnonzero(inside)
         found = found.take(rows[np.argsort(found["id"][rows])])

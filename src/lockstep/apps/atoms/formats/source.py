@@ -109,6 +109,10 @@ class Source:
                 'units, or "ase"'
             )
 
+    def census(self) -> Reals:
+        """Roughly how many atoms lie in each cell of some even grid over the box."""
+        return np.full((1, 1, 1), float(self.count))
+
     def atoms_of(self, system: System, partition: int) -> Atoms:
         raise NotImplementedError
 

@@ -15,6 +15,7 @@ from lockstep.apps.md.config import settings
 from lockstep.apps.md.integrate import groups
 
 _SITES_MAX = 10**9  # Each is tested while the run loads.
+_CENSUS = (64, 64, 64)
 _BASES = {
     "sc": [(0, 0, 0)],
     "bcc": [(0, 0, 0), (0.5, 0.5, 0.5)],
@@ -61,6 +62,13 @@ class Lattice(Source):
         if not count:
             raise ProgramError("no site of the lattice lies in any of its regions")
         return count
+
+    def census(self) -> Reals:
+        if not self._regions:
+            return super().census()
+        places = (np.indices(_CENSUS).reshape(3, -1).T + 0.5) / _CENSUS * self.lengths
+        filled = self._kept(places).reshape(_CENSUS) + 1e-9
+        return np.asarray(filled * self.count / filled.sum())
 
     def _sites(self, cells: Any) -> Reals:
         sites: Reals = ((cells[:, None] + self._basis) * self._sides).reshape(-1, 3)

@@ -24,6 +24,9 @@ _PARTITIONS = ((64, 0.3, 2_400), (256, 0.7, 2_400), (math.inf, 0.7, 6_000))
 _PARTITION_ATOMS = (250, 20_000)  # The least among few, and the most.
 
 _CORE_S, _CORE_ATOMS = 5e-5, 16  # A core with less in a timestep would mostly wait for the others.
+_NODE_CORES = 32
+_LINKED_S, _LINKED_STEP_S = 1.5e-4, 0.01  # So would any further one, or with less in a whole step.
+_ANALYSIS_S = 2e-6  # For an atom, with saving it.
 
 
 def timestep_s(source: Source, potential: Potential, units: str) -> float:
@@ -66,10 +69,12 @@ def choose_grid(source: Source, cutoff: float, cost_s: float, settings: Settings
     return lockstep.Grid(tuple(shape))
 
 
-def cores_max(system: System, cost_s: float, settings: Settings) -> int:
+def cores_max(system: System, cost_s: float, timesteps_per_step: int, settings: Settings) -> int:
     if settings.domains:
         return max(settings.domains, system.grid.size)
-    return max(int(min(cost_s / _CORE_S, system.atoms / _CORE_ATOMS)), 1)
+    step_s = cost_s * timesteps_per_step + system.atoms * _ANALYSIS_S
+    linked = max(min(cost_s / _LINKED_S, step_s / _LINKED_STEP_S), _NODE_CORES)
+    return max(int(min(cost_s / _CORE_S, system.atoms / _CORE_ATOMS, linked)), 1)
 
 
 def first_skin(system: System, dt: float, hottest: float) -> float:

@@ -1,6 +1,7 @@
 """Cuts the box by recursive bisection, so that each core gets the same cost."""
 
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 
@@ -10,6 +11,7 @@ from lockstep.apps.md.timestep.division import HIGH
 # Workers share a domain out along y, so a cut across x gives each a part of the border. The cells
 # in which ranks read and analyse the atoms are also numbered along x first.
 _LIKING = np.array([1.0, 0.9, 0.6])
+_HABIT = 2
 _WHOLE = np.repeat([-np.inf, np.inf], 3)
 GOLDEN = 0.6180339887498949
 _SOME = np.arange(512) * GOLDEN % 1
@@ -17,41 +19,49 @@ _CELL, _CROWD = 4.0, 16  # In spacings, and the atoms from which such a cell cou
 _LONE_COST = 0.25  # Of an atom without neighbours, relative to the pairs of a condensed one.
 
 
-def bisect(
-    sample: Reals, cores: Sequence[int], homes: Reals, lengths: Reals, cells: Sequence[int] | None
-) -> Reals:
-    """A box for each number of `cores`, near its home. Each row of the `sample` costs the same.
+class Bisection:
+    """All places are in shares of the box's lengths."""
 
-    All places are in shares of the `lengths`. If there are `cells`, no cut goes through one.
-    """
-    boxes, weights = np.zeros((len(cores), 6)), np.array(cores)
-    parts = [(_WHOLE, sample.T.copy(), np.arange(len(cores)))]
-    while parts:
-        box, points, domains = parts.pop()
-        ends = np.round(box.reshape(2, 3).clip(0, 1) * cells) if cells else np.array([[0], [2]])
-        count, may_cut = points.shape[1], ends[1] - ends[0] > 1
-        if len(domains) == 1 or not (count and may_cut.any()):
-            boxes[domains[weights[domains].argmax()]] = box
-            continue
-        some = np.sort(points[:, (_SOME * count).astype(int)])
-        spreads = (some[:, -len(_SOME) // 16] - some[:, len(_SOME) // 16]) * lengths * _LIKING
-        axis = int(np.where(may_cut, spreads, -1).argmax())
-        domains = domains[homes[domains, axis].argsort(kind="stable")]
-        shares, half = weights[domains].cumsum() / weights[domains].sum(), len(domains) // 2
-        below = int(count * shares[half - 1])
-        points = points.take(points[axis].argpartition(below), axis=1)
-        cut, lower, upper = float(points[axis, below]), box.copy(), box.copy()
-        if cells:
-            cut = np.round(cut * cells[axis]).clip(*ends[:, axis] + (1, -1)) / cells[axis]
-            points = points.take(points[axis].argsort(), axis=1)
-            below = int(points[axis].searchsorted(cut))
-            half = 1 + int(np.abs(shares[:-1] - below / count).argmin())
-        lower[HIGH + axis] = upper[axis] = cut
-        parts += (
-            (lower, points[:, :below], domains[:half]),
-            (upper, points[:, below:], domains[half:]),
-        )
-    return boxes
+    def __init__(self, homes: Reals, cells: Sequence[int] | None) -> None:
+        """Each domain gets a box near its home. If there are `cells`, no cut goes through one."""
+        self._homes, self._cells = homes, cells
+        self._axes: dict[int, int] = {}
+        """Of the last cuts, by their places in the tree. If they turn, costs never settle."""
+
+    def boxes(self, sample: Reals, cores: Sequence[int], lengths: Reals) -> Reals:
+        """One for each number of `cores`. Each row of the `sample` costs the same."""
+        boxes, rates, cells = np.zeros((len(cores), 6)), np.array(cores), self._cells
+        parts = [(1, _WHOLE, sample.T.copy(), np.arange(len(rates)))]
+        while parts:
+            place, box, points, domains = parts.pop()
+            ends = np.round(box.reshape(2, 3).clip(0, 1) * cells) if cells else np.array([[0], [2]])
+            count, may_cut = points.shape[1], ends[1] - ends[0] > 1
+            if len(domains) == 1 or not (count and may_cut.any()):
+                boxes[domains[rates[domains].argmax()]] = box
+                continue
+            axis = self._axis(place, points, lengths, may_cut)
+            domains = domains[self._homes[domains, axis].argsort(kind="stable")]
+            shares, half = rates[domains].cumsum() / rates[domains].sum(), len(domains) // 2
+            below = min(int(count * shares[half - 1]), count - 1)
+            points = points.take(points[axis].argpartition(below), axis=1)
+            cut, lower, upper = float(points[axis, below]), box.copy(), box.copy()
+            if cells:
+                cut = np.round(cut * cells[axis]).clip(*ends[:, axis] + (1, -1)) / cells[axis]
+                points = points.take(points[axis].argsort(), axis=1)
+                below = int(points[axis].searchsorted(cut))
+                half = 1 + int(np.abs(shares[:-1] - below / count).argmin())
+            lower[HIGH + axis] = upper[axis] = cut
+            parts.append((2 * place, lower, points[:, :below], domains[:half]))
+            parts.append((2 * place + 1, upper, points[:, below:], domains[half:]))
+        return boxes
+
+    def _axis(self, place: int, points: Reals, lengths: Reals, may_cut: Any) -> int:
+        some, tail = np.sort(points[:, (_SOME * points.shape[1]).astype(int)]), len(_SOME) // 16
+        spreads = (some[:, -tail] - some[:, tail]) * lengths * _LIKING
+        if place in self._axes:
+            spreads[self._axes[place]] *= _HABIT
+        self._axes[place] = int(np.where(may_cut, spreads, -1).argmax())
+        return self._axes[place]
 
 
 def scattered(weights: Reals, count: int) -> Indices:

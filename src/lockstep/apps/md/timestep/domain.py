@@ -65,6 +65,8 @@ class Domain:
             crew.array("stamps", (seats, rows // BLOCK), np.int64),
         )
         self._buffers: dict[Form, list[Reals]] = {}
+        self._form: Form | None = None
+        """That of the last round."""
         self._rounds: dict[Form, sweep.Round] = {}
         self.progress = np.zeros(sweep.PROGRESS, np.int64)
         self.progress[sweep.OPENS_VOTE] = True
@@ -128,10 +130,17 @@ class Domain:
         """
         (kernel, arguments), job = terms, self._rounds.get(form) or self._round(form)
         self._last = job.out, int(self._crew.standing[MEETING]) + 1
-        self.progress[sweep.CLOSES_VOTE] = last
+        self._form, self.progress[sweep.CLOSES_VOTE] = form, last
         vote = check(kernel(job, vote, *arguments))
         self.progress[sweep.OPENS_VOTE] = last
         return job.totals[self.first : self.end], vote
+
+    def share_again(self) -> Reals:
+        """Among other workers. Returns the last round's totals of this one's new rows."""
+        atoms, form = self.all_atoms(), self._crew.tell(self._form)
+        self.first, self.end = self._crew.share(len(atoms), BLOCK)
+        self.atoms = atoms[self.first : self.end]
+        return self._buffers_of(form)[-1][self.first : self.end]
 
     def parts(self) -> tuple[Reals, Any, int]:
         """What this worker has added in the last round, in the blocks whose stamps are that one."""
@@ -167,6 +176,11 @@ class Domain:
         return np.array(found, np.int64).reshape(-1, sweep.STRIPE)
 
     def _round(self, form: Form) -> sweep.Round:
+        parts, *boxes = self._buffers_of(form)
+        self._rounds[form] = sweep.Round(*self._common, parts, parts[self._crew.worker], *boxes)
+        return self._rounds[form]
+
+    def _buffers_of(self, form: Form) -> list[Reals]:
         crew, rows = self._crew, len(self.points)
         if form not in self._buffers:
             shapes = {"parts": (crew.seats, rows, form.width), "outbox": (rows, form.used)}
@@ -174,6 +188,4 @@ class Domain:
             self._buffers[form] = [
                 crew.array(f"{name} {form}", each) for name, each in shapes.items()
             ]
-        parts, *boxes = self._buffers[form]
-        self._rounds[form] = sweep.Round(*self._common, parts, parts[crew.worker], *boxes)
-        return self._rounds[form]
+        return self._buffers[form]

@@ -1,8 +1,9 @@
 """Where a rank works: its crew, its links, and the part of the box that its domain has."""
 
+import contextlib
 import functools
 import time
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -38,6 +39,8 @@ class _Verdict(NamedTuple):
     skin: float
     cost_s: float | None
     """This domain's, if the box is to be cut again. It is 0 until it has been measured."""
+    is_due: bool = False
+    """Whether a new skin is worth a renewal of its own."""
 
 
 class Placement:
@@ -62,7 +65,7 @@ class Placement:
         """That of the lists. Without one the atoms are *loose*: each is in some domain, once."""
         self._survey, self._survey_left = Survey(0, np.empty((3, 0))), 0
         self._record = Record(np.zeros(len(self.crews)))
-        self._turn, self.times = 0, Times()
+        self._turn, self.times, self._listed_skin, self._renewal_s = 0, Times(), 0.0, 0.0
 
     def begin(self, step: lockstep.RankStep) -> bool:
         """Whether this rank works in the step. It would only slow down one whose core it shares."""
@@ -75,13 +78,12 @@ class Placement:
         self.crew.muster(working.index(self._rank), len(working), self._turn)
         self._began, post.waited_s = time.perf_counter(), 0.0
         self.domain.progress[WAITED_FOR_POST] = 0
-        self._renewing_s = self._renewals = self._cutting_s = 0.0
+        self._renewing_s = self._renewals = self._cutting_s = self._saving_s = 0.0
         times = self.crew.reduce(np.array([*self.times, self.times.all_s > 0]), np.add)
         verdict = (
             None if post.seat else self._judge(sum(1 << ranks.index(n) for n in working), times)
         )
-        seated, skin, self._cost_s = self.crew.tell(verdict)
-        self._has_new_skin, self._skin = skin != self._skin, skin
+        seated, self._skin, self._cost_s, self._is_due = self.crew.tell(verdict)
         self._has_new_crews = seated is not None
         if seated:  # This worker may have sat out the last step.
             post.seated = seated
@@ -91,10 +93,14 @@ class Placement:
         return True
 
     def end(self) -> None:
-        for_post_s = self._post.waited_s + self.domain.progress[WAITED_FOR_POST] / 1e9
-        waits = (self.crew.standing[WAITED] / 1e9, for_post_s)
-        all_s = time.perf_counter() - self._began
-        self.times = Times(all_s, *waits, self._renewing_s, self._renewals, self._cutting_s)
+        self.times = self._times()
+
+    @contextlib.contextmanager
+    def saving(self) -> Iterator[None]:
+        """For work on cells. All wait for the slowest before it, so no cut can make up for it."""
+        before = self._times().busy_s
+        yield
+        self._saving_s += self._times().busy_s - before
 
     def loose_atoms(self) -> Reals:
         """This worker's share of what the domain was last filled with."""
@@ -116,7 +122,7 @@ class Placement:
         if cost_s is not None:
             self._boxes = self._cut(cost_s)
             self._cutting_s += (time.perf_counter() - began) * (not is_new)
-        return cost_s is not None or self._has_new_skin or self._layout is None, is_new
+        return cost_s is not None or self._is_due or self._layout is None, is_new
 
     def renew(self, cutoff: float) -> float:
         """Returns how far the new lists reach. A box that has shrunk needs a longer `cutoff`."""
@@ -132,10 +138,11 @@ class Placement:
             new = Layout(self._boxes, self._survey, self._post.here, self.space, reach, around)
         self.domain.renew(old, new)
         self._layout, self._survey_left = new, self._survey_left - 1
+        self._listed_skin, self._renewal_s = self._skin, time.perf_counter() - began
         if old and old.boxes is not new.boxes:
-            self._cutting_s += time.perf_counter() - began
+            self._cutting_s += self._renewal_s
         elif old:  # No thicker skin would have spared any other renewal.
-            self._renewing_s += time.perf_counter() - began
+            self._renewing_s += self._renewal_s
             self._renewals += 1
         return reach
 
@@ -162,6 +169,12 @@ class Placement:
     def renew_keys(self) -> None:
         self._post.renew_keys()
 
+    def _times(self) -> Times:
+        for_post_s = self._post.waited_s + self.domain.progress[WAITED_FOR_POST] / 1e9
+        waits = (self.crew.standing[WAITED] / 1e9, for_post_s)
+        parts = (self._renewing_s, self._renewals, self._cutting_s, self._saving_s)
+        return Times(time.perf_counter() - self._began, *waits, *parts, self._renewal_s)
+
     def _judge(self, seats: int, sums: Reals) -> _Verdict:
         """`sums` has the last `Times` of the workers that are still here, and their number."""
         post, cutoff = self._post, self._system.cutoff
@@ -171,15 +184,15 @@ class Placement:
         if not len(self._boxes):
             return _Verdict(seated, self._skin, 0.0)
         self._record = record = self._record.after([Times(*each) for _, each in notes], cores)
-        skin = tuning.within_limits(record.best_skin(self._skin, cutoff), cutoff)
-        if seated != post.seated or record.is_uneven(cores):
-            self._record = Record(np.zeros(len(cores)))
-            return _Verdict(
-                None if seated == post.seated else seated, skin, record.costs_s[post.here]
-            )
-        if skin != self._skin:
-            self._record = Record(np.zeros(len(cores)), owed_s=record.owed_s)
-        return _Verdict(None, skin, None)
+        skin = self._skin
+        if skin == self._listed_skin:
+            skin = tuning.within_limits(record.best_skin(skin, cutoff), cutoff)
+        if has_new_skin := skin != self._listed_skin:
+            self._record = record.for_another_skin()
+        if seated == post.seated and not record.is_uneven(cores):
+            return _Verdict(None, skin, None, has_new_skin and record.is_renewal_cheap())
+        self._record = self._record.for_other_cuts()
+        return _Verdict(None if seated == post.seated else seated, skin, record.costs_s[post.here])
 
     def _cut(self, cost_s: float) -> Reals:
         """The first worker of all does it, since sorting differs between processors."""
@@ -194,18 +207,17 @@ class Placement:
         if not crew.worker:
             if samples := post.gather_at_first(np.concatenate(samples)):
                 cores, sample = [each.bit_count() for each in post.seated], np.concatenate(samples)
-                boxes = cuts.bisect(
-                    sample, cores, self._homes, self.space.lengths, self._rounds.cells
-                )
+                boxes = self._bisection.boxes(sample, cores, self.space.lengths)
             boxes = post.gather(boxes)[0]
         return np.asarray(crew.tell(boxes))
 
     @functools.cached_property
-    def _homes(self) -> Reals:
-        """The middle of the cells that each domain's ranks read and save."""
+    def _bisection(self) -> cuts.Bisection:
+        """A domain's home is the middle of the cells that its ranks read and save."""
         grid = self._system.grid
         cells = ([at for rank in ranks for at in self._cells_of(rank)] for ranks in self.crews)
-        return np.array([np.mean(np.unravel_index(each or [0], grid.shape), 1) for each in cells])
+        homes = [np.mean(np.unravel_index(each or [0], grid.shape), 1) for each in cells]
+        return cuts.Bisection(np.array(homes), self._rounds.cells)
 
     def _surveyed(self) -> Survey:
         atoms, rows = self._owned()

@@ -119,7 +119,8 @@ class Simulation:
         else:
             worker.run(first, last)
             state = self._state(before, last)
-        self._save(step, state, failure)
+        with self._placement.saving():
+            self._save(step, state, failure)
         following = job.stagings[stages.place_of(self._schedule, step.number + 1)]
         if is_loose := bool(stage.keys.changing_axes) or following is not staging:
             state.atoms[:, ANCHOR:] = state.tallies[:, :FORCE]

@@ -13,6 +13,7 @@ _UNEVEN, _NOISE = 0.04, 0.15  # Of the mean cost. The second is that of a single
 _SKIN_FACTORS = np.array([1.0, 0.6, 0.8, 1.25, 1.6])
 _SKIN_MIN = 0.02  # In cutoffs.
 _GAIN_MIN = 0.02
+_CHEAP = 0.1  # Of a step.
 _PAYBACK = 2  # Uneven costs must have wasted so many times what the last cut took.
 _RENEWALS_MIN, _RARE = 3, 0.03  # Fewer tell nothing, unless they took under this share of the time.
 
@@ -26,6 +27,9 @@ class Times(NamedTuple):
     renewing_s: float = 0.0
     renewals: float = 0.0
     cutting_s: float = 0.0
+    saving_s: float = 0.0
+    last_renewal_s: float = 0.0
+    """Perhaps in an earlier step."""
 
     @property
     def busy_s(self) -> float:
@@ -33,7 +37,7 @@ class Times(NamedTuple):
 
 
 class Record(NamedTuple):
-    """Fading sums over the steps since the division last changed.
+    """Fading sums over the steps since the cuts, or the skin, last changed.
 
     Every domain keeps one, so all its arithmetic is the same on any processor.
     """
@@ -41,21 +45,34 @@ class Record(NamedTuple):
     costs_s: Reals
     """Of each domain."""
     steps: float = 0.0
-    renewing_s: float = 0.0
-    renewals: float = 0.0
     owed_s: float = 0.0
     """What uneven costs may still waste before another cut is worth a try. It does not fade."""
+    all_s: float = 0.0
+    renewing_s: float = 0.0
+    renewals: float = 0.0
+    last_renewal_s: float = 0.0
 
     def after(self, crews: Sequence[Times], cores: Sequence[int]) -> "Record":
-        costs_s = np.array([max(each.busy_s, 1e-9) for each in crews])
+        costs_s = np.array([max(each.busy_s - each.saving_s, 1e-9) for each in crews])
         wasted_s = (costs_s / cores).max() - math.fsum(costs_s) / sum(cores)
         return Record(
             self.costs_s * _MEMORY + costs_s,
             self.steps * _MEMORY + 1,
+            self.owed_s + _PAYBACK * crews[0].cutting_s / cores[0] - wasted_s,
+            self.all_s * _MEMORY + math.fsum(costs_s),
             self.renewing_s * _MEMORY + math.fsum(each.renewing_s for each in crews),
             self.renewals * _MEMORY + crews[0].renewals / cores[0],
-            self.owed_s + _PAYBACK * crews[0].cutting_s / cores[0] - wasted_s,
+            math.fsum(each.last_renewal_s for each in crews),
         )
+
+    def for_other_cuts(self) -> "Record":
+        return self._replace(costs_s=np.zeros_like(self.costs_s), steps=0.0, owed_s=0.0)
+
+    def for_another_skin(self) -> "Record":
+        return self._replace(all_s=0.0, renewing_s=0.0, renewals=0.0)
+
+    def is_renewal_cheap(self) -> bool:
+        return self.last_renewal_s < _CHEAP * self.all_s
 
     def is_uneven(self, cores: Sequence[int]) -> bool:
         mean, noise = math.fsum(self.costs_s) / sum(cores), _NOISE / self.steps / self.steps
@@ -63,7 +80,7 @@ class Record(NamedTuple):
 
     def best_skin(self, skin: float, cutoff: float) -> float:
         """All work grows with the lists' volume, and a list lasts as long as its skin is thick."""
-        share = min(self.renewing_s / math.fsum(self.costs_s), 1.0)
+        share = min(self.renewing_s / self.all_s, 1.0)
         if self.renewals < _RENEWALS_MIN and share > _RARE:
             return skin
         growth = (cutoff + skin * _SKIN_FACTORS) / (cutoff + skin)

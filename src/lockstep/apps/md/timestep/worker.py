@@ -66,7 +66,7 @@ class Worker:
         self._frame = points.frame_of(*box, space.origin, space.lengths)
         self._vote = EXPIRE if is_stale else self._vote
         if has_new_rows and not is_loose:
-            self._evaluate(tally=True)
+            self._totals, self._owned = self._domain.share_again(), None
 
     def set_up(self) -> None:
         """Finds the forces where the atoms are, as the start of a stage needs them."""
