@@ -56,3 +56,5 @@ Packing an object with one small module takes 0.47 to 0.50 s, against 0.31 to 0.
 - That a variable which holds one of several tasks names it. It may be a loop's leftover, so names count only if all have one.
 - That subclasses stay alive once they are unpickled. `__subclasses__()` is weak, and the trial found them gone.
 - That 150 lines would do. The table takes about 240, copying classes without cloudpickle's private names 70, and opening what seven releases stored about 100.
+- That the factories would leave 900 more lines to delete. The tests of `model/` and `bundle/` run 95% of their statements, and no name in them is unused. What remains serves `Program` objects, which the manual promises, or opens stored blocks.
+  Dropping objects that use a module would save about 300 lines, since factories need the same comparison.

@@ -14,6 +14,6 @@ A script uses `md` in one shape: a set-up, runs with listed fixes, and outputs t
 | No pair style without a kernel | `md` would call LAMMPS's own code, so it cannot be faster, and it would miss that code's warnings. |
 | A `minimize` stays in the set-up | Many scripts relax briefly and then run for long. It takes one core, so an estimate of over a minute for 100 iterations leaves the script to LAMMPS. That limit is a judgement, not a measurement. |
 | New groups, `velocity set` and `scale` stay between runs | They are keys of a stage. Cascades and tensile tests need them. |
-| Stored plans keep their hand-overs | Refusing them would save about 400 more lines, but a stopped run of 0.7.0 could not go on. A gang cannot take it over either, since the thermostats' state is `md`'s. `tests/fixtures/test_stored_plans.py` runs such plans. |
+| Stored plans keep their hand-overs | Refusing them would save about 400 more lines, but a stopped run of 0.7.0 could not go on. A gang cannot take it over either, since the thermostats' state is `md`'s. That code lies apart, in `spread/earlier/`, and `tests/fixtures/test_stored_plans.py` runs such plans. |
 
 The price: a final `write_restart`, or one dump of `centro/atom`, now costs a script `md`'s kernels. The analysis has centrosymmetry, and every step is saved anyway.

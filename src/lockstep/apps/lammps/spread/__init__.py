@@ -5,7 +5,8 @@ In reading order:
     What a script comes to      plan, formulas
     From a script to a plan     translation, translator, vocabulary, fixes, reports, potential
     Checking the plan           trial, translation
-    From a plan to a program    run, program, start, writing, atom_files, rebuilds
+    From a plan to a program    run, program, start, writing, atom_files
+    Plans of earlier releases   earlier/
 """
 
 from lockstep.apps.lammps.spread.plan import Job, Obstacle

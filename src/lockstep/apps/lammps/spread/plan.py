@@ -18,7 +18,7 @@ Names that begin with `atom.` have a value for each atom, and so has a formula t
 
 
 class Obstacle(Exception):
-    """Why a script stays on one node."""
+    """Why a script is left to LAMMPS itself."""
 
     @classmethod
     def at(cls, line: object, what: str) -> "Obstacle":
@@ -101,7 +101,6 @@ class Handover(Struct, tag=True):
     opens_at: int | None = None
     stretches: dict[str, Any] = {}  # Of the run's `fix deform`, in the keys of md.
     last_frame: str | None = None  # The group and computed columns of a dump that ended the run.
-    witnesses: list[tuple[int, str]] = []  # For the trial, each after so many of the commands.
 
 
 class Kept(Struct, tag=True):

@@ -33,7 +33,7 @@ def is_spread(identity: Mapping[str, str]) -> bool:
 
 
 def build(job: Job) -> lockstep.Program:
-    """Raises `Obstacle` if the script has to stay on one node."""
+    """Raises `Obstacle` if the script is left to LAMMPS itself."""
 
     def prepare(source: Path, target: Path, **_: Any) -> Any:
         return {"plan": make_plan(job, target), "digest": _digest(source)}

@@ -44,7 +44,7 @@ def _in_child(function: Callable[..., T], *arguments: Any) -> T:
             raise Obstacle(str(error)) from None
         except Obstacle:
             raise
-        except Exception as error:  # One node can still run the script.
+        except Exception as error:  # LAMMPS can still run the script.
             raise Obstacle(f"its translation failed with {error!r}") from error
 
 

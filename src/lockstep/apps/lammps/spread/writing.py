@@ -13,16 +13,14 @@ import lockstep
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.box import Box
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.lammps import failures, image, outputs
+from lockstep.apps.lammps import failures, outputs
 from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.spread import (
     atom_files,
     averages,
     faces,
     formulas,
-    handover,
     per_atom,
-    rebuilds,
     reports,
 )
 from lockstep.apps.lammps.spread.atom_files import DATA_ROW_BYTES, Section
@@ -43,23 +41,20 @@ from lockstep.apps.lammps.spread.plan import (
 )
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.integrate import thermo
-from lockstep.apps.md.observer import Failure, Observer, name_at
+from lockstep.apps.md.observer import Failure, Observer
 from lockstep.apps.md.timestep.peers import Peers
 from lockstep.apps.md.timestep.pieces import STATE
 
 _WRITTEN = "written by the set-up"  # A note of step 0.
-_ENDS, _AVERAGES, _WARNED = "ends of runs", "averages", "last run that warned"
+ENDS, _AVERAGES, _WARNED = "ends of runs", "averages", "last run that warned"
 _BOX = frozenset({"origin", "lengths"})  # As parameters of a function in [analysis].
 _PAUSES_MAX = 100
-_FOLLOWED_BYTES_MAX = 2 << 30
 _ROWS_PER_TASK = 20_000
-_MARK = re.compile(reports.MARK.format(r"(\d+)").encode())
+MARK = re.compile(reports.MARK.format(r"(\d+)").encode())
 
 
 class Writer(Observer):
     """md counts timesteps on from the first run, whatever `reset_timestep` does to the script's."""
-
-    recalls = (rebuilds.HELD,)
 
     def __init__(
         self, plan: Plan, timesteps_per_step: int, written: Callable[[], list[Piece]]
@@ -83,52 +78,16 @@ class Writer(Observer):
         self.counts_dense = any(isinstance(e, Dense) for run in plan.runs for e in run.outputs)
         self._used: list[str] = []
         self._find_room()
-        self._files = {}
-        if any(isinstance(each, Handover) for run in plan.runs for each in run.outputs):
-            image.prepare()
-            self._files = {
-                image.plain_name(word): lockstep.input_file(name)
-                for word, name in plan.potential_files.items()
-            }
-        self._hand_over = lockstep.task(self.hand_over)
 
     def change(self, peers: Peers, system: System, stage: Stage, before: Any) -> Any:
-        number, run, _, _ = self._place(peers.number)
-        if not run.opening:
-            return None
-        found, earlier = Box.read(before[snapshot.BOX], system), self._plan.runs[number - 1]
-        pieces = peers.gather({name: before[name] for name in handover.blocks_of(stage.groups)})
-        held = _held_after(peers, system, earlier, earlier.last, before)
-        if peers.partition:
-            return {}
-        values = self.values(
-            number - 1, self._counted[number], {"time": 0}, *found.reported(system)
-        )
-        values = {**values, "atoms": system.atoms, "time": earlier.time + earlier.duration}
-        given = _constants(self._plan, system, stage.groups)
-        return handover.change(run.opening, pieces, values, given, self._files, held)
-
-    def hand_over(
-        self,
-        number: int,
-        output: Handover,
-        pieces: list[Any],
-        values: Values,
-        ends: dict[int, Values] | None,
-        given: Constants,
-        held: Any,
-    ) -> list[Piece]:
-        def fill(command: str) -> str:
-            return self._filled(command.encode(), values, (ends or {}) | {number: values}).decode()
-
-        return handover.write(output, pieces, values, fill, given, self._files, held)
+        return None
 
     def _filled(self, text: bytes, values: Values, ends: Mapping[int, Values]) -> bytes:
         def value(mark: re.Match[bytes]) -> bytes:
             formula, form = self._plan.marks[int(mark[1])]
             return str(form % formulas.evaluate(formula, values, ends)).encode()
 
-        return _MARK.sub(value, text)
+        return MARK.sub(value, text)
 
     def needs_virials(self, needs: Collection[str]) -> bool:
         needs = [snapshot.NET_FORCES if name == snapshot.FORCES else name for name in needs]
@@ -152,7 +111,7 @@ class Writer(Observer):
         for name in (name for name in self._used if name in known):
             blocks = {each: piece[each] for each in sorted(per_atom.blocks_for("all", known[name]))}
             found[name] = per_atom.column(
-                known[name], blocks, _constants(self._plan, system, stage.groups)
+                known[name], blocks, constants(self._plan, system, stage.groups)
             )
         return found
 
@@ -166,7 +125,7 @@ class Writer(Observer):
             values = _with_dense(values, step.reduce(np.add, piece[snapshot.DENSE]))
         if not run.reductions:
             return values
-        given = _constants(self._plan, system, stage.groups)
+        given = constants(self._plan, system, stage.groups)
         return per_atom.declare_reduced(step, run.reductions, piece, values, given)
 
     def failure(
@@ -189,32 +148,16 @@ class Writer(Observer):
             self._counted[number] + at - run.first: {
                 name for each in run.due(at) for name in self._blocks_for(each)
             }
-            for at in (
-                range(begin + (begin > run.first), end) if run.rebuilds else run.pauses(begin, end)
-            )
+            for at in self._pauses_of(run, begin, end)
         }
 
-    def begin(self, peers: Peers, system: System, before: Any) -> dict[str, Any]:
-        _, run, begin, _ = self._place(peers.number)
-        notes: dict[str, Any] = {} if peers.number else {_WRITTEN: self._written()}
-        if run.rebuilds and begin > run.first:
-            notes[rebuilds.HELD] = _held_after(peers, system, run, begin, before)
-        return notes
+    def _pauses_of(self, run: Run, begin: int, end: int) -> Collection[int]:
+        return run.pauses(begin, end)
 
-    def pause(
-        self, peers: Peers, system: System, stage: Stage, timestep: int, piece: Any, notes: Any
-    ) -> None:
-        super().pause(peers, system, stage, timestep, piece, notes)
-        number, run, _, _ = self._place(peers.number)
-        if run.rebuilds:
-            at = run.first + timestep - self._counted[number]
-            notes[rebuilds.HELD] = held = _held_after(peers, system, run, at, piece | notes)
-            if any(isinstance(each, Handover) for each in run.due(at)):
-                notes[name_at(rebuilds.HELD, timestep)] = held
+    def begin(self, peers: Peers, system: System, before: Any) -> dict[str, Any]:
+        return {} if peers.number else {_WRITTEN: self._written()}
 
     def _blocks_for(self, output: Output) -> Collection[str]:
-        if isinstance(output, Handover):
-            return handover.blocks_of(tuple(output.groups))
         return atom_files.blocks_for(output) if isinstance(output, Frame) else ()
 
     def clock(self, step: int) -> tuple[int, float]:
@@ -231,7 +174,7 @@ class Writer(Observer):
         failure: Failure | None,
     ) -> None:
         number, run, _, _ = self._place(step.number)
-        given, entries = _constants(self._plan, system, groups), []
+        given, entries = constants(self._plan, system, groups), []
         for counted, piece in pieces.items():
             now = _pick(values, counted)
             due: list[Any] = [*run.due(run.first + counted - self._counted[number])]
@@ -242,12 +185,10 @@ class Writer(Observer):
                     break
                 # Only the dumps go on to this timestep, since they show which atom has left.
                 due = [each for each in due if isinstance(each, Frame) and each not in run.after]
-            held = None
-            if run.rebuilds and any(isinstance(each, Handover) for each in due):
-                held = self._held_at(step, system, counted, piece)
-            entries.append((now, [*self._declare_files(step, due, piece, now, given, held)]))
+            files = self._declare_files(step, system, counted, due, piece, now, given)
+            entries.append((now, [*files]))
         written: Any = step.snapshot(_WRITTEN) if step.number == step.partition == 0 else []
-        names = (_ENDS, _AVERAGES, _WARNED)
+        names = (ENDS, _AVERAGES, _WARNED)
         result, *carried = self._compose(
             number, written, entries, failure, *map(step.carried, names)
         )
@@ -255,22 +196,15 @@ class Writer(Observer):
         for name, block in zip(names, carried, strict=True):
             step.carry(name, block)
 
-    def _held_at(
-        self, step: lockstep.AnalysisStep, system: System, counted: int, piece: Any
-    ) -> Any:
-        number, run, _, end = self._place(step.number)
-        if run.first + counted - self._counted[number] == end:
-            return _held_after(step, system, run, end, piece)
-        return step.snapshot(name_at(rebuilds.HELD, counted)) if step.partition == 0 else None
-
     def _declare_files(
         self,
         step: lockstep.AnalysisStep,
+        system: System,
+        counted: int,
         due: list[Any],
         piece: dict[str, Any],
         values: Any,
         given: Constants,
-        held: Any,
     ) -> Iterator[Any]:
         def slices(names: Any) -> list[dict[str, Any]]:
             count = len(piece[snapshot.IDS].value) // _ROWS_PER_TASK + 1
@@ -280,18 +214,12 @@ class Writer(Observer):
         for output in due:
             if isinstance(output, Text | Dense | Average | Kept):
                 yield output
-            elif isinstance(output, Handover):
-                pieces = step.gather({name: piece[name] for name in self._blocks_for(output)})
-                ends = step.carried(_ENDS) if _MARK.search(str(output).encode()) else None
-                yield self._hand_over(
-                    self._place(step.number)[0], output, pieces, values, ends, given, held
-                )
             elif isinstance(output, Frame):
                 names, now = sorted(atom_files.blocks_for(output)), step.broadcast(values)
                 ends = None
                 # That ties it to the step before.
                 if formulas.AFTER in str([output.columns, output.where]):
-                    ends = step.broadcast(step.carried(_ENDS))
+                    ends = step.broadcast(step.carried(ENDS))
                 rows = [atom_files.frame_rows(output, e, now, ends, given) for e in slices(names)]
                 yield atom_files.join_frame(output, step.gather(rows), values, given)
             else:
@@ -390,15 +318,6 @@ class Writer(Observer):
                     run.line,
                     f"md writes at most {_PAUSES_MAX} times in a step: lower timesteps_per_step",
                 )
-            if run.rebuilds and (
-                timesteps > _PAUSES_MAX
-                or timesteps * atoms * rebuilds.ATOM_BYTES > _FOLLOWED_BYTES_MAX
-            ):
-                raise Obstacle.at(
-                    run.line,
-                    "md would have to follow LAMMPS's neighbour lists through too large a step: "
-                    "add `neigh_modify every 1 delay 0 check no`, or lower timesteps_per_step",
-                )
             frames = [(each, 1) for each in run.after]
             frames += [
                 (e.output, e.at_first + -(-timesteps // e.every)) for e in run.periodic if e.every
@@ -408,11 +327,7 @@ class Writer(Observer):
                 for each, count in frames
                 if isinstance(each, Frame)
             )
-            for each, count in frames:
-                if isinstance(each, Handover):
-                    size += count * each.row_bytes * atoms
-                    if atoms > handover.ATOMS_MAX or size > room:
-                        raise Obstacle.at(each.line, "that needs all atoms on one core at once")
+            size += sum(n * e.row_bytes * atoms for e, n in frames if isinstance(e, Handover))
             for data in (each for each in run.after if isinstance(each, Data)):
                 if (
                     size + 2 * DATA_ROW_BYTES * atoms > room
@@ -431,7 +346,7 @@ class Writer(Observer):
                 )
 
 
-def _constants(plan: Plan, system: System, groups: tuple[str, ...]) -> Constants:
+def constants(plan: Plan, system: System, groups: tuple[str, ...]) -> Constants:
     return Constants(
         system.masses, system.units, system.boundary, groups, system.clearance, plan.is_triclinic
     )
@@ -447,11 +362,6 @@ def _loss(system: System, found: Box, stray: float | None) -> str:
                 "LAMMPS stops there too, with `Lost atoms`"
             )
     return ""
-
-
-def _held_after(step: lockstep.Step | Peers, system: System, run: Run, at: int, piece: Any) -> Any:
-    """LAMMPS's last rebuild up to the piece's timestep. It has that up to the one before."""
-    return run.rebuilds and rebuilds.declare(step, system, run, at, piece, piece.get(rebuilds.HELD))
 
 
 @lockstep.task

@@ -15,14 +15,14 @@ from lockstep.apps.atoms import snapshot
 from lockstep.apps.lammps import atoms, image, interpreter
 from lockstep.apps.lammps.image import Instance, Piece
 from lockstep.apps.lammps.script import Line
-from lockstep.apps.lammps.spread import rebuilds, timings
+from lockstep.apps.lammps.spread import timings
+from lockstep.apps.lammps.spread.earlier import rebuilds
 from lockstep.apps.lammps.spread.formulas import Values
 from lockstep.apps.lammps.spread.per_atom import Blocks, Constants
 from lockstep.apps.lammps.spread.plan import Handover
 from lockstep.apps.lammps.spread.vocabulary import EVERY_ATOM
 from lockstep.apps.md.timestep.pieces import STATE
 
-ATOMS_MAX = 4_000_000
 _CLEARANCE = 1e-4  # LAMMPS keeps an `s` face off the atoms by so much of the box's first length.
 _INSIDE = 1e-9  # Of the box's length.
 _SCRATCH = "lockstep.frame"

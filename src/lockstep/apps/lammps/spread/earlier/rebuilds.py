@@ -20,7 +20,6 @@ from lockstep.apps.md.timestep.peers import Peers
 
 HELD = "last rebuild"
 """A block of partition 0, as of the timestep before the step's last."""
-ATOM_BYTES = 44
 
 Held = tuple[int, Any, Any, Any]
 """The timestep of a rebuild, the box's lengths, and positions and images in the order of ids."""
