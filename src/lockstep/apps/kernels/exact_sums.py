@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from lockstep.apps.kernels import simd
-from lockstep.apps.kernels.kernel import In2, Kernel, Reals, inlined
+from lockstep.apps.kernels.kernel import In1, In2, Kernel, Out1, Reals, inlined
 
 _ROUNDERS = tuple(1.5 * 2.0 ** (48 - 26 * limb) for limb in range(5))
 LIMBS = len(_ROUNDERS)
@@ -55,6 +55,21 @@ def of_columns(terms: In2) -> Reals:
         for column in range(terms.shape[1]):
             add_finely(sums, column, terms[row, column])
     return sums
+
+
+@Kernel
+def round_into(sums: In1, totals: Out1) -> None:
+    """As `total` for flat sums, and faster. It can be one digit off, but always in the same way."""
+    width, limbs = len(totals), np.empty(LIMBS)
+    for column in range(width):
+        carry = 0.0
+        for limb in range(LIMBS - 1, 0, -1):  # Equal totals then have equal limbs.
+            part, grain = sums[limb * width + column] + carry, _ROUNDERS[limb - 1] / 1.5 / 2.0**52
+            carry = np.floor(part / grain) * grain
+            limbs[limb] = part - carry
+        totals[column] = sums[column] + carry
+        for limb in range(1, LIMBS):
+            totals[column] += limbs[limb]
 
 
 def total(sums: Reals) -> Reals:

@@ -92,11 +92,16 @@ def load_all(*kernels: Kernel[..., Any]) -> None:
         kernel.load()
 
 
-def inlined(function: F) -> F:
+def inlined(function: F, forceinline: bool = True) -> F:
     """A helper of kernels."""
     options = {"no_cpython_wrapper": True, "no_cfunc_wrapper": True, "_nrt": False}
-    compiled: F = numba.njit(error_model="numpy", forceinline=True, **options)(function)
+    compiled: F = numba.njit(error_model="numpy", forceinline=forceinline, **options)(function)
     return compiled
+
+
+def called(function: F) -> F:
+    """A helper that runs too seldom to be worth a copy at each call."""
+    return inlined(function, forceinline=False)
 
 
 def also_compiled(function: F) -> F:

@@ -1,6 +1,7 @@
 """When each stage of a run begins and ends, in steps, timesteps and time."""
 
 import bisect
+import functools
 import hashlib
 import math
 from collections.abc import Sequence
@@ -30,7 +31,7 @@ class Stage:
     groups: tuple[str, ...]
     """All that exist by now. An atom's mask has a bit for each."""
 
-    @property
+    @functools.cached_property
     def timesteps(self) -> int:
         return self.keys.timesteps or self.steps * self.timesteps_per_step
 

@@ -1,38 +1,36 @@
 """What acts on many atoms at once: thermostats that rescale, the barostat, and a stretched box.
 
-The equations and their order are those of LAMMPS's `nvt`, `npt`, `nph`, `temp/berendsen` and
-`deform`: Nose-Hoover chains and the barostat of Martyna, Tobias and Klein, in the form of Shinoda,
-Shiga and Mikami. All they do to an atom is to scale its velocity, so they work on sums alone. Every
-worker keeps its own copy of their *variables*, and gets the same factors from the same sums.
+All they do to an atom is to scale its velocity, so they work on sums alone. Every worker keeps its
+own copy of their *variables*, and gets the same factors from the same sums.
 """
 
 import math
 
 import numpy as np
 
-from lockstep.apps.atoms.box import AHEAD, BOX_VARIABLES, DT, LENGTHS, Box
+from lockstep.apps.atoms.box import AHEAD, DT, LENGTHS, Box
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
-from lockstep.apps.kernels import elementary
-from lockstep.apps.kernels.kernel import Kernel, Out1, Reals, load_all
+from lockstep.apps.kernels import exact_sums
+from lockstep.apps.kernels.kernel import Reals, load_all
 from lockstep.apps.md.config import conditions
-from lockstep.apps.md.config.conditions import CHAIN_MAX
 from lockstep.apps.md.config.stages import Stage
+from lockstep.apps.md.integrate import nose_hoover
 from lockstep.apps.md.integrate.integrator import BlowUp, freedoms, remaining, stochastic_scale
+from lockstep.apps.md.integrate.nose_hoover import (
+    BAROSTAT,
+    BEGIN,
+    CHAIN,
+    END,
+    PADDING,
+    RATES,
+    SET_UP,
+    SIZE,
+)
 
-# The variables begin with those that `box` reads. The lengths follow as the forces last saw them,
-# as they were when the step began, and when the stage began.
-SEEN, FRAME, _FIRST = (slice(at, at + 3) for at in range(BOX_VARIABLES, BOX_VARIABLES + 9, 3))
-_PADDING = (
-    _FIRST.stop
-)  # The volume for each unit of the lengths' product: 1 unless the box is open.
-_BAROSTAT = _PADDING + 1
-
-# A chain has its links' velocities, a zero, their accelerations, and twice the energy it feels.
-_PULLS, _FELT, _CHAIN = CHAIN_MAX + 1, 2 * CHAIN_MAX + 1, 2 * CHAIN_MAX + 2
-# The barostat has a chain, the strain rates, its reference box, and the two energies of its masses.
-_RATES, _REFERENCE, _VOLUME, _OWN_HEAT, _HEAT, _SIZE = (_CHAIN + at for at in (0, 3, 6, 7, 8, 9))
-
+SEEN, FRAME, _FIRST = (
+    slice(at, at + 3) for at in (nose_hoover.SEEN, nose_hoover.FRAME, nose_hoover.FIRST)
+)
 _SHORTEST = 1 / 32  # Of a length that changes, in cutoffs.
 
 VIRIAL, ROW = 3, 4
@@ -41,64 +39,49 @@ outside and inside the barostat's group: twice the kinetic energy along each axi
 
 
 class Moment:
-    """The variables during one timestep, and how the velocities have been scaled in it."""
+    """The variables, and how the velocities have been scaled in the present timestep."""
 
     def __init__(self, variables: Reals, sums_at: int) -> None:
-        self.variables, self.dt = variables, float(variables[DT])
-        self.virial = variables[sums_at : sums_at + VIRIAL]
-        rows = variables[sums_at + VIRIAL :].reshape(-1, 2, ROW)
-        self.twice, self.counts = rows[..., :3], rows[..., 3]
-        self.factors = np.ones(self.twice.shape)
+        self.variables, self.dt, self._sums = variables, float(variables[DT]), variables[sums_at:]
+        self.rows = variables[sums_at + VIRIAL :].reshape(-1, ROW)
+        self.factors = np.ones((len(self.rows), 3))
+        self.lengths, self.seen, self.frame = (variables[at] for at in (LENGTHS, SEEN, FRAME))
+        self.middle = self.lengths.copy()
+        """The lengths halfway through the drift."""
 
     def renewed(self, sums: Reals | None) -> "Moment":
-        """For the next timestep."""
+        """For the next timestep, from flat `exact_sums`."""
         if sums is not None:
-            self.variables[-len(sums) :] = sums
+            exact_sums.round_into(sums, self._sums)
         self.factors.fill(1.0)
         return self
-
-    def scale(self, rows: int | tuple[slice, int], factor: float | Reals) -> None:
-        self.factors[rows] *= factor
-        self.twice[rows] *= factor * factor
 
 
 class _Bath:
     def __init__(self, keys: conditions.Thermostat, row: int, stage: Stage, units: str) -> None:
         self.keys, self._row, self._stage = keys, row, stage
         self._boltzmann = UNITS[units].boltzmann
-        self.span = slice(at := _BAROSTAT + _SIZE + (row - 1) * _CHAIN, at + _CHAIN)
+        self.span = slice(at := BAROSTAT + SIZE + (row - 1) * CHAIN, at + CHAIN)
         self.is_chain = keys.kind == "nose-hoover"
         barostat = stage.keys.barostat
         self.is_paired = self.is_chain and barostat is not None and barostat.group == keys.acts_on
-        self._felt = slice(None) if self.is_paired else row  # `fix npt` measures all atoms.
-        self._links, self._loops = keys.chain or 3, keys.loops or 1
-        self._drag = (keys.drag or 0.0) / keys.damping / self._loops
+        self.rules = (
+            keys.chain or 3,
+            keys.loops or 1,
+            keys.drag or 0,
+            keys.damping,
+            row,
+            self.is_paired,
+        )
+        """Its row among the keys of `nose_hoover`."""
 
     def heat(self, timestep: int) -> float:
         return self._boltzmann * self._stage.temperature(self.keys, timestep)
 
-    def set_up(self, moment: Moment) -> None:
-        self.measure(moment)
-        heat, chain = self.heat(self._stage.first_timestep), moment.variables[self.span]
-        if self.is_chain:
-            mass = heat * self.keys.damping**2
-            _set_up_chain(chain, self._links, self._freedoms(moment) * mass, mass, heat)
-
-    def measure(self, moment: Moment) -> None:
-        moment.variables[self.span.start + _FELT] = moment.twice[self._felt].sum()
-
-    def half_step(self, moment: Moment, timestep: int) -> None:
-        if not moment.counts[self._row].any():  # With no atom to warm, a chain would run away.
-            return
-        heat, count = self.heat(timestep), self._freedoms(moment)
-        chain, mass = moment.variables[self.span], heat * self.keys.damping**2
-        terms = (chain[_FELT], count * heat, count * mass, mass, heat, 1 - moment.dt * self._drag)
-        factor = _pull(chain, self._links, self._loops, moment.dt, *terms)
-        chain[_FELT] *= factor * factor
-        moment.scale(self._row, factor)
-
     def rescale(self, moment: Moment, timestep: int, seed: int) -> None:
-        twice, count = float(moment.twice[self._row].sum()), self._freedoms(moment)
+        own = slice(2 * self._row, 2 * self._row + 2)
+        (a, b, c, outside), (x, y, z, inside) = moment.rows[own].tolist()
+        twice, count = a + b + c + x + y + z, freedoms(outside + inside)
         if not twice:
             return
         if self.keys.kind == "csvr":
@@ -113,83 +96,22 @@ class _Bath:
         else:
             excess = count * self.heat(timestep) / twice - 1
             factor = math.sqrt(max(1 + moment.dt / self.keys.damping * excess, 0.0))
-        moment.scale(self._row, factor)
-
-    def _freedoms(self, moment: Moment) -> float:
-        return freedoms(moment.counts[self._felt].sum())
+        moment.factors[own] *= factor
+        moment.rows[own, :3] *= factor * factor
 
 
-class _Barostat:
-    span = slice(_BAROSTAT, _BAROSTAT + _SIZE)
-
-    def __init__(self, keys: conditions.Barostat, stage: Stage, system: System) -> None:
-        self.keys, self._stage, self._atoms = keys, stage, system.atoms
-        self._units, self._terms, self._coupled = UNITS[system.units], keys.terms, keys.coupled
-        self._is_isotropic = len(self._coupled) == 3
-        self._damping = min(damping for _, _, damping in self._terms.values())
-        self._drag = keys.drag / self._damping / keys.loops
-        self._share = keys.mtk / (len(self._terms) * system.atoms)
-        self._room_heat = 1.0 if system.units == "lj" else 300 * self._units.boltzmann
-
-    def set_up(self, moment: Moment, heat: float | None) -> None:
-        """Without a thermostat's `heat`, it takes the temperature at which it first began."""
-        own = moment.variables[self.span]
-        own[_FELT] = moment.twice.sum()
-        if not own[_VOLUME]:
-            own[_REFERENCE:_VOLUME], own[_VOLUME] = moment.variables[LENGTHS], _volume(moment)
-            own[_OWN_HEAT] = own[_FELT] / freedoms(moment.counts.sum()) or self._room_heat
-        own[_HEAT] = heat = heat or own[_OWN_HEAT]
-        mass = heat * self._damping**2
-        _set_up_chain(own, self.keys.chain, mass, mass, heat)
-
-    def cool(self, moment: Moment, heat: float | None) -> None:
-        """Half a timestep of the chain that holds the box's own motion at the temperature."""
-        if not self.keys.chain:
-            return
-        own, keys = moment.variables[self.span], self.keys
-        heat, mass = heat or own[_HEAT], own[_HEAT] * self._damping**2
-        twice = sum(self._mass(own, axis) * own[_RATES + axis] ** 2 for axis in self._terms)
-        wanted = heat * (1 if self._is_isotropic else len(self._terms))
-        lengths = (keys.chain, keys.loops, moment.dt)
-        own[_RATES:_REFERENCE] *= _pull(
-            own, *lengths, twice, wanted, mass, mass, heat, self._kept(moment)
-        )
-
-    def push(self, moment: Moment, timestep: int) -> None:
-        """Half a timestep of the pressure's effect on the strain rates."""
-        own, stage, volume = moment.variables[self.span], self._stage, _volume(moment)
-        twice = moment.twice.sum(axis=(0, 1))
-        works, lengths = (twice + moment.virial).tolist(), moment.variables[LENGTHS].tolist()
-        mean = sum(works[axis] for axis in self._coupled) / max(len(self._coupled), 1)
-        done = (timestep - stage.first_timestep) / stage.timesteps
-        targets = {
-            axis: (first + done * (last - first)) / self._units.pressure
-            for axis, (first, last, _) in self._terms.items()
-        }
-        hydrostatic = sum(targets.values()) / len(targets)
-        felt = own[_FELT] if self._is_isotropic else sum(twice[axis] for axis in targets)
-        for axis, target in targets.items():
-            force = (mean if axis in self._coupled else works[axis]) - hydrostatic * volume
-            stretch = lengths[axis] / own[_REFERENCE + axis]
-            force += felt * self._share - (target - hydrostatic) * own[_VOLUME] * stretch * stretch
-            rate = own[_RATES + axis] + force / self._mass(own, axis) * moment.dt / 2
-            own[_RATES + axis] = rate * self._kept(moment)
-
-    def squeeze(self, moment: Moment) -> None:
-        """Half a timestep of the strain rates' effect on the velocities."""
-        rates = moment.variables[self.span][_RATES:_REFERENCE]
-        exponents = (rates + rates.sum() * self._share) * (-moment.dt / 2)
-        moment.scale((slice(None), 1), _exponentials(exponents))
-
-    def growth(self, moment: Moment) -> Reals:
-        """Of the lengths, in half a timestep."""
-        return _exponentials(moment.variables[self.span][_RATES:_REFERENCE] * (moment.dt / 2))
-
-    def _kept(self, moment: Moment) -> float:
-        return 1 - moment.dt * self._drag
-
-    def _mass(self, own: Reals, axis: int) -> float:
-        return float((self._atoms + 1) * own[_HEAT] * self._terms[axis][2] ** 2)
+def _barostat_rules(keys: conditions.Barostat | None, system: System) -> tuple[list[float], Reals]:
+    """Its row among the keys of `nose_hoover`, and the axes."""
+    axes, units = np.zeros((3, nose_hoover.AXIS)), UNITS[system.units]
+    if keys is None:
+        return [0] * nose_hoover.KEYS, axes
+    for axis, (first, last, damping) in keys.terms.items():
+        inertia = (system.atoms + 1) * damping * damping
+        axes[axis] = first / units.pressure, last / units.pressure, inertia, axis in keys.coupled
+    damping = min(damping for _, _, damping in keys.terms.values())
+    share = keys.mtk / (len(keys.terms) * system.atoms)
+    room_heat = 1.0 if system.units == "lj" else 300 * units.boltzmann
+    return [keys.chain, keys.loops, keys.drag, damping, share, room_heat], axes
 
 
 class Couplings:
@@ -203,8 +125,14 @@ class Couplings:
         self._baths = [_Bath(keys, at, stage, system.units) for at, keys in enumerate(rescaling, 1)]
         self._chains = [each for each in self._baths if each.is_chain]
         self._paired = next((each for each in self._baths if each.is_paired), None)
-        self._barostat = stage.keys.barostat and _Barostat(stage.keys.barostat, stage, system)
-        self._sums_at = _BAROSTAT + _SIZE + len(self._baths) * _CHAIN
+        self._barostat = stage.keys.barostat
+        rules, self._axes = _barostat_rules(self._barostat, system)
+        self._keys = np.array([rules, *(each.rules for each in self._chains)], float)
+        self._heats, self._has_chains = (
+            np.zeros(len(self._keys)),
+            bool(self._chains or self._barostat),
+        )
+        self._sums_at = BAROSTAT + SIZE + len(self._baths) * CHAIN
         self.sums = VIRIAL + (len(self._baths) + 1) * 2 * ROW
         """How many there are."""
         self.needs_sums = bool(self._baths or self._barostat or stage.keys.adaptive_dt)
@@ -214,11 +142,11 @@ class Couplings:
             for each in self._chains:
                 if each.keys.keep_state and each.keys.acts_on in spans:
                     self._kept.append((each.span, spans[each.keys.acts_on]))
-            if self._barostat and self._barostat.keys.keep_state and earlier._barostat:
-                self._kept.append((_Barostat.span, _Barostat.span))
+            if self._barostat and self._barostat.keep_state and earlier._barostat:
+                self._kept.append((span := slice(BAROSTAT, BAROSTAT + SIZE), span))
 
     def load(self) -> None:
-        load_all(_pull, _set_up_chain, _exponentials)
+        load_all(exact_sums.round_into, *[nose_hoover.act] * self._has_chains)
 
     def resume(self, saved: Reals | None, box: Box, volume: float, is_new: bool) -> Reals:
         """The variables for a step. If the stage `is_new`, the `saved` ones are another's."""
@@ -228,10 +156,10 @@ class Couplings:
                 variables[span] = saved[source]
         if is_new or saved is None:
             variables[DT] = self._stage.dt
-            for axis in {0, 1, 2} - {*(self._barostat.keys.terms if self._barostat else ())}:
-                variables[_BAROSTAT + _RATES + axis] = 0
+            for axis in {0, 1, 2} - {*(self._barostat.terms if self._barostat else ())}:
+                variables[BAROSTAT + RATES + axis] = 0
         variables[LENGTHS] = variables[SEEN] = variables[FRAME] = box.lengths
-        variables[_FIRST], variables[_PADDING] = box.first, volume / math.prod(box.lengths)
+        variables[_FIRST], variables[PADDING] = box.first, volume / math.prod(box.lengths)
         variables[AHEAD] = box.ahead
         return variables
 
@@ -239,42 +167,20 @@ class Couplings:
         return Moment(variables, self._sums_at)
 
     def set_up(self, moment: Moment) -> None:
-        for bath in self._baths:
-            bath.set_up(moment)
-        if self._barostat:
-            self._barostat.set_up(moment, self._heat(self._stage.first_timestep))
+        self._act(SET_UP, moment, self._stage.first_timestep)
 
-    def begin(self, moment: Moment, timestep: int) -> Reals:
-        """All that comes before the first kick of the timestep that leads to `timestep`.
-
-        The result is the lengths of the box in the middle of the drift.
-        """
-        barostat, lengths = self._barostat, moment.variables[LENGTHS]
-        if barostat:
-            barostat.cool(moment, self._heat(timestep - 1))
-        self._half_step(moment, timestep)
-        middle = lengths
-        if barostat:
-            barostat.push(moment, timestep)
-            barostat.squeeze(moment)
-            middle = lengths * (growth := barostat.growth(moment))
-            lengths[:] = middle * growth
-            self._check(lengths)
-        moment.variables[SEEN] = lengths
-        moment.variables[AHEAD] += moment.dt - self._stage.dt
-        return middle
+    def begin(self, moment: Moment, timestep: int) -> None:
+        """All that comes before the first kick of the timestep that leads to `timestep`."""
+        if not self._has_chains:
+            moment.middle[:] = moment.seen[:] = moment.lengths
+        self._act(BEGIN, moment, timestep)
+        self._check(moment)
+        if moment.dt != self._stage.dt:
+            moment.variables[AHEAD] += moment.dt - self._stage.dt
 
     def end(self, moment: Moment, timestep: int) -> None:
         """All that comes after its second kick."""
-        if barostat := self._barostat:
-            barostat.squeeze(moment)
-            moment.variables[_BAROSTAT + _FELT] = moment.twice.sum()
-            barostat.push(moment, timestep)
-        for bath in self._chains:
-            bath.measure(moment)
-        self._half_step(moment, timestep)
-        if barostat:
-            barostat.cool(moment, self._heat(timestep))
+        self._act(END, moment, timestep)
 
     def rescale(self, moment: Moment, timestep: int) -> None:
         """The velocities and the box, once the timestep is complete."""
@@ -283,12 +189,13 @@ class Couplings:
                 bath.rescale(moment, timestep, self._seed)
         for axis in self._stretches:
             moment.variables[axis] = self._stretched(moment.variables[_FIRST][axis], axis, timestep)
-            self._check(moment.variables[LENGTHS])
+            self._check(moment)
 
-    def _check(self, lengths: Reals) -> None:
+    def _check(self, moment: Moment) -> None:
         for axis in self._changing:
-            if not self._shortest < lengths[axis] < math.inf:
-                what = "collapsed" if lengths[axis] < math.inf else "burst"
+            if not self._shortest < (length := moment.lengths.item(axis)) < math.inf:
+                moment.seen[:] = moment.frame  # The news goes round with one more evaluation.
+                what = "collapsed" if length < math.inf else "burst"
                 raise BlowUp(f"the box has {what}; check the barostat, or deform")
 
     def _stretched(self, first: float, axis: int, timestep: int) -> float:
@@ -301,62 +208,14 @@ class Couplings:
             raise BlowUp(f"deform leaves the box no length at timestep {timestep}")
         return length
 
-    def _half_step(self, moment: Moment, timestep: int) -> None:
-        for bath in self._chains:
-            bath.half_step(moment, timestep)
+    def _act(self, when: int, moment: Moment, timestep: int) -> None:
+        if not self._has_chains:
+            return
+        stage, heats = self._stage, self._heats
         if self._paired:
-            moment.variables[_BAROSTAT + _FELT] = moment.variables[self._paired.span.start + _FELT]
-
-    def _heat(self, timestep: int) -> float | None:
-        return self._paired.heat(timestep) if self._paired else None
-
-
-def _volume(moment: Moment) -> float:
-    x, y, z = moment.variables[LENGTHS].tolist()
-    return float(x * y * z * moment.variables[_PADDING])
-
-
-@Kernel
-def _exponentials(exponents: Out1) -> Reals:
-    for at in range(len(exponents)):
-        exponents[at] = elementary.exp(exponents[at])
-    return exponents
-
-
-@Kernel
-def _set_up_chain(chain: Out1, links: int, first_mass: float, mass: float, heat: float) -> None:
-    chain[links:_PULLS] = 0
-    for link in range(1, links):
-        twice = (first_mass if link == 1 else mass) * chain[link - 1] ** 2
-        chain[_PULLS + link] = (twice - heat) / mass
-
-
-@Kernel
-def _pull(
-    chain: Out1,
-    links: int,
-    loops: int,
-    dt: float,
-    twice: float,
-    wanted: float,
-    first_mass: float,
-    mass: float,
-    heat: float,
-    drag: float,
-) -> float:
-    """Half a timestep of a chain. Returns the factor for the velocities that it acts on."""
-    factor, part = 1.0, dt / loops
-    for _ in range(loops):
-        chain[_PULLS] = (twice - wanted) / first_mass
-        for link in range(links - 1, -1, -1):
-            brake = elementary.exp(-part / 8 * chain[link + 1])
-            chain[link] = (chain[link] * brake + chain[_PULLS + link] * part / 4) * drag * brake
-        scale = elementary.exp(-part / 2 * chain[0])
-        factor, twice = factor * scale, twice * scale * scale
-        excess = twice - wanted
-        for link in range(links):
-            own = mass if link else first_mass
-            brake, chain[_PULLS + link] = elementary.exp(-part / 8 * chain[link + 1]), excess / own
-            chain[link] = (chain[link] * brake + chain[_PULLS + link] * part / 4) * brake
-            excess = own * chain[link] ** 2 - heat
-    return factor
+            heats[0] = self._paired.heat(timestep - (when == BEGIN))
+        for at, chain in enumerate(self._chains, 1):
+            heats[at] = chain.heat(timestep)
+        done = (timestep - stage.first_timestep) / stage.timesteps
+        state = (moment.variables, moment.rows, moment.factors)
+        nose_hoover.act(when, *state, self._keys, self._axes, heats, done, moment.middle)

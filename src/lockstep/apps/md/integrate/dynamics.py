@@ -15,7 +15,6 @@ from lockstep.apps.kernels import exact_sums, noise
 from lockstep.apps.kernels.kernel import (
     In1,
     In2,
-    In3,
     Indices,
     IndicesIn,
     Kernel,
@@ -27,15 +26,13 @@ from lockstep.apps.kernels.kernel import (
 )
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.integrate import pacing
-from lockstep.apps.md.integrate.couplings import FRAME, ROW, SEEN, VIRIAL, Couplings, Moment
+from lockstep.apps.md.integrate.couplings import ROW, VIRIAL, Couplings, Moment
 from lockstep.apps.md.integrate.groups import (
     ADDED,
-    BATH,
     COUNTS,
     DRIFTS,
     FELT,
     FRICTION,
-    SQUEEZED,
     Roles,
     felt,
     members,
@@ -59,6 +56,7 @@ class Dynamics(Integrator):
         super().__init__(system, stage, seed)
         self._couplings, self._roles = couplings, Roles(stage)
         self._frictions = [each for each in stage.keys.thermostats if each.kind == "langevin"]
+        self._calm = np.array([[1.0, 0.0]] * (len(self._frictions) + 1))
         self._pacing: pacing.Pacing | None = None
         if stage.keys.adaptive_dt:
             rules = (self._roles, self._inertia, (couplings.sums - VIRIAL) // ROW)
@@ -99,9 +97,9 @@ class Dynamics(Integrator):
         self._go_on(atoms, forces, timestep, dt / 2)
 
     def finish(self, atoms: Reals, forces: Reals, timestep: int, sums: Any) -> None:
-        dt, calm = self._moment.dt, [[1.0, 0.0]] * (len(self._frictions) + 1)
+        dt = self._moment.dt
         self._end(timestep, sums)
-        self._apply(atoms, forces, timestep, (dt / 2, 0.0, np.zeros(3), np.array(calm), 0), dt)
+        self._apply(atoms, forces, timestep, (dt / 2, 0.0, np.zeros(3), self._calm, 0), dt)
 
     def measure(
         self, atoms: Reals, forces: Reals, rows: Indices, virial: Reals, is_level: bool
@@ -116,16 +114,13 @@ class Dynamics(Integrator):
         return sums.ravel()
 
     def scales(self) -> Reals | None:
-        return self.variables[SEEN] / self.variables[FRAME] if self._changes_box else None
+        return self._moment.seen / self._moment.frame if self._changes_box else None
 
     def stride(self) -> float:
         return self._moment.dt
 
     def _renewed(self, sums: Reals | None) -> Moment:
-        if sums is None or not self.measures:
-            return self._moment.renewed(None)
-        limbs = sums[: exact_sums.LIMBS * self._couplings.sums].reshape(exact_sums.LIMBS, -1)
-        return self._moment.renewed(exact_sums.total(limbs))
+        return self._moment.renewed(sums if self.measures else None)
 
     def _end(self, timestep: int, sums: Any) -> None:
         self._couplings.end(moment := self._renewed(sums), timestep)
@@ -142,13 +137,14 @@ class Dynamics(Integrator):
             moment.variables[DT] = moment.dt = self._pacing.choose(sums, moment.factors, moment.dt)
 
     def _go_on(self, atoms: Reals, forces: Reals, timestep: int, behind: float) -> None:
-        moment = self._moment
-        middle, dt, frictions = self._couplings.begin(moment, timestep + 1), moment.dt, [(1.0, 0.0)]
-        for keys in self._frictions:
+        self._couplings.begin(moment := self._moment, timestep + 1)
+        dt, frictions, key = moment.dt, self._calm, 0
+        if self._frictions:
+            frictions, key = frictions.copy(), noise.key(self._seed, timestep)
+        for at, keys in enumerate(self._frictions, 1):
             memory = remaining(dt, keys.damping)
-            frictions.append((memory, (1 - memory * memory) * self._thermal_energy(keys, timestep)))
-        key = noise.key(self._seed, timestep) if self._frictions else 0
-        terms = (behind, dt / 2, moment.variables[FRAME] / middle * dt, np.array(frictions), key)
+            frictions[at] = memory, (1 - memory * memory) * self._thermal_energy(keys, timestep)
+        terms = (behind, dt / 2, moment.frame / moment.middle * dt, frictions, key)
         self._apply(atoms, forces, timestep, terms, dt)
 
     def _apply(
@@ -170,7 +166,7 @@ def _move(
     inertia: In1,
     bits: IndicesIn,
     roles: In2,
-    factors: In3,
+    factors: In2,
     behind: float,
     ahead: float,
     strides: In1,
@@ -193,7 +189,7 @@ def _move(
             friction = int(roles[role, FRICTION])
             memory, jolt = frictions[friction, 0], jolt_for(frictions[friction, 1], mass)
             for axis in range(3):
-                factor = factors[int(roles[role, BATH]), int(roles[role, SQUEEZED]), axis]
+                factor = factors[row_of(roles, role), axis]
                 kept = memory if roles[role, FELT + axis] else 1.0
                 terms[axis, 0], terms[axis, 1] = factor, (behind * factor * kept + ahead) / mass
                 terms[axis, 2], terms[axis, 3] = roles[role, FELT + axis], roles[role, ADDED + axis]

@@ -23,6 +23,7 @@ from lockstep.apps.kernels.kernel import (
     Kernel,
     Out2,
     Reals,
+    also_compiled,
     inlined,
     signed,
     unsigned,
@@ -54,6 +55,7 @@ class BlowUp(lockstep.LockstepError):
         return error
 
 
+@also_compiled
 def freedoms(atoms: float) -> float:
     return max(3 * atoms - 3, 1)
 

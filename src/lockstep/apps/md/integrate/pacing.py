@@ -11,7 +11,6 @@ import numpy as np
 from lockstep.apps.kernels.kernel import (
     In1,
     In2,
-    In3,
     Indices,
     IndicesIn,
     Kernel,
@@ -116,10 +115,10 @@ def _find(
 
 
 @Kernel
-def _shortest(pacers: Out2, factors: In3, move: float, energy: float) -> float:
+def _shortest(pacers: Out2, factors: In2, move: float, energy: float) -> float:
     shortest = np.inf
     for row in range(len(pacers)):
         for axis in range(3):
-            pacers[row, _SPEED + axis] *= factors[row // 2, row % 2, axis]
+            pacers[row, _SPEED + axis] *= factors[row, axis]
         shortest = min(shortest, _allowed(pacers[row], move, energy))
     return shortest

@@ -49,7 +49,8 @@ class Crew:
         self.standing = np.array([seat, seats, 0, 0])
         self.arrivals = self.array("arrivals", (seats, LINE), np.int64)
         self._notes = self.array("notes", (seats, _NOTE_BYTES), np.uint8)
-        self._values = self.array("values", (2, seats, _VALUES_MAX + LINE))
+        self.shown = self.array("values", (2, seats, _VALUES_MAX + LINE))
+        """Each worker's values, on the side of the last meeting's parity."""
 
     def array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike = float) -> Any:
         """Zeros that all workers see. Only the pages that they touch take memory."""
@@ -101,7 +102,7 @@ class Crew:
 
     def _show(self, values: Reals) -> Reals:
         """Every worker's values, which last until the next meeting."""
-        side: Reals = self._values[self.standing[MEETING] & 1, : self.size, : values.size]
+        side: Reals = self.shown[self.standing[MEETING] & 1, : self.size, : values.size]
         side[self.worker] = values.ravel()
         self.meet()
         return side.reshape(self.size, *values.shape)

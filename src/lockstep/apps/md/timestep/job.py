@@ -49,7 +49,8 @@ class Job(NamedTuple):
         """Compiles its kernels."""
         self.rounds.load()
         placement.load()
-        for module in (cells, crew, exact_sums, pieces, points, totals):
+        exact_sums.of_columns.load()
+        for module in (cells, crew, pieces, points, totals):
             for each in vars(module).values():
                 if isinstance(each, Kernel):
                     each.load()

@@ -12,11 +12,11 @@ import lockstep
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels.kernel import Indices, Kernel, Reals
-from lockstep.apps.md.timestep import cuts, division, mail, sorting, space, tree, tuning
+from lockstep.apps.md.timestep import cuts, division, mail, sorting, space, sums, tuning
 from lockstep.apps.md.timestep.crew import WAITED, WORKERS_MAX, Crew
 from lockstep.apps.md.timestep.division import Layout, Survey
 from lockstep.apps.md.timestep.domain import Domain
-from lockstep.apps.md.timestep.post import Post
+from lockstep.apps.md.timestep.post import Post, check
 from lockstep.apps.md.timestep.rounds import Rounds
 from lockstep.apps.md.timestep.space import Space
 from lockstep.apps.md.timestep.sweep import WAITED_FOR_POST
@@ -27,7 +27,7 @@ _SURVEYED, _SURVEY_RENEWALS = 2048, 32
 
 
 def load() -> None:
-    for module in (cuts, division, mail, sorting, space, tree):
+    for module in (cuts, division, mail, sorting, space, sums):
         for each in vars(module).values():
             if isinstance(each, Kernel):
                 each.load()
@@ -153,12 +153,16 @@ class Placement:
 
     def reduce(self, values: Reals, combine: Any = np.add) -> Reals:
         """Of all workers' values, which have one shape. The order must not matter to `combine`."""
-        values = self.crew.reduce(values, combine)
+        crew = self.crew
+        if combine is np.add:
+            given = (crew.shown, crew.arrivals, crew.standing, self._post.adder(values.size))
+            totals, outcome = sums.add_up(values.ravel(), *given, len(self.crews))
+            check(outcome)
+            return totals.reshape(values.shape)
+        values = crew.reduce(values, combine)
         if len(self.crews) == 1:
             return values
-        if not self.crew.worker and combine is np.add:
-            values = self._post.add_up(values)
-        elif not self.crew.worker:
+        if not crew.worker:
             values = self._post.reduce(values, combine)
         return self.crew.broadcast(values)
 
@@ -175,11 +179,11 @@ class Placement:
         parts = (self._renewing_s, self._renewals, self._cutting_s, self._saving_s)
         return Times(time.perf_counter() - self._began, *waits, *parts, self._renewal_s)
 
-    def _judge(self, seats: int, sums: Reals) -> _Verdict:
-        """`sums` has the last `Times` of the workers that are still here, and their number."""
+    def _judge(self, seats: int, times: Reals) -> _Verdict:
+        """`times` has the last `Times` of the workers that are still here, and their number."""
         post, cutoff = self._post, self._system.cutoff
         cores = [each.bit_count() for each in post.seated]
-        notes = post.gather((seats, (sums[:-1] * cores[post.here] / max(sums[-1], 1)).tolist()))
+        notes = post.gather((seats, (times[:-1] * cores[post.here] / max(times[-1], 1)).tolist()))
         seated = [each for each, _ in notes]
         if not len(self._boxes):
             return _Verdict(seated, self._skin, 0.0)

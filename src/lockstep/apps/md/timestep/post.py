@@ -12,10 +12,7 @@ import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
 
-import numpy as np
-
 import lockstep
-from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.timestep import tree
 
 _LENGTH_BYTES = 8
@@ -75,14 +72,10 @@ class Post:
             value = functools.reduce(combine, self._pass_on(value, stage.targets, stage.sources))
         return value
 
-    def add_up(self, values: Reals) -> Reals:
-        if (relay := self._relays.get(values.size)) is None:
-            relay = tree.relay_of(self._stages, self._tree_links, values.size, adds=True)
-            self._relays[values.size] = relay
-        relay.values[-1], began = values.ravel(), time.perf_counter()
-        check(tree.combine(relay))
-        self.waited_s += time.perf_counter() - began
-        return np.array(relay.values[-1]).reshape(values.shape)
+    def adder(self, size: int) -> tree.Relay:
+        if (relay := self._relays.get(size)) is None:
+            relay = self._relays[size] = tree.relay_of(self._stages, self._tree_links, size, True)
+        return relay
 
     def renew_keys(self) -> None:
         for link in (*self.links.values(), *self._tree_links.values()):

@@ -11,7 +11,7 @@ from typing import Annotated, Any, NamedTuple
 import numpy as np
 
 from lockstep.apps.kernels import atomics
-from lockstep.apps.kernels.kernel import Kernel, Out2, inlined, signed
+from lockstep.apps.kernels.kernel import Out2, inlined, signed
 from lockstep.apps.md.timestep.crew import Longs, Longs2, fields_of
 
 CUT_OFF = -1
@@ -70,17 +70,6 @@ def relay_of(plan: list[Stage], links: Mapping[int, Any], size: int, adds: bool)
     ]
     transfers = np.array(rows, np.int64).reshape(-1, _MOVED + 1)
     return Relay(transfers, np.zeros((len(rows) + 1, size)), np.array([len(rows), 0, adds]))
-
-
-@Kernel
-def combine(relay: RelayIn) -> int:
-    """From the last row of its values, and into it. Returns 0, or `CUT_OFF`."""
-    begin(relay)
-    while True:
-        left = advance(relay)
-        if left <= 0:
-            return left
-        atomics.give_way()
 
 
 @inlined
