@@ -305,7 +305,8 @@ def add_to_rows(
     total = builder.fadd(builder.fadd(*twins[:2]), builder.fadd(*twins[2:]))
     total = builder.fadd(*(_shuffle(builder, total, total, range(n, n + 4)) for n in (0, 4)))
     factor = _spread(builder, builder.sitofp(sign, ir.DoubleType()), 4)
-    _add_to(builder, row(centre), builder.fmul(total, factor))
+    with builder.if_then(builder.icmp_signed("!=", sign, _INT64(0))):
+        _add_to(builder, row(centre), builder.fmul(total, factor))
 
 
 @_storing
@@ -338,12 +339,49 @@ def append_bits(builder: Any, array: Any, count: Any, bits: Any, first: Any) -> 
 
     It has no branch to mispredict, and may scribble on eight more entries.
     """
+    places, more = _set_bits(builder, bits)
+    _store_from(builder, array, count, first, places)
+    return builder.add(count, more)
+
+
+@_operation(types.int64)
+def append_chosen(builder: Any, array: Any, count: Any, bits: Any, source: Any, at: Any) -> Any:
+    """As `append_bits`, but it appends `source[at + n]`."""
+    (places, more), chosen = _set_bits(builder, bits), _INTEGERS(None)
+    given = builder.load(_address(builder, source, at, _INTEGERS), align=4)
+    for lane in map(_INT32, range(DOUBLES)):  # LLVM makes one permutation of these.
+        value = builder.extract_element(given, builder.extract_element(places, lane))
+        chosen = builder.insert_element(chosen, value, lane)
+    builder.store(chosen, _address(builder, array, count, _INTEGERS), align=4)
+    return builder.add(count, more)
+
+
+def _set_bits(builder: Any, bits: Any) -> tuple[Any, Any]:
+    """The places of those below 8, and their number."""
     table = cgutils.global_constant(builder, "set_bits", cgutils.make_bytearray(_SET_BITS))
     table = builder.bitcast(table, ir.VectorType(_INT8, 8).as_pointer())
     byte = builder.and_(bits, _INT64(255))
     places = builder.load(builder.gep(table, [byte]), align=1)
-    _store_from(builder, array, count, first, builder.zext(places, _INTEGERS))
-    return builder.add(count, builder.ctpop(byte))
+    return builder.zext(places, _INTEGERS), builder.ctpop(byte)
+
+
+@_storing
+def transpose(builder: Any, array: Any, index: Any, source: Any, at: Any, stride: Any) -> None:
+    """Stores eight rows of eight int32, which lie `stride` apart in `source`, column by column."""
+    starts = (builder.add(at, builder.mul(stride, _INT64(row))) for row in range(DOUBLES))
+    rows = [builder.load(_address(builder, source, each, _INTEGERS), align=4) for each in starts]
+    for step in (1, 2, 4):
+        low, high = (
+            [(n & ~step | half) + DOUBLES * bool(n & step) for n in range(DOUBLES)]
+            for half in (0, step)
+        )
+        rows = [
+            _shuffle(builder, rows[n & ~step], rows[n | step], high if n & step else low)
+            for n in range(DOUBLES)
+        ]
+    for n, row in enumerate(rows):
+        place = builder.add(index, _INT64(n * DOUBLES))
+        builder.store(row, _address(builder, array, place, _INTEGERS), align=4)
 
 
 @intrinsic(prefer_literal=True)  # type: ignore[untyped-decorator]

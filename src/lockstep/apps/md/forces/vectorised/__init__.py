@@ -41,7 +41,7 @@ MISFITS = (lanes.Unsuited, LookupError, ValueError, LockstepError)
 _STYLES: dict[str, Callable[[Part], lanes.Terms]] = {
     **dict.fromkeys(("adp", *EAM_STYLES), AngularDependent),
     "meam": Meam,
-    "sw": StillingerWeber,
+    "sw": StillingerWeber.of,
     "snap": Snap,
     "tersoff": Tersoff,
     "zbl": Zbl,

@@ -75,48 +75,64 @@ def batches(
     firsts: Indices, others: Indices, points: Reals, limits: Reals, shells: int
 ) -> tuple[Indices, Indices]:
     """Each batch's first row, and the table. Neighbours keep their order within each shell."""
-    far, kinds, starts = len(points) - 1, len(limits), np.empty(len(firsts) + 1, np.int32)
+    depths, kinds = _depths(firsts, others, points, limits, shells), len(limits)
+    starts = np.empty(len(firsts) + WIDTH, np.int32)
+    chosen = np.empty(len(starts), np.int32)
     atoms = most = done = 0
-    for entry in range(len(firsts)):
-        starts[unsigned(atoms)] = entry
-        atoms += (entry == 0) | (firsts[entry] != firsts[entry - 1])
+    for first in range(0, len(firsts), WIDTH):
+        bits = int(first == 0)
+        for entry in range(max(first, 1), min(first + WIDTH, len(firsts))):
+            bits |= (firsts[unsigned(entry)] != firsts[unsigned(entry - 1)]) << entry - first
+        atoms = simd.append_bits(starts, atoms, bits, first)
     starts[atoms] = len(firsts)
     for atom in range(atoms):
-        most = max(most, (starts[atom + 1] - starts[atom] + 1) * WIDTH)
+        most = max(most, (starts[atom + 1] - starts[atom] + 2) * WIDTH)
     heads = np.zeros(atoms // WIDTH + kinds + 1, np.int32)
-    table, near = np.empty(len(heads) * most * WIDTH, np.int32), np.zeros(most * WIDTH, np.int32)
-    depths = _depths(firsts, others, points, limits, shells)
-    ends, chosen = simd.on_stack(WIDTH, np.int64), np.empty(atoms + 1, np.int32)
+    table, near = np.empty(len(heads) * most * WIDTH, np.int32), np.empty(most * WIDTH, np.int32)
+    counts, far = simd.on_stack(WIDTH, np.int64), len(points) - 1
     for kind in range(kinds):
-        count, is_used = 0, False
-        for other in range(kinds):
-            is_used |= limits[kind, other, 0] > 0
-        for atom in range(atoms * is_used):
-            chosen[unsigned(count)] = atom
-            count += points[unsigned(firsts[unsigned(starts[atom])]), TYPE] == kind
+        count = _choose(firsts, starts[:atoms], points, limits, kind, chosen)
         for first in range(0, count, WIDTH):
             top, filled, rows = heads[done] * WIDTH, min(count - first, WIDTH), 0
             for lane in range(filled):
                 atom, at = chosen[unsigned(first + lane)], lane * most
-                begin, end = starts[unsigned(atom)], starts[unsigned(atom + 1)]
+                begin, end = unsigned(starts[unsigned(atom)]), unsigned(starts[unsigned(atom + 1)])
                 for shell in range(shells):
-                    for entry in range(unsigned(begin), unsigned(end)):
-                        bits = depths[entry] >> shell * WIDTH
-                        at = simd.append_bits(near, at, bits, signed(entry) * WIDTH)
-                table[unsigned(top + lane)], ends[lane] = firsts[unsigned(begin)], at
+                    for each in range(begin, end):
+                        bits = depths[each] >> shell * WIDTH
+                        at = simd.append_chosen(near, at, bits, others, signed(each) * WIDTH)
+                table[unsigned(top + lane)], counts[lane] = firsts[begin], at - lane * most
+                simd.store_whole(near, at, simd.doubles(far))
                 rows = max(rows, at - lane * most)
-            for lane in range(filled):
-                for row in range(rows):
-                    at = lane * most + row
-                    j = others[unsigned(near[unsigned(at)])]
-                    table[unsigned(top + (row + 1) * WIDTH + lane)] = max(
-                        j, far * (at >= ends[lane])
-                    )
+            for lane in range(filled * (rows > WIDTH)):
+                for row in range(counts[lane] + WIDTH, rows, WIDTH):
+                    simd.store_whole(near, lane * most + row, simd.doubles(far))
             for lane in range(filled, WIDTH):  # Any real point is far from a spare atom.
-                for row in range(rows + 1):
-                    table[top + row * WIDTH + lane] = table[top] if row else far
+                table[top + lane] = far
+                for row in range(0, rows, WIDTH):
+                    simd.store_whole(near, lane * most + row, simd.doubles(table[top]))
+            for row in range(0, rows, WIDTH):
+                simd.transpose(table, top + (row + 1) * WIDTH, near, row, most)
             heads[done + 1], done = heads[done] + rows + 1, done + 1
     return heads[: done + 1], table
+
+
+@inlined
+def _choose(
+    firsts: Indices, starts: Indices, points: Reals, limits: Reals, kind: int, chosen: Indices
+) -> int:
+    """Lists the atoms of one type, unless the style has nothing to do with it."""
+    count, is_used = 0, False
+    for other in range(len(limits)):
+        is_used |= limits[kind, other, 0] > 0
+    for first in range(0, len(starts) * is_used, WIDTH):
+        end = min(first + WIDTH, len(starts))
+        bits = (1 << end - first) - 1
+        for atom in range(first, end * (len(limits) > 1)):
+            i = unsigned(firsts[unsigned(starts[atom])])
+            bits ^= (points[i, TYPE] != kind) << atom - first
+        count = simd.append_bits(chosen, count, bits, first)
+    return count
 
 
 @also_compiled
@@ -229,6 +245,22 @@ def push(kept: Reals, neighbour: int, direction: Any, factor: Any) -> None:
 
 
 @inlined
+def add(values: Reals, at: int, lanes: Any) -> None:
+    put(values, at, get(values, at) + lanes)
+
+
+@inlined
+def swing(kept: Reals, neighbour: int, along: Any) -> None:
+    """Turns its `FORCE` from a torque into a force across its bond, and adds one `along` that.
+
+    The torque is a sum of other neighbours' directions, each times the energy's fall with a cosine.
+    """
+    unit, torque = get_three(kept, neighbour + UNIT), get_three(kept, neighbour + FORCE)
+    across = scaled(torque, get(kept, neighbour + PER_R))
+    put_three(kept, neighbour + FORCE, plus_scaled(across, unit, along - dot(across, unit)))
+
+
+@inlined
 def end(
     heads: Indices,
     table: Indices,
@@ -263,10 +295,11 @@ def end(
 
 @inlined
 def _series(terms: Any, x: Any) -> Any:
-    total = simd.doubles(terms[0])
-    for at in range(1, len(terms)):
-        total = simd.fma(total, x, terms[at])
-    return total
+    """Every other term goes into a sum of its own, so that two are under way at once."""
+    square, one, other = x * x, simd.doubles(terms[0]), simd.doubles(terms[1])
+    for at in range(2, len(terms)):
+        one, other = other, simd.fma(one, square, terms[at])
+    return simd.fma(one, x, other)
 
 
 @inlined
@@ -301,9 +334,11 @@ def sin_cos(angle: Any) -> tuple[Any, Any]:
 @inlined
 def fade(r: Any, middle: Any, half_width: Any) -> tuple[Any, Any]:
     """Half a cosine that falls from 1 to 0, and its slope."""
+    start, stop = middle - half_width, middle + half_width
+    if simd.count_less(r, start) == WIDTH:
+        return simd.doubles(1.0), simd.doubles(0.0)
     rate = (math.pi / 2) / half_width
     sine, cosine = sin_cos(simd.clamp((r - middle) * rate, -math.pi / 2, math.pi / 2))
-    start, stop = middle - half_width, middle + half_width
     value = simd.if_less(r, start, 1.0, 0.5 - 0.5 * sine)
     slope = simd.where_less(start, r, -0.5 * rate * cosine)
     return simd.where_less(r, stop, value), simd.where_less(r, stop, slope)

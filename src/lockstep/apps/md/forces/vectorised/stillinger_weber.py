@@ -3,74 +3,89 @@
 import numpy as np
 
 from lockstep.apps.kernels import simd
-from lockstep.apps.kernels.kernel import In2, In3, In4, IndicesIn, Kernel, Out2
+from lockstep.apps.kernels.kernel import In2, In3, In4, IndicesIn, Kernel, Out2, Reals
 from lockstep.apps.md.forces import Cost
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
-from lockstep.apps.md.forces.vectorised.lanes import ENERGY, KIND, PER_R, UNIT, R, get, put
+from lockstep.apps.md.forces.vectorised.lanes import ENERGY, KIND, PER_R, REAL, UNIT, R, get, put
 
-_PAIR, _POWERS, _ANGLE, _PARAMETERS = range(0, 16, 4)
-_FADE, _FADING, _KEPT = range(lanes.KEPT, lanes.KEPT + 3)
+_PAIR, _RANGE, _ANGLE, _PARAMETERS = range(0, 16, 4)
+_INSIDE, _STEEPNESS, _FADE, _KEPT = range(lanes.KEPT, lanes.KEPT + 4)
+_NOTHING = 48.0  # Where both exponents are below minus this, a force is under 1e-16 of a bond's.
 
 
 class StillingerWeber:
     cost = Cost(1.5e-7, 1e-8)
 
-    def __init__(self, part: Part) -> None:
-        columns = lanes.triplets(part, 11)
-        epsilon, sigma, a, bending, gamma, centre, height, core, p, q, tolerance = columns
-        if tolerance[part.pairs].any():
-            raise lanes.Unsuited
-        rows = [height * epsilon, core, sigma, a * sigma, p, q, gamma, gamma]
+    def __init__(self, columns: Reals) -> None:
+        """Those of LAMMPS's files, as from `lanes.triplets`, without the tolerance."""
+        epsilon, sigma, a, bending, gamma, centre, height, core, p, q = columns
+        rows = [height * epsilon, core, p, q, sigma, a * sigma, gamma, gamma]
         parameters = np.stack([*rows, bending * epsilon, centre, centre, centre], axis=-1)
-        self.kernel, self.tables = _add, (parameters,)
-        self.cutoffs = (a * sigma).diagonal(axis1=1, axis2=2)
+        is_usual = ((p == 4) & (q == 0)).diagonal(axis1=1, axis2=2).all()
+        self.kernel, self.tables = _add, (parameters, int(is_usual))
+        self.cutoffs = ((a - gamma.clip(0, 1) / _NOTHING) * sigma).diagonal(axis1=1, axis2=2)
+
+    @classmethod
+    def of(cls, part: Part) -> "StillingerWeber":
+        columns = lanes.triplets(part, 11)
+        if columns[-1][part.pairs].any():
+            raise lanes.Unsuited
+        return cls(columns[:-1])
 
 
 @Kernel
 def _add(
     firsts: IndicesIn, others: IndicesIn, out: Out2, points: In2, limits: In3, rounder: float,
-    parameters: In4,
+    parameters: In4, is_usual: int,
 ) -> None:  # fmt: skip
     heads, table = lanes.batches(firsts, others, points, limits, 1)
     kept, kinds = lanes.room(lanes.longest(heads) * _KEPT), len(parameters)
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, _KEPT)
-        first, own = kind * kinds * kinds * _PARAMETERS, simd.doubles(0.0)
+        first, zero = kind * kinds * kinds * _PARAMETERS, simd.doubles(0.0)
+        for j in range(0, end, _KEPT):
+            rows = get(kept, j + KIND) * ((kinds + 1) * _PARAMETERS)
+            sigma, cutoff, gamma, _ = lanes.look_up(parameters, first + _RANGE, rows)
+            per_gap = 1 / simd.minimum(get(kept, j + R) - cutoff, -1e-9)
+            inside = sigma * per_gap * get(kept, j + REAL)
+            put(kept, j + _INSIDE, inside)
+            put(kept, j + _STEEPNESS, inside * per_gap)
+            put(kept, j + _FADE, simd.maximum(gamma * inside, -200.0))
+        for j in range(0, end, _KEPT):
+            for each in (j + _INSIDE, j + _FADE):
+                put(kept, each, lanes.exp(get(kept, each)) * get(kept, j + REAL))
+        for j in range(_KEPT, end, _KEPT):
+            unit, fade = lanes.get_three(kept, j + UNIT), get(kept, j + _FADE)
+            torques, terms = (zero, zero, zero), zero
+            for k in range(0, j, _KEPT):
+                rows = simd.fma(get(kept, k + KIND), float(kinds), get(kept, j + KIND))
+                bending, centre, _, _ = lanes.look_up(
+                    parameters, first + _ANGLE, rows * _PARAMETERS
+                )
+                other = lanes.get_three(kept, k + UNIT)
+                off = centre - lanes.dot(unit, other)
+                half = bending * fade * get(kept, k + _FADE) * off
+                torques, terms = lanes.plus_scaled(torques, other, half + half), terms + half * off
+                lanes.push(kept, k, unit, half + half)
+                lanes.add(kept, k + ENERGY, half * off)
+            lanes.put_three(kept, j + lanes.FORCE, torques)
+            put(kept, j + ENERGY, terms)
+        own = zero
         for j in range(0, end, _KEPT):
             rows, per_r = get(kept, j + KIND) * ((kinds + 1) * _PARAMETERS), get(kept, j + PER_R)
-            height, core, sigma, cutoff = lanes.look_up(parameters, first + _PAIR, rows)
-            p, q, gamma, _ = lanes.look_up(parameters, first + _POWERS, rows)
-            inside = sigma / simd.minimum(get(kept, j + R) - cutoff, -1e-9)
-            steepness, real = inside * inside / sigma, get(kept, j + lanes.REAL)
-            logarithm = lanes.log(sigma * per_r)
-            wall, well = core * lanes.exp(p * logarithm), lanes.exp(q * logarithm)
-            half = 0.5 * real * height * lanes.exp(inside)  # The neighbour has the other half.
-            push = half * ((p * wall - q * well) * per_r + (wall - well) * steepness)
-            lanes.push(kept, j, lanes.get_three(kept, j + UNIT), push)
-            put(kept, j + ENERGY, 0.5 * half * (wall - well))
-            own = own + 0.5 * half * (wall - well)
-            put(
-                kept,
-                j + _FADE,
-                simd.where_less(-200.0, gamma * inside, real * lanes.exp(gamma * inside)),
-            )
-            put(kept, j + _FADING, gamma * steepness)
-        for j in range(0, end, _KEPT):
-            unit = lanes.get_three(kept, j + UNIT)
-            for k in range(0, j, _KEPT):
-                rows = (
-                    simd.fma(get(kept, k + KIND), float(kinds), get(kept, j + KIND)) * _PARAMETERS
-                )
-                bending, centre, _, _ = lanes.look_up(parameters, first + _ANGLE, rows)
-                other = lanes.get_three(kept, k + UNIT)
-                cosine = lanes.dot(unit, other)
-                torque = bending * get(kept, j + _FADE) * get(kept, k + _FADE) * (cosine - centre)
-                term = torque * (cosine - centre)
-                for one, its, theirs in ((j, unit, other), (k, other, unit)):
-                    across = -2 * torque * get(kept, one + PER_R)
-                    lanes.push(kept, one, its, term * get(kept, one + _FADING) - across * cosine)
-                    lanes.push(kept, one, theirs, across)
-                    put(kept, one + ENERGY, simd.fma(term, 1 / 3, get(kept, one + ENERGY)))
-                own = simd.fma(term, 1 / 3, own)
+            height, core, p, q = lanes.look_up(parameters, first + _PAIR, rows)
+            sigma, _, gamma, _ = lanes.look_up(parameters, first + _RANGE, rows)
+            ratio = sigma * per_r
+            wall, well = core * (ratio * ratio) * (ratio * ratio), simd.doubles(1.0)
+            if not is_usual:
+                logarithm = lanes.log(ratio)
+                wall, well = core * lanes.exp(p * logarithm), lanes.exp(q * logarithm)
+            half = 0.5 * height * get(kept, j + _INSIDE)  # The neighbour has the other half.
+            pair, terms = half * (wall - well), get(kept, j + ENERGY)
+            push = simd.fma(terms, gamma, pair) * get(kept, j + _STEEPNESS)
+            lanes.swing(kept, j, simd.fma(half * per_r, p * wall - q * well, push))
+            # As in LAMMPS, each of an angle's atoms has a third. Two neighbours count each term.
+            put(kept, j + ENERGY, simd.fma(terms, 1 / 3, 0.5 * pair))
+            own = own + simd.fma(terms, 1 / 6, 0.5 * pair)
         lanes.end(heads, table, batch, kept, _KEPT, own, out, rounder)

@@ -9,12 +9,14 @@ from lockstep.apps.kernels.kernel import In2, In3, In4, IndicesIn, Kernel, Out2,
 from lockstep.apps.md.forces import Cost
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
-from lockstep.apps.md.forces.vectorised.lanes import KIND, PER_R, REAL, UNIT, R, get, get_three, put
+from lockstep.apps.md.forces.vectorised.lanes import KIND, REAL, UNIT, R, get, get_three, put
 
 # The parameters of three types, in rows of four.
 _ANGLE, _THIRD, _PAIR, _ORDER, _PARAMETERS = range(0, 20, 4)
-# For each neighbour: its angle to the present bond, and two slopes of that bond's crowding.
-_COSINE, _BY_COSINE, _BY_R, _KEPT = range(lanes.KEPT, lanes.KEPT + 4)
+# For each bond: how the other neighbours crowd it, and the slope of that with its length. `_STRAIN`
+# is how the energy falls as the crowding rises.
+_FADE, _FADING, _PUSH, _PULL, _CROWDING, _BY_LENGTH, _ALONG = range(lanes.KEPT, lanes.KEPT + 7)
+_POWER, _LESSER, _BOND_ORDER, _STRAIN, _KEPT = range(_ALONG + 1, _ALONG + 6)
 
 _EXPONENT_MAX = 69.0776  # LAMMPS's.
 
@@ -28,83 +30,124 @@ class Tersoff:
         rows = [gamma, gamma * c * c / (d * d), d * d, h, third, m, middle, half]
         rows += [repulsion, first, attraction, second, beta, n, middle, half]
         parameters = np.stack(rows, axis=-1)
-        self.kernel, self.tables = _add, (parameters,)
+        are_fades_of_bonds = all((each == each[:, :1]).all() for each in (middle, half))
+        self.kernel, self.tables = _add, (parameters, int(are_fades_of_bonds), int(third.any()))
         self.cutoffs = (middle + half).max(axis=1)
 
 
 @inlined
-def _bond_order(crowding: Any, beta: Any, n: Any) -> tuple[Any, Any]:
-    """(1 + (beta crowding)^n)^(-1 / 2n) and its slope, in a form that cannot overflow."""
-    power = n * lanes.log(simd.maximum(beta * crowding, 1e-300))
-    lesser = lanes.exp(simd.minimum(power, 0 - power))
-    order = lanes.exp((simd.maximum(power, 0.0) + lanes.log(lesser + 1)) * -0.5 / n)
-    share = simd.if_less(power, 0.0, lesser, 1.0) / (lesser + 1)
-    return order, simd.where_less(1e-300, beta * crowding, -0.5 * order * share / crowding)
+def _of_bond(kept: Reals, j: int, parameters: Reals, first: int) -> Any:
+    rows = get(kept, j + KIND) * ((len(parameters) + 1) * _PARAMETERS)
+    return lanes.look_up(parameters, first, rows)
 
 
 @inlined
-def _crowding(kept: Reals, j: int, end: int, parameters: Reals, first: int) -> tuple[Any, Any]:
-    """How the other neighbours weaken bond `j`, and the slope of that with the bond's length."""
-    unit, r, kinds = get_three(kept, j + UNIT), get(kept, j + R), len(parameters)
-    total = by_length = simd.doubles(0.0)
-    for k in range(0, end, _KEPT):
-        if k == j:
-            continue
-        rows = simd.fma(get(kept, j + KIND), float(kinds), get(kept, k + KIND)) * _PARAMETERS
-        gamma, height, width, centre = lanes.look_up(parameters, first + _ANGLE, rows)
-        rate, m, middle, half = lanes.look_up(parameters, first + _THIRD, rows)
-        cosine = lanes.dot(unit, get_three(kept, k + UNIT))
-        off = cosine - centre
-        damping = 1 / simd.fma(off, off, width)
-        angle = simd.fma(height * damping, off * off, gamma)
-        lead = rate * (r - get(kept, k + R))
-        lower = simd.if_less(m, 2.0, 1.0, lead * lead)
-        weight = lanes.exp(simd.clamp(lower * lead, -_EXPONENT_MAX, _EXPONENT_MAX))
-        weight = weight * get(kept, k + REAL)
-        fade, fading = lanes.fade(get(kept, k + R), middle, half)
-        term = fade * angle * weight
-        rise = term * m * lower * rate
-        total, by_length = total + term, by_length + rise
-        put(kept, k + _COSINE, cosine)
-        put(kept, k + _BY_COSINE, fade * weight * 2 * height * width * off * damping * damping)
-        put(kept, k + _BY_R, fading * angle * weight - rise)
-    return total, by_length
+def _bond_orders(kept: Reals, end: int, parameters: Reals, first: int) -> None:
+    """(1 + (beta crowding)^n)^(-1 / 2n), in a form that cannot overflow.
+
+    Each function has a loop of its own, so that the processor overlaps those of several bonds.
+    """
+    for j in range(0, end, _KEPT):
+        beta, n, _, _ = _of_bond(kept, j, parameters, first + _ORDER)
+        put(kept, j + _POWER, n * lanes.log(simd.maximum(beta * get(kept, j + _CROWDING), 1e-300)))
+        put(kept, j + _BOND_ORDER, -0.5 / n)
+    for j in range(0, end, _KEPT):
+        power = simd.minimum(get(kept, j + _POWER), 0 - get(kept, j + _POWER))
+        put(kept, j + _LESSER, lanes.exp(simd.maximum(power, -300.0)))
+    for j in range(0, end, _KEPT):
+        logarithm = simd.maximum(get(kept, j + _POWER), 0.0) + lanes.log(get(kept, j + _LESSER) + 1)
+        put(kept, j + _BOND_ORDER, logarithm * get(kept, j + _BOND_ORDER))
+    for j in range(0, end, _KEPT):
+        put(kept, j + _BOND_ORDER, lanes.exp(get(kept, j + _BOND_ORDER)))
+
+
+@inlined
+def _crowd(
+    kept: Reals, end: int, parameters: Reals, first: int, options: tuple[int, int], slopes: Reals
+) -> None:
+    """For each bond and each other neighbour, `slopes` gets those with a cosine and a length."""
+    (are_fades_of_bonds, is_weighted), kinds, at = options, len(parameters), 0
+    for j in range(0, end, _KEPT):
+        unit, r = get_three(kept, j + UNIT), get(kept, j + R)
+        total = by_length = simd.doubles(0.0)
+        for each in range(0, end - _KEPT, _KEPT):
+            k = each + _KEPT * (each >= j)
+            rows = simd.fma(get(kept, j + KIND), float(kinds), get(kept, k + KIND)) * _PARAMETERS
+            gamma, height, width, centre = lanes.look_up(parameters, first + _ANGLE, rows)
+            off = lanes.dot(unit, get_three(kept, k + UNIT)) - centre
+            damping = 1 / simd.fma(off, off, width)
+            angle = simd.fma(height * damping, off * off, gamma)
+            fade, fading = get(kept, k + _FADE), get(kept, k + _FADING)
+            if not are_fades_of_bonds:
+                _, _, middle, half = lanes.look_up(parameters, first + _THIRD, rows)
+                fade, fading = _fade(kept, k, middle, half)
+            if is_weighted:
+                rate, m, _, _ = lanes.look_up(parameters, first + _THIRD, rows)
+                lead = rate * (r - get(kept, k + R))
+                lower = simd.if_less(m, 2.0, 1.0, lead * lead)
+                weight = lanes.exp(simd.clamp(lower * lead, -_EXPONENT_MAX, _EXPONENT_MAX))
+                fade = fade * weight
+                rise = fade * (m * lower * rate)
+                fading, by_length = fading * weight - rise, simd.fma(rise, angle, by_length)
+            total = simd.fma(fade, angle, total)
+            put(slopes, at, fade * (2 * height * width * off * (damping * damping)))
+            put(slopes, at + 1, fading * angle)
+            at += 2
+        put(kept, j + _CROWDING, total)
+        put(kept, j + _BY_LENGTH, by_length)
+
+
+@inlined
+def _fade(kept: Reals, j: int, middle: Any, half: Any) -> tuple[Any, Any]:
+    fade, fading = lanes.fade(get(kept, j + R), middle, half)
+    return fade * get(kept, j + REAL), fading * get(kept, j + REAL)
 
 
 @Kernel
 def _add(
     firsts: IndicesIn, others: IndicesIn, out: Out2, points: In2, limits: In3, rounder: float,
-    parameters: In4,
+    parameters: In4, are_fades_of_bonds: int, is_weighted: int,
 ) -> None:  # fmt: skip
     heads, table = lanes.batches(firsts, others, points, limits, 1)
-    kept, kinds = lanes.room(lanes.longest(heads) * _KEPT), len(parameters)
+    most, kinds = lanes.longest(heads), len(parameters)
+    kept, slopes = lanes.room(most * _KEPT), lanes.room(2 * most * most)
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, _KEPT)
-        first, own = kind * kinds * kinds * _PARAMETERS, simd.doubles(0.0)
+        first, own, at = kind * kinds * kinds * _PARAMETERS, simd.doubles(0.0), 0
         for j in range(0, end, _KEPT):
-            crowding, by_length = _crowding(kept, j, end, parameters, first)
-            r, rows = get(kept, j + R), get(kept, j + KIND) * ((kinds + 1) * _PARAMETERS)
-            repulsion, steep, attraction, gentle = lanes.look_up(parameters, first + _PAIR, rows)
-            beta, n, middle, half = lanes.look_up(parameters, first + _ORDER, rows)
-            order, weakening = _bond_order(crowding, beta, n)
-            fade, fading = lanes.fade(r, middle, half)
-            share = 0.5 * get(kept, j + REAL)  # The neighbour has the bond's other half.
-            push = share * repulsion * lanes.exp(0 - steep * r)
-            pull = share * attraction * lanes.exp(0 - gentle * r)
-            energy = 0.5 * fade * (push - order * pull)
+            repulsion, steep, attraction, gentle = _of_bond(kept, j, parameters, first + _PAIR)
+            _, _, middle, half = _of_bond(kept, j, parameters, first + _ORDER)
+            fade, fading = _fade(kept, j, middle, half)
+            put(kept, j + _FADE, fade)
+            put(kept, j + _FADING, fading)
+            # The neighbour has the bond's other half.
+            put(kept, j + _PUSH, 0.5 * repulsion * lanes.exp(0 - steep * get(kept, j + R)))
+            put(kept, j + _PULL, 0.5 * attraction * lanes.exp(0 - gentle * get(kept, j + R)))
+        _crowd(kept, end, parameters, first, (are_fades_of_bonds, is_weighted), slopes)
+        _bond_orders(kept, end, parameters, first)
+        for j in range(0, end, _KEPT):
+            _, steep, _, gentle = _of_bond(kept, j, parameters, first + _PAIR)
+            fade, push = get(kept, j + _FADE), get(kept, j + _PUSH)
+            pull, lesser = get(kept, j + _PULL) * get(kept, j + _BOND_ORDER), get(kept, j + _LESSER)
+            share = simd.if_less(get(kept, j + _POWER), 0.0, lesser, 1.0)
+            crowding, energy = get(kept, j + _CROWDING), 0.5 * fade * (push - pull)
+            strain = -0.5 * fade * pull * share / simd.fma(lesser, crowding, crowding)
+            strain = simd.where_less(1e-100, crowding, strain)
+            along = fade * (steep * push - gentle * pull) - get(kept, j + _FADING) * (push - pull)
+            put(kept, j + _ALONG, simd.fma(strain, get(kept, j + _BY_LENGTH), along))
+            put(kept, j + _STRAIN, strain)
             put(kept, j + lanes.ENERGY, energy)
             own = own + energy
-            strain = fade * pull * weakening  # How the energy falls as the crowding rises.
-            along = fade * (steep * push - gentle * order * pull) - fading * (push - order * pull)
-            along, unit = simd.fma(strain, by_length, along), get_three(kept, j + UNIT)
-            for k in range(0, end, _KEPT):
-                if k != j:
-                    other, cosine = get_three(kept, k + UNIT), get(kept, k + _COSINE)
-                    torque = strain * get(kept, k + _BY_COSINE)
-                    here, there = torque * get(kept, j + PER_R), torque * get(kept, k + PER_R)
-                    along = along - here * cosine
-                    lanes.push(kept, j, other, here)
-                    lanes.push(kept, k, unit, there)
-                    lanes.push(kept, k, other, strain * get(kept, k + _BY_R) - there * cosine)
-            lanes.push(kept, j, unit, along)
+        for j in range(0, end, _KEPT):
+            unit, strain = get_three(kept, j + UNIT), get(kept, j + _STRAIN)
+            torques = get_three(kept, j + lanes.FORCE)
+            for each in range(0, end - _KEPT, _KEPT):
+                k, torque = each + _KEPT * (each >= j), strain * get(slopes, at)
+                torques = lanes.plus_scaled(torques, get_three(kept, k + UNIT), torque)
+                lanes.push(kept, k, unit, torque)
+                lanes.add(kept, k + _ALONG, strain * get(slopes, at + 1))
+                at += 2
+            lanes.put_three(kept, j + lanes.FORCE, torques)
+        for j in range(0, end, _KEPT):
+            lanes.swing(kept, j, get(kept, j + _ALONG))
         lanes.end(heads, table, batch, kept, _KEPT, own, out, rounder)
