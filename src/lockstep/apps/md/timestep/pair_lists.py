@@ -4,13 +4,14 @@ For a pair potential a point looks ahead, usually into five columns. For others 
 """
 
 import math
-from typing import Annotated, Any, NamedTuple
+from typing import Annotated, NamedTuple
 
 import numpy as np
 from numba import types
 
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import (
+    Array,
     Indices,
     IndicesOut,
     Kernel,
@@ -21,13 +22,18 @@ from lockstep.apps.kernels.kernel import (
     signed,
     unsigned,
 )
-from lockstep.apps.md.forces.columns import FAR, WIDTH
+from lockstep.apps.md.forces.columns import WIDTH
 from lockstep.apps.md.timestep.chunks import BLOCK, BORDER, INTERIOR, LISTED, ListsIn, put_back
 from lockstep.apps.md.timestep.crew import Longs, fields_of
 from lockstep.apps.md.timestep.division import CORNER, LOW, RATE, SHAPE, bin_of
 from lockstep.apps.md.timestep.layout import ID
 
 _GROUP = 8  # So many points of one column share their candidates.
+# With a byte for each point of a group: ones, and which of the group itself a point may meet.
+_EACH, _LATER, _OTHERS = (
+    int.from_bytes(bytes(bits(n) & 255 for n in range(_GROUP)), "little", signed=True)
+    for bits in (lambda n: 1, lambda n: -2 << n, lambda n: ~(1 << n))
+)
 _Whole = Annotated[int, types.int64]
 
 
@@ -71,7 +77,10 @@ def _build(job: Listing, size: int, is_halved: bool, keys: Reals | None) -> None
     spans = math.ceil(reach * bins[RATE, 0]), math.ceil(reach * bins[RATE, 1])
     runs = np.empty(((2 * spans[0] + 1) * (2 * spans[1] + 1), 2), np.int32)
     seen = np.zeros(len(atoms) // BLOCK + 1, np.int32)
-    candidates = np.empty((len(atoms) // WIDTH + len(runs), 2), np.int32)
+    room = len(atoms) // WIDTH + len(runs) + WIDTH
+    candidates, allowed = np.empty(room, np.int32), np.empty(room, np.int64)
+    masks = np.empty(room * _GROUP, np.uint8)
+    words = masks.view(np.int64)
     queue[LISTED + BORDER] = queue[LISTED + INTERIOR] = listed = touched = 0
     put_back(lists.queues, worker)
     while i < end:
@@ -86,19 +95,29 @@ def _build(job: Listing, size: int, is_halved: bool, keys: Reals | None) -> None
             stop, found = _find_runs(table, starts, bins, reach, i, stop, spans, around, runs)
             for run in range(found):
                 low, high = signed(runs[run, 0]), signed(runs[run, 1])
-                for j in range(low, high, WIDTH):
-                    candidates[count, 0], candidates[count, 1] = j, (1 << min(high - j, WIDTH)) - 1
-                    count += 1
+                count = _compare(table, reach, i, low, high, candidates, allowed, masks, count)
                 for block in range(low // BLOCK, ((high - 1) // BLOCK + 1) * (low < high)):
                     if seen[block] != chunk:
                         seen[block], blocks[touched], touched = chunk, block, touched + 1
                         kind = BORDER if marks[block] == mark else kind
             if listed + (count + 1) * _GROUP > len(firsts) or touched + len(seen) > len(blocks):
                 raise MemoryError("a core has too many pairs of atoms")
-            near = (table, reach, i, stop, candidates, count, far, firsts, others, listed)
-            listed = (
-                _list(bins, *near) if keys is None else _list_by_id(atoms, is_halved, keys, *near)
-            )
+            if not around:
+                _leave_to_others(table, bins, i, candidates[:count], allowed)
+            allowed[0] &= _OTHERS if around else _LATER
+            for each in range(count):
+                words[each] &= allowed[each]
+            for point in range(i, stop):
+                at = least = listed * WIDTH
+                for each in range(count):
+                    bits = masks[unsigned(each * _GROUP + point - i)]
+                    at = simd.append_bits(others, at, bits, candidates[each])
+                if keys is not None:
+                    at, least = (
+                        _sort(atoms, point, is_halved, keys, others, least, at, far),
+                        least + 1,
+                    )
+                listed = _close(point, max(at, least), at, far, firsts, others, listed)
             i, left = stop, left - (stop - i)
         if listed > before[0]:
             row = lists.chunks[worker, kind, queue[LISTED + kind]]
@@ -150,43 +169,78 @@ def _find_runs(
 
 
 @inlined
-def _list_by_id(
-    atoms: Reals,
-    is_halved: bool,
-    keys: Reals,
+def _compare(
     table: Reals,
     reach: float,
-    first: int,
-    end: int,
+    group: int,
+    low: int,
+    high: int,
     candidates: Indices,
+    allowed: Longs,
+    masks: Array,
     count: int,
-    far: int,
-    firsts: Indices,
-    others: Indices,
-    listed: int,
 ) -> int:
-    """Images of one atom come in the order of their rows, which is that of their laps."""
-    half = len(keys) // 2
-    for i in range(first, end):
-        place, at = (table[0, i], table[1, i], table[2, i]), listed * WIDTH
-        stop = _append(table, place, None, reach, candidates, count, ~(1 << i - first), others, at)
-        own, n = int(atoms[i, ID]), 0
-        for each in range(unsigned(at), unsigned(stop)):
-            j, others[each] = others[each], far
-            keys[unsigned(n)], keys[unsigned(half + n)] = atoms[unsigned(j), ID], j
+    """Appends a run to the `candidates`, eight points to each, and returns their new number.
+
+    For each of them and each point of the group, a byte of `masks` says which are in reach, and a
+    byte of `allowed` which count.
+    """
+    for j in range(low, high, WIDTH):
+        x, y, z = simd.load_at(table, 0, j), simd.load_at(table, 1, j), simd.load_at(table, 2, j)
+        for member in range(_GROUP):
+            i = unsigned(group + member)
+            dx, dy, dz = x - table[0, i], y - table[1, i], z - table[2, i]
+            square = simd.fma(dx, dx, simd.fma(dy, dy, dz * dz))
+            masks[unsigned(count * _GROUP + member)] = simd.less_bits(square, reach * reach)
+        candidates[unsigned(count)] = j
+        allowed[unsigned(count)] = ((1 << min(high - j, WIDTH)) - 1) * _EACH
+        count += 1
+    return count
+
+
+@inlined
+def _leave_to_others(
+    table: Reals, bins: Reals, group: int, candidates: Indices, allowed: Longs
+) -> None:
+    """The pairs whose points both lie beyond one side of the domain's own box."""
+    for axis in range(3):
+        corner, spared = bins[CORNER, axis], 0
+        inside = simd.less_bits(simd.load_at(table, axis, group), corner)
+        if inside + 1 < 1 << _GROUP:
+            for member in range(_GROUP):
+                spared |= (inside >> member & 1) * 255 << member * WIDTH
+            for each in range(len(candidates)):
+                bits = simd.less_bits(simd.load_at(table, axis, candidates[each]), corner)
+                allowed[each] &= bits * _EACH | spared
+
+
+@inlined
+def _sort(
+    atoms: Reals, i: int, is_halved: bool, keys: Reals, others: Indices, at: int, end: int, far: int
+) -> int:
+    """By their ids, and images of one atom by their rows, which is by their laps."""
+    own, count, half = int(atoms[i, ID]), 0, len(keys) // 2
+    for each in range(unsigned(at), unsigned(end)):
+        j, others[each] = others[each], far
+        keys[unsigned(count)], keys[unsigned(half + count)] = atoms[unsigned(j), ID], j
+        count += 1
+        if is_halved:
             other = int(atoms[unsigned(j), ID])
-            n += (not is_halved) | ((own < other) == (own ^ other) & 1)
-        stop = at + n
-        simd.store(keys, stop - at, simd.doubles(np.inf))
-        for m in range(unsigned(n)):
-            rank, j = at, int(keys[unsigned(half) + m])
-            for some in range(0, n, WIDTH):
-                rank += simd.count_less(simd.load(keys, some), keys[m])
-            while j != far:
+            count -= (own < other) != (own ^ other) & 1
+    simd.store(keys, count, simd.doubles(np.inf))
+    ranks = simd.on_stack(WIDTH, np.int32)
+    for first in range(0, count, WIDTH):
+        some, places = simd.load(keys, first), simd.doubles(at)
+        for each in range(count):
+            places = places + simd.where_less(keys[each], some, 1.0)
+        simd.store_whole(ranks, 0, places)
+        for each in range(min(WIDTH, count - first)):
+            rank, j = signed(ranks[each]), int(keys[unsigned(half + first + each)])
+            while others[unsigned(rank)] != far:
                 there = others[unsigned(rank)]
                 others[unsigned(rank)], j, rank = min(j, there), max(j, there), rank + 1
-        listed = _close(i, max(stop, at + 1), stop, far, firsts, others, listed)
-    return listed
+            others[unsigned(rank)] = j
+    return at + count
 
 
 @inlined
@@ -199,57 +253,3 @@ def _close(
     for each in range(listed, more, WIDTH):
         simd.store_whole(firsts, each, simd.doubles(i))
     return more
-
-
-@inlined
-def _list(
-    bins: Reals,
-    table: Reals,
-    reach: float,
-    first: int,
-    end: int,
-    candidates: Indices,
-    count: int,
-    far: int,
-    firsts: Indices,
-    others: Indices,
-    listed: int,
-) -> int:
-    """Leaves out a pair whose points both lie beyond one side of the domain's own box."""
-    for i in range(first, end):
-        place = table[0, unsigned(i)], table[1, unsigned(i)], table[2, unsigned(i)]
-        x = bins[CORNER, 0] if place[0] >= bins[CORNER, 0] else FAR
-        y = bins[CORNER, 1] if place[1] >= bins[CORNER, 1] else FAR
-        z = bins[CORNER, 2] if place[2] >= bins[CORNER, 2] else FAR
-        at, later = listed * WIDTH, -2 << i - first
-        if min(x, y, z) == FAR:
-            at = _append(table, place, None, reach, candidates, count, later, others, at)
-        else:
-            at = _append(table, place, (x, y, z), reach, candidates, count, later, others, at)
-        listed = _close(i, at, at, far, firsts, others, listed)
-    return listed
-
-
-@inlined
-def _append(
-    table: Reals,
-    place: Any,
-    limits: Any,
-    reach: float,
-    candidates: Indices,
-    count: int,
-    allowed: int,
-    others: Indices,
-    at: int,
-) -> int:
-    """`allowed` has a bit for each of the first candidates, which are the group itself."""
-    for each in range(unsigned(count)):
-        j = signed(candidates[each, 0])
-        x, y, z = simd.load_at(table, 0, j), simd.load_at(table, 1, j), simd.load_at(table, 2, j)
-        dx, dy, dz = x - place[0], y - place[1], z - place[2]
-        bits = simd.less_bits(simd.fma(dx, dx, simd.fma(dy, dy, dz * dz)), reach * reach)
-        if limits is not None:
-            bits &= simd.less_bits(x, limits[0]) & simd.less_bits(y, limits[1])
-            bits &= simd.less_bits(z, limits[2])
-        at, allowed = simd.append_bits(others, at, bits & candidates[each, 1] & allowed, j), -1
-    return at
