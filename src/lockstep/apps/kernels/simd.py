@@ -328,9 +328,9 @@ def _store_from(builder: Any, array: Any, index: Any, first: Any, offsets: Any) 
 
 
 @_storing
-def store_strides(builder: Any, array: Any, index: Any, first: Any) -> None:
-    """Stores eight int32 from `first` on, each `DOUBLES` above the last."""
-    _store_from(builder, array, index, first, _INTEGERS([DOUBLES * n for n in range(DOUBLES)]))
+def store_range(builder: Any, array: Any, index: Any, first: Any) -> None:
+    """Stores the eight int32 from `first` on."""
+    _store_from(builder, array, index, first, _INTEGERS([*range(DOUBLES)]))
 
 
 @_operation(types.int64)

@@ -17,7 +17,7 @@ from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.config import settings as keys
 from lockstep.apps.md.config import split_check
 from lockstep.apps.md.config.elements import Claims, number_types, real_elements
-from lockstep.apps.md.forces import Potential, eam_files
+from lockstep.apps.md.forces import Chunks, Potential, eam_files
 from lockstep.apps.md.forces.custom import CustomPair, find_function
 from lockstep.apps.md.forces.eam import EmbeddedAtom
 from lockstep.apps.md.forces.lennard_jones import LennardJones
@@ -53,7 +53,8 @@ def choose(settings: keys.Settings, source: Source, units: str) -> Choice:
     if settings.potential is not None:
         with lockstep.noting_inputs():
             users = UserPotential(settings.potential)
-            split_check.check(users, source.types, units)
+            if users.name not in BUNDLED:
+                split_check.check(users, source.types, units)
         claims = Claims(by_number=users.name not in BUNDLED)
         choice = Choice(users, users.name, _file_of(users.name), claims)
         if users.name in BUNDLED:
@@ -120,7 +121,7 @@ def _pair_style(settings: keys.Settings, source: Source, units: str) -> Choice:
         with contextlib.suppress(ProgramError):  # An option that only LAMMPS's code has, perhaps.
             split_check.check(potential, source.types, units, faster)
             description += f" ({', '.join(names)} vectorised)"
-            identity = _BY_PAIRS if faster.is_pairwise else {}
+            identity = _BY_PAIRS if faster.chunks is Chunks.PAIRS else {}
             return choice._replace(potential=faster, description=description, identity=identity)
     split_check.check(potential, source.types, units)
     return choice

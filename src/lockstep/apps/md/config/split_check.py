@@ -8,7 +8,8 @@ from typing import Any
 import numpy as np
 
 from lockstep import LockstepError, ProgramError
-from lockstep.apps.md.forces import ManyBody, Potential, samples
+from lockstep.apps.md.forces import Potential, samples
+from lockstep.apps.md.forces.many_body import ManyBody
 
 _SHAKE = 0.2  # In spacings.
 # Spacings in cutoffs, and their shakes. The later ones are for tables that start far out.

@@ -1,28 +1,29 @@
 """Potentials: pure functions of the points in and around one domain.
 
-Each term of the energy is computed in one domain only, which gives the forces of that term on all
-its points. `halo` adds up what the domains have found for an atom.
+A potential is some `terms`, which add the forces of a chunk to an array. They round each pair's,
+atom's or cell's results to a multiple of a fixed power of two, about 1e-11 of the potential's own
+scale. Sums of those are exact, so neither the chunks nor the domains change a digit. Adding a
+*rounder* and taking it away again does that rounding. See journal/md-terms.md.
+
+    By pairs         pairwise, lennard_jones, eam (with eam_files and splines), custom
+    By atoms         vectorised, stillinger_weber, pair_style
+    By cells         cells, many_body, atoms, user, pair_style
+    Outside a run    samples, neighbours
 """
 
-import dataclasses
 import enum
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Callable
-from typing import Any, ClassVar, NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol
 
-import numpy as np
-
-from lockstep.apps.kernels import terms
-from lockstep.apps.kernels.kernel import Indices, Reals
+from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.kernels.terms import Term
-from lockstep.apps.md.forces import atoms, cells, columns
-from lockstep.apps.md.forces.atoms import Atoms, Sample
-from lockstep.apps.md.timestep.layout import ENERGY, FORCE, FULL_TALLY, TALLY, VIRIAL
+from lockstep.apps.md.forces import cells
+from lockstep.apps.md.timestep.layout import FORCE, FULL_TALLY, TALLY
 
 # The largest forces that stay exact, as multiples of the potential's own scale.
-FINEST, _HARDEST, COARSEST = 2**9, 2**12, 2**16
-_LIMBS = (1.5 * 2.0**32, 1.5 * 2.0**-12)  # The rounders of a sum whose scale is not known.
+_FINEST, _HARDEST, _COARSEST = 2**9, 2**12, 2**16
 
 
 def rounder(largest: float) -> float:
@@ -56,7 +57,7 @@ class Region(Protocol):
     """The points on which one worker evaluates a potential."""
 
     points: Reals
-    """The last one is far from all others, and stands for no atom."""
+    """The last few stand for no atom: see `neighbours.with_far_points`."""
     atoms: Reals
     """The same rows with more columns, such as the id."""
     rows: slice
@@ -78,7 +79,7 @@ class Region(Protocol):
 
 
 class Cost(NamedTuple):
-    """Typical core-seconds in one timestep. The graph must not depend on real timings."""
+    """Typical core-seconds in one timestep. What decides digits must not follow real timings."""
 
     atom_s: Any
     pair_s: Any
@@ -87,32 +88,14 @@ class Cost(NamedTuple):
         return atoms * self.atom_s + pairs * self.pair_s
 
 
-class Points(NamedTuple):
-    rows: Reals
-    """The last one is far from all others, and stands for no atom."""
-    owned: Indices
-    firsts: Indices
-    others: Indices
-    """As from `columns.pairs` or `columns.neighbours`. They include pairs beyond the cutoff."""
-    atoms: Reals
-    sources: Indices
-    """The row of `atoms` for each point."""
-    box: Reals
-
-
 class Potential(ABC):
     cutoff: float
     cost: Cost
-    is_pairwise: ClassVar[bool] = True
-    """Its terms are those of pairs, and not of whole neighbourhoods."""
-    rounds = 0
-    """How many times it needs `partial_sums` added up before it can give forces."""
     ghost_work = 0.0
     """The work that it repeats at a border, as the thickness of a layer of atoms, in cutoffs."""
     tally_width = TALLY
     counts_dense = False
-    """Whether a tally has `dense` as one more column."""
-
+    """Whether a tally has one more column, with 1 where a density lies beyond an EAM table."""
     chunks = Chunks.PAIRS
     chunk_atoms = 64
     is_halved = False
@@ -146,145 +129,16 @@ class Potential(ABC):
         That is `force_max` or more, if a grid that fine exists, times `coarser`.
         """
         force, length = self.scale
-        largest = max(force * FINEST, force_max)
-        if force_max >= force * COARSEST:
-            largest = force * (_HARDEST if force_max < math.inf else FINEST)
+        largest = max(force * _FINEST, force_max)
+        if force_max >= force * _COARSEST:
+            largest = force * (_HARDEST if force_max < math.inf else _FINEST)
         self.rounders = rounder(largest * coarser), rounder(largest * coarser * length)
         return largest * coarser
-
-    @abstractmethod
-    def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
-        """A row for each point, of at least `FORCE` columns, or `tally_width` when tallying.
-
-        `sums` has a row for each atom, with the totals of the rounds.
-        """
-
-    def partial_sums(self, points: Points, sums: Reals) -> Reals:
-        """A row for each point."""
-        raise NotImplementedError
-
-    def dense(self, points: Points, sums: Reals) -> Reals:
-        """A column with 1 for each owned point whose density lies beyond an EAM table."""
-        return np.zeros((len(points.rows), 1))
 
     def tally_stresses(self) -> None:
         """From now on, tallies share out the virial tensor as LAMMPS's `stress/atom` does."""
         self.tally_width = FULL_TALLY
 
-    def round_exactly(self, force_max: float) -> bool:
-        """Makes all sums of its terms exact, if it can do that for forces up to this."""
-        return False
-
-    def cost_of(self, types: Indices) -> Cost:
-        """For each of these atoms, where that depends on its type."""
-        return self.cost
-
     def load(self) -> None:
-        """Compiles its kernels."""
-        columns.load(self.is_pairwise)
-
-
-class Forces(NamedTuple):
-    energies: Reals
-    """Of the owned atoms, or of the ghosts too. Only tallies read them."""
-    forces: Reals
-    virial: float | None = None
-    """The sum of r . f, which by default is taken from the forces."""
-    virials: Reals | None = None
-    """For each position, once `tally_stresses` has been called."""
-
-
-class ManyBody(Potential):
-    """It is given owned atoms and ghosts, as docs/reference/potentials.md describes."""
-
-    name: str
-    is_pairwise = False
-    chunks = Chunks.CELLS
-    widths: tuple[int, ...] = ()
-    """Of each of the sums that it needs before it can give forces."""
-
-    def evaluate(self, region: Region) -> Reals:
-        done = 0
-        for width in self.widths:
-            limbs = region.add_up(Form(2 * width, 2 * width), self._sums, done)
-            sums = region.shared("sums", sum(self.widths))[region.rows]
-            sums[:, done : done + width], done = limbs[:, :width] + limbs[:, width:], done + width
-        return super().evaluate(region)
-
-    def terms(self, region: Region) -> list[Term]:
-        def add(given: Atoms, rows: Indices, out: Reals) -> None:
-            energies, forces, virial, virials = self.forces_on(given)
-            cells.add(out, rows, 0, forces, self.rounders[0])
-            if given.tally:
-                is_shared = len(energies) > given.owned
-                cells.add(out, rows, ENERGY, energies, self.rounders[1] * is_shared)
-                arms = given.positions - given.positions[0]  # Short arms lose fewer digits.
-                out[rows[0], VIRIAL] += (arms * forces).sum() if virial is None else virial
-            if virials is not None:
-                cells.add(out, rows, TALLY, virials, self.rounders[1])
-
-        return self._for_each_cell(region, sum(self.widths), add)
-
-    def _sums(self, region: Region, done: int) -> list[Term]:
-        def add(given: Atoms, rows: Indices, out: Reals) -> None:
-            values = self.sums_of(dataclasses.replace(given, tally=False))
-            high = values + _LIMBS[0] - _LIMBS[0]
-            cells.add(out, rows, 0, high, 0.0)
-            cells.add(out, rows, values.shape[1], values - high, _LIMBS[1])
-
-        return self._for_each_cell(region, done, add)
-
-    def _for_each_cell(
-        self, region: Region, done: int, add: Callable[[Atoms, Indices, Reals], None]
-    ) -> list[Term]:
-        sums = (region.shared("sums", sum(self.widths)) if done else region.points)[:, :done]
-
-        def term(firsts: Indices, others: Indices, out: Reals) -> None:
-            grid = region.grid
-            rows, owned = grid.rows_of(firsts[0], others, region.points, region.atoms)
-            if owned:
-                parts = cells.take_apart(region.points, region.atoms, rows, grid.shift)
-                given = Atoms(*parts, owned, region.tally, self.cutoff, grid.box, sums[rows])
-                add(given, rows, out)
-
-        return [terms.of_function(term)]
-
-    @abstractmethod
-    def forces_on(self, atoms: Atoms) -> Forces: ...
-
-    def sums_of(self, atoms: Atoms) -> Reals:
-        """A row for each atom and ghost. The totals over all copies of an atom join its `sums`."""
-        raise NotImplementedError
-
-    def whole(self, sample: Sample) -> Forces | None:
-        """The answer for an undivided periodic system, if it has a way of its own to find it."""
-        return None
-
-    def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
-        if not len(points.owned):
-            return np.zeros((len(points.sources), self.tally_width))
-        given = self._atoms(points, sums, tally)
-        energies, forces, virial, virials = self.forces_on(given)
-        if not tally:
-            return np.ascontiguousarray(forces, float)
-        values = np.zeros((len(forces), self.tally_width))
-        values[:, :FORCE], values[: len(energies), ENERGY] = forces, energies
-        arms = given.positions - given.positions[0]  # Short arms lose fewer digits.
-        values[0, VIRIAL] = (arms * values[:, :FORCE]).sum() if virial is None else virial
-        if virials is not None:
-            values[:, TALLY:] = virials
-        return values
-
-    def partial_sums(self, points: Points, sums: Reals) -> Reals:
-        return np.ascontiguousarray(self.sums_of(self._atoms(points, sums, False)))
-
-    def load(self) -> None:
-        super().load()
-        atoms.load()
-        cells.load()
-
-    def _atoms(self, points: Points, sums: Reals, tally: bool) -> Atoms:
-        columns = atoms.take_apart(points.rows, points.atoms, points.sources)
-        listed = (points.rows, points.firsts, points.others)
-        sums = sums.take(points.sources, axis=0) if sums.shape[1] else columns[0][:, :0]
-        return Atoms(*columns, len(points.owned), tally, self.cutoff, points.box, sums, listed)
+        """Compiles the kernels that no check has called."""
+        return

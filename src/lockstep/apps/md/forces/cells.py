@@ -21,6 +21,7 @@ from lockstep.apps.kernels.kernel import (
     load_all,
     unsigned,
 )
+from lockstep.apps.md.forces.neighbours import WIDTH
 from lockstep.apps.md.timestep.layout import ID, TYPE
 
 ORIGIN, LENGTH, COUNT, IS_PERIODIC = range(4)
@@ -70,7 +71,7 @@ def _rows_of(
     spans = span(frame, cell, 0), span(frame, cell, 1), span(frame, cell, 2)
     owned = left = 0
     for row in others:
-        inside = is_real = row < len(points) - 1
+        inside = is_real = row < len(points) - WIDTH
         for axis in range(3 * is_real):
             x = atoms[unsigned(row), axis]
             inside &= (spans[axis][0] <= x) & (x < spans[axis][1])

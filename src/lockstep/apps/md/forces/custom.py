@@ -26,7 +26,7 @@ from lockstep.apps.kernels.kernel import (
     unsigned,
 )
 from lockstep.apps.kernels.terms import Term, of_function
-from lockstep.apps.md.forces import Cost, Points, Potential, Region
+from lockstep.apps.md.forces import Cost, Potential, Region
 from lockstep.apps.md.forces.pairwise import WIDTH
 from lockstep.apps.md.timestep.layout import ENERGY, FULL_TALLY, TALLY, TYPE, VIRIAL
 
@@ -59,16 +59,10 @@ class CustomPair(Potential):
         self.note_force(strongest)
 
     def load(self) -> None:
-        super().load()
         load_all(_within, _add)
 
     def terms(self, region: Region) -> list[Term]:
         return [of_function(functools.partial(self._add, region.points))]
-
-    def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
-        out = np.zeros((len(points.rows), self.tally_width if tally else 3))
-        self._add(points.rows, points.firsts, points.others, out)
-        return out
 
     def _add(self, points: Reals, firsts: Indices, others: Indices, out: Reals) -> None:
         ends, types, r = _within(firsts, others, points, self.cutoff)

@@ -16,16 +16,14 @@ from lockstep.apps.kernels.kernel import (
     Reals,
     inlined,
     load_all,
-    signed,
     unsigned,
 )
 from lockstep.apps.kernels.terms import Term, of_kernel
-from lockstep.apps.md.forces import Cost, Form, Points, Region, pairwise, rounder, splines
+from lockstep.apps.md.forces import Cost, Form, Region, pairwise, rounder, splines
 from lockstep.apps.md.forces.eam_files import Tables
 from lockstep.apps.md.forces.pairwise import (
     BATCH,
     FOURTH,
-    NEAR_ROOM,
     PAIR_ENERGY,
     PUSH,
     ROOM,
@@ -36,11 +34,12 @@ from lockstep.apps.md.forces.pairwise import (
 )
 from lockstep.apps.md.timestep.layout import ENERGY, POINT, TYPE
 
-# A chunk's places in the tables: of the density that its first point feels, of the one that it
+# An entry's places in the tables: of the density that its first point feels, of the one that it
 # gives, and of the pair energy.
 _FELT, _GIVEN, _PAIR, _PLACES = (n * BATCH * WIDTH for n in range(4))
 _INTO = pairwise.SPARE  # How far its pairs are into their intervals.
-_DISTANCE = PUSH  # Until that is known.
+# These borrow the places of what is not known yet, or not needed any more.
+_DISTANCE, _PER_R, _EMBEDDING, _OWN, _OTHERS = PUSH, PUSH, FOURTH, FOURTH, PUSH
 _DENSITIES = Form(1, 1)
 
 
@@ -67,7 +66,6 @@ class EmbeddedAtom(pairwise.Pairwise):
         self._density_rounder = rounder(16 * largest)
 
     def load(self) -> None:
-        super().load()
         load_all(_densities, _embed, _forces)
 
     def evaluate(self, region: Region) -> Reals:
@@ -86,32 +84,8 @@ class EmbeddedAtom(pairwise.Pairwise):
 
     def terms(self, region: Region) -> list[Term]:
         sloped = region.shared("sloped", POINT)
-        sloped[-1] = region.points[-1]
+        sloped[-WIDTH:] = region.points[-WIDTH:]
         return [of_kernel(_forces, region.points, sloped, self._pairs, *self._grid, *self.rounders)]
-
-    def partial_sums(self, points: Points, sums: Reals) -> Reals:
-        out = np.zeros((len(points.rows), 1))
-        listed = (points.firsts, points.others, out, points.rows)
-        _densities(*listed, self._pairs, *self._grid, self._density_rounder)
-        return out
-
-    def forces(self, points: Points, sums: Reals, tally: bool) -> Reals:
-        tables, out = self._tables, self.no_forces(len(points.rows), tally)
-        sloped = points.rows.copy()
-        energies = _embed(
-            points.rows, sums[points.sources], self._embedding, tables.drho, tables.rho_max, sloped
-        )
-        listed = (points.firsts, points.others, out, points.rows, sloped)
-        _forces(*listed, self._pairs, *self._grid, *self.rounders)
-        if tally:
-            rounder = self.rounders[1]
-            out[points.owned, ENERGY] += energies[points.owned] + rounder - rounder
-        return out
-
-    def dense(self, points: Points, sums: Reals) -> Reals:
-        out = super().dense(points, sums)
-        out[points.owned] = sums[points.sources[points.owned]] > self._tables.rho_max
-        return out
 
 
 @inlined
@@ -119,7 +93,6 @@ def _locate(
     points: Reals,
     firsts: Indices,
     others: Indices,
-    chunks: Indices,
     knots: Reals,
     per_dr: float,
     kept: Reals,
@@ -128,17 +101,14 @@ def _locate(
     _, kinds, samples, _ = knots.shape
     table, row = 2.0 * samples, 2.0 * samples * kinds
     per_feeler = row * (len(knots) > kinds + 1)
-    for n in range(len(chunks)):
-        chunk, at = signed(chunks[n]), n * WIDTH
-        r = simd.sqrt(get(kept, chunk, SQUARE))
-        number, t = splines.interval(r * per_dr, samples - 1)
-        put(kept, chunk, _DISTANCE, r)
-        put(kept, chunk, _INTO, t)
+    for n in range(len(firsts)):
+        (number, t), at = splines.interval(get(kept, n, _DISTANCE) * per_dr, samples - 1), n * WIDTH
+        put(kept, n, _INTO, t)
         pair = number + number
         felt = pair + row * kinds
         if kinds > 1:
-            kind = points[unsigned(firsts[unsigned(chunk)]), TYPE]
-            types = simd.load_rows(points, others, chunk * WIDTH)[TYPE]
+            kind = points[unsigned(firsts[n]), TYPE]
+            types = simd.load_rows(points, others, at)[TYPE]
             simd.store_whole(places, _GIVEN + at, simd.fma(types, per_feeler, felt + kind * table))
             felt = simd.fma(types, table, felt + kind * per_feeler)
             pair = simd.fma(simd.minimum(types, kind), row, pair)  # Half as much to be cached.
@@ -158,21 +128,25 @@ def _densities(
     limit: float,
     rounder: float,
 ) -> None:
-    kept, near = simd.on_stack(ROOM, np.float64), simd.on_stack(NEAR_ROOM, np.int32)
-    places, is_alloy = simd.on_stack(_PLACES, np.int32), knots.shape[1] > 1
+    kept, places = simd.on_stack(ROOM, np.float64), simd.on_stack(_PLACES, np.int32)
+    is_alloy = knots.shape[1] > 1
     for begin in range(0, len(firsts), BATCH):
-        chunks = near[: pairwise.gather(points, firsts, others, begin, limit, kept, near)]
-        _locate(points, firsts, others, chunks, knots, per_dr, kept, places)
-        for n in range(len(chunks)):
-            chunk, at = signed(chunks[n]), n * WIDTH
-            r2, t = get(kept, chunk, SQUARE), get(kept, chunk, _INTO)
+        batch, listed = firsts[begin : begin + BATCH], others[begin * WIDTH :]
+        for n in range(len(batch)):
+            put(kept, n, _DISTANCE, simd.sqrt(pairwise.gather(points, batch, listed, n, kept)[0]))
+        _locate(points, batch, listed, knots, per_dr, kept, places)
+        for n in range(len(batch)):
+            r2, t, at = get(kept, n, SQUARE), get(kept, n, _INTO), n * WIDTH
             felt = splines.between(knots, places, _FELT + at, t)[0]
             given = felt = simd.where_less(r2, limit, felt + rounder - rounder)
             if is_alloy:
                 given = splines.between(knots, places, _GIVEN + at, t)[0]
                 given = simd.where_less(r2, limit, given + rounder - rounder)
-            simd.add_at(out, others, chunk * WIDTH, given)
-            out[unsigned(firsts[unsigned(chunk)]), 0] += simd.total(felt)
+            put(kept, n, _OWN, felt)
+            put(kept, n, _OTHERS, given)
+        for n in range(len(batch)):
+            simd.add_at(out, listed, n * WIDTH, get(kept, n, _OTHERS))
+            out[unsigned(batch[n]), 0] += simd.total(get(kept, n, _OWN))
 
 
 @Kernel
@@ -207,22 +181,27 @@ def _forces(
     force_rounder: float,
     energy_rounder: float,
 ) -> None:
-    kept, near = simd.on_stack(ROOM, np.float64), simd.on_stack(NEAR_ROOM, np.int32)
-    places, is_alloy = simd.on_stack(_PLACES, np.int32), knots.shape[1] > 1
+    kept, places = simd.on_stack(ROOM, np.float64), simd.on_stack(_PLACES, np.int32)
+    is_alloy = knots.shape[1] > 1
     for begin in range(0, len(firsts), BATCH):
-        chunks = near[: pairwise.gather(sloped, firsts, others, begin, limit, kept, near)]
-        _locate(points, firsts, others, chunks, knots, per_dr, kept, places)
-        for n in range(len(chunks)):
-            chunk, at = signed(chunks[n]), n * WIDTH
-            r2, t = get(kept, chunk, SQUARE), get(kept, chunk, _INTO)
+        batch, listed = firsts[begin : begin + BATCH], others[begin * WIDTH :]
+        for n in range(len(batch)):
+            square, slopes = pairwise.gather(sloped, batch, listed, n, kept)
+            put(kept, n, FOURTH, slopes)
+            put(kept, n, _DISTANCE, simd.sqrt(square))
+        _locate(points, batch, listed, knots, per_dr, kept, places)
+        for n in range(len(batch)):
+            t, at, slope = get(kept, n, _INTO), n * WIDTH, sloped[unsigned(batch[n]), POINT - 1]
+            put(kept, n, _PER_R, 1.0 / get(kept, n, _DISTANCE))
             given = felt = splines.between(knots, places, _FELT + at, t)[1]
             if is_alloy:
                 given = splines.between(knots, places, _GIVEN + at, t)[1]
-            product, rise = splines.between(knots, places, _PAIR + at, t)
-            per_r = simd.where_less(r2, limit, 1.0 / get(kept, chunk, _DISTANCE))
-            slope = sloped[unsigned(firsts[unsigned(chunk)]), POINT - 1]
             # Not fused, so that it is the same from either end.
-            rise = simd.fma(rise, per_r, felt * slope + given * get(kept, chunk, FOURTH))
-            put(kept, chunk, PUSH, (product * per_r * per_r - rise * per_dr) * per_r)
-            put(kept, chunk, PAIR_ENERGY, product * per_r)
-        pairwise.add_forces(out, firsts, others, chunks, kept, (force_rounder, energy_rounder))
+            put(kept, n, _EMBEDDING, felt * slope + given * get(kept, n, FOURTH))
+        for n in range(len(batch)):
+            product, rise = splines.between(knots, places, _PAIR + n * WIDTH, get(kept, n, _INTO))
+            per_r = simd.where_less(get(kept, n, SQUARE), limit, get(kept, n, _PER_R))
+            rise = simd.fma(rise, per_r, get(kept, n, _EMBEDDING))
+            put(kept, n, PUSH, (product * per_r * per_r - rise * per_dr) * per_r)
+            put(kept, n, PAIR_ENERGY, product * per_r)
+        pairwise.add_forces(out, batch, listed, kept, (force_rounder, energy_rounder))

@@ -12,9 +12,9 @@ from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels import noise
 from lockstep.apps.kernels.kernel import Array, Reals
 from lockstep.apps.kernels.terms import Term, Terms
-from lockstep.apps.md.forces import Chunks, Forces, Form, Potential, cells
-from lockstep.apps.md.forces.atoms import Sample
-from lockstep.apps.md.forces.columns import FAR, in_entries
+from lockstep.apps.md.forces import Chunks, Form, Potential, cells
+from lockstep.apps.md.forces.atoms import Forces, Sample
+from lockstep.apps.md.forces.neighbours import WIDTH, in_entries, with_far_points
 from lockstep.apps.md.timestep.layout import ENERGY, FORCE, VIRIAL
 
 _FILLED = 0.55
@@ -27,9 +27,9 @@ class Small:
     grid: cells.Grid
 
     def __init__(self, points: Reals, sources: Array, chunks: list[Any]) -> None:
-        """Each point but the last is an image of the one that its source names."""
+        """Each point but the far ones is an image of the one that its source names."""
         self.points, self._chunks = points, chunks
-        self._sources = np.append(sources, len(sources))
+        self._sources = np.append(sources, [len(sources)] * WIDTH)
         self.atoms = np.column_stack([points, self._sources + 1])
         self._shared: dict[str, Reals] = {}
 
@@ -44,7 +44,7 @@ class Small:
         for firsts, others in self._chunks:
             terms.add(firsts, others, out)
         with np.errstate(all="ignore"):
-            np.add.at(totals, self._sources[:-1], out[:-1])
+            np.add.at(totals, self._sources[:-WIDTH], out[:-WIDTH])
         return np.asarray(totals[self._sources])
 
 
@@ -83,7 +83,7 @@ def evaluate(
         if potential.chunks is Chunks.PAIRS:
             listed = sources[j] + is_ahead[lap[j]] > i
         chunks = [in_entries(i[listed].searchsorted(np.arange(count + 1)), j[listed], far)]
-    region = Small(np.vstack([points, [FAR, FAR, FAR, 0]]), sources, chunks)
+    region = Small(with_far_points(points), sources, chunks)
     box = np.array([[0.0] * 3, [side] * 3])
     region.grid = cells.Grid(np.array([*box, shape, [True] * 3]), reach, box[0], box)
     totals = potential.evaluate(region)[:count]

@@ -1,6 +1,5 @@
 """A many-body potential that is written in Python: the user's own, or a bundled one."""
 
-import contextlib
 import inspect
 import math
 from collections.abc import Mapping
@@ -11,8 +10,11 @@ import numpy as np
 
 from lockstep import ProgramError
 from lockstep.apps.kernels.exact_numpy import exact_numpy
-from lockstep.apps.md.forces import Cost, Forces, ManyBody, atoms
+from lockstep.apps.kernels.terms import Term
+from lockstep.apps.md.forces import Chunks, Cost, Region
+from lockstep.apps.md.forces.atoms import Atoms, Forces
 from lockstep.apps.md.forces.custom import find_function
+from lockstep.apps.md.forces.many_body import ManyBody
 from lockstep.apps.md.forces.stillinger_weber import StillingerWeber
 
 BUNDLED = {"stillinger_weber": StillingerWeber}
@@ -31,16 +33,27 @@ class UserPotential(ManyBody):
             inspect.signature(kind).bind(**parameters)
         except TypeError as error:
             raise ProgramError(f"the [potential] table does not suit {name}: {error}") from None
-        self._exact: Any = contextlib.nullcontext if name in BUNDLED else exact_numpy
-        with self._exact():
-            self._potential = kind(**parameters)
-        if not callable(getattr(self._potential, "forces", None)):
+        with exact_numpy():
+            self._potential: Any = kind(**parameters)
+        if name not in BUNDLED and not callable(getattr(self._potential, "forces", None)):
             raise ProgramError(f"{name} needs a method forces(atoms)")
         self.cutoff = self._positive("cutoff", None)
         self.cost = Cost(*(self._positive(*each) for each in _COST._asdict().items()))
+        if name in BUNDLED:
+            own, self.chunks = self._potential, Chunks.NEIGHBOURS
+            self.scale = abs(own.epsilon) / min(abs(own.sigma), 1) or 1.0, 1.0
 
-    def forces_on(self, atoms: atoms.Atoms) -> Forces:
-        with self._exact():
+    def terms(self, region: Region) -> list[Term]:
+        if self.name in BUNDLED:
+            return [self._potential.term(region.points, self.rounders[0])]
+        return super().terms(region)
+
+    def load(self) -> None:
+        if self.name in BUNDLED:
+            self._potential.term(np.empty((0, 0)), 0.0)
+
+    def forces_on(self, atoms: Atoms) -> Forces:
+        with exact_numpy():
             result = self._potential.forces(atoms)
         shapes = [np.shape(each) for each in result] if isinstance(result, tuple) else None
         if shapes not in [[(n,), atoms.positions.shape] for n in (atoms.owned, len(atoms.ids))]:

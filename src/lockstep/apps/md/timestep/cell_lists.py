@@ -8,7 +8,7 @@ from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels.kernel import Array, Reals
 from lockstep.apps.md.forces import Potential, cells
-from lockstep.apps.md.forces.columns import WIDTH
+from lockstep.apps.md.forces.neighbours import WIDTH
 from lockstep.apps.md.timestep.chunks import BLOCK, BORDER, INTERIOR, LISTED
 from lockstep.apps.md.timestep.division import CORNER, LENGTH, LOW, ORIGIN, PERIOD, SHAPE, bin_of
 from lockstep.apps.md.timestep.layout import ID

@@ -32,7 +32,7 @@ class Lists(NamedTuple):
     """For the border and the interior: where each begins and ends in `firsts` and in `blocks`."""
     firsts: Indices2
     others: Indices2
-    """As from `columns.pairs`."""
+    """Point `firsts[n]` meets the eight `others` from `8 * n` on. That is an *entry*."""
     blocks: Indices2
     stamps: Longs2
 

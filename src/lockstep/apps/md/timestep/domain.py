@@ -14,7 +14,7 @@ import numpy as np
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.forces import Form
-from lockstep.apps.md.forces.columns import FAR, WIDTH
+from lockstep.apps.md.forces.neighbours import FAR, WIDTH
 from lockstep.apps.md.timestep import sorting, sweep, totals
 from lockstep.apps.md.timestep.chunks import BLOCK, QUEUE, Lists
 from lockstep.apps.md.timestep.crew import MEETING, Crew
@@ -48,7 +48,7 @@ class Domain:
         )
         """A row for each point."""
         self.points = self.shared("points", POINT)
-        self.points[-1, :3] = FAR
+        self.points[-WIDTH:, :3] = FAR
         self._table = crew.array("table", (3, rows))
         self.mail = Mail(crew, post, rows)
         self._keys, self._routes = crew.array("keys", (2, rows), np.int32)
@@ -115,7 +115,9 @@ class Domain:
             shared, self._overlaps[:size], worker, new.places, partners, self._routes
         )
         near = (atoms[:count], self._table, self._starts, new.bins, new.reach, *own)
-        self._potential.make_lists(*near, len(atoms) - 1, self._marks, mark, self._lists, worker)
+        self._potential.make_lists(
+            *near, len(atoms) - WIDTH, self._marks, mark, self._lists, worker
+        )
         post = self._post.votes, self._stripes(new.partners, heads.tolist()), self._routes
         crew.meet()
         found, self.progress[: sweep.END + 1] = np.empty((len(spans) + 1, 3), np.int32), own

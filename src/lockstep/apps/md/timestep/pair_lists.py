@@ -22,7 +22,7 @@ from lockstep.apps.kernels.kernel import (
     signed,
     unsigned,
 )
-from lockstep.apps.md.forces.columns import WIDTH
+from lockstep.apps.md.forces.neighbours import WIDTH
 from lockstep.apps.md.timestep.chunks import BLOCK, BORDER, INTERIOR, LISTED, ListsIn, put_back
 from lockstep.apps.md.timestep.crew import Longs, fields_of
 from lockstep.apps.md.timestep.division import CORNER, LOW, RATE, SHAPE, bin_of
@@ -47,7 +47,7 @@ class Listing(NamedTuple):
     end: _Whole
     """Those two bound the worker's rows."""
     far: _Whole
-    """The point that fills the gaps."""
+    """The first of the points that fill the gaps."""
     marks: Longs
     mark: _Whole
     """Blocks that have it belong to the border."""
@@ -248,7 +248,7 @@ def _close(
     i: int, least: int, at: int, far: int, firsts: Indices, others: Indices, listed: int
 ) -> int:
     """Fills the gap from `at` on. Returns the number of entries that the `least` places take."""
-    simd.store_whole(others, at, simd.doubles(far))
+    simd.store_range(others, at, far)
     more = (least + WIDTH - 1) // WIDTH
     for each in range(listed, more, WIDTH):
         simd.store_whole(firsts, each, simd.doubles(i))

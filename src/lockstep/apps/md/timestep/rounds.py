@@ -8,7 +8,7 @@ from lockstep.apps.kernels import terms
 from lockstep.apps.kernels.kernel import Kernel, Reals
 from lockstep.apps.kernels.terms import Term, Terms
 from lockstep.apps.md.forces import Chunks, Form, Potential, cells
-from lockstep.apps.md.forces.columns import WIDTH
+from lockstep.apps.md.forces.neighbours import WIDTH
 from lockstep.apps.md.timestep import cell_lists, pair_lists, sweep
 from lockstep.apps.md.timestep.sweep import CHUNK, RoundIn
 

@@ -87,17 +87,6 @@ class Commands:
             if kind <= types and len({by_label(label) or label for label in each}) == 1
         }
 
-    def styles_of(self, kind: int, types: int) -> set[str]:
-        """The style, or the parts of a hybrid one, that act among the atoms of one type."""
-        if not self.style[0].startswith("hybrid"):
-            return {self.style[0]}
-        return {
-            line[2]
-            for line in self.coefficients
-            if len(line) > 2 and all(_covers(word, kind) for word in line[:2])
-            if line[3:][-types:][kind - 1 : kind] != ["NULL"]
-        }
-
     def arguments_of(self, name: str, one: int, other: int) -> list[str]:
         """Those of the style's last `pair_coeff` line for two types, if it has any."""
         named = [name] * self.style[0].startswith("hybrid")

@@ -9,17 +9,18 @@ import dataclasses
 import functools
 import math
 import re
-from collections.abc import Callable, Container, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from lockstep import ProgramError
-from lockstep.apps.kernels.kernel import Array, Indices, Reals
+from lockstep.apps.kernels.kernel import Array, Reals
 from lockstep.apps.kernels.terms import Term
-from lockstep.apps.md.forces import Chunks, Cost, Forces, ManyBody, Region
-from lockstep.apps.md.forces.atoms import Atoms, Sample
+from lockstep.apps.md.forces import Chunks, Cost, Region
+from lockstep.apps.md.forces.atoms import Atoms, Forces, Sample
+from lockstep.apps.md.forces.many_body import ManyBody
 from lockstep.apps.md.forces.pair_style import library, styles
 from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.room import Room
@@ -76,7 +77,7 @@ class PairStyle(ManyBody):
             raise ProgramError(f'md cannot run this pair_style: {reason}; use app = "lammps"')
         self._room = Room(types) if "mliap" in names else None
         self._names, self.is_shifted = names, commands.is_on("shift")
-        self.cost, self._costs = self.costs({})
+        self.cost = self.cost_with({})
         reach = styles.reach(names, commands.files.values())
         try:
             with self._instance(_SIDE) as lammps:
@@ -100,7 +101,6 @@ class PairStyle(ManyBody):
         self._exchanges = [] if self._is_local else exchanges
         self.ghost_work = 2.0 if self._shim.ghost_cutoff else 0.7 * self._is_local
         self.widths = (*(each.width for each in self._exchanges if not each.is_derived),)
-        self.rounds = len(self.widths)
         self._goes_by_atom = not (
             self.widths or self._shim.ghost_cutoff or styles.takes_many_at_once(names)
         )
@@ -109,12 +109,9 @@ class PairStyle(ManyBody):
             self.is_halved = self._shim.is_halved()
         self.lists, _ = self._shim.lists_of(None, types)
 
-    def costs(self, replaced: Mapping[str, Cost]) -> tuple[Cost, Reals]:
-        """Of all types, and of each, where some parts have other costs than in LAMMPS."""
-        commands, kinds = self._commands, range(1, self._types + 1)
-        used = [self._names, *(commands.styles_of(kind, self._types) for kind in kinds)]
-        whole, *each = (styles.cost(names, commands.files.values(), replaced) for names in used)
-        return whole, np.array(each).T
+    def cost_with(self, replaced: Mapping[str, Cost]) -> Cost:
+        """Where some parts have other costs than in LAMMPS."""
+        return styles.cost(self._names, self._commands.files.values(), replaced)
 
     def part(self, name: str) -> Part | None:
         """The style of that name, if it is the only one, is unmodified and can be left out."""
@@ -134,13 +131,6 @@ class PairStyle(ManyBody):
         mixed = functools.partial(self._shim.coefficients, types=self._types)
         given = (name, options, arguments, commands.files)
         return Part(*given, self.cutoff, pairs, lists, evaluate, mixed)
-
-    def ghost_work_without(self, parts: Container[str]) -> float:
-        others = [name for name in self._names if name not in parts]
-        return self.ghost_work * (not self._is_local or styles.count_embedding(others) > 0)
-
-    def cost_of(self, types: Indices) -> Cost:
-        return Cost(*self._costs[:, types - 1])
 
     def terms(self, region: Region) -> list[Term]:
         if self.chunks is Chunks.CELLS:
@@ -217,7 +207,7 @@ class PairStyle(ManyBody):
         places: Any = np.column_stack(np.unravel_index(np.arange(count), (side,) * 3))
         box = np.array([[0.0] * 3, [side * spacing] * 3])
         apart = dataclasses.replace(atoms, positions=places * spacing, owned=count, box=box)
-        return dataclasses.replace(apart, types=atoms.types[rows], ids=atoms.ids[rows], listed=None)
+        return dataclasses.replace(apart, types=atoms.types[rows], ids=atoms.ids[rows])
 
     def _crowd(self, count: int) -> Atoms:
         """Atoms of each type in turn, all but in one place."""

@@ -22,8 +22,8 @@ import xxhash
 from lockstep import LockstepError, ProgramError
 from lockstep.apps.kernels.kernel import Array, Reals
 from lockstep.apps.kernels.terms import Term, address_of
-from lockstep.apps.md.forces import Forces, columns
-from lockstep.apps.md.forces.atoms import Atoms
+from lockstep.apps.md.forces import neighbours
+from lockstep.apps.md.forces.atoms import Atoms, Forces
 from lockstep.apps.md.forces.pair_style import library
 from lockstep.apps.md.forces.pair_style.builds import build_of
 
@@ -143,7 +143,9 @@ class Shim:
         call.owned, call.count, call.answered = atoms.owned, len(atoms.ids), len(answers)
         call.positions, call.types = atoms.positions.ctypes.data, atoms.types.ctypes.data
         call.ids, call.box = atoms.ids.ctypes.data, atoms.box.ctypes.data
-        firsts, others = columns.near(atoms.positions, atoms.owned, atoms.cutoff, self.ghost_cutoff)
+        firsts, others = neighbours.within(
+            atoms.positions, atoms.owned, atoms.cutoff, self.ghost_cutoff
+        )
         call.firsts, call.others = firsts.ctypes.data, others.ctypes.data
         return function(self._lammps.lmp, ctypes.byref(call))
 

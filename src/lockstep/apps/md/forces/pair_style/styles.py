@@ -17,8 +17,7 @@ _REFUSED = {
     r".*/(omp|gpu|kk|intel)\b.*": "uses threads or a GPU, and a task has one core",
 }
 
-# With energies, on one core of an EPYC. The default grid follows these, and a run resumes only
-# on its own grid, so a figure that has been released must stay.
+# With energies, on one core of an EPYC. They size the cells, so a change moves last digits.
 _PAIR = Cost(3e-7, 4e-8)
 _COSTS = {
     r"sw.*|vashishta.*|edip.*|nb3b.*": Cost(1e-6, 1e-7),

@@ -10,12 +10,12 @@ import numpy as np
 
 from lockstep.apps.kernels import noise
 from lockstep.apps.kernels.kernel import Reals
-from lockstep.apps.md.forces.columns import FAR, in_entries
+from lockstep.apps.md.forces.neighbours import in_entries, with_far_points
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.pairwise import WIDTH, Pairwise
 from lockstep.apps.md.forces.samples import Small
 from lockstep.apps.md.forces.vectorised import lanes
-from lockstep.apps.md.timestep.layout import ENERGY, FORCE, TYPE
+from lockstep.apps.md.timestep.layout import ENERGY, FORCE
 
 _ATOMS = 4
 _SHARES = (0.1, 0.15, 0.22, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.88, 0.94, 0.985)  # Of the cutoff.
@@ -24,9 +24,9 @@ _TOLERANCE, _NEGLIGIBLE = 1e-8, 1e-9
 
 def check(terms: lanes.Terms, part: Part) -> None:
     points = _clusters(terms.cutoffs, part)
-    atoms = np.arange(len(points) - 1)
+    atoms = np.arange(len(points) - WIDTH)
     others = (atoms[:, None] ^ np.arange(1, _ATOMS)).ravel()
-    chunk = in_entries(np.arange(len(points)) * (_ATOMS - 1), others, len(atoms))
+    chunk = in_entries(np.arange(len(atoms) + 1) * (_ATOMS - 1), others, len(atoms))
     out, limits = np.zeros_like(points), lanes.limits(terms.cutoffs * part.pairs)
     terms.kernel(*chunk, out, points, limits, 0.0, *terms.tables)
     _compare(points, out, part)
@@ -34,7 +34,7 @@ def check(terms: lanes.Terms, part: Part) -> None:
 
 def check_pairwise(potential: Pairwise, cutoffs: Reals, part: Part) -> None:
     points = _clusters(cutoffs, part)
-    atoms = np.arange(len(points) - 1, dtype=np.int32)
+    atoms = np.arange(len(points) - WIDTH, dtype=np.int32)
     mates = (atoms[:, None] + np.arange(1, WIDTH + 1)).astype(np.int32)
     mates[mates // _ATOMS != atoms[:, None] // _ATOMS] = len(atoms)
     _compare(points, potential.evaluate(Small(points, atoms, [(atoms, mates.ravel())])), part)
@@ -45,8 +45,8 @@ def _compare(points: Reals, out: Reals, part: Part) -> None:
     ours, theirs = (
         np.column_stack([forces.reshape(-1, _ATOMS * FORCE), energies.reshape(-1, _ATOMS).sum(1)])
         for energies, forces, *_ in (
-            (out[:-1, ENERGY], out[:-1, :FORCE]),
-            part.evaluate(points[:-1]),
+            (out[:-WIDTH, ENERGY], out[:-WIDTH, :FORCE]),
+            part.evaluate(points[:-WIDTH]),
         )
     )
     allowed = _TOLERANCE * np.abs(theirs).max(axis=1) + _NEGLIGIBLE
@@ -55,7 +55,6 @@ def _compare(points: Reals, out: Reals, part: Part) -> None:
 
 
 def _clusters(cutoffs: Reals, part: Part) -> Reals:
-    """Their points, and one more that is far from all."""
     kinds, pairs = len(cutoffs), np.argwhere(part.pairs)
     if not len(pairs):
         raise lanes.Unsuited
@@ -71,10 +70,4 @@ def _clusters(cutoffs: Reals, part: Part) -> Reals:
     side = math.ceil(len(numbers) ** (1 / 3)) + 1
     centres = np.column_stack(np.unravel_index(numbers, (side,) * 3)) * 3.1 * part.cutoff
     places = centres[:, None] + np.pad(arms, ((0, 0), (1, 0), (0, 0)))
-    points = np.zeros((len(numbers) * _ATOMS + 1, TYPE + 1))
-    points[:-1, :TYPE], points[:-1, TYPE], points[-1, :TYPE] = (
-        places.reshape(-1, 3),
-        types.ravel(),
-        FAR,
-    )
-    return points
+    return with_far_points(np.column_stack([places.reshape(-1, 3), types.ravel()]))

@@ -23,7 +23,7 @@ from lockstep.apps.kernels.kernel import (
     unsigned,
 )
 from lockstep.apps.md.forces import Cost
-from lockstep.apps.md.forces.columns import FAR
+from lockstep.apps.md.forces.neighbours import FAR
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.pairwise import is_tallying
 from lockstep.apps.md.timestep.layout import TYPE, VIRIAL
@@ -89,7 +89,7 @@ def batches(
         most = max(most, (starts[atom + 1] - starts[atom] + 2) * WIDTH)
     heads = np.zeros(atoms // WIDTH + kinds + 1, np.int32)
     table, near = np.empty(len(heads) * most * WIDTH, np.int32), np.empty(most * WIDTH, np.int32)
-    counts, far = simd.on_stack(WIDTH, np.int64), len(points) - 1
+    counts, far = simd.on_stack(WIDTH, np.int64), len(points) - WIDTH
     for kind in range(kinds):
         count = _choose(firsts, starts[:atoms], points, limits, kind, chosen)
         for first in range(0, count, WIDTH):
@@ -102,11 +102,11 @@ def batches(
                         bits = depths[each] >> shell * WIDTH
                         at = simd.append_chosen(near, at, bits, others, signed(each) * WIDTH)
                 table[unsigned(top + lane)], counts[lane] = firsts[begin], at - lane * most
-                simd.store_whole(near, at, simd.doubles(far))
+                simd.store_whole(near, at, simd.doubles(far + lane))
                 rows = max(rows, at - lane * most)
             for lane in range(filled * (rows > WIDTH)):
                 for row in range(counts[lane] + WIDTH, rows, WIDTH):
-                    simd.store_whole(near, lane * most + row, simd.doubles(far))
+                    simd.store_whole(near, lane * most + row, simd.doubles(far + lane))
             for lane in range(filled, WIDTH):  # Any real point is far from a spare atom.
                 table[top + lane] = far
                 for row in range(0, rows, WIDTH):
@@ -273,7 +273,7 @@ def end(
 ) -> None:
     """Adds the neighbours' forces and energies to `out`. The atoms get the recoil and `energy`.
 
-    Each is rounded as in `pairwise`, so that sums over atoms do not depend on the domains.
+    Each is rounded, so that sums over atoms do not depend on the domains.
     """
     zero, width, far, at = simd.doubles(0.0), out.shape[1], len(out) - 1, 0
     x = y = z = virial = zero

@@ -13,7 +13,7 @@ import numpy as np
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import In2, In3, In4, IndicesIn, Kernel, Out2, Reals, inlined
 from lockstep.apps.md.forces import Cost, splines
-from lockstep.apps.md.forces.columns import FAR, in_entries
+from lockstep.apps.md.forces.neighbours import in_entries, with_far_points
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes, meam_files
 from lockstep.apps.md.forces.vectorised.lanes import KIND, PER_R, UNIT, R, get, get_three, put
@@ -66,13 +66,13 @@ class Meam:
         found, count = np.zeros((2, *part.pairs.shape, len(r) + 2)), 2 * len(r)
         chunk = in_entries(np.arange(count + 1), np.arange(count) ^ 1, count)
         for a, b in np.argwhere(np.triu(part.pairs)).tolist():
-            points = np.zeros((count + 1, 4))
-            points[:-1, 1] = np.arange(len(r)).repeat(2) * 3 * cutoff
-            points[1::2, 0], points[:-1, 3], points[-1, :3] = r, [a, b] * len(r), FAR
-            out = np.zeros_like(points)
-            self.kernel(*chunk, out, points, lanes.limits(self.cutoffs), 0.0, *self.tables)
-            energies, forces, *_ = part.evaluate(points[:-1])
-            values = (energies - out[:-1, 3]).reshape(-1, 2).sum(axis=1) / fade
+            points = np.zeros((count, 4))
+            points[:, 1] = np.arange(len(r)).repeat(2) * 3 * cutoff
+            points[1::2, 0], points[:, 3] = r, [a, b] * len(r)
+            out = np.zeros_like(padded := with_far_points(points))
+            self.kernel(*chunk, out, padded, lanes.limits(self.cutoffs), 0.0, *self.tables)
+            out, (energies, forces, *_) = out[:count], part.evaluate(points)
+            values = (energies - out[:, 3]).reshape(-1, 2).sum(axis=1) / fade
             rise = out[1::2, 0] - forces[1::2, 0] + values * fading / fade_width
             slopes = rise / fade * self._spacing
             for row, each in zip(found, (values, slopes), strict=True):

@@ -1,0 +1,78 @@
+"""Potentials that are given the atoms of one of the `cells`, and the ghosts around them."""
+
+import dataclasses
+from abc import abstractmethod
+from collections.abc import Callable
+
+from lockstep.apps.kernels import terms
+from lockstep.apps.kernels.kernel import Indices, Reals
+from lockstep.apps.kernels.terms import Term
+from lockstep.apps.md.forces import Chunks, Form, Potential, Region, cells
+from lockstep.apps.md.forces.atoms import Atoms, Forces, Sample
+from lockstep.apps.md.timestep.layout import ENERGY, TALLY, VIRIAL
+
+_LIMBS = (1.5 * 2.0**32, 1.5 * 2.0**-12)  # The rounders of a sum whose scale is not known.
+
+
+class ManyBody(Potential):
+    name: str
+    chunks = Chunks.CELLS
+    widths: tuple[int, ...] = ()
+    """Of each of the sums that it needs before it can give forces."""
+
+    def evaluate(self, region: Region) -> Reals:
+        done = 0
+        for width in self.widths:
+            limbs = region.add_up(Form(2 * width, 2 * width), self._sums, done)
+            sums = region.shared("sums", sum(self.widths))[region.rows]
+            sums[:, done : done + width], done = limbs[:, :width] + limbs[:, width:], done + width
+        return super().evaluate(region)
+
+    def terms(self, region: Region) -> list[Term]:
+        def add(given: Atoms, rows: Indices, out: Reals) -> None:
+            energies, forces, virial, virials = self.forces_on(given)
+            cells.add(out, rows, 0, forces, self.rounders[0])
+            if given.tally:
+                is_shared = len(energies) > given.owned
+                cells.add(out, rows, ENERGY, energies, self.rounders[1] * is_shared)
+                arms = given.positions - given.positions[0]  # Short arms lose fewer digits.
+                out[rows[0], VIRIAL] += (arms * forces).sum() if virial is None else virial
+            if virials is not None:
+                cells.add(out, rows, TALLY, virials, self.rounders[1])
+
+        return self._for_each_cell(region, sum(self.widths), add)
+
+    def _sums(self, region: Region, done: int) -> list[Term]:
+        def add(given: Atoms, rows: Indices, out: Reals) -> None:
+            values = self.sums_of(dataclasses.replace(given, tally=False))
+            high = values + _LIMBS[0] - _LIMBS[0]
+            cells.add(out, rows, 0, high, 0.0)
+            cells.add(out, rows, values.shape[1], values - high, _LIMBS[1])
+
+        return self._for_each_cell(region, done, add)
+
+    def _for_each_cell(
+        self, region: Region, done: int, add: Callable[[Atoms, Indices, Reals], None]
+    ) -> list[Term]:
+        sums = (region.shared("sums", sum(self.widths)) if done else region.points)[:, :done]
+
+        def term(firsts: Indices, others: Indices, out: Reals) -> None:
+            grid = region.grid
+            rows, owned = grid.rows_of(firsts[0], others, region.points, region.atoms)
+            if owned:
+                parts = cells.take_apart(region.points, region.atoms, rows, grid.shift)
+                given = Atoms(*parts, owned, region.tally, self.cutoff, grid.box, sums[rows])
+                add(given, rows, out)
+
+        return [terms.of_function(term)]
+
+    @abstractmethod
+    def forces_on(self, atoms: Atoms) -> Forces: ...
+
+    def sums_of(self, atoms: Atoms) -> Reals:
+        """A row for each atom and ghost. The totals over all copies of an atom join its `sums`."""
+        raise NotImplementedError
+
+    def whole(self, sample: Sample) -> Forces | None:
+        """The answer for an undivided periodic system, if it has a way of its own to find it."""
+        return None
