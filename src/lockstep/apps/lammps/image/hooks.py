@@ -11,7 +11,7 @@ from typing import Any
 
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
-from lockstep.apps.lammps.image import crashes, outside, ranks, relocated
+from lockstep.apps.lammps.image import crashes, mkl, outside, ranks, relocated
 from lockstep.apps.lammps.image.files import STREAM_BYTES, STREAMS_MAX, Files
 from lockstep.apps.lammps.image.handles import Handles
 from lockstep.apps.lammps.image.mpi import Mpi
@@ -43,6 +43,9 @@ _ALLOCATORS = ("malloc", "calloc", "realloc", "free", "aligned_alloc", "posix_me
 _REPLACED = {
     **{name: name for name in _ALLOCATORS},
     "memalign": "aligned_alloc",
+    **{f"scalable_aligned_{name}": f"tbb_{name}" for name in ("malloc", "realloc")},
+    "malloc_usable_size": "usable_size",
+    "scalable_aligned_free": "free",
     **{name: name for name in ("gzwrite", "gzflush")},
     "omp_get_max_threads": "max_threads",
     **dict.fromkeys(("omp_set_num_threads", "__cxa_atexit", "MPI_Comm_free"), "nothing"),
@@ -313,6 +316,7 @@ class Hooked:
             "dlopen": CFUNCTYPE(c_void_p, c_char_p)(self._open_plugin),
             "dlsym": CFUNCTYPE(c_void_p, c_void_p, c_char_p)(self.plugins.symbol),
             **{name: crashes.in_place_of(name) for name in ("exit", "abort")},
+            **mkl.callbacks(self._original, self.native),
             "dlclose": self.native.hook_nothing,
             "rename": self._on_files(Files.rename, 2, c_int),
             "opendir": self._on_files(Files.open_folder, 1),

@@ -128,18 +128,24 @@ void *hook_calloc(size_t count, size_t size) {
     return p ? memset(p, 0, count * size) : p;
 }
 
-void *hook_realloc(void *p, size_t size) {
-    if (!p) return hook_malloc(size);
+void *hook_tbb_malloc(size_t size, size_t alignment) { return hook_aligned_alloc(alignment, size); }
+
+void *hook_tbb_realloc(void *p, size_t size, size_t alignment) {
+    if (!p) return hook_aligned_alloc(alignment, size);
     if (!is_ours(p)) return realloc(p, size);
     Header *header = (Header *)p - 1;
     if (header->offset + size <= bytes_of(header->size_class)) {
         if (size > header->size) header->size = size;
         return p;
     }
-    void *larger = hook_malloc(size);
+    void *larger = hook_aligned_alloc(alignment, size);
     if (larger) memcpy(larger, p, header->size), hook_free(p);
     return larger;
 }
+
+void *hook_realloc(void *p, size_t size) { return hook_tbb_realloc(p, size, 16); }
+
+size_t hook_usable_size(void *p) { return is_ours(p) ? ((Header *)p)[-1].size : 0; }
 
 int hook_posix_memalign(void **p, size_t alignment, size_t size) {
     return (*p = hook_aligned_alloc(alignment, size)) ? 0 : ENOMEM;
