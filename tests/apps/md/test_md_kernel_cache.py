@@ -155,3 +155,12 @@ def test_a_node_compiles_in_one_process_since_its_cores_are_granted(tmp_path):
     (tmp_path / "node.py").write_text(_ON_A_NODE)
     said = subprocess.check_output([sys.executable, "node.py"], cwd=tmp_path, text=True)
     assert said.split() == ["1"]
+
+
+def test_helpers_fill_the_cache_for_the_nodes(tmp_path):
+    script = _ON_A_NODE.replace("max = 1", "max = 3").replace("{0, 1}", "{0, 1, 2}")
+    script = script.replace("compiling.warm_up(", "print(one.is_cached())\ncompiling.fill_cache(")
+    script = script.replace("one(0)", "one.is_cached(), len(one.load().stats.cache_misses)")
+    (tmp_path / "client.py").write_text(script)
+    said = subprocess.check_output([sys.executable, "client.py"], cwd=tmp_path, text=True)
+    assert said.split() == ["False", *["forked"] * 3, "True", "0"]

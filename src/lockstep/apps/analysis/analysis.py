@@ -1,5 +1,6 @@
 """Declares one step's analysis: which measurements run, and what each hands to the next."""
 
+import contextlib
 from collections.abc import Container
 from typing import Any
 
@@ -33,6 +34,7 @@ from lockstep.apps.analysis.view import Moment, View
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.kernels import compiling
 from lockstep.apps.kernels.exact_numpy import exact_numpy
 from lockstep.apps.kernels.kernel import Array
 
@@ -223,8 +225,9 @@ class Analysis:
             found = far_pairs.gather(positions, [border], around, prism, self._rule)
             far_pairs.count_share(found, self._rule, 0, 1)
         if "structure" in self.needs:
-            *found, arms = structure.identify(positions, ghosts, prism, rows, 1.0)
-            structure.add_diamond(*found, ghosts, [arms])
+            with contextlib.suppress(compiling.Taken):  # The renderer need not wait for it.
+                *found, arms = structure.identify(positions, ghosts, prism, rows, 1.0)
+                structure.add_diamond(*found, ghosts, [arms])
         if "centrosymmetry" in self.needs:
             self._centrosymmetry(positions, ghosts, prism, 1.0)
         if self._functions:

@@ -24,8 +24,9 @@ from lockstep.apps.kernels import kernel_cache
 
 Job = Callable[[], object]
 
-_HELPERS_MAX = 5  # With more, all would wait for the ray tracer.
+_HELPERS_MAX = 7  # With more, all would wait for the ray tracer.
 _PATIENCE_S, _POLL_S = 60.0, 0.2
+_OBJECTS_PER_COLLECTION = 100_000  # With the usual 700, collecting takes a sixth of the time.
 
 
 class Taken(BaseException):
@@ -34,7 +35,6 @@ class Taken(BaseException):
 
 def warm_up(*jobs: Job) -> None:
     """Runs jobs that load or call kernels, and that may be repeated. The longest comes first."""
-    deadline = time.monotonic() + _PATIENCE_S
     with contextlib.ExitStack() as helpers:
         unborn = [*range(min(lockstep.parallel_processes() - 1, _HELPERS_MAX))]
 
@@ -44,12 +44,38 @@ def warm_up(*jobs: Job) -> None:
                 with contextlib.suppress(OSError):
                     helpers.callback(_end, _fork(jobs))
 
-        while time.monotonic() < deadline:
-            if _Turn(call_for_help).run(jobs):
-                return
-            time.sleep(_POLL_S)
+        if _share(jobs, call_for_help):
+            return
     for job in jobs:
         job()
+
+
+def fill_cache(*jobs: Job) -> None:
+    """Has helpers do the jobs, since a node that finds no kernels compiles them on one core."""
+    if (count := min(lockstep.parallel_processes(), _HELPERS_MAX + 1)) <= 2:
+        return
+    deadline = time.monotonic() + _PATIENCE_S
+    with contextlib.ExitStack() as helpers, contextlib.suppress(OSError):
+        for _ in range(count):
+            helpers.callback(_end, last := _fork(jobs))
+        while time.monotonic() < deadline:
+            if os.waitid(os.P_PID, last, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                return
+            time.sleep(_POLL_S / 4)
+
+
+def _share(jobs: Sequence[Job], before_compiling: Job) -> bool:
+    """Returns whether all kernels have come in time."""
+    deadline, usual = time.monotonic() + _PATIENCE_S, gc.get_threshold()
+    gc.set_threshold(_OBJECTS_PER_COLLECTION)
+    try:
+        while time.monotonic() < deadline:
+            if _Turn(before_compiling).run(jobs):
+                return True
+            time.sleep(_POLL_S)
+        return False
+    finally:
+        gc.set_threshold(*usual)
 
 
 class _Turn(event.Listener):  # type: ignore[misc]
@@ -107,7 +133,7 @@ def _fork(jobs: Sequence[Job]) -> int:
         for stream in range(3):
             os.dup2(nowhere, stream)
         os.closerange(3, 2**31 - 1)  # The parent's sockets and locks must end with it.
-        _Turn(lambda: None).run(jobs)
+        _share(jobs, lambda: None)
     finally:
         os._exit(0)
 

@@ -8,6 +8,7 @@ from typing import Annotated, Any, Generic, NoReturn, ParamSpec, TypeVar
 import numba
 import numpy as np
 from numba import types
+from numba.core import caching
 from numba.extending import register_jitable
 from numpy.typing import DTypeLike, NDArray
 
@@ -74,6 +75,11 @@ class Kernel(Generic[P, R]):
         dispatcher: Any = self._compiled or _not_yet()
         [result] = dispatcher.overloads.values()
         return result
+
+    def is_cached(self) -> bool:
+        """For any processor. Unlike `load`, it takes no time."""
+        cache = caching.FunctionCache(kernel_cache.named_for_its_sources(self._function))
+        return bool(cache._cache_file._load_index())
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
         return (self._compiled or self.load())(*args, **kwargs)

@@ -124,8 +124,9 @@ def assemble(
             found = box.saved(step, system)
             analysis.declare_in(step, found.enclosing(system), shown, time + found.ahead)
 
-    def warm_up() -> None:
-        compiling.warm_up(*[analysis.warm_up] * analyses, job.load, lambda: probe(0))
+    warming = (*[analysis.warm_up] * analyses, job.load, lambda: probe(0))
+    if job.is_first_of_installation():
+        compiling.fill_cache(*warming)
 
     description = _describe(system, source, choice.description, cores, schedule)
     if settings.keep_counting and has_starts and source.starts_at is None:
@@ -147,7 +148,7 @@ def assemble(
         readout=_READOUT[units],
         remedies=remedies.FOR_MD,
         neighbours=system.grid,
-        warm_up=warm_up,
+        warm_up=lambda: compiling.warm_up(*warming),
         identity=_identity(settings, system, source, choice, schedule) | first_shell.note(gap),
         description="\n".join([description, *upgrade.notes(schedule, choice.corrected)]),
         snapshot_bytes=system.atoms * (snapshot.BYTES_PER_ATOM + more_bytes),

@@ -45,6 +45,9 @@ class Job(NamedTuple):
             piece[snapshot.STARTS] = np.column_stack([atoms.ids, starts])
         return piece
 
+    def is_first_of_installation(self) -> bool:
+        return not points.place.is_cached()
+
     def load(self) -> None:
         """Compiles its kernels."""
         self.rounds.load()
