@@ -19,6 +19,6 @@ In the simulation, comparisons add between 0.1 and 1% to the work of 300 steps w
 
 ## Leads
 
-- Gangs, wide tasks and runs on one machine are not compared. A gang's replay on other nodes would do it.
+- Wide tasks and runs on one machine are not compared. Gangs have [a probe](gang-health.md#wrong-numbers).
 - A fault of one core in 32, or a rare one, needs 16 unlucky samples. A rerun on the same row would find it sooner.
 - The run goes on from spoilt state. It could go back to the last kept snapshot before the doubt.

@@ -15,4 +15,4 @@
 - Each reset costs a recovery, since MPI cannot resume a connection. At ten resets a second, a step seldom ends.
 - The rest is from reading, and untried. Open MPI's and UCX's calls are watched too. Nothing watches InfiniBand, or a connection that has carried only its greetings.
 - A reset that reaches only the sender, after its last MPI call of a step, is not seen.
-- A broken link of `rank.connect` raises an error, so two on one node in one step fail the run.
+- Links of `rank.connect` have since come to [outlast resets](../gang-links.md), and the leader's limit for MPI's is now that of any outside cause.

@@ -40,29 +40,23 @@ def reset_connections(load, whose, folder):
         return trial.finish().totals.recoveries
 
 
-GOES_BACK = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,  # Not a broken promise, and not a run that stands still.
-    reason="MPI cannot resume a connection, so the gang goes back to its last saved step",
-)
-
-
 @pytest.mark.parametrize(
-    ("load", "whose"),
-    [
-        ("md", "all"),
-        ("random", "all"),
-        ("gang", "Lockstep"),
-        pytest.param("gang", "all", marks=GOES_BACK),
-    ],
+    ("load", "whose"), [("md", "all"), ("random", "all"), ("gang", "Lockstep")]
 )
 def test_resets_cost_no_recovery(load, whose, tmp_path):
     if not sandbox.available():
         pytest.skip("this needs user namespaces, ip and nft")
     if (recoveries := sandbox.call(reset_connections, load, whose, tmp_path)) is None:
         pytest.skip("this kernel does not let `ss` reset a connection")
-    if recoveries:
-        pytest.fail(f"it recovered {recoveries} times")
+    assert recoveries == 0
+
+
+def test_resets_of_mpi_s_connections_stop_no_run_and_break_no_promise(tmp_path):
+    if not sandbox.available():
+        pytest.skip("this needs user namespaces, ip and nft")
+    if (recoveries := sandbox.call(reset_connections, "gang", "all", tmp_path)) is None:
+        pytest.skip("this kernel does not let `ss` reset a connection")
+    assert recoveries >= 1
 
 
 def lose_a_message(folder):

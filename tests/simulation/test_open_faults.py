@@ -10,7 +10,6 @@ from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
 from tests.simulation.test_draining_after_losses import ask, cancelled_with_a_silent_pair, status_of
 from tests.simulation.test_forks import forked
-from tests.simulation.test_gangs import GangStory
 from tests.simulation.world import World
 
 open_fault = functools.partial(pytest.mark.xfail, strict=True, raises=AssertionError)
@@ -36,17 +35,6 @@ def test_a_restarted_node_can_be_drained_under_a_new_leader_while_its_partner_is
     story.begin(faults.kill_leader, 1)
     story.wait(10)
     assert is_drained(story, leaving)
-
-
-@open_fault(reason="only the leader's memory says that a node of the crew is owed ranks")
-def test_a_slow_node_that_returns_to_a_gang_as_the_leader_dies_gets_a_rank():
-    story = GangStory(nodes=3, ranks=3, steps=999, state_bytes=1000).reach(8)
-    story.begin(faults.cut_from_all, 6, healed := story.hosts[1])
-    healed.speed = 0.3
-    story.wait(5.9)
-    story.run_until(lambda: healed.name in story.record.plan.crew, every_s=0.0005)
-    story.begin(faults.kill_leader, 3)
-    story.run_until(lambda: healed.name in story.loads, limit_s=35)
 
 
 @open_fault(reason="keepers that never heard of a run look like keepers with emptied disks")

@@ -167,14 +167,22 @@ def test_two_nodes_that_differ_go_on_and_say_so():
     assert "the steps from 0 on, since node-0, node-1 differ on" in story.reason
 
 
-def test_a_slow_node_that_returns_as_the_leader_changes_gets_a_rank():
-    story = GangStory(ranks=4, steps=999, state_bytes=1000).reach(5)
-    story.begin(faults.kill_node, 10, healed := story.hosts[2])
-    healed.speed, healed.load_s = 0.2, 4
-    story.wait(9)
-    story.run_until(lambda: healed.name in story.record.plan.crew, every_s=0.001)
-    story.begin(faults.kill_leader, 1)
-    story.run_until(lambda: healed.name in story.loads, limit_s=30)
+def test_a_slow_node_that_returns_to_a_gang_as_the_leader_dies_gets_a_rank():
+    story = GangStory(nodes=3, ranks=3, steps=999, state_bytes=1000).reach(8)
+    story.begin(faults.cut_from_all, 6, healed := story.hosts[1])
+    healed.speed = 0.3
+    story.wait(5.9)
+    story.run_until(lambda: healed.name in story.record.plan.crew, every_s=0.0005)
+    story.begin(faults.kill_leader, 3)
+    story.run_until(lambda: healed.name in story.loads, limit_s=35)
+
+
+@KINDS
+def test_a_node_that_has_gone_again_gets_no_ranks_before_its_eviction(ranks_max):
+    story = started(costs_s=(0.9, 0.1), ranks_max=ranks_max).reach(2)
+    story.begin(sickness.flap, FOR_EVER_S, story.hosts[2])
+    story.wait(46)
+    assert story.record.totals.recoveries == 1
 
 
 def test_a_node_is_taken_back_when_that_loses_no_work():

@@ -21,11 +21,13 @@ class Returns:
     def __init__(self, membership: Membership) -> None:
         self._membership = membership
         self._back_at: dict[str, float] = {}
+        self._now = 0.0
         self._progress = (-1, -1)  # A generation and its last saved step.
         self._saved_at, self._step_s = 0.0, math.inf
 
     def trouble(self, record: RunRecord, has_loaded: Callable[[str], bool], now: float) -> str:
         """Why a running gang should recover now, if so."""
+        self._now = now
         before, self._progress = self._progress, (record.generation, record.reach)
         if is_fresh := before != self._progress:
             if before[0] == record.generation:
@@ -37,14 +39,15 @@ class Returns:
         next_at = max(now, self._saved_at + self._step_s)
         for name, since in self._back_at.items():
             is_time = is_fresh or next_at > since + wait_s
-            node = self._membership.up.get(name)
-            is_there = node is not None and now - node.heard_at < _QUIET_S
-            if is_time and is_there and has_loaded(name) and not self.keeps_out(record, name):
+            if is_time and has_loaded(name) and not self.keeps_out(record, name):
                 return f"{name} is back"
         return ""
 
     def keeps_out(self, record: RunRecord, name: str) -> bool:
         """Whether a probation does. A gang cuts that short, and skips a first one that is dear."""
+        node = self._membership.up.get(name)
+        if name in record.plan.owed and not (node and self._now - node.heard_at < _QUIET_S):
+            return True
         case = self._membership.aside.get(name)
         if case and record.spec.is_gang and not case.is_grave:
             has_time = _PROBATION_S + self._step_s <= _WAIT_AND_STEP_S_MAX
