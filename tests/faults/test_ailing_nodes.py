@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 
+from lockstep.words import span
+
 PROGRAMS = Path(__file__).with_name("programs")
 
 
@@ -18,16 +20,24 @@ def lockstep(folder, *words, steps=0):
     return subprocess.run(command, env=variables, cwd=folder, capture_output=True, text=True)
 
 
-def wrong_steps(folder, program, ailment, steps):
+def published(folder):
+    return [json.loads(line)["x"] for line in (folder / "out/results.jsonl").read_text().split()]
+
+
+def advanced(xs, step):
+    return [math.cbrt(xs[p] + xs[p - 1] + xs[(p + 1) % 6] + step) for p in range(6)]
+
+
+def wrong_steps(folder, program, ailment, steps, *options):
     (folder / "ailment").write_text(ailment)
-    shape = ("--nodes", 3, "--cores", 2, "--virtual-cores")
+    shape = ("--nodes", 3, "--cores", 2, "--virtual-cores", *options)
     done = lockstep(folder, "run", PROGRAMS / program, *shape, "--out", "out", steps=steps)
     assert done.returncode == 0, done.stderr
-    lines, xs, wrong = (folder / "out/results.jsonl").read_text().splitlines(), range(6), []
-    assert len(lines) == steps
-    for step, line in enumerate(lines):
-        xs = [math.cbrt(xs[p] + xs[p - 1] + xs[(p + 1) % 6] + step) for p in range(6)]
-        wrong += [step] * (json.loads(line)["x"] != pytest.approx(xs, rel=1e-12))
+    results, xs, wrong = published(folder), range(6), []
+    assert len(results) == steps
+    for step, found in enumerate(results):
+        xs = advanced(xs, step)
+        wrong += [step] * (found != pytest.approx(xs, rel=1e-12))
     return wrong
 
 
@@ -39,11 +49,17 @@ def test_one_sick_node_changes_no_result(tmp_path, program, ailment):
 
 
 def test_the_output_names_the_steps_that_a_wrong_node_may_have_spoilt(tmp_path):
-    assert wrong_steps(tmp_path, "ailing.py", "errs 3", 8)[0] == 3
+    """The clock decides which steps have a sample, but the last always has."""
+    wrong = wrong_steps(tmp_path, "ailing.py", "errs 3", 8, "--policy", "lend")  # No task moves.
     [[doubt]] = json.loads((tmp_path / "out/steps-in-doubt.json").read_text()).values()
-    assert (doubt["nodes"], doubt["first"], doubt["last"]) == (["node-001"], 0, 6)
+    first, last = doubt["first"], doubt["last"]
+    assert doubt["nodes"] == ["node-001"] and first <= 3 and last < 7
+    assert wrong[:1] == [3] * (last >= 3)
+    results = published(tmp_path)
+    for step in range(last + 1, 8):
+        assert results[step] == pytest.approx(advanced(results[step - 1], step), rel=1e-12)
     done = lockstep(tmp_path, "verify", "out")
-    assert done.returncode == 1 and "in doubt: steps 0 to 6," in done.stdout
+    assert done.returncode == 1 and f"in doubt: {span(range(first, last + 1))}," in done.stdout
 
 
 def test_ranks_that_go_wrong_spoil_only_steps_that_are_named(tmp_path):
