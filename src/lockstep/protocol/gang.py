@@ -134,6 +134,7 @@ class Figures(Struct, frozen=True, array_like=True):
     left: int = -1  # A rank that left `main` instead.
     differs: int = -1  # A rank whose replay gave other digests.
     must_save: bool = False  # The next new step needs a state.
+    needs_pause: bool = False  # The analysis has no core beside the ranks, or too few.
     is_shared: bool = False  # Another run has cores of the node.
     ticket: int = 0  # The turn's place among those of all gangs.
     has_work: bool = False  # Some rank is not idle.

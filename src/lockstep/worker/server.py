@@ -5,6 +5,7 @@ the program, and each worker loads it for itself, on its own core.
 """
 
 import gc
+import importlib
 import os
 import select
 import signal
@@ -17,6 +18,7 @@ from lockstep import linux
 from lockstep.bundle import bundle, sealing, stored
 from lockstep.errors import LockstepError
 from lockstep.model import symbols
+from lockstep.model.gang import Gang
 from lockstep.model.program import Program
 from lockstep.net.frames import HEADER, Codec, frame
 from lockstep.protocol.work import Exited, Fork, Forked, Loaded, Raised
@@ -42,6 +44,9 @@ def serve(agent: socket.socket, folder: Path, mode: str, preload: bool) -> None:
     if preload and threads.prevent_forking():
         os.chdir(folder)
         os.execve(sys.executable, [*sys.orig_argv, NO_PRELOAD], environment)
+    if program and isinstance(program.simulate, Gang):  # Or each launch would.
+        for name in ("lockstep.worker.gang.service", "encodings.idna"):
+            importlib.import_module(name)
     gc.freeze()  # Keeps the collector off the pages that workers share.
     agent.sendall(frame(Loaded(program.ranks_max if program else 0)))
     try:

@@ -23,16 +23,16 @@ class Batons:
     def __init__(self, count: int) -> None:
         self.fd = linux.shared_memory("lockstep-batons", count * _SEAT.itemsize)
         self._seats = np.frombuffer(mmap.mmap(self.fd, 0), _SEAT)
+        self._address = self._seats.ctypes.data
 
     def start(self, rings: list[list[int]], is_pinned: bool, giver: int | None = None) -> None:
         """Wakes the first seat of each ring, once a `giver` sleeps. All must be parked."""
+        seats = [seat for ring in rings for seat in ring]
+        self._seats["next"][seats] = [seat for ring in rings for seat in ring[1:] + ring[:1]]
+        self._seats["giver"][seats] = seats if giver is None else giver
+        self._seats["is_parked"][seats], self._seats["is_pinned"][seats] = False, is_pinned
         for ring in rings:
-            self._seats["next"][ring] = ring[1:] + ring[:1]
-            self._seats["giver"][ring] = ring if giver is None else giver
-            self._seats["is_parked"][ring] = False
-            self._seats["is_pinned"][ring] = is_pinned
-        for ring in rings:
-            native.lockstep_baton_give(ctypes.c_void_p(self._seats[ring[0] :].ctypes.data))
+            native.lockstep_baton_give(ctypes.c_void_p(self._address + ring[0] * _SEAT.itemsize))
 
     def waits(self) -> list[int]:
         """How often each rank has let others have its core, which is how it waits for them."""

@@ -188,7 +188,10 @@ class Launcher:
         for row, ring in enumerate(sharing):
             for seat in ring:
                 self._prepare(self._children[seat], row)
-        self._batons.start(sharing, turn.is_pinned)
+        # The rank on this process's own core may take it, and would then wait for unwoken ones.
+        here = linux.current_cpu()
+        in_turn = sorted(zip(turn.cpus, sharing, strict=True), key=lambda each: each[0] == here)
+        self._batons.start([ring for _, ring in in_turn], turn.is_pinned)
 
     def _hand_on(self, giver: _Child) -> None:
         """Its row goes to the costliest of the independent ranks that are left."""

@@ -21,6 +21,7 @@ from lockstep.node.core.gang.probes import Probes
 from lockstep.node.core.gang.schedule import Order, Schedule
 from lockstep.node.core.gang.sizing import Sizing
 from lockstep.node.core.scheduling.core_table import CoreTable
+from lockstep.node.core.scheduling.priority import is_overdue
 from lockstep.node.core.scheduling.ready_queue import GangTurn, Tenant
 from lockstep.node.core.scheduling.steps import Pipeline, Stage
 from lockstep.protocol import work
@@ -78,6 +79,9 @@ class _Stint:
     order: Order | None = None  # Of the last turn.
     is_busy: bool = False  # In a fence or a turn.
     is_in_turn: bool = False  # Also after one that has failed.
+    pauses: bool = True  # For the analysis, after the present turn.
+    keeps_rows_until: float = 0.0
+    has_spare: bool = False
     may_replay: bool = True
     has_work: bool = True
     turns: int = 0
@@ -134,9 +138,14 @@ class Gang:
         if stint is not None:
             lane.width = sharing.rows_for(len(stint.ranks), self.record, table)
             if not stint.is_busy and self._is_ready(stint, owned, running, now):
+                if not stint.pauses:
+                    stint.keeps_rows_until = now + sharing.FENCE_S
+                    self._out.append(SettleAgain(sharing.FENCE_S))
                 self._muster(stint, table)
+        lane.keeps_rows = stint is not None and now < stint.keeps_rows_until
         if policy.lends:
-            self.loan = (lane.width if lane.waiting else running[lane.tenant]) - owned[lane.tenant]
+            rows = lane.width if lane.waiting or lane.keeps_rows else running[lane.tenant]
+            self.loan = rows - owned[lane.tenant]
 
     def tick(self, now: float) -> None:
         stint = self._stint
@@ -242,9 +251,12 @@ class Gang:
         if stint.left_at is not None:
             return True
         if len(self._pieces.get(stint.step, ())) < len(stint.partitions):
+            stint.pauses = True
             return False
         policy, analysis, rows = self.record.spec.policy, self._analysis.lane, self._lane.width
         if not policy.lends or self._analysis.computed_through() >= stint.step - 1:
+            return True
+        if not (stint.pauses or is_overdue(self.record)):
             return True
         if policy.name == "turns":
             return False
@@ -257,18 +269,23 @@ class Gang:
         return wait_s == 0
 
     def _muster(self, stint: _Stint, table: CoreTable) -> None:
-        record, step = self.record, stint.step
+        record, step, cores = self.record, stint.step, sharing.cores_for(self.record, table)
         may_replay = stint.may_replay and not stint.sizing
         must_save = not may_replay or step == record.last_step or record.keeps(step)
         figures = structs.replace(
             stint.figures,
             must_save=must_save,
             has_work=stint.has_work,
+            needs_pause=self._lane.width >= cores or self._analysis.computed_through() < step - 2,
             is_shared=table.granted != [record.id],
         )
         stint.is_busy, stint.turns = True, stint.turns + 1
         self._courtesy.reset()
-        news = stint.sizing.news(sharing.cores_for(record, table)) if stint.sizing else b""
+        news, step_s = b"", stint.schedule.step_s
+        if stint.sizing:
+            if step_s or not stint.sizes:
+                stint.has_spare = sharing.wants_spare(record, cores, step_s, stint.has_spare)
+            news = stint.sizing.news(cores - stint.has_spare)
         part = self._part(f"{stint.name} turn {stint.turns}", news, figures)
         self._fences.enter(
             stint.layout.nodes, part, functools.partial(self._queue_up, stint, table)
@@ -296,6 +313,7 @@ class Gang:
         ):
             self._resize(stint, table)
         order = stint.order = stint.schedule.next(figures)
+        stint.pauses, stint.keeps_rows_until = sharing.wants_pause(self.record, figures), 0.0
         if was_trial and not order.is_trial:
             self.launchers.remove(stint.launcher(is_trial=True))
             verdict = stint.schedule.replays.name.lower()

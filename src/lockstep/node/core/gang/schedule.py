@@ -44,7 +44,7 @@ class Schedule:
         self._queue = deque(self._replay(state_step + 1, is_trial=False))
         self._last: Order | None = None
         self._sampled = 0
-        self.launch_s = self._step_s = self._state_s = 0.0
+        self.launch_s = self.step_s = self._state_s = 0.0
         self._replay_s = 0.0  # What a recovery would now take for it.
         self._wasted_s = 0.0  # On states that a proof would have spared.
 
@@ -58,7 +58,7 @@ class Schedule:
         if last.is_launch:
             self.launch_s = figures.turn_s
         elif not last.is_trial:
-            self._step_s = figures.turn_s
+            self.step_s = figures.turn_s
             self._replay_s = 0.0 if last.wants_state else self._replay_s + figures.turn_s
         if last.wants_state:
             self._state_s = figures.state_bytes * _STATE_BYTE_S
@@ -70,12 +70,12 @@ class Schedule:
 
     def _new_step(self, must_save: bool) -> Order:
         step, self.step = self.step, self.step + 1
-        span_s = self._replay_s + self._step_s
+        span_s = self._replay_s + self.step_s
         is_due = must_save or span_s > REPLAY_S_MAX or self._state_s <= _STATE_SHARE_MAX * span_s
         if self.replays is not Replays.UNTRIED:
             return Order(step, wants_state=is_due or self.replays is Replays.INEXACT)
         self._wasted_s += 0.0 if is_due else self._state_s
-        trial_s = self.launch_s + _TRIAL_STEPS * self._step_s
+        trial_s = self.launch_s + _TRIAL_STEPS * self.step_s
         if self._sampled or self._wasted_s > _TRIAL_FROM * trial_s:
             self._sampled += 1
         if self._sampled == _TRIAL_STEPS:

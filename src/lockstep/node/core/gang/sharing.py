@@ -2,14 +2,39 @@
 
 from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.priority import is_overdue
+from lockstep.protocol.gang import Figures
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import RunRecord
 
 _PATIENCE = 0.01
 """Of a step: for so long, cores may idle so that the last tasks of an analysis need not wait."""
 
-
 _OVERDUE_S = 3.0
+
+_PAUSE_S = 0.04
+"""What a step loses beyond the analysis's work, to its chains of tasks and to the services."""
+_SPARE_FROM_CORES = 4
+_SPARE_HYSTERESIS = 1.5
+_FIRST_STEP_S = 0.25  # A guess, for the first launch.
+
+_SHORT_STEP_S = 2.0
+"""After a longer one, a pause costs little and brings its result much sooner."""
+
+FENCE_S = 0.02
+"""For so long, a gang that makes no pause keeps its rows while it waits for its other nodes."""
+
+
+def wants_pause(record: RunRecord, figures: Figures) -> bool:
+    """Whether the analysis gets all cores after the turn that begins with these `figures`."""
+    is_short = record.spec.policy.name == "auto" and figures.turn_s < _SHORT_STEP_S
+    return figures.needs_pause or figures.is_shared or not is_short
+
+
+def wants_spare(record: RunRecord, cores: int, step_s: float, has_one: bool) -> bool:
+    """Whether an elastic gang loses less by leaving a core to the rest than by pausing."""
+    leeway = _SPARE_HYSTERESIS ** (1 if has_one else -1) if step_s else 1.0
+    may_spare = record.spec.policy.name == "auto" and cores >= _SPARE_FROM_CORES
+    return may_spare and (step_s or _FIRST_STEP_S) / (cores - 1) < leeway * _PAUSE_S
 
 
 def patience_s(record: RunRecord, step_s: float) -> float:

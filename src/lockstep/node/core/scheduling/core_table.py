@@ -106,6 +106,8 @@ class CoreTable:
             if lane.width:  # So that each rank finds its caches and its memory where they were.
                 self.free.sort(key=lambda row: -row.index)
                 lane.ticket = None
+            elif lane.siblings[Side.SIMULATION].width:
+                self.free.sort(key=lambda row: row.index)
             row = self.free.pop()
             item = lane.start(row.index)
             if item.wide:
@@ -347,6 +349,8 @@ class CoreTable:
     def _next_lane(self, lanes: Sequence[ReadyQueue]) -> ReadyQueue | None:
         best, best_standing, gathering, gang = None, (False, False, 0), False, None
         for lane in lanes:
+            if lane.keeps_rows:
+                gathering, gang = True, lane.tenant[0]
             if not lane.waiting or not lane.open:
                 continue
             claim, head = self._claim(lane), lane.head()
