@@ -7,7 +7,9 @@ from lockstep.protocol.layout import Topology, unpack_indices
 from tests.simulation import faults
 from tests.simulation.gangs import GangProgram
 from tests.simulation.scenario import elastic_gangs, heal
+from tests.simulation.stories import RUN
 from tests.simulation.test_gangs import GangStory
+from tests.simulation.world import World
 
 
 def counts(program):
@@ -65,3 +67,30 @@ def test_independent_ranks_move_only_for_a_clear_gain():
     cores, speeds = dict.fromkeys("ab", 1), dict.fromkeys("ab", 1.0)
     assert deal([4, 1, 4, 1], [*"abab"], cores, speeds) == [*"aabb"]
     assert deal([4, 3.9, 4, 3.9], [*"abab"], cores, speeds) == [*"abab"]
+
+
+class WideStory(GangStory):
+    """Two nodes of eight cores, whose analysis is a chain of four partitions' tasks."""
+
+    def __init__(self, step_s, analysis_s, policy="auto"):
+        World.__init__(self, 0, cores=[8, 8])
+        costs_s = (4 * step_s, analysis_s)
+        self.program = GangProgram(
+            4, 30, lambda side, *_: costs_s[side], state_bytes=1000, ranks_max=99
+        )
+        self.submit(RUN, self.program, policy, nodes_min=2)
+        self.finish()
+
+
+def test_short_steps_leave_a_core_to_the_analysis_and_do_not_wait_for_it():
+    story = WideStory(0.2, 0.08)
+    assert counts(story.program) == [14]
+    assert story.step_s(5, 25) < 1.1 * 0.2 * 16 / 14 < WideStory(0.2, 0.08, "turns").step_s(5, 25)
+
+
+def test_long_steps_take_all_cores():
+    assert counts(WideStory(2, 0.08).program) == [14, 16]
+
+
+def test_an_analysis_that_outgrows_its_core_gets_the_others():
+    assert WideStory(0.2, 0.8).step_s(5, 25) < 1.1 * WideStory(0.2, 0.8, "turns").step_s(5, 25)

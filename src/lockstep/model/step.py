@@ -13,7 +13,7 @@ from lockstep.errors import ProgramError
 from lockstep.model import loop
 from lockstep.model.builder import COUNT, ELSEWHERE, Block, Builder, Turn
 from lockstep.protocol.gang import HIDDEN
-from lockstep.protocol.graph import COUNTER, DIGEST, REUSES_MAX, UNLISTED, Validity
+from lockstep.protocol.graph import COUNTER, DIGEST, REUSES_MAX, UNLISTED, Validity, rows_at_most
 
 FAN_IN = 8
 """Children of a node in a reduction tree. It fixes the order of sums, so it never changes."""
@@ -59,6 +59,8 @@ class Step:
         self._builder = builder
         self._given = {name: builder.known(load) for name, load in sorted(piece.items())}
         builder.graph.given = {name: block.slot for name, block in self._given.items()}
+        self._piece = piece
+        self._measured: set[str] = set()
         self._scope = ""
         self._knows_number = False
         self._tried: int | None = None  # The later step on which a question is being tried.
@@ -86,6 +88,21 @@ class Step:
         if not self._knows_number:  # At once, for a question's variables may change, as in a loop.
             self._alike = [each for each in self._alike if self._gives(question, each, answer)]
         return answer
+
+    def rows_at_most(self, name: str) -> int:
+        """The length of an array of the piece, rounded up to a power of two, or 0.
+
+        Unlike its `.value`, that leaves the graph fit for reuse.
+        """
+        block = self._from_piece(name, self._number - isinstance(self, SimulationStep))
+        value = self._piece[name]()
+        if type(value) is np.ndarray and value.flags.c_contiguous and value.dtype.isbuiltin == 1:
+            self._measured.add(name)
+        if (
+            name not in self._measured or value.dtype.hasobject
+        ):  # The node sees no rows in a pickle.
+            value = block.value
+        return rows_at_most(len(value))
 
     def exchange(
         self, block: Any, *, to: Sequence[int] | None = None, sources: Sequence[int] | None = None
@@ -261,7 +278,8 @@ class Step:
         if self._knows_number:
             return None
         bits = sum(1 << (each - self._number - 1) for each in self._alike)
-        return Validity(bits, [name for name, block in self._given.items() if block._was_read()])
+        read = [name for name, block in self._given.items() if block._was_read()]
+        return Validity(bits, read, sorted(self._measured))
 
     def _from_piece(self, name: str, step: int) -> Block:
         if name not in self._given:

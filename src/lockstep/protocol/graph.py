@@ -106,6 +106,12 @@ class Validity(Struct, array_like=True, gc=False):
 
     steps: Annotated[int, Meta(ge=0)]  # A bit for each of the next `REUSES_MAX`, the lowest first.
     values: list[str]  # Provided that these blocks of the piece are the same.
+    sizes: list[str] = []  # And that these have the same `rows_at_most`.
+
+
+def rows_at_most(rows: int) -> int:
+    """The next power of two, so that a graph outlasts small changes."""
+    return 1 << (rows - 1).bit_length() if rows > 0 else 0
 
 
 class Graph(Struct, gc=False):

@@ -114,10 +114,14 @@ class Analysis:
         self.declare_in(step, self.system, self.system.timestep(step.number))
 
     def declare_in(
-        self, step: lockstep.AnalysisStep, system: System, timestep: int, time: float | None = None
+        self, step: lockstep.AnalysisStep, system: System, timestep: Any, time: Any = None
     ) -> None:
-        """Like `declare`, with the box of this step. `time` is for a timestep that varies."""
-        self.declare_at(step, Moment(step.number, timestep, time, system))
+        """Like `declare`, with the box of this step. `time` is for a timestep that varies.
+
+        If the timestep and time are blocks, the graph may serve later steps.
+        """
+        number = step.counter if isinstance(timestep, lockstep.Block) else step.number
+        self.declare_at(step, Moment(number, timestep, time, system))
 
     def declare_anywhere(
         self, step: lockstep.AnalysisStep, system: System, timestep: int, time: float | None = None
@@ -140,7 +144,8 @@ class Analysis:
             names = sorted(values.keys() & {*_ALWAYS, *self.needs} - {*custom.CONSTANTS})
             blocks = {name: values[name] for name in names}
             if follows_atoms:
-                blocks[_SQUARES] = displacement.declare_squares(step, prism, None)
+                squares, mean = displacement.declare(step, prism, None)
+                blocks |= {_SQUARES: squares} if "displacement" in self.needs else {}
             values |= placing.declare(step, system, blocks)
         values |= {"origin": np.array(box.origin), "lengths": np.array(box.lengths)}
         values |= {"box_vectors": box.vectors, "periodic": np.array(system.periodic)}
@@ -181,8 +186,8 @@ class Analysis:
             values.update(zip(_CLUSTER_ARRAYS, arrays, strict=False))
         if follows_atoms:
             if now.is_placed:
-                values[_SQUARES] = displacement.declare_squares(step, prism, around)
-            step.publish("msd", displacement.declare_mean(step, values[_SQUARES]))
+                values[_SQUARES], mean = displacement.declare(step, prism, around)
+            step.publish("msd", mean)
             if "displacement" in self.needs:
                 values["displacement"] = displacement.distances_of(values[_SQUARES])
         near = (positions, ghosts, prism)

@@ -1,7 +1,8 @@
 """One selection of atoms, and the frames and dumps that are made of it."""
 
 import operator
-from typing import Any, NamedTuple
+from collections.abc import Callable
+from typing import Any, NamedTuple, TypeVar
 
 import lockstep
 from lockstep.apps.analysis import selection
@@ -16,15 +17,21 @@ from lockstep.apps.analysis.settings import AnalysisSettings, Distances, is_due
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.snapshot import System
 
+T = TypeVar("T")
+
 
 class Moment(NamedTuple):
-    """When and where a snapshot was taken."""
+    """When and where a snapshot was taken. With blocks for the first three, a graph is reused."""
 
-    number: int  # Of its step.
-    timestep: int
-    time: float | None  # If it does not follow from the timestep.
+    number: Any  # Of its step.
+    timestep: Any
+    time: Any  # None if it follows from the timestep.
     system: System
     is_placed: bool = True  # Whether each piece has the atoms of its cell.
+
+    def when(self, step: lockstep.Step, question: Callable[[int], T]) -> T:
+        is_later = isinstance(self.number, lockstep.Block)
+        return step.when(question) if is_later else question(self.number)
 
 
 class View:
@@ -59,8 +66,8 @@ class View:
         self, step: lockstep.AnalysisStep, now: Moment, values: Values, ghosts: Any, border: Any
     ) -> None:
         """`border` has the cells `Around` the partition, and the rows of the atoms they see."""
-        has_frame = is_due(self.settings.frame_every, now.number)
-        has_dump = is_due(self.settings.dump_every, now.number)
+        frames, dumps = self.settings.frame_every, self.settings.dump_every
+        has_frame, has_dump = now.when(step, lambda n: (is_due(frames, n), is_due(dumps, n)))
         if not (has_frame or has_dump):
             return
         shown, count = self._selection.declare(step, now.system, values)
@@ -77,12 +84,18 @@ class View:
                 )
             if seen is not None:
                 *atoms, ghosts = selection.drop_hidden(seen, atoms, ghosts)
-            time = now.timestep * now.system.dt if now.time is None else now.time
-            caption = legend.Caption(legend.name_time(time, now.system.units), key)
-            renderer = self.renderer.at(now.number, now.system, now.is_placed)
+            clock = (now.timestep, now.time, now.system.dt, now.system.units)
+            caption = legend.Caption("" if step.partition else name_time(*clock), key)
+            number = now.when(step, int) if self.settings.camera.moves else 0
+            renderer = self.renderer.at(number, now.system, now.is_placed)
             frame = renderer.declare(step, now.system, atoms, ghosts, sticks, caption)
             if frame is not None:
                 step.publish(f"{self._prefix}frame", frame)
         if has_dump:
             dump = self._dump.declare(step, values, shown, now.system, now.timestep)
             step.publish(f"{self._prefix}dump", dump)
+
+
+@lockstep.task
+def name_time(timestep: int, time: float | None, dt: float, units: str) -> str:
+    return legend.name_time(timestep * dt if time is None else time, units)

@@ -19,11 +19,14 @@ class Solo:
         self.number, self.names, self.unlisted = step.number, step.names, step.unlisted
         self._carried: dict[str, Any] = {}
         self._added: dict[str, Any] = {}
-        self.carry = step.carry
+        self.carry, self.when = step.carry, step.when
         self.outlook: Any = True, []  # A `failures.Outlook`, or a block of one.
 
     def snapshot(self, name: str) -> Any:
         return self._added[name] if name in self._added else self._step.snapshot(name)
+
+    def rows_at_most(self, name: str) -> int:
+        return len(self.snapshot(name).value)
 
     def add_to_snapshot(self, blocks: Mapping[str, Any]) -> None:
         self._added |= blocks

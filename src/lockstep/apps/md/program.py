@@ -112,17 +112,24 @@ def assemble(
     def simulate(rank: lockstep.Rank) -> None:
         Simulation(job, rank).run()
 
+    def stage_of(step: int) -> stages.Stage:
+        return schedule[stages.place_of(schedule, step)]
+
+    @lockstep.task(outputs=3)
+    def read_clock(step: int, ahead: float) -> tuple[int, float, float]:
+        timestep = (stage := stage_of(step)).timestep(step)
+        return timestep, stage.time(timestep), stage.time(timestep) + ahead
+
     def analyse(step: lockstep.AnalysisStep) -> None:
-        stage = schedule[stages.place_of(schedule, step.number)]
-        timestep, piece = stage.timestep(step.number), {n: step.snapshot(n) for n in step.names}
-        if not observer:
-            step.publish_all(thermo.declare(step, system, stage, timestep, piece))
-        if not observer or observer.declare(step, system, stage, piece):
-            shown, time = (
-                observer.clock(step.number) if observer else (timestep, stage.time(timestep))
-            )
-            found = box.saved(step, system)
-            analysis.declare_in(step, found.enclosing(system), shown, time + found.ahead)
+        piece, found = {n: step.snapshot(n) for n in step.names}, box.saved(step, system)
+        if not observer:  # It reads no step's number, so that its graph can be reused.
+            stage = schedule[step.when(lambda number: stages.place_of(schedule, number))]
+            timestep, planned, time = read_clock(step.counter, found.ahead)
+            step.publish_all(thermo.declare(step, system, stage, timestep, piece, planned))
+            analysis.declare_in(step, found.enclosing(system), timestep, time)
+        elif observer.declare(step, system, stage_of(step.number), piece):
+            timestep, time = observer.clock(step.number)
+            analysis.declare_in(step, found.enclosing(system), timestep, time + found.ahead)
 
     warming = (*[analysis.warm_up] * analyses, job.load, lambda: probe(0))
     if job.is_first_of_installation():

@@ -34,17 +34,18 @@ Changes = tuple[Array, Array]
 
 def carried_origins(step: lockstep.AnalysisStep) -> Any:
     """As one block, which may be carried as `ORIGINS` without any `CHANGES`."""
-    carried = apply_changes(step.carried(ORIGINS), step.carried(CHANGES))
-    if snapshot.STARTS in step.names:
-        return or_from_starts(carried, step.snapshot(snapshot.STARTS))
-    return np.empty(0, _ORIGIN) if step.number == 0 else carried
+    return origins_of(*_sources(step))
 
 
-def declare_squares(step: lockstep.AnalysisStep, prism: Prism, around: Around | None) -> Any:
-    """The squared displacements of the piece's atoms. Without `around`, pieces have no cells."""
-    base, changes = step.carried(ORIGINS), step.carried(CHANGES)
-    ids, carried = step.snapshot(snapshot.IDS), carried_origins(step)
-    rows, newcomers, leavers = match_origins(carried, ids)
+def _sources(step: lockstep.AnalysisStep) -> tuple[Any, Any, Any, bool]:
+    starts = step.snapshot(snapshot.STARTS) if snapshot.STARTS in step.names else None
+    return step.carried(ORIGINS), step.carried(CHANGES), starts, not step.when(bool)
+
+
+def declare(step: lockstep.AnalysisStep, prism: Prism, around: Around | None) -> tuple[Any, Any]:
+    """The piece's squared displacements, and the mean of all. `around` is for pieces with cells."""
+    sources = _sources(step)
+    carried, rows, newcomers, leavers = match_origins(sources, step.snapshot(snapshot.IDS))
     if around:
         arrivals, claimed = claim_origins(around.swap(step, leavers), newcomers)
         strays = find_strays(leavers, around.swap(step, claimed))
@@ -53,39 +54,39 @@ def declare_squares(step: lockstep.AnalysisStep, prism: Prism, around: Around | 
         met = routing.route(step, to_meeting(leavers, newcomers, step.partition, step.partitions))
         found = [origins_in(routing.route(step, from_meeting(met)))]
     atoms = map(step.snapshot, (snapshot.IDS, snapshot.POSITIONS, snapshot.IMAGES))
-    origins, squares = measure_displacement(carried, rows, found, *atoms, prism)
-    base, changes = find_changes(base, changes, rows, origins)
+    squares, total, base, changes = measure_displacement(
+        sources[:2], carried, rows, found, *atoms, prism
+    )
     step.carry(ORIGINS, base)
     step.carry(CHANGES, changes)
-    return squares
-
-
-def declare_mean(step: lockstep.AnalysisStep, squares: Any) -> Any:
-    return mean_of(step.reduce(np.add, add_squares(squares)))
+    return squares, mean_of(step.reduce(np.add, total))
 
 
 @lockstep.task
-def or_from_starts(carried: Array | None, starts: Array) -> Array:
-    if carried is not None:
+def origins_of(
+    base: Array | None, changes: Changes | None, starts: Array | None, is_first: bool
+) -> Array | None:
+    carried = _apply_changes(base, changes)
+    if starts is None and is_first:
+        return np.empty(0, _ORIGIN)
+    if starts is None or carried is not None:
         return carried
     origins = np.empty(len(starts), _ORIGIN)
     origins["id"], origins["position"] = starts[:, 0], starts[:, 1:]
     return origins
 
 
-@lockstep.task
-def apply_changes(base: Array | None, changes: Changes | None) -> Array | None:
+def _apply_changes(base: Array | None, changes: Changes | None) -> Array | None:
     if base is None or changes is None:
         return base
     gone, added = changes
     return join_records(base.take(np.delete(np.arange(len(base)), gone)), added)
 
 
-@lockstep.task(outputs=2)
-def find_changes(
+def _find_changes(
     base: Array | None, changes: Changes | None, rows: Array, origins: Array
 ) -> tuple[Array, Changes | None]:
-    """`rows` are those of `origins` in what `apply_changes` gave."""
+    """`rows` are those of `origins` in what `_apply_changes` gave."""
     if base is None:
         return origins, None
     present = np.delete(np.arange(len(base)), changes[0] if changes else [])
@@ -97,14 +98,15 @@ def find_changes(
     return base, (gone, added)
 
 
-@lockstep.task(outputs=3)
-def match_origins(carried: Array | None, ids: Array) -> tuple[Array, Array, Array]:
-    """Each atom's row in `carried` or -1, the ids that have none, and the origins that left."""
-    carried = np.empty(0, _ORIGIN) if carried is None else carried
+@lockstep.task(outputs=4)
+def match_origins(sources: tuple[Any, ...], ids: Array) -> tuple[Array | None, Array, Array, Array]:
+    """The origins, each atom's row in them or -1, the ids that have none, and those that left."""
+    origins = origins_of(*sources)
+    carried = np.empty(0, _ORIGIN) if origins is None else origins
     here, there = _common(ids, carried["id"])
     rows = np.full(len(ids), -1, np.int32)
     rows[here] = there
-    return rows, ids[rows < 0], carried.take(np.delete(np.arange(len(carried)), there))
+    return origins, rows, ids[rows < 0], carried.take(np.delete(np.arange(len(carried)), there))
 
 
 @lockstep.task(outputs=2)
@@ -142,8 +144,9 @@ def origins_in(parcels: list[Parcel]) -> Array:
     return routing.join(parcels).arrays["origins"]
 
 
-@lockstep.task(outputs=2)
+@lockstep.task(outputs=4)
 def measure_displacement(
+    before: tuple[Array | None, Changes | None],
     carried: Array | None,
     rows: Array,
     found: list[Array],
@@ -151,7 +154,7 @@ def measure_displacement(
     positions: Array,
     images: Array,
     prism: Prism,
-) -> tuple[Array, Array]:
+) -> tuple[Array, Array, Array, Changes | None]:
     unwrapped, unknown = positions + prism.shifts(images), np.flatnonzero(rows < 0)
     origins = lockstep.empty(len(ids), _ORIGIN)
     if carried is not None and len(carried):
@@ -163,7 +166,8 @@ def measure_displacement(
     here, there = _common(ids[unknown], offered["id"])
     origins.put(unknown[here], offered.take(there))
     x, y, z = np.square(unwrapped - origins["position"]).T
-    return origins, x + y + z
+    squares = x + y + z
+    return squares, _add_squares(squares), *_find_changes(*before, rows, origins)
 
 
 @lockstep.task
@@ -171,8 +175,7 @@ def distances_of(squares: Array) -> Array:
     return np.asarray(np.sqrt(squares))
 
 
-@lockstep.task
-def add_squares(squares: Array) -> Array:
+def _add_squares(squares: Array) -> Array:
     """Their exact sum, so that it does not matter who has which atom, and their number."""
     return np.array([exact_sums.as_fraction(squares), len(squares)], object)
 
@@ -187,7 +190,10 @@ def _common(wanted: Array, offered: Array) -> tuple[Array, Array]:
     if not len(offered) or not len(wanted):
         return np.empty(0, np.intp), np.empty(0, np.intp)
     wanted, offered = np.ascontiguousarray(wanted), np.ascontiguousarray(offered)
-    here, there = np.argsort(wanted), np.argsort(offered)
+    here, there = (
+        np.argsort(ids) if (ids[1:] < ids[:-1]).any() else np.arange(len(ids))
+        for ids in (wanted, offered)
+    )
     there = there.take(np.searchsorted(offered[there], wanted[here]), mode="clip")
     same = offered[there] == wanted[here]
     return here[same], there[same]

@@ -136,17 +136,9 @@ class Renderer:
 
         The positions are those of its piece, and only a guess if that is not its cell's.
         """
-        (left, top), (right, bottom) = area.tolist()
-        if top == bottom or (self._is_placed and not len(positions)):
-            return []
-        camera = self.camera
-        scale = camera.focal / ((camera.near + camera.far) / 2 if camera.perspective else 1)
-        pixels = (right - left) * (bottom - top)
-        discs = len(positions) * math.pi * (max(self._radii) * scale + 0.5) ** 2
-        cost_s = len(positions) * _ATOM_S + min(discs, pixels) * _PIXEL_S
-        count = round(cost_s / TASK_S)
-        if count < 2:
-            return [top, bottom]
+        camera, (top, bottom) = self.camera, area[:, 1].tolist()
+        if (count := self._count_strips(len(positions), area)) < 2:
+            return [top, bottom] * count
         sample = positions[:: len(positions) // 4096 + 1]
         rows = camera.project(camera.transform(sample))[:, 1]
         rows = np.append(rows[(rows > top) & (rows < bottom)], [top, bottom])
@@ -159,11 +151,24 @@ class Renderer:
         bands = [band for band in self.bands if band.top < bottom and band.bottom > top]
         return bands, [top, *(band.top for band in bands[1:]), bottom]
 
+    def _count_strips(self, atoms: int, area: Array) -> int:
+        camera, ((left, top), (right, bottom)) = self.camera, area.tolist()
+        if top == bottom or (self._is_placed and not atoms):
+            return 0
+        scale = camera.focal / ((camera.near + camera.far) / 2 if camera.perspective else 1)
+        pixels = (right - left) * (bottom - top)
+        discs = atoms * math.pi * (max(self._radii) * scale + 0.5) ** 2
+        cost_s: float = atoms * _ATOM_S + min(discs, pixels) * _PIXEL_S
+        return max(round(cost_s / TASK_S), 1)
+
     def _declare_tiles(
         self, step: lockstep.AnalysisStep, area: Array, atoms: list[Any], halo: Any, sticks: Any
     ) -> dict[Band, list[Any]]:
-        strips = list(itertools.pairwise(self.cut(step.snapshot(snapshot.POSITIONS).value, area)))
-        if not strips:
+        count = self._count_strips(step.rows_at_most(snapshot.POSITIONS), area)
+        cuts = area[:, 1].tolist() * count
+        if count > 1:  # To read the positions spoils the graph for later steps.
+            cuts = self.cut(step.snapshot(snapshot.POSITIONS).value, area)
+        if not (strips := list(itertools.pairwise(cuts))):
             return {}
         scenes = stage.options(outputs=len(strips))(
             *atoms, halo, self._radii, self.camera, self.look, strips, sticks

@@ -24,18 +24,24 @@ _OF_GROUPS = (*_MOVING, snapshot.POSITIONS, snapshot.IMAGES, snapshot.FORCES, sn
 
 
 def declare(
-    step: lockstep.Step | Peers, system: System, stage: Stage, timestep: int, piece: dict[str, Any]
+    step: lockstep.Step | Peers,
+    system: System,
+    stage: Stage,
+    timestep: Any,
+    piece: dict[str, Any],
+    time: Any = None,
 ) -> Any:
-    """A block of all the values, on partition 0."""
+    """A block of all the values, on partition 0. If the timestep is a block, so is its `time`."""
+    time = stage.time(timestep) if time is None else time
     sums = step.reduce(np.add, piece[snapshot.SUMS])
     if snapshot.BOX not in piece:
-        return thermo(system, stage.time(timestep), timestep, sums, None)
+        return thermo(system, time, timestep, sums, None)
     box, of_groups = piece[snapshot.BOX], None
     works = step.reduce(np.add, _works(system, *map(piece.get, (*_MOVING, snapshot.VIRIAL))))
     if stage.groups:
         blocks = map(piece.get, (snapshot.GROUPS, *_OF_GROUPS))
         of_groups = step.reduce(np.add, _group_sums(system, box, len(stage.groups), *blocks))
-    values = thermo(system, stage.time(timestep), timestep, sums, box)
+    values = thermo(system, time, timestep, sums, box)
     name = stage.keys.name or stage.number
     values = _with_more(values, system, box, works, name, stage.groups, of_groups)
     if stage.keys.adaptive_dt or stage.keys.minimize:

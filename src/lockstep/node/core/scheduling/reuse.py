@@ -4,7 +4,7 @@ from collections.abc import Collection, Hashable
 from typing import NamedTuple
 
 from lockstep.node.core.scheduling.ready_queue import Unfolding
-from lockstep.protocol.graph import Packed, digest_of
+from lockstep.protocol.graph import Packed, Validity, digest_of, rows_at_most
 
 
 class _Kept(NamedTuple):
@@ -26,14 +26,14 @@ class Graphs:
         if graph.validity is not None:
             code = (graph.words, graph.text)
             is_steady = before is not None and (before.graph.words, before.graph.text) == code
-            seen = _seen(item, graph.validity.values)
+            seen = _seen(item, graph.validity)
             self._kept[item.partition] = _Kept(graph, item.step, seen, is_steady)
 
     def find(self, item: Unfolding) -> Packed | None:
         kept = self._kept.get(item.partition)
         if kept and kept.is_steady and (validity := kept.graph.validity):
             holds = item.step > kept.step and validity.steps >> (item.step - kept.step - 1) & 1
-            if holds and _seen(item, validity.values) == kept.seen:
+            if holds and _seen(item, validity) == kept.seen:
                 return kept.graph
         return None
 
@@ -42,7 +42,8 @@ class Graphs:
             self._kept = {each: self._kept[each] for each in partitions if each in self._kept}
 
 
-def _seen(item: Unfolding, values: list[str]) -> Hashable:
+def _seen(item: Unfolding, validity: Validity) -> Hashable:
     """All that the function can learn of a step, but for its number."""
-    read = {name: item.piece[name] for name in values if name in item.piece}
-    return item.cores, frozenset(item.piece), digest_of(0, 0, read)
+    read = {name: item.piece[name] for name in validity.values if name in item.piece}
+    sizes = [rows_at_most(item.piece[name].rows) for name in validity.sizes if name in item.piece]
+    return item.cores, frozenset(item.piece), digest_of(0, 0, read), *sizes
