@@ -19,7 +19,7 @@ from benchmarks.lammps import ideal_peer
 from benchmarks.md.studies import GRAIN, STUDIES
 
 
-def _trace(out: Path) -> list[dict]:
+def trace(out: Path) -> list[dict]:
     subprocess.run(
         [sys.executable, "-m", "lockstep", "trace", out], check=True, capture_output=True
     )
@@ -69,7 +69,7 @@ def main(jobs: tuple[str, ...], shape: tuple[int, int], policy: str) -> None:
             else:
                 ideal_peer.write(ideal_peer.JOBS[name], folder, cores, 20)
             summary = lockstep.run(folder / "run.toml", out=folder / "out", **options).wait()
-            click.echo(f"{job}: {_describe(summary, _trace(folder / 'out'))}")
+            click.echo(f"{job}: {_describe(summary, trace(folder / 'out'))}")
 
 
 if __name__ == "__main__":

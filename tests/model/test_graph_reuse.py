@@ -9,6 +9,7 @@ import lockstep
 STEPS = 80
 PROGRAM = """
 import os
+import numpy as np
 import lockstep
 
 def note(what, step):
@@ -60,6 +61,10 @@ def run(folder, extra, more=""):
         ("step.previous('slow').value", ""),
         ("step.when(lambda n: n > 30 and step.when(lambda m: m % 20 == 7))", ""),
         ("len(step.names)", "if step.when(lambda number: number > 30): step.save('late', 1)"),
+        (
+            "'rows' in step.names and step.rows_at_most('rows')",
+            "step.save('rows', lockstep.task(np.zeros)(step.counter))",
+        ),
     ],
 )
 def test_a_graph_is_reused_only_while_it_holds(tmp_path, extra, more):

@@ -10,14 +10,14 @@ LENGTH = 30.0
 
 
 def test_msd_is_right_while_atoms_come_and_go_and_the_base_seldom_changes(monkeypatch):
-    bases, find_changes = [], displacement.find_changes.function
+    bases, find_changes = [], displacement.find_changes
 
     def watched(base, *rest):
         found = find_changes(base, *rest)
         bases.append(found[0] is base)
         return found
 
-    monkeypatch.setattr(displacement.find_changes, "function", watched)
+    monkeypatch.setattr(displacement, "find_changes", watched)
     random = np.random.default_rng(2)
     hops = random.normal(size=(30, 2000, 3)) * 0.5
     trajectory = random.random((2000, 3)) * LENGTH + hops.cumsum(axis=0)

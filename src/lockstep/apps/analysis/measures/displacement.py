@@ -83,7 +83,7 @@ def _apply_changes(base: Array | None, changes: Changes | None) -> Array | None:
     return join_records(base.take(np.delete(np.arange(len(base)), gone)), added)
 
 
-def _find_changes(
+def find_changes(
     base: Array | None, changes: Changes | None, rows: Array, origins: Array
 ) -> tuple[Array, Changes | None]:
     """`rows` are those of `origins` in what `_apply_changes` gave."""
@@ -167,7 +167,7 @@ def measure_displacement(
     origins.put(unknown[here], offered.take(there))
     x, y, z = np.square(unwrapped - origins["position"]).T
     squares = x + y + z
-    return squares, _add_squares(squares), *_find_changes(*before, rows, origins)
+    return squares, _add_squares(squares), *find_changes(*before, rows, origins)
 
 
 @lockstep.task
