@@ -63,7 +63,7 @@ for each in [
     (rounds.Rounds, "make_lists", "list"),
     (rounds.Rounds, "evaluate", "forces"),
     (worker.Worker, "_move", "move"),
-    (worker.Worker, "_find_forces", "place"),
+    (worker.Worker, "_find_forces", "vote"),
     (worker.Worker, "_add_up", "sums"),
 ]:
     timed(*each)

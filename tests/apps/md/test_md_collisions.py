@@ -73,15 +73,15 @@ def test_lists_that_break_unforeseen_change_no_digit(tmp_path, monkeypatch, keys
         keys = keys | {"eam": potential_file(keys["eam"])}
     keys = hot | keys | {"steps": 2, "timesteps_per_step": 40, "grid": [2, 1, 2], "domains": 8}
     *_, first = run(tmp_path, **keys)
-    place, mark = points.place.load(), tmp_path / "broken"
+    vote, mark = points.vote, tmp_path / "broken"
 
     def blindly(*arguments):
-        if place(*arguments) != points.BROKEN:
+        if vote(*arguments) != points.BROKEN:
             return points.HOLD
         mark.touch()
         return points.BROKEN
 
-    monkeypatch.setattr(points, "place", blindly)
+    monkeypatch.setattr(points, "vote", blindly)
     *_, second = run(tmp_path, **keys)
     assert mark.exists()
     np.testing.assert_equal(vars(second), vars(first))

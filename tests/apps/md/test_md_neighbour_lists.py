@@ -12,8 +12,8 @@ BLOCKS = ("positions", "velocities", "images", "energies")
 @pytest.fixture
 def votes(monkeypatch):
     """On the lists, in each timestep of a run with one rank."""
-    seen, place = [], points.place.load()
-    monkeypatch.setattr(points, "place", lambda *given: seen.append(place(*given)) or seen[-1])
+    seen, vote = [], points.vote
+    monkeypatch.setattr(points, "vote", lambda *given: seen.append(vote(*given)) or seen[-1])
     return seen
 
 

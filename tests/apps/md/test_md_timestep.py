@@ -64,12 +64,12 @@ def test_lists_that_break_unforeseen_change_no_byte(tmp_path, monkeypatch):
     keys = MELT | {"timesteps_per_step": 200}
     expected = bytes_of(run(tmp_path, **keys))
     monkeypatch.setattr(tuning, "within_limits", lambda *_: 0.01)
-    place = points.place.load()
+    vote = points.vote
 
     def blindly(*arguments):
-        return points.BROKEN * (place(*arguments) == points.BROKEN)
+        return points.BROKEN * (vote(*arguments) == points.BROKEN)
 
-    monkeypatch.setattr(points, "place", blindly)
+    monkeypatch.setattr(points, "vote", blindly)
     assert bytes_of(run(tmp_path, (4, 2), **keys)) == expected
 
 

@@ -41,6 +41,8 @@ from lockstep.apps.md.integrate.groups import (
 )
 from lockstep.apps.md.integrate.integrator import (
     Integrator,
+    Strays,
+    drift,
     jolt_for,
     jolted,
     remaining,
@@ -116,9 +118,6 @@ class Dynamics(Integrator):
     def scales(self) -> Reals | None:
         return self._moment.seen / self._moment.frame if self._changes_box else None
 
-    def stride(self) -> float:
-        return self._moment.dt
-
     def _renewed(self, sums: Reals | None) -> Moment:
         return self._moment.renewed(sums if self.measures else None)
 
@@ -156,13 +155,15 @@ class Dynamics(Integrator):
         dt: float,
     ) -> None:
         rules = (self._inertia, self._roles.bits, self._roles.table, self._moment.factors, *terms)
-        self._check(atoms, _move(atoms, forces, *rules, self._longest / dt), timestep, dt)
+        runaway, self.strays = _move(atoms, forces, self.points, *rules, self._longest / dt)
+        self._check(atoms, runaway, timestep, dt)
 
 
 @Kernel
 def _move(
     atoms: Out2,
     forces: In2,
+    points: Out2,
     inertia: In1,
     bits: IndicesIn,
     roles: In2,
@@ -173,15 +174,19 @@ def _move(
     frictions: In2,
     key: int,
     speed_max: float,
-) -> int:
+) -> tuple[int, Strays]:
     """Kicks for the time that the velocities are `behind`, scales them, kicks `ahead`, and drifts.
 
     A friction is a share of the velocity that stays, and a heat. It acts between the kicks.
-    An atom that is too fast stays where it is. The result is the row `to_blame`, or -1.
+    An atom that is too fast stays where it is. The first result is the row `to_blame`, or -1.
     """
-    runaway, kind, mask = -1, -1.0, -1.0
+    runaway, kind, mask, strays = -1, -1.0, -1.0, (0.0, 0.0, 0.0)
     terms, memory, jolt = np.empty((3, 5)), 1.0, 0.0
-    limit = (speed_max * min(2 * ahead / strides.max(), 1.0) if ahead else speed_max) ** 2
+    limit = (
+        speed_max * min(2 * ahead / max(strides[0], strides[1], strides[2]), 1.0)
+        if ahead
+        else speed_max
+    ) ** 2
     for i in range(len(atoms)):
         if (atoms[i, TYPE] != kind) | (atoms[i, GROUPS] != mask):
             kind, mask = atoms[i, TYPE], atoms[i, GROUPS]
@@ -206,9 +211,8 @@ def _move(
         if not square < limit:
             runaway = to_blame(atoms, runaway, i)
             continue
-        for axis in range(3):
-            atoms[i, axis] += atoms[i, VELOCITY + axis] * terms[axis, 4]
-    return runaway
+        strays = drift(atoms, i, (terms[0, 4], terms[1, 4], terms[2, 4]), points, strays)
+    return runaway, strays
 
 
 @Kernel

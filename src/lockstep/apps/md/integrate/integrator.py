@@ -13,7 +13,7 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.atoms.box import Box
-from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.atoms.snapshot import System, Vector
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels import elementary, noise
 from lockstep.apps.kernels.kernel import (
@@ -30,13 +30,16 @@ from lockstep.apps.kernels.kernel import (
 )
 from lockstep.apps.md.config.conditions import Thermostat
 from lockstep.apps.md.config.stages import Stage
-from lockstep.apps.md.timestep.layout import ID, TYPE, VELOCITY
+from lockstep.apps.md.timestep.layout import ANCHOR, ID, POINT, TYPE, VELOCITY
 
 MOVE_MAX = 0.49
 """The longest move in one timestep, in cutoffs."""
 NOT_FINITE = "feels a force that is not finite"
 
 _NOISE_BITS = 21  # Three components come from one draw.
+
+Strays = tuple[float, float, float]
+"""The largest squares: of a distance from an anchor, of that after a like move, and of a move."""
 
 
 class BlowUp(lockstep.LockstepError):
@@ -85,6 +88,10 @@ class Integrator:
     """What it keeps from step to step. They are the same in all workers."""
     combine: Any = np.add
     """How two arrays that end with the results of `measure` become one."""
+    points: Reals = np.empty((0, POINT))
+    """A move also writes the new positions here, while it has each atom at hand."""
+    strays: Strays = (0.0, 0.0, 0.0)
+    """After the last move."""
 
     def __init__(self, system: System, stage: Stage, seed: int) -> None:
         self._system, self._stage, self._seed, self.dt = system, stage, seed, stage.dt
@@ -129,10 +136,6 @@ class Integrator:
         """The lengths that the potential is to see over those of the frame, if the box changes."""
         return None
 
-    def stride(self) -> float:
-        """About the time for which the next move will follow the velocities."""
-        return self.dt
-
     def _drift(self, atoms: Reals, forces: Reals, timestep: int, behind: float) -> None:
         memory, heat, key = 1.0, 0.0, 0
         if self._thermostat:
@@ -147,7 +150,9 @@ class Integrator:
         timestep: int,
         terms: tuple[float, float, float, float, int],
     ) -> None:
-        runaway = _move(atoms, forces, self._inertia, *terms, self._longest / self.dt)
+        runaway, self.strays = _move(
+            atoms, forces, self.points, self._inertia, *terms, self._longest / self.dt
+        )
         self._check(atoms, runaway, timestep, self.dt)
 
     def _check(self, atoms: Reals, runaway: int, timestep: int, dt: float) -> None:
@@ -182,10 +187,23 @@ def to_blame(atoms: Reals, runaway: int, i: int) -> int:
     return i if runaway < 0 or atoms[i, ID] < atoms[runaway, ID] else runaway
 
 
+@inlined
+def drift(atoms: Reals, i: int, times: Vector, points: Reals, strays: Strays) -> Strays:
+    """For so long along each axis."""
+    now = soon = move = 0.0
+    for axis in range(3):
+        step = atoms[i, VELOCITY + axis] * times[axis]
+        points[i, axis] = atoms[i, axis] = x = atoms[i, axis] + step
+        away = x - atoms[i, ANCHOR + axis]
+        now, soon, move = now + away * away, soon + (away + step) ** 2, move + step * step
+    return max(strays[0], now), max(strays[1], soon), max(strays[2], move)
+
+
 @Kernel
 def _move(
     atoms: Out2,
     forces: In2,
+    points: Out2,
     inertia: In1,
     behind: float,
     dt: float,
@@ -193,12 +211,13 @@ def _move(
     heat: float,
     key: int,
     speed_max: float,
-) -> int:
+) -> tuple[int, Strays]:
     """Kicks for the time that the velocities are `behind`, and for half of `dt`, and drifts.
 
-    An atom that is too fast stays where it is. The result is the row `to_blame`, or -1.
+    An atom that is too fast stays where it is. The first result is the row `to_blame`, or -1.
     """
     runaway, kind, push, jolt = -1, -1.0, 0.0, 0.0
+    strays = (0.0, 0.0, 0.0)
     for i in range(len(atoms)):
         if atoms[i, TYPE] != kind:
             kind = atoms[i, TYPE]
@@ -215,6 +234,5 @@ def _move(
         if not square < speed_max * speed_max:
             runaway = to_blame(atoms, runaway, i)
             continue
-        for axis in range(3):
-            atoms[i, axis] += atoms[i, VELOCITY + axis] * dt
-    return runaway
+        strays = drift(atoms, i, (dt, dt, dt), points, strays)
+    return runaway, strays

@@ -16,7 +16,7 @@ from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import In1, In2, Indices, IndicesIn, Kernel, Out2, Reals, load_all
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.integrate.groups import Roles, felt, role_of
-from lockstep.apps.md.integrate.integrator import Integrator, to_blame
+from lockstep.apps.md.integrate.integrator import Integrator, Strays, drift, to_blame
 from lockstep.apps.md.timestep.layout import GROUPS, TYPE, VELOCITY
 
 # The variables begin with the sums of f . v, m v^2, f^2 / m and f^2.
@@ -73,7 +73,9 @@ class Minimizer(Integrator):
         if power < 0:  # Moves of one length could take a pair to and fro over a cliff for ever.
             move *= 1 - timestep * _GOLDEN % 1 / 2
         push *= not self.is_done()
-        broken = _descend(atoms, forces, *self._rules, kept, push, dt, move)
+        broken, self.strays = _descend(
+            atoms, forces, self.points, *self._rules, kept, push, dt, move
+        )
         self._check(atoms, broken, timestep, dt)
 
     def finish(self, atoms: Reals, forces: Reals, timestep: int, sums: Any) -> None:
@@ -85,9 +87,6 @@ class Minimizer(Integrator):
         self, atoms: Reals, forces: Reals, rows: Indices, virial: Reals, is_level: bool
     ) -> Reals:
         return _measure(atoms, forces, rows, *self._rules).ravel()
-
-    def stride(self) -> float:
-        return float(self.variables[_DT])
 
 
 @Kernel
@@ -111,6 +110,7 @@ def _measure(
 def _descend(
     atoms: Out2,
     forces: In2,
+    points: Out2,
     inertia: In1,
     bits: IndicesIn,
     roles: In2,
@@ -118,9 +118,9 @@ def _descend(
     push: float,
     dt: float,
     move: float,
-) -> int:
-    """The result is the row `to_blame` for a force that is not finite, or -1."""
-    broken = -1
+) -> tuple[int, Strays]:
+    """The first result is the row `to_blame` for a force that is not finite, or -1."""
+    broken, strays = -1, (0.0, 0.0, 0.0)
     for i in range(len(atoms)):
         role, mass, square = role_of(atoms[i, GROUPS], bits), inertia[int(atoms[i, TYPE])], 0.0
         for axis in range(3):
@@ -135,5 +135,5 @@ def _descend(
         brake = min(move / (math.sqrt(square) * dt), 1.0)
         for axis in range(3):
             atoms[i, VELOCITY + axis] *= brake
-            atoms[i, axis] += atoms[i, VELOCITY + axis] * dt
-    return broken
+        strays = drift(atoms, i, (dt, dt, dt), points, strays)
+    return broken, strays

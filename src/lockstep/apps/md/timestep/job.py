@@ -46,7 +46,7 @@ class Job(NamedTuple):
         return piece
 
     def is_first_of_installation(self) -> bool:
-        return not points.place.is_cached()
+        return not points.stretch.is_cached()
 
     def load(self) -> None:
         """Compiles its kernels."""

@@ -1,4 +1,4 @@
-"""Turns a worker's atoms into the points that the potential sees, and votes on the lists.
+"""Votes on the lists, and stretches the points that the potential sees.
 
 Atoms stay in the *frame*, which is the box as it was when the step began. Where the box changes,
 an image's point is that of its atom plus whole box lengths, so that no digit depends on the image.
@@ -9,7 +9,6 @@ import math
 import numpy as np
 
 from lockstep.apps.kernels.kernel import In1, In2, Kernel, Out2, Reals
-from lockstep.apps.md.timestep.layout import ANCHOR, VELOCITY
 
 HOLD, EXPIRE, BROKEN, BLOWN_UP = range(4)
 """Votes: the lists will hold in the next timestep, may not, or have not held in this one."""
@@ -17,19 +16,11 @@ HOLD, EXPIRE, BROKEN, BLOWN_UP = range(4)
 _CAUTION = 0.98  # Of the skin. The rest is for what the next kick adds to a move.
 
 
-@Kernel
-def place(atoms: In2, points: Out2, dt: float, leeway: float) -> int:
-    """An atom may be so far from its anchor."""
-    broken, expiring = not leeway > 0, False
-    for i in range(len(atoms)):
-        now = soon = 0.0
-        for axis in range(3):
-            points[i, axis] = atoms[i, axis]
-            moved = atoms[i, axis] - atoms[i, ANCHOR + axis]
-            now, soon = now + moved**2, soon + (moved + atoms[i, VELOCITY + axis] * dt) ** 2
-        broken |= now >= leeway**2 * (1 - 1e-9)
-        expiring |= soon >= (_CAUTION * leeway) ** 2
-    return BROKEN if broken else EXPIRE if expiring else HOLD
+def vote(now: float, soon: float, leeway: float) -> int:
+    """From the first two of the `Strays`, and how far an atom may be from its anchor."""
+    if not math.sqrt(now) < leeway * (1 - 1e-9):
+        return BROKEN
+    return HOLD if math.sqrt(soon) < _CAUTION * leeway else EXPIRE
 
 
 @Kernel

@@ -18,7 +18,7 @@ from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import Indices, Reals
 from lockstep.apps.md.integrate.integrator import NOT_FINITE, BlowUp
 from lockstep.apps.md.timestep import points, totals
-from lockstep.apps.md.timestep.layout import ANCHOR, FORCE, ID
+from lockstep.apps.md.timestep.layout import ANCHOR, FORCE, ID, POINT
 from lockstep.apps.md.timestep.placement import Placement
 from lockstep.apps.md.timestep.points import BLOWN_UP, BROKEN, EXPIRE
 from lockstep.apps.md.timestep.rounds import Rounds, Scene
@@ -47,6 +47,8 @@ class Worker:
         self._virial, self._are_finite = _NO_VIRIAL, True
         self._sums: Reals | None = None
         self._owned: Indices | None = None
+        self._box: Reals | None = None
+        """That of the points, unless they have yet to be stretched."""
 
     def begin(self, staging: Staging, frame: System, is_loose: bool, *saved: Any) -> None:
         """Of a step. Loose atoms have their forces in place of anchors. `saved` is for `resume`."""
@@ -101,6 +103,8 @@ class Worker:
         return Outcome(atoms, tallies, exact_sums.total(self._virial), variables)
 
     def _move(self, move: Callable[..., None], atoms: Reals, timestep: int, *sums: Any) -> None:
+        self.integrator.points = np.empty((len(atoms), POINT)) if self._is_loose else self._points
+        self._box = None
         try:
             if self._are_finite:  # Or the sums would pass the blame to all atoms.
                 move(atoms, self._totals, timestep, *sums)
@@ -130,19 +134,23 @@ class Worker:
                 return
 
     def _find_forces(self, tally: bool) -> None:
-        domain, vote, box, least = self._domain, self._vote, self._frame, 1.0
-        if (scales := self.integrator.scales()) is not None:
-            least = min(scales.tolist())
-        cutoff, stride = self._cutoff / min(least, 1.0), self.integrator.stride() / least
+        vote, scales, (now, soon, move) = (
+            self._vote,
+            self.integrator.scales(),
+            self.integrator.strays,
+        )
+        cutoff = self._cutoff if scales is None else self._cutoff / min(1.0, *scales.tolist())
         while True:
             if vote:
                 self._renew(cutoff)
-            own = domain.points[domain.first : domain.end]
-            vote = points.place(domain.atoms, own, stride, (self._reach - cutoff) / 2)
-            if scales is not None:
-                box = points.stretch(own, self._frame, scales, cutoff)
-            scene, vote = Scene(box[:2], box[2], box[3], tally), BLOWN_UP if self._blow_up else vote
-            self._totals, vote = self._rounds.evaluate(domain, scene, vote)
+                now, soon = 0.0, move
+            if scales is None:
+                self._box = self._frame
+            elif self._box is None:
+                self._box = points.stretch(self._points, self._frame, scales, cutoff)
+            vote = BLOWN_UP if self._blow_up else points.vote(now, soon, (self._reach - cutoff) / 2)
+            scene = Scene(self._box[:2], self._box[2], self._box[3], tally)
+            self._totals, vote = self._rounds.evaluate(self._domain, scene, vote)
             if vote == BLOWN_UP:
                 raise self._first_blow_up()
             if vote != BROKEN:
@@ -150,7 +158,13 @@ class Worker:
                 return
 
     def _renew(self, cutoff: float) -> None:
-        self._reach, self._is_loose, self._owned = self._placement.renew(cutoff), False, None
+        self._reach, self._is_loose = self._placement.renew(cutoff), False
+        self._owned = self._box = None
+
+    @property
+    def _points(self) -> Reals:
+        own: Reals = self._domain.points[self._domain.first : self._domain.end]
+        return own
 
     def _add_up(self, tally: bool, is_level: bool, bound: float) -> bool:
         """Returns whether all forces are within the bound."""
