@@ -4,6 +4,7 @@ import json
 import re
 import subprocess
 import sys
+from dataclasses import replace
 from unittest import mock
 
 import numpy as np
@@ -14,6 +15,7 @@ from benchmarks.lammps import spreading
 from lockstep.apps.lammps import outputs
 from lockstep.apps.lammps.spread import fixes, translator, trial, vocabulary
 from lockstep.bundle import loading
+from tests.apps.md.harness import in_crews
 
 LIQUID = """
 lattice fcc 0.8442
@@ -336,6 +338,17 @@ def test_it_gives_the_numbers_and_files_of_lammps(name, tmp_path, any_size):
     assert "runs across nodes" in program.description
     assert program.partitions > 1
     assert spreading.differences(tmp_path / "in.test", program) == []
+
+
+@pytest.mark.parametrize(
+    "name", [name for name in SCRIPTS if "reductions" in name or "grip" in name]
+)
+def test_what_it_writes_at_pauses_does_not_depend_on_the_cores(name, tmp_path, any_size):
+    script = SCRIPTS[name].replace("run ", "thermo_modify format float %.17g\nrun ", 1)
+    program = loading.load(run_file(tmp_path, script))
+    alone, gang = [*lockstep.run_inline(program)], replace(program.simulate, ranks_max=5)
+    with in_crews(5, 2):
+        assert [*lockstep.run_inline(replace(program, simulate=gang))] == alone
 
 
 @pytest.mark.parametrize("check", ["no", "yes"])

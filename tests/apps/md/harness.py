@@ -62,7 +62,7 @@ def _whole(pieces):
 
 
 @contextlib.contextmanager
-def _in_crews(ranks, workers):
+def in_crews(ranks, workers):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(rank_count, "offer", rank_count.Offer(ranks))
         patch.setattr(placement, "WORKERS_MAX", workers)
@@ -83,7 +83,7 @@ def run(folder, crews=None, **keys):
         step.publish("whole", _whole(step.gather({name: step.snapshot(name) for name in BLOCKS})))
 
     variant = dataclasses.replace(program, simulate=gang, analyse=analyse)
-    with _in_crews(*crews):
+    with in_crews(*crews):
         results = [*lockstep.run_inline(variant)]
     return [SimpleNamespace(**pickle.loads(each.pop("whole")), **each) for each in results]
 
