@@ -12,7 +12,7 @@ from numba.core import caching
 from numba.extending import register_jitable
 from numpy.typing import DTypeLike, NDArray
 
-from lockstep.apps.kernels import kernel_cache
+from lockstep.apps.kernels import helpers, kernel_cache
 from lockstep.apps.kernels.compiling import Taken
 
 P = ParamSpec("P")
@@ -34,6 +34,10 @@ IndicesIn = Annotated[Indices, types.Array(types.int32, 1, "C", readonly=True)]
 IndicesOut = Annotated[Indices, types.Array(types.int32, 1, "C")]
 
 _SCALARS = {int: types.int64, float: types.float64, bool: types.boolean}
+_HELPER = dict.fromkeys(("forceinline", "no_cpython_wrapper", "no_cfunc_wrapper"), True) | {
+    "error_model": "numpy",
+    "pipeline_class": helpers.Compiler,
+}
 
 unsigned: Callable[[Any], int] = np.uint64  # type: ignore[assignment]
 """An index of this type spares the test for negative values on every access."""
@@ -100,8 +104,7 @@ def load_all(*kernels: Kernel[..., Any]) -> None:
 
 def inlined(function: F, forceinline: bool = True) -> F:
     """A helper of kernels."""
-    options = {"no_cpython_wrapper": True, "no_cfunc_wrapper": True, "_nrt": False}
-    compiled: F = numba.njit(error_model="numpy", forceinline=forceinline, **options)(function)
+    compiled: F = numba.njit(_nrt=False, **_HELPER)(function)
     return compiled
 
 
@@ -112,7 +115,7 @@ def called(function: F) -> F:
 
 def also_compiled(function: F) -> F:
     """A plain function that kernels may call too."""
-    register_jitable(error_model="numpy", forceinline=True)(function)
+    register_jitable(**_HELPER)(function)
     return function
 
 
