@@ -19,10 +19,15 @@ from lockstep.apps.kernels.kernel import Indices, Reals
 
 class Tables(NamedTuple):
     rows: Indices
-    """For each row of the first halves: its place, its parent's, its size, and 1 in the middle."""
+    """For each row of the first halves: its place, its parent's, its size, and 1 in the middle.
+
+    Then for itself and its parent, 1 if no later row comes from that one.
+    """
     mirrors: Indices
     """For each later element: its place, that of its conjugate, and the sign between them."""
     diagonal: Indices
+    used: Indices
+    """The elements of the `rows`, and the first of all."""
     starts: Indices
     """For each element, where the terms of the energy's slope with it begin."""
     factors: Indices
@@ -50,6 +55,8 @@ def tables(twojmax: int, coefficients: Reals) -> Tables:
         for j, m, n in elements[1:]
         if not n and 2 * m <= j
     ]
+    latest = {parent: at for at, (_, parent, *_) in enumerate(rows)}
+    ends = [(row[0] not in latest, latest[row[1]] == at) for at, row in enumerate(rows)]
     mirrors = [(_place(j, m, n), _place(j, j - m, j - n), (-1) ** (m + n)) for j, m, n in elements]
     diagonal = [_place(j, m, n) for j, m, n in elements if m == n]
     # An element of the first half also stands for its mirror image.
@@ -66,15 +73,14 @@ def tables(twojmax: int, coefficients: Reals) -> Tables:
             keys.append(((own * size + np.minimum(*others)) * size + np.maximum(*others))[kept])
             values.append(np.multiply.outer(column, (weights * counts[own])[kept]))
     terms, merged = np.unique(np.concatenate(keys), return_inverse=True)
-    own, *factors = np.unravel_index(terms, (size,) * 3)
-    starts = np.searchsorted(own, np.arange(size + 1))
-    later = [each for each in mirrors if each[0] > each[1]]
     weights = np.array([np.bincount(merged, each) for each in np.hstack(values)])
+    own, *factors = np.unravel_index(terms, (size,) * 3)
     return Tables(
-        _flat(rows),
-        _flat(later),
+        _flat(np.hstack([rows, ends])),
+        _flat([each for each in mirrors if each[0] > each[1]]),
         _flat(diagonal),
-        _flat(starts),
+        _flat(np.flatnonzero(np.array([2 * m <= j for j, m, _ in elements]))),
+        _flat(np.searchsorted(own, np.arange(size + 1))),
         _flat(np.transpose(factors)),
         weights,
     )

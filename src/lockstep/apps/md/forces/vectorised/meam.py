@@ -28,7 +28,8 @@ _HEIGHTS, _DECAYS, _ABOVE, _BELOW, _PARAMETERS = range(0, 20, 4)
 _FACTOR, _REFERENCE, _ANGULAR, _FORM = range(4)
 _CUTOFF, _FADE_WIDTH, _SMOOTHING, _BELOW_ZERO, _REACH = range(4, 9)
 # What is kept for each neighbour. It has four screened densities.
-_SCREEN, _FADING, _SCREENED, _OVERLAPS, _BEND, _KEPT = (lanes.KEPT + n for n in (0, 1, 2, 6, 9, 12))
+_SCREEN, _FADING, _SCREENED, _OVERLAPS, _BEND = (lanes.KEPT + n for n in (0, 1, 2, 6, 9))
+_STRETCH, _KEPT = _BEND + 3, _BEND + 4  # Its force along the bond, times the length.
 
 
 class Meam:
@@ -129,23 +130,28 @@ def _screened(
 def _unscreen(
     kept: Reals, j: int, end: int, screening: Reals, kind: int, reach: Any, strain: Any
 ) -> None:
-    """Adds the forces of an energy whose slope with the screening's logarithm is `strain`."""
-    strained = ~simd.equal_bits(strain, 0.0)
+    """Adds torques and stretches. `strain` is the energy's slope with the screening's logarithm."""
+    strained, unit = ~simd.equal_bits(strain, 0.0), get_three(kept, j + UNIT)
+    torques, stretches = get_three(kept, j + lanes.FORCE), get(kept, j + _STRETCH)
     for k in range(0, end, _KEPT):
         if k == j or not strained & simd.less_bits(get(kept, k + R), reach):
             continue
         x, rate, shape, cosine, ratio, between = _ellipse(kept, j, k, screening, kind)
         if not strained & simd.less_bits(x, 1.0):
             continue
-        weight = simd.where_less(x, 1.0, strain * _smooth(x)[1] * rate / between)
+        left = 1 - simd.clamp(x, 0.0, 1.0)
+        cube = left * left * left
+        root = simd.where_less(x, 1.0, 1 - cube * left)  # As in `_smooth`, with one division less.
+        weight = simd.where_less(0.0, root, 8 * rate * strain * cube / (root * between))
         shape = simd.where_less(x, 1.0, shape)
-        by_ratio = weight * ratio * (1 - cosine * cosine * (1 - shape))
-        by_cosine = weight * (2 * ratio * cosine * (shape - 1) - shape)
-        for one, other, sign in ((j, k, 1.0), (k, j, -1.0)):
-            per_r = get(kept, one + PER_R)
-            along = (by_cosine * cosine + sign * by_ratio) * per_r
-            lanes.push(kept, one, get_three(kept, one + UNIT), along)
-            lanes.push(kept, one, get_three(kept, other + UNIT), 0 - by_cosine * per_r)
+        stretch = weight * (ratio * (1 - cosine * cosine * (1 - shape)))
+        torque = weight * (shape - 2 * ratio * cosine * (shape - 1))
+        torques = lanes.plus_scaled(torques, get_three(kept, k + UNIT), torque)
+        stretches = stretches + stretch
+        lanes.push(kept, k, unit, torque)
+        lanes.add(kept, k + _STRETCH, simd.negative(stretch))
+    lanes.put_three(kept, j + lanes.FORCE, torques)
+    put(kept, j + _STRETCH, stretches)
 
 
 @inlined
@@ -223,6 +229,7 @@ def _add(
             screen = screen * get(kept, j + lanes.REAL)
             screen = _screened(kept, j, end, screening, kind, r * own[_REACH], screen)
             put(kept, j + _SCREEN, screen)
+            put(kept, j + _STRETCH, zero)
             put(kept, j + _FADING, fading / own[_FADE_WIDTH])
             if not simd.less_bits(0.0, screen):
                 for n in range(4):
@@ -269,12 +276,12 @@ def _add(
             strain = plain + angular[0] + angular[1] + angular[2] + half * pair
             push = (plain * decays[0] + lanes.dot(angular, decays[1:])) * weights[3]
             push = push + strain * get(kept, j + _FADING) - half * rise * per_spacing
-            unit, bend = get_three(kept, j + UNIT), get_three(kept, j + _BEND)
-            across = 2 * by_square * get(kept, j + PER_R)
-            lanes.push(kept, j, unit, push + across * lanes.dot(bend, unit))
-            lanes.push(kept, j, bend, 0 - across)
+            lanes.push(kept, j, get_three(kept, j + _BEND), -2 * by_square)
+            lanes.add(kept, j + _STRETCH, push * r)
             _unscreen(kept, j, end, screening, kind, r * own[_REACH], strain)
             energy = energy + half * pair
+        for j in range(0, end, _KEPT):
+            lanes.swing(kept, j, get(kept, j + _STRETCH) * get(kept, j + PER_R))
         lanes.end(heads, table, batch, kept, _KEPT, energy, out, rounder)
 
 

@@ -21,6 +21,7 @@ from lockstep.apps.kernels.kernel import (
     Out2,
     Reals,
     inlined,
+    signed,
     unsigned,
 )
 from lockstep.apps.md.forces import Cost
@@ -31,6 +32,7 @@ from lockstep.apps.md.forces.vectorised.lanes import KEPT
 _DEFAULTS = {"rfac0": 0.99363, "switchflag": 1, "bzeroflag": 1, "bnormflag": 0}
 _KNOWN = {*_DEFAULTS, "rcutfac", "twojmax", "wselfallflag", "chunksize", "parallelthresh"}
 _TWOJMAX = range(1, 15)
+_ROW = 6  # Numbers for each of `Tables.rows`.
 _TERM_S, _ELEMENT_S = 1.5e-10, 1e-9
 
 
@@ -94,32 +96,47 @@ def _factor(cosine: Any, axis: Any, is_middle: int) -> tuple[Any, Any]:
 
 
 @inlined
-def _expand(matrices: Reals, rows: Indices, scale: Any, cosine: Any, axis: Any) -> None:
+def _expand(
+    matrices: Reals, rows: Indices, scale: Any, cosine: Any, axis: Any, sums: Reals | None
+) -> None:
     """The first halves of the matrices of one rotation, which is given as a quaternion."""
     zero = simd.doubles(0.0)
-    _put(matrices, 0, (scale, zero))
-    for at in range(0, len(rows), 4):
-        place, parent, last = rows[at], rows[at + 1], rows[at + 2] - 1
+    _keep(matrices, 0, (scale, zero), sums)
+    for at in range(0, len(rows), _ROW):
+        place, parent, last = signed(rows[at]), rows[at + 1], rows[at + 2] - 1
         (constant, linear), carried = _factor(cosine, axis, rows[at + 3]), (zero, zero)
         for column in range(last):
             element = _get(matrices, parent + column)
-            _put(matrices, place + column, _fma(constant, element, carried))
+            _keep(matrices, place + column, _fma(constant, element, carried), sums)
             carried = _times(linear, element)
-        _put(matrices, place + last, carried)
+        _keep(matrices, place + last, carried, sums)
+
+
+@inlined
+def _keep(matrices: Reals, at: int, element: Any, sums: Reals | None) -> None:
+    _put(matrices, at, element)
+    if sums is not None:
+        total = _get(sums, at)
+        _put(sums, at, (total[0] + element[0], total[1] + element[1]))
 
 
 @inlined
 def _take_back(slopes: Reals, matrices: Reals, rows: Indices, cosine: Any, axis: Any) -> Any:
-    """From the slopes with all elements to those with the quaternion's cosine and axis."""
+    """From the slopes with all elements to those with the quaternion's cosine and axis.
+
+    They are given in the second half of `slopes`. The first gets them with what is passed back.
+    """
+    given = len(slopes) // (4 * lanes.WIDTH)
     by_cosine = x = y = z = zero = simd.doubles(0.0)
-    for at in range(len(rows) - 4, -1, -4):
-        place, parent, is_middle = rows[at], rows[at + 1], rows[at + 3]
+    for at in range(len(rows) - _ROW, -1, -_ROW):
+        place, parent, is_middle = rows[at] + given * rows[at + 4], rows[at + 1], rows[at + 3]
+        so_far = parent + given * rows[at + 5]
         constant, linear = _factor(cosine, axis, is_middle)
         one, other, left = (zero, zero), (zero, zero), _get(slopes, place)
         for column in range(rows[at + 2] - 1):
             element, right = _get(matrices, parent + column), _get(slopes, place + column + 1)
             one, other = _fma(left, element, one), _fma(right, element, other)
-            passed = _fma(constant, left, _get(slopes, parent + column))
+            passed = _fma(constant, left, _get(slopes, so_far + column))
             _put(slopes, parent + column, _fma(linear, right, passed))
             left = right
         if is_middle:
@@ -127,6 +144,18 @@ def _take_back(slopes: Reals, matrices: Reals, rows: Indices, cosine: Any, axis:
         else:
             by_cosine, x, y, z = by_cosine + one[0], x + other[1], y - other[0], z - one[1]
     return by_cosine, (x, y, z)
+
+
+@inlined
+def _slope(sums: Reals, factors: Indices, weights: Reals, first: int, end: int) -> tuple[Any, Any]:
+    """Each of a complex product's four parts has its own sum, so that none waits for another."""
+    xx = yy = xy = yx = simd.doubles(0.0)
+    for term in range(unsigned(first), unsigned(end)):
+        a, b = _get(sums, factors[term + term]), _get(sums, factors[term + term + unsigned(1)])
+        x, y = b[0] * weights[term], b[1] * weights[term]
+        xx, yy = simd.fma(a[0], x, xx), simd.fma(a[1], y, yy)
+        xy, yx = simd.fma(a[0], y, xy), simd.fma(a[1], x, yx)
+    return xx - yy, xy + yx
 
 
 @inlined
@@ -143,14 +172,13 @@ def _rotation(kept: Reals, j: int, kind: int, pairs: Reals) -> Any:
 def _add(
     firsts: IndicesIn, others: IndicesIn, out: Out2, points: In2, limits: In3, rounder: float,
     pairs: In3, constants: In1, rows: IndicesIn, mirrors: IndicesIn, diagonal: IndicesIn,
-    starts: IndicesIn, factors: IndicesIn, weights: In2,
+    used: IndicesIn, starts: IndicesIn, factors: IndicesIn, weights: In2,
 ) -> None:  # fmt: skip
     heads, table = lanes.batches(firsts, others, points, limits, 1)
     size, zero, one = len(starts) - 1, simd.doubles(0.0), simd.doubles(1.0)
-    sums, slopes = lanes.room(2 * size), lanes.room(2 * size)
-    matrices, passed = lanes.room(2 * size), lanes.room(2 * size)
+    room, each = lanes.room(8 * size), 2 * size * lanes.WIDTH
+    sums, matrices, slopes = room[:each], room[each : 2 * each], room[2 * each :]
     kept = lanes.room(lanes.longest(heads) * KEPT)
-    used = np.array([0] + [rows[a] + n for a in range(0, len(rows), 4) for n in range(rows[a + 2])])
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, KEPT)
         sums[:] = 0
@@ -158,34 +186,24 @@ def _add(
             _put(sums, at, (one, zero))
         for j in range(0, end, KEPT):
             unit, _, _, cosine, sine, weight, _ = _rotation(kept, j, kind, pairs)
-            _expand(matrices, rows, weight, cosine, lanes.scaled(unit, sine))
-            for at in used:
-                total, more = _get(sums, at), _get(matrices, at)
-                _put(sums, at, (total[0] + more[0], total[1] + more[1]))
+            _expand(matrices, rows, weight, cosine, lanes.scaled(unit, sine), sums)
         for at in range(0, len(mirrors), 3):
             (real, imaginary), sign = _get(sums, mirrors[at + 1]), float(mirrors[at + 2])
             _put(sums, mirrors[at], (real * sign, imaginary * -sign))
 
         energy = zero
         for at in used:
-            real = imaginary = zero
-            for term in range(unsigned(starts[at]), unsigned(starts[at + 1])):
-                a, b = factors[term + term], factors[term + term + unsigned(1)]
-                product, weight_of = _times(_get(sums, a), _get(sums, b)), weights[kind, term]
-                real = simd.fma(product[0], weight_of, real)
-                imaginary = simd.fma(product[1], weight_of, imaginary)
-            _put(slopes, at, (real, imaginary))
-            energy = energy + _times((real, imaginary), _get(sums, at))[0]
+            slope = _slope(sums, factors, weights[kind], starts[at], starts[at + 1])
+            _put(slopes, size + at, slope)
+            energy = energy + _times(slope, _get(sums, at))[0]
 
         for j in range(0, end, KEPT):
             unit, r, rate, cosine, sine, weight, fading = _rotation(kept, j, kind, pairs)
             axis = lanes.scaled(unit, sine)
-            _expand(matrices, rows, one, cosine, axis)
-            for at in used:
-                _put(passed, at, _get(slopes, at))
-            by_cosine, by_axis = _take_back(passed, matrices, rows, cosine, axis)
+            _expand(matrices, rows, one, cosine, axis, None)
+            by_cosine, by_axis = _take_back(slopes, matrices, rows, cosine, axis)
             along = lanes.dot(by_axis, unit) * (sine / r - cosine * rate) + by_cosine * sine * rate
-            lanes.push(kept, j, unit, weight * along - fading * _get(passed, 0)[0])
+            lanes.push(kept, j, unit, weight * along - fading * _get(slopes, 0)[0])
             lanes.push(kept, j, by_axis, simd.negative(weight * sine / r))
         # The energy is a cubic form, so its slopes give it three times over.
         lanes.end(heads, table, batch, kept, KEPT, energy / 3 + constants[kind], out, rounder)
