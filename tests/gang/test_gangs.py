@@ -1,8 +1,11 @@
 """Gangs on real processes and the real MPI library, on one cluster of two nodes."""
 
+import ctypes
+import itertools
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -68,6 +71,27 @@ def test_a_lost_rank_changes_no_byte(cluster, tmp_path, flaw):
     run = cluster.submit(ring(tmp_path, flaw=flaw, flawed_step=4, once=str(tmp_path / "once")))
     assert [*run.results()] == expected(4, 8)
     assert run.status().record.totals.recoveries >= 1
+
+
+def test_a_rank_that_hangs_and_does_not_end_when_killed_gives_up_its_core(cluster, local, tmp_path):
+    """A tracer holds it, and hides its end from its launcher."""
+    run, libc = cluster.submit(ring(tmp_path, steps=10**6)), ctypes.CDLL(None)
+    eventually(lambda: run.status().record.published >= 0)
+    pid, (seize, interrupt) = next(iter(eventually(lambda: ranks_of(local)))).pid, (0x4206, 0x4207)
+    launcher = psutil.Process(pid).parent()
+    if libc.ptrace(seize, pid, None, None) or libc.ptrace(interrupt, pid, None, None):
+        run.cancel()
+        pytest.skip("this kernel lets no process trace another")
+    try:
+        steps = run.status().record.published + 10
+        eventually(lambda: run.status().record.published >= steps)
+        assert [*itertools.islice(run.results(), steps)] == expected(4, steps)
+        eventually(lambda: not launcher.is_running())
+    finally:
+        run.cancel()
+        os.kill(pid, signal.SIGKILL)
+        while os.WIFSTOPPED(os.waitpid(pid, 0)[1]):
+            pass
 
 
 def test_a_long_step_goes_on_although_a_connection_of_the_program_is_reset(cluster, tmp_path):

@@ -41,6 +41,7 @@ T = TypeVar("T")
 _WATCH_EVERY_S = 1.0
 _GLANCE_EVERY_S = 0.1  # At the connections, which takes no system call.
 _FINALIZING_S = 0.3  # From a reset in MPI_Finalize to the end of the turn.
+_ENDING_S = 2.0
 _STOPPED_LOOKS_MAX = 3
 _TAIL_BYTES = 2000
 
@@ -127,9 +128,7 @@ class Launcher:
             if child.pid:
                 remove_segments(child.pid)
                 os.kill(child.pid, signal.SIGKILL)
-        for child in self._children:
-            if child.pid:
-                os.waitpid(child.pid, 0)
+        _await_ends([child.pid for child in self._children if child.pid])
         self._close_links()
         os.close(self._batons.fd)
         self._scratch.remove()
@@ -342,6 +341,15 @@ def receive(link: socket.socket, codec: Codec[T]) -> T:
         return data
 
     return codec.read(take)
+
+
+def _await_ends(pids: list[int]) -> None:
+    """Of killed children. One that sleeps on in the kernel, as on a dead mount, needs no core."""
+    until = time.monotonic() + _ENDING_S
+    while pids := [pid for pid in pids if not os.waitpid(pid, os.WNOHANG)[0]]:
+        if time.monotonic() > until and not any(linux.Thread(n).is_runnable() for n in pids):
+            return
+        time.sleep(0.002)
 
 
 def _last_words(child: _Child) -> str:

@@ -11,6 +11,7 @@ from lockstep.protocol.gang import IN_DOUBT
 from lockstep.protocol.work import Straggling
 
 _BUSY_SHARE = 0.02  # Of a core. Passing the baton takes less.
+_WAITING = 2 * _BUSY_SHARE  # So a rank that mostly waits for its core is busy too.
 _UNSEEN_S_MAX = 2.0  # In a longer gap between two looks, the whole gang may have stood still.
 _IN_LAUNCH = 1 / 4  # Libraries then wait for name servers and for cold file systems.
 
@@ -57,10 +58,11 @@ class Stragglers:
 
 
 def _activity(pid: int) -> _Activity:
-    """Of a process and all that it has started. To wait for a core counts as using one."""
+    """Of a process and all that it has started."""
     cpu_ns, traffic, sleeps = 0, list[bytes](), False
     for thread in linux.threads_below(pid):
-        cpu_ns += sum(map(int, _read(thread, "schedstat").split()[:2]))
+        running_ns, waiting_ns, *_ = map(int, _read(thread, "schedstat").split() or (b"0", b"0"))
+        cpu_ns += running_ns + int(_WAITING * waiting_ns)
         traffic += (line for line in _read(thread, "io").splitlines() if b"sysc" not in line)
         sleeps |= b"nanosleep" in _read(thread, "wchan")
     return _Activity(cpu_ns / 1e9, traffic, sleeps)

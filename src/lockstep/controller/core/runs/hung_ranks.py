@@ -14,23 +14,26 @@ class HungRanks:
 
     def __init__(self) -> None:
         self._heard: dict[str, tuple[Straggling, float]] = {}  # By node, with the time.
-        self._usual_s = 0.0  # The longest that ranks were stuck, and then went on.
-        self._restarts: set[tuple[int, int]] = set()  # The last saved step, and the rank.
+        self._usual_s = 0.0  # The longest that ranks were stuck in a step that then ended.
+        self._reach, self._longest_s = -1, 0.0  # Since that step was saved.
+        self._restarted: set[int] = set()  # For these ranks, since then.
 
     def may_restart(self, rank: int, record: RunRecord) -> bool:
         """A rank that is as long in its second try is left to take its time."""
-        self._restarts = {each for each in self._restarts if each[0] == record.reach}
-        if (record.reach, rank) in self._restarts or len(self._restarts) == _RESTARTS_MAX:
+        if rank in self._restarted or len(self._restarted) == _RESTARTS_MAX:
             return False
-        self._restarts.add((record.reach, rank))
+        self._restarted.add(rank)
+        self._longest_s = 0.0
         self._heard.clear()
         return True
 
     def hear(self, node: str, news: Straggling, record: RunRecord, now: float) -> dict[str, int]:
         """Returns the nodes on which ranks seem to hang, each with one of those."""
-        for name, (last, at) in [*self._heard.items()]:
-            if now - at > _FRESH_S or (name == node and news.stuck_s < last.stuck_s):
-                self._usual_s = max(self._usual_s, self._heard.pop(name)[0].stuck_s)
+        if self._reach != record.reach:
+            self._usual_s = max(self._usual_s, self._longest_s)
+            self._reach, self._longest_s, self._restarted = record.reach, 0.0, set()
+        self._longest_s = max(self._longest_s, news.stuck_s)
+        self._heard = {n: last for n, last in self._heard.items() if now - last[1] <= _FRESH_S}
         self._heard[node] = news, now
         layout, member = record.plan.placement(record.reach + 1), record.plan.member
         late = {name: each for name, (each, _) in self._heard.items() if name in member}
