@@ -166,6 +166,7 @@ def test_the_examples_in_c_and_mpi4py_agree_across_a_restart(cluster, tmp_path, 
     run.resume(folder / "spots_6.py")
     lines = [*run.results()]
     assert lines == [*cluster.submit(folder / "spots_mpi4py_6.py").results()]
+    assert lines[:3] == [*lockstep.run_inline(folder / "spots_3.py")]  # On one node.
     assert len({line["image"] for line in lines}) == 6 and lines[0]["image"].startswith(b"\x89PNG")
 
 

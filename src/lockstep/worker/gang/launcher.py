@@ -286,7 +286,7 @@ class Launcher:
             self._read_errors(child)
             message.error += _last_words(child) * (message.tries > 1)
             raise _Failed(message)
-        has_joined = child.rank in self._pmi.joined or (self._pmix and self._pmix.has_fenced)
+        has_joined = any(each and child.rank in each.joined for each in (self._pmi, self._pmix))
         if message.uses_mpi and not has_joined:
             raise _Failed(work.Raised(_UNKNOWN_MPI.format(child.rank)))
         child.report, self._may_replay = message.report, message.may_replay

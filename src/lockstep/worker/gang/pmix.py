@@ -14,7 +14,7 @@ from lockstep.errors import LockstepError
 _STRING, _UINT32, _REGEX = 3, 14, 49
 _INFO_BYTES = 552
 _DONE_AT_ONCE = -157
-_FENCE_UPCALL, _UPCALLS = 3, 64
+_CONNECTED_UPCALL, _FENCE_UPCALL, _UPCALLS = 0, 3, 64
 
 _Answer = ctypes.CFUNCTYPE(None, c_int, c_char_p, c_size_t, c_void_p, c_void_p, c_void_p)
 _Fence = ctypes.CFUNCTYPE(c_int, *[c_void_p] * 5, c_size_t, _Answer, c_void_p)
@@ -27,6 +27,8 @@ class _Process(ctypes.Structure):
 class Pmix:
     """It starts threads, so the ranks must have been forked. Each node counts as a host."""
 
+    _exists = False
+
     def __init__(
         self,
         library: str,
@@ -37,7 +39,10 @@ class Pmix:
         selector: selectors.BaseSelector,
         fence: Callable[[bytes], bytes],
     ) -> None:
-        self.has_fenced = False
+        if Pmix._exists:  # The new ranks have inherited that server, and would wait for ever.
+            raise LockstepError("one process can run only one inline gang with Open MPI")
+        Pmix._exists = True
+        self.joined: set[int] = set()
         self._library = ctypes.CDLL(library, ctypes.RTLD_GLOBAL)
         self._job = gang.encode()
         self._fence = fence
@@ -47,6 +52,8 @@ class Pmix:
         selector.register(self._bell, selectors.EVENT_READ, self._pass_fence)
         self._upcall, self._upcalls = _Fence(self._on_fence), (c_void_p * _UPCALLS)()
         self._upcalls[_FENCE_UPCALL] = ctypes.cast(self._upcall, c_void_p)
+        self._greeting = ctypes.CFUNCTYPE(c_int, ctypes.POINTER(_Process))(self._on_connected)
+        self._upcalls[_CONNECTED_UPCALL] = ctypes.cast(self._greeting, c_void_p)
         os.environ.setdefault("PMIX_MCA_gds", "hash")  # The other needs one address in all ranks.
         place = bytes(folder)
         own = {b"pmix.hname": (b"node%d" % node, _STRING), b"pmix.srvr.tmpdir": (place, _STRING)}
@@ -86,6 +93,10 @@ class Pmix:
         if (status := self._library[f"PMIx_{name}"](*arguments)) not in (0, _DONE_AT_ONCE):
             raise LockstepError(f"Open MPI cannot start: PMIx_{name} failed with status {status}")
 
+    def _on_connected(self, process: Any) -> int:
+        self.joined.add(process[0].rank)
+        return _DONE_AT_ONCE
+
     def _on_fence(self, *arguments: Any) -> int:
         *_, data, nbytes, answer, context = arguments
         self._entered.put((ctypes.string_at(data, nbytes), answer, context))
@@ -95,5 +106,5 @@ class Pmix:
     def _pass_fence(self) -> None:
         os.eventfd_read(self._bell)
         ours, answer, context = self._entered.get()
-        self._total, self.has_fenced = self._fence(ours), True
+        self._total = self._fence(ours)
         answer(0, self._total, len(self._total), context, None, None)
