@@ -63,6 +63,12 @@ def test_large_pieces_are_shared_out_once():
     assert spread(nbytes, owners, cores, balancer) == owners
 
 
+def test_no_node_gets_all_the_empty_pieces():
+    nbytes, cores = [4 << 20] * 100 + [0] * 156, {f"n{each}": 3 for each in range(32)}
+    owners = spread(nbytes, [], cores, Balancer(Geometry(Topology(), 256)))
+    assert max(map(owners.count, cores)) <= 24
+
+
 def test_independent_ranks_move_only_for_a_clear_gain():
     cores, speeds = dict.fromkeys("ab", 1), dict.fromkeys("ab", 1.0)
     assert deal([4, 1, 4, 1], [*"abab"], cores, speeds) == [*"aabb"]

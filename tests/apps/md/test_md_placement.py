@@ -76,6 +76,21 @@ def test_cuts_settle_on_nodes_of_unequal_speeds():
     assert max(excesses[4:]) < 1.1
 
 
+def test_noise_among_many_nodes_causes_few_cuts():
+    random, record, cores, made = (
+        np.random.default_rng(0),
+        tuning.Record(np.zeros(32)),
+        [1] * 32,
+        [],
+    )
+    for step in range(100):
+        cutting_s = 0.1 * (step - 1 in made)
+        times = [tuning.Times(s, cutting_s=cutting_s) for s in random.lognormal(0, 0.15, 32)]
+        if (record := record.after(times, cores)).is_uneven(cores):
+            record, made = record.for_other_cuts(), [*made, step]
+    assert len(made) < 15
+
+
 def test_no_cut_goes_through_a_cell_and_no_cell_is_left_out():
     points = np.random.default_rng(0).random((5000, 3))
     boxes = divided(points, [2] * 9, cells=(3, 2, 1))

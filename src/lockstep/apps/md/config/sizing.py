@@ -25,7 +25,7 @@ _PARTITION_ATOMS = (250, 20_000)  # The least among few, and the most.
 
 _CORE_S, _CORE_ATOMS = 5e-5, 16  # A core with less in a timestep would mostly wait for the others.
 _NODE_CORES = 32
-_LINKED_S, _LINKED_STEP_S = 1.5e-4, 0.01  # So would any further one, or with less in a whole step.
+_LINKED_S, _LINKED_STEP_S = 1.5e-4, 5e-3  # So would any further one, or with less in a whole step.
 _ANALYSIS_S = 2e-6  # For an atom, with saving it.
 
 

@@ -9,12 +9,12 @@ import numpy as np
 from lockstep.apps.kernels.kernel import Reals
 
 _MEMORY = 0.8  # The weight of a step, relative to the next.
-_UNEVEN, _NOISE = 0.04, 0.15  # Of the mean cost. The second is that of a single step.
+_UNEVEN, _NOISE = 0.04, 0.2  # Of the mean cost: the error of a cut, and that of a single step.
 _SKIN_FACTORS = np.array([1.0, 0.6, 0.8, 1.25, 1.6])
 _SKIN_MIN = 0.02  # In cutoffs.
 _GAIN_MIN = 0.02
 _CHEAP = 0.1  # Of a step.
-_PAYBACK = 2  # Uneven costs must have wasted so many times what the last cut took.
+_PAYBACK = 2  # Other cuts must have been worth so many times what the last cut took.
 _RENEWALS_MIN, _RARE = 3, 0.03  # Fewer tell nothing, unless they took under this share of the time.
 
 
@@ -45,8 +45,9 @@ class Record(NamedTuple):
     costs_s: Reals
     """Of each domain."""
     steps: float = 0.0
-    owed_s: float = 0.0
-    """What uneven costs may still waste before another cut is worth a try. It does not fade."""
+    missed_s: float = 0.0
+    """What other cuts would have saved since the last. It does not fade."""
+    price_s: float = 0.0
     all_s: float = 0.0
     renewing_s: float = 0.0
     renewals: float = 0.0
@@ -54,11 +55,12 @@ class Record(NamedTuple):
 
     def after(self, crews: Sequence[Times], cores: Sequence[int]) -> "Record":
         costs_s = np.array([max(each.busy_s - each.saving_s, 1e-9) for each in crews])
-        wasted_s = (costs_s / cores).max() - math.fsum(costs_s) / sum(cores)
+        price_s = _PAYBACK * crews[0].cutting_s / cores[0] or self.price_s
         return Record(
             self.costs_s * _MEMORY + costs_s,
             self.steps * _MEMORY + 1,
-            self.owed_s + _PAYBACK * crews[0].cutting_s / cores[0] - wasted_s,
+            max(self.missed_s + self._missed_s(costs_s, cores, price_s), -price_s),
+            price_s,
             self.all_s * _MEMORY + math.fsum(costs_s),
             self.renewing_s * _MEMORY + math.fsum(each.renewing_s for each in crews),
             self.renewals * _MEMORY + crews[0].renewals / cores[0],
@@ -66,7 +68,7 @@ class Record(NamedTuple):
         )
 
     def for_other_cuts(self) -> "Record":
-        return self._replace(costs_s=np.zeros_like(self.costs_s), steps=0.0, owed_s=0.0)
+        return self._replace(costs_s=np.zeros_like(self.costs_s), steps=0.0, missed_s=0.0)
 
     def for_another_skin(self) -> "Record":
         return self._replace(all_s=0.0, renewing_s=0.0, renewals=0.0)
@@ -75,8 +77,16 @@ class Record(NamedTuple):
         return self.last_renewal_s < _CHEAP * self.all_s
 
     def is_uneven(self, cores: Sequence[int]) -> bool:
-        mean, noise = math.fsum(self.costs_s) / sum(cores), _NOISE / self.steps / self.steps
-        return bool(self.owed_s < 0 and (self.costs_s / cores).max() > mean * (1 + _UNEVEN + noise))
+        excess = (self.costs_s / cores).max() * sum(cores) / math.fsum(self.costs_s) - 1
+        return bool(self.missed_s > self.price_s and excess > _UNEVEN)
+
+    def _missed_s(self, costs_s: Reals, cores: Sequence[int], price_s: float) -> float:
+        """What a cut by the earlier steps' costs would have saved. Noise makes that negative."""
+        if not self.steps:  # Only the first cut, which was a guess, is given up after one step.
+            tolerated_s = (1 + _NOISE) * math.fsum(costs_s) / sum(cores)
+            return max(float((costs_s / cores).max()) - tolerated_s, 0.0) * (not price_s)
+        evened_s = costs_s / self.costs_s * (math.fsum(self.costs_s) / sum(cores))
+        return float((costs_s / cores).max() - evened_s.max())
 
     def best_skin(self, skin: float, cutoff: float) -> float:
         """All work grows with the lists' volume, and a list lasts as long as its skin is thick."""

@@ -16,7 +16,8 @@ from lockstep.controller.core.placement.balance import Balancer
 from lockstep.protocol.record import RunSpec
 
 _SLOW_BELOW, _WELL_ABOVE = 0.7, 0.85  # Of the median speed. Smaller differences are mostly noise.
-_EMPTY_PIECE = 0.1  # Its cost, as a share of the mean piece's.
+_EMPTY_BYTES = 1 << 20  # An empty piece still has its tasks, which cost as much as so many bytes,
+_EMPTY_PIECE = 0.65  # or among small pieces this share of the mean.
 _GAIN_MIN = 1.2  # A move starts all ranks again.
 
 
@@ -102,7 +103,7 @@ def spread(
 
     Saving and analysing a piece cost about as much as it has `nbytes`.
     """
-    floor = _EMPTY_PIECE * sum(nbytes) / len(nbytes) or 1.0
+    floor = min(_EMPTY_BYTES, _EMPTY_PIECE * sum(nbytes) / len(nbytes)) or 1.0
     costs = [each + floor for each in nbytes]
 
     def peak(owners: Sequence[str]) -> float:
