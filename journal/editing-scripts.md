@@ -27,4 +27,3 @@ A wrong guess: that a second stop could replay an edit's steps from the state be
 ## Next steps
 
 - A script that `md` runs cannot be edited, nor can the values in `[variables]`, nor a run whose length is a variable.
-- A script that has failed has no state. To correct it, a run must go back to the step before.

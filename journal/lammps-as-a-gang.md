@@ -37,10 +37,46 @@ The ranks agree on one after each command, with one reduction if nothing has cha
 
 Logs hold timings, so a replay writes a few bytes more or less. If the ranks kept the backlog of a large file, a replay would cut it at another place. The analysis carries it, and the ranks only count it, with a margin.
 
-## What stays a task
+## A gang of one
 
-A sweep stays one task for each replica and step, unless the run file sets `ranks`: a gang cannot have more replicas than cores without sharing them, and its slowest replica paces all.
-So do systems of under 1,000 atoms, inline runs, serial builds and runs of earlier releases. That path is about 60 lines around the shared `Stepper`, and `threads`.
+At first a sweep, a small system, an inline run and a run of an earlier release stayed one task for each step, on `omp` threads (last in 19b8b9c8). That needed a list of the styles and keywords that threads get right, and its own ending, backlog and upgrade.
+All are gangs now. A replica of one rank joins no other, and keeps the hooks of a lone process. So an image of 0.7.0, which holds real handles, loads unchanged, and a serial build works. Such ranks end together through `rank.is_idle`.
+
+| Ten copper replicas on 2 × 2 busy cores, one run each | Tasks, by default | A gang |
+|---|---|---|
+| Equal | 6.4 s | 4.7 s |
+| Of unequal sizes and lengths | 8.1 s | 6.0 s |
+
+The tasks lost a third of the cores to threads. With `threads = 1` they would have won on the unequal sweep, where the gang's cores waited for 28% of the time. `Gang(independent=True)` came from that.
+The costs: a replica is a process, and an old run that had many threads goes on with one.
+
+## ReaxFF's states
+
+A rank of 1,566 atoms had an image of 137 MB, and on 32 cores ReaxFF had 0.25 of the ideal peer. Six arrays that each timestep fills anew were 117 MB of it.
+LAMMPS names its arrays when it allocates them, so the heap notes those six, and an image leaves their pages out. `compute reaxff/atom` reads the bonds between timesteps, and `reaxff/omp` keeps pointers among them, so such scripts save all.
+Putting an image back also reuses the heap's pages now. Together, a state's restart file costs 0.05 s in place of 0.39 s.
+
+## Other builds
+
+| Build | What it showed |
+|---|---|
+| 4 Feb 2025 with INTEL, Intel's compiler, TBB and MKL | Its arrays come from TBB's allocator, and its Fourier plans from MKL, both outside the image. TBB's calls now go to our heap, and a plan is a recipe there. Four scripts on three killed ranks replay exactly. They equal `mpiexec` to rounding with `suffix intel`, in double and in mixed precision. That release's `clearstep_compute` needed a correction in Python. |
+| The wheel with `suffix opt` | The same four have the bytes of `mpiexec`. |
+| conda-forge's, with Open MPI | It did not start on a single node, where PMIx passes no fence to its host. A run of the wheel on two ranks went on with it, by a replay. None of 144 starts hung on crowded cores. |
+
+## Public scripts
+
+We read every third of the 103 public repositories with a top-level `in.lammps`, `lammps.in`, `input.lammps` or `in.lmp`, and a model sorted the 35 scripts by their commands. None was run.
+
+| Scripts | What they need |
+|---|---|
+| 24 | Nothing that is refused. About six are so small that they get one rank. |
+| 2 | `cpuremain` in a variable that is only printed. That was refused, and now runs. |
+| 1 | A pair style of its authors, which their own build would have |
+| 4 | DeePMD |
+| 4 | GRACE, Allegro, KOKKOS, and KIM with `python` |
+
+That is 77%, against a goal of 85%, and DeePMD would make it 89%.
 
 ## Measured
 
@@ -73,8 +109,7 @@ One profile of each of three jobs gives these leads:
 - A step whose last timestep has no thermo line copies LAMMPS's memory and puts it back, to compute the columns. That costs one or two timesteps. So does a per-atom compute that the analysis names.
 - The rehearsal runs the whole system in one process, on every node that loads the program. It should run once and travel, as a translation does.
 - `msd` gathers all atoms on rank 0 around `delete_atoms`, `change_box` and the like, and in each step of a fix that adds atoms.
-- A gang cannot go on with another build of LAMMPS or another number of ranks. The block `whole state` has the restart file for an inexact way.
-- A segmentation fault still loses its step's files. `Rank.finish` from a signal handler, with the alarm, may do.
+- A gang cannot go on with another number of ranks. The block `whole state` has the restart file for an inexact way, but the script's fixes would have to be made again, which [had many faults](lammps-restarts.md).
+- A replay after an upgrade keeps its progress in the user's cache. To save it with the run, a turn must be able to replace a step's state without making a step.
+- DeePMD's plugin calls only its C interface, so its models could be recipes, as MKL's plans are. It also needs its libraries' paths, `MPI_Comm_split_type`, an `ofstream`, and `plugin load` of a name on the loader's path.
 - With conda-forge's build, about one start in 80 has been seen to hang before the first step. In 288 starts here none did, so its cause is unknown.
-- `suffix intel` is passed on, but no shared library with that package has been tried.
-- The translator is nearly as large as it was. Time each pair style without a kernel against the gang, send the slower ones there, and delete the hand-overs. Then drop `threads` and `tested.toml` for new runs.
