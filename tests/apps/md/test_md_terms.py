@@ -11,7 +11,7 @@ from lockstep.apps.md.forces import Chunks, samples
 from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.engine import PairStyle
 from lockstep.apps.md.timestep import cell_lists, tuning
-from tests.apps.md.harness import BLOCKS, error, lammps, potential_file, run
+from tests.apps.md.harness import BLOCKS, error, lammps, load, potential_file, run
 from tests.apps.md.test_md_forces import MORSE
 from tests.apps.md.test_md_many_body import ROOT
 from tests.apps.md.test_md_pair_styles import STYLES, system
@@ -47,6 +47,20 @@ def test_pair_styles(tmp_path, alike, name):
     theirs, ours = lammps(tmp_path, setup, 12), alike(**keys)
     for each in ("velocities", "energies", "pressure"):
         assert error(getattr(ours, each), getattr(theirs, each)) < 1e-9
+
+
+@pytest.mark.parametrize("name", ["sw", "tersoff", "meam", "snap"])
+def test_mixed_precision_is_close_and_as_repeatable(tmp_path, alike, name):
+    setup, keys = system(name, 14, 0.5, "velocity all create 6000 5 loop geom")
+    theirs, ours = lammps(tmp_path, setup, 12), alike(**keys, precision="mixed")
+    for each in ("velocities", "energies"):
+        assert 1e-9 < error(getattr(ours, each), getattr(theirs, each)) < 2e-5
+
+
+def test_mixed_precision_is_refused_where_it_would_do_nothing(tmp_path):
+    assert load(tmp_path, **MELT, precision="double").identity == load(tmp_path, **MELT).identity
+    with pytest.raises(lockstep.ProgramError, match="would gain nothing"):
+        load(tmp_path, **MELT, precision="mixed")
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """Compiled functions, which a program loads while it warms up, so that no task compiles."""
 
 import contextlib
+import functools
 import typing
 from collections.abc import Callable
 from typing import Annotated, Any, Generic, NoReturn, ParamSpec, TypeVar
@@ -54,8 +55,8 @@ class Kernel(Generic[P, R]):
     Without fast-math, the digits do not depend on the processor that a task runs on.
     """
 
-    def __init__(self, function: Callable[P, R]) -> None:
-        self._function = function
+    def __init__(self, function: Callable[P, R], floats_from: int = 1 << 16) -> None:
+        self._function, self._floats_from = function, floats_from
         self._compiled: Callable[P, R] | None = None
 
     def load(self) -> Callable[P, R]:
@@ -63,6 +64,10 @@ class Kernel(Generic[P, R]):
             hints = typing.get_type_hints(self._function, include_extras=True)
             del hints["return"]
             signature = tuple(map(_numba_type, hints.values()))
+            signature = (
+                *signature[: self._floats_from],
+                *map(_narrowed, signature[self._floats_from :]),
+            )
             options = {"cache": True, "error_model": "numpy", "no_cfunc_wrapper": True}
             options["nogil"] = True  # A kernel may wait for a link that another thread mends.
             if any(each is None for each in signature):
@@ -87,6 +92,16 @@ class Kernel(Generic[P, R]):
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
         return (self._compiled or self.load())(*args, **kwargs)
+
+
+@functools.cache
+def with_floats(kernel: Kernel[..., None], first: int) -> Kernel[..., None]:
+    """The same kernel for arrays of floats in place of doubles, from its `first` parameter on."""
+    return Kernel(kernel._function, first)
+
+
+def _narrowed(kind: Any) -> Any:
+    return kind.copy(dtype=types.float32) if getattr(kind, "dtype", 0) == types.float64 else kind
 
 
 def _not_yet(*_: Any, **__: Any) -> NoReturn:

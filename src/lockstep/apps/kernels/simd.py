@@ -24,8 +24,7 @@ DOUBLES, FLOATS = 8, 16
 
 _INT8, _INT32, _INT64 = map(ir.IntType, (8, 32, 64))
 _INTEGERS, _LONGS = ir.VectorType(_INT32, DOUBLES), ir.VectorType(_INT64, DOUBLES)
-_LINE_BYTES, _MANTISSA_BITS = 64, 52
-_BIASED = 2.0**_MANTISSA_BITS + 1023  # A sum with it has a biased exponent in its lowest bits.
+_LINE_BYTES = 64
 _ROW = ir.VectorType(ir.DoubleType(), 4)
 _EVENS = (0, 8, 2, 10, 4, 12, 6, 14)
 _SET_BITS = b"".join(
@@ -121,6 +120,37 @@ doubles, floats = _filling(types.float64), _filling(types.float32)
 """One number in every lane."""
 
 
+def _lanes_for(model: Any, *_: Any) -> Any:
+    return model if isinstance(model, _Lanes) else _Lanes(model.dtype)
+
+
+like = _operation(_lanes_for, _lanes_for)(lambda builder, model, value: value)
+"""One number in lanes of the same precision as the `model`, which may be an array."""
+_count = _operation(types.int64)(lambda builder, lanes: _INT64(lanes.type.count))
+
+
+@inlined
+def count(model: Any) -> int:
+    """Of its lanes."""
+    return int(_count(like(model, 0.0)))
+
+
+@_operation(_lanes_for)
+def narrowed(builder: Any, array: Any, low: Any, high: Any) -> Any:
+    """Doubles in the array's precision. Only floats have room for the `high` ones."""
+    if array.type.pointee == low.type.element:
+        return low
+    return builder.fptrunc(_shuffle(builder, low, high, range(FLOATS)), _VECTORS[types.float32])
+
+
+@_operation(_Lanes(types.float64))
+def widened(builder: Any, array: Any, index: Any) -> Any:
+    """Eight doubles from `array.flat[index]` on."""
+    vector = ir.VectorType(array.type.pointee, DOUBLES)
+    lanes = builder.load(_address(builder, array, index, vector), align=4)
+    return builder.fpext(lanes, _VECTORS[types.float64])
+
+
 def _call(builder: Any, name: str, *values: Any) -> Any:
     vector = values[0].type
     kind = ir.FunctionType(vector, [vector] * len(values))
@@ -147,18 +177,26 @@ floor = _arithmetic(lambda builder, a: _call(builder, "floor", a))
 negative = _arithmetic(lambda builder, a: builder.fneg(a))
 
 
+def _format(lanes: Any) -> tuple[Any, int, Any]:
+    """Integers as wide, a mantissa's bits, and what makes a sum end in a biased exponent."""
+    size, mantissa, bias = (_INT64, 52, 1023) if lanes.type.count == DOUBLES else (_INT32, 23, 127)
+    return ir.VectorType(size, lanes.type.count), mantissa, lanes.type(2.0**mantissa + bias)
+
+
 @_arithmetic
 def two_to(builder: Any, whole: Any) -> Any:
-    bits = builder.bitcast(builder.fadd(whole, whole.type(_BIASED)), _LONGS)
-    return builder.bitcast(builder.shl(bits, _LONGS(_MANTISSA_BITS)), whole.type)
+    integers, mantissa, biased = _format(whole)
+    bits = builder.bitcast(builder.fadd(whole, biased), integers)
+    return builder.bitcast(builder.shl(bits, integers(mantissa)), whole.type)
 
 
 @_arithmetic
 def exponent(builder: Any, lanes: Any) -> Any:
-    """The logarithm to base 2 of positive doubles, rounded down."""
-    bits = builder.lshr(builder.bitcast(lanes, _LONGS), _LONGS(_MANTISSA_BITS))
-    bits = builder.or_(bits, builder.bitcast(lanes.type(2.0**_MANTISSA_BITS), _LONGS))
-    return builder.fsub(builder.bitcast(bits, lanes.type), lanes.type(_BIASED))
+    """The logarithm to base 2 of positive numbers, rounded down."""
+    integers, mantissa, biased = _format(lanes)
+    bits = builder.lshr(builder.bitcast(lanes, integers), integers(mantissa))
+    bits = builder.or_(bits, builder.bitcast(lanes.type(2.0**mantissa), integers))
+    return builder.fsub(builder.bitcast(bits, lanes.type), biased)
 
 
 @_arithmetic
@@ -267,12 +305,22 @@ def load_rows(builder: Any, array: Any, indices: Any, at: Any) -> Any:
     return _columns(builder, [builder.gep(array, [place]) for place in places])
 
 
-@_four_columns
+@_operation(lambda array, *_: types.UniTuple(_Lanes(array.dtype), 4))
 def look_up_rows(builder: Any, array: Any, first: Any, places: Any) -> Any:
     """`array.flat[first + places + n]` for n from 0 to 3. `places` hold whole numbers."""
-    whole, start = builder.fptosi(places, _INTEGERS), builder.gep(array, [first])
-    each = [builder.zext(builder.extract_element(whole, _INT32(n)), _INT64) for n in range(DOUBLES)]
-    return _columns(builder, [builder.gep(start, [place]) for place in each])
+    size, start = places.type.count, builder.gep(array, [first])
+    whole = builder.fptosi(places, ir.VectorType(_INT32, size))
+    each = [builder.zext(builder.extract_element(whole, _INT32(n)), _INT64) for n in range(size)]
+    addresses = [builder.gep(start, [place]) for place in each]
+    if size == DOUBLES:
+        return _columns(builder, addresses)
+    row = ir.VectorType(places.type.element, 4).as_pointer()
+    rows = [builder.load(builder.bitcast(at, row), align=4) for at in addresses]
+    while len(rows) > 1:
+        both = range(2 * rows[0].type.count)
+        rows = [_shuffle(builder, *two, both) for two in zip(rows[::2], rows[1::2], strict=True)]
+    columns = [_shuffle(builder, rows[0], rows[0], range(n, 4 * size, 4)) for n in range(4)]
+    return cgutils.pack_array(builder, columns)
 
 
 @_four_columns

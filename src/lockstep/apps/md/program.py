@@ -250,6 +250,7 @@ def _identity(
     del values["steps"], values["keep_every"], values["keep_last"], values["analysis"]
     del values["stages"], values["pressure_tensor"]
     values["boundary"] = None if all(system.periodic) else system.boundary
+    values["precision"] = None if settings.precision == "double" else settings.precision
     values["keep_counting"] = settings.keep_counting or None
     if settings.steps is not None and schedule[0].keys.has_ramp:
         values["steps, over which something is ramped"] = settings.steps

@@ -42,6 +42,14 @@ class Choice(NamedTuple):
 
 def choose(settings: keys.Settings, source: Source, units: str) -> Choice:
     """Also numbers the types of an input that only names them."""
+    choice = _in_double_precision(settings, source, units)
+    if settings.precision != "mixed":
+        return choice
+    split_check.mix_precision(choice.potential, source.types, units)
+    return choice._replace(description=f"{choice.description} in mixed precision")
+
+
+def _in_double_precision(settings: keys.Settings, source: Source, units: str) -> Choice:
     given = {"an EAM file": settings.eam, "a pair_style": settings.pair_style}
     for what, value in (given | {"a [potential]": settings.potential}).items():
         if value is not None and settings.cutoff is not None:

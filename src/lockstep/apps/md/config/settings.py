@@ -98,6 +98,11 @@ class Settings(Table, frozen=True, kw_only=True):
     pair_coeff: str | tuple[str, ...] | None = None
     pair_modify: str | None = None
     vectorised: bool | None = None
+    precision: Literal["double", "mixed"] | None = None
+    """Mixed makes many-body forces up to twice as fast. It is off, since they then err by 1e-6.
+
+    Turn it on where only the potential's own error matters. See journal/md-mixed-precision.md.
+    """
 
     # These are those of a `Stage`.
     groups: dict[str, Group] | None = None

@@ -17,6 +17,7 @@ _SPARSE = ((0.7, _SHAKE), (0.85, 0.08), (0.95, 0.02), (0.995, 0.002))
 _WHOLE, _SPLIT = (1, 1, 1), (3, 2, 2)
 _TOLERANCE = 1e-6  # Some potentials compute in single precision.
 _STAND_IN_TOLERANCE = 1e-10
+_MIXED_TOLERANCE = 1e-3
 
 
 def check(potential: ManyBody, types: int, units: str, stand_in: Potential | None = None) -> None:
@@ -59,3 +60,20 @@ def check(potential: ManyBody, types: int, units: str, stand_in: Potential | Non
                 )
     if len(failures) > len(sparse):
         raise ProgramError(f"{potential.name} fails on a small sample: {failures[0]}")
+
+
+def mix_precision(potential: Potential, types: int, units: str) -> None:
+    """Refuses parameters that floats cannot hold."""
+    sample = samples.porous(samples.usual_spacing(potential, units), _SHAKE, types)
+    exact = samples.evaluate(potential, sample).forces
+    if not potential.mix_precision():
+        raise ProgramError(
+            'precision = "mixed" needs a vectorised sw, tersoff, meam, snap or zbl, or the bundled '
+            "stillinger_weber; this potential would gain nothing, so remove it"
+        )
+    gap = np.abs(samples.evaluate(potential, sample).forces - exact).max()
+    if not gap <= _MIXED_TOLERANCE * np.abs(exact).max():
+        raise ProgramError(
+            f'precision = "mixed" changes this potential\'s forces on a sample by {gap:.2g}, '
+            "so remove it"
+        )

@@ -135,6 +135,10 @@ class Potential(ABC):
         self.rounders = rounder(largest * coarser), rounder(largest * coarser * length)
         return largest * coarser
 
+    def mix_precision(self) -> bool:
+        """From now on, its kernels compute with floats. Returns whether any of them can."""
+        return False
+
     def tally_stresses(self) -> None:
         """From now on, tallies share out the virial tensor as LAMMPS's `stress/atom` does."""
         self.tally_width = FULL_TALLY

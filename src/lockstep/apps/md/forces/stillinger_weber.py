@@ -6,7 +6,7 @@ import numpy as np
 
 from lockstep import ProgramError
 from lockstep.apps.kernels.kernel import Reals
-from lockstep.apps.kernels.terms import Term, of_kernel
+from lockstep.apps.kernels.terms import Term
 from lockstep.apps.md.forces.vectorised import lanes, stillinger_weber
 
 
@@ -35,7 +35,7 @@ class StillingerWeber:
     def cutoff(self) -> float:
         return self.a * self.sigma
 
-    def term(self, points: Reals, rounder: float) -> Term:
+    def term(self, points: Reals, rounder: float, has_floats: bool) -> Term:
         columns = np.array([*vars(self).values(), 4, 0], float).reshape(-1, 1, 1, 1)
         own = stillinger_weber.StillingerWeber(columns)
-        return of_kernel(own.kernel, points, lanes.limits(own.cutoffs), rounder, *own.tables)
+        return lanes.term(own, points, lanes.limits(own.cutoffs), rounder, has_floats)

@@ -22,6 +22,8 @@ _COST = Cost(1e-6, 1e-7)
 
 
 class UserPotential(ManyBody):
+    _has_floats = False
+
     def __init__(self, table: Mapping[str, Any]) -> None:
         parameters = dict(table)
         self.name = name = parameters.pop("name", None)
@@ -43,14 +45,18 @@ class UserPotential(ManyBody):
             own, self.chunks = self._potential, Chunks.NEIGHBOURS
             self.scale = abs(own.epsilon) / min(abs(own.sigma), 1) or 1.0, 1.0
 
+    def mix_precision(self) -> bool:
+        self._has_floats = self.name in BUNDLED
+        return self._has_floats
+
     def terms(self, region: Region) -> list[Term]:
         if self.name in BUNDLED:
-            return [self._potential.term(region.points, self.rounders[0])]
+            return [self._potential.term(region.points, self.rounders[0], self._has_floats)]
         return super().terms(region)
 
     def load(self) -> None:
         if self.name in BUNDLED:
-            self._potential.term(np.empty((0, 0)), 0.0)
+            self._potential.term(np.empty((0, 0)), 0.0, self._has_floats)
 
     def forces_on(self, atoms: Atoms) -> Forces:
         with exact_numpy():

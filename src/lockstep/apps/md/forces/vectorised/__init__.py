@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from lockstep import LockstepError
 from lockstep.apps.kernels.kernel import Reals
-from lockstep.apps.kernels.terms import Term, of_kernel
+from lockstep.apps.kernels.terms import Term
 from lockstep.apps.md.forces import Chunks, Potential, Region
 from lockstep.apps.md.forces.pair_style.engine import PairStyle, Part
 from lockstep.apps.md.forces.pair_style.shim import Wanted
@@ -43,6 +43,7 @@ class Vectorised(Potential):
     def __init__(self, style: PairStyle) -> None:
         """`parts` is empty if it has no kernel for any part of the style."""
         self._style, self._limits, self._left_out = style, {}, 0
+        self._narrowed: set[str] = set()
         self.parts: dict[str, lanes.Terms] = {}
         for name, kind in _STYLES.items():
             if (part := style.part(name)) and len(part.options) == _OPTIONS.get(name, 0):
@@ -54,10 +55,14 @@ class Vectorised(Potential):
         self.cutoff, self._is_all = style.cutoff, self._left_out == style.lists
         self.cost = style.cost_with({name: each.cost for name, each in self.parts.items()})
 
+    def mix_precision(self) -> bool:
+        self._narrowed = {*self.parts} - {"adp", *EAM_STYLES}
+        return bool(self._narrowed)
+
     def terms(self, region: Region) -> list[Term]:
         rounder = self.rounders[0]
         terms = [
-            of_kernel(part.kernel, region.points, self._limits[name], rounder, *part.tables)
+            lanes.term(part, region.points, self._limits[name], rounder, name in self._narrowed)
             for name, part in self.parts.items()
         ]
         if not self._is_all:

@@ -53,8 +53,8 @@ def _add(
     firsts: IndicesIn, others: IndicesIn, out: Out2, points: In2, limits: In3, rounder: float,
     cubics: In4, embedding: In4, per_dr: float, per_drho: float, rho_max: float,
 ) -> None:  # fmt: skip
-    heads, table = lanes.batches(firsts, others, points, limits, 1)
-    kept, is_angular = lanes.room(lanes.longest(heads) * _KEPT), cubics.shape[3] > _DIPOLE
+    heads, table = lanes.batches(firsts, others, points, limits, 1, cubics)
+    kept, is_angular = lanes.room_for(heads, _KEPT, cubics), cubics.shape[3] > _DIPOLE
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, _KEPT)
         rho = own = zero = simd.doubles(0.0)

@@ -1,7 +1,7 @@
 """What the vectorised kernels share. Each lane holds one atom, and meets its neighbours in turn.
 
-A *batch* is up to `WIDTH` owned atoms of one type. In the table of `batches` it has a row with
-those atoms, and then a row for each of their neighbours. Spare places name a point that is far off.
+A *batch* is 8 atoms of one type, or 16 with floats. In the table of `batches` it has a row with
+those atoms, and then a row for each of their neighbours. Spare places name points that are far off.
 """
 
 import itertools
@@ -21,18 +21,22 @@ from lockstep.apps.kernels.kernel import (
     inlined,
     signed,
     unsigned,
+    with_floats,
 )
+from lockstep.apps.kernels.terms import Term, of_kernel
 from lockstep.apps.md.forces import Cost
 from lockstep.apps.md.forces.neighbours import FAR
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.pairwise import is_tallying
 from lockstep.apps.md.timestep.layout import TYPE, VIRIAL
 
-WIDTH = simd.DOUBLES
+WIDTH, _WIDTH_MAX = simd.DOUBLES, simd.FLOATS
 UNIT, R, PER_R, KIND, REAL, FORCE, ENERGY, KEPT = 0, 3, 4, 5, 6, 7, 10, 11
 """The places of what `begin` keeps for each neighbour. A kernel may keep more after them."""
 
-_EXPONENT_MAX = 700.0
+_EXPONENT_MAX, _FLOATS_EXPONENT_MAX = 700.0, 30.0  # Products of two must not underflow slowly.
+_TINY, _FLOATS_TINY = 1e-300, 1e-30
+_FIRST_TABLE = 6  # Among a kernel's parameters.
 
 
 class Unsuited(Exception):
@@ -49,6 +53,17 @@ class Terms(Protocol):
     kernel: Kernel[..., None]
     tables: tuple[Any, ...]
     """The kernel takes a chunk, `out`, the points, their `limits`, a rounder, and then these."""
+
+
+def term(terms: Terms, points: Reals, limits: Reals, rounder: float, has_floats: bool) -> Term:
+    """With floats, only differences of positions and sums over atoms stay doubles."""
+    kernel, tables = terms.kernel, terms.tables
+    if has_floats:
+        kernel = with_floats(kernel, _FIRST_TABLE)
+        tables = (
+            *(x.astype(np.float32) if np.ndim(x) and x.dtype == float else x for x in tables),
+        )
+    return of_kernel(kernel, points, limits, rounder, *tables)
 
 
 def words_in(file: Path) -> list[str]:
@@ -72,9 +87,12 @@ def limits(cutoffs: Reals) -> Reals:
 
 @also_compiled
 def batches(
-    firsts: Indices, others: Indices, points: Reals, limits: Reals, shells: int
+    firsts: Indices, others: Indices, points: Reals, limits: Reals, shells: int, model: Reals
 ) -> tuple[Indices, Indices]:
-    """Each batch's first row, and the table. Neighbours keep their order within each shell."""
+    """Each batch's first row, and the table. Neighbours keep their order within each shell.
+
+    If the `model` has floats, a batch has two such halves, and its first row counts in twos.
+    """
     depths, kinds = _depths(firsts, others, points, limits, shells), len(limits)
     starts = np.empty(len(firsts) + WIDTH, np.int32)
     chosen = np.empty(len(starts), np.int32)
@@ -87,13 +105,14 @@ def batches(
     starts[atoms] = len(firsts)
     for atom in range(atoms):
         most = max(most, (starts[atom + 1] - starts[atom] + 2) * WIDTH)
-    heads = np.zeros(atoms // WIDTH + kinds + 1, np.int32)
-    table, near = np.empty(len(heads) * most * WIDTH, np.int32), np.empty(most * WIDTH, np.int32)
-    counts, far = simd.on_stack(WIDTH, np.int64), len(points) - WIDTH
+    width, far = simd.count(model), len(points) - WIDTH
+    heads = np.zeros(atoms // width + kinds + 1, np.int32)
+    table, near = np.empty(len(heads) * most * width, np.int32), np.empty(most * width, np.int32)
+    counts, centres = simd.on_stack(_WIDTH_MAX, np.int64), simd.on_stack(_WIDTH_MAX, np.int32)
     for kind in range(kinds):
         count = _choose(firsts, starts[:atoms], points, limits, kind, chosen)
-        for first in range(0, count, WIDTH):
-            top, filled, rows = heads[done] * WIDTH, min(count - first, WIDTH), 0
+        for first in range(0, count, width):
+            top, filled, rows = heads[done] * width, min(count - first, width), 0
             for lane in range(filled):
                 atom, at = chosen[unsigned(first + lane)], lane * most
                 begin, end = unsigned(starts[unsigned(atom)]), unsigned(starts[unsigned(atom + 1)])
@@ -101,18 +120,21 @@ def batches(
                     for each in range(begin, end):
                         bits = depths[each] >> shell * WIDTH
                         at = simd.append_chosen(near, at, bits, others, signed(each) * WIDTH)
-                table[unsigned(top + lane)], counts[lane] = firsts[begin], at - lane * most
-                simd.store_whole(near, at, simd.doubles(far + lane))
+                centres[lane], counts[lane] = firsts[begin], at - lane * most
+                simd.store_whole(near, at, simd.doubles(far + lane % WIDTH))
                 rows = max(rows, at - lane * most)
             for lane in range(filled * (rows > WIDTH)):
                 for row in range(counts[lane] + WIDTH, rows, WIDTH):
-                    simd.store_whole(near, lane * most + row, simd.doubles(far + lane))
-            for lane in range(filled, WIDTH):  # Any real point is far from a spare atom.
-                table[top + lane] = far
+                    simd.store_whole(near, lane * most + row, simd.doubles(far + lane % WIDTH))
+            for lane in range(filled, width):  # Any real point is far from a spare atom.
+                centres[lane] = far
                 for row in range(0, rows, WIDTH):
-                    simd.store_whole(near, lane * most + row, simd.doubles(table[top]))
-            for row in range(0, rows, WIDTH):
-                simd.transpose(table, top + (row + 1) * WIDTH, near, row, most)
+                    simd.store_whole(near, lane * most + row, simd.doubles(centres[0]))
+            for half in range(0, width, WIDTH):
+                top = simd.append_chosen(table, top, -1, centres, half)
+                for row in range(0, rows, WIDTH):
+                    simd.transpose(table, top + row * WIDTH, near, half * most + row, most)
+                top += rows * WIDTH
             heads[done + 1], done = heads[done] + rows + 1, done + 1
     return heads[: done + 1], table
 
@@ -154,11 +176,24 @@ def _depths(firsts: Indices, others: Indices, points: Reals, limits: Reals, shel
 
 
 @also_compiled
-def room(count: int) -> Reals:
-    """For so many values of lanes, each in one cache line."""
-    flat = np.zeros((count + 1) * WIDTH)
-    skipped = -np.int64(flat.ctypes.data) % (8 * WIDTH) // 8
-    return flat[skipped : skipped + count * WIDTH]
+def room(count: int, model: Reals) -> Reals:
+    """For so many values of lanes of the model's precision, each in one cache line."""
+    width = simd.count(model)
+    flat = np.zeros((count + 1) * width, model.dtype)
+    skipped = -np.int64(flat.ctypes.data) // flat.itemsize % width
+    return flat[skipped : skipped + count * width]
+
+
+@inlined
+def tiny(model: Any) -> float:
+    """A positive number that is as good as nothing."""
+    return _TINY if simd.count(model) == WIDTH else _FLOATS_TINY
+
+
+@also_compiled
+def room_for(heads: Indices, size: int, model: Reals) -> Reals:
+    """For `begin` to keep so many values for each neighbour, and one more for `end`."""
+    return room(longest(heads) * size + 1, model)
 
 
 @inlined
@@ -175,18 +210,19 @@ def look_up(parameters: Reals, first: int, rows: Any) -> Any:
     """Four of them from `first + rows` on. With only one type, all lanes have the same."""
     if len(parameters) > 1:
         return simd.look_up_rows(parameters, first, rows)
-    flat, each = parameters.flat, simd.doubles
-    return each(flat[first]), each(flat[first + 1]), each(flat[first + 2]), each(flat[first + 3])
+    flat = parameters.flat
+    a, b = simd.like(parameters, flat[first]), simd.like(parameters, flat[first + 1])
+    return a, b, simd.like(parameters, flat[first + 2]), simd.like(parameters, flat[first + 3])
 
 
 @inlined
 def get(values: Reals, at: int) -> Any:
-    return simd.load(values, at * WIDTH)
+    return simd.load(values, at * simd.count(values))
 
 
 @inlined
 def put(values: Reals, at: int, lanes: Any) -> None:
-    simd.store(values, at * WIDTH, lanes)
+    simd.store(values, at * simd.count(values), lanes)
 
 
 @inlined
@@ -222,10 +258,14 @@ def begin(points: Reals, heads: Indices, table: Indices, batch: int, kept: Reals
 
     A spare neighbour has no direction, lies at a distance of 1, and is not `REAL`.
     """
-    centre, zero, end = simd.load_rows(points, table, heads[batch] * WIDTH), simd.doubles(0.0), 0
-    for row in range(heads[batch] + 1, heads[batch + 1]):
-        x, y, z, types = simd.load_rows(points, table, row * WIDTH)
-        apart = x - centre[0], y - centre[1], z - centre[2]
+    rows, top = heads[batch + 1] - heads[batch], heads[batch] * simd.count(kept)
+    later, zero, end = top + rows * (simd.count(kept) - WIDTH), simd.like(kept, 0.0), 0
+    centre, others = simd.load_rows(points, table, top), simd.load_rows(points, table, later)
+    for row in range(1, rows):
+        a = _from(centre, simd.load_rows(points, table, top + row * WIDTH))
+        b = _from(others, simd.load_rows(points, table, later + row * WIDTH))
+        x, y = simd.narrowed(kept, a[0], b[0]), simd.narrowed(kept, a[1], b[1])
+        apart, types = (x, y, simd.narrowed(kept, a[2], b[2])), simd.narrowed(kept, a[3], b[3])
         square = dot(apart, apart)
         r = simd.sqrt(simd.if_less(square, FAR, square, 1.0))
         real, per_r = simd.where_less(square, FAR, 1.0), 1 / r
@@ -236,6 +276,11 @@ def begin(points: Reals, heads: Indices, table: Indices, batch: int, kept: Reals
         put(kept, end + ENERGY, zero)
         end += size
     return int(simd.lane(centre[TYPE], 0)), end
+
+
+@inlined
+def _from(centre: Any, point: Any) -> Any:
+    return point[0] - centre[0], point[1] - centre[1], point[2] - centre[2], point[TYPE]
 
 
 @inlined
@@ -275,29 +320,41 @@ def end(
 
     Each is rounded, so that sums over atoms do not depend on the domains.
     """
-    zero, width, far, at = simd.doubles(0.0), out.shape[1], len(out) - 1, 0
-    x = y = z = virial = zero
-    for row in range(heads[batch] + 1, heads[batch + 1]):
-        (fx, fy, fz), share = get_three(kept, at + FORCE), get(kept, at + ENERGY)
+    rows, count, width = heads[batch + 1] - heads[batch], simd.count(kept), out.shape[1]
+    zero, spare = simd.doubles(0.0), len(kept) - count
+    simd.store(kept, spare, energy)
+    for half in range(0, count, WIDTH):
+        x = y = z = virial = zero
+        own, at = heads[batch] * count + half * rows, half
+        for row in range(own + WIDTH, own + rows * WIDTH, WIDTH):
+            (fx, fy, fz), share = _widened(kept, at + FORCE * count)
+            if is_tallying(out):
+                unit, r = _widened(kept, at + UNIT * count)
+                virial = simd.fma(dot(unit, (fx, fy, fz)), r, virial)
+            fx, fy, fz = fx + rounder - rounder, fy + rounder - rounder, fz + rounder - rounder
+            simd.add_to_rows(out, 0, width, table, row, 0, 0, fx, fy, fz, share + rounder - rounder)
+            x, y, z, at = x - fx, y - fy, z - fz, at + size * count
+        share = simd.widened(kept, spare + half) + rounder - rounder
+        simd.add_to_rows(out, 0, width, table, own, 0, 0, x, y, z, share)
         if is_tallying(out):
-            outward = dot(get_three(kept, at + UNIT), (fx, fy, fz))
-            virial = simd.fma(outward, get(kept, at + R), virial)
-        fx, fy, fz = fx + rounder - rounder, fy + rounder - rounder, fz + rounder - rounder
-        share = share + rounder - rounder
-        simd.add_to_rows(out, 0, width, table, row * WIDTH, far, 0, fx, fy, fz, share)
-        x, y, z, at = x - fx, y - fy, z - fz, at + size
-    own = heads[batch] * WIDTH
-    simd.add_to_rows(out, 0, width, table, own, far, 0, x, y, z, energy + rounder - rounder)
-    if is_tallying(out):
-        virial = virial + rounder - rounder
-        simd.add_to_rows(out, VIRIAL, width, table, own, far, 0, virial, zero, zero, zero)
+            virial = virial + rounder - rounder
+            simd.add_to_rows(out, VIRIAL, width, table, own, 0, 0, virial, zero, zero, zero)
+
+
+@inlined
+def _widened(kept: Reals, at: int) -> Any:
+    """Eight lanes of a vector and of the value after it, as doubles."""
+    count = simd.count(kept)
+    x, y = simd.widened(kept, at), simd.widened(kept, at + count)
+    return (x, y, simd.widened(kept, at + 2 * count)), simd.widened(kept, at + 3 * count)
 
 
 @inlined
 def _series(terms: Any, x: Any) -> Any:
     """Every other term goes into a sum of its own, so that two are under way at once."""
-    square, one, other = x * x, simd.doubles(terms[0]), simd.doubles(terms[1])
-    for at in range(2, len(terms)):
+    first = 0 if simd.count(x) == WIDTH else len(terms) // 2
+    square, one, other = x * x, simd.like(x, terms[first]), simd.like(x, terms[first + 1])
+    for at in range(first + 2, len(terms)):
         one, other = other, simd.fma(one, square, terms[at])
     return simd.fma(one, x, other)
 
@@ -305,7 +362,8 @@ def _series(terms: Any, x: Any) -> Any:
 @inlined
 def exp(x: Any) -> Any:
     """It neither overflows nor reaches zero."""
-    x = simd.clamp(x, -_EXPONENT_MAX, _EXPONENT_MAX)
+    most = _EXPONENT_MAX if simd.count(x) == WIDTH else _FLOATS_EXPONENT_MAX
+    x = simd.clamp(x, -most, most)
     twos = simd.floor(simd.fma(x, elementary.PER_LOG_2, 0.5))
     small = simd.fma(twos, -elementary.LOG_2[1], simd.fma(twos, -elementary.LOG_2[0], x))
     return (simd.fma(small * small, _series(elementary.EXP, small), small) + 1) * simd.two_to(twos)
@@ -335,8 +393,8 @@ def sin_cos(angle: Any) -> tuple[Any, Any]:
 def fade(r: Any, middle: Any, half_width: Any) -> tuple[Any, Any]:
     """Half a cosine that falls from 1 to 0, and its slope."""
     start, stop = middle - half_width, middle + half_width
-    if simd.count_less(r, start) == WIDTH:
-        return simd.doubles(1.0), simd.doubles(0.0)
+    if simd.count_less(r, start) == simd.count(r):
+        return simd.like(r, 1.0), simd.like(r, 0.0)
     rate = (math.pi / 2) / half_width
     sine, cosine = sin_cos(simd.clamp((r - middle) * rate, -math.pi / 2, math.pi / 2))
     value = simd.if_less(r, start, 1.0, 0.5 - 0.5 * sine)

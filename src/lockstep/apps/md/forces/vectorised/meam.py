@@ -178,9 +178,9 @@ def _combine(gamma: Any, own: Reals) -> tuple[Any, Any]:
 def _embed(rho: Any, gamma: Any, own: Reals) -> tuple[Any, Any, Any]:
     """The energy, and its slopes with the two arguments."""
     factor, rise = _combine(gamma, own)
-    per_usual = 1 / (own[_REFERENCE] * _combine(simd.doubles(own[_ANGULAR]), own)[0])
+    per_usual = 1 / (own[_REFERENCE] * _combine(simd.like(own, own[_ANGULAR]), own)[0])
     share = rho * factor * per_usual
-    logarithm = lanes.log(simd.maximum(share, 1e-300))
+    logarithm = lanes.log(simd.maximum(share, lanes.tiny(share)))
     energy = own[_FACTOR] * share * simd.if_less(0.0, share, logarithm, -own[_BELOW_ZERO])
     slope = own[_FACTOR] * simd.if_less(0.0, share, logarithm + 1, -own[_BELOW_ZERO]) * per_usual
     return energy, slope * factor, slope * rho * rise
@@ -189,7 +189,7 @@ def _embed(rho: Any, gamma: Any, own: Reals) -> tuple[Any, Any, Any]:
 @inlined
 def _overlap(kept: Reals, j: int, end: int, weights: Any) -> None:
     """Keeps half the slopes of the angular densities: with `j`'s shares, and with its direction."""
-    unit, zero = get_three(kept, j + UNIT), simd.doubles(0.0)
+    unit, zero = get_three(kept, j + UNIT), simd.like(kept, 0.0)
     own = get_three(kept, j + _SCREENED + 1)
     one, two, three = own[0] * weights[0], 2 * own[1] * weights[1], own[2] * weights[2]
     first = second = third = zero
@@ -216,8 +216,8 @@ def _add(
     firsts: IndicesIn, others: IndicesIn, out: Out2, points: In2, limits: In3, rounder: float,
     parameters: In3, owns: In2, screening: In4, per_spacing: float, cubics: In4,
 ) -> None:  # fmt: skip
-    heads, table = lanes.batches(firsts, others, points, limits, _SHELLS)
-    kept, zero = lanes.room(lanes.longest(heads) * _KEPT), simd.doubles(0.0)
+    heads, table = lanes.batches(firsts, others, points, limits, _SHELLS, parameters)
+    kept, zero = lanes.room_for(heads, _KEPT, parameters), simd.like(parameters, 0.0)
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, _KEPT)
         own, first = owns[kind], kind * len(owns) * _PARAMETERS

@@ -100,7 +100,7 @@ def _expand(
     matrices: Reals, rows: Indices, scale: Any, cosine: Any, axis: Any, sums: Reals | None
 ) -> None:
     """The first halves of the matrices of one rotation, which is given as a quaternion."""
-    zero = simd.doubles(0.0)
+    zero = simd.like(matrices, 0.0)
     _keep(matrices, 0, (scale, zero), sums)
     for at in range(0, len(rows), _ROW):
         place, parent, last = signed(rows[at]), rows[at + 1], rows[at + 2] - 1
@@ -126,8 +126,8 @@ def _take_back(slopes: Reals, matrices: Reals, rows: Indices, cosine: Any, axis:
 
     They are given in the second half of `slopes`. The first gets them with what is passed back.
     """
-    given = len(slopes) // (4 * lanes.WIDTH)
-    by_cosine = x = y = z = zero = simd.doubles(0.0)
+    given = len(slopes) // (4 * simd.count(slopes))
+    by_cosine = x = y = z = zero = simd.like(slopes, 0.0)
     for at in range(len(rows) - _ROW, -1, -_ROW):
         place, parent, is_middle = rows[at] + given * rows[at + 4], rows[at + 1], rows[at + 3]
         so_far = parent + given * rows[at + 5]
@@ -149,7 +149,7 @@ def _take_back(slopes: Reals, matrices: Reals, rows: Indices, cosine: Any, axis:
 @inlined
 def _slope(sums: Reals, factors: Indices, weights: Reals, first: int, end: int) -> tuple[Any, Any]:
     """Each of a complex product's four parts has its own sum, so that none waits for another."""
-    xx = yy = xy = yx = simd.doubles(0.0)
+    xx = yy = xy = yx = simd.like(sums, 0.0)
     for term in range(unsigned(first), unsigned(end)):
         a, b = _get(sums, factors[term + term]), _get(sums, factors[term + term + unsigned(1)])
         x, y = b[0] * weights[term], b[1] * weights[term]
@@ -174,11 +174,11 @@ def _add(
     pairs: In3, constants: In1, rows: IndicesIn, mirrors: IndicesIn, diagonal: IndicesIn,
     used: IndicesIn, starts: IndicesIn, factors: IndicesIn, weights: In2,
 ) -> None:  # fmt: skip
-    heads, table = lanes.batches(firsts, others, points, limits, 1)
-    size, zero, one = len(starts) - 1, simd.doubles(0.0), simd.doubles(1.0)
-    room, each = lanes.room(8 * size), 2 * size * lanes.WIDTH
+    heads, table = lanes.batches(firsts, others, points, limits, 1, pairs)
+    size, zero, one = len(starts) - 1, simd.like(pairs, 0.0), simd.like(pairs, 1.0)
+    room, each = lanes.room(8 * size, pairs), 2 * size * simd.count(pairs)
     sums, matrices, slopes = room[:each], room[each : 2 * each], room[2 * each :]
-    kept = lanes.room(lanes.longest(heads) * KEPT)
+    kept = lanes.room_for(heads, KEPT, pairs)
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, KEPT)
         sums[:] = 0

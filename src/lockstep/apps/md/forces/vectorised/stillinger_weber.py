@@ -39,11 +39,11 @@ def _add(
     firsts: IndicesIn, others: IndicesIn, out: Out2, points: In2, limits: In3, rounder: float,
     parameters: In4, is_usual: int,
 ) -> None:  # fmt: skip
-    heads, table = lanes.batches(firsts, others, points, limits, 1)
-    kept, kinds = lanes.room(lanes.longest(heads) * _KEPT), len(parameters)
+    heads, table = lanes.batches(firsts, others, points, limits, 1, parameters)
+    kept, kinds = lanes.room_for(heads, _KEPT, parameters), len(parameters)
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, _KEPT)
-        first, zero = kind * kinds * kinds * _PARAMETERS, simd.doubles(0.0)
+        first, zero = kind * kinds * kinds * _PARAMETERS, simd.like(kept, 0.0)
         for j in range(0, end, _KEPT):
             rows = get(kept, j + KIND) * ((kinds + 1) * _PARAMETERS)
             sigma, cutoff, gamma, _ = lanes.look_up(parameters, first + _RANGE, rows)
@@ -77,7 +77,7 @@ def _add(
             height, core, p, q = lanes.look_up(parameters, first + _PAIR, rows)
             sigma, _, gamma, _ = lanes.look_up(parameters, first + _RANGE, rows)
             ratio = sigma * per_r
-            wall, well = core * (ratio * ratio) * (ratio * ratio), simd.doubles(1.0)
+            wall, well = core * (ratio * ratio) * (ratio * ratio), simd.like(kept, 1.0)
             if not is_usual:
                 logarithm = lanes.log(ratio)
                 wall, well = core * lanes.exp(p * logarithm), lanes.exp(q * logarithm)

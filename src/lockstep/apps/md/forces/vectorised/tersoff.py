@@ -49,7 +49,11 @@ def _bond_orders(kept: Reals, end: int, parameters: Reals, first: int) -> None:
     """
     for j in range(0, end, _KEPT):
         beta, n, _, _ = _of_bond(kept, j, parameters, first + _ORDER)
-        put(kept, j + _POWER, n * lanes.log(simd.maximum(beta * get(kept, j + _CROWDING), 1e-300)))
+        put(
+            kept,
+            j + _POWER,
+            n * lanes.log(simd.maximum(beta * get(kept, j + _CROWDING), lanes.tiny(kept))),
+        )
         put(kept, j + _BOND_ORDER, -0.5 / n)
     for j in range(0, end, _KEPT):
         power = simd.minimum(get(kept, j + _POWER), 0 - get(kept, j + _POWER))
@@ -69,7 +73,7 @@ def _crowd(
     (are_fades_of_bonds, is_weighted), kinds, at = options, len(parameters), 0
     for j in range(0, end, _KEPT):
         unit, r = get_three(kept, j + UNIT), get(kept, j + R)
-        total = by_length = simd.doubles(0.0)
+        total = by_length = simd.like(kept, 0.0)
         for each in range(0, end - _KEPT, _KEPT):
             k = each + _KEPT * (each >= j)
             rows = simd.fma(get(kept, j + KIND), float(kinds), get(kept, k + KIND)) * _PARAMETERS
@@ -108,12 +112,12 @@ def _add(
     firsts: IndicesIn, others: IndicesIn, out: Out2, points: In2, limits: In3, rounder: float,
     parameters: In4, are_fades_of_bonds: int, is_weighted: int,
 ) -> None:  # fmt: skip
-    heads, table = lanes.batches(firsts, others, points, limits, 1)
+    heads, table = lanes.batches(firsts, others, points, limits, 1, parameters)
     most, kinds = lanes.longest(heads), len(parameters)
-    kept, slopes = lanes.room(most * _KEPT), lanes.room(2 * most * most)
+    kept, slopes = lanes.room_for(heads, _KEPT, parameters), lanes.room(2 * most * most, parameters)
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, _KEPT)
-        first, own, at = kind * kinds * kinds * _PARAMETERS, simd.doubles(0.0), 0
+        first, own, at = kind * kinds * kinds * _PARAMETERS, simd.like(kept, 0.0), 0
         for j in range(0, end, _KEPT):
             repulsion, steep, attraction, gentle = _of_bond(kept, j, parameters, first + _PAIR)
             _, _, middle, half = _of_bond(kept, j, parameters, first + _ORDER)
@@ -132,7 +136,7 @@ def _add(
             share = simd.if_less(get(kept, j + _POWER), 0.0, lesser, 1.0)
             crowding, energy = get(kept, j + _CROWDING), 0.5 * fade * (push - pull)
             strain = -0.5 * fade * pull * share / simd.fma(lesser, crowding, crowding)
-            strain = simd.where_less(1e-100, crowding, strain)
+            strain = simd.where_less(max(1e-100, lanes.tiny(kept)), crowding, strain)
             along = fade * (steep * push - gentle * pull) - get(kept, j + _FADING) * (push - pull)
             put(kept, j + _ALONG, simd.fma(strain, get(kept, j + _BY_LENGTH), along))
             put(kept, j + _STRAIN, strain)

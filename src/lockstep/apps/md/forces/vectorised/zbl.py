@@ -52,11 +52,11 @@ def _add(
     firsts: IndicesIn, others: IndicesIn, out: Out2, points: In2, limits: In3, rounder: float,
     parameters: In3,
 ) -> None:  # fmt: skip
-    heads, table = lanes.batches(firsts, others, points, limits, 1)
-    kept = lanes.room(lanes.longest(heads) * KEPT)
+    heads, table = lanes.batches(firsts, others, points, limits, 1, parameters)
+    kept = lanes.room_for(heads, KEPT, parameters)
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, KEPT)
-        first, own = kind * len(parameters) * _PARAMETERS, simd.doubles(0.0)
+        first, own = kind * len(parameters) * _PARAMETERS, simd.like(kept, 0.0)
         for j in range(0, end, KEPT):
             r, per_r, types = lanes.get_three(kept, j + lanes.R)
             height, rate, _, _ = lanes.look_up(parameters, first + _CORE, types * _PARAMETERS)
