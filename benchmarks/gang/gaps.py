@@ -47,7 +47,7 @@ def _describe(summary: dict, spans: list[dict]) -> str:
         f"{summary['wall_s']:.2f} s, efficiency {summary['efficiency']:.2f}; ms: "
         + ", ".join(f"{name} {each / 1e3:.0f}" for name, each in times_us.items())
         + "\n  "
-        + ", ".join(f"{use} {each:.0%}" for use, each in shares.items() if each >= 0.015)
+        + ", ".join(f"{use} {each:.1%}" for use, each in shares.items() if each >= 0.004)
         + "\n  core-ms a step: "
         + ", ".join(f"{name} {each / 1e3:.0f}" for name, each in tasks_us.most_common(4))
     )

@@ -121,8 +121,7 @@ def test_a_cancelled_gang_leaves_nothing_and_resumes_by_a_replay(cluster, local,
     eventually(lambda: any("replays are exact" in each.read_text() for each in logs.iterdir()))
     proved = run.status().record.published
     eventually(lambda: run.status().record.published > proved + 8)
-    ranks = ranks_of(local)
-    assert len(ranks) == 4
+    ranks = eventually(lambda: ranks_of(local), holds=lambda found: len(found) == 4)  # It may move.
     steps = run.cancel().record.published + 12
     eventually(lambda: not any(each.is_running() for each in ranks))
     eventually(lambda: not any(Path(each).exists() for its in ranks.values() for each in its))

@@ -1,6 +1,7 @@
 """The node agent's shell: feeds the pure `Node` its events, and carries out its effects."""
 
 import asyncio
+import contextlib
 import functools
 import gc
 import logging
@@ -8,6 +9,7 @@ import os
 import random
 import secrets
 import time
+from collections.abc import Collection
 
 from lockstep import landlock, linux, service
 from lockstep.board import Board
@@ -104,6 +106,7 @@ class Agent:
                 async for now in service.ticks(TICK_S):
                     memory_bytes = self._boards.share_out(self._node.boards().values())
                     self._node.handle(events.Tick(memory_bytes, self._services_cpu_s()), now)
+                    self._keep_to(self._node.table.beside_gang())
                     self._wake()
             finally:  # From here on, nothing may start a task, as by dialling a peer again.
                 self._is_ending = True
@@ -122,6 +125,12 @@ class Agent:
     def _services_cpu_s(self) -> tuple[float, float, float]:
         agent_s = time.thread_time()
         return agent_s, time.process_time() - agent_s, linux.cpu_time_s(self._vault.process.pid)
+
+    def _keep_to(self, rows: Collection[int]) -> None:
+        """Or to all. Every rank waits for one that a service preempts. The vault follows."""
+        if self._core_locks:
+            with contextlib.suppress(OSError):
+                os.sched_setaffinity(0, [self._rows[each] for each in rows] or self._rows)
 
     def _board_for(self, run: str) -> Board:
         """Where a run's blocks arrive. An attempt that begins later copies them from there."""
@@ -190,6 +199,7 @@ class Agent:
         self._node.handle(events.SpeedProbed(order.seconds, share, clock), time.monotonic())
 
     def _start_program(self, start: effects.StartProgram) -> None:
+        self._keep_to(())  # Its processes inherit this one's CPUs.
         host = Host(self._config, self._node, self._rows, self._core_locks, self._tasks, self._wake)
         try:
             self._pools[start.run] = (virtual_pool if self._config.virtual else Pool)(host, start)

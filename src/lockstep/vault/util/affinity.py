@@ -2,6 +2,7 @@
 
 They take turns at the GIL anyway, and waking a thread on another CPU costs more than most of
 those turns. Bulk work runs outside the GIL, so it gets every CPU back at once.
+Otherwise it keeps to its agent's CPUs, which leave out those of a gang's ranks where they can.
 """
 
 import contextlib
@@ -22,7 +23,7 @@ _TICKS_AFTER_BULK = 60
 class CpuAffinity:
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._cpus: set[int] = set()  # All that the vault may use, while it is confined.
+        self._all = self._cpus = os.sched_getaffinity(0)
         self._items = 0
         self._nbytes = 0
         self._ticks_left = 0  # Until the next decision.
@@ -32,7 +33,7 @@ class CpuAffinity:
         self._nbytes += nbytes
         if self._nbytes >= _BULK_BYTES:
             with self._lock:
-                self._disperse()
+                self._keep_to(self._all)
                 self._ticks_left = _TICKS_AFTER_BULK
 
     def tick(self) -> None:
@@ -40,16 +41,24 @@ class CpuAffinity:
             busy, self._items, self._nbytes = self._items >= _ITEMS_MIN, 0, 0
             if self._ticks_left:
                 self._ticks_left -= 1
-            elif self._cpus:
-                self._disperse()
+            elif (of_agent := _of_agent()) and of_agent < self._all:
+                self._keep_to(of_agent)
+            elif self._cpus != self._all:
+                self._keep_to(self._all)
             elif busy:
-                self._cpus, self._ticks_left = os.sched_getaffinity(0), _TICKS_MAX
-                _confine({_last_cpu()})
+                self._ticks_left = _TICKS_MAX
+                self._keep_to({_last_cpu()})
 
-    def _disperse(self) -> None:
-        if self._cpus:
-            _confine(self._cpus)
-            self._cpus = set()
+    def _keep_to(self, cpus: set[int]) -> None:
+        if cpus != self._cpus:
+            self._cpus = cpus
+            _confine(cpus)
+
+
+def _of_agent() -> set[int]:
+    with contextlib.suppress(OSError):
+        return os.sched_getaffinity(os.getppid())
+    return set()
 
 
 def _last_cpu() -> int:

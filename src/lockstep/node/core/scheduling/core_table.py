@@ -153,6 +153,12 @@ class CoreTable:
         """The rows that have a task, with the suspended ones."""
         return [*(row for row in self.rows if row.item), *self._suspended.values()]
 
+    def beside_gang(self) -> set[int]:
+        """The rows that a gang's turn leaves, if its run is alone on the node."""
+        ranks = [row.rows for row in self.rows if row.item and row.item.lane.width]
+        is_alone = ranks and len(self.granted) == 1
+        return {*range(len(self.rows))}.difference(*ranks) if is_alone else set()
+
     def held_by(self, run: str) -> int:
         return sum(self.running[run, side] for side in Side)
 
