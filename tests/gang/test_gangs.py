@@ -51,6 +51,10 @@ def ranks_of(local):
     return found
 
 
+def one_rank_a_node(local):
+    return [*{each.ppid(): each.pid for each in ranks_of(local)}.values()]
+
+
 def test_the_rank_count_follows_the_cores_and_stays_on_fewer(tmp_path):
     out, shape = tmp_path / "out", {"nodes": 2, "virtual_cores": True}
     assert [*lockstep.run(ring(tmp_path, steps=3), out=out, cores=3, **shape)] == expected(6, 3)
@@ -73,27 +77,20 @@ def test_a_lost_rank_changes_no_byte(cluster, tmp_path, flaw):
     assert run.status().record.totals.recoveries >= 1
 
 
-@pytest.fixture
-def one_node(tmp_path):
-    with LocalCluster(tmp_path / "cluster", 1, 2, virtual=True) as local:
-        yield local
-
-
-def test_a_rank_that_hangs_and_does_not_end_when_killed_gives_up_its_core(one_node, tmp_path):
+def test_a_rank_that_does_not_end_when_it_is_killed_gives_up_its_core(cluster, local, tmp_path):
     """A tracer holds it, and hides its end from its launcher."""
-    cluster, libc = lockstep.Cluster(Leader(one_node.access)), ctypes.CDLL(None)
-    eventually(lambda: cluster.status().nodes)
-    run = cluster.submit(ring(tmp_path, ranks=2, steps=10**6))
+    run, libc = cluster.submit(ring(tmp_path, steps=10**6)), ctypes.CDLL(None)
     eventually(lambda: run.status().record.published >= 0)
-    pid = next(iter(eventually(lambda: ranks_of(one_node)))).pid
+    pid, other = eventually(lambda: len(its := one_rank_a_node(local)) == 2 and its)
     seize, interrupt = 0x4206, 0x4207
     if libc.ptrace(seize, pid, None, None) or libc.ptrace(interrupt, pid, None, None):
         run.cancel()
         pytest.skip("this kernel lets no process trace another")
     try:
+        os.kill(other, signal.SIGKILL)
         steps = run.status().record.published + 10
         eventually(lambda: run.status().record.published >= steps)
-        assert [*itertools.islice(run.results(), steps)] == expected(2, steps)
+        assert [*itertools.islice(run.results(), steps)] == expected(4, steps)
     finally:
         run.cancel()
         os.kill(pid, signal.SIGKILL)
