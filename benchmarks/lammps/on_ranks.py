@@ -89,7 +89,8 @@ def _snapshots(program: lockstep.Program, board: Any, restarts: int) -> Iterator
                 turn.wants_state = step % 2 == 0 or step == program.steps - 1
                 reports = _reports(launcher, turn, board)
                 if turn.is_replay:
-                    assert [each.digest for each in reports] == digests[step], "the replay differs"
+                    is_exact = [each.digest for each in reports] == digests[step]
+                    assert is_exact or reports[0].may_differ, "the replay differs"
                     continue
                 if not (pieces := [p for each in reports for p in (each.pieces or {}).values()]):
                     raise lockstep.errors.Ended

@@ -15,7 +15,7 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential, on_ranks
-from lockstep.apps.lammps import build, library
+from lockstep.apps.lammps import build, image, library
 from lockstep.client import inline
 from tests.apps.lammps import comparing, random_molecules
 from tests.apps.lammps import test_lammps_files_and_loops as files_and_loops
@@ -137,6 +137,35 @@ def test_a_corrected_script_goes_back_before_an_error_of_one_rank(fails_at, apar
     results = apart(run_and_correct, path, corrected, fails_at // 10 + 1)
     assert [each["step"] for each in results if "failed" in each] == [fails_at // 10]
     assert differential.differences(on_ranks.unbroken(path, 2), differential.joined(results)) == []
+
+
+def run_with_an_upgrade(path, timestep, keys):
+    """In the third launch, which replays a step. The new build uses that timestep."""
+
+    def launch(*given, real=on_ranks.Launcher):
+        launches.append(given)
+        return real(*given)
+
+    def command(instance, text, *rest, real=image.Instance.command):
+        real(instance, text.replace("0.005", timestep) if launches[2:] else text, *rest)
+
+    launches = []
+    with (
+        mock.patch.object(on_ranks, "Launcher", launch),
+        mock.patch.object(image.instance, "build_id", lambda: str(len(launches) > 2)),
+        mock.patch.object(image.Instance, "command", command),
+    ):
+        return on_ranks.run(path, 2, 2, timesteps_per_step=10, **keys)
+
+
+def test_several_ranks_go_on_after_an_upgrade_of_lammps(apart, tmp_path):
+    (path := tmp_path / "in.test").write_text(f"{SLAB}; timestep 0.005; run 40".replace("; ", "\n"))
+    found = differential.joined(apart(run_with_an_upgrade, path, "0.005", {}))
+    assert differential.differences(on_ranks.unbroken(path, 2), found) == []
+    with pytest.raises(lockstep.ProgramError, match="cannot be compared"):
+        apart(run_with_an_upgrade, path, "0.005000000001", {})
+    results = apart(run_with_an_upgrade, path, "0.006", {"replay_may_differ": True})
+    assert [each["step"] for each in results if "trajectory_changed" in each] == [2]
 
 
 def test_a_column_that_fails_only_between_the_scripts_lines_is_no_error(run):

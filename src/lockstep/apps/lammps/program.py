@@ -45,6 +45,9 @@ from lockstep.apps.md import remedies
 Value = str | int | float
 _BYTES_PER_ATOM = 80  # The analysis's arrays.
 _ATOMS_PER_RANK, _ATOMS_TO_DIVIDE_MIN = 250, 1000
+_COSTLY = [f"pair_style {e}" for e in ("hdnnp", "mliap", "pace", "pod", "quip", "reaxff", "snap")]
+_COSTLY_WEIGHT = 4
+"""Under those, an atom counts as so many."""
 _PARTLY_SERIAL = ("fix gcmc", "fix widom", "fix sgcmc", "fix pimd", "fix pimd/nvt")
 """With some of their options, LAMMPS refuses several ranks."""
 _OPEN_STEPS = 1_000_000
@@ -317,6 +320,7 @@ def _ranks_of_each(settings: Settings, surveys: list[Survey]) -> int:
     if not (image.has_mpi() and features.isdisjoint(_PARTLY_SERIAL)):
         return 1
     fewest = min(each.atoms for each in surveys)
+    fewest *= 1 if features.isdisjoint(_COSTLY) else _COSTLY_WEIGHT
     most = settings.threads or (fewest // _ATOMS_PER_RANK if fewest >= _ATOMS_TO_DIVIDE_MIN else 1)
     return max(1, lockstep.rank_count(most * len(surveys), inline=1) // len(surveys))
 

@@ -34,7 +34,8 @@ def load() -> Any:
         import lammps
     except ImportError:
         raise ProgramError(f"this run needs LAMMPS 22 Jul 2025: {INSTALL}") from None
-    if not hasattr(lammps.lammps, "addstep_compute_all"):
+    is_old = 0 < lammps.__version__ < 20250722  # It is 0 unless the module is installed.
+    if is_old or not hasattr(lammps.lammps, "addstep_compute_all"):
         raise ProgramError(
             f"LAMMPS {lammps.__version__} is too old; 22 Jul 2025 or later is needed"
         )
