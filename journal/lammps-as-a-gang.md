@@ -48,7 +48,7 @@ All are gangs now. A replica of one rank joins no other, and keeps the hooks of 
 | Of unequal sizes and lengths | 8.1 s | 6.0 s |
 
 The tasks lost a third of the cores to threads. With `threads = 1` they would have won on the unequal sweep, where the gang's cores waited for 28% of the time. `Gang(independent=True)` came from that.
-The costs: a replica is a process, and an old run that had many threads goes on with one.
+There are two costs. A replica is a process, of 15 MB and 0.06 s to start, so 200 replicas of only 0.1 s each took 42 s in place of 34 s on crowded cores. And an old run that had many threads goes on with one.
 
 ## ReaxFF's states
 
