@@ -39,7 +39,7 @@ from lockstep.apps.kernels.exact_numpy import exact_numpy
 from lockstep.apps.kernels.kernel import Array
 
 _ALWAYS = (snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS)
-_SQUARES = "squared displacements"
+_UNWRAPPING, _AS_SAVED = (snapshot.POSITIONS, snapshot.IMAGES), "as saved: "
 _CLUSTER_ARRAYS = ("cluster", "cluster_size")
 _MADE_OF = {
     "kinetic_energies": (mechanics.kinetic_energies, ("masses", snapshot.VELOCITIES)),
@@ -140,12 +140,13 @@ class Analysis:
             self.check_for_tilts()
         prism, box = system.prism, system.true_box
         follows_atoms = settings.msd or "displacement" in self.needs
+        if follows_atoms:
+            step.snapshot(snapshot.IMAGES)  # It refuses a piece without them.
         if not now.is_placed:
             names = sorted(values.keys() & {*_ALWAYS, *self.needs} - {*custom.CONSTANTS})
             blocks = {name: values[name] for name in names}
             if follows_atoms:
-                squares, mean = displacement.declare(step, prism, None)
-                blocks |= {_SQUARES: squares} if "displacement" in self.needs else {}
+                blocks |= {_AS_SAVED + name: values[name] for name in _UNWRAPPING}
             values |= placing.declare(step, system, blocks)
         values |= {"origin": np.array(box.origin), "lengths": np.array(box.lengths)}
         values |= {"box_vectors": box.vectors, "periodic": np.array(system.periodic)}
@@ -185,11 +186,14 @@ class Analysis:
             arrays = clusters.declare_clusters(step, around, ids, labelled, ghosts, per_atom)
             values.update(zip(_CLUSTER_ARRAYS, arrays, strict=False))
         if follows_atoms:
-            if now.is_placed:
-                values[_SQUARES], mean = displacement.declare(step, prism, around)
+            places = [values[_AS_SAVED * (not now.is_placed) + name] for name in _UNWRAPPING]
+            are_near = now.is_placed or snapshot.STARTS not in step.names
+            squares, mean = displacement.declare(
+                step, prism, [ids, *places], around if are_near else None
+            )
             step.publish("msd", mean)
             if "displacement" in self.needs:
-                values["displacement"] = displacement.distances_of(values[_SQUARES])
+                values["displacement"] = displacement.distances_of(squares)
         near = (positions, ghosts, prism)
         if shells:
             values["structure"], counts = structure.declare(step, around, near, rows, searched)

@@ -117,7 +117,8 @@ class Launcher:
             return failure.reply
         turn_s = time.monotonic() - began
         for report, polled_s in zip(reports, self._batons.take_waits_s(), strict=True):
-            report.waited_s = min(max(report.waited_s, polled_s), report.cpu_s)
+            on_cpu = report.cpu_s / (report.cpu_s + report.delay_s or 1)  # Its own are wall time.
+            report.waited_s = min(max(report.waited_s * on_cpu, polled_s), report.cpu_s)
         wall_s = turn_s * len(turn.cpus)
         cpu_s = sum(each.cpu_s - each.waited_s for each in reports)
         cost_s = max(0.0, wall_s - sum(each.delay_s for each in reports))

@@ -2,8 +2,8 @@
 
 Each partition carries its own atoms' starting points from step to step. When an atom leaves, its
 starting point is offered to the neighbours. The few that none of them claims, because the atom
-crossed a whole partition between two snapshots, go to all partitions. Where pieces have no cells,
-and so no neighbours, a starting point meets the request for it at a partition that its id names.
+crossed a whole partition between two snapshots, go to all partitions. Those that come from
+pieces without cells meet the requests for them at a partition that their id names.
 
 They are carried as a block that stays the same for many steps, and so is not sent to the partner
 again, and as the changes since. A step that does not measure drops them. They are then taken from
@@ -42,10 +42,15 @@ def _sources(step: lockstep.AnalysisStep) -> tuple[Any, Any, Any, bool]:
     return step.carried(ORIGINS), step.carried(CHANGES), starts, not step.when(bool)
 
 
-def declare(step: lockstep.AnalysisStep, prism: Prism, around: Around | None) -> tuple[Any, Any]:
-    """The piece's squared displacements, and the mean of all. `around` is for pieces with cells."""
+def declare(
+    step: lockstep.AnalysisStep, prism: Prism, atoms: list[Any], around: Around | None
+) -> tuple[Any, Any]:
+    """From a cell's ids, positions and images: their squared displacements, and the mean of all.
+
+    Without `around`, their origins may be on any partition.
+    """
     sources = _sources(step)
-    carried, rows, newcomers, leavers = match_origins(sources, step.snapshot(snapshot.IDS))
+    carried, rows, newcomers, leavers = match_origins(sources, atoms[0])
     if around:
         arrivals, claimed = claim_origins(around.swap(step, leavers), newcomers)
         strays = find_strays(leavers, around.swap(step, claimed))
@@ -53,7 +58,6 @@ def declare(step: lockstep.AnalysisStep, prism: Prism, around: Around | None) ->
     else:
         met = routing.route(step, to_meeting(leavers, newcomers, step.partition, step.partitions))
         found = [origins_in(routing.route(step, from_meeting(met)))]
-    atoms = map(step.snapshot, (snapshot.IDS, snapshot.POSITIONS, snapshot.IMAGES))
     squares, total, base, changes = measure_displacement(
         sources[:2], carried, rows, found, *atoms, prism
     )
