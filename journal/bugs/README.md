@@ -291,7 +291,6 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A write for a later step made its run look starved](later-write-counted-as-starved.md)
 - [Another user's long tasks starved a run on nodes of one core](long-tasks-starve-on-small-nodes.md)
 - [Another user's long tasks took most of a run's fair share](long-tasks-starve-other-user.md)
-- [A large run gets more nodes than `--nodes-max` (open)](memory-overrules-nodes-max.md)
 - [A new leader took nodes whose memory a run needed](new-leader-forgets-a-run-s-size.md)
 - [A new run of long tasks took every core of the cluster](new-run-of-long-tasks-takes-every-core.md)
 - [`checkpoint --no-pause` paused a queued run](no-pause-checkpoint-pauses-queued-run.md)

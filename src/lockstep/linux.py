@@ -150,6 +150,15 @@ def threads_below(pid: int) -> Iterator[int]:
                     yield from threads_below(int(child))
 
 
+def private_bytes(pid: int) -> int:
+    """Of a process and what its first thread has started. Pages from a fork count in each."""
+    with contextlib.suppress(OSError):  # It has ended.
+        _, resident, shared, *_ = map(int, Path(f"/proc/{pid}/statm").read_bytes().split())
+        children = map(int, Path(f"/proc/{pid}/task/{pid}/children").read_bytes().split())
+        return (resident - shared) * resource.getpagesize() + sum(map(private_bytes, children))
+    return 0
+
+
 def current_cpu() -> int:
     return int(_libc.sched_getcpu())
 

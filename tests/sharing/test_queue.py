@@ -12,7 +12,7 @@ from msgspec import structs
 from lockstep.controller.core.membership.nodes import NodeState
 from lockstep.controller.core.metrics.totals import Accounts
 from lockstep.controller.core.sharing import fair_share
-from lockstep.controller.core.sharing.queue import Candidate, Queue
+from lockstep.controller.core.sharing.queue import Candidate, Queue, refusal
 from lockstep.protocol.client import StepStats
 from lockstep.protocol.control import Counters, Disk, Gauge, Hello, Meter, Report
 from lockstep.protocol.record import Member, Phase, Plan, RunRecord, RunSpec, Totals
@@ -47,9 +47,13 @@ class Floor:
                 running = min(self.loads[run], 16 * len(crew))
                 gauges = (Gauge(ready=self.loads[run] - running, running=running), Gauge())
                 meter = Meter(run, 0, True, 0, gauges, Counters(), 0, None, 0)
-                entrant.accounts.meters = {crew[0]: meter}
+                entrant.accounts.meters = dict.fromkeys(crew[:1], meter)
                 self.runs[run] = replace(entrant, record=record, crew=crew)
         return crews
+
+    def amend(self, run, **fields):
+        entrant = self.runs[run]
+        self.runs[run] = replace(entrant, record=structs.replace(entrant.record, **fields))
 
     def cores_by_user(self):
         cores = Counter()
@@ -160,14 +164,14 @@ def test_a_run_keeps_the_seat_of_a_node_that_was_cut_off_before_the_run_gave_it_
     assert (name in floor.play(1)["ann-1"]) == was_cut_off
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the memory it needs comes first")
 def test_a_run_keeps_to_its_nodes_max_whatever_its_size():
     floor = Floor(4)
     floor.submit("ann-0", load=10, nodes_max=1, snapshot_bytes=15 * GB)
     assert len(floor.play(5).get("ann-0", ())) <= 1
+    why = refusal(floor.runs["ann-0"].record, [*floor.nodes.values()])
+    assert why.endswith("nodes_max = 1 leaves it 60.00 GB")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="seats go by cores alone")
 def test_runs_share_no_node_whose_memory_does_not_hold_both():
     floor, sizes = Floor(3), {"ann-0": 18 * GB, "bob-0": 11 * GB}
     for run, nbytes in sizes.items():

@@ -52,11 +52,11 @@ def test_a_run_is_not_traded_onto_a_node_with_less_memory(sizes, gigabytes):
     assert floor.play(10)["ann-0"] == ["n00"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run may need all its memory")
 def test_users_get_equal_cores_where_the_larger_nodes_have_more_memory():
     floor = floor_of([8] * 4 + [2] * 4, lambda cores: cores * 4 * GB)
     for run in ("ann-0", "bob-0"):
         floor.submit(run, load=100)
+        floor.amend(run, peak_bytes=GB)
         floor.play(10)
     assert min(floor.cores_by_user().values()) >= 20 - 8
 

@@ -58,6 +58,7 @@ cdef Extent *take_extent(State *state, int64_t nbytes) except NULL nogil:
     extent.users, extent.filled = 1, 0
     state.arena.used += extent.nbytes
     shrink(state, extent, nbytes)
+    state.arena.peak = max(state.arena.peak, state.arena.used - state.arena.trimmed)
     return extent
 
 

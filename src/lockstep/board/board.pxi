@@ -95,6 +95,14 @@ cdef class Board:
             unlock(self.state)
         return self.state.arena.used
 
+    @property
+    def peak(self):
+        return self.state.arena.peak
+
+    @property
+    def refused(self):
+        return self.state.arena.refused
+
     def limit(self, int64_t nbytes):
         self.state.arena.limit = min(nbytes, self.state.arena.size)
 

@@ -54,6 +54,7 @@ cdef struct Zone:
 
 cdef struct Arena:
     int64_t used, limit, size  # Bytes in use, the most that tasks may take, and the file's.
+    int64_t peak, refused  # The most that was in use, and that a task asked for in vain.
     int64_t trimmed  # Of `used`: free bytes whose pages are being returned.
     char *small_bytes  # Where the agent has mapped the small zone, or NULL.
     Zone small, large  # A small block in the gap of a large one would keep that from being reused.

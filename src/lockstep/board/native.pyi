@@ -31,6 +31,9 @@ class Board:
     is_arena_full: bool
     nbytes: int
     used: int
+    peak: int
+    refused: int
+    """What the arena's use would have been with the last block that it refused, or 0."""
     """Bytes of the arena."""
     recalls: bool
     """As of the last `collect`: flow control may want some jobs back. See `Job.hold`."""

@@ -109,6 +109,7 @@ cdef class WorkerHandle:
             insist(place.state)
             try:
                 if arena.used - arena.trimmed + nbytes > arena.limit or not zone_for(arena, nbytes):
+                    arena.refused = arena.used - arena.trimmed + nbytes
                     raise MemoryError(refusal(arena, nbytes))
                 extent = take_extent(place.state, nbytes)
             finally:

@@ -40,7 +40,7 @@ _PRESENT_EVERY_S = 1.0
 _CONNECT_S = 1.0
 _REDIAL_S, _REDIAL_AT_EASE_S = (0.05, 0.4), (0.5, 1.5)
 _UNREAD_MAX = 1000
-_SWEEP_EVERY_S = 5.0
+_SWEEP_EVERY_S = _WEIGH_EVERY_S = 5.0
 
 log = logging.getLogger(__name__)
 
@@ -85,6 +85,7 @@ class Agent:
         self._halos = HaloLinks(self._credential, self._wake, urgent=not crowded)
         self._controllers: dict[str, Link[control.ToNode]] = {}
         self._pools: dict[str, Pool] = {}
+        self._private_bytes: dict[str, int] = {}
         self._is_ending = False
 
     async def run(self) -> None:
@@ -101,11 +102,13 @@ class Agent:
                 tasks.create_task(self._stay_connected(host, port))
             tasks.create_task(self._keep_house())
             tasks.create_task(self._sweep())
+            tasks.create_task(self._weigh_runs())
             tasks.create_task(leaving.watch(config.data, self._node))
             try:
                 async for now in service.ticks(TICK_S):
                     memory_bytes = self._boards.share_out(self._node.boards().values())
-                    self._node.handle(events.Tick(memory_bytes, self._services_cpu_s()), now)
+                    tick = events.Tick(memory_bytes, self._services_cpu_s(), self._private_bytes)
+                    self._node.handle(tick, now)
                     self._keep_to(self._node.table.beside_gang())
                     self._wake()
             finally:  # From here on, nothing may start a task, as by dialling a peer again.
@@ -245,6 +248,11 @@ class Agent:
         while self._config.allowance:
             await asyncio.to_thread(confining.sweep, self._config)
             await asyncio.sleep(_SWEEP_EVERY_S)
+
+    async def _weigh_runs(self) -> None:
+        while True:
+            await asyncio.sleep(_WEIGH_EVERY_S)
+            self._private_bytes = {run: pool.private_bytes() for run, pool in self._pools.items()}
 
     async def _keep_house(self) -> None:
         watchdog = Watchdog()

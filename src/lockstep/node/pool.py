@@ -183,6 +183,9 @@ class Pool:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(self._server.pid, signal.SIGSTOP if suspended else signal.SIGCONT)
 
+    def private_bytes(self) -> int:
+        return linux.private_bytes(self._server.pid)
+
     def watched(self, now: float) -> Iterator[int]:
         """The processes that hold up a task if they are stopped."""
         if self._suspended:

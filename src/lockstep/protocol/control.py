@@ -98,6 +98,7 @@ class Meter(Struct, frozen=True, array_like=True):
     waits: Waits | None = None  # While it is stuck, once a `Widen` has asked for it.
     inspected: list[int] = []  # The steps of each `Inspect` that has found its files good.
     compared: int = 0  # It was found to compute like its peers, after all steps before this.
+    peak_bytes: int = 0  # The most that this attempt's blocks took, and its processes' own memory.
 
 
 class Search(Struct, frozen=True, array_like=True):
@@ -240,6 +241,7 @@ class Fatal(Message, frozen=True):
     is_end: bool = False  # No failure: the program says that it has only those steps.
     has_inputs: bool = False  # Which another node may have computed from a bad file.
     retry: str = ""  # If the machine may be to blame: what failed, in the same words on any other.
+    needs_bytes: int = 0  # If it was refused memory: what its blocks would have taken.
 
 
 class Mishap(Message, frozen=True):

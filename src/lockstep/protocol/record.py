@@ -317,6 +317,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     archives: tuple[str, ...] = ()  # Every node that ever did.
     compared: int = 0  # All owners were found to compute alike, after all steps before this.
     doubts: tuple[Doubt, ...] = ()
+    peak_bytes: int = 0  # The most memory that it has used on one node, or 0 before that is known.
+    needs_bytes: int = 0  # It was refused so much, and now gets nodes that have it, to itself.
     totals: Totals = Totals()
     open_core_s: float = 0.0  # Work of this generation that a recovery would throw away.
     plan: Plan = Plan()

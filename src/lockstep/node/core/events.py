@@ -1,6 +1,6 @@
 """What the shell tells a node's core. With `effects`, this is all that passes between the two."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from lockstep.node.core.effects import CarryHalos
 from lockstep.protocol import control, vault, work
@@ -13,6 +13,7 @@ from lockstep.protocol.uses import Amounts
 class Tick:
     memory_bytes: int = 0  # In blocks.
     services_cpu_s: Amounts = ()  # Since the node started.
+    private_bytes: dict[str, int] = field(default_factory=dict)  # By run: of its processes.
 
 
 @dataclass(slots=True)

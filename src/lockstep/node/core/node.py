@@ -463,7 +463,9 @@ class Node:
         held = 0 if stuck is None else attempt.board.held()
         waits = None if stuck is None else run.waits()
         figures = (*head, simulated, gauges, counters, in_flight, stuck, record.revision, processor)
-        return Meter(*figures, self._spent(run, now), held, waits, inspected, run.sampling.compared)
+        peak_bytes = attempt.board.peak + self._measured.private_bytes.get(record.id, 0)
+        more = (held, waits, inspected, run.sampling.compared, peak_bytes)
+        return Meter(*figures, self._spent(run, now), *more)
 
     def _spent(self, run: Run, now: float) -> Spent:
         """The node's runs count equal parts of its services' time."""

@@ -478,8 +478,9 @@ class Run:
         known = (each for each in (*self._news, *self._failures) if isinstance(each, Fatal))
         if all(step < each.step for each in known):
             record = self.record
+            needs = self.board.refused if self.board and "MemoryError" in error else 0
             self._failures.append(
-                Fatal(record.id, record.generation, step, error, is_end, has_inputs, retry)
+                Fatal(record.id, record.generation, step, error, is_end, has_inputs, retry, needs)
             )
             self._out.append(AskVault(vault.Check(self._failures[-1])))
 

@@ -31,7 +31,7 @@ from lockstep.controller.core.runs.retrials import Retrials
 from lockstep.controller.core.runs.setbacks import Setbacks
 from lockstep.controller.core.runs.stalls import StallWatch
 from lockstep.controller.core.runs.stored import RecordEntry
-from lockstep.controller.core.sharing import queue
+from lockstep.controller.core.sharing import memory, queue
 from lockstep.protocol import control, lineage
 from lockstep.protocol.control import (
     Broken,
@@ -63,6 +63,7 @@ class _Generation:
     inherited: Mark | None = None  # How the ledger had it, if another leader began it.
     trouble: str = ""  # Why it must end.
     own_trouble: bool = False  # No fault of a node or a link explains it.
+    needs_bytes: int = 0  # What a node has refused it.
     ends_before: int | None = None  # The step in which the program said that it had ended.
     followed: Sequence[str] | None = None  # The crew that the plan has caught up with.
 
@@ -298,7 +299,10 @@ class Coordinator:
 
     def _on_fatal(self, node: str, message: Fatal, now: float) -> None:
         record = self.record
-        if (failure := self._retrials.judge(node, message, record)) is None:
+        if memory.may_fit_alone(message, node, record, self._membership.workers()):
+            self._generation.needs_bytes = max(self._generation.needs_bytes, message.needs_bytes)
+            self._leave(f"{node} has too little memory left for it")
+        elif (failure := self._retrials.judge(node, message, record)) is None:
             self._leave(f"a task keeps failing on {node}")
         elif failure.has_inputs and record.phase.active:
             self._generation.failures.add(failure, record.plan.holders)
@@ -375,7 +379,10 @@ class Coordinator:
         self.mender = None
         self.planner.balancer_of(record)  # Now, since the turn that ends the recovery is long.
         record = structs.replace(
-            self._next_generation(record), phase=Phase.RECOVERING, quiescent=record.at_rest
+            self._next_generation(record),
+            phase=Phase.RECOVERING,
+            quiescent=record.at_rest,
+            needs_bytes=max(record.needs_bytes, self._generation.needs_bytes) * record.phase.active,
         )
         return self.planner.amend(
             record, finishing={}, **crews.changes(record, self.crew, self._membership)
@@ -398,7 +405,9 @@ class Coordinator:
             for name in inquiry.awaited:
                 membership.swap_ends(name)
             return inquiry.fail(record, found) if inquiry.hopeless else record
-        self.waiting = crews.unready(crew, self.accounts)
+        self.waiting = memory.awaited(record, crew, membership.up) or crews.unready(
+            crew, self.accounts
+        )
         if self.waiting:
             return record
         if not self.accounts.admitted:
@@ -478,6 +487,8 @@ class Coordinator:
         if record is before:
             return record
         record = doubts.with_compared(self._place(record), self.accounts.meters)
+        if self.accounts.totals(now).wall_s > memory.MEASURED_AFTER_S:
+            record = memory.with_peak(record, self.accounts.meters.values())
         if have_holders_reported(record):  # From this attempt, so no later one has fenced them.
             record = structs.replace(record, confirmed_in=self._context.term.epoch)
         return retention.release(record, self._membership)

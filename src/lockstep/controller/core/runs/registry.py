@@ -207,7 +207,8 @@ class RunRegistry:
         for record in queued:
             # After the loss of the ledger, only the record remembers some of the nodes.
             away = sorted((known | record.plan.member.keys()) - here.keys() - membership.given_up)
-            if away and (lack := queue.refusal(record, list(here.values()))):
+            could_grow = away and not 0 < record.spec.nodes_max <= len(here)
+            if could_grow and (lack := queue.refusal(record, list(here.values()))):
                 reasons[record.id] = f"waiting for {few(away)} to be in service: {lack}"
         return reasons
 

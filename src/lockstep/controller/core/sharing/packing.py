@@ -10,6 +10,7 @@ from lockstep.controller.core.membership.speeds import too_slow
 
 _WORTH_A_MOVE = 0.15  # Of a node's cores.
 _WORTH_A_TRADE = 1.5  # One run's gain, over the other's loss.
+_HEADROOM = 2  # Over a run's peak, before it gets less memory than it has had.
 _SAME_MEMORY = 0.99  # Like machines differ a little in what they report.
 
 
@@ -23,6 +24,7 @@ class PackingRequest:
     moves: bool = False  # Its policy takes its work off a slow node.
     trades: bool = True  # Not once it has nodes, until this leader has seen it save a step.
     barred: Set[str] = frozenset()
+    peak_bytes: int = 0  # On one node, if it has been measured.
 
 
 def slow_nodes(nodes: Mapping[str, NodeState]) -> frozenset[str]:
@@ -121,8 +123,8 @@ class _Seating:
                 if allowed and (gain := relief(run, added) - _WORTH_A_TRADE * loss) > 0:
                     gains[name] = gain
         for large in sorted(gains, key=lambda name: (-gains[name], cores(name))):
-            other_fits = not self._tenants[large] or self._is_as_roomy(small, large)
-            if other_fits and self._is_as_roomy(large, small):
+            other_fits = all(self._suffices(each, small, large) for each in self._tenants[large])
+            if other_fits and self._suffices(run, large, small):
                 return small, large
         return None
 
@@ -131,15 +133,17 @@ class _Seating:
         party, claims_met = self._parties[run], (1 / self._pressure(n) for n in self._crews[run])
         return party.claim * (party.size - math.fsum(claims_met))
 
-    def _is_as_roomy(self, new: str, old: str) -> bool:
-        """Only its snapshots are measured, so a run may need all the memory that it has had."""
+    def _suffices(self, run: str, new: str, old: str) -> bool:
+        """Until it has been measured, a run may need all the memory that it has had."""
+        party = self._parties[run]
+        ample = max(_HEADROOM * party.peak_bytes or math.inf, party.memory_bytes)
         memory = [self._nodes[name].hello.memory_bytes for name in (new, old)]
-        return memory[0] >= _SAME_MEMORY * memory[1]
+        return memory[0] >= min(_SAME_MEMORY * memory[1], ample)
 
     def _replace(self, run: str, slow: str) -> None:
         """A run's planner compares only the run's own nodes, which may all be slow."""
         idle = (n for n in self._nodes if not self._tenants[n] and n not in self._slow)
-        roomy = (n for n in idle if self._is_as_roomy(n, slow) and self._may_enter(run, n))
+        roomy = (n for n in idle if self._suffices(run, n, slow) and self._may_enter(run, n))
         if target := next((name for name in roomy if self._fits(run, name)), None):
             self._leave(run, slow)
             self._enter(run, target)
@@ -151,7 +155,7 @@ class _Seating:
         if len(tenants) < 2 or not movable:
             return
         run = min(movable, key=lambda each: self._parties[each].claim)
-        roomy = (name for name in self._nodes if self._is_as_roomy(name, source))
+        roomy = (name for name in self._nodes if self._suffices(run, name, source))
         for target in self._best(run, 1, roomy):
             added = self._parties[run].claim / self._nodes[target].cores
             pressure = self._pressure(source)
@@ -163,7 +167,7 @@ class _Seating:
 
     def _best(self, run: str, count: int, among: Iterable[str]) -> list[str]:
         others = (name for name in among if self._may_enter(run, name))
-        return heapq.nsmallest(count, others, lambda n: (not self._fits(run, n), self._rank(n)))
+        return heapq.nsmallest(count, others, lambda n: (self._shortfall(run, n), self._rank(n)))
 
     def _may_enter(self, run: str, name: str) -> bool:
         return name not in self._crews[run] and name not in self._parties[run].barred
@@ -176,8 +180,14 @@ class _Seating:
         return claimed / self._nodes[name].cores
 
     def _fits(self, run: str, name: str) -> bool:
-        needed = sum(self._parties[each].memory_bytes for each in (run, *self._tenants[name]))
-        return needed <= self._nodes[name].hello.memory_bytes
+        return not self._shortfall(run, name)[1]
+
+    def _shortfall(self, run: str, name: str) -> tuple[bool, bool]:
+        """Whether the node lacks memory for the runs' snapshots, and for all that they use."""
+        parties = [self._parties[each] for each in (run, *self._tenants[name])]
+        there_is = self._nodes[name].hello.memory_bytes
+        used = sum(max(each.memory_bytes, each.peak_bytes) for each in parties)
+        return sum(each.memory_bytes for each in parties) > there_is, used > there_is
 
     def _enter(self, run: str, name: str) -> None:
         self._crews[run].add(name)

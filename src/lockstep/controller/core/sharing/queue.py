@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from lockstep import words
 from lockstep.controller.core.membership.nodes import NodeState
 from lockstep.controller.core.metrics.totals import Accounts
-from lockstep.controller.core.sharing import fair_share, packing
+from lockstep.controller.core.sharing import fair_share, memory, packing
 from lockstep.controller.core.sharing.fair_share import Demand
 from lockstep.protocol.gang import with_spares
 from lockstep.protocol.record import SNAPSHOTS_IN_MEMORY, Phase, RunRecord
@@ -38,18 +38,20 @@ _SHUNNED_S = 600.0  # For so long after a node was slow, no run leaves another n
 def refusal(record: RunRecord, nodes: Sequence[NodeState]) -> str:
     """Why a run can never fit on these nodes, if so."""
     size = record.spec.snapshot_bytes
-    memory = sum(node.hello.memory_bytes for node in nodes if node.cores)
+    rooms = sorted((node.hello.memory_bytes for node in nodes if node.cores), reverse=True)
     volumes = {node.report.disk.volume or node.member.name: node.report.disk for node in nodes}
     disk = sum(each.free_bytes for each in volumes.values())
-    limits = [("memory", SNAPSHOTS_IN_MEMORY, memory)]
+    most, every = record.spec.nodes_max or len(rooms), f"the {len(nodes)} nodes have"
+    whose = f"nodes_max = {most} leaves it" if most < len(rooms) else every
+    limits = [("memory", SNAPSHOTS_IN_MEMORY, sum(rooms[:most]), whose)]
     # Once it has run, its own copies take up some of the disk, even if no step was saved.
     if record.reach < record.first_result and not record.programs:
-        limits.append(("free disk", SNAPSHOTS_ON_DISK_MIN, disk))
-    for what, count, there_is in limits:
+        limits.append(("free disk", SNAPSHOTS_ON_DISK_MIN, disk, every))
+    for what, count, there_is, whose in limits:
         if size * count > there_is:
             return (
                 f"snapshots of {size / 1e9:.2f} GB need {size * count / 1e9:.2f} GB of {what} "
-                f"({count} at a time), and the {len(nodes)} nodes have {there_is / 1e9:.2f} GB"
+                f"({count} at a time), and {whose} {there_is / 1e9:.2f} GB"
             )
     return ""
 
@@ -91,17 +93,45 @@ class Queue:
         self, entrants: Sequence[Candidate], nodes: Mapping[str, NodeState], now: float
     ) -> dict[str, list[str]]:
         """The crew of each run that should be running."""
-        self.rationed = {}
         if not nodes:
+            self.rationed = {}
             return {}
         room = _Room(nodes)
         self._find_dormant(entrants, now)
         self._appetites = {each.record.id: self._measure(each, room, now) for each in entrants}
+        held = {
+            e.record.id: [n for n in e.crew if n in nodes and n not in e.barred] for e in entrants
+        }
+        healed = self._welcome_back(entrants, held, nodes, now)
+        self._shunned = {name: until for name, until in self._shunned.items() if now < until}
+        self._shunned |= dict.fromkeys(packing.slow_nodes(nodes), now + _SHUNNED_S)
+        records = sorted((each.record for each in entrants), key=lambda r: (r.submitted_at, r.id))
+        records, misfits = [each for each in records if room.may_hold(each)], set[str]()
+        while True:
+            parties = self._parties(entrants, room, held, healed, misfits)
+            admitted = [record for record in records if record.id in parties]
+            parties, crews = memory.seat(admitted, parties, nodes, self._shunned.keys())
+            if not (misfit := memory.misfit(admitted, crews, nodes)):
+                break
+            misfits.add(misfit)
+        self._claims = {run: p.claim or self._claims.get(run, 1.0) for run, p in parties.items()}
+        return crews
+
+    def _parties(
+        self,
+        entrants: Sequence[Candidate],
+        room: "_Room",
+        held: Mapping[str, list[str]],
+        healed: Mapping[str, set[str]],
+        misfits: Set[str],
+    ) -> dict[str, packing.PackingRequest]:
+        """What each run that is admitted should get. No nodes have memory for the `misfits`."""
+        self.rationed = {}
         wants = {each.record.id: self._want(each, room) for each in entrants}
         # Only some runs can have the largest nodes, so a sum of wants counts average ones.
         records = [each.record for each in entrants]
         usual = {r.id: min(wants[r.id], room.ceiling(r) * room.node_cores) for r in records}
-        admitted = self._admit(records, usual, room)
+        admitted = self._admit(records, usual, room, misfits)
         users = {record.id: record.user for record in admitted}
         fair = fair_share.fair_shares({run: wants[run] for run in users}, users, room.cores)
         for run, share in fair.items():
@@ -110,10 +140,6 @@ class Queue:
                     f"held to its fair share of {words.count(max(round(share), 1), 'core')}"
                 )
         barred = {each.record.id: each.barred for each in entrants}
-        held = {
-            e.record.id: [n for n in e.crew if n in nodes and n not in e.barred] for e in entrants
-        }
-        healed = self._welcome_back(entrants, held, nodes, now)
         sizes = {r.id: _size(r, fair[r.id], len(held[r.id]), room) for r in admitted}
         if room.node_cores < 2:
             _round_down(sizes, admitted, fair, held, room)
@@ -130,25 +156,21 @@ class Queue:
             crew = len(held[record.id])
             sizes[record.id] = max(sizes[record.id], min(crew, record.spec.nodes_max or crew))
         self._spend_idle_nodes([r for r in admitted if r.id not in self._dormant], sizes, room)
-        claims = {run: fair[run] / size for run, size in sizes.items()}
-        self._claims = {run: claim or self._claims.get(run, 1.0) for run, claim in claims.items()}
         unmeasured = {each.record.id for each in entrants if each.crew and each.step_bytes is None}
-        parties = {
+        return {
             r.id: packing.PackingRequest(
                 sizes[r.id],
-                claims[r.id],
-                _memory(r) / sizes[r.id],
+                fair[r.id] / sizes[r.id],
+                memory.stated(r) / sizes[r.id],
                 held[r.id],
                 healed[r.id],
                 r.spec.policy.moves,
                 r.id not in unmeasured,
                 barred[r.id],
+                r.peak_bytes,
             )
             for r in admitted
         }
-        self._shunned = {name: until for name, until in self._shunned.items() if now < until}
-        self._shunned |= dict.fromkeys(packing.slow_nodes(nodes), now + _SHUNNED_S)
-        return packing.seat(parties, nodes, self._shunned.keys())
 
     def _find_dormant(self, entrants: Sequence[Candidate], now: float) -> None:
         """Such a wait may last until an operator comes. It ends only with the recovery."""
@@ -213,7 +235,7 @@ class Queue:
         return min(max(ranks, self._appetites[record.id].cores), room.cores_max(record))
 
     def _admit(
-        self, records: list[RunRecord], wants: Mapping[str, float], room: "_Room"
+        self, records: list[RunRecord], wants: Mapping[str, float], room: "_Room", misfits: Set[str]
     ) -> list[RunRecord]:
         """Each user's first run starts at once, and a later one when that user is short of work."""
         records.sort(key=lambda record: (record.submitted_at, record.id))
@@ -226,7 +248,8 @@ class Queue:
         while lines:
             user = min(lines, key=lambda u: (running[u], lines[u][0].submitted_at))
             record = lines[user][0]
-            if obstacle := _obstacle(record, admitted, wants, room):
+            lack = _waiting_for_memory(record) * (record.id in misfits)
+            if obstacle := _obstacle(record, admitted, wants, room) or lack:
                 self.rationed |= dict.fromkeys((each.id for each in lines.pop(user)), obstacle)
                 if not running[user]:  # Smaller runs must not keep a large one out for ever.
                     behind = f"waiting behind {record.id}, which is {obstacle}"
@@ -266,11 +289,16 @@ class _Room:
         self.memory_bytes = sum(node.hello.memory_bytes for node in nodes.values())
         self.seats = max(_RUNS_PER_NODE_MIN * self.nodes, self.cores // _CORES_PER_RUN_MIN)
         self._largest_first = sorted((node.cores for node in nodes.values()), reverse=True)
-        self._node_memory = statistics.median_low(n.hello.memory_bytes for n in nodes.values())
+        self._roomiest_first = sorted((n.hello.memory_bytes for n in nodes.values()), reverse=True)
+        self._node_memory = statistics.median_low(self._roomiest_first)
+
+    def may_hold(self, record: RunRecord) -> bool:
+        most = record.spec.nodes_max or self.nodes
+        return record.phase.active or memory.stated(record) <= sum(self._roomiest_first[:most])
 
     def floor(self, record: RunRecord) -> int:
         """The fewest nodes whose memory holds the run."""
-        return self.nodes_for(_memory(record))
+        return min(self.nodes_for(memory.stated(record)), record.spec.nodes_max or self.nodes)
 
     def nodes_for(self, nbytes: int) -> int:
         return min(self.nodes, max(1, math.ceil(nbytes / self._node_memory)))
@@ -286,14 +314,16 @@ class _Room:
         return sum(self._largest_first[: self.ceiling(record)])
 
 
-def _memory(record: RunRecord) -> int:
-    return record.spec.snapshot_bytes * SNAPSHOTS_IN_MEMORY
+def _waiting_for_memory(record: RunRecord) -> str:
+    if nbytes := memory.stated(record):
+        return f"waiting for memory: it needs {nbytes / 1e9:.1f} GB beside the other runs"
+    return "waiting for memory: other runs need all of their nodes'"
 
 
 def _obstacle(
     record: RunRecord, admitted: list[RunRecord], wants: Mapping[str, float], room: _Room
 ) -> str:
-    if not admitted or _memory(record) > room.memory_bytes:
+    if not admitted or not room.may_hold(record):
         return ""  # A run that can never fit is told so at once.
     by_user: defaultdict[str, float] = defaultdict(float)
     for each in admitted:
@@ -302,8 +332,8 @@ def _obstacle(
     if own and own >= _OVERBOOKING * fair_share.level([*by_user.values(), math.inf], room.cores):
         return f"waiting for its turn: {record.user}'s other runs fill that user's fair share"
     part = 1.0 if own is None else _LATER_RUNS_SHARE
-    if sum(map(_memory, (*admitted, record))) > part * room.memory_bytes:
-        return f"waiting for memory: it needs {_memory(record) / 1e9:.1f} GB beside the other runs"
+    if sum(map(memory.stated, (*admitted, record))) > part * room.memory_bytes:
+        return _waiting_for_memory(record)
     if len(admitted) >= part * room.seats:
         return f"waiting for a place: {len(admitted)} runs share the {room.nodes} nodes"
     return ""
