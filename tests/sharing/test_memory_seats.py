@@ -109,7 +109,7 @@ def test_a_run_that_needs_most_of_a_node_goes_on_when_others_join_it(tmp_path, m
         large, small = eventually(sharing)
         (tmp_path / f"{small}.go").touch()
         eventually((tmp_path / f"{small}.holds").exists)
-        for name in (f"{large}.is-large", *(f"{user}.go" for user in runs)):
+        for name in (f"{large}.is-large", f"{large}.release", *(f"{user}.go" for user in runs)):
             (tmp_path / name).touch()
         until(runs[large].status, lambda now: now.record.needs_bytes or now.record.error)
         for user in runs:

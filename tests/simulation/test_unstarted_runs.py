@@ -227,3 +227,25 @@ def test_a_resume_that_comes_too_early_is_told_to_try_again():
     leader.desk.on_request(0, user, client.Resume(RUN, spec), story.leader.now)
     story.run_until(lambda: replies, every_s=0.0001)
     assert isinstance(msgspec.msgpack.decode(replies[0], type=client.Reply), client.NotNow)
+
+
+def test_a_run_whose_submission_only_a_restored_ledger_knows_starts_without_a_resume():
+    world = World(0, cores=[2] * 3)
+    world.clock.run_for(5)
+    for host in world.hosts:
+        world.spawn(faults.cut_from_controllers(world, 1, host, "both"))
+    world.submit(RUN, Program(2, 3, lambda *_: 0.1))
+    world.run_until(lambda: RUN in world.audit.records, every_s=0.001)
+    backup = dict(world.ledger.keys)
+    world.owners[RUN].pause()
+    world.spawn(faults.kill_controllers(world, 1))
+    world.spawn(faults.lose_ledger(world, 0.5))
+    for host in world.hosts:
+        world.spawn(faults.lose_power(world, 2, host))
+    world.clock.run_for(10)
+    world.spawn(faults.kill_controllers(world, 1))
+    world.spawn(faults.restore_ledger(world, 0.5, backup))
+    world.clock.run_for(10)
+    world.owners[RUN].resume()
+    world.run_until(lambda: world.audit.records[RUN].phase is Phase.FINISHED)
+    assert [each.error for each in world.audit.failures[RUN]] == []

@@ -112,7 +112,7 @@ class Owner(Client):
         self.spawn(self._see_through())
 
     def _see_through(self):
-        submit = client.Submit(self.run, self._spec)
+        submit = client.Submit(self.run, self._spec, is_new=True)
         while True:
             status = yield from self.ask(client.Inspect(self.run))
             self.refusal = status.reason if isinstance(status, client.Refused) else ""
@@ -126,6 +126,7 @@ class Owner(Client):
                 status = yield from self.ask(submit)
                 assert isinstance(status, client.RunStatus), status
                 if (yield from self.upload(status)):
+                    submit = client.Submit(self.run, self._spec)
                     yield from self.ask(client.Resume(self.run))
             elif is_resumable(status.record) and not self.holds:
                 status = yield from self.ask(client.Prepare(self.run))

@@ -118,7 +118,7 @@ class Cluster:
                 continuing.require_same_inputs(origin.program().manifest, packed.manifest)
         run = self.run(stores.new_run_id(spec.name))
         try:
-            run.begin(packed, spec, origin)
+            run.begin(packed, spec, origin, is_new=True)
         except Unreachable:
             raise
         except BaseException:
@@ -334,11 +334,13 @@ class Run:
         written = checkpoint.write(self._leader, record, Path(path), complete_results)
         return checkpoint.require_nothing_left(written, results, record.first_result)
 
-    def begin(self, packed: Packed, spec: RunSpec, origin: Checkpoint | None = None) -> RunStatus:
+    def begin(
+        self, packed: Packed, spec: RunSpec, origin: Checkpoint | None = None, is_new: bool = False
+    ) -> RunStatus:
         """The steps of `Cluster.submit`, for a program that is already packed."""
         copies = origin.copies() if origin else []
-        status = self._leader.ask(ask.Submit(self.id, spec, origin.head.origin if origin else None))
-        stores.upload(self._leader, status, packed, copies)
+        submit = ask.Submit(self.id, spec, origin.head.origin if origin else None, is_new)
+        stores.upload(self._leader, self._leader.ask(submit), packed, copies, is_new)
         return self._leader.ask(ask.Resume(self.id, topology=packed.topology, first=True))
 
     def restart(self, packed: Packed | None, spec: RunSpec) -> RunStatus:

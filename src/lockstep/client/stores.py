@@ -63,7 +63,13 @@ def visiting(
             over.set()
 
 
-def upload(leader: Leader, status: RunStatus, packed: Packed, copies: Sequence[Path] = ()) -> None:
+def upload(
+    leader: Leader,
+    status: RunStatus,
+    packed: Packed,
+    copies: Sequence[Path] = (),
+    is_new: bool = False,
+) -> None:
     """Returns once two keepers have everything. A keeper that fails is replaced."""
     run = status.record.id
     served: set[Member] = set()
@@ -87,7 +93,7 @@ def upload(leader: Leader, status: RunStatus, packed: Packed, copies: Sequence[P
             troubles = threads.map(serve, [each for each in keepers if each not in served])
         trouble = next(filter(None, troubles), "fewer than two machines are up")
         if len(served.intersection(keepers)) >= 2:
-            status = leader.ask(Prepare(run))  # A keeper may have been drained meanwhile.
+            status = leader.ask(Prepare(run, is_new))  # A keeper may have been drained meanwhile.
             if {each.name for each in served}.issuperset(status.record.keepers):
                 return
             continue
@@ -95,7 +101,7 @@ def upload(leader: Leader, status: RunStatus, packed: Packed, copies: Sequence[P
         if time.monotonic() > deadline:
             raise LockstepError(f"the program could not be stored on two machines ({trouble})")
         time.sleep(_RETRY_S)
-        status = leader.ask(Prepare(run))
+        status = leader.ask(Prepare(run, is_new))
 
 
 def download_bundle(leader: Leader, run: str) -> Packed:

@@ -28,12 +28,14 @@ class Submit(Message, frozen=True):
     run: str  # The client's choice: 1 to 64 of a-z, 0-9 and "-".
     spec: RunSpec
     origin: Origin | None = None
+    is_new: bool = False  # The client has made up the id, and has sent no `Resume` for it.
 
 
 class Prepare(Message, frozen=True):
     """Makes sure that a stopped run has two live keepers, to upload a new bundle to."""
 
     run: str
+    is_new: bool = False  # As in `Submit`.
 
 
 class Resume(Message, frozen=True):

@@ -224,6 +224,13 @@ class ClientApi:
             case client.Submit() if request.spec != record.spec and record.phase != Phase.DELETED:
                 return f"run {record.id} exists already"
             case client.Submit() | client.Prepare() if record.phase != Phase.DELETED:
+                epoch = self._context.term.epoch
+                if (
+                    request.is_new
+                    and record.phase is Phase.UPLOADING
+                    and record.confirmed_in != epoch
+                ):
+                    record = structs.replace(record, confirmed_in=epoch)  # It cannot have run.
                 return record if record.phase.active else self._with_live_keepers(run, record)
             case client.Resume() if record.phase is Phase.CANCELLED:
                 return f"run {record.id} was cancelled while it was submitted"
