@@ -31,3 +31,4 @@ A node that is reserved lends no cores, which is the cost. A resume forgets the 
 A run that its `nodes_max` cannot hold is now refused at once. One that 0.7.0 began needs a checkpoint and a new submission.
 
 The tests are in `tests/sharing/test_memory_seats.py`. The first one on real processes failed on crowded CPUs for a good reason: the large run had been measured by then, and the newcomer was seated elsewhere.
+It then found a race. The refused run asked the nodes' last reports whether others had left, and a report could predate a neighbour's start. It now asks the records.

@@ -106,7 +106,7 @@ def test_a_run_that_needs_most_of_a_node_goes_on_when_others_join_it(tmp_path, m
             return [run.partition("-")[0] for run in next(nodes, [])]
 
         eventually(lambda: all((tmp_path / f"{user}.waits").exists() for user in runs))
-        large, small = eventually(sharing)
+        large, small, *_ = eventually(sharing)
         (tmp_path / f"{small}.go").touch()
         eventually((tmp_path / f"{small}.holds").exists)
         for name in (f"{large}.is-large", f"{large}.release", *(f"{user}.go" for user in runs)):

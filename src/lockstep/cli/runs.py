@@ -1,5 +1,6 @@
 """The commands that act on runs on a running cluster."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -64,6 +65,8 @@ def submit(
     The run needs no client. With --from, FILE may be left out: the checkpoint has the program.
     """
     origin = Checkpoint.find(choices["checkpoint"]) if out and choices["checkpoint"] else None
+    if out and origin:
+        _catch_up(out, origin, cluster)
     if out:  # A refusal must leave no run behind.
         rewind.check(out, origin)
     if origin:
@@ -218,6 +221,14 @@ def checkpoint(
         print_json({"id": run, "step": step, "path": str(path)})
     else:
         click.echo(f"Wrote step {step} to {path}")
+
+
+def _catch_up(out: Path, origin: Checkpoint, cluster: Path | None) -> None:
+    """A cluster writes its checkpoints whether or not anybody has fetched the results so far."""
+    provenance, head = read_provenance(out), origin.head
+    if provenance and provenance.run == head.run and last_step(out) < head.origin.step:
+        with suppress(LockstepError):  # If that leaves it short, the folder is refused next.
+            connect(cluster).run(head.run).fetch(out)
 
 
 def _show_at_rest(out: Path, provenance: Provenance, as_json: bool, short: str = "stopped") -> None:

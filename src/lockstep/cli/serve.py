@@ -57,6 +57,8 @@ def _cpu_list(_context: click.Context, _option: click.Parameter, text: str | Non
 @click.option("--memory-bytes", type=click.IntRange(1), help="For blocks.")
 @click.option("--rack", default="", help="Its second copies go to another one.")
 @click.option("--confine", metavar="JSON", help='Confine tasks: {"readable": [], "writable": []}.')
+@click.option("--checkpoints", metavar="DIR", help="A folder for them, which all nodes share.")
+@click.option("--checkpoint-minutes", type=click.FloatRange(0), default=10.0, show_default=True)
 @click.option("--machine", help="For tests: the name of a stand-in machine.")
 @click.option("--virtual-cores", "virtual", is_flag=True, help="For tests: pin and lock nothing.")
 @click.option("--slowdown", type=click.FloatRange(1), default=1.0, help="For tests: a factor.")
@@ -70,6 +72,7 @@ def node(
 
     from lockstep.node.agent import serve
     from lockstep.node.config import NodeConfig
+    from lockstep.protocol.checkpoints import SharedFolder
     from lockstep.protocol.confinement import Allowance
 
     try:
@@ -77,7 +80,9 @@ def node(
         options["allowance"] = msgspec.json.decode(text, type=Allowance | None)
     except msgspec.DecodeError as error:
         raise click.BadParameter(str(error), param_hint="--confine") from None
+    shared, minutes = options.pop("checkpoints"), options.pop("checkpoint_minutes")
     config = NodeConfig(
+        checkpoints=shared and SharedFolder(str(Path(shared).absolute()), 60 * minutes),
         machine=machine or machine_name(),
         controllers=[parse_address(each) for each in controllers.split(",")],
         bind=bind or options["host"],

@@ -1,21 +1,18 @@
 """A checkpoint: one published step of a run, in a folder that any cluster can go on from.
 
-    DIR/step-000041/checkpoint.json, bundle.zip, piece-00000 ..., carry-00000 ...
-
 A step's folder appears whole or not at all, and one that it takes the place of is only renamed.
 """
 
 import errno
 import fcntl
 import os
-import re
 import secrets
 import shutil
 import socket
 import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -23,7 +20,7 @@ from pathlib import Path
 
 import msgspec
 import xxhash
-from msgspec import Struct, structs
+from msgspec import structs
 
 from lockstep import durable
 from lockstep.client import gaps, stores
@@ -32,22 +29,18 @@ from lockstep.client.leader import PATIENCE_S, Leader
 from lockstep.client.packing import Packed
 from lockstep.errors import LockstepError, check_format
 from lockstep.locks import flock, open_lock
+from lockstep.net import checkpoint_files as files
 from lockstep.net.checked_files import read_chunks, read_manifest
+from lockstep.net.checkpoint_files import Head
+from lockstep.net.checkpoint_files import saved_in as saved_in
 from lockstep.net.vault_client import Unavailable
 from lockstep.output import snapshots
 from lockstep.protocol.bulk import Damaged
 from lockstep.protocol.client import Hold, Inspect, Origin, RunStatus
-from lockstep.protocol.graph import add_digests
 from lockstep.protocol.identity import changed_names
-from lockstep.protocol.record import Key, Kind, Member, RunRecord, RunSpec, SavedStep
+from lockstep.protocol.record import Key, Member, RunRecord, SavedStep
 from lockstep.scratch import OpenFile
 
-CHECKPOINT_FORMAT = 1
-_HEAD = "checkpoint.json"
-_CHECKSUM = "checksum"
-_BUNDLE = "bundle.zip"
-_STEP = re.compile(r"step-(\d+)")
-_DRAFT = ".draft-"
 _LOCK = ".lock"
 _STREAMS = 8
 _LOCAL_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
@@ -63,13 +56,6 @@ class LeftBehind(LockstepError):
     path: Path
 
 
-class Head(Struct, frozen=True, kw_only=True):
-    format: int = CHECKPOINT_FORMAT
-    run: str
-    spec: RunSpec
-    origin: Origin
-
-
 @dataclass(frozen=True)
 class Checkpoint:
     path: Path
@@ -79,46 +65,34 @@ class Checkpoint:
     def find(cls, folder: Path) -> "Checkpoint":
         """The newest one in a folder, or the folder itself."""
         path = next(iter(saved_in(folder)), folder)
-        if not (path / _HEAD).is_file():
-            is_one = _STEP.fullmatch(path.name) and path.is_dir()
-            raise Damaged(f"{path} lacks {_HEAD}" if is_one else f"{folder} holds no checkpoint")
+        if not (path / files.HEAD).is_file():
+            is_one = files.STEP.fullmatch(path.name) and path.is_dir()
+            raise Damaged(
+                f"{path} lacks {files.HEAD}" if is_one else f"{folder} holds no checkpoint"
+            )
         try:
             fields = msgspec.json.decode(
-                text := (path / _HEAD).read_bytes(), type=dict[str, object]
+                text := (path / files.HEAD).read_bytes(), type=dict[str, object]
             )
             head = msgspec.json.decode(text, type=Head)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise Damaged(f"{path / _HEAD} is damaged: {error}") from None
-        if fields.pop(_CHECKSUM, None) not in (None, _checksum(fields)):  # It came with 0.4.0.
-            raise Damaged(f"{path / _HEAD} is damaged: it does not match its checksum")
-        check_format(head.format, CHECKPOINT_FORMAT, path)
+            raise Damaged(f"{path / files.HEAD} is damaged: {error}") from None
+        checksum = fields.pop(files.CHECKSUM, None)  # It came with 0.4.0.
+        if checksum not in (None, files.checksum(fields)):
+            raise Damaged(f"{path / files.HEAD} is damaged: it does not match its checksum")
+        check_format(head.format, files.CHECKPOINT_FORMAT, path)
         return cls(path, head)
 
     def program(self) -> Packed:
-        if not (self.path / _BUNDLE).is_file():
-            raise Damaged(f"the checkpoint lacks {self.path / _BUNDLE}")
-        packed = Packed(self.head.spec.name, OpenFile(self.path / _BUNDLE))
+        if not (self.path / files.BUNDLE).is_file():
+            raise Damaged(f"the checkpoint lacks {self.path / files.BUNDLE}")
+        packed = Packed(self.head.spec.name, OpenFile(self.path / files.BUNDLE))
         if packed.digest != self.head.spec.bundle:
-            raise Damaged(f"{self.path / _BUNDLE} is damaged")
+            raise Damaged(f"{self.path / files.BUNDLE} is damaged")
         return packed
 
     def copies(self) -> list[Path]:
-        """Every file to upload, once the heads of the pieces add up to the step's snapshot."""
-        paths, digests = [], []
-        for kind, partition in _parts(self.head.spec):
-            paths.append(path := self.path / _name(kind, partition))
-            if not path.is_file():
-                raise Damaged(f"the checkpoint lacks {path}")
-            with path.open("rb") as file:
-                copy = read_manifest(file).copy
-            key = copy.key
-            if (key.kind, key.partition, key.step) != (kind, partition, self.head.origin.step):
-                raise Damaged(f"{path} does not belong to this checkpoint")
-            if kind is Kind.PIECE:
-                digests.append(copy.digest)
-        if add_digests(*digests) != self.head.origin.digest:
-            raise Damaged(f"the pieces in {self.path} are not those of its step")
-        return paths
+        return files.checked_parts(self.path, self.head)
 
     def check(self) -> None:
         """Reads every byte, and raises `Damaged` if one is wrong."""
@@ -130,16 +104,10 @@ class Checkpoint:
                     pass
 
 
-def saved_in(folder: Path) -> list[Path]:
-    """Its checkpoints, newest first."""
-    names = filter(None, (_STEP.fullmatch(each.name) for each in folder.glob("step-*")))
-    return [folder / name[0] for name in sorted(names, key=lambda name: -int(name[1]))]
-
-
 def keep_newest(folder: Path, number: int) -> None:
     with _writing(folder):
         for path in saved_in(folder)[number:]:
-            shutil.rmtree(path.rename(folder / f"{_DRAFT}{path.name}"))
+            shutil.rmtree(path.rename(folder / f"{files.DRAFT}{path.name}"))
 
 
 def fence(folder: Path) -> None:
@@ -214,8 +182,8 @@ def _write(
     if existing := _existing(leader, folder, head):
         ready(existing.head.origin.step)
         return existing
-    target = folder / f"step-{origin.step:06d}"
-    draft = Path(tempfile.mkdtemp(prefix=_DRAFT, dir=folder))
+    target = folder / files.step_name(origin.step)
+    draft = Path(tempfile.mkdtemp(prefix=files.DRAFT, dir=folder))
     try:
         shutil.copymode(folder, draft)
         if (packed := stores.download_bundle(leader, record.id)).digest != record.spec.bundle:
@@ -223,12 +191,10 @@ def _write(
                 f"run {record.id} was resumed with another program meanwhile, "
                 "so no checkpoint was written"
             )
-        durable.write_file(draft / _BUNDLE, packed.chunks())
+        durable.write_file(draft / files.BUNDLE, packed.chunks())
         _download(leader, record, origin.step, draft)
         Checkpoint(draft, head).copies()
-        fields = msgspec.json.decode(msgspec.json.encode(head))
-        text = msgspec.json.encode(fields | {_CHECKSUM: _checksum(fields)})
-        durable.write_file(draft / _HEAD, msgspec.json.format(text))
+        durable.write_file(draft / files.HEAD, files.text_of(head))
         durable.sync(draft)
         ready(origin.step)
         for path in saved_in(folder):
@@ -287,10 +253,6 @@ def _fate(path: Path) -> str:
     return "superseded"
 
 
-def _checksum(fields: dict[str, object]) -> str:
-    return xxhash.xxh3_128_hexdigest(msgspec.json.encode(fields, order="sorted"))
-
-
 @contextmanager
 def _writing(folder: Path) -> Iterator[None]:
     """Waits for any other writer. So a draft that is left is that of one who was killed."""
@@ -305,7 +267,7 @@ def _writing(folder: Path) -> Iterator[None]:
             except FileNotFoundError:
                 continue  # The writer before has removed it.
             try:
-                for abandoned in folder.glob(f"{_DRAFT}*"):
+                for abandoned in folder.glob(f"{files.DRAFT}*"):
                     shutil.rmtree(abandoned, ignore_errors=True)
                 yield
                 return
@@ -313,18 +275,10 @@ def _writing(folder: Path) -> Iterator[None]:
                 path.unlink()
 
 
-def _parts(spec: RunSpec) -> Iterable[tuple[Kind, int]]:
-    return ((kind, each) for kind in (Kind.PIECE, Kind.CARRY) for each in range(spec.partitions))
-
-
-def _name(kind: Kind, partition: int) -> str:
-    return f"{kind.name.lower()}-{partition:05d}"
-
-
 def _download(leader: Leader, record: RunRecord, step: int, draft: Path) -> None:
     """Asks each copy's planned holders first. After a recovery, any node may have it."""
     members = {n.member.name: n.member for n in leader.survey().nodes if n.member.host}
-    wanted = {record.key(kind, step, partition) for kind, partition in _parts(record.spec)}
+    wanted = {record.key(kind, step, partition) for kind, partition in files.parts(record.spec)}
     for choice in range(2 if record.plan.layouts else 0):
         shares = defaultdict(list)
         for key in wanted:
@@ -355,7 +309,7 @@ def _take(leader: Leader, member: Member, keys: list[Key], draft: Path) -> set[K
             with stores.visiting(leader, member, ("silent",), PATIENCE_S) as vault:
                 while rest:
                     key = rest.pop()
-                    vault.download_copy(key, draft / _name(key.kind, key.partition))
+                    vault.download_copy(key, draft / files.part_name(key.kind, key.partition))
                     taken.add(key)
         except Unavailable:
             continue

@@ -89,6 +89,7 @@ def start_hosts(file: Path, state: Path, warn: Warn = log.warning) -> ClusterSta
     launch = Launch(cluster, prepare(cluster, state, warn))
     found = probe.examine(cluster, remote.over_ssh)  # A host that fails here also fails to start.
     found.require_own_disks()
+    found.require_folder_for_checkpoints()
     if cluster.is_confined:
         found.require_landlock()
     for warning in found.warnings:

@@ -122,7 +122,9 @@ class Agent:
         )
         offset_s = time.time() - time.monotonic()
         parts = (self._rows, self._boards.memory_bytes, self._release, config.virtual, offset_s)
-        hardware = Hardware(*parts, self._boards.make, cpus.processor_type(), rack=config.rack)
+        hardware = Hardware(
+            *parts, self._boards.make, cpus.processor_type(), config.rack, config.checkpoints
+        )
         return Node(me, hardware, opened)
 
     def _services_cpu_s(self) -> tuple[float, float, float]:

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from pathlib import Path
 
+from lockstep.protocol.checkpoints import SharedFolder
 from lockstep.protocol.confinement import Allowance
 
 
@@ -24,3 +25,4 @@ class NodeConfig:
     slowdown: float = 1.0  # Stretches sleeping tasks on virtual cores.
     memory_bytes: int | None = None  # For blocks. The default is most of the machine's.
     allowance: Allowance | None = None  # With one, the runs' processes are confined.
+    checkpoints: SharedFolder | None = None

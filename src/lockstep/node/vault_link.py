@@ -42,6 +42,7 @@ class VaultLink:
             Codec(vault.FromVault), self._on_message, self._closed.set
         )
         arguments = [config.data, config.credential, config.bind, config.vault_port, config.name]
+        arguments += [config.checkpoints.path] if config.checkpoints else []
         self.process, self._connection = children.spawn("lockstep.vault", arguments, [])
 
     async def open(self, make_node: Callable[[vault.Opened], Node]) -> Node:

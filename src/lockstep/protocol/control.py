@@ -6,6 +6,7 @@ from enum import IntEnum
 
 from msgspec import Struct
 
+from lockstep.protocol.checkpoints import Outcome, SharedFolder
 from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.graph import Side, add_digests
 from lockstep.protocol.knots import Waits
@@ -49,6 +50,7 @@ class Hello(Message, frozen=True):
     orders: OrderRegister = OrderRegister()  # So that a lost ledger undoes no order.
     deletions: Deletions = Deletions()  # And revives no run.
     rack: str = ""  # Empty unless the cluster names its racks.
+    checkpoints: SharedFolder | None = None
 
 
 class Outranked(Message, frozen=True):
@@ -134,6 +136,7 @@ class Disk(Struct, frozen=True):
     lacking: dict[str, Lack] = {}  # By run, if it lacks any or the run's copies are moving.
     catching_up: tuple[str, ...] = ()  # Runs whose results or kept pieces it has yet to check.
     without_program: tuple[str, ...] = ()  # Runs whose program it has asked others for in vain.
+    checkpoints: dict[str, Outcome] = {}  # By run.
 
 
 class LongTask(Struct, frozen=True, array_like=True):

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from msgspec import Struct, structs
 
+from lockstep.protocol.checkpoints import Checkpoints
 from lockstep.protocol.deletions import Serial
 from lockstep.protocol.doubts import Doubt
 from lockstep.protocol.identity import has_fixed_ranks
@@ -308,6 +309,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     thin: int = -1  # The last step whose result had one copy, until it has two.
     fallback: Fallback | None = None  # Kept until a second machine has what came after it.
     holds: dict[str, SavedStep] = {}  # By `Hold.by`: clients are copying these to checkpoints.
+    checkpoints: Checkpoints = Checkpoints()
     programs: tuple[ProgramUse, ...] = ()  # It lacks what ran before format 5.
     pledged: dict[int, bytes] = {}  # By step: the hashes of the results that came after it.
     replaced: tuple[tuple[int, bytes], ...] = ()  # The step and hash of each result given up.
@@ -430,7 +432,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
 
     def is_held(self, key: Key) -> bool:
         """Whether to leave an obsolete copy on its disk for now. No promise depends on it."""
-        return any(key.step == each.step for each in self.holds.values())
+        held = (*self.holds.values(), self.checkpoints.wanted)
+        return any(each is not None and key.step == each.step for each in held)
 
     def is_obsolete(self, key: Key) -> bool:
         """Whether a copy may be deleted. Nothing else allows it."""

@@ -1,4 +1,4 @@
-"""python -m lockstep.vault SOCKET_FD DATA_DIR CREDENTIAL BIND_HOST PORT NODE_NAME"""
+"""python -m lockstep.vault SOCKET_FD DATA_DIR CREDENTIAL BIND_HOST PORT NODE_NAME [CHECKPOINTS]"""
 
 import contextlib
 import logging
@@ -14,6 +14,7 @@ from lockstep import linux
 from lockstep.errors import LockstepError
 from lockstep.file_system import LOCAL
 from lockstep.net.credentials import Credential
+from lockstep.vault.exporter import Exporter
 from lockstep.vault.process import Process
 from lockstep.vault.service import Service
 from lockstep.vault.transfer.network import Network
@@ -29,9 +30,9 @@ def die(error: BaseException | None) -> NoReturn:
 
 
 def main(arguments: list[str]) -> NoReturn:
-    if len(arguments) != 6:
+    if len(arguments) not in (6, 7):
         sys.exit(f"usage: {__doc__}")
-    socket_fd, folder, credential, host, port, node = arguments
+    socket_fd, folder, credential, host, port, node, *shared = arguments
     logging.basicConfig(format=f"%(asctime)s vault of {node.replace('%', '%%')}: %(message)s")
     threading.excepthook = lambda failure: die(failure.exc_value)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The agent decides when to stop.
@@ -45,7 +46,8 @@ def main(arguments: list[str]) -> NoReturn:
         agent = socket.socket(fileno=int(socket_fd))
         agent.setblocking(True)
         process, network = Process(agent), Network(Credential(credential), (host, int(port)))
-        process.serve(Service(process, LOCAL, network, Path(folder), node))
+        exporter = Exporter(Path(*shared), node) if shared else None
+        process.serve(Service(process, LOCAL, network, Path(folder), node, exporter))
     except Exception as error:
         die(error)
     os._exit(0)

@@ -19,6 +19,7 @@ from lockstep.protocol.orders import OrderRegister
 from lockstep.protocol.record import Copy, Term
 from lockstep.protocol.vault import Cause, Done, Failed, Reply
 from lockstep.vault import rules
+from lockstep.vault.exporter import Exporter
 from lockstep.vault.store.disk import DataFolder
 from lockstep.vault.store.run import FENCED, Respond, Run
 from lockstep.vault.store.scrub import Scrubber
@@ -59,9 +60,16 @@ class Shell(Protocol):
 
 class Service:
     def __init__(
-        self, shell: Shell, fs: FileSystem, network: Network, folder: Path, node: str
+        self,
+        shell: Shell,
+        fs: FileSystem,
+        network: Network,
+        folder: Path,
+        node: str,
+        exporter: Exporter | None = None,
     ) -> None:
         self._shell = shell
+        self._exporter = exporter
         self._stirred = threads.event()
         self._revoked: set[str] = set()
         dialer = RepeatDialer(network, self._revoked)
@@ -202,6 +210,7 @@ class Service:
             busy = self._dispatcher.tick() | (not self._disk.forget_deleted())
             for repair in self._repairs:
                 busy |= repair.tick()
+            busy |= self._exporter is not None and self._exporter.tick(self._disk.runs())
             self._server.evict()
             self._shell.tick()
             self._scrubber.tick()
@@ -237,6 +246,7 @@ class Service:
             {run.id: lack for run in self._disk.runs() if (lack := run.lack)},
             tuple(run.id for run in self._disk.runs() if run.is_catching_up()),
             tuple(run.id for run in self._disk.runs() if run.lacks_program),
+            self._exporter.outcomes.copy() if self._exporter else {},
         )
 
     def _stir(self) -> None:

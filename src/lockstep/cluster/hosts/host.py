@@ -31,10 +31,10 @@ _STORES = ("node", "etcd")
 _FORMER = "former-keys-"
 
 
-def data_folder(setting: str) -> Path:
+def data_folder(setting: str, key: str = "data") -> Path:
     data = Path(os.path.expandvars(setting)).expanduser()
     if not data.is_absolute():
-        raise LockstepError(f"`data` is {setting!r}, which is not an absolute path on this host")
+        raise LockstepError(f"`{key}` is {setting!r}, which is not an absolute path on this host")
     return data
 
 
@@ -238,6 +238,8 @@ def _services(share: Share, folder: Path) -> list[Service]:
                 "virtual-cores": share.virtual_cores,
                 "slowdown": share.slowdown or None,
                 "confine": allowance or None,
+                "checkpoints": share.checkpoints and data_folder(share.checkpoints, "checkpoints"),
+                "checkpoint-minutes": share.checkpoints and share.checkpoint_minutes,
             },
         )
     return services

@@ -56,6 +56,8 @@ class ClusterFile(Struct, forbid_unknown_fields=True, kw_only=True):
     python: str = sys.executable
     etcd: str | None = None
     ssh: list[str] = []
+    checkpoints: _Folder | None = None
+    checkpoint_minutes: Annotated[float, Meta(gt=0, le=100_000)] = 10.0
     confine: bool | None = None  # By default, unless the hosts are stand-ins.
     readable: tuple[_Folder, ...] = ()
     writable: tuple[_Folder, ...] = ()
@@ -92,6 +94,8 @@ class Share(Struct, kw_only=True):
     revoked: list[str] = []
     rack: str = ""
     allowance: Allowance | UnsetType | None = UNSET  # None leaves tasks unconfined.
+    checkpoints: str | None = None
+    checkpoint_minutes: float = 10.0
     state: str = ""  # The operator's folder, which the host may see.
 
     def __post_init__(self) -> None:
@@ -211,6 +215,8 @@ def divide(cluster: ClusterFile, authority: Authority) -> list[Share]:
             slowdown=host.slowdown,
             revoked=revoked,
             rack=rack_of.get(name, ""),
+            checkpoints=cluster.checkpoints,
+            checkpoint_minutes=cluster.checkpoint_minutes,
             allowance=allowance if cluster.is_confined else None,
         )
     for share in shares.values():

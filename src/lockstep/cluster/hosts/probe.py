@@ -42,6 +42,7 @@ class Probe(Struct, frozen=True, kw_only=True):
     others: dict[str, str] | None = None  # By host: the path of its mark.
     interface: str | None = None
     left: LeftData | None = None
+    checkpoints: str | None = None
 
 
 class Tenant(Struct, frozen=True):
@@ -63,6 +64,7 @@ class Answer(Struct, frozen=True, kw_only=True):
     switch: str = ""  # The one that it is plugged into, if Slurm knows.
     tenant: Tenant | None = None
     can_confine: bool = True
+    can_checkpoint: bool = True
 
 
 @dataclass
@@ -78,6 +80,10 @@ class Findings:
                     "and two copies on one shared file system are one copy: "
                     "choose a data folder on each host's own disk"
                 )
+
+    def require_folder_for_checkpoints(self) -> None:
+        if names := [name for name, answer in self.answers.items() if not answer.can_checkpoint]:
+            raise LockstepError(f"on {few(names)}, `checkpoints` is no folder that can be written")
 
     def require_landlock(self) -> None:
         if names := [name for name, answer in self.answers.items() if not answer.can_confine]:
@@ -115,6 +121,7 @@ def examine(
             mark="" if cluster.stand_in else f".probe-{token}-{name}",
             interface=interface,
             left=left,
+            checkpoints=cluster.checkpoints,
         )
         for name in cluster.hosts
         if (host := cluster.host.get(name, Host())).node
@@ -159,6 +166,7 @@ def answer(probe: Probe) -> Answer:
     elif probe.mark:
         data.mkdir(parents=True, exist_ok=True)
         (data / probe.mark).touch()
+    shared = probe.checkpoints and data_folder(probe.checkpoints, "checkpoints")
     return Answer(
         machine=machine_name(),
         hostname=socket.gethostname(),
@@ -171,6 +179,7 @@ def answer(probe: Probe) -> Answer:
         switch=_leaf_switch(),
         tenant=_tenant(data / probe.name),
         can_confine=landlock.is_available(),
+        can_checkpoint=not shared or os.access(f"{shared}/.", os.W_OK),
     )
 
 

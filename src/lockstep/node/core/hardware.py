@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from lockstep.board import Board
+from lockstep.protocol.checkpoints import SharedFolder
 
 
 @dataclass(frozen=True)
@@ -16,3 +17,4 @@ class Hardware:
     make_board: Callable[[int], Board] = Board  # Given the number of rows.
     processor: str = ""  # Its type, for people.
     rack: str = ""
+    checkpoints: SharedFolder | None = None

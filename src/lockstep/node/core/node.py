@@ -309,7 +309,14 @@ class Node:
             name: run.record.mark for name, run in self.runs.items() if name not in self._leaving
         }
         sizes = (len(hardware.cpus), hardware.memory_bytes, self._disk.free_bytes)
-        hello = control.Hello(self.me, hardware.version, *sizes, marks, rack=hardware.rack)
+        hello = control.Hello(
+            self.me,
+            hardware.version,
+            *sizes,
+            marks,
+            rack=hardware.rack,
+            checkpoints=hardware.checkpoints,
+        )
         orders = self._orders | OrderRegister(revoked=frozenset(self._revoked))
         self._tell_leader(structs.replace(hello, orders=orders, deletions=self._deletions))
         for run in self._live:

@@ -357,7 +357,7 @@ def _chores(record: RunRecord | None) -> object:
     """What tidying depends on. Half of all records only save a step, and change none of it."""
     if record is None:
         return None
-    steps = record.published, record.released, record.holds
+    steps = record.published, record.released, record.holds, record.checkpoints.wanted
     holders = record.keepers, record.plan.homes.serial
     at_rest = replicas.is_at_rest(record) and record.revision
     return steps, holders, at_rest, record.phase, record.attempt, record.spec.bundle

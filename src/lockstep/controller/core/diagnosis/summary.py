@@ -3,6 +3,7 @@
 from lockstep.controller.core.diagnosis import delays, probation
 from lockstep.controller.core.diagnosis.bottleneck import WELL_USED, Bottleneck
 from lockstep.controller.core.membership.nodes import Membership, NodeState
+from lockstep.controller.core.recovery.round import failed_of_a_loss
 from lockstep.controller.core.repair import shortage
 from lockstep.controller.core.runs.coordinator import Coordinator
 from lockstep.protocol.control import REPORT_EVERY_S
@@ -18,7 +19,15 @@ def reason(run: Coordinator, membership: Membership, now: float) -> str:
     short = shortage.describe(run.record, membership, now)
     setbacks = run.setbacks.describe(run.record) if run.record.phase.active else ""
     sick = (*probation.of_run(run.record, membership), *map(str, run.record.steps_in_doubt))
-    return "; ".join(filter(None, (_state(run, membership, now), setbacks, short, *sick)))
+    notes = (_state(run, membership, now), setbacks, short, *sick, _of_checkpoints(run))
+    return "; ".join(filter(None, notes))
+
+
+def _of_checkpoints(run: Coordinator) -> str:
+    record = run.record
+    if failed_of_a_loss(record) or (record.phase is Phase.RECOVERING and run.awaits_machines):
+        return record.checkpoints.remedy
+    return record.checkpoints.trouble and f"no recent checkpoint ({record.checkpoints.trouble})"
 
 
 def _state(run: Coordinator, membership: Membership, now: float) -> str:

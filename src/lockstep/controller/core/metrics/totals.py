@@ -155,7 +155,7 @@ class Accounts:
         spent, self._spent_on_step = uses.rounded(self._spent_on_step), ()
         self._spent = uses.add(self._spent, spent)
         self.history.append(
-            StepStats(step, self._wall_s(now), latency_s, *costs, *cores, lag, spent)
+            StepStats(step, self.wall_s(now), latency_s, *costs, *cores, lag, spent)
         )
 
     def saw_lag(self, record: RunRecord) -> None:
@@ -170,7 +170,7 @@ class Accounts:
         sums["repeated_core_s"] = max(0.0, sums.get("repeated_core_s", self._base.repeated_core_s))
         sums["spent"] = uses.rounded(uses.add(self._spent, self._spent_on_step))
         sums["services_cpu_s"] = uses.rounded(self._services_cpu_s)
-        return structs.replace(self._base, wall_s=self._wall_s(now), **sums)
+        return structs.replace(self._base, wall_s=self.wall_s(now), **sums)
 
     def _accept(self, works: Sequence[Work]) -> float:
         cost_s = sum(sum(work.costs_s) for work in works)
@@ -178,7 +178,7 @@ class Accounts:
         self.add("useful_core_s", sum(work.useful_core_s for work in works))
         return cost_s
 
-    def _wall_s(self, now: float) -> float:
+    def wall_s(self, now: float) -> float:
         """It goes on from the last leader's count, even if this one's clock is behind."""
         wall_s = now + self._unix_offset_s - self._base.admitted_at
         self._unix_offset_s += max(0.0, self._base.wall_s - wall_s)

@@ -6,7 +6,7 @@ uploading -> queued -> recovering <-> running -> finished, paused, failed or can
 
 import functools
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
 from msgspec import structs
@@ -22,7 +22,7 @@ from lockstep.controller.core.recovery import degraded, freshness, search, split
 from lockstep.controller.core.recovery.freshness import Freshness
 from lockstep.controller.core.recovery.round import InventoryRound, describe
 from lockstep.controller.core.recovery.suspension import Suspension
-from lockstep.controller.core.repair import retention
+from lockstep.controller.core.repair import checkpoints, retention
 from lockstep.controller.core.repair.stopped_runs import Repairer
 from lockstep.controller.core.runs import crews, doubts, edits, invariants, orders
 from lockstep.controller.core.runs.broadcast import Broadcaster
@@ -92,6 +92,7 @@ class Coordinator:
         self.suspension = Suspension(membership, record, now)
         self.setbacks = Setbacks()
         self.on_commit: Callable[[RunRecord, float], None] = lambda old, now: None
+        self.open_records: Callable[[], Iterable[RunRecord]] = tuple
         self._context = context
         self._membership = membership
         self._entry = RecordEntry(context, record.id, stored)
@@ -405,9 +406,8 @@ class Coordinator:
             for name in inquiry.awaited:
                 membership.swap_ends(name)
             return inquiry.fail(record, found) if inquiry.hopeless else record
-        self.waiting = memory.awaited(record, crew, membership.up) or crews.unready(
-            crew, self.accounts
-        )
+        lack = memory.awaited(record, crew, membership.up, self.open_records())
+        self.waiting = lack or crews.unready(crew, self.accounts)
         if self.waiting:
             return record
         if not self.accounts.admitted:
@@ -479,6 +479,7 @@ class Coordinator:
             self.planner.costs.on_saved(now)
             self.planner.learn(record, Side.SIMULATION, works)
         # In the same commit if it can, since short steps wait for little but the ledger.
+        unpublished = record
         if published := self._generation.steps.publish_next(record):
             record, works = published
             computed_at = self._generation.steps.computed_at.get(record.published)
@@ -487,7 +488,9 @@ class Coordinator:
         if record is before:
             return record
         record = doubts.with_compared(self._place(record), self.accounts.meters)
-        if self.accounts.totals(now).wall_s > memory.MEASURED_AFTER_S:
+        wall_s = self.accounts.wall_s(now)
+        record = checkpoints.follow(unpublished, record, self._membership, wall_s)
+        if wall_s > memory.MEASURED_AFTER_S:
             record = memory.with_peak(record, self.accounts.meters.values())
         if have_holders_reported(record):  # From this attempt, so no later one has fenced them.
             record = structs.replace(record, confirmed_in=self._context.term.epoch)
@@ -552,6 +555,7 @@ class Coordinator:
             search.with_restarts(self.record, record),
             format=RECORD_FORMAT,
             revision=record.revision + 1,
+            checkpoints=checkpoints.at_rest(record),
             totals=totals,
             open_core_s=self.accounts.open_core_s,
         )

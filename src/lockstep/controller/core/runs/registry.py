@@ -46,6 +46,7 @@ class RunRegistry:
             self._context, self._membership, record, stored, now
         )
         run.on_commit = functools.partial(self._on_commit, run)
+        run.open_records = lambda: (each.record for each in self.open.values())
         run.orders = self._orders.get(record.serial, run.orders)
         if stored:
             self._file(run)
@@ -142,6 +143,8 @@ class RunRegistry:
         record = run.record
         if record.phase is not old.phase or record.id not in self.open:
             self._file(run)
+        if record.needs_bytes != old.needs_bytes:
+            self._allocated = None
         self.touch(run)
         if record.phase is not old.phase:
             self.on_phase(now)

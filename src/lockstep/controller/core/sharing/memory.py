@@ -41,12 +41,14 @@ def may_fit_alone(failure: Fatal, node: str, record: RunRecord, nodes: Nodes) ->
     return record.phase.active and max(had, record.needs_bytes) < failure.needs_bytes <= largest
 
 
-def awaited(record: RunRecord, crew: Sequence[str], nodes: Nodes) -> str:
+def awaited(
+    record: RunRecord, crew: Sequence[str], nodes: Nodes, records: Iterable[RunRecord]
+) -> str:
     """Why such a run cannot begin its next attempt yet, if so."""
     if not record.needs_bytes:
         return ""
-    meters = (meter for name in crew for meter in nodes[name].report.meters)
-    others = sorted({m.run for m in meters if m.loaded and m.peak_bytes} - {record.id})
+    running = (each for each in records if each.phase is Phase.RUNNING)
+    others = sorted(each.id for each in running if not each.plan.workers.isdisjoint(crew))
     least = min((nodes[name].hello.memory_bytes for name in crew), default=0)
     why = f"waiting for memory: it needs nodes of {record.needs_bytes / 1e9:.2f} GB to itself"
     return f"{why}, without {few(others)}" if others else why * (least < record.needs_bytes)

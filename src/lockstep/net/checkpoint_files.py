@@ -1,0 +1,78 @@
+"""The files of a checkpoint, which a client writes, or the vaults together.
+
+DIR/step-000041/checkpoint.json, bundle.zip, piece-00000 ..., carry-00000 ...
+"""
+
+import re
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+import xxhash
+from msgspec import Struct
+
+from lockstep.net.checked_files import read_manifest
+from lockstep.protocol.bulk import Damaged
+from lockstep.protocol.client import Origin
+from lockstep.protocol.graph import add_digests
+from lockstep.protocol.record import Kind, RunSpec
+
+CHECKPOINT_FORMAT = 1
+HEAD = "checkpoint.json"
+CHECKSUM = "checksum"
+BUNDLE = "bundle.zip"
+STEP = re.compile(r"step-(\d+)")
+DRAFT = ".draft-"
+
+
+class Head(Struct, frozen=True, kw_only=True):
+    format: int = CHECKPOINT_FORMAT
+    run: str
+    spec: RunSpec
+    origin: Origin
+
+
+def text_of(head: Head) -> bytes:
+    fields = msgspec.json.decode(msgspec.json.encode(head))
+    return msgspec.json.format(msgspec.json.encode(fields | {CHECKSUM: checksum(fields)}))
+
+
+def checksum(fields: dict[str, object]) -> str:
+    return xxhash.xxh3_128_hexdigest(msgspec.json.encode(fields, order="sorted"))
+
+
+def step_name(step: int) -> str:
+    return f"step-{step:06d}"
+
+
+def saved_in(folder: Path) -> list[Path]:
+    """Its checkpoints, newest first."""
+    names = filter(None, (STEP.fullmatch(each.name) for each in folder.glob("step-*")))
+    return [folder / name[0] for name in sorted(names, key=lambda name: -int(name[1]))]
+
+
+def parts(spec: RunSpec) -> Iterable[tuple[Kind, int]]:
+    return ((kind, each) for kind in (Kind.PIECE, Kind.CARRY) for each in range(spec.partitions))
+
+
+def part_name(kind: Kind, partition: int) -> str:
+    return f"{kind.name.lower()}-{partition:05d}"
+
+
+def checked_parts(folder: Path, head: Head) -> list[Path]:
+    """The copies' files, once the heads of the pieces add up to the step's snapshot."""
+    paths, digests = [], []
+    for kind, partition in parts(head.spec):
+        paths.append(path := folder / part_name(kind, partition))
+        if not path.is_file():
+            raise Damaged(f"the checkpoint lacks {path}")
+        with path.open("rb") as file:
+            copy = read_manifest(file).copy
+        key = copy.key
+        if (key.kind, key.partition, key.step) != (kind, partition, head.origin.step):
+            raise Damaged(f"{path} does not belong to this checkpoint")
+        if kind is Kind.PIECE:
+            digests.append(copy.digest)
+    if add_digests(*digests) != head.origin.digest:
+        raise Damaged(f"the pieces in {folder} are not those of its step")
+    return paths
