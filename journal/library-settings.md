@@ -8,7 +8,7 @@ Nodes never run the script, so `np.set_printoptions` or `pd.set_option` in it ch
 
 `bundle/library_state.py` reads the libraries that the program imports, asks a fresh process for the same places, and takes the difference. It knows no library by name.
 
-- A variable counts if it is meant to be set: a context variable or thread-local, one named for settings, one that a setter writes, or one that the user's code assigns. So does `get_x()` where the user's code calls `set_x`, and each property of a configuration object.
+- A variable counts if it is meant to be set: a context variable, one named for settings, also within a thread-local, one that a setter writes, or one that the user's code assigns. So does `get_x()` where the user's code calls `set_x`, and each property of a configuration object.
 - Plain values travel. Then a child loads the program, and every difference must be there, or the program is refused. That covers functions, and what compiled code keeps.
 
 With NumPy, SciPy, pandas, scikit-learn, xarray, ASE, SymPy, h5py, Numba, Dask and JAX, ordinary use of each gave no difference. All 11 settings that were then tried were found: 8 can travel, and 3 can only be refused (JAX's, h5py's and `scipy.special.seterr`).
@@ -22,6 +22,7 @@ The fresh process costs 0.2 s with NumPy, 0.5 s with Numba and 4.7 s with all of
 | Refusing every difference | Nearly every program imports NumPy, and many notebooks set its print options for themselves. They follow the manual, and would stop working. Not built. |
 | Repeating the script's calls on the nodes | `np.save(...)` looks like a setting. Not built. |
 | Visiting each nested value once | NumPy's default options are one dict under two names until they are set, so all of them seemed new. Only whole variables are now skipped. |
+| Sending only the keys of a thread-local that differ | scikit-learn makes its dict on first use, so the load failed. Such variables now travel whole. |
 
 ## What is left
 

@@ -17,3 +17,15 @@ A script uses `md` in one shape: a set-up, runs with listed fixes, and outputs t
 | Stored plans keep their hand-overs | Refusing them would save about 400 more lines, but a stopped run of 0.7.0 could not go on. A gang cannot take it over either, since the thermostats' state is `md`'s. That code lies apart, in `spread/earlier/`, and `tests/fixtures/test_stored_plans.py` runs such plans. |
 
 The price: a final `write_restart`, or one dump of `centro/atom`, now costs a script `md`'s kernels. The analysis has centrosymmetry, and every step is saved anyway.
+
+## The check
+
+Random scripts of `tests/apps/lammps/random_scripts.py` were compared with plain LAMMPS, in every file that they write, after `md` had got its new timestep. None differed.
+
+| How they ran | By `md` | By LAMMPS's ranks |
+|---|---|---|
+| Inline, with EAM | 49 | 128 |
+| Inline, with 12 potentials and 3, 10 or 100 timesteps a step | 164 | |
+| By `lockstep run` on 2 or 3 nodes | 12 | 23 |
+
+A gang must be compared with as many plain ranks, since `create_atoms` numbers the atoms by rank.

@@ -149,17 +149,19 @@ def test_matplotlibs_settings_arrive(tmp_path):
 
 
 OTHER = """
-import _thread, sys, threading
+import sys, threading
 UNIT, _options, _local, _exact, _is_ready, _seen = 1, {"a": {"b": 1}}, threading.local(), 1, 0, {}
 getdepth, setdepth = sys.getrecursionlimit, sys.setrecursionlimit  # As if it were compiled.
-def choose(value): _options["a"]["b"] = _local.chosen = value
+def get_config(): return vars(_local).setdefault("config", {"chosen": 1, "before": 1})
+def set_config(value): _options["a"]["b"] = get_config()["chosen"] = value
 def enable_exact():
     global _exact
     _exact = 2
 def state(n):
     global _is_ready
-    was, _is_ready, _seen[str(n)] = [_is_ready, len(_seen)], 1, 1
-    return [UNIT, _options["a"]["b"], _local.chosen, _exact, getdepth(), *was]
+    was, _is_ready, _seen[str(n)] = [_is_ready, len(_seen), len(vars(_local))], 1, 1
+    _local.is_open, _local.handle = True, object()
+    return [UNIT, _options["a"]["b"], get_config()["chosen"], _exact, getdepth(), *was]
 """
 
 
@@ -168,11 +170,11 @@ def test_so_do_those_of_any_other_library_but_not_its_caches(tmp_path, monkeypat
     (installed := tmp_path / "site-packages").mkdir()
     (installed / "other.py").write_text(OTHER)
     monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
-    script = "import other; other.UNIT = 2; other.choose(2), other.enable_exact()\n"
+    script = "import other; other.UNIT = 2; other.set_config(2), other.enable_exact()\n"
     script += "other.setdepth(2000), other.state(9)\n"
     script += "np.set_printoptions(precision=2, threshold=np.inf)\n"
     script += f"send({way}program(lambda n: [str(np.ones(1) / 3), *other.state(n)]))"
-    assert found(tmp_path, script) == ["[0.33]", 2, 2, 2, 2, 2000, 0, 0]
+    assert found(tmp_path, script) == ["[0.33]", 2, 2, 2, 2, 2000, 0, 0, 1]
 
 
 @pytest.mark.parametrize("way", ["", "lambda: "])

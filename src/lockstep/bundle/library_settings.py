@@ -98,7 +98,7 @@ def found(imported: Collection[str]) -> tuple[dict[str, Any], library_state.Valu
     others = {"lockstep", "mpmath", *_DRAWING, *sys.stdlib_module_names}
     used = library_state.used_by({"numpy", *imported} - others) - others
     values = library_state.changed(used.intersection({*re.findall(r"\w+", code), *imported}), code)
-    values = {at: values[at] for at in sorted(values) if at != '["numpy", "geterr"]'}  # Listed.
+    values = {at: values[at] for at in values if at != '["numpy", "geterr"]'}  # Listed.
     plain = {at: value for at, value in values.items() if not library_state.is_opaque(value)}
     return {FOUND: plain} if plain else {}, values
 

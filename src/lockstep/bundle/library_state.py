@@ -32,6 +32,7 @@ Values = dict[str, str]
 _HOLDER = re.compile(r"(?i)config|option|setting|params|(\b|_)(conf|rc|prefs)(\b|_)")
 _SETTER = re.compile(r"(set|use|enable|disable|configure)(_|[A-Z]|$)")
 _OF_A_PROCESS = re.compile(r"(?i)cache|threads|device")
+_OF_A_THREAD = ContextVar, threading.local
 _DEPTH_MAX = 7
 _CHILD = (
     "import sys, json, os; out = os.fdopen(os.dup(1), 'w'); os.dup2(2, 1); "
@@ -46,27 +47,39 @@ def changed(packages: Collection[str], code: str) -> Values:
     getters = {f"get{rest}" for rest in re.findall(r"\b(?:s|g(?=et_config))et(\w+)\(", code)}
     spaces, roots = dict(_modules(packages)), list[tuple[str, str]]()
     written = {name: _written_by_setters(space) for name, space in spaces.items()}
-    classes = assigned.union(*written.values())
+    named = assigned.union(*written.values())
     for name, space in spaces.items():
         for key, value in space.items():
             kind = type(value)
             if issubclass(kind, type):
-                is_root = key in classes and value.__module__ == name
+                is_root = key in named and value.__module__ == name
             elif callable(value):
                 is_root = key in getters
             else:
                 is_root = key in assigned or key in written[name] or bool(_HOLDER.search(key))
-            if (is_root or kind in (ContextVar, threading.local)) and key[:2] != "__":
+            if (is_root or kind in _OF_A_THREAD) and key[:2] != "__":
                 roots += [(name, key)] * (not issubclass(kind, ModuleType))
     if not (ours := read(roots)):
         return {}
     modules, fresh = _fresh(json.dumps([[*map(str, sys.path)], roots]))
-    return {
-        at: value
-        for at, value in ours.items()
-        if fresh.get(at) != value
-        if json.loads(at)[0] in modules
-    }
+
+    def is_setting(at: str) -> bool:
+        """A thread-local also gains flags and handles as the library is used."""
+        module, name, *keys = json.loads(at)
+        if keys and type(spaces[module][name]) is threading.local:
+            return module in modules and (
+                keys[0] in named or bool(_HOLDER.search(f"{name} {keys}"))
+            )
+        return module in modules
+
+    def unit(at: str) -> object:
+        """What belongs to a thread travels whole, since a node may not have made it yet."""
+        module, name, *_ = json.loads(at)
+        return (module, name) if type(spaces[module][name]) in _OF_A_THREAD else at
+
+    ours = {at: value for at, value in ours.items() if is_setting(at)}
+    differing = {unit(at) for at, value in ours.items() if fresh.get(at) != value}
+    return {at: value for at, value in ours.items() if unit(at) in differing}
 
 
 def used_by(packages: Collection[str]) -> set[str]:
@@ -95,7 +108,7 @@ def read(roots: Iterable[Iterable[str]]) -> Values:
             elif _is_plain(value := value()):
                 found |= _within(at, value)
             elif type(value) is dict and _is_plain([*value.items()]):
-                found[json.dumps(at)] = f"<{value}"
+                found[json.dumps(at)] = f"<{sorted(value.items(), key=str)}"
             else:
                 found |= _properties(at, value) if _HOLDER.search(name) else ()
     return found

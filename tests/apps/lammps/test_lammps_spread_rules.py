@@ -342,3 +342,9 @@ def test_a_script_is_spread_only_if_each_run_has_what_the_analysis_names(
     script = f"{NVE}; compute c all pe/atom; variable e atom c_c; run 10; uncompute c; {again}{RUN}"
     was_spread, ours = analysed(tmp_path, script, "c_c v_e")
     assert was_spread == is_spread == np.isnan(ours).any()
+
+
+def test_a_minimisation_that_is_too_long_for_one_core_is_left_to_lammps(tmp_path):
+    with mock.patch.object(translator, "_MINIMIZE_S_MAX", 1e-4):
+        program = comparing.load(tmp_path, f"{NVE}; minimize 0 0 9 99{RUN}")
+    assert "(minimize 0 0 9 99): for md it would take one core too long" in program.description
