@@ -14,6 +14,7 @@ import lockstep
 from benchmarks.lammps import spreading
 from lockstep.apps.lammps import outputs
 from lockstep.apps.lammps.spread import fixes, translator, trial, vocabulary
+from lockstep.apps.md.config import sizing
 from lockstep.bundle import loading
 from tests.apps.md.harness import in_crews
 
@@ -319,7 +320,7 @@ SCRIPTS = {
 
 @pytest.fixture
 def any_size():
-    with mock.patch.object(translator, "ATOMS_MIN", 0):
+    with mock.patch.object(translator, "ATOMS_MIN", 0), mock.patch.object(sizing, "_NODE_S", 1e-9):
         yield
 
 
@@ -500,7 +501,7 @@ def lockstep_command(*words, cwd):
 
 
 def test_a_run_on_a_cluster_resumes_without_its_input_and_exports_its_last_step(tmp_path):
-    (tmp_path / "size.in").write_text("variable n index 8")
+    (tmp_path / "size.in").write_text("variable n index 11")
     script = "include size.in\n" + LIQUID.replace("0 5", "0 $n") + "dump 1 all atom 10 d\n"
     script += "fix 1 all nvt temp 1 1 0.5\nreset_timestep 7\nrun 30"
     cluster = ("--nodes", 2, "--cores", 1, "--virtual-cores", "--out", "out")

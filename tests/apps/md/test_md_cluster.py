@@ -48,7 +48,7 @@ def test_domains_that_follow_a_droplet_change_no_digit_either(tmp_path):
 def test_a_blow_up_reaches_the_user(tmp_path):
     keys = {"lattice": {"cells": 6, "density": 0.9}, "initial_temperature": 3, "dt": 0.1}
     code, log = on_cluster(
-        run_file(tmp_path, **keys, timesteps_per_step=50), tmp_path / "out", 2, 1
+        run_file(tmp_path, **keys, timesteps_per_step=50, grid=[2, 2, 1]), tmp_path / "out", 2, 1
     )
     assert code != 0
     assert "the simulation blew up at timestep" in log

@@ -122,6 +122,6 @@ def test_pieces_without_forces_go_on_as_those_with_them(tmp_path, monkeypatch):
     assert without == pytest.approx(usual, rel=1e-10)
 
 
-@pytest.mark.parametrize(("cells", "partitions"), [(5, 2), (20, 8), (63, 64), (168, 1024)])
+@pytest.mark.parametrize(("cells", "partitions"), [(5, 1), (11, 2), (20, 8), (63, 64), (168, 1024)])
 def test_default_grids_are_powers_of_two(tmp_path, cells, partitions):
     assert load(tmp_path, lattice={"cells": cells, "density": 0.8442}).partitions == partitions

@@ -175,6 +175,7 @@ program = md.build({keys})
 
 def test_a_lost_rank_and_a_lost_node_change_no_byte(tmp_path):
     keys = MELT | {"steps": 24, "timesteps_per_step": 20, "analysis": {"width": 64, "height": 48}}
+    keys["grid"] = [2, 2, 2]
     expected = [*lockstep.run_inline(run_file(tmp_path, **keys))]
     (path := tmp_path / "halting.py").write_text(HALTING.format(folder=tmp_path, keys=keys))
     with LocalCluster(tmp_path / "cluster", 3, 2, virtual=True) as local:

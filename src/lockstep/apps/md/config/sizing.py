@@ -24,6 +24,7 @@ _PARTITIONS = ((64, 0.3, 2_400), (256, 0.7, 2_400), (math.inf, 0.7, 6_000))
 _PARTITION_ATOMS = (250, 20_000)  # The least among few, and the most.
 
 _CORE_S, _CORE_ATOMS = 5e-5, 16  # A core with less in a timestep would mostly wait for the others.
+_NODE_S = 8 * _CORE_S  # A node with less would cost more in links than it adds.
 _NODE_CORES = 32
 _LINKED_S, _LINKED_STEP_S = 1.5e-4, 5e-3  # So would any further one, or with less in a whole step.
 _ANALYSIS_S = 2e-6  # For an atom, with saving it.
@@ -61,7 +62,7 @@ def choose_grid(source: Source, cutoff: float, cost_s: float, settings: Settings
     tiny, large = (atoms / each for each in _PARTITION_ATOMS)
     step_s, shape = cost_s * settings.timesteps_per_step, [1, 1, 1]
     by_cost = max(min(limit, step_s / s, atoms / size) for limit, s, size in _PARTITIONS)
-    wanted = min(max(min(tiny, _FEW_PARTITIONS), by_cost, large), _PARTITIONS_MAX)
+    wanted = min(max(min(tiny, cost_s / _NODE_S, _FEW_PARTITIONS), by_cost, large), _PARTITIONS_MAX)
     while math.prod(shape) * math.sqrt(2) <= wanted:  # Powers of two suit most clusters.
         if not (halved := [axis for axis in range(3) if 2 * shape[axis] <= most[axis]]):
             break
