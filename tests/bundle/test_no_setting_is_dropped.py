@@ -187,3 +187,9 @@ def test_one_that_cannot_travel_is_refused_unless_the_program_makes_it(tmp_path,
     script = f"build = lambda: program(lambda _: str(np.ones(1)), warm_up=lambda: {setting})\n"
     script += f"[*lockstep.run_inline(build())], send({way}build())"
     assert found(tmp_path, script) == "[x]"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only installed libraries are read")
+def test_so_do_those_of_the_standard_library(tmp_path):
+    script = "import calendar; calendar.setfirstweekday(6)\n"
+    assert found(tmp_path, script + "send(program(lambda _: calendar.firstweekday()))") == 6
