@@ -1,13 +1,21 @@
-"""A node that runs other code than the leader is listed with the reason, and takes no part."""
+"""Releases with the same messages work together, and no run mixes two ways to compute."""
 
 import shutil
 from pathlib import Path
 
+import pytest
+
 import lockstep
 from lockstep.protocol import client
+from lockstep.protocol.record import Phase
+from lockstep.protocol.releases import engine_of, work_together
 from lockstep.release import release
 from tests.simulation import controller, faults
+from tests.simulation.ordering import call
 from tests.simulation.stories import RUN, Story
+from tests.simulation.test_backups import status_of
+from tests.simulation.test_draining_after_losses import drain
+from tests.simulation.test_gangs import GangStory
 
 
 def test_a_node_of_another_release_gets_no_record_until_it_has_the_leaders(monkeypatch):
@@ -40,10 +48,17 @@ def test_a_release_is_its_source_and_not_only_its_version(tmp_path):
     (copy / "._errors.py").write_bytes(b"what macOS leaves beside a file")
     (copy / "board/native.c").write_text("what Cython makes of native.pyx")
     assert release(copy) == release()
-    for name in ("protocol/control.py", "board/native.pyx", "apps/lammps/image/native.c"):
+    for name in (
+        "protocol/control.py",
+        "board/native.pyx",
+        "apps/lammps/image/native.c",
+        "vault/rules.py",
+    ):
         before = release(copy)
         (copy / name).write_text((copy / name).read_text() + "FIELD = 1\n")
         assert release(copy) != before
+        assert work_together(release(copy), before) != name.startswith("protocol")
+        assert (engine_of(release(copy)) == engine_of(before)) == name.startswith("vault")
         assert release(copy).startswith(f"{lockstep.__version__}+")
 
 
@@ -61,3 +76,50 @@ def test_a_node_of_another_release_hears_of_revocations(monkeypatch):
     story.spawn(story.request(client.Revoke("BB")))
     story.wait(2)
     assert host.agent.node._revoked == {"AA", "BB"}
+
+
+OLD, MENDED, OTHER_PHYSICS = "1.2.3+a.m.old", "1.2.4+b.m.old", "1.2.5+c.m.new"
+
+
+@pytest.fixture(params=["tasks", "gang"])
+def old(request, monkeypatch):
+    monkeypatch.setattr(controller, "VERSION", OLD)
+    sizes = {"nodes": 4, "steps": 9999}
+    story = Story(**sizes) if request.param == "tasks" else GangStory(ranks=4, **sizes)
+    story.owners[RUN].holds = 1
+    return story.reach(3)
+
+
+def test_a_run_takes_back_each_node_that_has_got_a_release_which_computes_alike(old, monkeypatch):
+    monkeypatch.setattr(controller, "VERSION", MENDED)
+    for host in old.hosts:
+        drain(old, host)
+        before = old.record.totals.recoveries
+        old.begin(faults.kill_node, 1, host)
+        old.wait(5)
+        assert call(old, client.Drain(host.name, draining=False))
+        old.reach(old.record.published + 6)
+        assert host.name in old.record.plan.crew
+        assert old.record.spec.is_gang or old.record.totals.recoveries == before == 0
+
+
+def test_a_run_goes_on_with_other_physics_only_once_it_is_resumed(old, monkeypatch):
+    monkeypatch.setattr(controller, "VERSION", OTHER_PHYSICS)
+    for count, host in enumerate(old.hosts[:-1], 1):
+        old.begin(faults.kill_node, 1, host)
+        old.begin(faults.kill_leader, 1)
+        old.reach(old.record.published + 8)
+        assert old.record.plan.workers.isdisjoint(each.name for each in old.hosts[:count])
+    old.begin(faults.kill_node, 1, old.hosts[-1])
+    old.wait(10)
+    assert old.record.phase is Phase.RECOVERING and "cancel and resume" in status_of(old).reason
+    assert call(old, client.Cancel(RUN)) and call(old, client.Resume(RUN))
+    assert old.reach(old.record.published + 5).record.engine == "new"
+
+
+def test_a_cluster_that_was_stopped_for_an_upgrade_goes_on_by_itself(old, monkeypatch):
+    monkeypatch.setattr(controller, "VERSION", OTHER_PHYSICS)
+    old.begin(faults.kill_controllers, 2)
+    for host in old.hosts:
+        old.begin(faults.kill_node, 2, host)
+    assert old.reach(old.record.published + 8).record.engine == "new"

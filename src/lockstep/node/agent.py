@@ -34,6 +34,7 @@ from lockstep.node.virtual_pool import virtual_pool
 from lockstep.protocol import control, vault
 from lockstep.protocol.confinement import NO_LANDLOCK
 from lockstep.protocol.record import Member
+from lockstep.protocol.releases import work_together
 from lockstep.release import release
 
 _PRESENT_EVERY_S = 1.0
@@ -236,7 +237,9 @@ class Agent:
             await asyncio.sleep(random.uniform(*(_REDIAL_S if hurry else _REDIAL_AT_EASE_S)))
 
     def _on_control(self, controller: str, message: control.ToNode) -> None:
-        if isinstance(message, control.Leading) and message.version != self._release:
+        if isinstance(message, control.Leading) and not work_together(
+            message.version, self._release
+        ):
             log.error(
                 "this node runs Lockstep %s, and its leader %s, so it will be given no work: "
                 "install the same release on every host",

@@ -319,6 +319,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     archives: tuple[str, ...] = ()  # Every node that ever did.
     compared: int = 0  # All owners were found to compute alike, after all steps before this.
     doubts: tuple[Doubt, ...] = ()
+    engine: str = ""  # `releases.engine_of` its nodes, since it last started or resumed.
     peak_bytes: int = 0  # The most memory that it has used on one node, or 0 before that is known.
     needs_bytes: int = 0  # It was refused so much, and now gets nodes that have it, to itself.
     totals: Totals = Totals()
@@ -362,6 +363,11 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     def at_rest(self) -> bool:
         """Whether the run was stopped cleanly, and has not gone on since."""
         return self.quiescent or (self.settled and not self.phase.active)
+
+    @property
+    def bound_engine(self) -> str:
+        """The only one that may compute for it, if any."""
+        return self.engine if self.phase.active else ""
 
     @property
     def degraded(self) -> bool:

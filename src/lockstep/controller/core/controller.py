@@ -10,6 +10,7 @@ from lockstep.controller.core.effects import Close, Effect, LinkId, Read, Tell
 from lockstep.controller.core.leader import Leader
 from lockstep.protocol import client, control
 from lockstep.protocol.record import Term
+from lockstep.protocol.releases import work_together
 
 TICK_S = 0.1
 _REACH_WINDOW_S = 2.5
@@ -76,7 +77,7 @@ class Controller:
             self._nodes[link] = (message.name, now)
             self._present_at[message.name] = now
             self._strangers.discard(message.name)
-            if message.version != self._version:
+            if not work_together(message.version, self._version):
                 self._strangers.add(message.name)
         elif isinstance(message, control.Outranked):
             if message.term != self.election.term:

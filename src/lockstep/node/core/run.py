@@ -61,6 +61,7 @@ from lockstep.protocol.graph import START, Side
 from lockstep.protocol.knots import Waits
 from lockstep.protocol.peer import PeerMessage, Returned
 from lockstep.protocol.record import Copy, Key, Member, Phase, RunRecord
+from lockstep.protocol.releases import engine_of
 from lockstep.protocol.work import Dismiss, Fenced, Straggling, Unanswered
 
 TRIES_MAX = 4
@@ -570,6 +571,7 @@ class Run:
     def _manage_program(self) -> None:
         record = self.record
         needed = self.active and self._named() and self._me.name in record.plan.workers
+        needed = needed and record.bound_engine in ("", engine_of(self._hardware.version))
         # Loading it again could take longer than a node has to return to work.
         kept = needed or (self.active and self._returning)
         is_recast = self._recast and record.spec.is_gang  # Its processes need another library.

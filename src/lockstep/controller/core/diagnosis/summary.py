@@ -6,6 +6,7 @@ from lockstep.controller.core.membership.nodes import Membership, NodeState
 from lockstep.controller.core.recovery.round import failed_of_a_loss
 from lockstep.controller.core.repair import shortage
 from lockstep.controller.core.runs.coordinator import Coordinator
+from lockstep.controller.core.runs.engines import STRANDED
 from lockstep.protocol.control import REPORT_EVERY_S
 from lockstep.protocol.record import Phase
 from lockstep.words import few
@@ -34,6 +35,8 @@ def _state(run: Coordinator, membership: Membership, now: float) -> str:
     record = run.record
     if record.phase.active and (lost := shortage.lost_program(record, membership)):
         return "; ".join(filter(None, (run.waiting, lost)))
+    if record.phase.active and run.rationed == STRANDED and not run.awaits_machines:
+        return STRANDED
     match record.phase:
         case Phase.QUEUED if len(membership.up) < record.spec.nodes_min:
             return f"waiting for nodes: {len(membership.up)} of {record.spec.nodes_min} are up"

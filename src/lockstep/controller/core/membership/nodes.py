@@ -10,6 +10,7 @@ from lockstep.controller.core.membership.health import RECOVERY_S, Case, Health,
 from lockstep.protocol.control import REPORT_EVERY_S, Disk, Hello, Probe, Report, Revoked, ToNode
 from lockstep.protocol.racks import Place, Racks
 from lockstep.protocol.record import Member
+from lockstep.protocol.releases import work_together
 
 SILENCE_S = 2.5
 _SILENCE_PER_NODE_S = 0.002  # A large cluster has more chances to raise a false alarm.
@@ -221,8 +222,8 @@ class Membership:
         self._expected = max(self._expected, nodes)
 
     def refusal(self, name: str) -> str:
-        """A node of another release is listed, but gets no orders and is not believed."""
-        if (found := self.nodes[name].hello.version) == self._version:
+        """A node that may speak differently is listed, but gets no orders and is not believed."""
+        if work_together(found := self.nodes[name].hello.version, self._version):
             return ""
         return (
             f"it runs Lockstep {found}, and the leader {self._version}: "

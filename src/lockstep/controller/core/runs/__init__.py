@@ -1,4 +1,5 @@
 """Keeps the runs that the leader knows, and moves each one's record forward.
 
-In reading order: registry, coordinator, crews, stored, broadcast, edits, failures, stalls.
+In reading order: registry, coordinator, crews, engines, stored, broadcast, edits, failures,
+stalls.
 """

@@ -24,7 +24,7 @@ from lockstep.controller.core.recovery.round import InventoryRound, describe
 from lockstep.controller.core.recovery.suspension import Suspension
 from lockstep.controller.core.repair import checkpoints, retention
 from lockstep.controller.core.repair.stopped_runs import Repairer
-from lockstep.controller.core.runs import crews, doubts, edits, invariants, orders
+from lockstep.controller.core.runs import crews, doubts, edits, engines, invariants, orders
 from lockstep.controller.core.runs.broadcast import Broadcaster
 from lockstep.controller.core.runs.failures import Failures
 from lockstep.controller.core.runs.retrials import Retrials
@@ -370,7 +370,7 @@ class Coordinator:
             return structs.replace(record, phase=Phase.FAILED, error=f"the run cannot fit: {error}")
         self.accounts.reset()
         self._stalls, self.setbacks = StallWatch(), Setbacks()
-        return self._recovering(record)
+        return self._recovering(structs.replace(record, engine=""))
 
     def _next_generation(self, record: RunRecord) -> RunRecord:
         generation = max(record.generation + 1, first_generation(self._context.term))
@@ -399,6 +399,8 @@ class Coordinator:
                 followed := crews.follow(record, self.crew, self._membership, self.planner)
             ) is not record:
                 return followed
+        if engines.was_upgraded_whole(record, membership, now):
+            return structs.replace(record, engine="")
         inquiry = self._generation.inquiry
         found = inquiry.conclude(record, self.audience.nodes, now)
         if isinstance(found, str):
@@ -408,8 +410,9 @@ class Coordinator:
             return inquiry.fail(record, found) if inquiry.hopeless else record
         lack = memory.awaited(record, crew, membership.up, self.open_records())
         self.waiting = lack or crews.unready(crew, self.accounts)
-        if self.waiting:
+        if self.waiting or (engine := engines.of_crew(record, crew, membership)) is None:
             return record
+        record = structs.replace(record, engine=engine)
         if not self.accounts.admitted:
             self.accounts.admit(record, now)
         if found.lost:

@@ -10,6 +10,7 @@ from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.repair import shortage
 from lockstep.controller.core.runs import crews, slow_disks
 from lockstep.controller.core.runs.coordinator import Coordinator
+from lockstep.controller.core.runs.engines import STRANDED, Engines
 from lockstep.controller.core.sharing import queue, rota
 from lockstep.protocol.deletions import Serial
 from lockstep.protocol.orders import RunOrders
@@ -179,7 +180,11 @@ class RunRegistry:
         nodes_min = max((each for each in least if each <= len(membership.up)), default=0)
         membership.require(nodes_min, max(memory.values(), default=0))
         membership.settle()
-        barred = {run_id: membership.barred(run_id, memory[run_id]).keys() for run_id in runs}
+        engines = Engines(membership)
+        barred = {
+            run_id: engines.foreign(run.record).union(membership.barred(run_id, memory[run_id]))
+            for run_id, run in runs.items()
+        }
         too_large = self._too_large_for_now()
         entrants = [
             queue.Candidate(
@@ -198,7 +203,7 @@ class RunRegistry:
             rationed = too_large.get(run_id) or self.queue.rationed.get(run_id, "")
             aside = membership.aside.keys() - barred[run_id] - membership.draining
             crew = crews.with_guests(run.record, chosen.get(run_id, ()), aside)
-            run.assign(crew, rationed)
+            run.assign(crew, STRANDED if engines.strand(run.record) else rationed)
             self.touch(run)
 
     def _too_large_for_now(self) -> dict[str, str]:
