@@ -55,6 +55,12 @@ STYLES = {
         "hybrid eam/fs lj/cut 4",
         ["* * eam/fs Fe_mm.eam.fs Fe NULL", "* 2 lj/cut 0.1 2.2"],
     ),
+    "sw beside buck": (
+        SILICON,
+        2,
+        "hybrid sw buck 5",
+        ["* * sw Si.sw Si NULL", "* 2 buck 900 0.3 9"],
+    ),
     "eam over rebo": (
         CARBON,
         2,
@@ -75,7 +81,7 @@ STYLES = {
     ),
 }
 VECTORISED = ["tersoff", "sw", "meam", "meam of two", "adp", "eam/alloy", "snap", "snap of two"]
-VECTORISED += ["eam/fs beside lj", "overlay"]
+VECTORISED += ["eam/fs beside lj", "overlay", "morse", "vashishta", "sw beside buck"]
 
 
 def system(name, side, removed, extra=""):

@@ -50,7 +50,8 @@ def test_either_spelling_gives_the_same_bytes(tmp_path, style, line, keys):
         ("lj/cut/opt 6", UNLIKE, "shift yes mix arithmetic shift no", LennardJones),
         ("lj/cut 15", ["* * 0.5 2", "1 2 0 0 0"], "shift on", LennardJones),
         ("hybrid lj/cut 6", ["* * lj/cut 0.2 2.3"], None, LennardJones),
-        ("hybrid lj/cut 6", ["* * lj/cut 0.2 2.3", "* 2 none"], None, PairStyle),
+        ("hybrid lj/cut 6", ["* * lj/cut 0.2 2.3", "* 2 none"], "shift yes", Vectorised),
+        ("morse 6", ["* * 0.4 1.4 2.8", "1 2 0.3 1.2 2.6 5"], "shift yes", Vectorised),
         ("eam/fs/opt", ["* * AlFe_mm.eam.fs Fe Fe"], None, EmbeddedAtom),
         ("eam/fs", ["* * AlFe_mm.eam.fs Fe Al"], None, EmbeddedAtom),
         ("hybrid/overlay eam zbl 0.1 0.2", ["* * eam Cu_u3.eam", "* * zbl 9 9"], None, Vectorised),
@@ -66,7 +67,7 @@ def test_each_shipped_file_gets_the_kernel(style, file, names):
     assert chosen(style, [f"* * {file} {' '.join(names)}"], types=len(names)) is kind
 
 
-def test_a_run_keeps_the_lists_that_its_plan_was_made_for(tmp_path, monkeypatch):
+def test_a_stored_run_keeps_its_identity_and_gets_the_kernel(tmp_path, monkeypatch):
     keys = ALLOY | {"pair_style": "lj/cut 5.5", "pair_coeff": "* * 0.2 2.3"}
     new = dict(load(tmp_path, **keys).identity)
     old = dict(new.items() - potentials._BY_PAIRS.items())
@@ -74,7 +75,7 @@ def test_a_run_keeps_the_lists_that_its_plan_was_made_for(tmp_path, monkeypatch)
         monkeypatch.setattr(lockstep, "earlier_identity", earlier.copy)
         program = load(tmp_path, **keys)
         assert program.identity == earlier
-        assert ("vectorised" in program.description) == (earlier is new)
+        assert "vectorised" in program.description
 
 
 def test_tables_that_err_only_at_short_distances_are_not_used(monkeypatch):

@@ -40,16 +40,18 @@ def alike(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    "name", ["sw", "meam", "snap", "vashishta", "eam/fs beside lj", "eim", "airebo"]
+    ("name", "vectorised"),
+    [(name, True) for name in ("sw", "meam", "snap", "vashishta", "sw beside buck")]
+    + [(name, False) for name in ("vashishta", "morse", "eim", "airebo")],
 )
-def test_pair_styles(tmp_path, alike, name):
+def test_pair_styles(tmp_path, alike, name, vectorised):
     setup, keys = system(name, 14, 0.5, "velocity all create 6000 5 loop geom")
-    theirs, ours = lammps(tmp_path, setup, 12), alike(**keys)
+    theirs, ours = lammps(tmp_path, setup, 12), alike(**keys, vectorised=vectorised)
     for each in ("velocities", "energies", "pressure"):
         assert error(getattr(ours, each), getattr(theirs, each)) < 1e-9
 
 
-@pytest.mark.parametrize("name", ["sw", "tersoff", "meam", "snap"])
+@pytest.mark.parametrize("name", ["sw", "tersoff", "meam", "snap", "vashishta"])
 def test_mixed_precision_is_close_and_as_repeatable(tmp_path, alike, name):
     setup, keys = system(name, 14, 0.5, "velocity all create 6000 5 loop geom")
     theirs, ours = lammps(tmp_path, setup, 12), alike(**keys, precision="mixed")
@@ -69,6 +71,19 @@ def test_mixed_precision_is_refused_where_it_would_do_nothing(tmp_path):
 def test_users_potentials_in_a_narrow_box(tmp_path, alike, keys):
     (tmp_path / "mine.py").write_text(MORSE + ROOT)
     alike(**MELT, **keys)
+
+
+@pytest.mark.parametrize(
+    "keys", [{"boundary": "s p s"}, {"deform": {"x": {"scale": 0.8}, "y": {"scale": 1.2}}}]
+)
+def test_cells_miss_no_atom_in_a_box_that_changes(tmp_path, alike, monkeypatch, keys):
+    (tmp_path / "mine.py").write_text(ROOT)
+    keys = keys | MELT | {"potential": {"name": "mine.py:Root"}, "dt": 0.02}
+    many = alike(**keys)
+    monkeypatch.setattr(cell_lists, "shape", lambda *_: (1, 1, 1))
+    *_, one = run(tmp_path, **keys, steps=4, timesteps_per_step=3)
+    assert error(many.velocities, one.velocities) < 1e-10
+    assert many.pressure == pytest.approx(one.pressure, rel=1e-9)
 
 
 def test_an_error_in_a_users_function_ends_the_run(tmp_path, alike):

@@ -27,7 +27,7 @@ ALLOYS = {
 
 
 def shipped():
-    for style in ("tersoff", "sw"):
+    for style in ("tersoff", "sw", "vashishta"):
         for path in sorted(SHIPPED.glob(f"*.{style}")):
             names = dict.fromkeys(w for w in lanes.words_in(path) if w[0].isalpha())
             if path.name not in LOPSIDED:

@@ -123,13 +123,13 @@ def _pair_style(settings: keys.Settings, source: Source, units: str) -> Choice:
     is_modified |= not {"hybrid/scaled", "shift", "threebody"}.isdisjoint(given.style)
     corrected = ("a factor or a keyword of the pair style could be ignored",) * is_modified
     choice = Choice(potential, description, [*given.files.values()], claims, corrected)
-    # A snapshot's plan of domains suits one kind of lists, so a run keeps those that it began with.
+    # Stored identities have this entry or lack it, though nothing depends on it now.
     by_pairs = _BY_PAIRS.items() <= (lockstep.earlier_identity() or _BY_PAIRS).items()
-    for names, faster in () if settings.vectorised is False else stand_ins.of(potential, by_pairs):
+    for names, faster in () if settings.vectorised is False else stand_ins.of(potential):
         with contextlib.suppress(ProgramError):  # An option that only LAMMPS's code has, perhaps.
             split_check.check(potential, source.types, units, faster)
             description += f" ({', '.join(names)} vectorised)"
-            identity = _BY_PAIRS if faster.chunks is Chunks.PAIRS else {}
+            identity = _BY_PAIRS if by_pairs and faster.chunks is Chunks.PAIRS else {}
             return choice._replace(potential=faster, description=description, identity=identity)
     split_check.check(potential, source.types, units)
     return choice

@@ -60,6 +60,8 @@ class Region(Protocol):
     """The last few stand for no atom: see `neighbours.with_far_points`."""
     atoms: Reals
     """The same rows with more columns, such as the id."""
+    ids: Reals
+    """That column by itself, which caches hold better. Potentials by pairs do not get it."""
     rows: slice
     """This worker's."""
     tally: bool
@@ -74,7 +76,7 @@ class Region(Protocol):
     def add_up(self, form: Form, make: Callable[..., list[Term]], *given: Any) -> Reals:
         """One round: for the `rows`, the totals of some terms over all chunks and images.
 
-        The terms are `make(region, *given)`, and are kept for as long as the lists.
+        The terms are `make(region, *given)`, and are kept for later rounds.
         """
 
 
@@ -91,8 +93,8 @@ class Cost(NamedTuple):
 class Potential(ABC):
     cutoff: float
     cost: Cost
-    ghost_work = 0.0
-    """The work that it repeats at a border, as the thickness of a layer of atoms, in cutoffs."""
+    works_on_ghosts = False
+    """Whether it repeats work around each cell, so that small ones are costly."""
     tally_width = TALLY
     counts_dense = False
     """Whether a tally has one more column, with 1 where a density lies beyond an EAM table."""

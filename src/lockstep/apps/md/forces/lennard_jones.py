@@ -1,9 +1,11 @@
 """The Lennard-Jones potential, cut as in LAMMPS's `lj/cut`."""
 
+from typing import Any
+
 import numpy as np
 
 from lockstep.apps.kernels import simd
-from lockstep.apps.kernels.kernel import In2, In3, IndicesIn, Kernel, Out2, Reals, unsigned
+from lockstep.apps.kernels.kernel import In2, In3, IndicesIn, Kernel, Out2, Reals, inlined, unsigned
 from lockstep.apps.kernels.terms import Term, of_kernel
 from lockstep.apps.md.forces import Cost, Region, pairwise
 from lockstep.apps.md.forces.pairwise import (
@@ -28,11 +30,7 @@ class LennardJones(pairwise.Pairwise):
     ) -> None:
         """Each array has an entry for every pair of types. `shift` makes energies end at zero."""
         self.cutoff = float(cutoffs.max())
-        sixth = (sigma * sigma * sigma) ** 2
-        ratio = sixth / np.where(cutoffs > 0, cutoffs * cutoffs * cutoffs, np.inf) ** 2
-        offset = 4 * epsilon * ratio * (ratio - 1) * shift
-        terms = [48 * epsilon * sixth * sixth, -24 * epsilon * sixth, cutoffs**2, offset]
-        table = np.stack(terms, axis=2)
+        table = table_of(epsilon, sigma, cutoffs, shift)
         self._terms = np.ascontiguousarray(table[:1, :1] if (table == table[0, 0]).all() else table)
         super().__init__(float(epsilon.max()) or 1.0, float(sigma.max()) or 1.0)
 
@@ -41,6 +39,22 @@ class LennardJones(pairwise.Pairwise):
 
     def terms(self, region: Region) -> list[Term]:
         return [of_kernel(_forces, region.points, self._terms, *self.rounders)]
+
+
+def table_of(epsilon: Reals, sigma: Reals, cutoffs: Reals, shift: bool) -> Reals:
+    """For each pair of types: what `pair` takes, the squared cutoff, and the energy's offset."""
+    sixth = (sigma * sigma * sigma) ** 2
+    ratio = sixth / np.where(cutoffs > 0, cutoffs * cutoffs * cutoffs, np.inf) ** 2
+    offset = 4 * epsilon * ratio * (ratio - 1) * shift
+    return np.stack([48 * epsilon * sixth * sixth, -24 * epsilon * sixth, cutoffs**2, offset], -1)
+
+
+@inlined
+def pair(repulsion: Any, attraction: Any, per_r2: Any) -> tuple[Any, Any]:
+    """The energy, and the force times the distance."""
+    per_r6 = per_r2 * per_r2 * per_r2
+    work = simd.fma(repulsion, per_r6, attraction) * per_r6
+    return simd.fma(attraction, per_r6, work) * (1 / 12), work
 
 
 @Kernel
@@ -69,10 +83,8 @@ def _forces(
                 repulsion, attraction, limit, offset = simd.look_up_rows(terms, row, places)
             r2 = get(kept, n, SQUARE)
             per_r2 = simd.where_less(r2, limit, get(kept, n, PUSH))
-            per_r6 = per_r2 * per_r2 * per_r2
-            work = simd.fma(repulsion, per_r6, attraction) * per_r6
+            energy, work = pair(repulsion, attraction, per_r2)
             put(kept, n, PUSH, work * per_r2)
             if tally:
-                energy = simd.fma(attraction, per_r6, work) * (1 / 12)
                 put(kept, n, PAIR_ENERGY, energy - simd.where_less(r2, limit, offset))
         pairwise.add_forces(out, batch, listed, kept, (force_rounder, energy_rounder))

@@ -15,7 +15,7 @@ from lockstep.apps.kernels.terms import Term, Terms
 from lockstep.apps.md.forces import Chunks, Form, Potential, cells
 from lockstep.apps.md.forces.atoms import Forces, Sample
 from lockstep.apps.md.forces.neighbours import WIDTH, in_entries, with_far_points
-from lockstep.apps.md.timestep.layout import ENERGY, FORCE, VIRIAL
+from lockstep.apps.md.timestep.layout import ENERGY, FORCE, ID, VIRIAL
 
 _FILLED = 0.55
 
@@ -31,6 +31,7 @@ class Small:
         self.points, self._chunks = points, chunks
         self._sources = np.append(sources, [len(sources)] * WIDTH)
         self.atoms = np.column_stack([points, self._sources + 1])
+        self.ids = self.atoms[:, [ID]]
         self._shared: dict[str, Reals] = {}
 
     def shared(self, name: str, width: int) -> Reals:

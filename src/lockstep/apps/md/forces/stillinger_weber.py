@@ -38,4 +38,4 @@ class StillingerWeber:
     def term(self, points: Reals, rounder: float, has_floats: bool) -> Term:
         columns = np.array([*vars(self).values(), 4, 0], float).reshape(-1, 1, 1, 1)
         own = stillinger_weber.StillingerWeber(columns)
-        return lanes.term(own, points, lanes.limits(own.cutoffs), rounder, has_floats)
+        return lanes.term(own, points, True, rounder, has_floats)

@@ -25,7 +25,7 @@ def shape(potential: Potential, system: System) -> tuple[int, ...]:
     density = max(even, 1 / (spacing * spacing * spacing))  # Sparse atoms may be in clusters.
     atom_s = potential.cost.of(1, 2 * math.pi / 3 * cutoff * cutoff * cutoff * density)
     fewest, most = _CELL_ATOMS
-    atoms = max(min(_CELL_S / atom_s, most), fewest, most * potential.ghost_work)
+    atoms = max(min(_CELL_S / atom_s, most), fewest, most * potential.works_on_ghosts)
     wanted, counts = system.atoms / atoms * min(density / even, _FINER_MAX), [1, 1, 1]
     while math.prod(counts) * math.sqrt(2) < wanted:  # Powers of two suit most clusters.
         axis = max(range(3), key=lambda axis: system.lengths[axis] / counts[axis])

@@ -10,6 +10,7 @@ from lockstep.apps.kernels.terms import Term, Terms
 from lockstep.apps.md.forces import Chunks, Form, Potential, cells
 from lockstep.apps.md.forces.neighbours import WIDTH
 from lockstep.apps.md.timestep import cell_lists, pair_lists, sweep
+from lockstep.apps.md.timestep.layout import ID
 from lockstep.apps.md.timestep.sweep import CHUNK, RoundIn
 
 if TYPE_CHECKING:
@@ -53,7 +54,11 @@ class Rounds:
 
     def make_lists(self, atoms: Reals, *given: Any) -> None:
         """From all the domain's atoms, and the further fields of a `Listing`."""
-        self.atoms, self._terms, listing = atoms, {}, pair_lists.Listing(atoms, *given)
+        self.atoms, self._has_ids, listing = (
+            atoms,
+            not self.looks_around,
+            pair_lists.Listing(atoms, *given),
+        )
         if self.cells:
             self._frame = cell_lists.build(listing, self.cells)
         else:
@@ -62,8 +67,13 @@ class Rounds:
 
     def evaluate(self, domain: "Domain", scene: Scene, vote: int) -> tuple[Reals, int]:
         """The totals of this worker's rows, whose points are in place, and the highest vote."""
+        if domain is not getattr(self, "_domain", None):
+            self._terms.clear()
         self._domain, self._scene, self._vote, self.tally = domain, scene, vote, scene.tally
         self.points, self.rows = domain.points, slice(domain.first, domain.end)
+        if not self._has_ids:
+            self.ids, self._has_ids = domain.shared("ids", 1), True
+            self.ids[self.rows, 0] = self.atoms[self.rows, ID]
         totals = self._potential.evaluate(self)
         return totals, self._vote
 

@@ -1,4 +1,4 @@
-"""One worker's part of a round, as compiled code that a potential's kernel is wrapped in.
+"""One worker's part of a round, as compiled code around a potential's terms.
 
 It meets the crew, and takes chunks. Once the border is complete, it sends its stripes, and goes on
 with the interior. Then it receives, meets the crew again, and adds up the totals of its rows.

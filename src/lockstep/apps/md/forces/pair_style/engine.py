@@ -6,7 +6,6 @@ atoms and lists, so an answer does not depend on the calls before.
 
 import contextlib
 import dataclasses
-import functools
 import math
 import re
 from collections.abc import Callable, Iterator, Mapping
@@ -25,7 +24,7 @@ from lockstep.apps.md.forces.pair_style import library, styles
 from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.room import Room
 from lockstep.apps.md.forces.pair_style.shim import Shim, StyleFailed, Wanted
-from lockstep.apps.md.timestep.layout import ID, TALLY
+from lockstep.apps.md.timestep.layout import TALLY
 
 _NO_MASS = 1e-9
 _SIDE = 100.0  # Of the box before there are atoms.
@@ -56,7 +55,8 @@ class Part(NamedTuple):
     evaluate: Callable[[Reals], Forces]
     """What LAMMPS's code for it makes of some points that have nothing around them."""
     mixed: Callable[[str | None], Reals]
-    """As `Shim.coefficients`."""
+    """As `Shim.coefficients`, and zero where it does not act."""
+    is_shifted: bool
 
     @property
     def words(self) -> list[str]:
@@ -76,7 +76,7 @@ class PairStyle(ManyBody):
         if reason := styles.refusal(names):
             raise ProgramError(f'md cannot run this pair_style: {reason}; use app = "lammps"')
         self._room = Room(types) if "mliap" in names else None
-        self._names, self.is_shifted = names, commands.is_on("shift")
+        self._names = names
         self.cost = self.cost_with({})
         reach = styles.reach(names, commands.files.values())
         try:
@@ -99,7 +99,7 @@ class PairStyle(ManyBody):
         embedding = 2 * styles.count_embedding(names)
         self._is_local = 0 < len(exchanges) == embedding
         self._exchanges = [] if self._is_local else exchanges
-        self.ghost_work = 2.0 if self._shim.ghost_cutoff else 0.7 * self._is_local
+        self.works_on_ghosts = self._is_local or self._shim.ghost_cutoff > 0
         self.widths = (*(each.width for each in self._exchanges if not each.is_derived),)
         self._goes_by_atom = not (
             self.widths or self._shim.ghost_cutoff or styles.takes_many_at_once(names)
@@ -127,10 +127,12 @@ class PairStyle(ManyBody):
             box = np.array([points[:, :3].min(axis=0), points[:, :3].max(axis=0) + _SIDE])
             return self.forces_on(Atoms.of(rows, len(rows), True, self.cutoff, box), ~lists)
 
+        def mixed(key: str | None) -> Reals:
+            return np.where(pairs, self._shim.coefficients(name, key, self._types), 0.0)
+
         arguments = [[commands.arguments_of(name, a, b) for b in kinds] for a in kinds]
-        mixed = functools.partial(self._shim.coefficients, types=self._types)
         given = (name, options, arguments, commands.files)
-        return Part(*given, self.cutoff, pairs, lists, evaluate, mixed)
+        return Part(*given, self.cutoff, pairs, lists, evaluate, mixed, commands.is_on("shift"))
 
     def terms(self, region: Region) -> list[Term]:
         if self.chunks is Chunks.CELLS:
@@ -144,9 +146,7 @@ class PairStyle(ManyBody):
     ) -> Term:
         """LAMMPS's code for one atom at a time, so that its results can be rounded as ours are."""
         flags = (wanted, self._is_local, left_out, self._shim.is_halved(left_out))
-        ids = region.shared("ids", 1)  # Among the atoms, each would be a miss of the cache.
-        ids[region.rows, 0] = region.atoms[region.rows, ID]
-        return self._shim.atom_by_atom(region.points, ids, self.cutoff, rounder, *flags)
+        return self._shim.atom_by_atom(region.points, region.ids, self.cutoff, rounder, *flags)
 
     def forces_on(self, atoms: Atoms, left_out: int = 0) -> Forces:
         """Without the parts whose lists are `left_out`."""

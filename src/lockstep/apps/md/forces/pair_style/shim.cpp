@@ -345,10 +345,10 @@ extern "C" {
 
 double lockstep_cutoff(LAMMPS *lammps) { return lammps->force->pair->cutforce; }
 
-// The squared cutoff for each two types, or what the style keeps for them under a name.
-void lockstep_coefficients(LAMMPS *lammps, const char *name, double *out) {
+// The squared cutoff for each two types, or what a style keeps for them under a name.
+void lockstep_coefficients(LAMMPS *lammps, const char *style, const char *name, double *out) {
   int types = lammps->atom->ntypes, dimensions;
-  Pair *pair = lammps->force->pair;
+  Pair *pair = lammps->force->pair_match(style, 1);
   auto table = name ? static_cast<double **>(pair->extract(name, dimensions)) : pair->cutsq;
   for (int a = 1; a <= types; a++)
     for (int b = 1; b <= types; b++) *out++ = table[std::min(a, b)][std::max(a, b)];

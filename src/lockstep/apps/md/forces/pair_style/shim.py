@@ -89,10 +89,12 @@ class Shim:
         """Whether the other lists all want each pair only once."""
         return bool(self._native.lockstep_is_halved(self._lammps.lmp, left_out))
 
-    def coefficients(self, name: str | None, types: int) -> Reals:
+    def coefficients(self, style: str, name: str | None, types: int) -> Reals:
         """For each two types, once mixed. The style must have them. None is the squared cutoff."""
         out = np.empty((types, types))
-        self._native.lockstep_coefficients(self._lammps.lmp, name and name.encode(), out.ctypes)
+        self._native.lockstep_coefficients(
+            self._lammps.lmp, style.encode(), name and name.encode(), out.ctypes
+        )
         return out
 
     def ask(self, atoms: Atoms, answers: Sequence[Reals]) -> Question | None:

@@ -22,13 +22,14 @@ _SHARES = (0.1, 0.15, 0.22, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.88, 0.94, 0.985)  # 
 _TOLERANCE, _NEGLIGIBLE = 1e-8, 1e-9
 
 
-def check(terms: lanes.Terms, part: Part) -> None:
-    points = _clusters(terms.cutoffs, part)
+def check(kernels: list[lanes.Terms], cutoffs: Reals, part: Part) -> None:
+    points = _clusters(cutoffs, part)
     atoms = np.arange(len(points) - WIDTH)
     others = (atoms[:, None] ^ np.arange(1, _ATOMS)).ravel()
     chunk = in_entries(np.arange(len(atoms) + 1) * (_ATOMS - 1), others, len(atoms))
-    out, limits = np.zeros_like(points), lanes.limits(terms.cutoffs * part.pairs)
-    terms.kernel(*chunk, out, points, limits, 0.0, *terms.tables)
+    out = np.zeros_like(points)
+    for each in kernels:
+        each.kernel(*chunk, out, points, lanes.limits(each.cutoffs * part.pairs), 0.0, *each.tables)
     _compare(points, out, part)
 
 
@@ -55,6 +56,7 @@ def _compare(points: Reals, out: Reals, part: Part) -> None:
 
 
 def _clusters(cutoffs: Reals, part: Part) -> Reals:
+    cutoffs = np.where(cutoffs > 0, cutoffs, cutoffs.max() or part.cutoff)
     kinds, pairs = len(cutoffs), np.argwhere(part.pairs)
     if not len(pairs):
         raise lanes.Unsuited

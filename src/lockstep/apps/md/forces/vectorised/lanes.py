@@ -55,15 +55,15 @@ class Terms(Protocol):
     """The kernel takes a chunk, `out`, the points, their `limits`, a rounder, and then these."""
 
 
-def term(terms: Terms, points: Reals, limits: Reals, rounder: float, has_floats: bool) -> Term:
-    """With floats, only differences of positions and sums over atoms stay doubles."""
+def term(terms: Terms, points: Reals, pairs: Any, rounder: float, has_floats: bool) -> Term:
+    """For some `pairs` of types. With floats, positions and sums over atoms stay doubles."""
     kernel, tables = terms.kernel, terms.tables
     if has_floats:
         kernel = with_floats(kernel, _FIRST_TABLE)
         tables = (
             *(x.astype(np.float32) if np.ndim(x) and x.dtype == float else x for x in tables),
         )
-    return of_kernel(kernel, points, limits, rounder, *tables)
+    return of_kernel(kernel, points, limits(terms.cutoffs * pairs), rounder, *tables)
 
 
 def words_in(file: Path) -> list[str]:
@@ -295,6 +295,15 @@ def add(values: Reals, at: int, lanes: Any) -> None:
 
 
 @inlined
+def add_pair(kept: Reals, neighbour: int, energy: Any, repulsion: Any) -> Any:
+    """Half of a pair's term, whose other half the neighbour has. Gives the atom's share of that."""
+    half = 0.5 * get(kept, neighbour + REAL)
+    push(kept, neighbour, get_three(kept, neighbour + UNIT), half * repulsion)
+    add(kept, neighbour + ENERGY, 0.5 * half * energy)
+    return 0.5 * half * energy
+
+
+@inlined
 def swing(kept: Reals, neighbour: int, along: Any) -> None:
     """Turns its `FORCE` from a torque into a force across its bond, and adds one `along` that.
 
@@ -360,10 +369,14 @@ def _series(terms: Any, x: Any) -> Any:
 
 
 @inlined
+def least_exponent(model: Any) -> float:
+    return -_EXPONENT_MAX if simd.count(model) == WIDTH else -_FLOATS_EXPONENT_MAX
+
+
+@inlined
 def exp(x: Any) -> Any:
     """It neither overflows nor reaches zero."""
-    most = _EXPONENT_MAX if simd.count(x) == WIDTH else _FLOATS_EXPONENT_MAX
-    x = simd.clamp(x, -most, most)
+    x = simd.clamp(x, least_exponent(x), -least_exponent(x))
     twos = simd.floor(simd.fma(x, elementary.PER_LOG_2, 0.5))
     small = simd.fma(twos, -elementary.LOG_2[1], simd.fma(twos, -elementary.LOG_2[0], x))
     return (simd.fma(small * small, _series(elementary.EXP, small), small) + 1) * simd.two_to(twos)

@@ -12,20 +12,22 @@ from lockstep.apps.md.forces.pair_style.engine import PairStyle, Part
 from lockstep.apps.md.forces.vectorised import EAM_STYLES, MISFITS, Vectorised, adp, clusters
 
 
-def of(style: PairStyle, by_pairs: bool) -> Iterator[tuple[list[str], Potential]]:
+def of(style: PairStyle) -> Iterator[tuple[list[str], Potential]]:
     """The fastest first, each with the names of the parts that it computes."""
-    for name in ("lj/cut", "lj/cut/opt", *EAM_STYLES) * by_pairs:
+    for name in ("lj/cut", "lj/cut/opt", *EAM_STYLES):
         if (part := style.part(name)) and part.lists == style.lists and part.pairs.all():
             with contextlib.suppress(*MISFITS):
-                yield [name], _eam(part) if name in EAM_STYLES else _lj(part, style.is_shifted)
+                yield [name], _eam(part) if name in EAM_STYLES else _lj(part)
     if (vectorised := Vectorised(style)).parts:
         yield [*vectorised.parts], vectorised
 
 
-def _lj(part: Part, is_shifted: bool) -> Potential:
+def _lj(part: Part) -> Potential:
     cutoffs = np.sqrt(part.mixed(None))
-    potential = LennardJones(part.mixed("epsilon"), part.mixed("sigma"), cutoffs, shift=is_shifted)
-    clusters.check_pairwise(potential, np.where(cutoffs > 0, cutoffs, part.cutoff), part)
+    potential = LennardJones(
+        part.mixed("epsilon"), part.mixed("sigma"), cutoffs, shift=part.is_shifted
+    )
+    clusters.check_pairwise(potential, cutoffs, part)
     return potential
 
 
