@@ -97,7 +97,7 @@ _comparing = _operation(types.int64, _lanes_among)
 _to_scalar = _operation(lambda lanes, *_: lanes.scalar)
 _loading = _operation(lambda array, *_: _Lanes(array.dtype))
 _storing = _operation(types.none)
-_four_columns = _operation(types.UniTuple(_Lanes(types.float64), 4))
+_four_columns = _operation(lambda array, *_: types.UniTuple(_Lanes(array.dtype), 4))
 
 
 def _define_operator(symbol: Any, emit: Callable[..., Any]) -> None:
@@ -305,7 +305,15 @@ def load_rows(builder: Any, array: Any, indices: Any, at: Any) -> Any:
     return _columns(builder, [builder.gep(array, [place]) for place in places])
 
 
-@_operation(lambda array, *_: types.UniTuple(_Lanes(array.dtype), 4))
+@_four_columns
+def spread_row(builder: Any, array: Any, first: Any) -> Any:
+    """`array.flat[first + n]` in every lane, for n from 0 to 3."""
+    [vector] = (each for each in _VECTORS.values() if each.element == array.type.pointee)
+    row = (builder.load(builder.gep(array, [builder.add(first, _INT64(n))])) for n in range(4))
+    return cgutils.pack_array(builder, [_spread(builder, each, vector.count) for each in row])
+
+
+@_four_columns
 def look_up_rows(builder: Any, array: Any, first: Any, places: Any) -> Any:
     """`array.flat[first + places + n]` for n from 0 to 3. `places` hold whole numbers."""
     size, start = places.type.count, builder.gep(array, [first])

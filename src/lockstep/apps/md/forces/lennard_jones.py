@@ -8,6 +8,7 @@ from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import In2, In3, IndicesIn, Kernel, Out2, Reals, inlined, unsigned
 from lockstep.apps.kernels.terms import Term, of_kernel
 from lockstep.apps.md.forces import Cost, Region, pairwise
+from lockstep.apps.md.forces.by_type import look_up
 from lockstep.apps.md.forces.pairwise import (
     BATCH,
     FOURTH,
@@ -79,8 +80,7 @@ def _forces(
         for n in range(len(batch)):
             if kinds > 1:
                 row = int(points[unsigned(batch[n]), TYPE]) * kinds * 4
-                places = get(kept, n, FOURTH) * 4.0
-                repulsion, attraction, limit, offset = simd.look_up_rows(terms, row, places)
+                repulsion, attraction, limit, offset = look_up(terms, row, get(kept, n, FOURTH), 4)
             r2 = get(kept, n, SQUARE)
             per_r2 = simd.where_less(r2, limit, get(kept, n, PUSH))
             energy, work = pair(repulsion, attraction, per_r2)

@@ -25,6 +25,7 @@ from lockstep.apps.kernels.kernel import (
 )
 from lockstep.apps.kernels.terms import Term, of_kernel
 from lockstep.apps.md.forces import Cost
+from lockstep.apps.md.forces.by_type import look_up
 from lockstep.apps.md.forces.neighbours import FAR
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.pairwise import is_tallying
@@ -165,7 +166,7 @@ def _depths(firsts: Indices, others: Indices, points: Reals, limits: Reals, shel
         i = unsigned(firsts[entry])
         x, y, z, types = simd.load_rows(points, others, entry * WIDTH)
         apart = x - points[i, 0], y - points[i, 1], z - points[i, 2]
-        limit = look_up(limits, int(points[i, TYPE]) * len(limits) * 4, types * 4.0)[0]
+        limit = look_up(limits, int(points[i, TYPE]) * len(limits) * 4, types, 4)[0]
         square = dot(apart, apart)
         bits = simd.less_bits(square, limit)
         for shell in range(shells - 1, 0, -1):
@@ -203,16 +204,6 @@ def longest(heads: Indices) -> int:
     for batch in range(len(heads) - 1):
         most = max(most, heads[batch + 1] - heads[batch] - 1)
     return most
-
-
-@inlined
-def look_up(parameters: Reals, first: int, rows: Any) -> Any:
-    """Four of them from `first + rows` on. With only one type, all lanes have the same."""
-    if len(parameters) > 1:
-        return simd.look_up_rows(parameters, first, rows)
-    flat = parameters.flat
-    a, b = simd.like(parameters, flat[first]), simd.like(parameters, flat[first + 1])
-    return a, b, simd.like(parameters, flat[first + 2]), simd.like(parameters, flat[first + 3])
 
 
 @inlined

@@ -13,6 +13,7 @@ import numpy as np
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import In2, In3, In4, IndicesIn, Kernel, Out2, Reals, inlined
 from lockstep.apps.md.forces import Cost, splines
+from lockstep.apps.md.forces.by_type import look_up, look_up_both
 from lockstep.apps.md.forces.neighbours import in_entries, with_far_points
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes, meam_files
@@ -100,8 +101,8 @@ def _ellipse(kept: Reals, j: int, k: int, screening: Reals, kind: int) -> tuple[
     between = cosine * (1 - ratio * cosine)  # Positive if it lies between the pair's ends.
     shape = ratio * (1 - cosine * cosine) / between
     kinds = len(screening)
-    rows = simd.fma(get(kept, j + KIND), float(kinds), get(kept, k + KIND)) * 4
-    least, rate, _, _ = lanes.look_up(screening, kind * kinds * kinds * 4, rows)
+    types = get(kept, j + KIND), get(kept, k + KIND), 4
+    least, rate, _, _ = look_up_both(screening, kind * kinds * kinds * 4, *types)
     return (
         simd.if_less(0.0, between, (shape - least) * rate, 1.0),
         rate,
@@ -224,7 +225,7 @@ def _add(
         rho, above, below = zero, (zero, zero, zero), (zero, zero, zero)
         seen = 0  # Lists begin with the nearest, so the later neighbours are screened in all lanes.
         for j in range(0, end, _KEPT):
-            r, rows = get(kept, j + R), get(kept, j + KIND) * _PARAMETERS
+            r, types = get(kept, j + R), get(kept, j + KIND)
             screen, fading = _smooth((own[_CUTOFF] - r) / own[_FADE_WIDTH])
             screen = screen * get(kept, j + lanes.REAL)
             screen = _screened(kept, j, end, screening, kind, r * own[_REACH], screen)
@@ -236,16 +237,16 @@ def _add(
                     put(kept, j + _SCREENED + n, zero)
                 continue
             seen = j + _KEPT
-            heights = lanes.look_up(parameters, first + _HEIGHTS, rows)
-            decays = lanes.look_up(parameters, first + _DECAYS, rows)
-            weights = lanes.look_up(parameters, first + _ABOVE, rows)
+            heights = look_up(parameters, first + _HEIGHTS, types, _PARAMETERS)
+            decays = look_up(parameters, first + _DECAYS, types, _PARAMETERS)
+            weights = look_up(parameters, first + _ABOVE, types, _PARAMETERS)
             for n in range(4):
                 bare = heights[n] * lanes.exp(decays[n] * (1 - r * weights[3]))
                 put(kept, j + _SCREENED + n, bare * screen)
             density = get(kept, j + _SCREENED)
             rho, above = rho + density, lanes.plus_scaled(above, weights, density)
             below = lanes.plus_scaled(
-                below, lanes.look_up(parameters, first + _BELOW, rows), density
+                below, look_up(parameters, first + _BELOW, types, _PARAMETERS), density
             )
 
         per_below = (_quotient(1.0, below[0]), _quotient(1.0, below[1]), _quotient(1.0, below[2]))
@@ -262,11 +263,13 @@ def _add(
         by_below = _each(by_above, means)
 
         for j in range(0, seen, _KEPT):
-            r, rows = get(kept, j + R), get(kept, j + KIND) * _PARAMETERS
-            decays = lanes.look_up(parameters, first + _DECAYS, rows)
-            weights = lanes.look_up(parameters, first + _ABOVE, rows)
+            r, types = get(kept, j + R), get(kept, j + KIND)
+            decays = look_up(parameters, first + _DECAYS, types, _PARAMETERS)
+            weights = look_up(parameters, first + _ABOVE, types, _PARAMETERS)
             plain = by_rho + lanes.dot(by_above, weights)
-            plain = plain - lanes.dot(by_below, lanes.look_up(parameters, first + _BELOW, rows))
+            plain = plain - lanes.dot(
+                by_below, look_up(parameters, first + _BELOW, types, _PARAMETERS)
+            )
             plain = plain * get(kept, j + _SCREENED)
             angular = _each(get_three(kept, j + _SCREENED + 1), get_three(kept, j + _OVERLAPS))
             angular = _each(angular, lanes.scaled(means, 2 * by_square))

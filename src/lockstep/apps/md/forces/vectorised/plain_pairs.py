@@ -5,6 +5,7 @@ import numpy as np
 from lockstep.apps.kernels import elementary, simd
 from lockstep.apps.kernels.kernel import In2, In3, IndicesIn, Kernel, Out2
 from lockstep.apps.md.forces import Cost, lennard_jones
+from lockstep.apps.md.forces.by_type import look_up
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import KEPT
@@ -37,7 +38,7 @@ def _add(
         first, own = kind * len(parameters) * 4, simd.like(kept, 0.0)
         for j in range(0, end, KEPT):
             r, per_r, types = lanes.get_three(kept, j + lanes.R)
-            row = lanes.look_up(parameters, first, types * 4)
+            row = look_up(parameters, first, types, 4)
             if is_morse:
                 depth, rate, rest, _ = row
                 fall = lanes.exp(rate * (rest - r))

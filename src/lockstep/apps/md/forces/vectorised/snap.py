@@ -25,6 +25,7 @@ from lockstep.apps.kernels.kernel import (
     unsigned,
 )
 from lockstep.apps.md.forces import Cost
+from lockstep.apps.md.forces.by_type import look_up
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import bispectrum, lanes
 from lockstep.apps.md.forces.vectorised.lanes import KEPT
@@ -161,8 +162,8 @@ def _slope(sums: Reals, factors: Indices, weights: Reals, first: int, end: int) 
 @inlined
 def _rotation(kept: Reals, j: int, kind: int, pairs: Reals) -> Any:
     unit, r = lanes.get_three(kept, j + lanes.UNIT), lanes.get(kept, j + lanes.R)
-    real, rows = lanes.get(kept, j + lanes.REAL), lanes.get(kept, j + lanes.KIND) * 4.0
-    rate, weight, middle, half = lanes.look_up(pairs, kind * len(pairs) * 4, rows)
+    real, types = lanes.get(kept, j + lanes.REAL), lanes.get(kept, j + lanes.KIND)
+    rate, weight, middle, half = look_up(pairs, kind * len(pairs) * 4, types, 4)
     cosine, sine = lanes.sin_cos(math.pi / 2 - r * rate * real)
     fade, fading = lanes.fade(r, middle, half)
     return unit, r, rate, cosine, sine, real * weight * fade, real * weight * fading

@@ -5,6 +5,7 @@ import numpy as np
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import In2, In3, In4, IndicesIn, Kernel, Out2, Reals
 from lockstep.apps.md.forces import Cost
+from lockstep.apps.md.forces.by_type import look_up, look_up_both
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import ENERGY, KIND, PER_R, REAL, UNIT, R, get, put
@@ -41,12 +42,13 @@ def _add(
 ) -> None:  # fmt: skip
     heads, table = lanes.batches(firsts, others, points, limits, 1, parameters)
     kept, kinds = lanes.room_for(heads, _KEPT, parameters), len(parameters)
+    bond = (kinds + 1) * _PARAMETERS
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, _KEPT)
         first, zero = kind * kinds * kinds * _PARAMETERS, simd.like(kept, 0.0)
         for j in range(0, end, _KEPT):
-            rows = get(kept, j + KIND) * ((kinds + 1) * _PARAMETERS)
-            sigma, cutoff, gamma, _ = lanes.look_up(parameters, first + _RANGE, rows)
+            types = get(kept, j + KIND)
+            sigma, cutoff, gamma, _ = look_up(parameters, first + _RANGE, types, bond)
             per_gap = 1 / simd.minimum(get(kept, j + R) - cutoff, -1e-9)
             inside = sigma * per_gap * get(kept, j + REAL)
             put(kept, j + _INSIDE, inside)
@@ -59,9 +61,9 @@ def _add(
             unit, fade = lanes.get_three(kept, j + UNIT), get(kept, j + _FADE)
             torques, terms = (zero, zero, zero), zero
             for k in range(0, j, _KEPT):
-                rows = simd.fma(get(kept, k + KIND), float(kinds), get(kept, j + KIND))
-                bending, centre, _, _ = lanes.look_up(
-                    parameters, first + _ANGLE, rows * _PARAMETERS
+                major, minor = get(kept, k + KIND), get(kept, j + KIND)
+                bending, centre, _, _ = look_up_both(
+                    parameters, first + _ANGLE, major, minor, _PARAMETERS
                 )
                 other = lanes.get_three(kept, k + UNIT)
                 off = centre - lanes.dot(unit, other)
@@ -73,9 +75,9 @@ def _add(
             put(kept, j + ENERGY, terms)
         own = zero
         for j in range(0, end, _KEPT):
-            rows, per_r = get(kept, j + KIND) * ((kinds + 1) * _PARAMETERS), get(kept, j + PER_R)
-            height, core, p, q = lanes.look_up(parameters, first + _PAIR, rows)
-            sigma, _, gamma, _ = lanes.look_up(parameters, first + _RANGE, rows)
+            types, per_r = get(kept, j + KIND), get(kept, j + PER_R)
+            height, core, p, q = look_up(parameters, first + _PAIR, types, bond)
+            sigma, _, gamma, _ = look_up(parameters, first + _RANGE, types, bond)
             ratio = sigma * per_r
             wall, well = core * (ratio * ratio) * (ratio * ratio), simd.like(kept, 1.0)
             if not is_usual:

@@ -7,6 +7,7 @@ import numpy as np
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import In2, In3, In4, IndicesIn, Kernel, Out2, Reals, inlined
 from lockstep.apps.md.forces import Cost
+from lockstep.apps.md.forces.by_type import look_up, look_up_both
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import KIND, REAL, UNIT, R, get, get_three, put
@@ -37,8 +38,7 @@ class Tersoff:
 
 @inlined
 def _of_bond(kept: Reals, j: int, parameters: Reals, first: int) -> Any:
-    rows = get(kept, j + KIND) * ((len(parameters) + 1) * _PARAMETERS)
-    return lanes.look_up(parameters, first, rows)
+    return look_up(parameters, first, get(kept, j + KIND), (len(parameters) + 1) * _PARAMETERS)
 
 
 @inlined
@@ -70,23 +70,23 @@ def _crowd(
     kept: Reals, end: int, parameters: Reals, first: int, options: tuple[int, int], slopes: Reals
 ) -> None:
     """For each bond and each other neighbour, `slopes` gets those with a cosine and a length."""
-    (are_fades_of_bonds, is_weighted), kinds, at = options, len(parameters), 0
+    (are_fades_of_bonds, is_weighted), at = options, 0
     for j in range(0, end, _KEPT):
         unit, r = get_three(kept, j + UNIT), get(kept, j + R)
         total = by_length = simd.like(kept, 0.0)
         for each in range(0, end - _KEPT, _KEPT):
             k = each + _KEPT * (each >= j)
-            rows = simd.fma(get(kept, j + KIND), float(kinds), get(kept, k + KIND)) * _PARAMETERS
-            gamma, height, width, centre = lanes.look_up(parameters, first + _ANGLE, rows)
+            types = get(kept, j + KIND), get(kept, k + KIND), _PARAMETERS
+            gamma, height, width, centre = look_up_both(parameters, first + _ANGLE, *types)
             off = lanes.dot(unit, get_three(kept, k + UNIT)) - centre
             damping = 1 / simd.fma(off, off, width)
             angle = simd.fma(height * damping, off * off, gamma)
             fade, fading = get(kept, k + _FADE), get(kept, k + _FADING)
             if not are_fades_of_bonds:
-                _, _, middle, half = lanes.look_up(parameters, first + _THIRD, rows)
+                _, _, middle, half = look_up_both(parameters, first + _THIRD, *types)
                 fade, fading = _fade(kept, k, middle, half)
             if is_weighted:
-                rate, m, _, _ = lanes.look_up(parameters, first + _THIRD, rows)
+                rate, m, _, _ = look_up_both(parameters, first + _THIRD, *types)
                 lead = rate * (r - get(kept, k + R))
                 lower = simd.if_less(m, 2.0, 1.0, lead * lead)
                 weight = lanes.exp(simd.clamp(lower * lead, -_EXPONENT_MAX, _EXPONENT_MAX))

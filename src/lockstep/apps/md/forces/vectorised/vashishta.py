@@ -8,6 +8,7 @@ import numpy as np
 from lockstep.apps.kernels import elementary, simd
 from lockstep.apps.kernels.kernel import In2, In3, In4, IndicesIn, Kernel, Out2
 from lockstep.apps.md.forces import Cost
+from lockstep.apps.md.forces.by_type import look_up, look_up_both
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import ENERGY, KIND, PER_R, UNIT, R, get, put
@@ -64,18 +65,18 @@ def _add_pairs(
             put(kept, j + _SO_FAR, lanes.log(get(kept, j + PER_R)))
         for j in range(0, end, _PAIRS_KEPT):
             r, per_r, types = lanes.get_three(kept, j + R)
-            height, eta, charges, screening = lanes.look_up(parameters, first + _CORE, types * _ROW)
+            height, eta, charges, screening = look_up(parameters, first + _CORE, types, _ROW)
             core = height * lanes.exp(eta * get(kept, j + _SO_FAR))
             charges = charges * per_r * lanes.exp(0 - screening * r)
             put(kept, j + _SO_FAR, core + charges)
             put(kept, j + _PUSH, simd.fma(core, eta, charges) * per_r + charges * screening)
         for j in range(0, end, _PAIRS_KEPT):
             r, per_r, types = lanes.get_three(kept, j + R)
-            rows, per_r2 = types * _ROW, per_r * per_r
-            dipoles, screening, dispersion, cutoff = lanes.look_up(
-                parameters, first + _DIPOLES, rows
+            per_r2 = per_r * per_r
+            dipoles, screening, dispersion, cutoff = look_up(
+                parameters, first + _DIPOLES, types, _ROW
             )
-            last_energy, last_push, _, _ = lanes.look_up(parameters, first + _SHIFT, rows)
+            last_energy, last_push, _, _ = look_up(parameters, first + _SHIFT, types, _ROW)
             dipoles = dipoles * per_r2 * per_r2 * lanes.exp(0 - screening * r)
             dispersion = dispersion * per_r2 * per_r2 * per_r2
             energy = get(kept, j + _SO_FAR) - dispersion - last_energy + last_push * (r - cutoff)
@@ -96,15 +97,15 @@ def _add_angles(
         kind, end = lanes.begin(points, heads, table, batch, kept, _ANGLES_KEPT)
         own = simd.like(kept, 0.0)
         for j in range(0, end, _ANGLES_KEPT):
-            gamma, reach, _, _ = lanes.look_up(bonds, kind * kinds * 4, get(kept, j + KIND) * 4)
+            gamma, reach, _, _ = look_up(bonds, kind * kinds * 4, get(kept, j + KIND), 4)
             per_gap = 1 / simd.minimum(get(kept, j + R) - reach, -1e-9)
             fade = lanes.exp(simd.maximum(gamma * per_gap, -200.0)) * get(kept, j + lanes.REAL)
             put(kept, j + _FADE, simd.where_less(lanes.least_exponent(kept), gamma * per_gap, fade))
             put(kept, j + _FADING, gamma * per_gap * per_gap)
             unit = lanes.get_three(kept, j + UNIT)
             for k in range(0, j, _ANGLES_KEPT):
-                rows = simd.fma(get(kept, k + KIND), float(kinds), get(kept, j + KIND)) * 4
-                bending, limit, centre, _ = lanes.look_up(angles, kind * kinds * kinds * 4, rows)
+                types = get(kept, k + KIND), get(kept, j + KIND), 4
+                bending, limit, centre, _ = look_up_both(angles, kind * kinds * kinds * 4, *types)
                 other = lanes.get_three(kept, k + UNIT)
                 off = centre - lanes.dot(unit, other)
                 damping = 1 / simd.fma(limit * off, off, 1.0)

@@ -10,6 +10,7 @@ import numpy as np
 from lockstep.apps.kernels import elementary, simd
 from lockstep.apps.kernels.kernel import In2, In3, IndicesIn, Kernel, Out2
 from lockstep.apps.md.forces import Cost
+from lockstep.apps.md.forces.by_type import look_up
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import KEPT, get
@@ -59,10 +60,8 @@ def _add(
         first, own = kind * len(parameters) * _PARAMETERS, simd.like(kept, 0.0)
         for j in range(0, end, KEPT):
             r, per_r, types = lanes.get_three(kept, j + lanes.R)
-            height, rate, _, _ = lanes.look_up(parameters, first + _CORE, types * _PARAMETERS)
-            inner, cubic, quartic, lift = lanes.look_up(
-                parameters, first + _SWITCH, types * _PARAMETERS
-            )
+            height, rate, _, _ = look_up(parameters, first + _CORE, types, _PARAMETERS)
+            inner, cubic, quartic, lift = look_up(parameters, first + _SWITCH, types, _PARAMETERS)
             past = simd.maximum(r - inner, 0.0)
             energy = lift + past * past * past * (cubic + quartic * past)
             push = 0 - past * past * (3 * cubic + 4 * quartic * past)
