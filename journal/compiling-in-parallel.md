@@ -25,3 +25,8 @@ which is the floor. The check of a `pair_style` compiles its kernels before the 
 
 At first a node's fork server also forked helpers. On six cores, the README's first run then took 15 s in all. But those helpers held no row of the core table, and the fault tests' check of P4 saw five threads on a node of one core.
 Now a node compiles in one process, by the rule that `parallel_map` already had, and only an inline run has helpers. To get the time back, the client of a local run could warm the cache before its nodes start.
+
+## Helpers are not built
+
+Numba optimised each inlined helper with all that it calls, and made machine code for it, at every level of nesting. `kernels/helpers.py` stops at LLVM's code.
+The demo's 74 kernels then took 36 s of one crowded core in place of 48, and the sweep 5.8 in place of 10, in one run each. They run as fast. Most of the rest is Numba's own Python.

@@ -34,3 +34,26 @@ And cells are a poor unit: cuts must run between them, and a core has only one o
 We also thought of filling LAMMPS's force array with a large constant, so that its own `+=` rounds each term. Ties then round to even, which depends on the order. Rounding down instead would add a drift of momentum.
 
 A style's exchanged sums, such as densities, have no known scale. Each travels as two limbs.
+
+## What LAMMPS's code costs this way
+
+Microseconds of forces for an atom, from `benchmarks.md.kernels` on one busy Zen 5 core. Equal runs differ by up to half, and these are the best. LAMMPS is the tuned build's plain code, where we call the wheel's.
+
+| | `morse` | `vashishta` | `tersoff/mod` | `airebo`, by cells |
+|---|---|---|---|---|
+| At first (e907112b) | 3.9 | 7.1 | 1.9 | 93 |
+| Set up once for a chunk, with half lists made half | 1.1 | 4.6 | 1.5 | |
+| Ids in an array of their own; our lists for ghosts too | 0.87 | 3.7 | 1.36 | 26 |
+| LAMMPS's `Pair` | 0.81 | 3.9 | 1.38 | |
+
+I blamed the gathering's conditional stores for the middle row, and rewrote it twice for nothing. A third of it was one load: each id lay in a cache line of its own.
+AIREBO spent two thirds of its time in LAMMPS's listing, which looks 10 Å around every ghost for neighbours within 2. All lists are lent now, so the code that packed far-flung atoms for LAMMPS's bins is gone.
+
+Users' code gained too, against 0.7.0 on one core: a class in Numba from 2.1 to 1.1 µs, and a pair function from 3.3 to 1.1.
+
+## Leads
+
+- Cuts run only between cells, whose numbers are powers of two. Three nodes therefore share a small AIREBO system badly.
+- A cell's neighbours are listed anew in each timestep.
+- LAMMPS's INTEL package has a vectorised AIREBO. We have none.
+- A force is checked against the grid's bound only as a total. Huge terms that cancel, as in a crystal under terapascals, could make last digits depend on the division.
