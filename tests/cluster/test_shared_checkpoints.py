@@ -128,4 +128,4 @@ def test_a_run_goes_on_without_its_shared_folder_and_says_so(lab):
     shutil.move(away, lab.shared)
     path = Path(next_checkpoint(run))
     assert "checkpoint" not in run.cancel().reason
-    assert Checkpoint.find(path.parent).head.origin.step >= status.record.published
+    Checkpoint.find(path.parent).check()

@@ -65,7 +65,7 @@ def analyse(step):
 
 program = lockstep.Program(
     start=lambda step: step.save("x", 0), simulate=lambda step: step.save("x", join()),
-    analyse=analyse, partitions=4, steps=100_000,
+    analyse=analyse, partitions=4, steps=100_000, sleeping=True,
 )
 """
 
