@@ -20,6 +20,7 @@ All users' tasks run as the account that started the nodes. A task could open th
 - **No `/dev/shm`.** Rights pass down to all below a folder, so whoever may make a segment there may open another gang's. Secret names leak through `/proc/*/cmdline`. But MPICH and `multiprocessing` need segments and semaphores.
   The library that gangs preload already moved `shm_open`. It now moves `sem_open` too, and every confined process loads it.
 - **A home for each user, not each run.** Compiled kernels are code, so users cannot share them. A small `md` run took 29 s as a user's first on a cluster, and 4.7 s as the second.
+  I had taken that for the price, but Numba merely ignores a cache that it cannot write. A miss now falls back on the installation's kernels, and a like first run took 6.4 s, with nothing compiled. Kernels that it lacks could travel with the run.
 - **The first attempt's trick,** for a data folder under `/opt` or a state folder on Python's path. It does no harm there, since those are only read.
 
 My wrong guess was that MPI would fall back by itself between two nodes of one host, which are confined apart. MPICH aborted in `process_vm_readv`, so single-copy transfers are now off in that case. The ranks of one node keep them.

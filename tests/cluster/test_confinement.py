@@ -3,6 +3,8 @@
 import json
 import os
 import socket
+import subprocess
+import sys
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -144,6 +146,18 @@ def test_the_accounts_other_processes_are_out_of_reach(lab):
             socket=f"os.chdir('{lab.other}'), socket.socket(socket.AF_UNIX).connect('socket')",
         )
     assert found == {"signal": "denied", "socket": "denied"}
+
+
+def test_the_installations_compiled_kernels_are_used(lab, monkeypatch):
+    kernels = "vars(__import__('lockstep.apps.kernels.grouping', fromlist='*')).values()"
+    loaded = f"[k.load() for k in {kernels} if type(k).__name__ == 'Kernel']"
+    monkeypatch.delenv("NUMBA_CACHE_DIR", raising=False)
+    subprocess.run([sys.executable, "-c", f"assert {loaded}"], check=True)
+    counts = lab.outcomes(
+        hits=f"any(k.stats.cache_hits for k in {loaded})",
+        misses=f"any(k.stats.cache_misses for k in {loaded})",
+    )
+    assert counts == {"hits": "True", "misses": "False"}
 
 
 def test_a_refused_task_is_told_what_it_may_use(lab):

@@ -1,5 +1,7 @@
 """Where Numba keeps compiled kernels, and when it must compile them again."""
 
+import contextlib
+import copy
 import enum
 import functools
 import hashlib
@@ -15,6 +17,7 @@ from typing import Any, TypeVar
 
 import numba
 import numpy as np
+from numba.core import caching
 
 F = TypeVar("F", bound=Callable[..., Any])
 
@@ -112,3 +115,25 @@ def _private_folder() -> str:
         if found.st_uid != os.getuid() or not stat.S_ISDIR(found.st_mode) or found.st_mode & 0o077:
             return tempfile.mkdtemp(prefix="lockstep-kernels-")
     return str(folder)
+
+
+_load_own = caching.Cache._load_overload
+
+
+def _load_own_or_installed(cache: Any, signature: Any, context: Any) -> Any:
+    """Numba ignores a cache that it cannot write, as the installation's is to a confined task."""
+    if (found := _load_own(cache, signature, context)) is not None:
+        return found
+    folder = Path(cache._py_func.__code__.co_filename).with_name("__pycache__")
+    if not folder.is_relative_to(Path(__file__).parents[1]) or _is_writable(folder):
+        return None
+    installed = copy.copy(cache)
+    installed._cache_file = caching.IndexDataCacheFile(
+        str(folder), cache._impl.filename_base, cache._impl.locator.get_source_stamp()
+    )
+    with contextlib.suppress(OSError):
+        return _load_own(installed, signature, context)
+    return None
+
+
+caching.Cache._load_overload = _load_own_or_installed
