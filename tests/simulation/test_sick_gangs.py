@@ -99,6 +99,19 @@ def test_a_hung_task_of_the_analysis_holds_no_gang_up(ranks_max, cores):
     assert not fates
 
 
+def test_three_losses_of_all_launchers_in_one_step_fail_no_run():
+    story = started(3, 6, steps=3, costs_s=(9.0, 0.01)).reach(0)
+    for _ in range(3):
+        story.wait(3)
+        for pool in [pool for host in story.hosts for pool in host.agent.pools.values()]:
+            for launcher in [each for each in pool.workers.values() if each.effect]:
+                pool.kill(launcher)
+        for host in story.hosts:
+            host.agent.wake()
+    story.finish()
+    assert story.record.totals.recoveries == 3
+
+
 def test_connections_that_break_for_minutes_stop_no_run():
     story = started(3, 6, steps=8, launch_s=3).reach(2)
     for host in story.hosts:

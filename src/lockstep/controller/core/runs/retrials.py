@@ -7,6 +7,7 @@ from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.runs.hung_ranks import HungRanks
 from lockstep.protocol.control import Fatal, Mishap, Straggler
 from lockstep.protocol.record import RunRecord
+from lockstep.protocol.work import KILLS_MAX
 from lockstep.words import few
 
 _FAILURES_MAX = 3  # In one step. A program may kill its workers in every partition.
@@ -30,10 +31,14 @@ class Retrials:
         membership, machine = self._membership, self._membership.nodes[node].member.machine
         self._failures.setdefault((failure.generation, machine), failure)
         in_step = {at: each for at, each in self._failures.items() if each.step == failure.step}
+        is_of_gang = record.spec.is_gang and failure.has_inputs and len(in_step) > 1
+        # Ranks that die together on many machines have had only one try.
+        is_early = is_of_gang and failure.generation < min(in_step)[0] + KILLS_MAX // 2
         tried = {at[1] for at, each in in_step.items() if each.retry == failure.retry} | {machine}
         workers, barred = membership.workers(), membership.barred(record.id)
         others = {each.member.machine for name, each in workers.items() if name not in barred}
-        if len(tried) > 1 or len(in_step) >= _FAILURES_MAX or others <= {machine}:
+        counts = len(tried) > 1 or len(in_step) >= _FAILURES_MAX or others <= {machine}
+        if counts and not is_early:
             self._acquit(record)
             also = f"\nIt also failed on machine {few(sorted(tried - {machine}))}."
             return structs.replace(failure, error=failure.error + also * (len(tried) > 1))
