@@ -116,3 +116,17 @@ def test_first_forces_that_large_are_right_too(tmp_path):
     [ours] = run(tmp_path, input=name, timesteps_per_step=2, grid=[2, 1, 1])
     theirs = lammps(tmp_path, "read_data in.data\npair_style lj/cut 2.5\npair_coeff * * 1 1", 2)
     assert error(ours.velocities, theirs.velocities) < 1e-10
+
+
+@pytest.mark.parametrize("gap", [0.2, 0.01])
+def test_an_overlap_in_a_wall_costs_other_atoms_no_digits(tmp_path, gap):
+    positions, lengths = jostled((5, 5, 5), 1.68)
+    positions = np.vstack([positions[0] + [gap, 0, 0], positions]) % lengths
+    keys = {"input": write_data(tmp_path / "in.data", positions, lengths), "timesteps_per_step": 30}
+    keys |= {"groups": {"wall": {"ids": [[1, 2]]}}, "freeze": ["wall"], "steps": 2}
+    alone, divided = (run(tmp_path, crews, **keys)[-1] for crews in (None, (3, 2)))
+    setup = "read_data in.data\npair_style lj/cut 2.5\npair_coeff * * 1 1\ngroup wall id 1 2"
+    theirs = lammps(tmp_path, f"{setup}\nfix held wall setforce 0 0 0", 60)
+    for name in ("velocities", "energies"):
+        assert error(getattr(alone, name)[2:], getattr(theirs, name)[2:]) < 1e-9
+        assert np.array_equal(getattr(alone, name), getattr(divided, name))

@@ -18,15 +18,15 @@ from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import Indices, Reals
 from lockstep.apps.md.integrate.integrator import NOT_FINITE, BlowUp
 from lockstep.apps.md.timestep import points, totals
-from lockstep.apps.md.timestep.layout import ANCHOR, FORCE, ID, POINT
+from lockstep.apps.md.timestep.layout import ANCHOR, FORCE, GROUPS, ID, POINT
 from lockstep.apps.md.timestep.placement import Placement
-from lockstep.apps.md.timestep.points import BLOWN_UP, BROKEN, EXPIRE
+from lockstep.apps.md.timestep.points import BLOWN_UP, BROKEN, EXPIRE, HOLD
 from lockstep.apps.md.timestep.rounds import Rounds, Scene
 from lockstep.apps.md.timestep.staging import Staging
 
 _KEY_TIMESTEPS = 128  # Even the longest messages stay within what one key may encrypt.
 _COARSER = 64.0
-_NO_VIRIAL = np.empty((0, len(TENSOR)))
+_NO_VIRIAL, _NO_ROWS = np.empty((0, len(TENSOR))), np.empty(0, np.int32)
 
 
 class Outcome(NamedTuple):
@@ -127,13 +127,30 @@ class Worker:
             self._rounds.fit(self._staging.force_max)
             self._find_forces(tally)
             return
-        for turn in itertools.count():
-            bound = self._rounds.fit(math.inf, _COARSER**turn)
-            self._find_forces(tally)
+        bound = self._rounds.fit(math.inf)
+        scene = self._find_forces(tally)
+        for turn in itertools.count(1):
             if self._add_up(tally, is_level, bound):
                 return
+            # With a margin, since a small force may be a sum of large terms.
+            spared = self._rows_of_calm_groups(bound / _COARSER) if turn > 1 else _NO_ROWS
+            finer, bound = self._totals[spared], self._rounds.fit(math.inf, _COARSER**turn)
+            self._totals, _ = self._rounds.evaluate(self._domain, scene, HOLD)
+            self._totals[spared] = finer
 
-    def _find_forces(self, tally: bool) -> None:
+    def _rows_of_calm_groups(self, bound: float) -> Indices:
+        """Those for which no atom of the same groups has a force beyond the bound.
+
+        Atoms that are held in place can overlap for good, on a grid that rounds other forces to 0.
+        """
+        if not self._staging.stage.groups:
+            return _NO_ROWS
+        groups = self._domain.atoms[:, GROUPS]
+        own = np.unique(groups[(np.abs(self._totals[:, :FORCE]) > bound).any(axis=1)])
+        found = np.concatenate([each for crew in self._domain.everyone(own) for each in crew])
+        return np.flatnonzero(~np.isin(groups, found)).astype(np.int32)
+
+    def _find_forces(self, tally: bool) -> Scene:
         vote, scales, (now, soon, move) = (
             self._vote,
             self.integrator.scales(),
@@ -155,7 +172,7 @@ class Worker:
                 raise self._first_blow_up()
             if vote != BROKEN:
                 self._vote = vote
-                return
+                return scene
 
     def _renew(self, cutoff: float) -> None:
         self._reach, self._is_loose = self._placement.renew(cutoff), False
