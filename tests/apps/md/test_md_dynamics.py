@@ -5,7 +5,7 @@ import pytest
 
 import lockstep
 from lockstep.apps.md.integrate.integrator import BlowUp
-from tests.apps.md.harness import INSTANT, error, jostled, run, run_file, write_data
+from tests.apps.md.harness import INSTANT, error, jostled, load, run, run_file, write_data
 
 MELT = {"lattice": {"cells": [10, 5, 5], "density": 0.8442}, "initial_temperature": 3.0}
 GAS = {"lattice": {"cells": 7, "density": 0.05, "fractions": [1, 1]}, "masses": [1, 5]}
@@ -112,3 +112,9 @@ def test_the_documented_keys_are_enough_even_for_two_atoms(tmp_path):
     assert [result["timestep"] for result in results] == [1, 2]
     assert results[0]["potential_energy"] == pytest.approx(4 * (1.2**-12 - 1.2**-6))
     assert results[0]["frame"].startswith(b"\x89PNG")
+
+
+def test_lengths_in_metres_are_refused(tmp_path):
+    keys = {"lattice": {"cells": 5, "constant": 5.7e-10}, "masses": [6.6e-26], "dt": 1e-14}
+    with pytest.raises(lockstep.ProgramError, match="reduced or metal units"):
+        load(tmp_path, **keys, lj={"epsilon": 1.65e-21, "sigma": 3.4e-10})

@@ -15,6 +15,7 @@ WIDTH_MIN = 1.5
 """The least width of a cell, in cutoffs, along an axis that is divided, in the first box."""
 
 _IMAGES_MAX = 8
+_CUTOFF_MIN = 1e-4  # Less means SI or CGS numbers, whose energies `exact_sums` would round to 0.
 _SKIN, _SKIN_RANGE = 0.4, (0.1, 0.35)  # In spacings, and in cutoffs.
 _SKIN_MOVES = 25  # Half of it holds an atom of six times the thermal speed that turns right round.
 
@@ -45,6 +46,11 @@ def choose_grid(source: Source, cutoff: float, cost_s: float, settings: Settings
     """
     atoms, lengths = source.count, source.lengths
     period = min(itertools.compress(lengths, periodic_axes(source.boundary)), default=math.inf)
+    if cutoff < _CUTOFF_MIN:
+        raise lockstep.ProgramError(
+            f"the cutoff {cutoff:g} is under {_CUTOFF_MIN:g}: give lengths, energies and masses in "
+            "reduced or metal units"
+        )
     if period * _IMAGES_MAX < cutoff:
         raise lockstep.ProgramError(
             f"the cutoff {cutoff:g} is over {_IMAGES_MAX} times the box's side {period:g}"

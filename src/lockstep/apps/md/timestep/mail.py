@@ -51,7 +51,7 @@ class Mail:
         if old and (old is new or np.array_equal(old.boxes, new.boxes)):
             addresses, sizes = self._to_neighbours(old, new)
         else:
-            addresses = _Addresses.of(new.holders_of(_bounds(atoms)), old, new)
+            addresses = _Addresses.of(new.holders_of(_bounds(atoms, new.reach)), old, new)
         count = _address(atoms, *addresses, self._atoms[worker], self._to[worker])
         self._counts[worker, 0], mail = count, (self._atoms, self._to, self._counts[: crew.size])
         images = _pick(*mail, new.here, worker, crew.size)
@@ -104,14 +104,14 @@ class Mail:
 
 
 @Kernel
-def _bounds(atoms: In2) -> Reals:
+def _bounds(atoms: In2, margin: float) -> Reals:
     """A box that has them all."""
     box = np.zeros(6)
     for axis in range(3 * (len(atoms) > 0)):
         least = most = atoms[0, axis]
         for i in range(len(atoms)):
             least, most = min(least, atoms[i, axis]), max(most, atoms[i, axis])
-        box[axis], box[HIGH + axis] = least - 1, most + 1
+        box[axis], box[HIGH + axis] = least - margin, most + margin
     return box
 
 
