@@ -13,6 +13,7 @@ Waits in MPI count as lost, and the launch costs every case about 2%.
 | Analysis at idle priority, under ranks that nap in their waits | 0.93–0.94 | 0.92 | 2.3 s |
 
 Turns give 1.3 times the fixed split. The last row breaks P4, and was only an experiment on virtual cores. It is the ceiling for a baton between a rank and a worker: 2% on an even job, and 11% on an uneven one. That baton is not built.
+No policy can give 1.5 times on this job, since the fixed split already has 0.70. Three later runs each gave 0.91 for `auto` and `turns`, and 0.70 again. Short steps have [another problem](gang-pauses.md).
 
 `auto` gains nothing over `turns` here, because the analysis's serial end takes 10 ms. We expect it to on many cores, where that end and the wait for the second copy would idle them all. Its price is that a result mostly comes a step later,
 and that one gap can be two steps long. Lending one row for the analysis's brief last tasks, in the middle of a turn, would cure both. It needs the same baton.

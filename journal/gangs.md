@@ -44,6 +44,6 @@ All on four cores of one machine.
 
 - Nothing has run on separate machines, on InfiniBand, or with Intel's or Cray's MPI. The cost of flat reductions at thousands of ranks is unknown.
 - Open MPI treats each node as a host, so a local run's nodes talk by TCP. Only MPICH's shares memory across them. Open MPI 4 is untried. A PMIx fence among only some ranks would hang.
-- The rank count cannot change. That needs a program's own way to share out a state.
+- The rank count can change only in an [elastic gang](elastic-gangs.md), which LAMMPS is not.
 - The status's advice for a slow run does not know that ranks may share cores.
 - The agent and the vault take 5 to 8% of four cores during LAMMPS's turns, and all ranks wait for the one that they preempt. Their work could wait for the analysis's turn.
