@@ -42,12 +42,13 @@ Logs hold timings, so a replay writes a few bytes more or less. If the ranks kep
 At first a sweep, a small system, an inline run and a run of an earlier release stayed one task for each step, on `omp` threads (last in 19b8b9c8). That needed a list of the styles and keywords that threads get right, and its own ending, backlog and upgrade.
 All are gangs now. A replica of one rank joins no other, and keeps the hooks of a lone process. So an image of 0.7.0, which holds real handles, loads unchanged, and a serial build works. Such ranks end together through `rank.is_idle`.
 
-| Ten copper replicas on 2 × 2 busy cores, one run each | Tasks, by default | A gang |
-|---|---|---|
-| Equal | 6.4 s | 4.7 s |
-| Of unequal sizes and lengths | 8.1 s | 6.0 s |
+| Ten copper replicas of unequal sizes and lengths, on 2 × 2 cores | Three runs |
+|---|---|
+| Tasks, by default | 6.9, 6.9, 7.8 s |
+| Tasks, with `threads = 1` | 3.6, 3.8, 4.1 s |
+| A gang whose ranks share cores in fixed rings | 6.0 s (one run) |
+| A gang with `independent=True`, which we chose | 4.0, 4.1, 4.1 s |
 
-The tasks lost a third of the cores to threads. With `threads = 1` they would have won on the unequal sweep, where the gang's cores waited for 28% of the time. `Gang(independent=True)` came from that.
 There are two costs. A replica is a process, of 15 MB and 0.06 s to start, so 200 replicas of only 0.1 s each took 42 s in place of 34 s on crowded cores. And an old run that had many threads goes on with one.
 
 ## ReaxFF's states
@@ -85,7 +86,8 @@ All against plain `mpiexec` with flat sums, with the ranks killed between steps,
 | Scripts | Outcome |
 |---|---|
 | Debian's examples on two ranks, with runs of 30 timesteps | 275 of the 277 that were compared are equal, and two are refused. Another 304 fail in plain LAMMPS, take it over 3 s, or may open a shell. |
-| Random ones with charges, bonds and tilt, on two to four ranks | 111 of 111 equal |
+| Random ones with charges, bonds and tilt, on two to four ranks | 512 of 512 equal |
+| Debian's examples of ReaxFF and `qeq`, from states without their lists | 16 of 16 equal |
 
 Five of those examples failed at first. We had refused `MPI_Type_create_subarray`, taking its handles for lasting ones, and `fix bond/react` makes them for one call.
 On local clusters, a rank and a node were killed within steps, and the results and frames kept their bytes.
