@@ -86,6 +86,15 @@ def test_cells_miss_no_atom_in_a_box_that_changes(tmp_path, alike, monkeypatch, 
     assert many.pressure == pytest.approx(one.pressure, rel=1e-9)
 
 
+@pytest.mark.parametrize(("depth", "cutoff"), [(1, 12.0), (1e4, 2.2)])
+def test_a_cold_crystals_energies_add_up_exactly(tmp_path, alike, depth, cutoff):
+    """Its forces cancel, so they do not show that a grid is too fine."""
+    pair = f"def pair(r):\n    return tuple({depth} * each for each in morse(r))\n"
+    (tmp_path / "mine.py").write_text(MORSE + pair)
+    keys = {"lattice": {"cells": 4, "density": 0.8}, "initial_temperature": 1e-6, "dt": 1e-4}
+    alike(**keys, force="mine.py:pair", cutoff=cutoff)
+
+
 def test_an_error_in_a_users_function_ends_the_run(tmp_path, alike):
     (tmp_path / "mine.py").write_text("def pair(r):\n    raise ValueError('no such table')\n")
     with pytest.raises((ValueError, lockstep.LockstepError), match="no such table"):

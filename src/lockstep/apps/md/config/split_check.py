@@ -43,8 +43,6 @@ def check(potential: ManyBody, types: int, units: str, stand_in: Potential | Non
             continue
         split = samples.evaluate(stand_in or potential, sample, 1, _SPLIT)
         force = np.abs(whole.forces).max()
-        if tried == len(failures):
-            potential.note_force(force)
         energy = max(abs(whole.energies.sum()), np.abs(whole.forces).sum() * spacing)
         compared: tuple[tuple[str, Any, Any, float], ...] = (
             ("forces", split.forces, whole.forces, force),

@@ -120,11 +120,6 @@ class Potential(ABC):
             Form(width, width if self.counts_dense else self.tally_width), self.terms
         )
 
-    def note_force(self, strongest: float) -> None:
-        """In a sample. A potential whose forces are all weak then gets a finer grid."""
-        if 0 < strongest < 1:
-            self.scale = math.ldexp(1, math.frexp(strongest)[1]), 1.0
-
     def fit(self, force_max: float, coarser: float = 1.0) -> float:
         """Chooses the grid to which terms are rounded. Returns the force up to which it is exact.
 

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import inspect
+import math
 import runpy
 from collections.abc import Callable
 from typing import Any
@@ -48,15 +49,14 @@ class CustomPair(Potential):
         self.is_typed = required == 3
 
     def rehearse(self, types: int) -> None:
-        """Makes the function open the files that it reads on first use. Errors wait for the run."""
-        strongest = 0.0
-        for share in (0.3, 0.6, 0.99):
-            pairs = np.array(np.triu_indices(types if self.is_typed else 1), np.int32) + 1
+        """Finds its scale, and makes it open the files that it reads. Errors wait for the run."""
+        depth, pairs = 1.0, np.array(np.triu_indices(types if self.is_typed else 1), np.int32) + 1
+        for share in np.linspace(0.01, 0.99, 50):
             with contextlib.suppress(Exception), np.errstate(all="ignore"):
                 r = np.full(pairs.shape[1], share * self.cutoff)
-                _, forces = self._evaluate(r, [*pairs] if self.is_typed else [])
-                strongest = max(strongest, np.abs(forces).max())
-        self.note_force(strongest)
+                energies, forces = self._evaluate(r, [*pairs] if self.is_typed else [])
+                depth = max(depth, -np.min(energies, where=forces >= 0, initial=0.0))
+        self.scale = math.ldexp(0.5, math.frexp(depth)[1]), 1.0
 
     def load(self) -> None:
         load_all(_within, _add)
