@@ -8,7 +8,9 @@ import math
 
 import numpy as np
 
+from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import In1, In2, Kernel, Out2, Reals
+from lockstep.apps.md.timestep.layout import POINT
 
 HOLD, EXPIRE, BROKEN, BLOWN_UP = range(4)
 """Votes: the lists will hold in the next timestep, may not, or have not held in this one."""
@@ -25,23 +27,28 @@ def vote(now: float, soon: float, leeway: float) -> int:
 
 @Kernel
 def stretch(points: Out2, frame: In2, scales: In1, cutoff: float) -> Reals:
-    """The `frame` has the rows of a `Scene`. Returns those of the stretched box."""
-    box = frame.copy()
-    for axis in range(3):
-        origin, length, scale = frame[2, axis], frame[3, axis], scales[axis]
-        if scale == 1:
-            continue
-        rounder = math.ldexp(1.5, math.frexp(2 * (length + 4 * cutoff) * scale)[1])
-        longer, more = length * scale + rounder - rounder, length * (scale - 1) / 2
-        box[0, axis], box[1, axis] = frame[0, axis] - more, frame[1, axis] + more
-        box[2, axis], box[3, axis] = rounder, longer
-        for i in range(len(points)):
-            along, laps = points[i, axis] - origin, 0.0
-            while along >= length:
-                along, laps = along - length, laps + 1
-            while along < 0:
-                along, laps = along + length, laps - 1
-            points[i, axis] = along * scale + rounder + laps * longer
+    """The `frame` has the rows of a `Scene`. Returns those of the stretched box.
+
+    It takes whole vectors, so an odd number of points needs a spare row after them.
+    """
+    box, rules = frame.copy(), np.zeros((6, simd.DOUBLES))
+    for lane in range(simd.DOUBLES):
+        axis, rules[0, lane], rules[1, lane] = lane % POINT, 1.0, np.inf  # That changes nothing.
+        if axis < 3 and scales[axis] != 1:
+            origin, length, scale = frame[2, axis], frame[3, axis], scales[axis]
+            rounder = math.ldexp(1.5, math.frexp(2 * (length + 4 * cutoff) * scale)[1])
+            longer, more = length * scale + rounder - rounder, length * (scale - 1) / 2
+            box[0, axis], box[1, axis] = frame[0, axis] - more, frame[1, axis] + more
+            box[2, axis], box[3, axis] = rounder, longer
+            for row, value in enumerate((scale, length, origin, length, rounder, longer)):
+                rules[row, lane] = value
+    factor, period = simd.load_at(rules, 0, 0), simd.load_at(rules, 1, 0)
+    low, lap = simd.load_at(rules, 2, 0), simd.load_at(rules, 3, 0)
+    new_low, new_lap = simd.load_at(rules, 4, 0), simd.load_at(rules, 5, 0)
+    for at in range(0, points.size, simd.DOUBLES):
+        along = simd.load(points, at) - low
+        laps = simd.floor(along / period)
+        simd.store(points, at, (along - laps * lap) * factor + new_low + laps * new_lap)
     return box
 
 

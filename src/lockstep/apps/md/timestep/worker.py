@@ -27,6 +27,7 @@ from lockstep.apps.md.timestep.staging import Staging
 _KEY_TIMESTEPS = 128  # Even the longest messages stay within what one key may encrypt.
 _COARSER = 64.0
 _NO_VIRIAL, _NO_ROWS = np.empty((0, len(TENSOR))), np.empty(0, np.int32)
+_CUTOFF_STEPS = 512  # In the frame it grows by such shares, since each new one costs a `Layout`.
 
 
 class Outcome(NamedTuple):
@@ -156,7 +157,9 @@ class Worker:
             self.integrator.scales(),
             self.integrator.strays,
         )
-        cutoff = self._cutoff if scales is None else self._cutoff / min(1.0, *scales.tolist())
+        cutoff = self._cutoff
+        if scales is not None:
+            cutoff *= math.ceil(_CUTOFF_STEPS / min(1.0, *scales.tolist())) / _CUTOFF_STEPS
         while True:
             if vote:
                 self._renew(cutoff)
