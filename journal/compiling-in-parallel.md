@@ -24,9 +24,17 @@ which is the floor. The check of a `pair_style` compiles its kernels before the 
 ## What went wrong
 
 At first a node's fork server also forked helpers. On six cores, the README's first run then took 15 s in all. But those helpers held no row of the core table, and the fault tests' check of P4 saw five threads on a node of one core.
-Now a node compiles in one process, by the rule that `parallel_map` already had, and only an inline run has helpers. To get the time back, the client of a local run could warm the cache before its nodes start.
+Now a node compiles in one process, by the rule that `parallel_map` already had, and only an inline run has helpers.
 
 ## Helpers are not built
 
 Numba optimised each inlined helper with all that it calls, and made machine code for it, at every level of nesting. `kernels/helpers.py` stops at LLVM's code.
 The demo's 74 kernels then took 36 s of one crowded core in place of 48, and the sweep 5.8 in place of 10, in one run each. They run as fast. Most of the rest is Numba's own Python.
+
+## The client fills the cache
+
+With the resident timestep there were 64 kernels, of 41 s. The first program that an installation loads now forks up to eight helpers, before any node starts.
+On four crowded cores, the README's first result came after 11.9, 12.9 and 16.3 s, and with a full cache after 4.3. On 32 contended cores, a whole run of one step took 19.5 s, and 50 in 0.7.0.
+
+Collecting no garbage while compiling saves 15%, for 250 MB, so it is collected seldom. Skipping LLVM's passes and machine code for each inlined helper saved another 15% in one try,
+but needs more of Numba's internals, and was dropped: most of the time is Numba's own Python.

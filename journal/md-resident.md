@@ -1,7 +1,6 @@
 # The resident timestep: one domain for a node
 
-It is in `apps/md/resident/`, and `LOCKSTEP_MD_RESIDENT=1` turns it on for a new run. It has one plain stage (NVE or Langevin) of LJ or EAM in a periodic box, and refuses all else.
-**It has not reached its goal of 1.5 to 2 times tuned LAMMPS.** It is level with it at 1,200 atoms a core, and behind at 30,000. [The plan](#the-plan) says what is left.
+This is its first version, with one plain stage of LJ or EAM in a periodic box. It later got [every potential](md-terms.md) and [any box and many nodes](md-many-domains.md), and became [the only timestep](md-one-timestep.md).
 
 ## The problem
 
@@ -97,34 +96,3 @@ Core-nanoseconds within the last step, on 2 × 3 at 1,200 atoms a core, in turns
 - That all bytes were the same once the atoms were. `msd` and the first velocities were sums in the order of the pieces. Both are exact now.
 
 Numba cannot type `:=` in a loop's condition. An `inlined` function that returns an array corrupts the heap, since it counts no references.
-
-## The plan
-
-**To make it the default,** in this order:
-
-1. *Thermostats, barostats, minimising, adaptive timesteps.* `Dynamics` and `Minimizer` work on a worker's rows as they are, but need `measure`'s sums over all atoms. Add a round without chunks that carries those limbs, as the vote is carried. `view` and `skin_lost` belong beside `_place`. Scaled points break the exact shift by a box length: scale the differences in the kernels, or scale an image as its atom plus a rounded box length.
-2. *Stages and groups.* Run `Opening`'s functions in the ranks, with `Domain.everyone` for its sums. Then `drawn_with_terms` replaces `_draw`. An observer's pause is one more call of `Worker.step`.
-3. *Open and narrow boxes.* An open axis needs no offset and no images, and its outermost bins take all beyond them. A narrow box needs more than one lap in `Layout`.
-4. *Many-body styles.* Hold a margin below the box too, and list all neighbours of owned atoms. A chunk is then a few of `lanes.batches`. Sums over one atom's neighbours are not exact, so order those by id and not by shell, or the skin would decide digits again.
-5. *LAMMPS's styles and users' functions.* Their sums are not exact at all. Give them fixed cells as chunks, from the input alone, with atoms assigned at fixed timesteps, and round each cell's forces. Cut only between cells.
-6. *Timesteps so short that no grid holds all forces,* and frozen atoms. Keep the atoms of the timestep before, vote when a force passes the bound, and evaluate again on a coarser grid.
-7. *Exports* have the same rows on any cluster, but in the order of the pieces. Sort them by id.
-8. *Stored runs* have cells as partitions. The first renewal takes atoms from anywhere, so only the runtime stands in the way: a gang's rank count must be free of its stored pieces. That would also let a run use more cores than it began with, which it cannot now.
-
-Then delete `timestep/`, apart from `layout` and `rows`, and `domains/`.
-
-**For speed,** from the largest:
-
-1. The time between steps. Save each atom's origin with it, so that `msd` needs no routing. Analyse in fewer partitions than ranks. Let a rank that waits give its core to the analysis: the two now take turns by whole steps.
-2. Profile a crew of 16 at 30,000 atoms a core.
-3. Renewing LJ's lists is over a quarter of its step, and only a third of that is listing. The crew waits while one worker swaps the mail. `columns._list_pairs` shows a faster way to list, with near pairs first.
-4. With few nodes, a message has an atom's images as rows of their own: on two nodes, twice the rows that it needs.
-5. Fuse moving and placing, and keep positions apart from the other twelve columns.
-
-**For hundreds of nodes,** of which none of this has seen more than five:
-
-- Every domain is linked to every other, and sends it the vote in each round. Link only neighbours, when first needed, and pass votes and sums along a tree. `everyone` and the cuts' sample need that tree too.
-- One fast atom makes all nodes renew their lists. Per-atom anchors avoided that in the old timestep.
-- The first atoms go through one worker of each node.
-- A link that breaks while both nodes live costs 30 s and a restart of the gang, or on one host fails the run. Let a rank ask for a restart at once.
-- Ranks should report their waits, so that a run's efficiency leaves them out.
