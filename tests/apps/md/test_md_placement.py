@@ -8,7 +8,7 @@ import pytest
 import lockstep
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.md import rendering
-from lockstep.apps.md.config import dividers
+from lockstep.apps.md.config import dividers, sizing
 from lockstep.apps.md.timestep import cuts, tree, tuning
 from lockstep.apps.md.timestep.division import SHAPE, Layout, Survey, bin_of
 from lockstep.apps.md.timestep.space import Space
@@ -153,6 +153,7 @@ def test_a_narrow_box_has_the_same_bytes_in_any_domains(tmp_path, cells):
 
 @pytest.mark.parametrize("kind", ["file", "lattice"])
 def test_cells_that_follow_an_uneven_input_change_no_result(tmp_path, monkeypatch, kind):
+    monkeypatch.setattr(sizing, "_NODE_S", 1e-9)  # So few atoms would get one cell.
     ball = {"centre": [30, 90, 60], "radius": 9}
     keys = {"lattice": {"cells": 150, "constant": 1.6, "regions": [ball]}}
     if kind == "file":
