@@ -57,6 +57,22 @@ A LAMMPS gang with PPPM on 16 machines started, and had not ended its first 100 
 - *Noise caused a cut in every other step,* at a seventh of the turn. The slowest of 32 nodes is always over the mean, so no threshold suits every size. Now each step shows what a cut by the earlier steps' costs would have saved, which noise makes negative.
   The box is cut when the sum is twice the last cut's cost. In a model with 15% of noise, that takes 8 cuts in 400 steps in place of 303, and 1.41 of the ideal time in place of 1.63. Under pure drift it takes 1.24 in place of 1.23.
 
+## After those two, on one machine
+
+Seconds a step at 84d76d50, on 32 cores. Three rounds ran in turn, but the host took much of the CPUs' time in the first two, which ran out of time. So the last column is one pair.
+
+| 0.7.0, then resident | Disturbed | Disturbed | Quiet |
+|---|---|---|---|
+| `clusters`, 4 million atoms, 16 × 2 | Unfinished, 3.26 | 3.83, 3.35 | 2.00, 1.78 |
+| EAM, 237,000 atoms, 10 × 3 | 2.80, 4.64 | 1.92, 2.61 | 1.00, 0.56 |
+| That with a recoil of 4 keV and `adaptive_dt` | | | 1.26, 0.79 |
+| That under Nosé-Hoover and no recoil, 16 × 2 | | | 1.12, 0.67 |
+| `drift`, 100,000 atoms, 16 × 2 | | | 0.22, **0.29** |
+
+- One fast atom renews all lists, and the cascade still gains 1.6 times, where the plain crystal gains 1.8. So no anchors for single atoms were built.
+- **`drift` is slower than in 0.7.0.** Its ranks wait for 0.32 of the cores' time, and work for 0.18. The cause is not known.
+- **A gang suffers more than tasks do when its CPUs are taken away,** since all wait for each core that stalls.
+
 ## Not done
 
 - **A snapshot still has 104 bytes an atom.** Without forces it would have 80. The melt with 400,000 atoms on 2 × 2 crowded cores took 0.46, 0.53 and 0.54 s a step with them, and 0.51, 0.55 and 0.52 without.
