@@ -9,12 +9,13 @@ from lockstep.protocol.record import Phase, Totals
 MANIFEST = SimpleNamespace(readout={"temperature": "K", "total_energy": "eV", "time": "ps"})
 
 
-def shown(monkeypatch, published):
-    """After two results, 0.5 ps and 2 s apart."""
+def shown(monkeypatch, published, apart_s=2):
+    """After two results that are 0.5 ps apart."""
     status = SimpleNamespace(record=SimpleNamespace(phase=Phase.RUNNING, published=published))
     numbers = readout.Readout()
     for step in (0, 1):
-        monkeypatch.setattr(readout, "time", SimpleNamespace(monotonic=lambda step=step: 2 * step))
+        clock = SimpleNamespace(monotonic=lambda step=step: apart_s * step)
+        monkeypatch.setattr(readout, "time", clock)
         line = b'{"temperature":300.25,"total_energy":-1234.5,"time":%f}' % (step / 2)
         text = numbers.numbers(Progress(status, step + 1, "", line, MANIFEST))
     return text
@@ -22,6 +23,10 @@ def shown(monkeypatch, published):
 
 def test_numbers_have_their_units_and_time_is_a_speed(monkeypatch):
     assert shown(monkeypatch, 0) == "temperature 300.25 K, total energy -1234.5 eV, 21.6 ns/day"
+
+
+def test_results_that_come_together_show_no_speed(monkeypatch):
+    assert "/day" not in shown(monkeypatch, 0, apart_s=0.003)
 
 
 def test_a_reader_that_catches_up_shows_no_speed(monkeypatch):

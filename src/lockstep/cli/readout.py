@@ -16,6 +16,7 @@ from lockstep.protocol.record import Phase, Totals
 _TIMES = {"fs": (1e-6, "ns"), "ps": (1e-3, "ns"), "ns": (1.0, "ns"), "tau": (1.0, "tau")}
 _DAY_S = 86_400
 _WINDOW_S = 5.0
+_SPAN_MIN_S = 0.5  # Results can come in a burst, which tells nothing of the speed.
 _REMIND_S = 5.0
 
 
@@ -54,7 +55,8 @@ class _Rate:
         while len(marks) > 2 and at_s - marks[1][0] >= _WINDOW_S:
             marks.popleft()
         (first_s, first), (last_s, last) = marks[0], marks[-1]
-        return max(last - first, 0.0) / (last_s - first_s) if last_s > first_s else None
+        span_s = last_s - first_s
+        return max(last - first, 0.0) / span_s if span_s >= _SPAN_MIN_S else None
 
 
 class Readout:
