@@ -7,7 +7,9 @@ import pytest
 
 from lockstep.apps.kernels import exact_sums
 from lockstep.apps.md.timestep import totals
-from tests.apps.md.harness import droplet_in_gas, potential_file, run, write_data
+from tests.apps.md.harness import droplet_in_gas, error, potential_file, run, write_data
+from tests.apps.md.test_md_forces import MORSE
+from tests.apps.md.test_md_many_body import ROOT
 
 COPPER = {"eam": potential_file("Cu_u3.eam"), "lattice": {"cells": 9, "constant": 3.615}}
 SILICON = {"pair_style": "tersoff", "pair_coeff": "* * Si.tersoff Si", "masses": [28.0]}
@@ -66,3 +68,37 @@ def test_the_pressure_tensor_of_an_uneven_system_does_not_depend_on_the_domains(
     keys |= {"pressure_tensor": True, "initial_temperature": 1.5}
     few, many = ([*map(as_bytes, run(tmp_path, **keys, domains=each))] for each in (4, 16))
     assert few == many
+
+
+SCALED = """
+def pair(r):
+    return tuple({unit} * each for each in morse(r))
+
+def soft(r):
+    return {unit} * (2 - r) ** 2, {unit} * 2 * (2 - r)
+
+class Scaled(Root):
+    def forces(self, atoms):
+        return tuple({unit} * each for each in super().forces(atoms))
+"""
+
+
+@pytest.mark.parametrize("kind", ["pair", "soft", "class", "style"])
+def test_a_tiny_unit_of_energy_costs_no_digits(tmp_path, kind):
+    def velocities(unit):
+        (tmp_path / "mine.py").write_text(MORSE + ROOT + SCALED.format(unit=unit))
+        keys = {
+            "class": {"potential": {"name": "mine.py:Scaled", "cutoff": 2.0}},
+            "style": {"pair_style": "morse 2", "pair_coeff": f"* * {unit} 4 1.2", "units": "lj"},
+        }.get(kind, {"force": f"mine.py:{kind}", "cutoff": 2.0})
+        keys |= {"lattice": {"cells": 3, "density": 0.8}, "timesteps_per_step": 20}
+        return run(tmp_path, **keys, masses=[unit], initial_temperature=unit)[0].velocities
+
+    assert error(velocities(1e-12), velocities(1.0)) < 1e-8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only net forces choose the grid")
+def test_huge_forces_that_cancel_add_up_exactly(tmp_path):
+    keys = {"lattice": {"cells": 6, "density": 8}, "initial_temperature": 1e-3, "dt": 1e-4}
+    few, many = (run(tmp_path, crews, **keys)[-1] for crews in ((1, 1), (3, 1)))
+    assert np.array_equal(few.velocities, many.velocities)

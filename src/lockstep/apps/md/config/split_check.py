@@ -10,6 +10,7 @@ import numpy as np
 from lockstep import LockstepError, ProgramError
 from lockstep.apps.md.forces import Potential, samples
 from lockstep.apps.md.forces.many_body import ManyBody
+from lockstep.apps.md.forces.pairwise import Pairwise
 
 _SHAKE = 0.2  # In spacings.
 # Spacings in cutoffs, and their shakes. The later ones are for tables that start far out.
@@ -41,8 +42,10 @@ def check(potential: ManyBody, types: int, units: str, stand_in: Potential | Non
         if not np.isfinite(whole.forces).all():
             failures.append("its forces are not finite")
             continue
-        split = samples.evaluate(stand_in or potential, sample, 1, _SPLIT)
-        force = np.abs(whole.forces).max()
+        force, used = np.abs(whole.forces).max(), stand_in or potential
+        if tried == len(failures) and not isinstance(used, Pairwise):  # Those know their scale.
+            used.note_force(force)
+        split = samples.evaluate(used, sample, 1, _SPLIT)
         energy = max(abs(whole.energies.sum()), np.abs(whole.forces).sum() * spacing)
         compared: tuple[tuple[str, Any, Any, float], ...] = (
             ("forces", split.forces, whole.forces, force),

@@ -24,6 +24,7 @@ from lockstep.apps.md.timestep.layout import FORCE, FULL_TALLY, TALLY
 
 # The largest forces that stay exact, as multiples of the potential's own scale.
 _FINEST, _HARDEST, _COARSEST = 2**9, 2**12, 2**16
+_WEAK = 2**-10
 
 
 def rounder(largest: float) -> float:
@@ -119,6 +120,11 @@ class Potential(ABC):
         return region.add_up(
             Form(width, width if self.counts_dense else self.tally_width), self.terms
         )
+
+    def note_force(self, strongest: float) -> None:
+        """In a sample. The usual grid would round away the forces of a very weak potential."""
+        if 0 < strongest < _WEAK * self.scale[0]:
+            self.scale = math.ldexp(1, math.frexp(strongest)[1]), 1.0
 
     def fit(self, force_max: float, coarser: float = 1.0) -> float:
         """Chooses the grid to which terms are rounded. Returns the force up to which it is exact.

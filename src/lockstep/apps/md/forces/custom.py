@@ -32,6 +32,7 @@ from lockstep.apps.md.forces.pairwise import WIDTH
 from lockstep.apps.md.timestep.layout import ENERGY, FULL_TALLY, TALLY, TYPE, VIRIAL
 
 _TENSOR = (*TENSOR.values(),)
+_CORE = 0.3  # In cutoffs. Forces further in may be far beyond any that atoms feel.
 
 
 class CustomPair(Potential):
@@ -50,13 +51,17 @@ class CustomPair(Potential):
 
     def rehearse(self, types: int) -> None:
         """Finds its scale, and makes it open the files that it reads. Errors wait for the run."""
-        depth, pairs = 1.0, np.array(np.triu_indices(types if self.is_typed else 1), np.int32) + 1
+        depth = strongest = 0.0
+        pairs = np.array(np.triu_indices(types if self.is_typed else 1), np.int32) + 1
         for share in np.linspace(0.01, 0.99, 50):
             with contextlib.suppress(Exception), np.errstate(all="ignore"):
                 r = np.full(pairs.shape[1], share * self.cutoff)
                 energies, forces = self._evaluate(r, [*pairs] if self.is_typed else [])
                 depth = max(depth, -np.min(energies, where=forces >= 0, initial=0.0))
-        self.scale = math.ldexp(0.5, math.frexp(depth)[1]), 1.0
+                if share > _CORE:
+                    strongest = max(strongest, np.abs(forces).max())
+        self.scale = math.ldexp(0.5, math.frexp(max(depth, 1.0))[1]), 1.0
+        self.note_force(max(depth, strongest))
 
     def load(self) -> None:
         load_all(_within, _add)
