@@ -35,7 +35,7 @@ We also thought of filling LAMMPS's force array with a large constant, so that i
 
 A style's exchanged sums, such as densities, have no known scale. Each travels as two limbs.
 
-A weak potential first got a finer grid, by its forces at three distances. With a long cutoff those missed the well, and a cold crystal's energies then overflowed the grid unseen. Now a pair function's grid follows the depth of its well, and is never finer than the usual one.
+A weak potential first got a finer grid, by its forces at three distances. With a long cutoff those missed the well, and a cold crystal's energies then overflowed the grid unseen. Now a pair function's grid follows the depth of its well. Never going finer than the usual grid was wrong too: in a unit of energy of 1e-12, velocities were 2 to 7% off after 20 timesteps. So a potential whose well and sampled forces are all under 1e-3 still gets a finer one.
 
 ## What LAMMPS's code costs this way
 
@@ -58,4 +58,4 @@ Users' code gained too, against 0.7.0 on one core: a class in Numba from 2.1 to 
 - Cuts run only between cells, whose numbers are powers of two. Three nodes therefore share a small AIREBO system badly.
 - A cell's neighbours are listed anew in each timestep.
 - LAMMPS's INTEL package has a vectorised AIREBO. We have none.
-- A force is checked against the grid's bound only as a total. Huge terms that cancel, as in a crystal under terapascals or a user's class in tiny units of energy, could make last digits depend on the division.
+- A force is checked against the grid's bound only as a total. Huge terms that cancel, as in a crystal under terapascals or a user's class or a pair style with energies in kelvins, could make last digits depend on the division.

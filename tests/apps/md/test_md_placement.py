@@ -65,6 +65,12 @@ def test_cuts_give_each_core_its_share_of_a_droplet():
     assert (inside.sum(axis=1) - 200_000 / sum(cores) * np.array(cores)).max() < 400
 
 
+def test_a_film_is_cut_across_and_not_into_layers():
+    points = np.random.default_rng(0).uniform([0, 0, 9 / 80], [1, 1, 15.7 / 80], (4096, 3))
+    boxes = cuts.Bisection(np.zeros((16, 3)), None).boxes(points, [1] * 16, np.array([27, 27, 80]))
+    assert np.isinf(boxes[:, [2, 5]]).all()
+
+
 def test_cuts_settle_on_nodes_of_unequal_speeds():
     random, bisection = np.random.default_rng(0), cuts.Bisection(np.zeros((64, 3)), None)
     points, slowness = random.normal(0.5, 0.1, (100_000, 3)), random.choice([1, 1.4, 2], 64)
