@@ -70,7 +70,8 @@ Seconds a step at 84d76d50, on 32 cores. Three rounds ran in turn, but the host 
 | `drift`, 100,000 atoms, 16 × 2 | | | 0.22, **0.29** |
 
 - One fast atom renews all lists, and the cascade still gains 1.6 times, where the plain crystal gains 1.8. So no anchors for single atoms were built.
-- **`drift` is slower than in 0.7.0.** Its ranks wait for 0.32 of the cores' time, and work for 0.18. The cause is not known.
+- **`drift` is slower than in 0.7.0.** Its ranks wait for 0.32 of the cores' time, and work for 0.18. With 30,000 atoms on 4 × 1 it took 0.43 against 0.38.
+  There the cuts were steady, but the slowest node changed from step to step, and some began their turn up to 35 ms late. The analysis and the services on the same cores are the suspects.
 - **A gang suffers more than tasks do when its CPUs are taken away,** since all wait for each core that stalls.
 
 ## Not done
