@@ -24,11 +24,13 @@ from lockstep.apps.md.config import dividers, elements, first_shell, potentials,
 from lockstep.apps.md.config.lattice import Lattice
 from lockstep.apps.md.config.settings import Settings
 from lockstep.apps.md.config.stages import Stage
+from lockstep.apps.md.forces import neighbours
 from lockstep.apps.md.forces.pair_style.commands import note_folders
 from lockstep.apps.md.forces.samples import probe_of
+from lockstep.apps.md.forces.vectorised import stand_ins
 from lockstep.apps.md.integrate import groups, thermo
 from lockstep.apps.md.observer import Observer
-from lockstep.apps.md.timestep import layout
+from lockstep.apps.md.timestep import layout, rounds
 from lockstep.apps.md.timestep.job import Job
 from lockstep.apps.md.timestep.rounds import Rounds
 from lockstep.apps.md.timestep.simulation import Simulation
@@ -59,6 +61,9 @@ def assemble(
                 f"{settings.input} may be cut off: it ends before the Velocities that its writer "
                 "always adds. If they were removed on purpose, set initial_temperature"
             )
+    if settings.pair_style and not neighbours.within.is_cached():  # Its check has only one core.
+        kernels = [*stand_ins.kernels_for(settings.pair_style), *rounds.KERNELS]
+        compiling.fill_cache(*(each.load for each in kernels))
     choice = potentials.choose(settings, source, units)
     names, masses = elements.settle(settings, source, choice.claims, units)
     potential, cost_s = choice.potential, sizing.timestep_s(source, choice.potential, units)

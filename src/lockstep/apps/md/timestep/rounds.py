@@ -110,3 +110,7 @@ def _sweep(job: RoundIn, vote: int, table: terms.Table) -> int:
         if not terms.add(table, firsts[owner, first:end], listed, out):
             raise _TermFailed
     return sweep.end(job)
+
+
+KERNELS = (_sweep, pair_lists.list_neighbours)
+"""The slowest to compile, for a pair style."""

@@ -2,14 +2,38 @@
 
 import contextlib
 from collections.abc import Iterator
+from typing import Any
 
 import numpy as np
 
-from lockstep.apps.md.forces import Potential
+from lockstep.apps.kernels.kernel import Kernel
+from lockstep.apps.md.forces import Potential, eam, lennard_jones, neighbours
 from lockstep.apps.md.forces.eam import EmbeddedAtom
 from lockstep.apps.md.forces.lennard_jones import LennardJones
 from lockstep.apps.md.forces.pair_style.engine import PairStyle, Part
-from lockstep.apps.md.forces.vectorised import EAM_STYLES, MISFITS, Vectorised, adp, clusters
+from lockstep.apps.md.forces.vectorised import (
+    EAM_STYLES,
+    MISFITS,
+    Vectorised,
+    adp,
+    clusters,
+    meam,
+    plain_pairs,
+    snap,
+    stillinger_weber,
+    tersoff,
+    vashishta,
+    zbl,
+)
+
+
+def kernels_for(style: str) -> list[Kernel[..., Any]]:
+    """Those that checking a `pair_style` is likely to compile."""
+    modules = {"sw": stillinger_weber, "tersoff": tersoff, "meam": meam, "snap": snap, "zbl": zbl}
+    modules |= {"adp": adp, "vashishta": vashishta, "morse": plain_pairs, "lj/cut": lennard_jones}
+    modules |= dict.fromkeys(EAM_STYLES, eam)
+    used = [*(modules[word] for word in style.split() if word in modules), neighbours]
+    return [each for module in used for each in vars(module).values() if isinstance(each, Kernel)]
 
 
 def of(style: PairStyle) -> Iterator[tuple[list[str], Potential]]:
