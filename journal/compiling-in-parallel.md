@@ -38,3 +38,8 @@ On four crowded cores, the README's first result came after 11.9, 12.9 and 16.3 
 
 Collecting no garbage while compiling saves 15%, for 250 MB, so it is collected seldom. Skipping LLVM's passes and machine code for each inlined helper saved another 15% in one try,
 but needs more of Numba's internals, and was dropped: most of the time is Numba's own Python.
+
+## Before a pair style's check
+
+That check compiled on one core. Helpers now compile its kernels first, with the sweep. On four crowded cores, a whole first run of one step of Tersoff took 20, 27 and 24 s, in place of 26, 29 and 28. The README's melt took 15 s.
+The C++ adapter and the analysis's kernels still come afterwards, one after the other.

@@ -55,3 +55,13 @@ SNAP adds a neighbour's matrices while it makes them, and reads the slopes where
 - EAM's second round repeats the first one's gathering, root and interval, which are a third of it.
 - With one element, Tersoff's two orders of a triplet could share their angle and their exponential.
 - MEAM spends a third of its time on the slopes of screening. Its lanes agree little on which neighbours screen, since ids order those.
+
+## Whole runs
+
+From `benchmarks.md.grain --shape 2 2 --quick` at c9297ad3, on four crowded cores, in one run each of 1 to 6 s at 1,200 atoms a core:
+
+| LJ | EAM | SW | Tersoff | MEAM | SNAP | Vashishta | `tersoff/mod`, in LAMMPS's code |
+|---|---|---|---|---|---|---|---|
+| 0.83 | 0.99 | 0.57 | 0.80 | 3.0 | 0.41 | 1.11 | 0.56 |
+
+So the kernels no longer decide these. SW's is 46 of 670 core-nanoseconds there. SNAP saves and renders every timestep, and simulates for 0.15 of the time.
