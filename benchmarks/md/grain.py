@@ -9,6 +9,7 @@ saves two copies and renders; LAMMPS only simulates, with the best of several se
 Build it first: benchmarks/md/build-tuned-lammps.sh build/tuned-lammps
 """
 
+import functools
 import json
 import os
 import re
@@ -16,6 +17,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
 import click
@@ -45,12 +47,12 @@ def call(command: list, folder: Path) -> None:
         raise click.ClickException((done.stdout + done.stderr).decode()[-1500:])
 
 
-def _tunings(study: Study) -> list[tuple[str, str, str]]:
-    """The settings to try: each one's name, LAMMPS's command, and lines for its script."""
+def _scripts(study: Study) -> dict[str, str]:
+    """The lines to try in LAMMPS's script, by name."""
     scripts = EVEN if study.shape is crystal and len(study.material.masses) == 1 else UNEVEN
     if study.material.style.startswith("lj/"):
         scripts = scripts | {f"{k}, newton off": f"{v}\nnewton off on" for k, v in scripts.items()}
-    return [(f"{b}, {s}", BUILDS[b], scripts[s]) for b in BUILDS for s in scripts]
+    return scripts
 
 
 def _lammps(
@@ -66,6 +68,25 @@ def _lammps(
     return float(after.split()[0]), float(pair_s), float(before.split()[-1])
 
 
+def _tune(scripts: dict[str, str], time: Callable) -> tuple[str, str]:
+    """The best script under the first build, and then the best build for that."""
+    time, first = functools.cache(time), next(iter(BUILDS))
+    script = min(scripts, key=lambda name: time(BUILDS[first], scripts[name]))
+    return min(BUILDS, key=lambda name: time(BUILDS[name], scripts[script])), script
+
+
+def _describe(runs: list[tuple]) -> str:
+    ordered = sorted(runs, key=lambda each: each[0])
+    _, true, peer_s, ours, _ = ordered[len(runs) // 2]
+    shares = {use: s / ours["core_s"] for use, s in ours["spent"].items()}
+    uses = " ".join(f"{use[:9]} {share:.2f}" for use, share in shares.items() if share >= 0.05)
+    return (
+        f"{statistics.median(each[0] for each in runs):.2f} (worst {ordered[0][0]:.2f}), "
+        f"true {true:.2f}; {ours['wall_s']:.1f} s, LAMMPS {peer_s:.1f}; "
+        f"in tasks {shares['simulation'] + shares['analysis']:.2f}; {uses}"
+    )
+
+
 def _lockstep(folder: Path, command: Path, shape: tuple[int, int], out: str) -> tuple[dict, bytes]:
     call(
         [command, "run", "run.toml", "--nodes", shape[0], "--cores", shape[1], "--out", out], folder
@@ -78,45 +99,47 @@ def _lockstep(folder: Path, command: Path, shape: tuple[int, int], out: str) -> 
 @click.argument("jobs", nargs=-1, required=True)
 @click.option("--shape", type=(int, int), default=(2, 16), help="Local nodes, and cores a node.")
 @click.option("--repeats", default=1, help="Runs of each side, in turns.")
-@click.option("--quick", is_flag=True, help="Try only LAMMPS's first setting, once for equal jobs.")
-@click.option("--lockstep", type=click.Path(exists=True, path_type=Path), default=BIN / "lockstep")
+@click.option("--quick", is_flag=True, help="Try only LAMMPS's first setting.")
+@click.option(
+    "--lockstep",
+    "commands",
+    type=click.Path(exists=True, path_type=Path),
+    default=[BIN / "lockstep"],
+    multiple=True,
+    help="Give it several times to run several releases in turn. The first is recorded.",
+)
 @click.option("--peer", type=click.Path(exists=True, path_type=Path), default="build/tuned-lammps")
 @click.option("--record", type=click.File("a"), help="Also append each job as a JSON line.")
-def main(jobs, shape, repeats, quick, lockstep, peer, record) -> None:
+def main(jobs, shape, repeats, quick, commands, peer, record) -> None:
     programs = peer.resolve() / "bin"
-    cpus, peers = sorted(os.sched_getaffinity(0))[: shape[0] * shape[1]], {}
+    cpus = sorted(os.sched_getaffinity(0))[: shape[0] * shape[1]]
     for job in jobs:
         size, *more = job.split()
         name, _, grain = size.partition("@")
-        study = STUDIES[name]
-        tunings = _tunings(study)[: 1 if quick else None]
+        study, scripts = STUDIES[name], _scripts(STUDIES[name])
         with tempfile.TemporaryDirectory(prefix="lockstep-grain-") as scratch:
-            folder, runs = Path(scratch), []
+            folder, releases = Path(scratch), [[] for _ in commands]
             atoms = study.write(folder, int(grain or GRAIN) * len(cpus), len(cpus), more)
+            time = functools.partial(_lammps, folder, cpus, programs)
+            build, script = ("intel", next(iter(scripts))) if quick else _tune(scripts, time)
             for repeat in range(repeats):
-                if not (quick and size in peers):
-                    tried = [(_lammps(folder, cpus, programs, *each[1:]), each) for each in tunings]
-                    peers[size], tunings = min(tried), [min(tried)[1]]
-                (peer_s, pair_s, energy), (tuning, *_) = peers[size]
-                ours, results = _lockstep(folder, lockstep.resolve(), shape, f"out-{repeat}")
-                last = json.loads(results.splitlines()[-1])["total_energy"]
-                if abs(last / energy - 1) > _AGREEMENT or (runs and results != runs[0][-1]):
-                    raise click.ClickException(f"{job} ends with {last}, and LAMMPS with {energy}")
-                analysis_s = ours["spent"]["analysis"] / len(cpus)
-                ratio, true = ((each + analysis_s) / ours["wall_s"] for each in (peer_s, pair_s))
-                runs.append((ratio, true, peer_s, ours, results))
-        ratios = sorted(each[0] for each in runs)
-        _, true, peer_s, ours, _ = sorted(runs, key=lambda each: each[0])[len(runs) // 2]
-        shares = {use: s / ours["core_s"] for use, s in ours["spent"].items()}
-        uses = " ".join(f"{use[:9]} {share:.2f}" for use, share in shares.items() if share >= 0.03)
-        click.echo(
-            f"{job}: {statistics.median(ratios):.2f} (worst {ratios[0]:.2f}), true {true:.2f}; "
-            f"{ours['wall_s']:.1f} s, LAMMPS {peer_s:.1f} ({tuning}); {uses}"
-        )
+                peer_s, pair_s, energy = time(BUILDS[build], scripts[script])
+                for at, runs in enumerate(releases):
+                    ours, results = _lockstep(
+                        folder, commands[at].resolve(), shape, f"out-{at}-{repeat}"
+                    )
+                    last = json.loads(results.splitlines()[-1])["total_energy"]
+                    if abs(last / energy - 1) > _AGREEMENT or (runs and results != runs[0][-1]):
+                        raise click.ClickException(
+                            f"{job} ends with {last}, and LAMMPS with {energy}"
+                        )
+                    analysis_s = ours["spent"]["analysis"] / len(cpus)
+                    ratio, true = (
+                        (each + analysis_s) / ours["wall_s"] for each in (peer_s, pair_s)
+                    )
+                    runs.append((ratio, true, peer_s, ours, results))
+        click.echo("\n  ".join([f"{job}, against {build}, {script}:", *map(_describe, releases)]))
         if record:
-            found = {"study": name, "grain": atoms / len(cpus), "ratios": ratios, "true": true}
-            print(json.dumps(found), file=record, flush=True)
-
-
-if __name__ == "__main__":
-    main()
+            ratios, trues = zip(*sorted(each[:2] for each in releases[0]), strict=True)
+            found = {"study": name, "grain": atoms / len(cpus), "ratios": ratios}
+            print(json.dumps(found | {"true": trues[repeats // 2]}), file=record, flush=True)
