@@ -22,6 +22,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [How a gang shares cores](gang-cores.md)
 - [How often a gang saves its state](gang-state.md)
 - [Gangs: MPI ranks in the runtime](gangs.md)
+- [Correcting a script that has failed](correcting-failed-scripts.md)
 - [LAMMPS as a gang](lammps-as-a-gang.md)
 
 ## LAMMPS scripts

@@ -102,12 +102,24 @@ The speed **misses** 0.95 of the ideal peer. This is `benchmarks.lammps.ideal_pe
 One profile of each of three jobs gives these leads:
 
 - Processes other than the ranks take 5 to 8% of the cores. A rank that is interrupted holds up all, and with `pppm` the time in MPI's library is 12%, against 4% under `mpiexec`. The non-blocking calls may have a part in that.
-- The image's allocator takes 1.7%. It locks twice for each block, which a rank with one thread need not.
-- ReaxFF's steps take about 2.4 s until the sixth, and 1.6 s after it, against 1.3 s. A step that saves the image costs up to 3 s more. Its lists are the likely bulk, and the next timestep builds them anew.
+
+On 4 × 8 cores the four jobs had [0.76 to 0.89](../docs/reference/performance.md#scripts-as-gangs), and most of the loss was within the timesteps. We then changed one thing at a time. These are seconds for a step, as medians of four steps in one run each.
+
+| | Indenter | Charges |
+|---|---|---|
+| `mpiexec`, first and last of the series | 1.90, 0.99 | 1.81 |
+| The gang | 1.50 | 3.6 |
+| Every `sched_yield` goes to the kernel | 1.36 | 3.0 |
+| 16 `pause` instructions in each `sched_yield` | 1.30 | 1.9 |
+| MPI's blocking calls, without the alarm | 1.21 | 1.9 |
+| `mpiexec` with the gang's variables | 1.09 | 1.76 |
+
+The host was crowded and grew quieter during each series, as the first row shows, so none of this is proof, and we changed nothing. On four cores no variant stood out from the noise.
+The two leads are the `pause`, which would spare a hidden second thread of the core, and the non-blocking collectives.
 
 ## Next steps
 
-- Time it on 32 cores and on separate machines: `python -m benchmarks.lammps.ideal_peer`. The non-blocking collectives have not been timed against blocking ones on a real network, and the most ranks so far were 72 on four cores.
+- Time it on quiet cores and on separate machines: `python -m benchmarks.lammps.ideal_peer`. The non-blocking collectives have not been timed against blocking ones on a real network, and the most ranks so far were 72 on four cores.
 - A step whose last timestep has no thermo line copies LAMMPS's memory and puts it back, to compute the columns. That costs one or two timesteps. So does a per-atom compute that the analysis names.
 - The rehearsal runs the whole system in one process, on every node that loads the program. It should run once and travel, as a translation does.
 - `msd` gathers all atoms on rank 0 around `delete_atoms`, `change_box` and the like, and in each step of a fix that adds atoms.
