@@ -143,3 +143,7 @@ def main(jobs, shape, repeats, quick, commands, peer, record) -> None:
             ratios, trues = zip(*sorted(each[:2] for each in releases[0]), strict=True)
             found = {"study": name, "grain": atoms / len(cpus), "ratios": ratios}
             print(json.dumps(found | {"true": trues[repeats // 2]}), file=record, flush=True)
+
+
+if __name__ == "__main__":
+    main()
