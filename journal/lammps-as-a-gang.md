@@ -123,6 +123,7 @@ The two leads are the `pause`, which would spare a hidden second thread of the c
 - A step whose last timestep has no thermo line copies LAMMPS's memory and puts it back, to compute the columns. That costs one or two timesteps. So does a per-atom compute that the analysis names.
 - The rehearsal runs the whole system in one process, on every node that loads the program. It should run once and travel, as a translation does.
 - `msd` gathers all atoms on rank 0 around `delete_atoms`, `change_box` and the like, and in each step of a fix that adds atoms.
+- 300 replicas of 256 atoms on two cores took 70 s and 6.6 GB, against 26 s and 0.9 GB as tasks. Where replicas far outnumber the cores, an elastic gang could have each rank load one replica after the other.
 - A gang cannot go on with another number of ranks. The block `whole state` has the restart file for an inexact way, but the script's fixes would have to be made again, which [had many faults](lammps-restarts.md).
 - A replay after an upgrade keeps its progress in the user's cache. To save it with the run, a turn must be able to replace a step's state without making a step.
 - DeePMD's plugin calls only its C interface, so its models could be recipes, as MKL's plans are. It also needs its libraries' paths, `MPI_Comm_split_type`, an `ofstream`, and `plugin load` of a name on the loader's path.
