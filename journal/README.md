@@ -8,6 +8,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Fetching a run that has lost results](fetch-with-gaps.md)
 - [The client and its output folder](output-folder.md)
 - [What a resume may change, and results that are gone](resuming-and-gaps.md)
+- [Checkpoints that the vaults write](shared-checkpoints.md)
 - [Status that does not lie](status.md)
 
 ## Files of atoms
@@ -19,14 +20,18 @@ The notes on single faults are in [bugs/](bugs/README.md).
 ## Gangs
 
 - [Compiling in parallel](compiling-in-parallel.md)
+- [Gangs whose ranks follow the cores](elastic-gangs.md)
 - [How a gang shares cores](gang-cores.md)
+- [Gangs beside sick nodes](gang-health.md)
+- [Links between ranks that outlast their connections](gang-links.md)
+- [The time between a gang's steps](gang-pauses.md)
 - [How often a gang saves its state](gang-state.md)
 - [Gangs: MPI ranks in the runtime](gangs.md)
-- [Correcting a script that has failed](correcting-failed-scripts.md)
 - [LAMMPS as a gang](lammps-as-a-gang.md)
 
 ## LAMMPS scripts
 
+- [Correcting a script that has failed](correcting-failed-scripts.md)
 - [Editing a script between two resumes](editing-scripts.md)
 - [Publishing the step in which a script fails](failed-steps.md)
 - [Carrying LAMMPS from one step to the next](lammps-restarts.md)
@@ -36,15 +41,20 @@ The notes on single faults are in [bugs/](bugs/README.md).
 
 - [MD follows the density](md-following-density.md)
 - [Many-body potentials, and LAMMPS's pair styles as tasks](md-many-body.md)
+- [The resident timestep on many nodes, and in any box](md-many-domains.md)
+- [Mixed precision](md-mixed-precision.md)
 - [Neighbour lists in MD](md-neighbour-lists.md)
 - [One task and one hop for each timestep](md-one-hop.md)
+- [Making the resident timestep the only one](md-one-timestep.md)
 - [The pair kernels on one core](md-pair-kernels.md)
 - [How MD divides its work](md-partitions.md)
 - [Pressure, surfaces and groups in `md`](md-physics.md)
 - [The resident timestep: one domain for a node](md-resident.md)
 - [The same bytes on every processor](md-same-bytes.md)
 - [Scenes that show changing costs](md-scenes.md)
+- [Every potential on the resident timestep](md-terms.md)
 - [Kernels of our own for LAMMPS's commonest styles](md-vectorised-styles.md)
+- [Kernels that wait for their own results](md-waiting-kernels.md)
 - [What a timestep costs the runtime](timestep-overhead.md)
 
 ## Placement and moving cores
@@ -89,20 +99,25 @@ The notes on single faults are in [bugs/](bugs/README.md).
 
 ## Starting, stopping and upgrading
 
+- [Rolling upgrades](rolling-upgrades.md)
 - [Upgrades of LAMMPS, of Lockstep, and of a cluster's addresses](upgrades.md)
 
 ## Tasks, blocks and memory
 
 - [Analysing any system](analysing-any-system.md)
 - [Comparing nodes on a run's own tasks](comparing-nodes.md)
+- [Confining tasks](confinement.md)
 - [What a task costs, and who hands it out](dispatch.md)
 - [Taking halos and lending off the agent](halo-path.md)
 - [Overdue tasks run twice](hung-tasks.md)
+- [Settings that a script makes within installed libraries](library-settings.md)
 - [More runnable threads than cores](library-threads.md)
 - [Waiting for memory](memory-back-pressure.md)
 - [A node's core: events, writers and stories](node-core.md)
 - [The programming model](programming-model.md)
 - [Replaying loops on the board](replay.md)
+- [Seating runs by memory](seating-by-memory.md)
+- [Which scripts `md` runs, now that LAMMPS can use all nodes](shrinking-the-translator.md)
 - [Files under their own names](whole-files.md)
 - [Making blocks write-once, and keeping runs apart](write-once.md)
 

@@ -63,6 +63,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`export` dropped a data file's pair coefficients](export-drops-pair-coefficients.md)
 - [LAMMPS could not read the export of a script with an `s` face](export-of-shrink-wrapped-script-unreadable.md)
 - [The export of a spread script lacked its molecule ids](export-of-spread-script-drops-molecules.md)
+- [An export dropped zero tilts, or came from after the script's error](export-of-zero-tilts-and-of-a-lost-atom.md)
 - [Species that are numbers were sorted as text](numeric-species-sort-as-text.md)
 - [Restart and data files lost their type labels](type-labels-lost.md)
 - [`type_names` hid swapped masses](type-names-hide-swapped-masses.md)
@@ -162,6 +163,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [One hard collision stopped `md`](hard-collision-stops-md.md)
 - [The Langevin thermostat was too cold](langevin-too-cold.md)
 - [`floor(np.log10(1000))` was 2 in users' functions](logarithms-of-powers.md)
+- [An overlap in a wall switched off all other forces](md-overlap-in-a-wall.md)
 - [Nodes took LAMMPS's potential file in place of the lab's](md-submit-ignores-lab-potentials.md)
 - [The minimizer swung between two states](minimizer-cycles-for-ever.md)
 - [A potential whose path leads nowhere came from the wheel, and not from the lab](path-to-potential-skips-lab-collection.md)
@@ -262,6 +264,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A run whose program was lost waited without saying why](lost-program-hangs.md)
 - [Hundreds of stopped runs jammed the leader, and were left out of its list](many-stopped-runs-jam-the-leader.md)
 - [A node whose links lost only large packets forced a recovery every few seconds](mtu-black-hole-never-set-aside.md)
+- [A new run stopped with "result 0 may have been seen"](new-run-stops-after-a-restore.md)
 - [A node behind a firewall forced a recovery every 4 s](one-way-cut-never-set-aside.md)
 - [A passing read error cost a copy, even the last](read-error-drops-last-copy.md)
 - [Nodes that went in turn put off a stopped run's repair](repair-put-off-node-by-node.md)
@@ -366,6 +369,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`allsum` of empty lists gave `None`](allsum-of-empty-lists.md)
 - [The analysis got a widened box at an open face](analysis-gets-a-widened-box.md)
 - [A comparison waited for a long task beside an idle core](comparison-waits-beside-an-idle-core.md)
+- [A task's crashes on other nodes were not counted](crashes-on-peers-were-not-counted.md)
 - [A standby on crowded CPUs never took over](crowded-standby-never-leads.md)
 - [A cancel or a recovery could leak a run's arena](dropped-arena-leaks.md)
 - [Dropping a large arena got its node evicted](dropped-arena-silences-node.md)
