@@ -72,7 +72,7 @@ from lockstep.apps import md
 made = md.build({keys})
 
 def main(rank):
-    os.makedirs(f"{folder}/ranks/{{rank.count}}", exist_ok=True)
+    os.makedirs(f"{folder}/ranks/{{len(rank.beside)}}", exist_ok=True)
     made.simulate.main(rank)
 
 program = dataclasses.replace(made, simulate=dataclasses.replace(made.simulate, main=main))
@@ -90,5 +90,6 @@ def test_domains_that_follow_the_cores_change_no_byte_of_a_snapshot(tmp_path):
             results = list(run)
         pieces = [lockstep.read_snapshot(out, 1).piece(each) for each in (0, 1)]
         found[cores] = results, [bytes(each[name]) for each in pieces for name in sorted(each)]
-    assert {each.name for each in (tmp_path / "ranks").iterdir()} >= {"2", "12"}
+    # Counted by node, since a run begins without one that is slow to load it.
+    assert {each.name for each in (tmp_path / "ranks").iterdir()} == {"1", "6"}
     assert found[1] == found[6]
