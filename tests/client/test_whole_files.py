@@ -39,6 +39,14 @@ def test_what_a_failed_step_wrote_is_taken_back(continues, tmp_path):
     assert append(tmp_path, b"three", void=5).read_bytes() == b"onetwothree"
 
 
+def test_a_file_that_only_a_failed_step_wrote_goes_with_it(tmp_path):
+    append(tmp_path, b"bad", continues=False)
+    assert not append(tmp_path, b"", void=3).exists()
+    assert append(tmp_path, b"", continues=False).exists()
+    append(tmp_path, b"bad")
+    assert append(tmp_path, b"", void=3).read_bytes() == b""
+
+
 @pytest.mark.parametrize("left", [None, b"on", b"onetwothr"])
 def test_a_file_that_a_crash_or_a_user_has_changed_is_joined_again(left, tmp_path):
     append(tmp_path, b"one")

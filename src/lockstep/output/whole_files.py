@@ -97,8 +97,10 @@ class WholeFiles:
                 draft.replace(target)
             finally:
                 draft.unlink(missing_ok=True)
+            if parts[0].continues and not target.stat().st_size:  # Even its start was taken back.
+                target.unlink()
         sizes.pop(path, None)
-        if parts[-1].continues:
+        if parts[-1].continues and target.exists():
             sizes[path] = target.stat().st_size
 
     def _append(self, parts: list[_Part], file: BinaryIO) -> None:
