@@ -168,6 +168,17 @@ def test_several_ranks_go_on_after_an_upgrade_of_lammps(apart, tmp_path):
     assert [each["step"] for each in results if "trajectory_changed" in each] == [2]
 
 
+def run_on_two_builds(path):
+    with mock.patch.object(image.instance, "build_id", lambda: f"build-{image.ranks.number()}"):
+        return on_ranks.run(path, 2, 0, timesteps_per_step=10)
+
+
+def test_ranks_with_different_builds_of_lammps_are_refused(apart, tmp_path):
+    (path := tmp_path / "in.test").write_text(f"{SLAB}; run 20".replace("; ", "\n"))
+    with pytest.raises(lockstep.ProgramError, match=r"another build.*build-1.*build-0.*every node"):
+        apart(run_on_two_builds, path)
+
+
 def test_a_column_that_fails_only_between_the_scripts_lines_is_no_error(run):
     script = f"{SLAB}; variable a equal 1/(step-20); thermo_style custom step v_a; run 35"
     assert [each["Step"] for each in run(script, 3, restarts=0)] == [10, 14, 30, 35]

@@ -68,6 +68,14 @@ def has_mpi() -> bool:
 def join(members: range) -> None:
     """From now on, this process computes one LAMMPS with those ranks of its gang."""
     hooks.hooked().join(members)
+    # Otherwise some ranks would load a state while the others replay, and all would wait.
+    here = os.uname().nodename
+    host, build = ranks.broadcast((here, build_id()))
+    if build != build_id():
+        raise ProgramError(
+            f"{here} has another build of LAMMPS ({build_id()}) than {host} ({build}): "
+            "install the same on every node"
+        )
 
 
 def fits(contents: bytes) -> bool:
