@@ -169,6 +169,13 @@ def test_the_replicas_share_the_cores_as_ranks(more, settings, ranks, write, mon
     assert build({"input": str(path)} | settings).partitions == ranks
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A rank keeps one LAMMPS.")
+def test_a_sweep_has_no_more_processes_than_cores(write, monkeypatch):
+    monkeypatch.setattr(rank_count, "offer", rank_count.Offer(2))
+    program = build({"input": str(write(f"{NVE}; run 5")), "variables": {"a": [1, 2, 3]}})
+    assert (rank_count.inline(program) or program.partitions) <= 2
+
+
 def test_state_that_a_snapshot_loses_stops_the_run(write, monkeypatch):
     def load_and_forget(instance, saved, load=image.Instance.load):
         load(instance, saved)
