@@ -1,4 +1,4 @@
-"""How a gang and its analysis share a node's cores. See journal/gang-cores.md."""
+"""How a gang and its analysis share a node's cores. See journal/gang-pauses.md."""
 
 from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.priority import is_overdue
@@ -11,7 +11,7 @@ _PATIENCE = 0.01
 
 _OVERDUE_S = 3.0
 
-_PAUSE_S = 0.04
+_PAUSE_S = 0.05
 """What a step loses beyond the analysis's work, to its chains of tasks and to the services."""
 _SPARE_FROM_CORES = 4
 _SPARE_HYSTERESIS = 1.5
