@@ -76,7 +76,7 @@ It demands that each subject ends as last confirmed, or as asked for in vain sin
 and one from a program that was not deterministic. Its first 18 seeds pass on 0.7.0 too, so the three faults have directed tests in `tests/simulation/test_orders.py`.
 
 It also demands that a run publishes nothing new after a stop without a warning. Its controllers' dates are hours apart, and 160 seeds pass.
-`--giving-up` has right clocks, and gives up whatever is off. In 2 of its 120 seeds the other group's record had got further, and the run failed and asked for its file, sooner than use the older program.
+`--giving-up` has right clocks, and gives up whatever is off. In 2 of its 120 seeds the other group's record had got further, and the run failed and asked for its file, sooner than use the older program. Those are seeds 62 and 88, and count as failures.
 A restore used to hand the ledger the backup itself, so a second restore of one backup was none. It is now a copy.
 
 Two tries at the pause and the cancel passed on the old code. A cancel of a paused run was not counted, so the restored run must be admitted first.

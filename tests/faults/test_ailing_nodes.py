@@ -62,6 +62,17 @@ def test_the_output_names_the_steps_that_a_wrong_node_may_have_spoilt(tmp_path):
     assert done.returncode == 1 and f"in doubt: {span(range(first, last + 1))}," in done.stdout
 
 
+def test_tasks_that_move_spoil_only_steps_that_are_named(tmp_path):
+    """Under the default policy, a wrong node also computes for its peers."""
+    wrong_steps(tmp_path, "ailing.py", "errs 3", 8)
+    [[doubt]] = json.loads((tmp_path / "out/steps-in-doubt.json").read_text()).values()
+    assert doubt["nodes"] == ["node-001"] and doubt["first"] <= 3 and doubt["last"] < 7
+    results = [range(6), *published(tmp_path)]
+    for step in {*range(8)} - {*range(3, doubt["last"] + 1)}:
+        assert results[step + 1] == pytest.approx(advanced(results[step], step), rel=1e-12)
+    assert lockstep(tmp_path, "verify", "out").returncode == 1
+
+
 def test_ranks_that_go_wrong_spoil_only_steps_that_are_named(tmp_path):
     """The clock decides which steps have a probe, but the last always has."""
     wrong = wrong_steps(tmp_path, "ailing_gang.py", "errs 3", 8)

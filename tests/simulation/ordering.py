@@ -6,7 +6,6 @@ from collections import defaultdict
 
 from msgspec import structs
 
-from lockstep.controller.core.runs.orders import LOST_CHANGE
 from lockstep.protocol import client
 from lockstep.protocol.layout import Topology
 from lockstep.protocol.record import LAG_STEPS_MAX, Phase
@@ -97,11 +96,8 @@ class _Operator:
         [record] = (run.record for run in status.runs)
         states = dict.fromkeys(self._allowed, False) | dict.fromkeys(status.revoked, True)
         states |= {each.member.name: each.state.startswith("drain") for each in status.nodes}
-        return states | self._states_of_run(record)
-
-    def _states_of_run(self, record):
         assert record.phase is not Phase.FAILED, record.error
-        return {"stopped": record.phase.stopped, "steps": record.spec.steps}
+        return states | {"stopped": record.phase.stopped, "steps": record.spec.steps}
 
     def _judge(self, states):
         return [
@@ -189,10 +185,6 @@ class _HastyOperator(_Operator):
             is_confirmed = isinstance(status, client.ClusterStatus) and not status.absent_voters
             self._allowed[name] = {True} | (set() if is_confirmed else self._allowed[name])
         return super()._order(request, **states)
-
-    def _states_of_run(self, record):
-        """If the other group's record got further, the run fails sooner than use its program."""
-        return {} if record.error == LOST_CHANGE else super()._states_of_run(record)
 
     def _empty_disk(self):
         """That machine may be the only one with an order."""

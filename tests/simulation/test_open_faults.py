@@ -4,10 +4,13 @@ import functools
 
 import pytest
 
+from tests.promises.checkers import RESUME_S, p5_cut_off
 from tests.simulation import faults
+from tests.simulation.ordering import give_orders_apart
 from tests.simulation.stories import Story
 from tests.simulation.test_draining_after_losses import ask, cancelled_with_a_silent_pair, status_of
 from tests.simulation.test_forks import forked
+from tests.simulation.test_gangs import GangStory
 
 open_fault = functools.partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
@@ -32,3 +35,19 @@ def test_a_restarted_node_can_be_drained_under_a_new_leader_while_its_partner_is
     story.begin(faults.kill_leader, 1)
     story.wait(10)
     assert is_drained(story, leaving)
+
+
+@open_fault(reason="one recovery settles what all are owed, though only one of them gets the rank")
+@pytest.mark.parametrize("ranks_max", [0, 99], ids=["fixed", "elastic"])
+def test_all_simulate_again_when_more_nodes_return_than_a_gang_has_ranks(ranks_max):
+    story = GangStory(6, 1, (8, 0.3), 999, state_bytes=1000, ranks_max=ranks_max).reach(2)
+    for lasts_s in (14, 7):
+        story.begin(faults.cut_from_all, lasts_s, story.host(*story.loads))
+        story.wait(7)
+    story.wait(RESUME_S + 1)
+    assert list(p5_cut_off(story.history)) == []
+
+
+@open_fault(reason="the other group's record got further, and lacks the changed program")
+def test_a_run_that_was_changed_while_machines_were_given_up_does_not_fail_when_they_return():
+    assert give_orders_apart(88)[1] == []
