@@ -58,4 +58,4 @@ Users' code gained too, against 0.7.0 on one core: a class in Numba from 2.1 to 
 - Cuts run only between cells, whose numbers are powers of two. Three nodes therefore share a small AIREBO system badly.
 - A cell's neighbours are listed anew in each timestep.
 - LAMMPS's INTEL package has a vectorised AIREBO. We have none.
-- A force is checked against the grid's bound only as a total. Huge terms that cancel, as in a crystal under terapascals or a user's class or a pair style with energies in kelvins, could make last digits depend on the division.
+- A plain stage whose grid spans the force that would blow it up reads [loads](md-loads.md) only in tallies.

@@ -7,7 +7,7 @@ import pytest
 
 from lockstep.apps.kernels import exact_sums
 from lockstep.apps.md.timestep import totals
-from tests.apps.md.harness import droplet_in_gas, error, potential_file, run, write_data
+from tests.apps.md.harness import droplet_in_gas, error, jostled, potential_file, run, write_data
 from tests.apps.md.test_md_forces import MORSE
 from tests.apps.md.test_md_many_body import ROOT
 
@@ -50,7 +50,7 @@ def test_the_virial_is_that_of_exact_arithmetic_however_forces_are_shared():
     one, other = np.round(random.normal(0, 9, (2, 1001, 3)) * 2**20) / 2**20
     stamps = np.ones(1001, np.int64)
     shared = exact_sums.total(
-        sum(totals.virial(points[:-1], e, stamps, 1, 6) for e in (one, other))
+        sum(totals.virial(points[:-1], e, stamps, 1, 6, 1.0) for e in (one, other))
     )
     pairs = zip(points[:-1, 0] * 2**30, (one + other)[:-1, 1] * 2**20, strict=True)
     assert shared[3] == math.ldexp(sum(int(x) * int(force) for x, force in pairs), -50)
@@ -97,8 +97,40 @@ def test_a_tiny_unit_of_energy_costs_no_digits(tmp_path, kind):
     assert error(velocities(1e-12), velocities(1.0)) < 1e-8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only net forces choose the grid")
-def test_huge_forces_that_cancel_add_up_exactly(tmp_path):
-    keys = {"lattice": {"cells": 6, "density": 8}, "initial_temperature": 1e-3, "dt": 1e-4}
-    few, many = (run(tmp_path, crews, **keys)[-1] for crews in ((1, 1), (3, 1)))
-    assert np.array_equal(few.velocities, many.velocities)
+COLD = {"initial_temperature": 1e-3, "dt": 1e-4}
+KELVINS = {"lattice": {"cells": 5, "constant": 3.6}, "units": "lj", "masses": [63.5]} | COLD
+CANCELLING = {
+    "lj": {"lattice": {"cells": 6, "density": 8}} | COLD,
+    "function": {"lattice": {"cells": 5, "density": 8}, "force": "mine.py:hard", "cutoff": 1.2}
+    | COLD,
+    "class": KELVINS
+    | {
+        "potential": {"name": "mine.py:Scaled", "cutoff": 2.0},
+        "lattice": {"cells": 12, "density": 0.8},
+    },
+    "kernel": KELVINS | {"pair_style": "morse 7.0", "pair_coeff": "* * 39800 1.36 2.87"},
+    "style": KELVINS | {"pair_style": "yukawa 1 7", "pair_coeff": "* * 1e6"},
+}
+HARD = """
+def hard(r):
+    return 4 * r**-12, 48 * r**-13
+"""
+
+
+@pytest.mark.parametrize("kind", CANCELLING)
+def test_huge_forces_that_cancel_add_up_exactly(tmp_path, kind):
+    (tmp_path / "mine.py").write_text(MORSE + ROOT + SCALED.format(unit=1e6) + HARD)
+    keys = CANCELLING[kind] | {"timesteps_per_step": 5, "pressure_tensor": True}
+    few, many = (run(tmp_path, crews, **keys)[-1] for crews in ((1, 1), (3, 2)))
+    assert as_bytes(few) == as_bytes(many)
+
+
+@pytest.mark.parametrize("gap", [0.1, 0.01])
+def test_the_pressure_of_overlapping_held_atoms_does_not_depend_on_the_cores(tmp_path, gap):
+    positions, lengths = jostled((5, 5, 5), 1.68)
+    twins = positions[::25] + gap * np.array([0.6, 0.64, 0.48])
+    positions = np.vstack([twins, positions[::25], np.delete(positions, np.s_[::25], 0)]) % lengths
+    keys = {"input": write_data(tmp_path / "in.data", positions, lengths), "timesteps_per_step": 5}
+    keys |= {"groups": {"wall": {"ids": [[1, 40]]}}, "freeze": ["wall"], "pressure_tensor": True}
+    few, many = (run(tmp_path, crews, **keys)[-1] for crews in ((1, 1), (3, 2)))
+    assert as_bytes(few) == as_bytes(many)

@@ -174,6 +174,7 @@ def _smaller(builder: Any, a: Any, b: Any) -> Any:
 if_less, maximum, minimum = _arithmetic(_if_less), _arithmetic(_larger), _arithmetic(_smaller)
 sqrt = _arithmetic(lambda builder, a: _call(builder, "sqrt", a))
 floor = _arithmetic(lambda builder, a: _call(builder, "floor", a))
+absolute = _arithmetic(lambda builder, a: _call(builder, "fabs", a))
 negative = _arithmetic(lambda builder, a: builder.fneg(a))
 
 
@@ -344,7 +345,7 @@ def add_to_rows(
 ) -> None:  # fmt: skip
     """Adds four columns, from `first` on, to the rows `indices[at : at + 8]` of that `width`.
 
-    The row `centre` gets their totals, times `sign`.
+    The row `centre` gets their totals, the first three times `sign`, unless that is 0.
     """
 
     def row(index: Any) -> Any:
@@ -361,6 +362,7 @@ def add_to_rows(
     total = builder.fadd(builder.fadd(*twins[:2]), builder.fadd(*twins[2:]))
     total = builder.fadd(*(_shuffle(builder, total, total, range(n, n + 4)) for n in (0, 4)))
     factor = _spread(builder, builder.sitofp(sign, ir.DoubleType()), 4)
+    factor = builder.insert_element(factor, ir.DoubleType()(1), _INT32(3))
     with builder.if_then(builder.icmp_signed("!=", sign, _INT64(0))):
         _add_to(builder, row(centre), builder.fmul(total, factor))
 

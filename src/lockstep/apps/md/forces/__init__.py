@@ -3,7 +3,8 @@
 A potential is some `terms`, which add the forces of a chunk to an array. They round each pair's,
 atom's or cell's results to a multiple of a fixed power of two, about 1e-11 of the potential's own
 scale. Sums of those are exact, so neither the chunks nor the domains change a digit. Adding a
-*rounder* and taking it away again does that rounding. See journal/md-terms.md.
+*rounder* and taking it away again does that rounding, and `loads` show when the grid must be
+coarser. See journal/md-terms.md.
 
     By pairs         pairwise, lennard_jones, eam (with eam_files and splines), custom
     By atoms         vectorised, stillinger_weber, pair_style
@@ -25,6 +26,7 @@ from lockstep.apps.md.timestep.layout import FORCE, FULL_TALLY, TALLY
 # The largest forces that stay exact, as multiples of the potential's own scale.
 _FINEST, _HARDEST, _COARSEST = 2**9, 2**12, 2**16
 _WEAK = 2**-10
+_SPARE = 2**6  # In a collision, forces outgrow their grid long before densities do.
 
 
 def rounder(largest: float) -> float:
@@ -107,6 +109,8 @@ class Potential(ABC):
     """A usual force, and a usual length."""
     rounders = (0.0, 0.0)
     """For forces, and for energies and virials."""
+    coarser_sums = 1.0
+    """How much coarser than usual the grid of earlier rounds is, such as that of densities."""
 
     @abstractmethod
     def terms(self, region: Region) -> list[Term]:
@@ -136,6 +140,7 @@ class Potential(ABC):
         if force_max >= force * _COARSEST:
             largest = force * (_HARDEST if force_max < math.inf else _FINEST)
         self.rounders = rounder(largest * coarser), rounder(largest * coarser * length)
+        self.coarser_sums = max(1.0, coarser / _SPARE)
         return largest * coarser
 
     def mix_precision(self) -> bool:

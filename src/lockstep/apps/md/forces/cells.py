@@ -21,6 +21,7 @@ from lockstep.apps.kernels.kernel import (
     load_all,
     unsigned,
 )
+from lockstep.apps.md.forces import loads
 from lockstep.apps.md.forces.neighbours import WIDTH
 from lockstep.apps.md.timestep.layout import ID, TYPE
 
@@ -44,7 +45,7 @@ class Grid(NamedTuple):
 
 
 def add(out: Reals, rows: Indices, column: int, values: Any, rounder: float) -> None:
-    """Rounds the values of the first few `rows`, and adds them from a `column` on."""
+    """Rounds the values of the first few `rows`, and adds them from a `column` on, with `loads`."""
     _add(out, rows, column, np.ascontiguousarray(values, float).reshape(len(values), -1), rounder)
 
 
@@ -110,7 +111,8 @@ def take_apart(
 @Kernel
 def _add(out: Out2, rows: IndicesIn, first: int, values: In2, rounder: float) -> None:
     for i in range(len(values)):
+        row, size = unsigned(rows[i]), 0.0
         for column in range(values.shape[1]):
-            out[unsigned(rows[i]), unsigned(first + column)] += (
-                values[i, column] + rounder - rounder
-            )
+            out[row, unsigned(first + column)] += values[i, column] + rounder - rounder
+            size = max(size, abs(values[i, column]))
+        out[row, unsigned(out.shape[1] - 1)] += loads.of_term(size, rounder)

@@ -27,7 +27,7 @@ from lockstep.apps.kernels.kernel import (
     unsigned,
 )
 from lockstep.apps.kernels.terms import Term, of_function
-from lockstep.apps.md.forces import Cost, Potential, Region
+from lockstep.apps.md.forces import Cost, Potential, Region, loads
 from lockstep.apps.md.forces.pairwise import WIDTH
 from lockstep.apps.md.timestep.layout import ENERGY, FULL_TALLY, TALLY, TYPE, VIRIAL
 
@@ -129,6 +129,7 @@ def _add(
     energy_rounder: float,
     out: Out2,
 ) -> None:
+    last = unsigned(out.shape[1] - 1)
     for pair in range(len(r)):
         i, j = unsigned(ends[2 * pair]), unsigned(ends[2 * pair + 1])
         apart, push = _apart(points, i, j), force[pair] / r[pair]
@@ -136,9 +137,15 @@ def _add(
             part = apart[axis] * push + force_rounder - force_rounder
             out[i, axis] -= part
             out[j, axis] += part
+        longest = max(abs(apart[0]), abs(apart[1]), abs(apart[2]))
+        load = loads.of_term(longest * abs(push), force_rounder)
         if out.shape[1] >= TALLY:
+            size = 0.5 * max(abs(energy[pair]), abs(force[pair] * r[pair]))
+            load = max(load, loads.of_term(size, energy_rounder))
             _share(out, i, j, signed(ENERGY), energy[pair], energy_rounder)
             _share(out, i, j, signed(VIRIAL), force[pair] * r[pair], energy_rounder)
+        out[i, last] += load
+        out[j, last] += load
         for at in range(len(_TENSOR) * (out.shape[1] >= FULL_TALLY)):
             a, b = _TENSOR[at]
             _share(out, i, j, TALLY + at, apart[a] * apart[b] * push, energy_rounder)

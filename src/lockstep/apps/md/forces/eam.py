@@ -74,13 +74,16 @@ class EmbeddedAtom(pairwise.Pairwise):
         energies = _embed(region.points[rows], densities, self._embedding, *grid, sloped)
         totals = super().evaluate(region)
         if region.tally:
+            # Beyond the table, only energies depend on the density. Its terms need not be small.
+            load = np.abs(densities[:, 0]) * (3 / self._density_rounder / self.coarser_sums)
+            totals[:, -1] = np.maximum(totals[:, -1], load)
             totals[:, ENERGY] += energies + self.rounders[1] - self.rounders[1]
             totals[:, self.tally_width] = densities[:, 0] > tables.rho_max
         return totals
 
     def _first(self, region: Region) -> list[Term]:
-        tables = (self._pairs, *self._grid)
-        return [of_kernel(_densities, region.points, *tables, self._density_rounder)]
+        tables = (self._pairs, *self._grid, self._density_rounder * self.coarser_sums)
+        return [of_kernel(_densities, region.points, *tables)]
 
     def terms(self, region: Region) -> list[Term]:
         sloped = region.shared("sloped", POINT)

@@ -4,6 +4,8 @@ import dataclasses
 from abc import abstractmethod
 from collections.abc import Callable
 
+import numpy as np
+
 from lockstep.apps.kernels import terms
 from lockstep.apps.kernels.kernel import Indices, Reals
 from lockstep.apps.kernels.terms import Term
@@ -21,12 +23,16 @@ class ManyBody(Potential):
     """Of each of the sums that it needs before it can give forces."""
 
     def evaluate(self, region: Region) -> Reals:
-        done = 0
+        done, load = 0, np.zeros(1)
         for width in self.widths:
-            limbs = region.add_up(Form(2 * width, 2 * width), self._sums, done)
+            limbs = region.add_up(Form(2 * width + 1, 2 * width + 1), self._sums, done)
+            limbs, load = limbs[:, :-1], np.maximum(load, limbs[:, -1])
             sums = region.shared("sums", sum(self.widths))[region.rows]
             sums[:, done : done + width], done = limbs[:, :width] + limbs[:, width:], done + width
-        return super().evaluate(region)
+        totals = super().evaluate(region)
+        if self.widths:
+            totals[:, -1] = np.maximum(totals[:, -1], load)
+        return totals
 
     def terms(self, region: Region) -> list[Term]:
         def add(given: Atoms, rows: Indices, out: Reals) -> None:
@@ -45,9 +51,9 @@ class ManyBody(Potential):
     def _sums(self, region: Region, done: int) -> list[Term]:
         def add(given: Atoms, rows: Indices, out: Reals) -> None:
             values = self.sums_of(dataclasses.replace(given, tally=False))
-            high = values + _LIMBS[0] - _LIMBS[0]
-            cells.add(out, rows, 0, high, 0.0)
-            cells.add(out, rows, values.shape[1], values - high, _LIMBS[1])
+            high, low = (each * self.coarser_sums for each in _LIMBS)
+            cells.add(out, rows, 0, values, high)
+            cells.add(out, rows, values.shape[1], values - (values + high - high), low)
 
         return self._for_each_cell(region, done, add)
 

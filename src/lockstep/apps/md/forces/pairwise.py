@@ -10,7 +10,7 @@ from typing import Any
 
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import Indices, Reals, inlined, signed, unsigned
-from lockstep.apps.md.forces import Potential
+from lockstep.apps.md.forces import Potential, loads
 from lockstep.apps.md.timestep.layout import ENERGY, FULL_TALLY, TALLY
 
 WIDTH, BATCH = simd.DOUBLES, 32
@@ -19,6 +19,9 @@ WIDTH, BATCH = simd.DOUBLES, 32
 # They are NumPy's integers, because Numba compiles a helper again for each plain one.
 _X, _Y, _Z, SQUARE, FOURTH, PUSH, PAIR_ENERGY, SPARE = map(signed, range(KEPT := 8))
 ROOM = BATCH * KEPT * WIDTH
+# Of the rounder. Outside tallies, weaker pairs add no load, since few of that size fit around an
+# atom. Counting them all would cost LJ a sixth of its time.
+_LIGHT = 1 / 24
 _STEEPNESS = 8  # A hard collision's virial is some such multiple of its energy.
 
 
@@ -74,18 +77,35 @@ def add_forces(
         i, at, push = firsts[n], n * WIDTH, get(kept, n, PUSH)
         energy, virial = get(kept, n, PAIR_ENERGY), push * get(kept, n, SQUARE)
         _add_tallies(out, i, others, at, energy, virial, rounders[1])
-        _add_virials(out, i, others, at, _apart(kept, n), push, rounders[1])
+        x, y, z = _apart(kept, n)
+        _add_virials(out, i, others, at, (x, y, z), push, rounders[1])
+        size = simd.maximum(simd.absolute(energy) * float(_STEEPNESS), simd.absolute(virial)) * 0.5
+        load = loads.of_lanes(loads.size_of(x * push, y * push, z * push), rounders[0])
+        _add_load(out, i, others, at, simd.maximum(load, loads.of_lanes(size, rounders[1])))
 
 
 @inlined
 def _add_forces(
     out: Reals, width: int, firsts: Indices, others: Indices, kept: Reals, rounder: float
 ) -> None:
+    squares = nothing = simd.doubles(0.0)
     for n in range(len(firsts)):
         (x, y, z), push = _apart(kept, n), get(kept, n, PUSH)
         fx, fy, fz = rounded(x, push, rounder), rounded(y, push, rounder), rounded(z, push, rounder)
-        nothing = simd.doubles(0.0)
         simd.add_to_rows(out, 0, width, others, n * WIDTH, firsts[n], -1, fx, fy, fz, nothing)
+        squares = simd.fma(push * push, get(kept, n, SQUARE), squares)
+    light = (rounder * _LIGHT) ** 2
+    if width == 4 and simd.less_bits(light, squares):
+        for n in range(len(firsts)):
+            square = get(kept, n, PUSH) * get(kept, n, PUSH) * get(kept, n, SQUARE)
+            load = simd.where_less(light, square, loads.of_lanes(simd.sqrt(square), rounder))
+            _add_load(out, firsts[n], others, n * WIDTH, load)
+
+
+@inlined
+def _add_load(out: Reals, i: int, others: Indices, at: int, load: Any) -> None:
+    width, nothing = out.shape[1], simd.doubles(0.0)
+    simd.add_to_rows(out, width - 4, width, others, at, i, 1, nothing, nothing, nothing, load)
 
 
 @inlined

@@ -74,6 +74,10 @@ class Domain:
         self.atoms: Reals = self._sides[0, :0]
         """This worker's rows, which are those from `first` to `end`."""
 
+    @property
+    def is_first_of_all(self) -> bool:
+        return not (self.number or self._crew.worker)
+
     def everyone(self, value: Any) -> list[list[Any]]:
         """The value of each worker of each domain."""
         values = self._crew.gather(value)

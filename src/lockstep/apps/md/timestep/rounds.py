@@ -31,6 +31,8 @@ class Scene(NamedTuple):
     lengths: Reals
     """The same box among the points. Images lie exactly these lengths apart."""
     tally: bool
+    has_loads: bool
+    """Whether the totals must have whole `loads`, which lengthens the messages."""
 
 
 class Rounds:
@@ -89,6 +91,8 @@ class Rounds:
         if not (bound := self._terms.get(key := (form, make, given, self._potential.rounders))):
             bound = self._terms[key] = Terms(make(self, *given))
         work, is_last = (_sweep.load(), (bound.table,)), make == self._potential.terms
+        if is_last and self._scene.has_loads:
+            form = Form(form.width, form.width)
         try:
             totals, self._vote = self._domain.add_up(work, form, self._vote, is_last)
         except _TermFailed:

@@ -14,6 +14,7 @@ from lockstep.apps.kernels.kernel import (
     inlined,
     unsigned,
 )
+from lockstep.apps.md.forces.loads import LIMIT
 from lockstep.apps.md.timestep.chunks import BLOCK
 from lockstep.apps.md.timestep.crew import Indices2, Longs, Longs2, Out3
 from lockstep.apps.md.timestep.layout import FORCE
@@ -86,8 +87,8 @@ def own_spans(
 
 
 @Kernel
-def virial(points: In2, parts: In2, stamps: Longs, stamp: int, columns: int) -> Reals:
-    """A worker's share of the first components of the tensor, as `exact_sums`.
+def virial(points: In2, parts: In2, stamps: Longs, stamp: int, columns: int, scale: float) -> Reals:
+    """A worker's share of the first components of the tensor times `scale`, as `exact_sums`.
 
     Each term's forces add up to zero, so it does not matter which images the points are.
     """
@@ -101,7 +102,7 @@ def virial(points: In2, parts: In2, stamps: Longs, stamp: int, columns: int) -> 
             i = unsigned(first + min(row, count - 1))
             for axis in range(3):
                 table[axis, row] = points[i, axis]
-                table[3 + axis, row] = parts[i, axis] if row < count else 0.0
+                table[3 + axis, row] = parts[i, axis] * scale if row < count else 0.0
         for column in range(columns):
             along, pushed = _AXES[column]
             for at in range(0, BLOCK, simd.DOUBLES):
@@ -115,9 +116,11 @@ def virial(points: In2, parts: In2, stamps: Longs, stamp: int, columns: int) -> 
 
 @Kernel
 def count_beyond(totals: In2, bound: float) -> float:
-    """The components of forces that are larger, or NaN if one is not finite."""
+    """The components of forces that are larger, and the overloads. NaN if a force is not finite."""
     count = finite = 0
     for i in range(len(totals)):
+        load = totals[i, unsigned(totals.shape[1] - 1)]
+        count += (load > LIMIT) & (load < np.inf)
         for axis in range(FORCE):
             count += bound < abs(totals[i, axis])
             finite += abs(totals[i, axis]) < np.inf

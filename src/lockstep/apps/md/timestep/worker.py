@@ -2,7 +2,7 @@
 
 All domains renew their lists at once. Their votes on that travel with the forces, a timestep ahead.
 If an atom has left the skin unforeseen, they renew the lists and evaluate the same positions again.
-They also do that, on a coarser grid, if a force is too large to be added up exactly.
+They also do that, on a coarser grid, if terms are too large to be added up exactly.
 """
 
 import copy
@@ -16,6 +16,7 @@ import numpy as np
 from lockstep.apps.atoms.snapshot import TENSOR, System
 from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import Indices, Reals
+from lockstep.apps.md.forces import loads
 from lockstep.apps.md.integrate.integrator import NOT_FINITE, BlowUp
 from lockstep.apps.md.timestep import points, totals
 from lockstep.apps.md.timestep.layout import ANCHOR, FORCE, GROUPS, ID, POINT
@@ -26,6 +27,7 @@ from lockstep.apps.md.timestep.staging import Staging
 
 _KEY_TIMESTEPS = 128  # Even the longest messages stay within what one key may encrypt.
 _COARSER = 64.0
+_LIMB_BOUNDS = (0.5, 2.0**18)  # Of the grids whose virials `exact_sums` can take as they are.
 _NO_VIRIAL, _NO_ROWS = np.empty((0, len(TENSOR))), np.empty(0, np.int32)
 _CUTOFF_STEPS = 512  # In the frame it grows by such shares, since each new one costs a `Layout`.
 
@@ -122,7 +124,7 @@ class Worker:
     def _evaluate(self, tally: bool, is_level: bool = False) -> None:
         """The forces where the atoms are now, and the sums over all atoms if any are needed.
 
-        Those sums show a force that is too large, so with them the finest grid is tried first.
+        Those sums show terms that are too large, so with them the finest grid is tried first.
         """
         if not (tally or self._needs_sums):
             self._rounds.fit(self._staging.force_max)
@@ -133,21 +135,21 @@ class Worker:
         for turn in itertools.count(1):
             if self._add_up(tally, is_level, bound):
                 return
-            # With a margin, since a small force may be a sum of large terms.
             spared = self._rows_of_calm_groups(bound / _COARSER) if turn > 1 else _NO_ROWS
             finer, bound = self._totals[spared], self._rounds.fit(math.inf, _COARSER**turn)
             self._totals, _ = self._rounds.evaluate(self._domain, scene, HOLD)
             self._totals[spared] = finer
 
     def _rows_of_calm_groups(self, bound: float) -> Indices:
-        """Those for which no atom of the same groups has a force beyond the bound.
+        """Those for which no atom of the same groups has a force beyond the bound, or an overload.
 
         Atoms that are held in place can overlap for good, on a grid that rounds other forces to 0.
         """
         if not self._staging.stage.groups:
             return _NO_ROWS
         groups = self._domain.atoms[:, GROUPS]
-        own = np.unique(groups[(np.abs(self._totals[:, :FORCE]) > bound).any(axis=1)])
+        is_beyond = (np.abs(self._totals[:, :FORCE]) > bound).any(axis=1)
+        own = np.unique(groups[is_beyond | (self._totals[:, -1] > loads.LIMIT)])
         found = np.concatenate([each for crew in self._domain.everyone(own) for each in crew])
         return np.flatnonzero(~np.isin(groups, found)).astype(np.int32)
 
@@ -157,7 +159,7 @@ class Worker:
             self.integrator.scales(),
             self.integrator.strays,
         )
-        cutoff = self._cutoff
+        cutoff, has_loads = self._cutoff, tally or self._needs_sums
         if scales is not None:
             cutoff *= math.ceil(_CUTOFF_STEPS / min(1.0, *scales.tolist())) / _CUTOFF_STEPS
         while True:
@@ -169,7 +171,7 @@ class Worker:
             elif self._box is None:
                 self._box = points.stretch(self._points, self._frame, scales, cutoff)
             vote = BLOWN_UP if self._blow_up else points.vote(now, soon, (self._reach - cutoff) / 2)
-            scene = Scene(self._box[:2], self._box[2], self._box[3], tally)
+            scene = Scene(self._box[:2], self._box[2], self._box[3], tally, has_loads)
             self._totals, vote = self._rounds.evaluate(self._domain, scene, vote)
             if vote == BLOWN_UP:
                 raise self._first_blow_up()
@@ -187,11 +189,10 @@ class Worker:
         return own
 
     def _add_up(self, tally: bool, is_level: bool, bound: float) -> bool:
-        """Returns whether all forces are within the bound."""
+        """Returns whether all forces are within the bound, and all sums were exact."""
         domain, integrator, virial = self._domain, self.integrator, _NO_VIRIAL
         if integrator.needs_virial or (tally and self._staging.reports):
-            count, columns = len(domain.all_atoms()), len(TENSOR) if tally else 3
-            virial = totals.virial(domain.points[:count], *domain.parts(), columns)
+            virial = self._own_virial(len(TENSOR) if tally else 3, bound)
         own = integrator.measure(domain.atoms, self._totals, self._owned_rows(), virial, is_level)
         beyond, shown = totals.count_beyond(self._totals, bound), virial.size * tally
         sums = np.concatenate([[beyond], virial.ravel()[:shown], own])
@@ -199,6 +200,16 @@ class Worker:
         self._virial, self._sums = sums[1 : 1 + shown].reshape(-1, len(TENSOR)), sums[1 + shown :]
         self._are_finite = not math.isnan(sums[0])
         return not sums[0] > 0
+
+    def _own_virial(self, columns: int, bound: float) -> Reals:
+        """On a grid that the limbs do not span, all add it up in another unit, and one has it."""
+        domain, fits = self._domain, _LIMB_BOUNDS[0] <= bound <= _LIMB_BOUNDS[1]
+        count, scale = len(domain.all_atoms()), 1.0 if fits else 2.0 ** -math.frexp(bound / 2)[1]
+        own = totals.virial(domain.points[:count], *domain.parts(), columns, scale)
+        if fits:
+            return own
+        whole = exact_sums.total(self._placement.reduce(own.ravel()).reshape(own.shape)) / scale
+        return exact_sums.of_columns(whole[None]) if domain.is_first_of_all else np.zeros_like(own)
 
     def _owned_rows(self) -> Indices:
         if self._owned is None:

@@ -2,6 +2,7 @@
 // it makes its own ghosts whenever it builds a neighbour list. shim.py compiles and calls this.
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <deque>
 #include <numeric>
@@ -293,22 +294,36 @@ FAST int place_around(const Chunk chunk, const int *j, const int *end, int *rows
 // The atom gets the recoil of its neighbours, so that the forces add up to exactly nothing.
 FAST void add_rounded(const Chunk chunk, const Call &call, const int *rows, double sign) {
   const auto rounded = [&](double value) { return sign * value + chunk.rounder - chunk.rounder; };
+  const double unit = chunk.rounder ? 3 / chunk.rounder : 0;
+  const auto load_of = [&](double size) {  // As `of_term` in loads.py.
+    return size * (unit + 3 * unit * unit * size) + 0x1.8p20 - 0x1.8p20;
+  };
+  const int last = chunk.out.width - 1;
+  const auto tally = [&](int row, int column, double value) {
+    chunk.out[row][column] += rounded(value);
+    chunk.out[row][last] += load_of(std::abs(value));
+  };
   const Pair *pair = chunk.lammps->force->pair;
   for (int at = 0; call.virials && at < 6 * call.count; at++)
-    chunk.out[rows[at / 6]][TALLY + at % 6] += rounded(pair->vatom[0][at]);
+    tally(rows[at / 6], TALLY + at % 6, pair->vatom[0][at]);
   if (!(chunk.wanted & FORCES)) return;
   const double *const forces = chunk.lammps->atom->f[0];
   double *const own = chunk.out[rows[0]];
   Four total = {};
   for (size_t at = 1, count = call.count; at < count; at++) {
     Four force = *reinterpret_cast<const Four *>(forces + 3 * at);
-    force[3] = 0;
-    total += force = sign * force + chunk.rounder - chunk.rounder;
+    const double *f = forces + 3 * at;
+    const double load = load_of(std::max({std::abs(f[0]), std::abs(f[1]), std::abs(f[2])}));
+    force = sign * force + chunk.rounder - chunk.rounder;
+    force[3] = load;
+    total += force;
+    if (call.tally) force[3] = 0, chunk.out[rows[at]][last] += load;
     *reinterpret_cast<Four *>(chunk.out[rows[at]]) += force;
   }
-  *reinterpret_cast<Four *>(own) -= total;
+  *reinterpret_cast<Four *>(own) -= Four{total[0], total[1], total[2], 0};
+  own[last] += total[3];
   if (!call.tally) return;
-  for (int at = 0; at < call.count; at++) chunk.out[rows[at]][ENERGY] += rounded(pair->eatom[at]);
+  for (int at = 0; at < call.count; at++) tally(rows[at], ENERGY, pair->eatom[at]);
   own[VIRIAL] += rounded(virial_of(pair));
 }
 

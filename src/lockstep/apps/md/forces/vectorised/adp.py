@@ -14,7 +14,7 @@ from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import KIND, PER_R, UNIT, R, dot, get, put
 
-EXCESS = -1
+EXCESS = -2
 """A spare column of a tally: by how much an atom's density exceeds the table."""
 
 _DENSITY, _PAIR, _DIPOLE, _QUADRUPOLE = range(0, 16, 4)
@@ -89,7 +89,7 @@ def _add(
         own = own + value + slope * excess + 0.5 * squares
         if pairwise.is_tallying(out):
             first, far, width = heads[batch] * lanes.WIDTH, len(out) - 1, out.shape[1]
-            simd.add_to_rows(out, width - 4, width, table, first, far, 0, zero, zero, zero, excess)
+            simd.add_to_rows(out, width - 4, width, table, first, far, 0, zero, zero, excess, zero)
         for j in range(0, end, _KEPT):
             unit = lanes.get_three(kept, j + UNIT)
             push = get(kept, j + _PUSH) - slope * get(kept, j + _RISE)

@@ -27,7 +27,7 @@ def check(kernels: list[lanes.Terms], cutoffs: Reals, part: Part) -> None:
     atoms = np.arange(len(points) - WIDTH)
     others = (atoms[:, None] ^ np.arange(1, _ATOMS)).ravel()
     chunk = in_entries(np.arange(len(atoms) + 1) * (_ATOMS - 1), others, len(atoms))
-    out = np.zeros_like(points)
+    out = lanes.room_for_tally(len(points))
     for each in kernels:
         each.kernel(*chunk, out, points, lanes.limits(each.cutoffs * part.pairs), 0.0, *each.tables)
     _compare(points, out, part)

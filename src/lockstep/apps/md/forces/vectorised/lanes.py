@@ -24,7 +24,7 @@ from lockstep.apps.kernels.kernel import (
     with_floats,
 )
 from lockstep.apps.kernels.terms import Term, of_kernel
-from lockstep.apps.md.forces import Cost
+from lockstep.apps.md.forces import Cost, loads
 from lockstep.apps.md.forces.by_type import look_up
 from lockstep.apps.md.forces.neighbours import FAR
 from lockstep.apps.md.forces.pair_style.engine import Part
@@ -54,6 +54,11 @@ class Terms(Protocol):
     kernel: Kernel[..., None]
     tables: tuple[Any, ...]
     """The kernel takes a chunk, `out`, the points, their `limits`, a rounder, and then these."""
+
+
+def room_for_tally(points: int) -> Reals:
+    """An `out` to which a kernel adds energies too."""
+    return np.zeros((points, 8))
 
 
 def term(terms: Terms, points: Reals, pairs: Any, rounder: float, has_floats: bool) -> Term:
@@ -324,19 +329,26 @@ def end(
     zero, spare = simd.doubles(0.0), len(kept) - count
     simd.store(kept, spare, energy)
     for half in range(0, count, WIDTH):
-        x = y = z = virial = zero
+        x = y = z = virial = borne = zero
         own, at = heads[batch] * count + half * rows, half
         for row in range(own + WIDTH, own + rows * WIDTH, WIDTH):
             (fx, fy, fz), share = _widened(kept, at + FORCE * count)
+            load = fourth = loads.of_lanes(loads.size_of(fx, fy, fz), rounder)
             if is_tallying(out):
+                load = simd.maximum(load, loads.of_lanes(simd.absolute(share), rounder))
+                simd.add_to_rows(out, width - 4, width, table, row, 0, 0, zero, zero, zero, load)
+                fourth = share + rounder - rounder
                 unit, r = _widened(kept, at + UNIT * count)
                 virial = simd.fma(dot(unit, (fx, fy, fz)), r, virial)
             fx, fy, fz = fx + rounder - rounder, fy + rounder - rounder, fz + rounder - rounder
-            simd.add_to_rows(out, 0, width, table, row, 0, 0, fx, fy, fz, share + rounder - rounder)
-            x, y, z, at = x - fx, y - fy, z - fz, at + size * count
+            simd.add_to_rows(out, 0, width, table, row, 0, 0, fx, fy, fz, fourth)
+            x, y, z, borne, at = x - fx, y - fy, z - fz, borne + load, at + size * count
         share = simd.widened(kept, spare + half) + rounder - rounder
-        simd.add_to_rows(out, 0, width, table, own, 0, 0, x, y, z, share)
+        fourth = share if is_tallying(out) else borne
+        simd.add_to_rows(out, 0, width, table, own, 0, 0, x, y, z, fourth)
         if is_tallying(out):
+            borne = borne + loads.of_lanes(simd.absolute(share), rounder)
+            simd.add_to_rows(out, width - 4, width, table, own, 0, 0, zero, zero, zero, borne)
             virial = virial + rounder - rounder
             simd.add_to_rows(out, VIRIAL, width, table, own, 0, 0, virial, zero, zero, zero)
 

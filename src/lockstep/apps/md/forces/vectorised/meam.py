@@ -71,7 +71,7 @@ class Meam:
             points = np.zeros((count, 4))
             points[:, 1] = np.arange(len(r)).repeat(2) * 3 * cutoff
             points[1::2, 0], points[:, 3] = r, [a, b] * len(r)
-            out = np.zeros_like(padded := with_far_points(points))
+            padded, out = with_far_points(points), lanes.room_for_tally(count + lanes.WIDTH)
             self.kernel(*chunk, out, padded, lanes.limits(self.cutoffs), 0.0, *self.tables)
             out, (energies, forces, *_) = out[:count], part.evaluate(points)
             values = (energies - out[:, 3]).reshape(-1, 2).sum(axis=1) / fade
