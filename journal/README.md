@@ -53,6 +53,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [The same bytes on every processor](md-same-bytes.md)
 - [Scenes that show changing costs](md-scenes.md)
 - [Every potential on the resident timestep](md-terms.md)
+- [Loads: when an atom's sums are exact](md-loads.md)
 - [Kernels of our own for LAMMPS's commonest styles](md-vectorised-styles.md)
 - [Kernels that wait for their own results](md-waiting-kernels.md)
 - [What a timestep costs the runtime](timestep-overhead.md)

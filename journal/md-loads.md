@@ -1,0 +1,35 @@
+# Loads: when an atom's sums are exact
+
+## The problem
+
+Terms are [rounded to a grid](md-terms.md), which grew coarser only when a net force was too large. In a cold, dense crystal, or with energies in kelvins, large terms cancel. Partial sums then rounded, and the bytes followed the cores.
+And where held atoms overlapped, the virial outgrew its first limb.
+
+## The design
+
+Each term also adds to its atoms' *loads*, in the column that vectors of four leave free. Loads are never negative, so all divisions agree on whether one passes its limit. If one does, the same positions are evaluated on a coarser grid.
+Tallies count energies and virials too, and EAM's densities. A style's exchanged sums have loads of their own. Far from the usual grid, the virial is added up in another unit.
+
+Nanoseconds of forces for an atom, from `benchmarks.md.kernels`, in turns on a busy core:
+
+| Option | LJ | EAM | Stillinger-Weber |
+|---|---|---|---|
+| No loads | 62, 60, 62, 63, 61 | 129, 129, 137, 135, 130 | 72, 71 |
+| A load for every term | 71, 71 | 135, 137 | 73, 73 (kept) |
+| Only for strong pairs, found by a running maximum | 65, 65, 64 | 135, 137, 132 | |
+
+I had guessed 2% for the second row. So outside tallies, LJ and EAM count only pairs beyond an eighth of the largest term. A sum of squares finds them, which takes fewer instructions than the maximum.
+
+Not built:
+
+- Checking each worker's partial sums. They depend on the division, and so would the grid.
+- Sums in 64-bit integers, which may wrap freely. Every reader of forces would change, and AVX2 cannot convert to them.
+
+Seven ordinary runs kept their bytes: LJ at two temperatures, EAM and Tersoff under a barostat, a pair function, a class and `yukawa`.
+
+## What rests on physics, and not on a check
+
+- LJ's and EAM's uncounted pairs are safe unless nine or more, each just under the threshold, push one atom the same way.
+- A plain stage has no sums over all atoms between tallies if its grid spans the force that would blow it up. Nobody reads its loads then, since that would cost a hop. Terms that add up to four times that force should make the timestep unstable.
+- EAM's density is checked as a total, so huge densities of both signs could cancel unseen.
+- The minimizer's sum of energies has limbs only up to about 1e14.
