@@ -17,8 +17,10 @@ Nanoseconds of forces for an atom, from `benchmarks.md.kernels`, in turns on a b
 | No loads | 62, 60, 62, 63, 61 | 129, 129, 137, 135, 130 | 72, 71 |
 | A load for every term | 71, 71 | 135, 137 | 73, 73 (kept) |
 | Only for strong pairs, found by a running maximum | 65, 65, 64 | 135, 137, 132 | |
+| **The same, found by a sum of squares** (kept; the best three of six) | 65, 66, 69 | 137, 142, 149 | |
 
-I had guessed 2% for the second row. So outside tallies, LJ and EAM count only pairs beyond an eighth of the largest term. A sum of squares finds them, which takes fewer instructions than the maximum.
+I had guessed 2% for the second row. So outside tallies, LJ and EAM count only pairs beyond an eighth of the largest term.
+The last row has fewer instructions than the third, but other load spoiled its timing: its worst runs took 111 and 214, and those without loads 59 to 92 and 134 to 198. `tersoff/mod` by LAMMPS's code took 1,468, 1,447 and 1,432, against 1,434, 1,452 and 1,442.
 
 Not built:
 

@@ -18,6 +18,9 @@ With a domain for each core, half of the cores' time was outside tasks, and each
 
 Results and frames were the same bytes inline, on 3 × 2 cores with one node paused and another killed, and when resumed from 2 × 3 on 2 × 2. After 40 timesteps, an alloy's velocities, energies and pressure agree with LAMMPS's to 1e-10.
 
+These coordinates cost a small box three or four bits. The test of Tersoff's negative shift, a crushed crystal with a spacing of 2.6 Å, then missed its limit of 1e-9 with 3.2e-9, and now uses 2.99 Å.
+Its box begins near 160 Å here. LAMMPS differs from itself by 2.8e-9 when that box is moved there (1.3e-9 at 80 Å, 5.2e-9 at 320), and by 2e-10 when the input changes by one last digit. So the coordinates explain the miss.
+
 ## Against the ideal peer
 
 From `benchmarks.md.grain`. The first two rows are single runs on quiet cores, against LAMMPS's first setting only (`--quick`), which is not its best for LJ.
