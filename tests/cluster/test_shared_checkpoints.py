@@ -3,9 +3,11 @@
 import json
 import shlex
 import shutil
+import signal
 from pathlib import Path
 from types import SimpleNamespace
 
+import psutil
 import pytest
 
 import lockstep as api
@@ -14,7 +16,8 @@ from lockstep.client.checkpoint import Checkpoint, saved_in
 from lockstep.client.leader import Leader
 from lockstep.cluster import daemon
 from lockstep.protocol.client import Inspect
-from tests.cluster.rig import free_ports, lockstep
+from tests.cluster.rig import alive, free_ports, lockstep
+from tests.faults.lab import send
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.xdist_group("shared-checkpoints")
@@ -91,6 +94,15 @@ def sums():
         yield sum(values)
 
 
+def lose_at_once(folders):
+    """If one holder went first, the run could copy its pieces again before the other goes."""
+    hosts = [psutil.Process(daemon.holder(folder)) for folder in folders]
+    processes = [each for host in hosts for each in (host, *host.children(recursive=True))]
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        send(processes, number)
+    eventually(lambda: not alive(processes))
+
+
 def next_checkpoint(run):
     last = run.status().record.checkpoints.latest
     return eventually(lambda: run.status().record.checkpoints.latest, 300, lambda now: now != last)
@@ -102,8 +114,7 @@ def test_one_command_goes_on_after_both_holders_of_a_piece_are_lost(lab, program
     for _ in range(3):
         next_checkpoint(run)
     pair = Leader(access.find()).ask(Inspect(run.id)).record.plan.layouts[-1].holders(0)
-    for name in pair:
-        daemon.stop(lab.data / name)
+    lose_at_once(lab.data / name for name in pair)
     try:
         reason = eventually(lambda: run.status().reason, 120, lambda now: "submit --from" in now)
         assert len(saved_in(lab.shared / run.id)) <= 3

@@ -14,7 +14,7 @@ class ReadyQueue:
     def __init__(self, side, borrows):
         self.side, self.tenant, self.family = side, ("run", side), [("run", each) for each in Side]
         self.borrows, self.open, self.loan, self.items = borrows, True, 0, []
-        self.width = 0
+        self.width, self.keeps_rows = 0, False
 
     def add(self, cost_s):
         wide = self.side is Side.SIMULATION
@@ -35,6 +35,7 @@ def play(analysis_s, borrows=True):
     """Steps of 12 core-seconds on 4 cores, each analysed by a chain of 4 tasks."""
     table, lanes = CoreTable(4), [ReadyQueue(side, borrows) for side in Side]
     simulation, analysis = lanes
+    simulation.siblings = analysis.siblings = lanes
     table.grant([Share("run", (3, 1))])
     simulation.add(12)
     now, ends, widths, chain = 0.0, {}, [], 0
