@@ -40,6 +40,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 ## Molecular dynamics
 
 - [MD follows the density](md-following-density.md)
+- [Loads: when an atom's sums are exact](md-loads.md)
 - [Many-body potentials, and LAMMPS's pair styles as tasks](md-many-body.md)
 - [The resident timestep on many nodes, and in any box](md-many-domains.md)
 - [Mixed precision](md-mixed-precision.md)
@@ -53,7 +54,6 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [The same bytes on every processor](md-same-bytes.md)
 - [Scenes that show changing costs](md-scenes.md)
 - [Every potential on the resident timestep](md-terms.md)
-- [Loads: when an atom's sums are exact](md-loads.md)
 - [Kernels of our own for LAMMPS's commonest styles](md-vectorised-styles.md)
 - [Kernels that wait for their own results](md-waiting-kernels.md)
 - [What a timestep costs the runtime](timestep-overhead.md)

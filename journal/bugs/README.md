@@ -74,6 +74,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 ## Gangs
 
 - [A gang waited for ever, or failed, after a reset of MPI's connections](gang-waits-after-a-reset.md)
+- [Ranks on two builds of LAMMPS hung](ranks-on-two-builds.md)
 - [`render` failed for a whole sweep, and reordered a gang's dump](render-of-sweeps-and-gangs.md)
 - [The check's import of a module repeats what compiled code writes](second-import-repeats-compiled-writes.md)
 - [A slow node that returned to a gang stopped it, or got no rank](slow-node-returns-to-a-gang.md)
@@ -163,6 +164,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [One hard collision stopped `md`](hard-collision-stops-md.md)
 - [The Langevin thermostat was too cold](langevin-too-cold.md)
 - [`floor(np.log10(1000))` was 2 in users' functions](logarithms-of-powers.md)
+- [The bundled Stillinger-Weber read past its table](md-bundled-potential-read-past-its-table.md)
 - [An overlap in a wall switched off all other forces](md-overlap-in-a-wall.md)
 - [Nodes took LAMMPS's potential file in place of the lab's](md-submit-ignores-lab-potentials.md)
 - [The minimizer swung between two states](minimizer-cycles-for-ever.md)

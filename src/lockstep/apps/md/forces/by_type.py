@@ -10,6 +10,12 @@ from lockstep.apps.kernels.kernel import Reals, inlined, signed
 
 
 @inlined
+def row_of(table: Reals, kind: int) -> int:
+    """A table for one type serves all types."""
+    return kind if len(table) > 1 else 0
+
+
+@inlined
 def look_up(table: Reals, first: int, types: Any, stride: int) -> Any:
     """From `table.flat[first + types * stride]` on."""
     if len(table) > 2:

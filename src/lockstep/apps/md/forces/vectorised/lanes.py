@@ -25,7 +25,7 @@ from lockstep.apps.kernels.kernel import (
 )
 from lockstep.apps.kernels.terms import Term, of_kernel
 from lockstep.apps.md.forces import Cost, loads
-from lockstep.apps.md.forces.by_type import look_up
+from lockstep.apps.md.forces.by_type import look_up, row_of
 from lockstep.apps.md.forces.neighbours import FAR
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.pairwise import is_tallying
@@ -171,7 +171,8 @@ def _depths(firsts: Indices, others: Indices, points: Reals, limits: Reals, shel
         i = unsigned(firsts[entry])
         x, y, z, types = simd.load_rows(points, others, entry * WIDTH)
         apart = x - points[i, 0], y - points[i, 1], z - points[i, 2]
-        limit = look_up(limits, int(points[i, TYPE]) * len(limits) * 4, types, 4)[0]
+        kind = row_of(limits, int(points[i, TYPE]))
+        limit = look_up(limits, kind * len(limits) * 4, types, 4)[0]
         square = dot(apart, apart)
         bits = simd.less_bits(square, limit)
         for shell in range(shells - 1, 0, -1):

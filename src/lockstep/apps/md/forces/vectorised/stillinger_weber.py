@@ -5,7 +5,7 @@ import numpy as np
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import In2, In3, In4, IndicesIn, Kernel, Out2, Reals
 from lockstep.apps.md.forces import Cost
-from lockstep.apps.md.forces.by_type import look_up, look_up_both
+from lockstep.apps.md.forces.by_type import look_up, look_up_both, row_of
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import ENERGY, KIND, PER_R, REAL, UNIT, R, get, put
@@ -45,7 +45,7 @@ def _add(
     bond = (kinds + 1) * _PARAMETERS
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, _KEPT)
-        first, zero = kind * kinds * kinds * _PARAMETERS, simd.like(kept, 0.0)
+        first, zero = row_of(parameters, kind) * kinds * kinds * _PARAMETERS, simd.like(kept, 0.0)
         for j in range(0, end, _KEPT):
             types = get(kept, j + KIND)
             sigma, cutoff, gamma, _ = look_up(parameters, first + _RANGE, types, bond)
