@@ -28,6 +28,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [How often a gang saves its state](gang-state.md)
 - [Gangs: MPI ranks in the runtime](gangs.md)
 - [LAMMPS as a gang](lammps-as-a-gang.md)
+- [LAMMPS's gang on separate machines](gangs-on-machines.md)
 
 ## LAMMPS scripts
 

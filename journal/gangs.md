@@ -42,7 +42,7 @@ All on four cores of one machine.
 
 ## Next steps
 
-- Nothing has run on separate machines, on InfiniBand, or with Intel's or Cray's MPI. The cost of flat reductions at thousands of ranks is unknown.
+- LAMMPS has run on [16 separate machines](gangs-on-machines.md), but nothing on InfiniBand, or with Intel's or Cray's MPI. The cost of flat reductions at thousands of ranks is unknown.
 - Open MPI treats each node as a host, so a local run's nodes talk by TCP. Only MPICH's shares memory across them. Open MPI 4 is untried. A PMIx fence among only some ranks would hang.
 - The rank count can change only in an [elastic gang](elastic-gangs.md), which LAMMPS is not.
 - The status's advice for a slow run does not know that ranks may share cores.

@@ -119,7 +119,7 @@ The two leads are the `pause`, which would spare a hidden second thread of the c
 
 ## Next steps
 
-- Time it on quiet cores and on separate machines: `python -m benchmarks.lammps.ideal_peer`. The non-blocking collectives have not been timed against blocking ones on a real network, and the most ranks so far were 72 on four cores.
+- Time it on quiet cores, and on [separate machines](gangs-on-machines.md) with a fast network: `python -m benchmarks.lammps.ideal_peer`. The non-blocking collectives have not been timed against blocking ones on a real network, and the most ranks so far were 72 on four cores.
 - A step whose last timestep has no thermo line copies LAMMPS's memory and puts it back, to compute the columns. That costs one or two timesteps. So does a per-atom compute that the analysis names.
 - The rehearsal runs the whole system in one process, on every node that loads the program. It should run once and travel, as a translation does.
 - `msd` gathers all atoms on rank 0 around `delete_atoms`, `change_box` and the like, and in each step of a fix that adds atoms.

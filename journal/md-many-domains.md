@@ -46,7 +46,7 @@ At 99890371, on 32 virtual machines with AVX2 that each gave three of four cores
 
 EAM's results were the same bytes on 8 and on 16. `clusters` ran at one size only, because half of the time went to a mistake: the first runs failed, most likely since a timing probe wrote a file that a confined rank may not.
 Each user's first run on a confined cluster also compiled for a minute on every node.
-A LAMMPS gang with PPPM on 16 machines started, and had not ended its first 100 timesteps after 48 s. Whether it hung is not known.
+A LAMMPS gang with PPPM on 16 machines started, and had not ended its first 100 timesteps after 48 s. [The latency explains that](gangs-on-machines.md).
 
 **EAM waits for the network.** A round took 4.6 to 6 ms, of which 1.6 were work. A domain of 15,000 atoms has hardly any interior to hide that behind. Only fewer hops would help, such as densities from a wider halo.
 
