@@ -43,6 +43,25 @@ With 108 atoms inline, a timestep takes 61 µs where 0.7.0 took 230, and under `
 A system now gets a second partition only with work for a dozen cores. On four cores, two runs each, they take 0.74 and 0.72 times as long. Six runs of 1,372 atoms at once took 18.6 s against 23.3.
 A step of one timestep of 256 atoms is still slower, with 12 to 15 ms against 8.
 
+## Against tuned LAMMPS
+
+[The manual's table](../docs/reference/performance.md#real-md-against-lammps) is of 86d52f22 and 0.7.0, three runs in turn on 2 × 16 cores. 95946eba changed the force kernels afterwards, and is not in it.
+
+| Share of the cores' time | LJ | EAM | `npt` | SW | Tersoff | MEAM | SNAP | `film` | `bursts` |
+|---|---|---|---|---|---|---|---|---|---|
+| In tasks, at 1,200 atoms a core | 0.65 | 0.58 | 0.64 | 0.61 | 0.65 | 0.73 | 0.33 | 0.57 | 0.69 |
+| The same in 0.7.0 | 0.53 | 0.44 | 0.52 | 0.51 | 0.56 | 0.61 | 0.48 | 0.48 | 0.50 |
+| Waits among ranks | 0.28 | 0.25 | 0.26 | 0.25 | 0.25 | 0.14 | 0.20 | 0.28 | 0.26 |
+| In tasks, at 30,000 | 0.65 | 0.58 | 0.55 | 0.47 | 0.47 | | | | |
+| The same in 0.7.0 | 0.78 | 0.66 | 0.66 | 0.68 | 0.60 | | | | |
+| Waits among ranks | 0.20 | 0.19 | 0.23 | 0.13 | 0.13 | | | | |
+
+Those waits are the largest loss, and the first thing to work on. Under the first five potentials, the gain over 0.7.0 is 1.5 to 1.9 times at 1,200 atoms a core, but only 1.07 to 1.33 at 30,000.
+SNAP lost a tenth. Its steps have one timestep, like the small case above that got slower.
+
+LAMMPS's setting came from one run of each skin and then of each build, so noise may have chosen a slower one. The host was contended during LJ, EAM and `npt` at 1,200.
+MEAM at 30,000 did not finish in the time allowed, and SNAP at 30,000 was not run.
+
 ## A crew of 16
 
 EAM's forces at 30,000 atoms a core took 418 on 2 × 3, and 688 and 782 on 2 × 16. But they took 802 on 8 × 4, and moving, which shares nothing, rose from 21 to about 60 on both.
