@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numba
 import pytest
+from numba.core import caching
 
 from lockstep.apps.kernels import kernel_cache
 
@@ -164,3 +165,18 @@ def test_helpers_fill_the_cache_for_the_nodes(tmp_path):
     (tmp_path / "client.py").write_text(script)
     said = subprocess.check_output([sys.executable, "client.py"], cwd=tmp_path, text=True)
     assert said.split() == ["False", *["forked"] * 3, "True", "0"]
+
+
+def test_two_processes_that_save_at_once_do_not_swap_their_kernels(tmp_path):
+    one, other = (caching.IndexDataCacheFile(str(tmp_path), "kernel", 1) for _ in range(2))
+    save_data = one._save_data
+
+    def overtaken(name, data):
+        other._load_index = dict  # It has read the index before the first wrote it.
+        other.save("floats", "code for floats")
+        save_data(name, data)
+
+    one._save_data = overtaken
+    one.save("doubles", "code for doubles")
+    found = {key: code for key in ("floats", "doubles") if (code := one.load(key))}
+    assert found and all(code == f"code for {key}" for key, code in found.items())

@@ -136,4 +136,12 @@ def _load_own_or_installed(cache: Any, signature: Any, context: Any) -> Any:
     return None
 
 
+def _save_under_its_key(file: Any, key: Any, data: Any) -> None:
+    """Numba takes the first free number, so two processes can file different code under one."""
+    name = file._data_name(int(hashlib.sha256(repr(key).encode()).hexdigest()[:15], 16))
+    file._save_data(name, data)
+    file._save_index(file._load_index() | {key: name})
+
+
 caching.Cache._load_overload = _load_own_or_installed
+caching.IndexDataCacheFile.save = _save_under_its_key
