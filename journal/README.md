@@ -26,9 +26,9 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Links between ranks that outlast their connections](gang-links.md)
 - [The time between a gang's steps](gang-pauses.md)
 - [How often a gang saves its state](gang-state.md)
+- [LAMMPS's gang on separate machines](gangs-on-machines.md)
 - [Gangs: MPI ranks in the runtime](gangs.md)
 - [LAMMPS as a gang](lammps-as-a-gang.md)
-- [LAMMPS's gang on separate machines](gangs-on-machines.md)
 
 ## LAMMPS scripts
 

@@ -403,6 +403,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A sweep stood still for seconds at each partition](sweep-stalls-for-each-partition.md)
 - [A coarse time stamp put a healthy run in doubt](time-stamp-accuses-a-node.md)
 - [Returning free pages made tasks fail for lack of memory](trim-refuses-memory.md)
+- [The watch for long tasks kept a piece in memory](watch-kept-a-piece-in-memory.md)
 
 ## Tests and measurements
 

@@ -220,3 +220,14 @@ def test_a_long_task_of_an_earlier_attempt_gives_its_core_to_the_step_that_is_aw
     assert story.audit.records["long"].published == 0
     story.run_until(lambda: story.audit.records["long"].published == 2, limit_s=30)
     assert not survey(story)
+
+
+def test_the_watch_for_long_tasks_holds_no_inputs_of_a_task_that_has_ended():
+    story, watched = running(2, tasks=1, costs_s=(0.2, 0.1)), 0
+    node = story.hosts[0].agent.node
+    for _ in range(100):
+        story.wait(0.03)
+        seen = {each.item for each in node._long_tasks._seen.values()}
+        assert seen <= {row.item for row in node.table.taken()}
+        watched += len(seen)
+    assert watched

@@ -259,6 +259,7 @@ class Node:
 
     def _on_finished(self, run: Run, row: int, reply: Reply, now: float) -> None:
         item, held_s = self.table.release(run.record.id, row, now)
+        self._long_tasks.forget(row)
         run.count(busy_s=held_s)
         if isinstance(reply, Called | Turned):
             self.speedometer.add(reply.usage)
@@ -280,6 +281,7 @@ class Node:
 
     def _on_crashed(self, run: Run, row: int, cause: str | None, now: float) -> None:
         item, _ = self.table.release(run.record.id, row, now)
+        self._long_tasks.forget(row)
         ended = run.on_ended(item.end(row) if isinstance(item, WorkerLease) else item)
         if ended is not None and run.is_current(ended):
             run.story.note(ended.step, f"the worker of {ended.name} {cause or 'ended'}", now)

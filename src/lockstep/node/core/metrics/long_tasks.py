@@ -81,6 +81,10 @@ class LongTaskWatch:
             for tasks in by_run.values()
         ]
 
+    def forget(self, row: int) -> None:
+        """Its task has ended. Until the next look, a sighting would keep its inputs in memory."""
+        self._seen = {key: seen for key, seen in self._seen.items() if seen.row.index != row}
+
     def overdue(self, table: CoreTable, speed: float) -> Iterator[Sighting]:
         """As of the last look. A rerun has no usual time."""
         for seen in (each for each in self._seen.values() if not table.has_suspended(each.run)):
