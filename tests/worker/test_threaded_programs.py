@@ -26,6 +26,7 @@ def total(n):
         return pool.submit(sum, range(n)).result()
 """
 PROGRAM = """
+import contextlib
 import os
 import lockstep
 LOADER = os.getpid()
@@ -33,7 +34,10 @@ LOADER = os.getpid()
 @lockstep.task
 def work():
     answer = total(100)
-    policies = {os.sched_getscheduler(int(each)) for each in os.listdir("/proc/self/task")}
+    policies = set()
+    for thread in os.listdir("/proc/self/task"):
+        with contextlib.suppress(ProcessLookupError):  # A joined thread is listed a little longer.
+            policies.add(os.sched_getscheduler(int(thread)))
     return answer, LOADER == os.getpid(), policies == {os.SCHED_BATCH}
 
 def analyse(step):
