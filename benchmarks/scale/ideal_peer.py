@@ -31,6 +31,15 @@ _MEAM = {
     "pair_coeff": "* * library.meam Ni4 Ni.meam Ni4",
     "masses": [58.69],
 }
+_EAM = {
+    "app": "md",
+    "steps": 16,
+    "timesteps_per_step": 100,
+    "pair_style": "eam",
+    "pair_coeff": "1 1 Cu_u3.eam",
+    "masses": [63.55],
+}
+_CRYSTALS = {"meam": (_MEAM, 3.52), "eam": (_EAM, 3.615)}
 _MELT = {
     "app": "md",
     "steps": 16,
@@ -46,9 +55,10 @@ def _scene(name: str, folder: Path, cores: int, atoms: int | None) -> scenes.Tab
     if name == "melt":  # For Lockstep alone.
         lattice = {"cells": round(((atoms or _MELT_ATOMS) / 4) ** (1 / 3)), "density": 0.8442}
         return _MELT | {"lattice": lattice}
-    if name == "meam":
+    if name in _CRYSTALS:
+        table, constant = _CRYSTALS[name]
         cells = round(((atoms or _GRAIN * cores) / 4) ** (1 / 3))
-        return _MEAM | _SMALL | {"lattice": {"kind": "fcc", "cells": cells, "constant": 3.52}}
+        return table | _SMALL | {"lattice": {"kind": "fcc", "cells": cells, "constant": constant}}
     return scenes.prepare(name, folder, atoms)
 
 
@@ -58,9 +68,9 @@ def main() -> None:
 
 
 @main.command()
-@click.argument("scene", type=click.Choice(["snap", "meam", "melt", *scenes.NAMES]))
+@click.argument("scene", type=click.Choice(["snap", "melt", *_CRYSTALS, *scenes.NAMES]))
 @_JOB
-@click.option("--cores", default=112, help="Of all machines. It sizes snap and meam.")
+@click.option("--cores", default=112, help="Of all machines. It sizes the crystals.")
 @click.option("--atoms", type=int, help="Roughly.")
 @click.option("--steps", type=click.IntRange(12))
 def write(scene: str, job: Path, cores: int, atoms: int | None, steps: int | None) -> None:
