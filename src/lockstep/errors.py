@@ -3,6 +3,9 @@
 import operator
 from typing import SupportsIndex
 
+RUN_ENDED = "run_ended"
+"""A result in which this is true, or some text, ends its run four steps later."""
+
 RUN_FAILED = "run_failed"
 """A text that is published under this name fails the run, once that result is published."""
 

@@ -78,11 +78,11 @@ def test_regions_stay_compact_while_a_spot_crosses_them(shape, nodes):
 def test_a_programs_grid_reaches_the_record():
     packed = pack(program_with(lockstep.Grid((4, 3, 2)), 24))
     record = edits.new_record(client.Submit("run", packed.spec()), "ann", 0.0)
-    queued = edits.steer(client.Resume("run", topology=packed.topology), record)
+    queued = edits.apply(client.Resume("run", topology=packed.topology), record)
     assert queued.plan.topology == Topology(grid=(4, 3, 2))
     assert queued.plan.serial != record.plan.serial
     stopped = structs.replace(queued, phase=record.phase)
-    assert edits.steer(client.Resume("run"), stopped).plan == queued.plan
+    assert edits.apply(client.Resume("run"), stopped).plan == queued.plan
 
 
 @pytest.mark.parametrize(
@@ -97,7 +97,7 @@ def test_a_programs_grid_reaches_the_record():
 def test_a_topology_that_does_not_fit_is_refused(topology):
     spec = pack(program_with(lockstep.ring, 4)).spec()
     record = edits.new_record(client.Submit("run", spec), "ann", 0.0)
-    assert "partitions" in edits.steer(client.Resume("run", topology=topology), record)
+    assert "partitions" in edits.apply(client.Resume("run", topology=topology), record)
 
 
 def shuffled_grid(shape):

@@ -86,7 +86,7 @@ def test_a_cancel_finds_the_steps_that_were_saved_in_that_instant(others_lost):
     story = Story(nodes=2, costs_s=(0.4, 0.1)).reach(3)
     story.run_until(lambda: last_saved(story) > story.record.saved, every_s=0.0001)
     story.owners[RUN].alive = False
-    story.leader.core.leader.registry.runs[RUN].edit(partial(edits.steer, client.Cancel(RUN)))
+    story.leader.core.leader.registry.runs[RUN].edit(partial(edits.apply, client.Cancel(RUN)))
     story.run_until(lambda: story.record.phase.stopped, every_s=0.0001)
     assert story.record.saved < last_saved(story)
     if others_lost:

@@ -25,7 +25,7 @@ from tests.simulation.world import World
 def cancel(story):
     """At once, and nobody resumes it."""
     story.owners[RUN].holds += 1
-    story.leader.core.leader.registry.runs[RUN].edit(partial(edits.steer, client.Cancel(RUN)))
+    story.leader.core.leader.registry.runs[RUN].edit(partial(edits.apply, client.Cancel(RUN)))
     story.run_until(lambda: story.record.phase.stopped, every_s=0.0001)
 
 
@@ -83,12 +83,12 @@ def test_a_resume_cannot_change_a_step_that_only_the_disks_know(change):
     step = cancel_as_it_saves(story)
     changes = {"identity": {f"rate from step {step}": "100"}, "steps": step}
     spec = structs.replace(story.record.spec, **{change: changes[change]})
-    resume = partial(edits.steer, client.Resume(RUN, spec))
+    resume = partial(edits.apply, client.Resume(RUN, spec))
     assert isinstance(resume(story.record), edits.NotYet)
     story.run_until(lambda: story.record.settled)
     assert type(resume(story.record)) is str
     later = structs.replace(story.record.spec, identity={f"rate from step {step + 1}": "100"})
-    assert edits.steer(client.Resume(RUN, later), story.record).phase is Phase.QUEUED
+    assert edits.apply(client.Resume(RUN, later), story.record).phase is Phase.QUEUED
 
 
 def test_a_queued_run_starts_after_its_keepers_have_died_one_by_one():

@@ -26,6 +26,7 @@ _SECTIONS = {
         "link": ("dashboard", "Print a link that logs you in to a shared dashboard."),
         "logs": ("results", "Print what a run's tasks printed."),
         "fetch": ("runs", "Write a run's results to a folder."),
+        "steer": ("steer", "Change a run's camera, colours or measurements as it runs."),
         "pause": ("runs", "Stop a run once the steps under way are published."),
         "resume": ("runs", "Queue a stopped run again."),
         "cancel": ("runs", "Stop a run at once, and keep what it saved."),

@@ -26,6 +26,11 @@ changed_inputs_option = click.option(
     is_flag=True,
     help="Go on from the saved steps although an input file has changed.",
 )
+steering_option = click.option(
+    "--steering",
+    type=click.Path(dir_okay=False, path_type=Path),
+    help="Steer the run as this steering.json says.",
+)
 trace_option = click.option("--trace", is_flag=True, help="Record tasks for `lockstep trace`.")
 
 

@@ -21,6 +21,7 @@ from lockstep.cli.options import (
     json_option,
     policy_option,
     print_json,
+    steering_option,
     trace_option,
 )
 from lockstep.cli.readout import loading
@@ -30,10 +31,11 @@ from lockstep.cluster.local.run import Options, run_local
 from lockstep.errors import ProgramError
 from lockstep.model import tracebacks
 from lockstep.node.cpus import usable_cpus
-from lockstep.output import folder
+from lockstep.output import folder, steering
 from lockstep.protocol.environment import OF_TASKS
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase
+from lockstep.protocol.steering import Steering
 from lockstep.words import count
 
 _FULL_DEMO_CORES = 16
@@ -66,6 +68,7 @@ def _parse_slow(_: click.Context, __: click.Parameter, given: tuple[str, ...]) -
 @click.option("--data", type=_FOLDER, help="Where the nodes save.  [default: in the output folder]")
 @click.option("--ledger", metavar="URL", help="A ledger to use in place of the cluster's own.")
 @trace_option
+@steering_option
 @changed_inputs_option
 @_virtual_option
 @click.option(
@@ -85,8 +88,9 @@ def run(
     Ctrl-C stops the run, and the same command resumes it. It exits with 0 only when every step
     is in the output folder.
     """
+    options["steering"] = steering.read(options["steering"])
     if inline:
-        return _run_inline(file, out)
+        return _run_inline(file, out, options["steering"])
     chosen = Options(policy=Policy.parse(policy), **options)
     return _run(file, out or Path("out") / run_name(file), chosen, as_json)
 
@@ -169,7 +173,7 @@ def _opening(progress: Progress, out: Path, options: Options) -> str:
     )
 
 
-def _run_inline(file: Path, out: Path | None) -> None:
+def _run_inline(file: Path, out: Path | None, changes: Steering) -> None:
     if not OF_TASKS.items() <= os.environ.items() and "--inline" in sys.orig_argv:
         # Hashes and threads must be as in a worker, and both are settled at the start.
         command = [sys.executable, *sys.orig_argv[1:]]
@@ -179,7 +183,9 @@ def _run_inline(file: Path, out: Path | None) -> None:
 
     linux.keep_freed_memory()  # As in a worker, so that a profile shows the same.
     try:
-        for result in inline.write_inline(file, out) if out else inline.inline_results(file):
+        for result in (
+            inline.write_inline(file, out, changes) if out else inline.inline_results(file, changes)
+        ):
             click.echo(result.line)
     except SystemExit as error:  # Its status would pass for the command's own.
         raise ProgramError(f"the program failed:\n{tracebacks.describe(error)}") from None

@@ -15,6 +15,7 @@ from lockstep.cli.options import (
     json_option,
     policy_option,
     print_json,
+    steering_option,
     trace_option,
 )
 from lockstep.cli.readout import loading
@@ -54,6 +55,7 @@ _FOLDER = click.Path(file_okay=False, path_type=Path)
 @click.option("--nodes-min", type=int, default=1, help="Wait for this many nodes.")
 @click.option("--nodes-max", type=int, default=0, help="Use no more nodes than this.")
 @trace_option
+@steering_option
 @changed_inputs_option
 @cluster_option
 @json_option

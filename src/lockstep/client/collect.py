@@ -20,7 +20,7 @@ from lockstep.client.packing import Packed
 from lockstep.durable import replace_file
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.net.vault_client import Unavailable
-from lockstep.output import doubts, folder, histories, snapshots, versions
+from lockstep.output import doubts, folder, histories, snapshots, steering, versions
 from lockstep.output.folder import LocalShape, NamedGap, Provenance
 from lockstep.output.meter import Meter
 from lockstep.output.output import Output
@@ -70,6 +70,7 @@ class Collector:
         self._line = b""
         self._described = _programs(status.record)
         self._doubts: object = []
+        self._steering: object = None
 
     def collect(self, observe: Observer, stop: Callable[[], bool]) -> None:
         """Call `require_all` afterwards."""
@@ -94,6 +95,7 @@ class Collector:
         extended = joins is not None and (chain is None or joins.previous == chain.hex())
         histories.note_fork(output, self.status.record, extended)
         self._note_doubts()
+        self._note_steering()
 
     @property
     def phase(self) -> Phase:
@@ -232,12 +234,18 @@ class Collector:
             self._doubts = found
             doubts.note(self._output.path, self.status.record)
 
+    def _note_steering(self) -> None:
+        if self._steering != (found := self.status.record.spec.steering):
+            self._steering = found
+            steering.write(self._output.path, found)
+
     def _wait(self, trouble: str) -> None:
         if not self._go_on(trouble):
             raise Stopped
 
     def _append(self, batch: Batch) -> None:
         self._output.require_in_place()
+        self._note_steering()
         if batch:
             self._output.append(batch)
             self._line = batch[-1][0].line

@@ -17,6 +17,7 @@ from lockstep.bundle import leftovers, loading, reloading, sealing
 from lockstep.bundle.factory import Factory
 from lockstep.client import rank_count, seeded
 from lockstep.client.packing import Source, factory_of, run_name, with_arguments
+from lockstep.client.steering import tables_from
 from lockstep.errors import Ended, LockstepError, ProgramError
 from lockstep.model import context, symbols, tracebacks
 from lockstep.model.gang import Gang
@@ -29,11 +30,13 @@ from lockstep.output import snapshots
 from lockstep.output.folder import INLINE_RUN, SUMMARY, Provenance, values_of
 from lockstep.output.meter import SUMMARY_FORMAT
 from lockstep.output.output import Output
+from lockstep.output.steering import write as write_steering
 from lockstep.protocol.bulk import Manifest
 from lockstep.protocol.graph import FORM_BYTES, START, Blob, Side
 from lockstep.protocol.knots import held_in_knots
-from lockstep.protocol.record import Key, Kind, Phase
-from lockstep.protocol.result import Result, failure_in, hash_of, pack, unpack
+from lockstep.protocol.record import Key, Kind, Phase, steps_if_ended_by
+from lockstep.protocol.result import Result, asks_to_end, failure_in, hash_of, pack, unpack
+from lockstep.protocol.steering import Steering, in_force
 from lockstep.worker import execute
 from lockstep.worker.values import Heap
 
@@ -73,7 +76,7 @@ def _in_turn(results: Generator[Result, None, None]) -> Generator[Result, None, 
             yield result
 
 
-def write_inline(path: Path, out: Path) -> Iterator[Result]:
+def write_inline(path: Path, out: Path, steering: Steering = ()) -> Iterator[Result]:
     """Also puts the results in an output folder, which cannot be resumed."""
     with Output(out) as output, contextlib.ExitStack() as stack:
         if output.last:
@@ -97,7 +100,8 @@ def write_inline(path: Path, out: Path) -> Iterator[Result]:
         )
         stack.enter_context(_noting_failure(output))
         program.check()
-        runner = _Runner(program, is_loaded=True)
+        runner = _Runner(program, True, steering)
+        write_steering(out, steering)
 
         def keep(result: Result) -> None:
             with snapshots.writing(out, result.step) as writer:
@@ -131,17 +135,17 @@ def _noting_failure(output: Output) -> Iterator[None]:
 
 
 def inline_results(
-    source: Program | Factory | str | os.PathLike[str],
+    source: Program | Factory | str | os.PathLike[str], steering: Steering = ()
 ) -> Generator[Result, None, None]:
     """The same results that a cluster would publish."""
     if isinstance(source, Program):
         source.check()
-        yield from _Runner(source, is_loaded=False).results()
+        yield from _Runner(source, False, steering).results()
         return
     path = Path(loading.PICKLE_NAME if isinstance(source, Factory) else source)
     program = source.load() if isinstance(source, Factory) else loading.load(path)
     program.check()
-    results = _Runner(program, is_loaded=True).results()
+    results = _Runner(program, True, steering).results()
     path, origin = path.resolve(), loading.origin
     with contextlib.closing(results):
         for result in results:
@@ -151,9 +155,11 @@ def inline_results(
 
 
 class _Runner(context.Context):
-    def __init__(self, program: Program, is_loaded: bool) -> None:
+    def __init__(self, program: Program, is_loaded: bool, steering: Steering = ()) -> None:
         """A program that `is_loaded` as on a node also names its code as there."""
         self._program, self._is_loaded, self._symbols = program, is_loaded, symbols.Table()
+        program.require_steerable(tables_from(steering, 0))
+        self._steering = steering
         self._board = shared_board(rank_count.inline(program) or 1)
         self._board.limit(memory_bytes())
         self._seat = WorkerHandle(self._board.seat(0))
@@ -191,7 +197,10 @@ class _Runner(context.Context):
             if self._is_loaded:
                 self._symbols = sealing.table_of(self._program)
         libraries = threadpoolctl.ThreadpoolController()
+        steps = self._program.steps
         for step in range(self._program.steps):
+            if step == steps:
+                return
             with libraries.limit(limits=1), watch():
                 try:
                     pieces = self._pieces = next(simulated)
@@ -204,6 +213,8 @@ class _Runner(context.Context):
             yield (result := unpack(self._heap.read(self._result)))
             if failure := failure_in(result.line):
                 raise ProgramError(failure)
+            if asks_to_end(result.line):
+                steps = min(steps, steps_if_ended_by(step))
 
     def write_pieces(self, step: int, writer: snapshots.Writer) -> None:
         """Of the step whose result came last."""
@@ -221,8 +232,11 @@ class _Runner(context.Context):
 
     def _compute(self, side: Side, step: int, pieces: Pieces, carries: Pieces) -> Pieces:
         flow = Flow(self._board, side, step, "", len(pieces), lambda partition: "")
+        steering = in_force(self._steering, step)
         graphs = {
-            partition: execute.unfold_piece(self._heap, self._program, side, step, partition, piece)
+            partition: execute.unfold_piece(
+                self._heap, self._program, side, step, partition, piece, 1, steering
+            )
             for partition, piece in sorted(pieces.items())
         }
         check_pairing(graphs)

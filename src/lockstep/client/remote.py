@@ -7,7 +7,7 @@ import operator
 import os
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -23,12 +23,15 @@ from lockstep.client.leader import Leader, Unreachable, warn_of_wait
 from lockstep.client.logs import read_log, save_logs
 from lockstep.client.packing import Packed, Source, differences, pack, with_arguments
 from lockstep.client.rank_count import Offer
+from lockstep.client.steering import change_of, going_on, warn_of_steering
+from lockstep.client.steering import check as check_steering
 from lockstep.errors import LockstepError, whole_number
 from lockstep.net.authority import read_identity
 from lockstep.net.vault_client import Unavailable
 from lockstep.output import folder
 from lockstep.output.file_errors import own_errors
 from lockstep.output.output import Output
+from lockstep.output.steering import read as read_steering
 from lockstep.protocol import client as ask
 from lockstep.protocol.bulk import TRACE_LOGS
 from lockstep.protocol.client import ClusterStatus, RunStatus
@@ -84,12 +87,14 @@ class Cluster:
         nodes_min: int = 1,
         nodes_max: int = 0,
         checkpoint: Place | None = None,
+        steering: Place | None = None,
         accept_changed_inputs: bool = False,
         **arguments: Any,
     ) -> "Run":
         """Returns once the run is queued. It then needs no client.
 
         With a `checkpoint` folder it goes on from there, by default with the program saved in it.
+        `steering` is the steering.json of a run to repeat.
         Other keywords go to `program`, if that is a factory.
         """
         program = with_arguments(program, arguments, self.submit)
@@ -111,11 +116,13 @@ class Cluster:
         spec = packed.spec(
             policy=chosen, trace=bool(trace), nodes_min=nodes_min, nodes_max=nodes_max
         )
-        spec = structs.replace(spec, name=name or spec.name)
+        spec = structs.replace(spec, name=name or spec.name, steering=read_steering(steering))
         if origin:
+            spec = going_on(spec, origin.head.spec, origin.head.origin.step)
             _check_continues(spec, origin.head.spec, origin.head.origin.step)
             if not accept_changed_inputs and spec.bundle != origin.head.spec.bundle:
                 continuing.require_same_inputs(origin.program().manifest, packed.manifest)
+        check_steering(packed, spec.steering, origin.head.origin.step + 1 if origin else 0)
         run = self.run(stores.new_run_id(spec.name))
         try:
             run.begin(packed, spec, origin, is_new=True)
@@ -213,6 +220,29 @@ class Run:
             collector.require_all()
             return summary
 
+    @own_errors()
+    def steer(
+        self, settings: Mapping[str, Any], from_step: int | None = None, *, trust: bool = False
+    ) -> int:
+        """Changes the analysis from a step on, by default as soon as can be, and returns that step.
+
+        `None` resets a setting. The run's program is loaded on this machine to check the change,
+        so an administrator must `trust` another user's.
+        """
+        record = self._leader.ask(ask.Inspect(self.id, to_change=True)).record
+        if record.user != read_identity(self._leader.access.credential.path).name and not trust:
+            raise LockstepError(
+                f"run {self.id} belongs to {record.user}. An administrator can steer it with "
+                "--trust, which loads its program on this machine"
+            )
+        spec, first = record.spec, record.first_steerable
+        step = first if from_step is None else whole_number("from_step", from_step)
+        change, known = change_of(step, settings), len(spec.steering)
+        packed = stores.download_bundle(self._leader, self.id)
+        check_steering(packed, (*spec.steering, change), step)
+        order = ask.Steer(self.id, change, packed.digest, known, or_later=from_step is None)
+        return self._leader.ask(order).record.spec.steering[known].step
+
     def pause(self, wait: bool = True) -> RunStatus:
         """Stops the run once the steps under way are published."""
         status = self._stop(ask.Pause(self.id))
@@ -261,6 +291,7 @@ class Run:
             _check_continues(packed.spec(), old, record.published)
             if not accept_changed_inputs:
                 self._check_inputs(record, packed, manifest)
+            check_steering(packed, old.steering, record.published + 1)
             packed = packed.after(before) if before else packed
             kept = ("policy", "trace", "nodes_min", "nodes_max")
             spec = packed.spec(**{name: getattr(spec, name) for name in kept})
@@ -346,8 +377,9 @@ class Run:
     def restart(self, packed: Packed | None, spec: RunSpec) -> RunStatus:
         """The steps of `resume`, for a program that is already packed."""
         if not (record := self.status().record).phase.stopped:
-            self._leader.ask(ask.Cancel(self.id, to_change=spec != record.spec))
+            self._leader.ask(ask.Cancel(self.id, to_change=spec.after(record.spec) != record.spec))
         if packed:
+            warn_of_steering(record)
             stores.upload(self._leader, self._leader.ask(ask.Prepare(self.id)), packed)
         return self._leader.ask(ask.Resume(self.id, spec, packed.topology if packed else None))
 

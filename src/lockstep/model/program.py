@@ -1,10 +1,12 @@
 """A coupled program, and the usual ways in which its partitions neighbour each other."""
 
 import itertools
+import json
 import math
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from numbers import Integral
+from typing import Any
 
 from lockstep.errors import ProgramError
 from lockstep.model.gang import Gang
@@ -84,6 +86,8 @@ class Program:
     neighbours: Neighbours = _alone
     warm_up: Callable[[], object] = _nothing
     """Runs once on each node before workers fork from it: the place to compile kernels."""
+    check_steering: Callable[[dict[str, Any]], object] | None = None
+    """Raises unless `analyse` can honour such a `step.steering`. Without it, all is refused."""
     identity: Mapping[str, str] = field(default_factory=dict)
     """What defines the trajectory, such as inputs and seeds. A resume must not change it."""
     description: str = ""
@@ -130,6 +134,13 @@ class Program:
     def ranks_max(self) -> int:
         """0 unless the simulation is an elastic gang."""
         return int(self.simulate.ranks_max or 0) if isinstance(self.simulate, Gang) else 0
+
+    def require_steerable(self, tables: Sequence[str]) -> None:
+        """Each is a JSON object."""
+        for table in tables:
+            if self.check_steering is None:
+                raise ProgramError("the program cannot be steered: it has no `check_steering`")
+            self.check_steering(json.loads(table))
 
     def neighbours_of(self, partition: int) -> list[int]:
         try:

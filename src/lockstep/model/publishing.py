@@ -46,9 +46,7 @@ def pack_result(
     packed = result.pack(Result(step, snapshot, previous, line, files))
     if len(packed) > RESULT_BYTES_MAX:
         raise ProgramError(f"a result has at most {RESULT_BYTES_MAX:,} bytes, not {len(packed):,}")
-    return packed, Receipt(
-        step, snapshot, previous, result.hash_of(packed), result.failure_in(line)
-    )
+    return packed, result.receipt_of(packed)
 
 
 def bytes_of(name: object, value: Any) -> bytes:

@@ -337,6 +337,8 @@ class SimulationStep(Step):
 class AnalysisStep(Step):
     def __init__(self, *args: Any) -> None:
         super().__init__(*args)
+        self.steering: dict[str, Any] = {}
+        """The settings that `lockstep steer` has changed, as they hold for this step."""
         self._published: list[tuple[str | None, Block]] = []
         self._to_compare: list[tuple[str | None, bytes, Block]] = []  # See `tally`.
         self._carried: dict[str, Block] = {}

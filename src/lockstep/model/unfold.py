@@ -1,5 +1,6 @@
 """Calls a program's function for one step and partition, and returns the graph it declared."""
 
+import json
 from typing import Any
 
 from lockstep.errors import ProgramError
@@ -17,7 +18,13 @@ _HAS_CARRIED = "lockstep has carried"
 
 
 def unfold(
-    program: Program, side: Side, step: int, partition: int, piece: Piece, cores: int = 1
+    program: Program,
+    side: Side,
+    step: int,
+    partition: int,
+    piece: Piece,
+    cores: int = 1,
+    steering: str = "",
 ) -> Graph:
     """`piece` is the previous piece for the simulation, and this step's for the analysis."""
     builder.active = recorder = Builder()
@@ -31,6 +38,7 @@ def unfold(
             simulation._hand_on_unlisted()
         else:
             declared = analysis = AnalysisStep(*arguments)
+            analysis.steering = json.loads(steering or "{}")
             program.analyse(analysis)
             _add_name_check(recorder, analysis)
             _add_result(recorder, analysis)

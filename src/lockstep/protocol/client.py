@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from lockstep.protocol.layout import Topology
 from lockstep.protocol.record import Member, RunRecord, RunSpec
+from lockstep.protocol.steering import Change
 
 
 class Message(Struct, tag=True, frozen=True):
@@ -58,6 +59,16 @@ class Cancel(Message, frozen=True):
 
     run: str
     to_change: bool = False  # A `Resume` with another spec follows. Both wait for silent nodes.
+
+
+class Steer(Message, frozen=True):
+    """Changes the run's analysis from a step on. The client has checked it with the program."""
+
+    run: str
+    change: Change
+    bundle: bytes  # That program.
+    after: int  # How many changes the run had then.
+    or_later: bool = False  # If that step may have begun, from the first that cannot have.
 
 
 class Hold(Message, frozen=True):
@@ -124,6 +135,7 @@ Request = (
     | Resume
     | Pause
     | Cancel
+    | Steer
     | Hold
     | Delete
     | Inspect

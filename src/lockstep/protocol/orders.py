@@ -42,16 +42,18 @@ class RunOrders(Struct, frozen=True, array_like=True, gc=False):
     spec: int = 0  # The digest of the spec that it was resumed with.
     paused: int = 0
     cancelled: int = 0
+    steered: int = 0
 
     @property
     def latest(self) -> int:
-        return max(self.resumed, self.paused, self.cancelled)
+        return max(self.resumed, self.paused, self.cancelled, self.steered)
 
     def __or__(self, other: "RunOrders") -> "RunOrders":
         return RunOrders(
             *max((self.resumed, self.spec), (other.resumed, other.spec)),
             max(self.paused, other.paused),
             max(self.cancelled, other.cancelled),
+            max(self.steered, other.steered),
         )
 
 

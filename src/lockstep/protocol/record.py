@@ -14,6 +14,7 @@ from lockstep.protocol.identity import has_fixed_ranks
 from lockstep.protocol.layout import Layout, Topology, unpack_indices
 from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.policy import Policy
+from lockstep.protocol.steering import Steering
 
 RECORD_FORMAT = 7
 """Earlier formats are the same with fewer fields, whose defaults are right for them."""
@@ -24,6 +25,11 @@ LAG_STEPS_MAX = 3
 """How many saved steps the analysis may be behind."""
 
 SNAPSHOTS_IN_MEMORY = LAG_STEPS_MAX + 3
+
+
+def steps_if_ended_by(step: int) -> int:
+    """The last is the first step that must wait for that result, so its nodes know it for that."""
+    return step + LAG_STEPS_MAX + 2
 
 
 class Term(Struct, frozen=True):
@@ -88,6 +94,20 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     nodes_max: int = 0  # 0 means as many as it can use.
     ranks_max: int = 0  # Of an elastic gang.
     independent: bool = False  # Of a gang: no rank waits for another within a step.
+    steering: Steering = ()
+    cut_from: int = 0  # The steps that it had before its analysis asked for the end.
+
+    def ended_by(self, step: int) -> "RunSpec":
+        """For when that step's result asks for the end."""
+        steps = min(self.steps, steps_if_ended_by(step))
+        return structs.replace(self, steps=steps, cut_from=self.cut_from or self.steps)
+
+    def after(self, old: "RunSpec") -> "RunSpec":
+        """A run that goes on keeps its steering, and its early end unless it gets more steps."""
+        spec = structs.replace(self, steering=old.steering)
+        if self.steps > old.cut_from:
+            return spec
+        return structs.replace(spec, steps=min(self.steps, old.steps), cut_from=old.cut_from)
 
     @property
     def ranks(self) -> int:
@@ -335,7 +355,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
             max(self.saved, self.supersedes),
             self.attempt,
             self.published + self.saved + self.saving + self.orders,
-            self.obeyed.resumed,
+            max(self.obeyed.resumed, self.obeyed.steered),
             self.generation,
             self.revision,
         )
@@ -410,6 +430,12 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     def last_credited(self) -> int:
         """The last step that the lag limit lets begin. Holders are final up to it."""
         return self.published + LAG_STEPS_MAX + 1
+
+    @property
+    def first_steerable(self) -> int:
+        """No node analyses this step, or a later one, before it has a later record than this."""
+        begun = self.last_credited if self.phase.active else self.published
+        return max([begun, *self.pledged]) + 1
 
     @property
     def last_placed(self) -> int:

@@ -6,7 +6,7 @@ import msgspec
 import xxhash
 from msgspec import Struct
 
-from lockstep.errors import RUN_FAILED
+from lockstep.errors import RUN_ENDED, RUN_FAILED
 
 RESULT_FORMAT = 1
 RESULT_BYTES_MAX = 512 << 20
@@ -32,6 +32,7 @@ class Receipt(Struct, frozen=True):
     previous: bytes
     hash: bytes
     failure: str = ""  # With which the run stops there.
+    ends: bool = False  # It asks for the run to end.
 
 
 class Kept(Struct, frozen=True):
@@ -52,18 +53,26 @@ class _Heading(Struct):
 
 def receipt_of(packed: bytes | memoryview) -> Receipt:
     heading = msgspec.msgpack.decode(packed, type=_Heading)
-    failure = failure_in(heading.line)
-    return Receipt(heading.step, heading.snapshot, heading.previous, hash_of(packed), failure)
+    asked = failure_in(heading.line), asks_to_end(heading.line)
+    return Receipt(heading.step, heading.snapshot, heading.previous, hash_of(packed), *asked)
+
+
+def asks_to_end(line: bytes) -> bool:
+    return bool(_value_in(line, RUN_ENDED))
 
 
 def failure_in(line: bytes) -> str:
     """The text with which a line of results fails its run, if it does."""
-    if RUN_FAILED.encode() in line:  # That spares decoding the others.
+    text = _value_in(line, RUN_FAILED)
+    return text[:_FAILURE_CHARS_MAX] if isinstance(text, str) else ""
+
+
+def _value_in(line: bytes, name: str) -> object:
+    if name.encode() in line:  # That spares decoding the others.
         with suppress(msgspec.DecodeError):
             values = msgspec.json.decode(line, type=dict[str, msgspec.Raw])
-            text = msgspec.json.decode(values.get(RUN_FAILED, b""), type=str)
-            return text[:_FAILURE_CHARS_MAX]
-    return ""
+            return msgspec.json.decode(values.get(name, b""))
+    return None
 
 
 def hash_of(packed: bytes | memoryview) -> bytes:

@@ -40,6 +40,7 @@ class Unfold(Message):
     partition: int
     piece: dict[str, Blob]
     cores: int = 0  # Of the layout that computes the step.
+    steering: str = ""  # See `steering.in_force`.
 
 
 class Serve(Message):

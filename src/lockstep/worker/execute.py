@@ -71,11 +71,12 @@ def unfold_piece(
     partition: int,
     piece: Mapping[str, Blob],
     cores: int = 1,
+    steering: str = "",
 ) -> Graph:
     readers = {name: functools.partial(heap.read, blob) for name, blob in piece.items()}
     pid = os.getpid()
     try:
-        graph = unfold(program, side, step, partition, readers, cores)
+        graph = unfold(program, side, step, partition, readers, cores, steering)
     except BaseException as error:
         if os.getpid() != pid:
             _end_child(error)

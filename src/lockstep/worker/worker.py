@@ -97,7 +97,9 @@ class Worker(context.Context):
         if isinstance(request, work.Unfold):
             where = (request.side, request.step, request.partition)
             cores = max(1, request.cores)
-            graph = execute.unfold_piece(self._heap, self._program, *where, request.piece, cores)
+            graph = execute.unfold_piece(
+                self._heap, self._program, *where, request.piece, cores, request.steering
+            )
             return work.Unfolded(pack(graph))
         seat = WorkerHandle(request.seat)
         if request.is_quiet:

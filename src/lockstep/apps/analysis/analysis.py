@@ -1,14 +1,16 @@
 """Declares one step's analysis: which measurements run, and what each hands to the next."""
 
 import contextlib
-from collections.abc import Container
+import functools
+import json
+from collections.abc import Collection, Container, Mapping
 from typing import Any
 
 import numpy as np
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.analysis import custom, dump, halo, placing
+from lockstep.apps.analysis import custom, dump, halo, placing, steered
 from lockstep.apps.analysis.custom import UserFunction, Workshop
 from lockstep.apps.analysis.measures import (
     clusters,
@@ -53,6 +55,7 @@ class Analysis:
     `replicas` is how many copies of the system share one result. `arrays` are the names of further
     blocks in the snapshot, with a row for each atom. `needs` then says which of them are used.
     Centrosymmetry looks at least as far as `shells`, for a system whose cutoff is only a guess.
+    `saved` names the blocks that every snapshot has, used or not, which steering can thus ask for.
     """
 
     def __init__(
@@ -63,6 +66,8 @@ class Analysis:
         *,
         arrays: Container[str] = (),
         shells: float = 0,
+        saved: Collection[str] = (),
+        workshop: Workshop | None = None,
     ) -> None:
         self.system = system
         self._settings = settings
@@ -72,7 +77,8 @@ class Analysis:
         self._rule = pairs.PairRule(distances.rdf, settings.rdf_bins, distances.neighbour)
         self._near = self._rule._replace(rdf_bins=0) if distances.rdf_is_far else self._rule
 
-        own = Workshop(arrays)
+        self._workshop = own = workshop or Workshop(arrays)
+        self._replicas, self._shells, self._saved = replicas, shells, saved
         self._measures = [UserFunction("measure", each, own) for each in _list(settings.measure)]
         self._totals = [UserFunction("total", each, own) for each in _list(settings.total)]
         self._views = []
@@ -107,6 +113,16 @@ class Analysis:
         for function in self._functions:
             function.check_for_tilts()
 
+    def steered(self, steering: Mapping[str, Any]) -> "Analysis":
+        """This analysis with some keys of its table changed. It serves as `check_steering`."""
+        settings = steered.changed(self._settings, steering)
+        own = self._workshop.closed()
+        new = type(self)(self.system, settings, self._replicas, shells=self._shells, workshop=own)
+        follows_atoms = settings.msd or "displacement" in self.needs
+        steered.require_saved(new.needs - {*self.needs, *self._saved}, own.arrays, follows_atoms)
+        new.needs |= self.needs & {"displacement"}  # A later change may want it back.
+        return new
+
     def declare(self, step: lockstep.AnalysisStep) -> None:
         """For pieces that have the atoms of their cells, in a box that never changes."""
         halo.check_partitions(step, self.system)
@@ -134,6 +150,10 @@ class Analysis:
         self.declare_at(step, Moment(step.number, timestep, time, system, is_placed=False))
 
     def declare_at(self, step: lockstep.AnalysisStep, now: Moment) -> None:
+        chosen = _steered(self, json.dumps(step.steering)) if step.steering else self
+        chosen._declare(step, now)
+
+    def _declare(self, step: lockstep.AnalysisStep, now: Moment) -> None:
         system, settings, values = now.system, self._settings, Values(step)
         halo.check_partitions(step, system)
         if any(system.tilts):
@@ -244,6 +264,11 @@ class Analysis:
                 pass
         for renderer in filter(None, (each.renderer for each in self._views)):
             renderer.warm_up(self.system, positions, types, ghosts)
+
+
+@functools.lru_cache(maxsize=64)
+def _steered(analysis: Analysis, steering: str) -> Analysis:
+    return analysis.steered(json.loads(steering))
 
 
 @lockstep.task

@@ -31,11 +31,19 @@ _OFTEN_OWN = (snapshot.CHARGES, snapshot.MOLECULES, "box_vectors")
 class Workshop:
     """What is the user's own: the files of functions, and the simulation's further arrays."""
 
+    is_closed = False
+    """The program has loaded, so no further function can be named to all its workers."""
+
     def __init__(self, arrays: Container[str]) -> None:
         self.arrays = arrays
         self.files: dict[str, dict[str, Any]] = {}
         self.tasks: dict[str, tuple[Any, ...]] = {}  # By a function's reference.
         self.functions: list[UserFunction] = []
+
+    def closed(self) -> "Workshop":
+        other = Workshop(self.arrays)
+        other.files, other.tasks, other.is_closed = self.files, self.tasks, True
+        return other
 
     def find(self, file: str, name: str) -> Any:
         if file not in self.files:
@@ -50,6 +58,10 @@ class UserFunction:
         file, _, self.name = reference.rpartition(":")
         if not file:
             raise ProgramError(f'analysis.{key} looks like "file.py:function", not {reference!r}')
+        if workshop.is_closed and reference not in workshop.tasks:
+            raise ProgramError(
+                f"the run has not loaded {reference}: stop it, and resume it with that in its file"
+            )
         function = workshop.find(file, self.name)
         if not callable(function):
             raise ProgramError(f"analysis.{key}: {file} has no function {self.name!r}")

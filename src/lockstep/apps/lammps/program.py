@@ -18,7 +18,7 @@ from lockstep.apps.analysis import Analysis, AnalysisSettings
 from lockstep.apps.analysis.measures.displacement import CHANGES, ORIGINS, carried_origins
 from lockstep.apps.analysis.measures.shells import with_gap
 from lockstep.apps.analysis.settings import Distances, shortest_side
-from lockstep.apps.atoms.snapshot import STARTS, VIRIALS, System
+from lockstep.apps.atoms.snapshot import ENERGIES, STARTS, VELOCITIES, VIRIALS, System
 from lockstep.apps.lammps import (
     atoms,
     columns,
@@ -145,6 +145,7 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
     return lockstep.Program(
         simulate=gang.simulation(replicas, ranks),
         analyse=gang.analysis(replicas, ranks, analyse),
+        check_steering=None if obstacle else lambda table: [e.steered(table) for e in analyses],
         partitions=ranks * len(replicas),
         steps=replicas[0].steps,
         keep_every=settings.keep_every,
@@ -356,7 +357,12 @@ def _analysis_of(survey: Survey, settings: Settings, replicas: int) -> Analysis:
     )
     largest = dataclasses.replace(system, atoms=survey.atoms)
     analysis = Analysis(
-        largest, chosen, replicas, arrays=per_atom.AnyName(), shells=survey.sample.outer_shells
+        largest,
+        chosen,
+        replicas,
+        arrays=per_atom.AnyName(),
+        shells=survey.sample.outer_shells,
+        saved=(VELOCITIES, ENERGIES),
     )
     if VIRIALS in analysis.needs:
         raise ProgramError(

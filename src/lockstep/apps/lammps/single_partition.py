@@ -19,7 +19,7 @@ class Solo:
         self.number, self.names, self.unlisted = step.number, step.names, step.unlisted
         self._carried: dict[str, Any] = {}
         self._added: dict[str, Any] = {}
-        self.carry, self.when = step.carry, step.when
+        self.carry, self.when, self.steering = step.carry, step.when, step.steering
         self.outlook: Any = True, []  # A `failures.Outlook`, or a block of one.
 
     def snapshot(self, name: str) -> Any:

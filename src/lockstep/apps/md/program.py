@@ -90,7 +90,10 @@ def assemble(
     if settings.grid is None or lockstep.earlier_identity():
         system = dataclasses.replace(system, dividers=dividers.choose(system, source))
     arrays = observer.arrays if observer else ()
-    analysis = Analysis(system, with_gap(settings.analysis, system, gap), arrays=arrays)
+    saved = [snapshot.VELOCITIES, snapshot.ENERGIES, *[snapshot.FORCES] * (observer is None)]
+    analysis = Analysis(
+        system, with_gap(settings.analysis, system, gap), arrays=arrays, saved=saved
+    )
 
     has_starts = settings.analysis.msd or "displacement" in analysis.needs
     analyses = observer is None or observer.analyses
@@ -153,6 +156,7 @@ def assemble(
             simulate, mpi=False, ranks_max=cores, probe=probe, steady=observer is None
         ),
         analyse=analyse,
+        check_steering=analysis.steered if analyses else None,
         partitions=system.grid.size,
         steps=sum(stage.steps for stage in schedule),
         keep_every=settings.keep_every,

@@ -9,7 +9,7 @@ import itertools
 import math
 import operator
 import os
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Collection, Container, Mapping, Sequence
 from typing import Any, TypeVar
 
 import numpy as np
@@ -234,7 +234,8 @@ def make_analysis(system: System, arrays: Container[str] = (), **table: Any) -> 
     settings = lockstep.read_settings(table, AnalysisSettings)
     if snapshot.BONDED_TO in arrays:
         system = dataclasses.replace(system, bonded_types=tuple(range(1, len(system.masses) + 1)))
-    return _CheckingAnalysis(system, settings, arrays=arrays)
+    saved = arrays if isinstance(arrays, Collection) else ()
+    return _CheckingAnalysis(system, settings, arrays=arrays, saved=saved)
 
 
 def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> None:

@@ -12,9 +12,10 @@ from typing import Any, Self
 
 from lockstep.client.collect import Progress
 from lockstep.client.packing import Packed, Source, pack, with_arguments
-from lockstep.cluster.local.run import Options, run_local
+from lockstep.cluster.local.run import Options, run_in, run_local
 from lockstep.errors import LockstepError, whole_number
 from lockstep.output import folder
+from lockstep.output.steering import read as read_steering
 from lockstep.protocol.policy import Policy
 
 Place = str | os.PathLike[str]
@@ -33,6 +34,7 @@ def run(
     ledger: str | None = None,
     trace: bool = False,
     accept_changed_inputs: bool = False,
+    steering: Place | None = None,
     **arguments: Any,
 ) -> "LocalRun":
     """Does what `lockstep run` does, and returns as soon as the run is under way.
@@ -49,6 +51,7 @@ def run(
         ledger=ledger,
         trace=trace,
         accept_changed_inputs=accept_changed_inputs,
+        steering=read_steering(steering),
     )
     return LocalRun(with_arguments(program, arguments, run), Path(out).absolute(), options)
 
@@ -101,6 +104,10 @@ class LocalRun:
             atexit.unregister(self._print_error)
             raise self._error
         return self._summary
+
+    def steer(self, settings: Mapping[str, Any], from_step: int | None = None) -> int:
+        """See `Run.steer`."""
+        return run_in(self.out).steer(settings, from_step)
 
     def stop(self) -> None:
         """Like Ctrl-C: what is saved is kept, and the same call resumes."""

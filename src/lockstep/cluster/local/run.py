@@ -8,13 +8,14 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from lockstep.client import access, collect, continuing, stores
+from lockstep.client import access, collect, continuing, steering, stores
 from lockstep.client.collect import Collector, Observer, Progress
 from lockstep.client.leader import Leader
 from lockstep.client.logs import save_logs
 from lockstep.client.packing import Packed, Source, differences, packing
 from lockstep.client.rank_count import Offer
-from lockstep.client.remote import Run
+from lockstep.client.remote import Run, connect
+from lockstep.cluster import daemon
 from lockstep.cluster.admin import ACCESS_FILE, forget_others
 from lockstep.cluster.local.local import LocalCluster
 from lockstep.cluster.local.prints import Listener, Prints
@@ -28,6 +29,7 @@ from lockstep.protocol.bulk import LOGS, TRACE_LOGS
 from lockstep.protocol.client import Cancel, RunStatus
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase, RunRecord, RunSpec
+from lockstep.protocol.steering import Steering
 
 _START_S = 120.0  # Hundreds of nodes can be starting on a few cores.
 _STOP_S = 2.0
@@ -44,6 +46,7 @@ class Options:
     slow: Mapping[int, float] = field(default_factory=dict)
     trace: bool = False
     accept_changed_inputs: bool = False
+    steering: Steering = ()
 
     def shape(self, usable: int, partitions: Callable[[], int] | None = None) -> LocalShape:
         """Fills the machine. One with a single core can only pretend to have two.
@@ -113,7 +116,12 @@ def run_local(
             own = cluster.credential.path.read_bytes()  # So that a dashboard can find it.
             access.write(cluster.state / ACCESS_FILE, cluster.controllers, own)
             prints = Prints(cluster.folders, printed)
-            spec = packed().spec(policy=options.policy, trace=options.trace, nodes_min=shape.nodes)
+            spec = packed().spec(
+                policy=options.policy,
+                trace=options.trace,
+                nodes_min=shape.nodes,
+                steering=options.steering,
+            )
 
             def stopped() -> bool:
                 cluster.check()
@@ -148,6 +156,14 @@ def run_local(
             collect.require_finished(collector.status.record)
         collector.require_all()
         return summary
+
+
+def run_in(out: Path) -> Run:
+    """The run that a local cluster is computing in that folder."""
+    provenance = folder.read_provenance(out)
+    if provenance is None or daemon.holder(out / folder.CLUSTER) is None:
+        raise LockstepError(f"no run is under way in {out}")
+    return connect(out / folder.CLUSTER / ACCESS_FILE).run(provenance.run)
 
 
 def labels(shape: LocalShape, sleeping: bool) -> list[str]:
@@ -234,10 +250,12 @@ def _admit(
         )
 
     if status is None:
+        steering.check(packed, spec.steering)
         run = Run(leader, stores.new_run_id(spec.name))
         claim(RunRecord(id=run.id, user="", submitted_at=0, spec=spec, phase=Phase.UPLOADING))
         return run.begin(packed, spec)
     if status.record.phase is not Phase.FINISHED or status.record.spec.steps < spec.steps:
+        steering.extend(leader, status.record, packed, spec.steering)
         status = Run(leader, status.record.id).restart(packed, spec)
     claim(status.record)
     data_link.accept(output.path)

@@ -13,6 +13,7 @@ from lockstep.cluster.slurm import job_lock, starts
 from lockstep.errors import LockstepError
 from lockstep.output import folder
 from lockstep.output.output import Output
+from lockstep.output.steering import NAME as STEERING_FILE
 from lockstep.protocol.bulk import Damaged
 
 KEPT = 2
@@ -58,6 +59,7 @@ class Checkpoints:
         """
         unused, flaws = dict[Path, str](), list[LockstepError]()
         program = file if packed.spec().is_gang else packed  # Only now are its cores known.
+        steered = next(self.out.glob(STEERING_FILE), None)  # Perhaps since the last checkpoint.
         last = continuing.steps_of(self.out, packed) - 1
         for path in sorted(checkpoint.saved_in(self.path), key=lambda p: _step_of(p) == repeating):
             if _step_of(path) == last == folder.last_step(self.out):
@@ -67,7 +69,9 @@ class Checkpoints:
                 origin = _load(path)
                 self._require_leads_to(origin, jobs)
                 accept = accept_changed_inputs
-                run = cluster.submit(program, checkpoint=path, accept_changed_inputs=accept)
+                run = cluster.submit(
+                    program, checkpoint=path, accept_changed_inputs=accept, steering=steered
+                )
             except Damaged as error:
                 unused[path] = "damaged"
                 flaws.append(error)
@@ -82,7 +86,9 @@ class Checkpoints:
                 f"backup, or move {self.path} away to begin at step 0"
             )
         # What was packed for a folder with results lacks the inputs that only step 0 reads.
-        run = cluster.submit(file if continuing.manifest_of(self.out) else program)
+        run = cluster.submit(
+            file if continuing.manifest_of(self.out) else program, steering=steered
+        )
         self.say(f"Run {run.id} begins at step 0, as there is no checkpoint.")
         return run, None, unused
 

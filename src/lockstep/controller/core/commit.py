@@ -20,8 +20,10 @@ def with_saved(record: RunRecord, saved: int) -> RunRecord:
     return structs.replace(record, saved=saved, live=live)
 
 
-def with_failure(record: RunRecord, receipt: Receipt) -> RunRecord:
-    """A result that reports a failure is published, and the run then stops with that error."""
+def as_asked(record: RunRecord, receipt: Receipt) -> RunRecord:
+    """A result that has been published may end the run, or stop it with an error."""
+    if receipt.ends:
+        record = structs.replace(record, spec=record.spec.ended_by(receipt.step))
     if not receipt.failure:
         return record
     return structs.replace(record, error=receipt.failure, stop_after=record.published)
@@ -125,7 +127,7 @@ class Steps:
             live=tuple(each for each in record.live if each.step >= min(step + 1, record.saved)),
             thin=step if record.degraded else record.thin,
         )
-        return with_failure(record, receipt), list(self.works.pop((Side.ANALYSIS, step)).values())
+        return as_asked(record, receipt), list(self.works.pop((Side.ANALYSIS, step)).values())
 
     def forget_through(self, record: RunRecord) -> None:
         """Drops repeats that came in while their step was being committed."""

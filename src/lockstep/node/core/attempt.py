@@ -48,6 +48,7 @@ from lockstep.protocol.control import Progress
 from lockstep.protocol.graph import START, Blob, Packed, Side, digest_of
 from lockstep.protocol.record import Copy, Key, Kind, Member, RunRecord
 from lockstep.protocol.result import Receipt
+from lockstep.protocol.steering import in_force
 from lockstep.protocol.uses import Use
 from lockstep.protocol.work import Called, Turned, Unfolded
 from lockstep.words import count
@@ -427,7 +428,8 @@ class Attempt:
 
     def _unfold(self, pipeline: Pipeline, step: int, partition: int, piece: Blobs) -> None:
         cores = self.record.plan.placement(step).cores
-        item = Unfolding(pipeline.lane, step, partition, piece, cores)
+        steering = in_force(self.record.spec.steering, step) if pipeline is self.analysis else ""
+        item = Unfolding(pipeline.lane, step, partition, piece, cores, steering)
         if (graph := pipeline.graphs.find(item)) is None:
             pipeline.lane.push(item)
         else:

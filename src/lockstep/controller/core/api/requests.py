@@ -160,9 +160,10 @@ class ClientApi:
         def edit(committed: RunRecord) -> RunRecord | str:
             record = orders.obey(run.orders, committed)
             lacks_program = isinstance(order, client.Resume) and order.topology is None
+            lacks_program = lacks_program or isinstance(order, client.Steer)
             if lacks_program and orders.lacks_change(run.orders, record):
                 return orders.LOST_CHANGE
-            if isinstance(steered := edits.steer(order, record), str):
+            if isinstance(steered := edits.apply(order, record), str):
                 return steered
             known = run.orders | record.obeyed
             again = orders.entered(order, known.latest, steered.spec)
@@ -239,7 +240,7 @@ class ClientApi:
             case client.Resume():
                 first = orders.entered(request, SUBMITTED, request.spec or record.spec)
                 record = structs.replace(record, obeyed=record.obeyed | first)
-        return edits.steer(request, record)
+        return edits.apply(request, record)
 
     def _administer(
         self, link: LinkId, user: User, request: client.Administration, now: float
@@ -345,6 +346,8 @@ def _needs_latest(request: client.Request, record: RunRecord) -> bool:
 def _changes_spec(request: client.Request) -> bool:
     if isinstance(request, client.Inspect | client.Cancel):
         return request.to_change
+    if isinstance(request, client.Steer):
+        return True
     return isinstance(request, client.Resume) and request.spec is not None
 
 

@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec import structs
 
-from lockstep.controller.core.commit import with_failure
+from lockstep.controller.core.commit import as_asked
 from lockstep.controller.core.recovery.inventories import Inventories
 from lockstep.protocol.record import Fallback, Key, Kind, RunRecord, SavedStep
 from lockstep.protocol.result import Kept
@@ -109,7 +109,7 @@ def publish(record: RunRecord, results: Sequence[Kept]) -> RunRecord:
         eras=eras,
         thin=last.step,
     )
-    return functools.reduce(with_failure, receipts, record)
+    return functools.reduce(as_asked, receipts, record)
 
 
 def _snapshot(record: RunRecord, held: Inventories, kept: Kept) -> list[Key]:

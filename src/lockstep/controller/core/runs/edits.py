@@ -5,7 +5,8 @@ import math
 from msgspec import structs
 
 from lockstep.controller.core.commit import has_failed_at_end
-from lockstep.protocol import client, lineage, remedies
+from lockstep.controller.core.runs.steering import with_change
+from lockstep.protocol import client, lineage, remedies, steering
 from lockstep.protocol.control import Fatal
 from lockstep.protocol.identity import changed_names
 from lockstep.protocol.layout import Topology, unpack_indices
@@ -64,20 +65,22 @@ def check(spec: RunSpec, origin: client.Origin | None = None) -> str:
         return f"a program's identity has at most {_IDENTITY_CHARS_MAX:,} characters"
     if min(spec.snapshot_bytes, spec.nodes_min, spec.nodes_max, spec.policy.simulation_cores) < 0:
         return "a run's sizes cannot be negative"
-    return remedies.flaw(spec.remedies)
+    return remedies.flaw(spec.remedies) or steering.flaw(spec.steering)
 
 
-def steer(request: client.Request, record: RunRecord) -> RunRecord | str:
-    """Resumes, pauses, cancels or deletes."""
+def apply(request: client.Request, record: RunRecord) -> RunRecord | str:
+    """Resumes, steers, pauses, cancels or deletes."""
     phase = record.phase
     if phase is Phase.DELETED:
         return record if isinstance(request, client.Delete) else f"run {record.id} was deleted"
     match request:
         case client.Resume():
-            resumed = _resume(record, request.spec or record.spec)
+            resumed = _resume(record, (request.spec or record.spec).after(record.spec))
             if isinstance(resumed, str) or resumed is record or request.topology is None:
                 return resumed
             return _with_topology(resumed, request.topology)
+        case client.Steer():
+            return with_change(request, record)
         case client.Pause() if phase.active:
             # Any step with a credit may reach two disks, and must then never be simulated again.
             begun = record.saved if record.degraded else record.published + LAG_STEPS_MAX + 1

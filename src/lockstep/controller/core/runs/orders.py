@@ -8,14 +8,14 @@ from msgspec import structs
 
 from lockstep.controller.core.recovery.freshness import side_with_arbiter
 from lockstep.controller.core.runs import edits
-from lockstep.protocol.client import Cancel, Pause, Resume
+from lockstep.protocol.client import Cancel, Pause, Resume, Steer
 from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.record import Phase, RunRecord, RunSpec
 
-Order = Pause | Cancel | Resume
+Order = Pause | Cancel | Resume | Steer
 
 LOST_CHANGE = (
-    "the run was resumed with another program or policy, which the ledger has lost: "
+    "the run was steered, or resumed with another program or policy, which the ledger has lost: "
     "start the nodes that have it, or resume the run with its file again"
 )
 
@@ -24,13 +24,18 @@ def entered(order: Order, version: int, spec: RunSpec) -> RunOrders:
     """What the register gets for an order. `spec` is the run's from then on."""
     if isinstance(order, Resume):
         return RunOrders(resumed=version, spec=_digest(spec))
+    if isinstance(order, Steer):
+        return RunOrders(steered=version)
     return RunOrders(paused=version) if isinstance(order, Pause) else RunOrders(cancelled=version)
 
 
 def lacks_change(orders: RunOrders, record: RunRecord) -> bool:
     """Whether the record is a backup from before the run got its present spec."""
-    behind = orders.resumed > record.obeyed.resumed and record.phase is not Phase.DELETED
-    return behind and orders.spec != _digest(record.spec)
+    if record.phase is Phase.DELETED:
+        return False
+    if orders.steered > max(record.obeyed.steered, record.obeyed.resumed):
+        return True
+    return orders.resumed > record.obeyed.resumed and orders.spec != _digest(record.spec)
 
 
 def voters(record: RunRecord) -> frozenset[str]:
@@ -85,7 +90,7 @@ def _resumed(orders: RunOrders, record: RunRecord) -> RunRecord:
 
 
 def _with_order(order: Order, version: int, record: RunRecord) -> RunRecord:
-    if isinstance(steered := edits.steer(order, record), str):
+    if isinstance(steered := edits.apply(order, record), str):
         return record
     return structs.replace(steered, obeyed=record.obeyed | entered(order, version, steered.spec))
 

@@ -77,7 +77,7 @@ class Item:
 
 
 class Unfolding(Item):
-    __slots__ = ("cores", "partition", "piece")
+    __slots__ = ("cores", "partition", "piece", "steering")
 
     def __init__(
         self,
@@ -86,14 +86,18 @@ class Unfolding(Item):
         partition: int,
         piece: Mapping[str, Blob],
         cores: int = 0,
+        steering: str = "",
     ) -> None:
         super().__init__(lane, "unfold", _UNFOLD_S, (step, partition))
         self.partition = partition
         self.piece = dict(piece)
+        self.steering = steering
         self.cores = cores
 
     def message(self) -> Unfold:
-        return Unfold(self.lane.side, self.step, self.partition, self.piece, self.cores)
+        return Unfold(
+            self.lane.side, self.step, self.partition, self.piece, self.cores, self.steering
+        )
 
 
 class OwnTask(Item):

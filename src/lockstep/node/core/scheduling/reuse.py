@@ -46,4 +46,4 @@ def _seen(item: Unfolding, validity: Validity) -> Hashable:
     """All that the function can learn of a step, but for its number."""
     read = {name: item.piece[name] for name in validity.values if name in item.piece}
     sizes = [rows_at_most(item.piece[name].rows) for name in validity.sizes if name in item.piece]
-    return item.cores, frozenset(item.piece), digest_of(0, 0, read), *sizes
+    return item.cores, item.steering, frozenset(item.piece), digest_of(0, 0, read), *sizes

@@ -1,0 +1,54 @@
+"""Changes to a run's analysis, each from one step on, and the settings that they add up to."""
+
+import functools
+import json
+from typing import Any
+
+from msgspec import Struct
+
+CHARS_MAX = 16_384
+"""Of all changes of a run, which travel with its record."""
+_CHARS_OF_A_STEP = 16
+
+
+class Change(Struct, frozen=True, array_like=True):
+    step: int
+    settings: str  # A JSON object. A null takes back what earlier changes did to its key.
+
+
+Steering = tuple[Change, ...]
+"""In the order in which they were made. Of two for one step, the later wins."""
+
+
+def in_force(steering: Steering, step: int) -> str:
+    """The steered settings of a step, as a JSON object, or empty if there are none."""
+    return _sum(tuple(each for each in steering if each.step <= step)) if steering else ""
+
+
+def merged(table: dict[str, Any], patch: dict[str, Any]) -> dict[str, Any]:
+    """Tables are merged key by key. An empty one replaces what was there, as any value does."""
+    table = dict(table)
+    for key, value in patch.items():
+        if isinstance(value, dict) and value:
+            before = table.get(key)
+            value = merged(before if isinstance(before, dict) else {}, value) or None
+        table[key] = value
+    return {key: value for key, value in table.items() if value is not None}
+
+
+def flaw(steering: Steering) -> str:
+    if sum(len(each.settings) + _CHARS_OF_A_STEP for each in steering) > CHARS_MAX:
+        return f"all steering of a run has at most {CHARS_MAX:,} characters"
+    try:
+        if all(0 <= c.step <= 2**40 and type(json.loads(c.settings)) is dict for c in steering):
+            return ""
+    except (ValueError, RecursionError):
+        pass
+    return "each change of a run's steering needs a step from 0 on, and a table of settings"
+
+
+@functools.lru_cache(maxsize=256)
+def _sum(steering: Steering) -> str:
+    patches = (json.loads(each.settings) for each in sorted(steering, key=lambda each: each.step))
+    table: dict[str, Any] = functools.reduce(merged, patches, {})
+    return json.dumps(table) if table else ""

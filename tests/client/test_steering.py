@@ -1,0 +1,121 @@
+"""Steering as users do it: of a program of their own, of md and of scripts."""
+
+import json
+
+import pytest
+
+import lockstep
+from lockstep.client.inline import inline_results
+from lockstep.client.steering import change_of
+from lockstep.output.folder import values_of
+from lockstep.protocol.steering import in_force
+from tests.client.test_shared_cluster import running
+from tests.waiting import eventually
+
+OWN = """
+import os, time
+import lockstep
+
+@lockstep.task
+def grow(x):
+    while x == 4 and not os.path.exists({gate!r}):
+        time.sleep(0.02)
+    return x + 1
+
+@lockstep.task
+def scaled(x, factor):
+    return {{"x": x * factor, "run_ended": x >= 12}}
+
+def analyse(step):
+    step.publish_all(scaled(step.reduce(max, step.snapshot("x")), step.steering.get("factor", 1)))
+
+def check(settings):
+    if settings.keys() != {{"factor"}}:
+        raise lockstep.ProgramError("only the factor can change")
+
+program = lockstep.Program(
+    start=lambda step: step.save("x", -1),
+    simulate=lambda step: step.save("x", grow(step.previous("x"))),
+    analyse=analyse, check_steering=check, partitions=2, steps=100, keep_last=True,
+)
+"""
+MD = 'app = "md"\nsteps = 5\ntimesteps_per_step = 5\ninitial_temperature = 1\n'
+MD += "lattice = {cells = 5, density = 0.8}\n"
+SCRIPT = 'app = "lammps"\ninput = "in.melt"\ntimesteps_per_step = 5\n'
+MELT = """lattice fcc 0.8442
+region box block 0 5 0 5 0 5
+create_box 1 box
+create_atoms 1 box
+mass 1 1
+velocity all create 1 7
+pair_style lj/cut 2.5
+pair_coeff 1 1 1 1
+fix 1 all nve
+run 25
+"""
+
+
+def test_a_running_run_is_steered_and_ended_and_a_rerun_gives_its_bytes(tmp_path, cli):
+    file, gate, out = tmp_path / "own.py", tmp_path / "gate", tmp_path / "out"
+    file.write_text(OWN.format(gate=str(gate)))
+    with running(tmp_path / "state", 2):
+        run = lockstep.connect().submit(file)
+        eventually(lambda: run.status().record.published == 4)
+        with pytest.raises(lockstep.ProgramError, match="only the factor"):
+            run.steer({"facter": 2})
+        with pytest.raises(lockstep.LockstepError, match="from steps 9 to 99, not 8"):
+            run.steer({"factor": 2}, 8)
+        assert not run.status().record.spec.steering
+        cli("steer", run.id, "--reset", "factor", "--from-step", "14")
+        assert run.steer({"factor": 10}) == 9
+        run.resume(file)
+        gate.touch()
+        run.fetch(out, follow=True)
+        assert [each["x"] for each in run] == [n * (10 if 9 <= n < 14 else 1) for n in range(17)]
+    assert lockstep.kept_steps(out) == [16]
+    cli("run", file, "--inline", "--out", tmp_path / "again", "--steering", out / "steering.json")
+    for name in ("results.jsonl", "steering.json"):
+        assert (tmp_path / "again" / name).read_bytes() == (out / name).read_bytes()
+
+
+def results(folder, head, table, *changes):
+    (folder / "in.melt").write_text(MELT)
+    (folder / "run.toml").write_text(f"{head}[analysis]\nwidth = 48\nheight = 48\n{table}")
+    steering = tuple(change_of(*each) for each in changes)
+    return [values_of(each) for each in inline_results(folder / "run.toml", steering)]
+
+
+@pytest.mark.parametrize("head", [MD, SCRIPT + "ranks = 1\n"], ids=["md", "script"])
+def test_a_steered_step_is_as_if_the_run_file_had_said_so(tmp_path, head):
+    first = "camera.zoom = 2\ncolour = 'energy'\ncolour_range = [-7, -5]"
+    change = {"camera": {"azimuth": 70}, "colour": "speed", "rdf_bins": 7}
+    later = "camera = {zoom = 2, azimuth = 70}\ncolour = 'speed'\nrdf_bins = 7"
+    change, later = change | {"colour_range": [0, 3]}, later + "\ncolour_range = [0, 3]"
+    steered = results(tmp_path, head, first, (2, change))
+    plain = results(tmp_path, head, first)[:2] + results(tmp_path, head, later)[2:]
+    for name in ("frame", "rdf", "msd"):
+        assert [each[name] for each in steered] == [each[name] for each in plain]
+
+
+@pytest.mark.parametrize(
+    ("change", "reason"),
+    [
+        ({"color": "type"}, "did you mean 'colour'"),
+        ({"camera": {"elevation": 100}}, "camera.elevation"),
+        ({"rdf_distance": 1000}, "shortest side"),
+        ({"colour": "von_mises"}, "no virials"),
+        ({"msd": False}, "from the run's start"),
+        ({"measure": "mine.py:count"}, "has not loaded"),
+    ],
+)
+def test_what_md_cannot_honour_is_refused(tmp_path, change, reason):
+    with pytest.raises(lockstep.ProgramError, match=reason):
+        results(tmp_path, MD, "", (4, change))
+
+
+def test_changes_add_up_in_the_order_of_their_steps():
+    changes = [(9, {"a": {"x": None}}), (3, {"a": {"x": 1}, "b": 1}), (3, {"a": {"y": 2}, "b": 2})]
+    steering = tuple(change_of(*each) for each in changes)
+    assert in_force(steering, 2) == ""
+    assert json.loads(in_force(steering, 8)) == {"a": {"x": 1, "y": 2}, "b": 2}
+    assert json.loads(in_force(steering, 9)) == {"a": {"y": 2}, "b": 2}

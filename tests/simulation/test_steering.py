@@ -1,0 +1,112 @@
+"""Each step is analysed under the settings that its run's record names, whatever fails when."""
+
+import collections
+import json
+import random
+
+import pytest
+from msgspec import structs
+
+from lockstep.protocol import client, result
+from lockstep.protocol.record import Phase
+from lockstep.protocol.steering import Change, in_force
+from tests.simulation import faults, program
+from tests.simulation.ordering import call
+from tests.simulation.stories import RUN, Story
+from tests.simulation.test_backups import order, restore, status_of
+from tests.simulation.test_orders import held
+
+
+@pytest.fixture
+def analysed(monkeypatch):
+    """By step: all settings under which any partition was ever analysed."""
+    seen, unfold = collections.defaultdict(set), program.Program.unfold
+
+    def noting(self, request):
+        if request.side is program.Side.ANALYSIS:
+            seen[request.step].add(request.steering)
+        return unfold(self, request)
+
+    monkeypatch.setattr(program.Program, "unfold", noting)
+    return seen
+
+
+def steer(spec, value, step=None):
+    change = Change(step or 0, json.dumps({"value": value}))
+    if step is None:
+        change = structs.replace(change, step=max((c.step for c in spec.steering), default=0))
+    return client.Steer(RUN, change, spec.bundle, len(spec.steering), or_later=step is None)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_no_fault_gives_a_step_two_settings_or_loses_a_confirmed_change(seed, analysed):
+    story, draw, confirmed = held(seed=seed), random.Random(seed), []
+    backups = [dict(story.ledger.keys)]
+    for value in range(5):
+        request = steer(status_of(story).record.spec, value)
+        if draw.random() < 0.5:
+            assert call(story, request, 60)
+            confirmed.append(request.change.settings)
+        else:  # The fault meets the request on its way.
+            story.spawn(story.request(request, 1))
+            story.wait(draw.uniform(0, 0.05))
+        fault, *arguments = draw.choice(
+            [
+                (faults.kill_leader,),
+                (faults.lose_power, draw.choice(story.hosts)),
+                (faults.empty_disk, draw.choice(story.hosts)),
+                (faults.restore_ledger, draw.choice(backups)),
+            ]
+        )
+        story.begin(fault, draw.uniform(0.1, 4), *arguments)
+        story.wait(8)
+        story.reach(max(analysed) + 2)
+        backups.append(dict(story.ledger.keys))
+    steering = story.record.spec.steering
+    assert {*confirmed} <= {each.settings for each in steering}
+    wrong = {n: each for n, each in analysed.items() if each != {in_force(steering, n)}}
+    assert steering and not wrong
+
+
+def test_a_restored_ledger_gets_the_change_back_although_no_step_has_passed():
+    story = held()
+    order(story, client.Pause(RUN), Phase.PAUSED)
+    story.wait(2)
+    backup, request = dict(story.ledger.keys), steer(story.record.spec, 1)
+    assert call(story, request)
+    steering = story.record.spec.steering
+    restore(story, backup)
+    story.wait(20)
+    record = status_of(story).record
+    assert (record.phase, record.spec.steering) == (Phase.PAUSED, steering)
+    assert steering[0].step == record.published + 1
+
+
+def test_a_step_that_may_have_begun_is_refused_and_a_repeated_request_changes_nothing():
+    story = held(costs_s=(10, 0.1))
+    spec, begun = story.record.spec, story.record.last_credited
+    for step in (begun, spec.steps):
+        call(story, steer(spec, 1, step))
+    assert story.record.spec == spec
+    for value in (1, 1, 2):  # The last was checked without the first.
+        call(story, steer(spec, value, begun + 9))
+    assert story.record.spec.steering == (steer(spec, 1, begun + 9).change,)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_run_ends_four_steps_after_the_result_that_asks_whatever_happens(seed, monkeypatch):
+    monkeypatch.setattr(
+        result, "asks_to_end", lambda line: line.startswith((b"[6,", b'{"step":6,'))
+    )
+    story = Story(seed=seed).reach(4 + seed)
+    story.owners[RUN].holds = 1
+    if seed % 2:
+        whole = structs.replace(story.record.spec, steps=30, cut_from=0)
+        order(story, client.Cancel(RUN), Phase.CANCELLED)
+        assert call(story, client.Resume(RUN, whole), 30)
+    else:
+        story.begin(faults.lose_power, 2, story.holders()[0])
+        story.begin(faults.kill_leader, 1)
+    story.wait(30)
+    record = story.record
+    assert (record.phase, record.published, record.reach) == (Phase.FINISHED, 10, 10)
