@@ -11,6 +11,7 @@ if TYPE_CHECKING:
     from lockstep.bundle.loading import earlier_release as earlier_release
     from lockstep.bundle.loading import input_file as input_file
     from lockstep.bundle.opened import noting_inputs as noting_inputs
+    from lockstep.bundle.parameters import parameter as parameter
     from lockstep.bundle.prepared import prepared_input as prepared_input
     from lockstep.client.inline import run_inline as run_inline
     from lockstep.client.rank_count import rank_count as rank_count
@@ -19,6 +20,8 @@ if TYPE_CHECKING:
     from lockstep.client.remote import connect as connect
     from lockstep.cluster.local.background import LocalRun as LocalRun
     from lockstep.cluster.local.background import run as run
+    from lockstep.cluster.local.sweep import SweepMember as SweepMember
+    from lockstep.cluster.local.sweep import sweep as sweep
     from lockstep.errors import LockstepError as LockstepError
     from lockstep.errors import ProgramError as ProgramError
     from lockstep.errors import RunFailed as RunFailed
@@ -55,11 +58,13 @@ _MODULES = {
     "bundle.listing": ["input_names"],
     "bundle.loading": ["earlier_identity", "earlier_release", "input_file"],
     "bundle.opened": ["noting_inputs"],
+    "bundle.parameters": ["parameter"],
     "bundle.prepared": ["prepared_input"],
     "client.inline": ["run_inline"],
     "client.rank_count": ["rank_count"],
     "client.remote": ["Cluster", "Run", "connect"],
     "cluster.local.background": ["LocalRun", "run"],
+    "cluster.local.sweep": ["SweepMember", "sweep"],
     "errors": ["LockstepError", "ProgramError", "RunFailed"],
     "model.builder": ["Block"],
     "model.context": ["cores", "empty", "progress", "sleep"],

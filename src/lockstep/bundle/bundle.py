@@ -20,7 +20,7 @@ import msgspec
 import xxhash
 
 from lockstep import __version__
-from lockstep.bundle import library_settings, loading, variables
+from lockstep.bundle import library_settings, loading, parameters, variables
 from lockstep.bundle.imports import APP_PACKAGES, Imports, import_from, installed_version, top_of
 from lockstep.bundle.manifest import (
     BUNDLE_FORMAT,
@@ -117,6 +117,7 @@ def load(folder: Path) -> Program:
                 f"the program was submitted with {name} {wanted}, but this node has {found}: "
                 "after an upgrade, resume with the program's file"
             )
+    parameters.given = manifest.parameters
     parallel.processes_max, environment = 1, dict(os.environ)
     os.environ.update(library_settings.variables(manifest.library_settings))
     homes = dict.fromkeys(map(top_of, manifest.modules), str(Path(manifest.entry).parent))
@@ -273,6 +274,7 @@ def contents_of(
         other_files=other_files(first.digest or first.content, digests),
         meaning=xxhash.xxh3_128_hexdigest(meaning) if first.digest else "",
         library_settings=first.library_settings,
+        parameters=dict(sorted(parameters.given.items())),
     )
     files |= {each.path: Path(file) for each, file in prepared.values() if file}
     return Contents(manifest, topology_of(program), first.content, files)

@@ -15,7 +15,7 @@ from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
 
-from lockstep.bundle import library_settings, reloading
+from lockstep.bundle import library_settings, parameters, reloading
 from lockstep.bundle.imports import Imports
 from lockstep.bundle.manifest import Input, Manifest, digest_of
 from lockstep.bundle.stored import MODULE_NAME as MODULE_NAME
@@ -199,6 +199,7 @@ def load(
         sys.path.insert(0, str(origin.folder))
     with in_progress():
         program = make() if make else _load(path)
+    parameters.require_read()
     if program.description and inputs is None:
         print(program.description, file=sys.stderr, flush=True)
     return program
@@ -222,7 +223,7 @@ def _load(path: Path) -> Program:
                 unpickled(path.read_bytes(), sent_with.library_settings if sent_with else {})
             )
     if _LAMMPS_COMMAND.search(path.read_bytes()):
-        return _of_app("lammps", {"input": path.name})
+        return _of_app("lammps", {"input": path.name, "variables": parameters.put_into({})})
     raise ProgramError(f"{path} is neither a .py program nor a .toml run file nor a LAMMPS script")
 
 
@@ -268,7 +269,7 @@ def _program_of(module: ModuleType, path: Path) -> Program:
 
 
 def _from_run_file(path: Path) -> Program:
-    settings = read_toml(path)
+    settings = parameters.put_into(read_toml(path))
     app = settings.pop("app", None)
     if app not in APPS:
         found = ", above its first [table]" if app is None else f", not {app!r}"

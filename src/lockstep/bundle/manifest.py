@@ -56,6 +56,7 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     other_files: str = ""
     meaning: str = ""  # Of a `Program` object: a finer digest of it, with its `library_settings`.
     library_settings: dict[str, Any] = {}
+    parameters: dict[str, Any] = {}  # From a sweep.
 
 
 def digest_of(path: Path) -> str:

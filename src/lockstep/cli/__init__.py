@@ -17,6 +17,7 @@ _SECTIONS = {
     "On this machine": {
         "demo": ("run", "Run molecular dynamics with ray-traced analysis."),
         "run": ("run", "Run a program on a local cluster, or resume it."),
+        "sweep": ("sweep", "Run a program once for each value of its parameters."),
     },
     "On a running cluster": {
         "submit": ("runs", "Queue a program, or go on from a checkpoint."),

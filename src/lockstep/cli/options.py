@@ -1,6 +1,8 @@
 """Options that several commands share."""
 
+import tomllib
 from pathlib import Path
+from typing import Any
 
 import click
 import msgspec
@@ -32,6 +34,25 @@ steering_option = click.option(
     help="Steer the run as this steering.json says.",
 )
 trace_option = click.option("--trace", is_flag=True, help="Record tasks for `lockstep trace`.")
+virtual_option = click.option(
+    "--virtual-cores",
+    "virtual",
+    is_flag=True,
+    help="For tests: let nodes declare more cores than the machine has.",
+)
+
+
+def parse_setting(text: str) -> tuple[str, Any]:
+    """A value is TOML, or else a bare word."""
+    key, equals, value = (part.strip() for part in text.partition("="))
+    if not (key and equals and value):
+        raise click.UsageError(f"write a setting as KEY=VALUE, not as {text!r}")
+    try:
+        return key, tomllib.loads(f"value = {value}")["value"]
+    except tomllib.TOMLDecodeError:
+        if value[0] in "[{\"'":
+            raise click.UsageError(f"the value of {key} is not valid TOML: {value}") from None
+        return key, value
 
 
 def print_json(value: object) -> None:

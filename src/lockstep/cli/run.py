@@ -23,6 +23,7 @@ from lockstep.cli.options import (
     print_json,
     steering_option,
     trace_option,
+    virtual_option,
 )
 from lockstep.cli.readout import loading
 from lockstep.client.collect import Progress
@@ -43,12 +44,6 @@ _FOLDER = click.Path(file_okay=False, path_type=Path)
 
 _nodes_option = click.option("--nodes", type=int, help="Node processes.  [default: 2 or 4]")
 _cores_option = click.option("--cores", type=int, help="Of each node.  [default: an equal share]")
-_virtual_option = click.option(
-    "--virtual-cores",
-    "virtual",
-    is_flag=True,
-    help="For tests: let nodes declare more cores than the machine has.",
-)
 
 
 def _parse_slow(_: click.Context, __: click.Parameter, given: tuple[str, ...]) -> dict[int, float]:
@@ -70,7 +65,7 @@ def _parse_slow(_: click.Context, __: click.Parameter, given: tuple[str, ...]) -
 @trace_option
 @steering_option
 @changed_inputs_option
-@_virtual_option
+@virtual_option
 @click.option(
     "--slow",
     multiple=True,
@@ -100,7 +95,7 @@ def run(
 @_cores_option
 @click.option("--out", type=_FOLDER, help="The output folder.  [default: a new one in out/]")
 @policy_option
-@_virtual_option
+@virtual_option
 def demo(out: Path | None, policy: str, **options: Any) -> None:
     """Condense a vapour and boil it again, and ray-trace and measure every snapshot.
 

@@ -1,13 +1,12 @@
 """`lockstep steer`."""
 
-import tomllib
 from pathlib import Path
 from typing import Any
 
 import click
 
 from lockstep.cli.completion import run_argument
-from lockstep.cli.options import cluster_option, json_option, print_json
+from lockstep.cli.options import cluster_option, json_option, parse_setting, print_json
 from lockstep.cli.runs import provenance_of
 from lockstep.client.remote import connect
 from lockstep.cluster.local.run import run_in
@@ -36,7 +35,7 @@ def steer(
     """
     table: dict[str, Any] = {}
     for key, value in [*map(parse_setting, settings), *((key, None) for key in reset)]:
-        put(table, key, value)
+        _put(table, key, value)
     if (provenance := provenance_of(run)) is None:
         target = connect(cluster).run(run)
     elif provenance.local:
@@ -50,20 +49,7 @@ def steer(
         click.echo(f"{target.id} has the new settings from step {step} on.")
 
 
-def parse_setting(text: str) -> tuple[str, Any]:
-    """A value is TOML, or else a bare word."""
-    key, equals, value = (part.strip() for part in text.partition("="))
-    if not (key and equals and value):
-        raise click.UsageError(f"write a setting as KEY=VALUE, not as {text!r}")
-    try:
-        return key, tomllib.loads(f"value = {value}")["value"]
-    except tomllib.TOMLDecodeError:
-        if value[0] in "[{\"'":
-            raise click.UsageError(f"the value of {key} is not valid TOML: {value}") from None
-        return key, value
-
-
-def put(table: dict[str, Any], key: str, value: Any) -> None:
+def _put(table: dict[str, Any], key: str, value: Any) -> None:
     *outer, last = key.split(".")
     for name in outer:
         if not isinstance(table := table.setdefault(name, {}), dict):

@@ -262,7 +262,9 @@ class Collector:
         self._observe(Progress(self.status, output.next_step, trouble, self._line, manifest))
         return not self._stop()
 
-    def summarise(self, cores: float | None = None, **more: object) -> dict[str, Any]:
+    def summarise(
+        self, cores: float | None = None, with_timeline: bool = True, **more: object
+    ) -> dict[str, Any]:
         """Writes summary.json and the timeline, unless they already describe this very state."""
         output = self._output
         output.require_in_place()
@@ -276,10 +278,11 @@ class Collector:
         if same and self.phase is Phase.FINISHED:
             return before
         output.table.rebuild()
-        with deferring_interrupts():
-            from lockstep.output import timeline  # Matplotlib takes half a second to import.
+        if with_timeline:
+            with deferring_interrupts():
+                from lockstep.output import timeline  # Matplotlib takes half a second to import.
 
-            timeline.draw(output.path, self.status.record.spec.name, summary)
+                timeline.draw(output.path, self.status.record.spec.name, summary)
         output.write_json(folder.SUMMARY, summary)  # Last, as it marks the folder as complete.
         return folder.read_summary(output.path)
 

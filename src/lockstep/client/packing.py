@@ -204,19 +204,26 @@ def differences(
 
 @own_errors()
 def pack(
-    source: "Source | Packed", earlier: Manifest | None = None, offer: Offer | None = None
+    source: "Source | Packed",
+    earlier: Manifest | None = None,
+    offer: Offer | None = None,
+    parameters: Mapping[str, Any] | None = None,
 ) -> Packed:
-    with packing(source, earlier, offer) as wait:
+    with packing(source, earlier, offer, parameters) as wait:
         return wait()
 
 
 @contextmanager
 def packing(
-    source: "Source | Packed", earlier: Manifest | None = None, offer: Offer | None = None
+    source: "Source | Packed",
+    earlier: Manifest | None = None,
+    offer: Offer | None = None,
+    parameters: Mapping[str, Any] | None = None,
 ) -> Iterator[Callable[[], Packed]]:
     """Begins to pack, and gives a function that waits for the bundle.
 
     `earlier` is the manifest of the run to continue, if that has published a step.
+    A file is given a sweep's `parameters`, which by default are that run's.
     """
     if isinstance(source, Packed):
         yield lambda: source
@@ -240,9 +247,10 @@ def packing(
             objects.pack(source, output)
         yield lambda: packed
         return
+    parameters = dict(parameters or (earlier.parameters if earlier else {}))
     command = [sys.executable, "-P", "-m", __name__, str(path)]
     with tempfile.TemporaryFile() as given, Path(packed.file).open("wb") as output:
-        pickle.dump((path, earlier, offer or Offer(), variables.of_script()), given)
+        pickle.dump((path, earlier, offer or Offer(), variables.of_script(), parameters), given)
         given.seek(0)
         child = subprocess.Popen(command, stdin=given, stdout=output)
     with child:
@@ -263,9 +271,12 @@ def packing(
 def _child() -> int:
     with os.fdopen(os.dup(1), "wb") as output:
         os.dup2(2, 1)  # What the program prints must not mix with the bundle.
+        from lockstep.bundle import parameters
         from lockstep.bundle.bundle import pack_file
 
-        source, earlier, rank_count.offer, variables.of_submitter = pickle.load(sys.stdin.buffer)
+        source, earlier, rank_count.offer, variables.of_submitter, parameters.given = pickle.load(
+            sys.stdin.buffer
+        )
         try:
             if isinstance(source, Path):
                 pack_file(source, output, earlier)

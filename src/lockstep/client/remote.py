@@ -287,7 +287,8 @@ class Run:
         if program is not None:
             before = self._program()
             manifest = before.manifest if before and record.published >= 0 else None
-            packed = pack(program, manifest, Offer(old.partitions, is_final=True))
+            swept = before.manifest.parameters if before else None
+            packed = pack(program, manifest, Offer(old.partitions, is_final=True), swept)
             _check_continues(packed.spec(), old, record.published)
             if not accept_changed_inputs:
                 self._check_inputs(record, packed, manifest)

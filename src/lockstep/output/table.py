@@ -30,16 +30,12 @@ class Table:
 
     def rebuild(self) -> None:
         self._columns = {}
-        self._widen(self._rows())
+        self._widen(rows(self._folder))
         draft = self._folder / folder.HIDDEN / folder.VALUES
         with draft.open("w", encoding="utf-8", newline="") as file:
             self._write(file, [{name: name for name in self._columns}])
-            self._write(file, self._rows())
+            self._write(file, rows(self._folder))
         draft.replace(self._folder / folder.VALUES)
-
-    def _rows(self) -> Iterator[Row]:
-        lines = folder.whole_lines(self._folder / folder.RESULTS)
-        return (_scalars(line) for line in lines if folder.step_of(line) is not None)
 
     def _widen(self, rows: Iterable[Row]) -> bool:
         before = len(self._columns)
@@ -50,13 +46,18 @@ class Table:
         return len(self._columns) > before
 
     def _write(self, file: TextIO, rows: Iterable[Row]) -> None:
-        csv.writer(file).writerows([_cell(row.get(name)) for name in self._columns] for row in rows)
+        csv.writer(file).writerows([cell(row.get(name)) for name in self._columns] for row in rows)
+
+
+def rows(out: Path) -> Iterator[Row]:
+    lines = folder.whole_lines(out / folder.RESULTS)
+    return (_scalars(line) for line in lines if folder.step_of(line) is not None)
 
 
 def _scalars(line: bytes) -> Row:
     return {name: v for name, v in json.loads(line).items() if not isinstance(v, list | dict)}
 
 
-def _cell(value: Any) -> Any:
+def cell(value: Any) -> Any:
     """A spreadsheet must not take text for a formula."""
     return f"'{value}" if isinstance(value, str) and value.startswith(_FORMULA_STARTS) else value

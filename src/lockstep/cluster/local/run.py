@@ -31,7 +31,7 @@ from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase, RunRecord, RunSpec
 from lockstep.protocol.steering import Steering
 
-_START_S = 120.0  # Hundreds of nodes can be starting on a few cores.
+START_S = 120.0  # Hundreds of nodes can be starting on a few cores.
 _STOP_S = 2.0
 
 
@@ -94,10 +94,8 @@ def run_local(
     with packing(source, earlier, options.offer(out)) as packed, Output(out) as output:
         shape = options.shape(len(usable_cpus()), lambda: packed().manifest.partitions)
         if output.last:  # A refusal, or a run that is complete, needs no cluster.
-            _check_continues(output, packed())
-            if not options.accept_changed_inputs:
-                continuing.refuse(_changed_inputs(output, packed()))
-            if summary := _finished_summary(output, packed()):
+            _require_local(output)
+            if summary := complete_summary(output, packed(), options.accept_changed_inputs):
                 return summary
         used = output.last is not None or folder.has_had_results(out)
         with (
@@ -131,17 +129,15 @@ def run_local(
                 observe(progress)
                 prints.poll(progress.status.record.id)
 
-            leader = Leader(cluster.access, _START_S, cluster.check)
-            runs = _await_nodes(leader, shape.nodes, stopped)
+            leader = Leader(cluster.access, START_S, cluster.check)
+            runs = await_nodes(leader, shape.nodes, stopped)
             submitted_at = time.time()
-            status = _admit(
+            status = admit(
                 leader, runs, output, packed(), spec, shape, options.accept_changed_inputs
             )
             collector = Collector(leader, status, output, follow=True)
             collector.collect(observe=observe_all, stop=stopped)
-            _wind_up(Leader(cluster.access, _STOP_S), collector, out)
-            finished = collector.phase is Phase.FINISHED
-            collector.keep_last(leader if finished else Leader(cluster.access, _STOP_S))
+            wind_up(leader, collector, out)
         prints.flush(status.record.id)
         cores = sum(each / options.slow.get(node, 1) for node, each in enumerate(shape.node_cores))
         summary = collector.summarise(
@@ -172,7 +168,7 @@ def labels(shape: LocalShape, sleeping: bool) -> list[str]:
     return [label for label, applies in marks.items() if applies]
 
 
-def _check_continues(output: Output, packed: Packed) -> None:
+def _require_local(output: Output) -> None:
     before = output.provenance
     assert before is not None
     if before.local is None:
@@ -180,7 +176,6 @@ def _check_continues(output: Output, packed: Packed) -> None:
             f"{output.path} holds the results of run {before.run}, which no local cluster made: "
             "choose another output folder"
         )
-    continuing.require_same_run(output.path, before, packed)
 
 
 def _changed_inputs(output: Output, packed: Packed) -> list[str]:
@@ -189,16 +184,24 @@ def _changed_inputs(output: Output, packed: Packed) -> list[str]:
     return continuing.changed_inputs(before, packed.manifest) if before else []
 
 
-def _finished_summary(output: Output, packed: Packed) -> dict[str, Any] | None:
+def complete_summary(
+    output: Output, packed: Packed, accept_changed_inputs: bool
+) -> dict[str, Any] | None:
+    """`None` if the program has steps to add to the folder. One that may not is refused."""
+    if not (output.last and output.provenance):
+        return None
+    continuing.require_same_run(output.path, output.provenance, packed)
+    if not accept_changed_inputs:
+        continuing.refuse(_changed_inputs(output, packed))
     summary = folder.read_summary(output.path)
     whole = output.next_step == continuing.steps_of(output.path, packed) == summary.get("steps")
     whole = whole and not (output.gaps or snapshots.losses(output.path) or output.holes())
     return summary if whole and summary.get("phase") == Phase.FINISHED else None
 
 
-def _await_nodes(leader: Leader, nodes: int, stopped: Callable[[], bool]) -> list[RunStatus]:
+def await_nodes(leader: Leader, nodes: int, stopped: Callable[[], bool]) -> list[RunStatus]:
     """Returns the runs that the cluster remembers."""
-    deadline = time.monotonic() + _START_S + nodes
+    deadline = time.monotonic() + START_S + nodes
     while not stopped():
         status = leader.survey()
         up = sum(node.state == "up" and node.cores > 0 for node in status.nodes)
@@ -210,17 +213,18 @@ def _await_nodes(leader: Leader, nodes: int, stopped: Callable[[], bool]) -> lis
     raise LockstepError("the run was stopped before it began")
 
 
-def _admit(
+def admit(
     leader: Leader,
     runs: list[RunStatus],
     output: Output,
     packed: Packed,
     spec: RunSpec,
-    shape: LocalShape,
+    shape: LocalShape | None,
     accept_changed_inputs: bool,
 ) -> RunStatus:
+    """Begins or resumes the folder's run. `shape` is that of a cluster which the folder owns."""
     before = output.provenance
-    ours = before.run if before and before.local else None
+    ours = before.run if before and (before.local or not shape) else None
     status = next((each for each in runs if each.record.id == ours), None)
     if before and status and status.record.published >= 0:
         # The folder may be behind its nodes, or have lost its lines.
@@ -275,11 +279,12 @@ def _check_own(output: Output, record: RunRecord, packed: Packed) -> None:
         )
 
 
-def _wind_up(leader: Leader, collector: Collector, out: Path) -> None:
+def wind_up(leader: Leader, collector: Collector, out: Path) -> None:
     """Nothing here is needed to resume, so a cluster in trouble does not hold up the exit."""
-    run = collector.status.record.id
+    run, hasty = collector.status.record.id, Leader(leader.access, _STOP_S)
     with suppress(LockstepError):
         if not collector.status.record.phase.stopped:
-            collector.status = leader.ask(Cancel(run))
+            collector.status = hasty.ask(Cancel(run))
         logs = LOGS if collector.status.record.spec.trace else set(LOGS) - set(TRACE_LOGS)
-        save_logs(leader, run, logs, out / folder.LOGS)
+        save_logs(hasty, run, logs, out / folder.LOGS)
+    collector.keep_last(leader if collector.phase is Phase.FINISHED else hasty)
