@@ -31,7 +31,7 @@ USE_A_FACTORY = (
     "as in lockstep.run(build, rate=5, out=...)"
 )
 PICKLE_NAME = "program.pickle"
-APPS = ("synthetic", "md", "lammps")
+APPS = ("synthetic", "md", "lammps", "dump")
 _LAMMPS_COMMAND = re.compile(rb"(?m)^[ \t]*(run|minimize|include|jump|units|pair_style)[ \t]")
 
 

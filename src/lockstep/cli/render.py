@@ -1,9 +1,12 @@
 """`lockstep render`. The bundled program that kept a snapshot knows what its blocks mean."""
 
 import contextlib
+import importlib
 import json
 import sys
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -21,7 +24,9 @@ _SUFFIXES = {"frame": ".png", "dump": ".lammpstrj"}
 @click.command()
 @click.argument("out", metavar="DIR", type=click.Path(exists=True, path_type=Path))
 @click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
-@click.option("--step", type=int, help="One that the run kept.  [default: the last]")
+@click.option(
+    "--step", type=int, help="One that the run kept, or a dump's frame.  [default: the last]"
+)
 @click.option(
     "--output",
     "-o",
@@ -32,24 +37,38 @@ _SUFFIXES = {"frame": ".png", "dump": ".lammpstrj"}
 def render(out: Path, file: Path, step: int | None, output: Path) -> None:
     """Make a kept snapshot's frames and dumps again, with the [analysis] table of FILE.
 
-    Nothing is simulated. DIR is an output folder, or a snapshot's own file.
+    Nothing is simulated. DIR is an output folder, a snapshot's own file, or a LAMMPS dump.
     """
-    snapshot, run_file = read_snapshot(out, step, trusted=False), read_toml(file)
-    renderer = module_for(snapshot, "rendering")
-    if _holds_results(output, snapshot.path):
+    source, draw = _open(out.absolute(), step, read_toml(file))
+    if _holds_results(output, source):
         raise LockstepError(f"{output} holds the run's own results: choose another folder")
     output.mkdir(parents=True, exist_ok=True)
     folder = file.parent.resolve()  # Where the paths and imports of the user's functions start.
     sys.path.insert(0, str(folder))
     with contextlib.chdir(folder):
-        values = renderer.render(snapshot, run_file)
+        step, values = draw()
     for name, value in values.items():
         if isinstance(value, bytes):
-            path = output / f"{name}-{snapshot.step:06d}{_SUFFIXES[name.rpartition('.')[2]]}"
+            path = output / f"{name}-{step:06d}{_SUFFIXES[name.rpartition('.')[2]]}"
             durable.replace_file(path, value)
             click.echo(f"Wrote {path}")
         elif name.rpartition(".")[2] in ("structures", "shown", "colour_range", "not_rendered"):
             click.echo(f"{name}: {json.dumps(value)}")
+
+
+def _open(
+    path: Path, step: int | None, run_file: dict[str, Any]
+) -> tuple[Path, Callable[[], tuple[int, dict[str, Any]]]]:
+    """The file with the atoms, and a function that gives their step and its views."""
+    if path.is_file():
+        with path.open("rb") as file:
+            is_dump = file.read(5) == b"ITEM:"
+        if is_dump:
+            app = importlib.import_module("lockstep.apps.dump")
+            return path, lambda: app.render(path, run_file, -1 if step is None else step)
+    snapshot = read_snapshot(path, step, trusted=False)
+    renderer = module_for(snapshot, "rendering")
+    return snapshot.path, lambda: (snapshot.step, renderer.render(snapshot, run_file))
 
 
 def _holds_results(place: Path, snapshot: Path) -> bool:

@@ -189,7 +189,7 @@ def _by_type(name: str, values: Sequence[Value] | Mapping[int, Value]) -> list[V
     return [values[kind] for kind in kinds]
 
 
-class _CheckingAnalysis(Analysis):
+class CheckingAnalysis(Analysis):
     """Does what `save_atoms` would have done, for atoms that were saved without it."""
 
     def declare_anywhere(
@@ -235,7 +235,7 @@ def make_analysis(system: System, arrays: Container[str] = (), **table: Any) -> 
     if snapshot.BONDED_TO in arrays:
         system = dataclasses.replace(system, bonded_types=tuple(range(1, len(system.masses) + 1)))
     saved = arrays if isinstance(arrays, Collection) else ()
-    return _CheckingAnalysis(system, settings, arrays=arrays, saved=saved)
+    return CheckingAnalysis(system, settings, arrays=arrays, saved=saved)
 
 
 def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> None:
