@@ -3,6 +3,9 @@
 import operator
 from typing import SupportsIndex
 
+KEEP_SNAPSHOTS = "keep_snapshots"
+"""A result in which this is true keeps its program's last `keep_on_request` snapshots."""
+
 RUN_ENDED = "run_ended"
 """A result in which this is true, or some text, ends its run four steps later."""
 

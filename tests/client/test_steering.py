@@ -24,7 +24,7 @@ def grow(x):
 
 @lockstep.task
 def scaled(x, factor):
-    return {{"x": x * factor, "run_ended": x >= 12}}
+    return {{"x": x * factor, "run_ended": x >= 12, "keep_snapshots": x in (1, 6, 7)}}
 
 def analyse(step):
     step.publish_all(scaled(step.reduce(max, step.snapshot("x")), step.steering.get("factor", 1)))
@@ -37,6 +37,7 @@ program = lockstep.Program(
     start=lambda step: step.save("x", -1),
     simulate=lambda step: step.save("x", grow(step.previous("x"))),
     analyse=analyse, check_steering=check, partitions=2, steps=100, keep_last=True,
+    keep_on_request=3,
 )
 """
 MD = 'app = "md"\nsteps = 5\ntimesteps_per_step = 5\ninitial_temperature = 1\n'
@@ -72,8 +73,11 @@ def test_a_running_run_is_steered_and_ended_and_a_rerun_gives_its_bytes(tmp_path
         gate.touch()
         run.fetch(out, follow=True)
         assert [each["x"] for each in run] == [n * (10 if 9 <= n < 14 else 1) for n in range(17)]
-    assert lockstep.kept_steps(out) == [16]
+    assert lockstep.kept_steps(out) == [0, 1, 4, 5, 6, 7, 16]
     cli("run", file, "--inline", "--out", tmp_path / "again", "--steering", out / "steering.json")
+    assert lockstep.kept_steps(tmp_path / "again") == lockstep.kept_steps(out)
+    for each in out, tmp_path / "again":
+        assert [lockstep.read_snapshot(each, n).piece(1)["x"] for n in (4, 5, 6)] == [4, 5, 6]
     for name in ("results.jsonl", "steering.json"):
         assert (tmp_path / "again" / name).read_bytes() == (out / name).read_bytes()
 

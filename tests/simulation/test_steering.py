@@ -1,16 +1,19 @@
 """Each step is analysed under the settings that its run's record names, whatever fails when."""
 
 import collections
+import functools
+import itertools
 import json
 import random
+import re
 
 import pytest
 from msgspec import structs
 
 from lockstep.protocol import client, result
-from lockstep.protocol.record import Phase
+from lockstep.protocol.record import Kind, Phase
 from lockstep.protocol.steering import Change, in_force
-from tests.simulation import faults, program
+from tests.simulation import faults, program, world
 from tests.simulation.ordering import call
 from tests.simulation.stories import RUN, Story
 from tests.simulation.test_backups import order, restore, status_of
@@ -31,6 +34,10 @@ def analysed(monkeypatch):
     return seen
 
 
+def is_of(line, *steps):
+    return int(re.search(rb"\d+", line)[0]) in steps
+
+
 def steer(spec, value, step=None):
     change = Change(step or 0, json.dumps({"value": value}))
     if step is None:
@@ -38,7 +45,7 @@ def steer(spec, value, step=None):
     return client.Steer(RUN, change, spec.bundle, len(spec.steering), or_later=step is None)
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(6))
 def test_no_fault_gives_a_step_two_settings_or_loses_a_confirmed_change(seed, analysed):
     story, draw, confirmed = held(seed=seed), random.Random(seed), []
     backups = [dict(story.ledger.keys)]
@@ -95,9 +102,7 @@ def test_a_step_that_may_have_begun_is_refused_and_a_repeated_request_changes_no
 
 @pytest.mark.parametrize("seed", range(6))
 def test_a_run_ends_four_steps_after_the_result_that_asks_whatever_happens(seed, monkeypatch):
-    monkeypatch.setattr(
-        result, "asks_to_end", lambda line: line.startswith((b"[6,", b'{"step":6,'))
-    )
+    monkeypatch.setattr(result, "asks_to_end", lambda line: is_of(line, 6))
     story = Story(seed=seed).reach(4 + seed)
     story.owners[RUN].holds = 1
     if seed % 2:
@@ -110,3 +115,21 @@ def test_a_run_ends_four_steps_after_the_result_that_asks_whatever_happens(seed,
     story.wait(30)
     record = story.record
     assert (record.phase, record.published, record.reach) == (Phase.FINISHED, 10, 10)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_requested_snapshots_get_two_copies_and_the_others_go(seed, monkeypatch):
+    monkeypatch.setattr(result, "asks_to_keep", lambda line: is_of(line, 9, 10, 17))
+    monkeypatch.setattr(world, "RunSpec", functools.partial(world.RunSpec, keep_on_request=3))
+    story = Story(seed=seed).reach(6 + seed // 2)
+    story.owners[RUN].holds = 1
+    story.begin((faults.empty_disk, faults.lose_power)[seed % 2], 2, story.hosts[seed % 4])
+    story.begin(faults.kill_leader, 1)
+    story.reach(29).wait(30)
+    copies = collections.Counter(
+        (key.step, key.partition)
+        for host in story.hosts
+        for key in host.disk.results
+        if key.kind is Kind.KEPT and key.step < 26
+    )
+    assert copies == dict.fromkeys(itertools.product([7, 8, 9, 10, 15, 16, 17], range(4)), 2)

@@ -267,6 +267,7 @@ def contents_of(
         ranks_max=program.ranks_max,
         independent=isinstance(program.simulate, Gang) and bool(program.simulate.independent),
         keep_every=program.keep_every,
+        keep_on_request=program.keep_on_request,
         remedies=dict(program.remedies),
         module_folders={top: inside(at) for top, at in sorted(homes.items()) if at != entry.parent},
         keep_last=bool(program.keep_last),

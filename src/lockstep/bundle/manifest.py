@@ -47,6 +47,7 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     ranks_max: int = 0
     independent: bool = False
     keep_every: int = 0
+    keep_on_request: int = 0
     keep_last: bool = False
     readout: dict[str, str] = {}
     remedies: dict[str, str] = {}

@@ -26,7 +26,7 @@ from lockstep.output.meter import Meter
 from lockstep.output.output import Output
 from lockstep.protocol.client import Inspect, RunStatus
 from lockstep.protocol.record import Phase, RunRecord
-from lockstep.protocol.result import Result, hash_of
+from lockstep.protocol.result import Result, asks_to_keep, hash_of
 from lockstep.words import span
 
 log = logging.getLogger(__name__)
@@ -71,6 +71,7 @@ class Collector:
         self._described = _programs(status.record)
         self._doubts: object = []
         self._steering: object = None
+        self._kept_through = -1
 
     def collect(self, observe: Observer, stop: Callable[[], bool]) -> None:
         """Call `require_all` afterwards."""
@@ -222,12 +223,30 @@ class Collector:
     def _take(self, batch: Batch) -> None:
         start, record = 0, self.status.record
         self._describe()
-        for index in (at for at, (each, _) in enumerate(batch) if record.keeps(each.step)):
+        for index in (
+            at
+            for at, (each, _) in enumerate(batch)
+            if record.keeps(each.step) or asks_to_keep(each.line)
+        ):
             self._append(batch[start:index])
+            self._keep_earlier(batch[index][0])
             self._downloader.download(batch[index][0].step, batch[index][0].snapshot)
             start = index
         self._append(batch[start:])
         self._wait("")
+
+    def _keep_earlier(self, result: Result) -> None:
+        """Their lines may have been written before this result asked for them."""
+        if not asks_to_keep(result.line):
+            return
+        output, step = self._output, result.step
+        record = self.leader.ask(Inspect(self.status.record.id)).record  # Results outrun a status.
+        while record.was_requested(step := step - 1):
+            if not (seal := output.seal_at(step)) or step <= self._kept_through:
+                break
+            if not snapshots.path_of(output.path, step).exists():
+                self._downloader.download(step, bytes.fromhex(seal.snapshot))
+        self._kept_through = result.step
 
     def _note_doubts(self) -> None:
         if self._doubts != (found := self.status.record.steps_in_doubt):

@@ -4,6 +4,7 @@ import contextlib
 import os
 import sys
 import threading
+from collections import deque
 from collections.abc import Generator, Iterator
 from pathlib import Path
 from typing import Any
@@ -35,7 +36,15 @@ from lockstep.protocol.bulk import Manifest
 from lockstep.protocol.graph import FORM_BYTES, START, Blob, Side
 from lockstep.protocol.knots import held_in_knots
 from lockstep.protocol.record import Key, Kind, Phase, steps_if_ended_by
-from lockstep.protocol.result import Result, asks_to_end, failure_in, hash_of, pack, unpack
+from lockstep.protocol.result import (
+    Result,
+    asks_to_end,
+    asks_to_keep,
+    failure_in,
+    hash_of,
+    pack,
+    unpack,
+)
 from lockstep.protocol.steering import Steering, in_force
 from lockstep.worker import execute
 from lockstep.worker.values import Heap
@@ -108,7 +117,11 @@ def write_inline(path: Path, out: Path, steering: Steering = ()) -> Iterator[Res
                 runner.write_pieces(result.step, writer)
                 writer.finish(result.step, result.snapshot, run_name(path), identity)
 
+        unkept = deque[Result](maxlen=program.keep_on_request)
         for result in runner.results():
+            unkept.append(result)
+            while unkept and asks_to_keep(result.line):
+                keep(unkept.popleft())
             is_last = program.keep_last and result.step == program.steps - 1
             if is_last or (program.keep_every and result.step % program.keep_every == 0):
                 keep(result)
@@ -166,7 +179,7 @@ class _Runner(context.Context):
         self._heap = Heap(self._board.source)
         self._tasks = execute.Runner(self._heap)
         self._result: Blob | None = None
-        self._pieces: Pieces = {}
+        self._latest = deque[tuple[int, Pieces]](maxlen=program.keep_on_request or 1)
         self.empty = self._heap.empty  # type: ignore[method-assign]
 
     def results(self) -> Generator[Result, None, None]:
@@ -203,7 +216,7 @@ class _Runner(context.Context):
                 return
             with libraries.limit(limits=1), watch():
                 try:
-                    pieces = self._pieces = next(simulated)
+                    self._latest.append((step, pieces := next(simulated)))
                 except Ended:
                     if step == 0:
                         raise
@@ -217,8 +230,8 @@ class _Runner(context.Context):
                 steps = min(steps, steps_if_ended_by(step))
 
     def write_pieces(self, step: int, writer: snapshots.Writer) -> None:
-        """Of the step whose result came last."""
-        for partition, blobs in sorted(self._pieces.items()):
+        """Of a step that the last result could ask to keep."""
+        for partition, blobs in sorted(dict(self._latest)[step].items()):
             manifest = Manifest.of(Key("", step, Kind.KEPT, partition, 0), blobs)
             raw = (Blob(FORM_BYTES, -1, blob.offset, blob.nbytes) for blob in blobs.values())
             writer.add(manifest, (self._heap.read(each) for each in raw if each.nbytes))

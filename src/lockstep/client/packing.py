@@ -135,6 +135,7 @@ class Packed:
             ranks_max=self.manifest.ranks_max,
             independent=self.manifest.independent,
             keep_every=self.manifest.keep_every,
+            keep_on_request=self.manifest.keep_on_request,
             keep_last=self.manifest.keep_last,
             remedies=self.manifest.remedies,
             **choices,

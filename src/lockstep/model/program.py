@@ -96,6 +96,8 @@ class Program:
     """The largest snapshot expected, over all partitions. A run that cannot fit is refused."""
     keep_every: int = 0
     """Keeps the snapshots of step 0 and of every multiple of this. 0 keeps none."""
+    keep_on_request: int = 0
+    """A result with a true `keep_snapshots` keeps so many: its own, and those just before it."""
     keep_last: bool = False
     """The output folder also gets the snapshot at which the run ends or stops."""
     readout: Mapping[str, str] = field(default_factory=dict)
@@ -115,7 +117,7 @@ class Program:
         if flaw := remedies.flaw(self.remedies):
             raise ProgramError(flaw)
         ranges = ("partitions", 1, PARTITIONS_MAX), ("steps", 1, 2**40), ("keep_every", 0, 2**40)
-        for name, least, limit in ranges:
+        for name, least, limit in (*ranges, ("keep_on_request", 0, 1000)):
             value = getattr(self, name)
             if not isinstance(value, Integral) or not least <= int(value) <= limit:
                 raise ProgramError(

@@ -41,7 +41,7 @@ def unfold(
             analysis.steering = json.loads(steering or "{}")
             program.analyse(analysis)
             _add_name_check(recorder, analysis)
-            _add_result(recorder, analysis)
+            _add_result(recorder, analysis, program.keep_on_request > 0)
         _copy_borrowed(recorder)
         look_ahead.limit(recorder.graph, look_ahead.rounds_for(cores, program.partitions))
         if step != START:
@@ -74,7 +74,7 @@ def _check_names(read: dict[str, object], unread: dict[str, object]) -> None:
         )
 
 
-def _add_result(recorder: Builder, step: AnalysisStep) -> None:
+def _add_result(recorder: Builder, step: AnalysisStep, may_keep: bool) -> None:
     """Ties the result to the snapshot that it saw, and to the result before."""
     first = len(recorder.graph.tasks)
     said = (step._from_node(DIGEST), sorted(step._carried), bool(step._carrying), step._to_compare)
@@ -82,7 +82,7 @@ def _add_result(recorder: Builder, step: AnalysisStep) -> None:
     total = step._reduce(step._next_label("the end of analyse()"), tally.add, own)
     if step.partition == 0:
         before = (step.carried(_HAS_CARRIED), step.carried(_CHAIN))
-        arguments = (step.counter, total, *before, step._published)
+        arguments = (step.counter, total, *before, step._published, may_keep)
         packed, has_carried, receipt = recorder.call("publish", _conclude, arguments, outputs=3)
         recorder.graph.result = packed.slot
         step.carry(_CHAIN, receipt)
@@ -97,6 +97,7 @@ def _conclude(
     had_carried: bool | None,
     before: Receipt | None,
     published: list[tuple[str | None, Any]],
+    may_keep: bool,
 ) -> tuple[bytes, bool, Receipt]:
     """Stored state of an earlier release may lack `had_carried`, and may have carried."""
     has_carried = total.carries or (step > 0 and had_carried is not False)
@@ -107,6 +108,8 @@ def _conclude(
             f"call step.carry({name!r}, ...), with None until there is a value"
         )
     packed, receipt = pack_result(step, total.snapshot, before, published)
+    if receipt.keeps and not may_keep:
+        raise ProgramError("the result has keep_snapshots, so the run needs `keep_on_request`")
     return packed, has_carried, receipt  # The node looks for a receipt in a task's last output.
 
 

@@ -53,7 +53,7 @@ def due(record: RunRecord, node: str, kind: Kind, first: int, last: int) -> Iter
     for step in range(max(first, record.first_result), last + 1) if mine else ():
         if kind is Kind.RESULT and step // homes.stripe % len(homes.pairs) in mine:
             yield record.key(kind, step, 0)
-        elif kind is Kind.KEPT and record.keeps(step):
+        elif kind is Kind.KEPT and record.may_keep(step):
             for index in mine:
                 start, end = (-(-at * partitions // len(homes.pairs)) for at in (index, index + 1))
                 yield from (record.key(kind, step, partition) for partition in range(start, end))

@@ -1,5 +1,6 @@
 """A run's one ledger record, and the rules that every holder of it applies."""
 
+import bisect
 import functools
 import zlib
 from enum import IntEnum, StrEnum
@@ -94,8 +95,13 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     nodes_max: int = 0  # 0 means as many as it can use.
     ranks_max: int = 0  # Of an elastic gang.
     independent: bool = False  # Of a gang: no rank waits for another within a step.
+    keep_on_request: int = 0
     steering: Steering = ()
     cut_from: int = 0  # The steps that it had before its analysis asked for the end.
+
+    @property
+    def keeps_any(self) -> bool:
+        return bool(self.keep_every or self.keep_on_request)
 
     def ended_by(self, step: int) -> "RunSpec":
         """For when that step's result asks for the end."""
@@ -335,6 +341,9 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     replaced: tuple[tuple[int, bytes], ...] = ()  # The step and hash of each result given up.
     rivals: tuple[int, ...] = ()  # The attempts of another history, if one has turned up.
     keeping: tuple[tuple[int, int], ...] = ()  # From which step on each `keep_every` has held.
+    # Ranges of published steps: those that a result may yet ask to keep, and those that one has.
+    spare: tuple[int, int] = (0, 0)
+    requested: tuple[tuple[int, int], ...] = ()
     keepers: tuple[str, ...] = ()  # The nodes that keep the latest results, and the program.
     archives: tuple[str, ...] = ()  # Every node that ever did.
     compared: int = 0  # All owners were found to compute alike, after all steps before this.
@@ -397,7 +406,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     @property
     def writes_to(self) -> tuple[str, ...]:
         """The nodes to which a running run sends results and kept pieces."""
-        homes = self.plan.homes.nodes if self.spec.keep_every and not self.degraded else ()
+        homes = self.plan.homes.nodes if self.spec.keeps_any and not self.degraded else ()
         return (*self.keepers, *homes)
 
     @property
@@ -424,7 +433,16 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     def keeps(self, step: int) -> bool:
         """Whether a step's snapshot stays until the run is deleted."""
         every = next((each for first, each in reversed(self.keeping) if first <= step), 0)
-        return every > 0 and step % every == 0
+        return (every > 0 and step % every == 0) or self.was_requested(step)
+
+    def was_requested(self, step: int) -> bool:
+        at = bisect.bisect(self.requested, (step + 1, 0))
+        return at > 0 and step < self.requested[at - 1][1]
+
+    def may_keep(self, step: int) -> bool:
+        """Whether a step's snapshot must lie at its homes, if only until nothing can ask for it."""
+        is_open = step > self.published and self.spec.keep_on_request > 0
+        return is_open or step in range(*self.spare) or self.keeps(step)
 
     @property
     def last_credited(self) -> int:
@@ -472,6 +490,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
         if self.phase is Phase.DELETED:
             return True
         if key.kind is Kind.PIECE and key.step <= self.released:
+            return True
+        if key.kind is Kind.KEPT and key.step < self.spare[0] and not self.may_keep(key.step):
             return True
         if key.kind is Kind.CARRY and key.step < self.published:
             return not (self.fallback and key.step == self.fallback.published)

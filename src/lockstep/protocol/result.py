@@ -6,7 +6,7 @@ import msgspec
 import xxhash
 from msgspec import Struct
 
-from lockstep.errors import RUN_ENDED, RUN_FAILED
+from lockstep.errors import KEEP_SNAPSHOTS, RUN_ENDED, RUN_FAILED
 
 RESULT_FORMAT = 1
 RESULT_BYTES_MAX = 512 << 20
@@ -33,6 +33,7 @@ class Receipt(Struct, frozen=True):
     hash: bytes
     failure: str = ""  # With which the run stops there.
     ends: bool = False  # It asks for the run to end.
+    keeps: bool = False  # It asks to keep the latest snapshots.
 
 
 class Kept(Struct, frozen=True):
@@ -53,8 +54,12 @@ class _Heading(Struct):
 
 def receipt_of(packed: bytes | memoryview) -> Receipt:
     heading = msgspec.msgpack.decode(packed, type=_Heading)
-    asked = failure_in(heading.line), asks_to_end(heading.line)
+    asked = failure_in(heading.line), asks_to_end(heading.line), asks_to_keep(heading.line)
     return Receipt(heading.step, heading.snapshot, heading.previous, hash_of(packed), *asked)
+
+
+def asks_to_keep(line: bytes) -> bool:
+    return bool(_value_in(line, KEEP_SNAPSHOTS))
 
 
 def asks_to_end(line: bytes) -> bool:

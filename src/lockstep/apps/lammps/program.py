@@ -63,6 +63,7 @@ class Settings(Struct, forbid_unknown_fields=True):
     timesteps_per_step: Annotated[int, Meta(ge=1, lt=2**31)] = 100
     steps: Annotated[int, Meta(ge=1)] | None = None
     keep_every: Annotated[int, Meta(ge=0, le=2**40)] = 0
+    keep_on_request: Annotated[int, Meta(ge=0, le=1000)] = 0
     threads: Annotated[int, Meta(ge=1, le=1024)] | None = None  # The most ranks.
     ranks: Annotated[int, Meta(ge=1, le=2**16)] | None = None
     variables: dict[str, Value | Annotated[list[Value], Meta(min_length=1, max_length=1024)]] = {}
@@ -103,6 +104,7 @@ def _job(settings: Settings, variables: list[dict[str, str]]) -> spread.Job:
         settings.steps,
         settings.keep_every,
         settings.analysis,
+        settings.keep_on_request,
     )
 
 
@@ -149,6 +151,7 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
         partitions=ranks * len(replicas),
         steps=replicas[0].steps,
         keep_every=settings.keep_every,
+        keep_on_request=settings.keep_on_request,
         keep_last=True,
         description=description,
         remedies=remedies.FOR_ANY_RUN_FILE | dict.fromkeys(("tasks", "partitions", "wide"), wider),

@@ -96,6 +96,7 @@ def assemble(
     )
 
     has_starts = settings.analysis.msd or "displacement" in analysis.needs
+    keeps = bool(settings.keep_every or settings.keep_on_request)
     analyses = observer is None or observer.analyses
     needs_virials = observer and observer.needs_virials(analysis.needs)
     if needs_virials or snapshot.VIRIALS in analysis.needs:
@@ -112,7 +113,7 @@ def assemble(
         seed=settings.seed,
         temperature=temperature,
         has_starts=has_starts,
-        keeps_starts=bool(settings.keep_every),
+        keeps_starts=keeps,
     )
     longest = max(stage.timesteps_per_step for stage in schedule)
     probe, cores = probe_of(potential, system), sizing.cores_max(system, cost_s, longest, settings)
@@ -149,7 +150,7 @@ def assemble(
             "\nThe snapshot does not say where its atoms began, so msd and displacement count from "
             f"timestep {source.timestep:,}"
         )
-    more_bytes = 4 * bool(schedule[-1].groups) + 32 * bool(has_starts and settings.keep_every)
+    more_bytes = 4 * bool(schedule[-1].groups) + 32 * bool(has_starts and keeps)
     more_bytes += 48 * (potential.tally_width > layout.TALLY)
     return lockstep.Program(
         simulate=lockstep.Gang(
@@ -160,6 +161,7 @@ def assemble(
         partitions=system.grid.size,
         steps=sum(stage.steps for stage in schedule),
         keep_every=settings.keep_every,
+        keep_on_request=settings.keep_on_request,
         keep_last=settings.keep_last,
         readout=_READOUT[units],
         remedies=remedies.FOR_MD,
@@ -256,6 +258,7 @@ def _identity(
     values = msgspec.structs.asdict(settings)
     values |= {"units": system.units, "dt": system.dt, "cutoff": system.cutoff}
     values |= {"grid": system.grid.shape, "masses": system.masses}
+    del values["keep_on_request"]
     del values["steps"], values["keep_every"], values["keep_last"], values["analysis"]
     del values["stages"], values["pressure_tensor"]
     values["boundary"] = None if all(system.periodic) else system.boundary

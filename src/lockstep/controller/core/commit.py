@@ -4,6 +4,7 @@ from collections import defaultdict
 
 from msgspec import structs
 
+from lockstep.controller.core.wishes import as_asked
 from lockstep.protocol.control import Duplicated, Progress, Work
 from lockstep.protocol.graph import Side, add_digests
 from lockstep.protocol.record import RunRecord, SavedStep
@@ -18,15 +19,6 @@ def with_saved(record: RunRecord, saved: int) -> RunRecord:
     """Lets go of the snapshot that was only there to fall back on."""
     live = tuple(each for each in record.live if each.step >= min(record.published + 1, saved))
     return structs.replace(record, saved=saved, live=live)
-
-
-def as_asked(record: RunRecord, receipt: Receipt) -> RunRecord:
-    """A result that has been published may end the run, or stop it with an error."""
-    if receipt.ends:
-        record = structs.replace(record, spec=record.spec.ended_by(receipt.step))
-    if not receipt.failure:
-        return record
-    return structs.replace(record, error=receipt.failure, stop_after=record.published)
 
 
 def has_failed_at_end(record: RunRecord) -> bool:

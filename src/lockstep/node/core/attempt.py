@@ -421,7 +421,7 @@ class Attempt:
     def _analyse(self, step: int, partition: int, piece: Blobs) -> None:
         if step in self.analysis.stages and self._owns(step, partition):
             begin = functools.partial(self._unfold, self.analysis, step, partition, piece)
-            if self.record.keeps(step):  # So wherever its result is found, its pieces are kept.
+            if self.record.may_keep(step):  # So wherever its result is found, its pieces are kept.
                 self.copies.keep(step, partition, piece, begin)
             else:
                 begin()

@@ -33,6 +33,7 @@ class Share:
         self._node = node
         self._listed = listed
         self._doubts = 0
+        self._spare: int | None = None  # From this step on, copies were not yet known to stay.
         self._reviewed = _Reviewed()
 
     def doubt(self) -> None:
@@ -54,6 +55,11 @@ class Share:
     def review(self, kept: RunRecord) -> Iterator[Stretch]:
         """The caller mends what it can of each. One that stays amiss holds up no later one."""
         doubts, (_, filled, clean, caught_up) = self._doubts, self._valid(kept)
+        if self._spare is not None:
+            clean = min(clean, self._spare - 1)
+        self._spare = (
+            kept.spare[0] if self.kind is Kind.KEPT and kept.spec.keep_on_request else None
+        )
         first, end = max(clean + 1, kept.first_result), homes.due_through(kept, self.kind)
         filled, clean = max(filled, first - 1), first - 1
         while True:

@@ -35,6 +35,7 @@ class Job(Struct, frozen=True):
     steps: int | None = None
     keep_every: int = 0
     analysis: AnalysisSettings = field(default_factory=AnalysisSettings)
+    keep_on_request: int = 0
 
 
 class Text(Struct, tag=True):

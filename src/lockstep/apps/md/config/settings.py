@@ -71,6 +71,7 @@ class Settings(Table, frozen=True, kw_only=True):
     steps: Count | None = None
     timesteps_per_step: Count = 1
     keep_every: Annotated[int, Meta(ge=0, le=2**40)] = 0
+    keep_on_request: Annotated[int, Meta(ge=0, le=1000)] = 0
     keep_last: bool = True
     units: Literal["lj", "metal"] | None = None
     dt: Positive | None = None

@@ -23,7 +23,7 @@ Pairs = tuple[tuple[str, str], ...]
 def are_needed(record: RunRecord) -> bool:
     """A short run's results never leave its keepers."""
     published = record.published + 1 - record.first_result
-    return bool(record.plan.homes.pairs or record.spec.keep_every or published >= STRIPE_STEPS)
+    return bool(record.plan.homes.pairs or record.spec.keeps_any or published >= STRIPE_STEPS)
 
 
 def arrange(record: RunRecord, racks: Racks) -> Homes:

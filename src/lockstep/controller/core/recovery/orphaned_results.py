@@ -12,8 +12,8 @@ from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec import structs
 
-from lockstep.controller.core.commit import as_asked
 from lockstep.controller.core.recovery.inventories import Inventories
+from lockstep.controller.core.wishes import as_asked
 from lockstep.protocol.record import Fallback, Key, Kind, RunRecord, SavedStep
 from lockstep.protocol.result import Kept
 

@@ -58,7 +58,7 @@ def at_risk(
     steps = range(record.first_result, record.published + 1)
     if not (steps and _need_for_results(record, membership, meters, node)):
         return snapshots
-    what = "results and kept snapshots" if record.keeping else "results"
+    what = "results and kept snapshots" if record.keeping or record.requested else "results"
     return " and ".join(filter(None, (f"its share of the {what} of {span(steps)}", snapshots)))
 
 

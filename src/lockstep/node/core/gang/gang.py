@@ -271,7 +271,7 @@ class Gang:
     def _muster(self, stint: _Stint, table: CoreTable) -> None:
         record, step, cores = self.record, stint.step, sharing.cores_for(self.record, table)
         may_replay = stint.may_replay and not stint.sizing
-        must_save = not may_replay or step == record.last_step or record.keeps(step)
+        must_save = not may_replay or step == record.last_step or record.may_keep(step)
         figures = structs.replace(
             stint.figures,
             must_save=must_save,

@@ -1,0 +1,38 @@
+"""What a result can ask of its run: to keep the latest snapshots, to end, or to fail."""
+
+from msgspec import structs
+
+from lockstep.protocol.record import RunRecord
+from lockstep.protocol.result import Receipt
+
+STRETCHES_MAX = 1000  # They travel with each record.
+
+
+def as_asked(record: RunRecord, receipt: Receipt) -> RunRecord:
+    """`record` has just published that result."""
+    failure = receipt.failure
+    if record.spec.keep_on_request:
+        record = _with_spare(record, receipt)
+        if receipt.keeps and len(record.requested) > STRETCHES_MAX:
+            failure = (
+                failure or f"a run keeps {STRETCHES_MAX:,} stretches of steps on request at most"
+            )
+    if receipt.ends:
+        record = structs.replace(record, spec=record.spec.ended_by(receipt.step))
+    return (
+        structs.replace(record, error=failure, stop_after=record.published) if failure else record
+    )
+
+
+def _with_spare(record: RunRecord, receipt: Receipt) -> RunRecord:
+    """No step up to `released` is ever published again, so none of those can ask again."""
+    count, step, requested = record.spec.keep_on_request, receipt.step, record.requested
+    first, end = record.spare
+    first = max(first if first <= step <= end else step, record.released + 2 - count)
+    first = min(first, step)
+    if receipt.keeps:
+        start = max(first, step + 1 - count)
+        apart = tuple(each for each in requested if each[1] < start)
+        joined = (*requested[len(apart) :], (start, step + 1))
+        requested = (*apart, (min(each[0] for each in joined), step + 1))
+    return structs.replace(record, spare=(first, step + 1), requested=requested)
