@@ -10,6 +10,7 @@ import re
 import pytest
 from msgspec import structs
 
+from lockstep.controller.core.api.requests import ClientApi, User
 from lockstep.protocol import client, result
 from lockstep.protocol.record import Kind, Phase
 from lockstep.protocol.steering import Change, in_force
@@ -133,3 +134,15 @@ def test_requested_snapshots_get_two_copies_and_the_others_go(seed, monkeypatch)
         if key.kind is Kind.KEPT and key.step < 26
     )
     assert copies == dict.fromkeys(itertools.product([7, 8, 9, 10, 15, 16, 17], range(4)), 2)
+
+
+def test_another_user_cannot_steer(monkeypatch):
+    story, answer = held(), ClientApi.on_request
+    stranger = User("stranger", "1", admin=False)
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            ClientApi, "on_request", lambda api, link, _, *rest: answer(api, link, stranger, *rest)
+        )
+        call(story, steer(story.record.spec, 1))
+    assert not story.record.spec.steering
+    assert call(story, steer(story.record.spec, 1)) and story.record.spec.steering
