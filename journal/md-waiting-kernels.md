@@ -65,3 +65,24 @@ From `benchmarks.md.grain --shape 2 2 --quick` at c9297ad3, on four crowded core
 | 0.83 | 0.99 | 0.57 | 0.80 | 3.0 | 0.41 | 1.11 | 0.56 |
 
 So the kernels no longer decide these. SW's is 46 of 670 core-nanoseconds there. SNAP saves and renders every timestep, and simulates for 0.15 of the time.
+
+## In a hot run
+
+From `benchmarks.md.kernels` with 30,000 atoms on one Zen 5 core, in one run each. Times are nanoseconds for an atom and timestep. LAMMPS has its best build and skin.
+
+| | LJ | EAM | SW | Tersoff |
+|---|---|---|---|---|
+| Our forces, in the fastest tenth of their calls | 69 | 228, and 167 in another run | 81 | 80 |
+| Our listing, likewise | 16 | 4 | 5 | 7 |
+| Our timestep, on average | 172 | 308, and 250 | 154 | 138 |
+| LAMMPS's `Pair` | 196 | 374 | 221 | 275 |
+| LAMMPS's loop | 264 | 389 | 248 | 315 |
+
+So EAM's forces have the worst ratio. They take 126 with 4,000 atoms, which points at the caches. For the others, a third to a half of a timestep is neither forces nor listing.
+
+## Tersoff's variants
+
+`tersoff/mod` and `tersoff/mod/c` differ in the angle, the fade and one exponent, so they are branches in Tersoff's kernel. Their fade is `f * f * (3 - 2 * f)` of the usual one, and needs no second sine.
+
+`tersoff/zbl` was tried the same way, with a Fermi function on the whole bond and the rest given to the nuclei's repulsion. It missed LAMMPS's forces by 4e-6 to 0.13 on the clusters of the check, which refused it.
+The cause was not found, and the code was dropped.

@@ -1,5 +1,6 @@
 """The vectorised kernels against LAMMPS's code, on the files that LAMMPS ships for their styles."""
 
+import itertools
 from pathlib import Path
 
 import numpy as np
@@ -32,6 +33,8 @@ def shipped():
             names = dict.fromkeys(w for w in lanes.words_in(path) if w[0].isalpha())
             if path.name not in LOPSIDED:
                 yield style, path.name, ["Si(D)", "Ge"] if "Si(D)" in names else [*names]
+    yield "tersoff/mod", "Si.tersoff.mod", ["Si"]
+    yield "tersoff/mod/c", "Si.tersoff.modc", ["Si"]
     for path in sorted(SHIPPED.glob("*.snapcoeff")):
         if "quadratic" not in path.name and "InP" not in path.name:
             names = [word for word in lanes.words_in(path) if word.isalpha()]
@@ -77,6 +80,18 @@ def test_crowded_and_sparse_atoms(style, files, names):
 def test_the_options_of_meam(tmp_path, options):
     (tmp_path / "own.meam").write_text(f"lattce(1,2) = 'b1'\n{options}\n")
     assert_agree("meam", f"library.meam Fe Si97 {tmp_path / 'own.meam'}", ["Si97", "Fe"])
+
+
+@pytest.mark.parametrize("names", ["AB", "ABC"])
+def test_modified_tersoff_with_other_parameters_for_each_triplet(tmp_path, names):
+    silicon, lines = np.array(lanes.words_in(SHIPPED / "Si.tersoff.modc")[3:], float), []
+    for a, b, c in itertools.product(range(len(names)), repeat=3):
+        row = silicon.copy()
+        row[[1, 2, 3, 5, 6, *range(11, 17)]] *= 1 + 0.01 * a + 0.02 * b - 0.04 * c
+        row[[7, 8, 9, 10, 17]] *= 1 - 0.03 * (a + c)  # Both ends of a pair must agree on these.
+        lines.append(" ".join([names[a], names[b], names[c], *map(str, row)]) + "\n")
+    (tmp_path / "own").write_text("".join(lines))
+    assert_agree("tersoff/mod/c", tmp_path / "own", names)
 
 
 @pytest.mark.parametrize("option", ["switchflag 0", "bnormflag 1", "bzeroflag 1", "rfac0 0.8"])

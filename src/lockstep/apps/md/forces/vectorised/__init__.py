@@ -13,13 +13,12 @@ from lockstep.apps.kernels.terms import Term
 from lockstep.apps.md.forces import Chunks, Potential, Region
 from lockstep.apps.md.forces.pair_style.engine import PairStyle, Part
 from lockstep.apps.md.forces.pair_style.shim import Wanted
-from lockstep.apps.md.forces.vectorised import clusters, lanes, vashishta
+from lockstep.apps.md.forces.vectorised import clusters, lanes, tersoff, vashishta
 from lockstep.apps.md.forces.vectorised.adp import EXCESS, AngularDependent
 from lockstep.apps.md.forces.vectorised.meam import Meam
 from lockstep.apps.md.forces.vectorised.plain_pairs import PlainPairs
 from lockstep.apps.md.forces.vectorised.snap import Snap
 from lockstep.apps.md.forces.vectorised.stillinger_weber import StillingerWeber
-from lockstep.apps.md.forces.vectorised.tersoff import Tersoff
 from lockstep.apps.md.forces.vectorised.zbl import Zbl
 from lockstep.apps.md.timestep.layout import TALLY
 
@@ -33,7 +32,7 @@ _STYLES: dict[str, list[Callable[[Part], lanes.Terms]]] = {
     "meam": [Meam],
     "sw": [StillingerWeber.of],
     "snap": [Snap],
-    "tersoff": [Tersoff],
+    **{name: [tersoff.Tersoff] for name in tersoff.COLUMNS},
     "vashishta": [vashishta.Pairs, vashishta.Angles],
     "zbl": [Zbl],
 }

@@ -29,9 +29,9 @@ from lockstep.apps.md.forces.vectorised import (
 
 def kernels_for(style: str) -> list[Kernel[..., Any]]:
     """Those that checking a `pair_style` is likely to compile."""
-    modules = {"sw": stillinger_weber, "tersoff": tersoff, "meam": meam, "snap": snap, "zbl": zbl}
+    modules = {"sw": stillinger_weber, "meam": meam, "snap": snap, "zbl": zbl}
     modules |= {"adp": adp, "vashishta": vashishta, "morse": plain_pairs, "lj/cut": lennard_jones}
-    modules |= dict.fromkeys(EAM_STYLES, eam)
+    modules |= dict.fromkeys(EAM_STYLES, eam) | dict.fromkeys(tersoff.COLUMNS, tersoff)
     used = [*(modules[word] for word in style.split() if word in modules), neighbours]
     return [each for module in used for each in vars(module).values() if isinstance(each, Kernel)]
 

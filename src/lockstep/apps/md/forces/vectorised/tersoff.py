@@ -1,4 +1,8 @@
-"""Tersoff's bond-order potential (Phys. Rev. B 37, 6991), with the files of LAMMPS's `tersoff`."""
+"""Tersoff's bond-order potential (Phys. Rev. B 37, 6991), with the files of LAMMPS's `tersoff`.
+
+`tersoff/mod` has other angles and fades (Comput. Mater. Sci. 39, 457), and `tersoff/mod/c` also
+lifts the repulsion.
+"""
 
 from typing import Any
 
@@ -12,8 +16,11 @@ from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import KIND, REAL, UNIT, R, get, get_three, put
 
+COLUMNS = {"tersoff": 14, "tersoff/mod": 17, "tersoff/mod/c": 18}
+"""Of each style's files."""
+
 # The parameters of three types, in rows of four.
-_ANGLE, _THIRD, _PAIR, _ORDER, _PARAMETERS = range(0, 20, 4)
+_ANGLE, _THIRD, _PAIR, _ORDER, _MODIFIED, _PARAMETERS = range(0, 24, 4)
 # For each bond: how the other neighbours crowd it, and the slope of that with its length. `_STRAIN`
 # is how the energy falls as the crowding rises.
 _FADE, _FADING, _PUSH, _PULL, _CROWDING, _BY_LENGTH, _ALONG = range(lanes.KEPT, lanes.KEPT + 7)
@@ -26,13 +33,21 @@ class Tersoff:
     cost = Cost(2.5e-7, 2e-8)
 
     def __init__(self, part: Part) -> None:
-        m, gamma, third, c, d, h, n, beta, *pair = lanes.triplets(part, 14)
+        columns, is_modified = lanes.triplets(part, COLUMNS[part.name]), "mod" in part.name
+        lift = bump = narrowness = np.zeros_like(columns[0])
+        if is_modified:
+            m, third, h, n, beta, *pair, root, gamma, height, width, bump, narrowness = columns[:17]
+            lift = columns[17:].sum(axis=0)
+        else:
+            m, gamma, third, c, d, h, n, beta, *pair = columns[:14]
+            root, height, width = n, gamma * c * c / (d * d), d * d
         second, attraction, middle, half, first, repulsion = pair
-        rows = [gamma, gamma * c * c / (d * d), d * d, h, third, m, middle, half]
+        rows = [gamma, height, width, h, third, m, middle, half]
         rows += [repulsion, first, attraction, second, beta, n, middle, half]
-        parameters = np.stack(rows, axis=-1)
+        parameters = np.stack([*rows, bump, narrowness, root, lift], axis=-1)
         are_fades_of_bonds = all((each == each[:, :1]).all() for each in (middle, half))
-        self.kernel, self.tables = _add, (parameters, int(are_fades_of_bonds), int(third.any()))
+        options = map(int, (are_fades_of_bonds, third.any(), is_modified))
+        self.kernel, self.tables = _add, (parameters, *options)
         self.cutoffs = (middle + half).max(axis=1)
 
 
@@ -43,7 +58,7 @@ def _of_bond(kept: Reals, j: int, parameters: Reals, first: int) -> Any:
 
 @inlined
 def _bond_orders(kept: Reals, end: int, parameters: Reals, first: int) -> None:
-    """(1 + (beta crowding)^n)^(-1 / 2n), in a form that cannot overflow.
+    """(1 + (beta crowding)^n)^(-1 / 2 root), in a form that cannot overflow.
 
     Each function has a loop of its own, so that the processor overlaps those of several bonds.
     """
@@ -54,7 +69,7 @@ def _bond_orders(kept: Reals, end: int, parameters: Reals, first: int) -> None:
             j + _POWER,
             n * lanes.log(simd.maximum(beta * get(kept, j + _CROWDING), lanes.tiny(kept))),
         )
-        put(kept, j + _BOND_ORDER, -0.5 / n)
+        put(kept, j + _BOND_ORDER, -0.5 / _of_bond(kept, j, parameters, first + _MODIFIED)[2])
     for j in range(0, end, _KEPT):
         power = simd.minimum(get(kept, j + _POWER), 0 - get(kept, j + _POWER))
         put(kept, j + _LESSER, lanes.exp(simd.maximum(power, -300.0)))
@@ -67,10 +82,10 @@ def _bond_orders(kept: Reals, end: int, parameters: Reals, first: int) -> None:
 
 @inlined
 def _crowd(
-    kept: Reals, end: int, parameters: Reals, first: int, options: tuple[int, int], slopes: Reals
+    kept: Reals, end: int, parameters: Reals, first: int, options: tuple[int, ...], slopes: Reals
 ) -> None:
     """For each bond and each other neighbour, `slopes` gets those with a cosine and a length."""
-    (are_fades_of_bonds, is_weighted), at = options, 0
+    (are_fades_of_bonds, is_weighted, is_modified), at = options, 0
     for j in range(0, end, _KEPT):
         unit, r = get_three(kept, j + UNIT), get(kept, j + R)
         total = by_length = simd.like(kept, 0.0)
@@ -81,10 +96,16 @@ def _crowd(
             off = lanes.dot(unit, get_three(kept, k + UNIT)) - centre
             damping = 1 / simd.fma(off, off, width)
             angle = simd.fma(height * damping, off * off, gamma)
+            turning = 2 * height * width * off * (damping * damping)
+            if is_modified:
+                bump, narrowness, _, _ = look_up_both(parameters, first + _MODIFIED, *types)
+                bump = bump * lanes.exp(0 - narrowness * (off * off))
+                more = height * damping * (off * off) * bump
+                angle, turning = angle + more, turning * (1 + bump) - 2 * narrowness * off * more
             fade, fading = get(kept, k + _FADE), get(kept, k + _FADING)
             if not are_fades_of_bonds:
                 _, _, middle, half = look_up_both(parameters, first + _THIRD, *types)
-                fade, fading = _fade(kept, k, middle, half)
+                fade, fading = _fade(kept, k, middle, half, is_modified)
             if is_weighted:
                 rate, m, _, _ = look_up_both(parameters, first + _THIRD, *types)
                 lead = rate * (r - get(kept, k + R))
@@ -94,7 +115,7 @@ def _crowd(
                 rise = fade * (m * lower * rate)
                 fading, by_length = fading * weight - rise, simd.fma(rise, angle, by_length)
             total = simd.fma(fade, angle, total)
-            put(slopes, at, fade * (2 * height * width * off * (damping * damping)))
+            put(slopes, at, fade * turning)
             put(slopes, at + 1, fading * angle)
             at += 2
         put(kept, j + _CROWDING, total)
@@ -102,15 +123,17 @@ def _crowd(
 
 
 @inlined
-def _fade(kept: Reals, j: int, middle: Any, half: Any) -> tuple[Any, Any]:
+def _fade(kept: Reals, j: int, middle: Any, half: Any, is_modified: int) -> tuple[Any, Any]:
     fade, fading = lanes.fade(get(kept, j + R), middle, half)
+    if is_modified:
+        fade, fading = fade * fade * (3 - 2 * fade), 6 * fade * (1 - fade) * fading
     return fade * get(kept, j + REAL), fading * get(kept, j + REAL)
 
 
 @Kernel
 def _add(
     firsts: IndicesIn, others: IndicesIn, out: Out2, points: In2, limits: In3, rounder: float,
-    parameters: In4, are_fades_of_bonds: int, is_weighted: int,
+    parameters: In4, are_fades_of_bonds: int, is_weighted: int, is_modified: int,
 ) -> None:  # fmt: skip
     heads, table = lanes.batches(firsts, others, points, limits, 1, parameters)
     most, kinds = lanes.longest(heads), len(parameters)
@@ -121,23 +144,28 @@ def _add(
         for j in range(0, end, _KEPT):
             repulsion, steep, attraction, gentle = _of_bond(kept, j, parameters, first + _PAIR)
             _, _, middle, half = _of_bond(kept, j, parameters, first + _ORDER)
-            fade, fading = _fade(kept, j, middle, half)
+            fade, fading = _fade(kept, j, middle, half, is_modified)
             put(kept, j + _FADE, fade)
             put(kept, j + _FADING, fading)
             # The neighbour has the bond's other half.
             put(kept, j + _PUSH, 0.5 * repulsion * lanes.exp(0 - steep * get(kept, j + R)))
             put(kept, j + _PULL, 0.5 * attraction * lanes.exp(0 - gentle * get(kept, j + R)))
-        _crowd(kept, end, parameters, first, (are_fades_of_bonds, is_weighted), slopes)
+        _crowd(kept, end, parameters, first, (are_fades_of_bonds, is_weighted, is_modified), slopes)
         _bond_orders(kept, end, parameters, first)
         for j in range(0, end, _KEPT):
             _, steep, _, gentle = _of_bond(kept, j, parameters, first + _PAIR)
             fade, push = get(kept, j + _FADE), get(kept, j + _PUSH)
             pull, lesser = get(kept, j + _PULL) * get(kept, j + _BOND_ORDER), get(kept, j + _LESSER)
             share = simd.if_less(get(kept, j + _POWER), 0.0, lesser, 1.0)
-            crowding, energy = get(kept, j + _CROWDING), 0.5 * fade * (push - pull)
+            crowding, bond = get(kept, j + _CROWDING), push - pull
+            if is_modified:
+                _, _, root, lift = _of_bond(kept, j, parameters, first + _MODIFIED)
+                share = share * _of_bond(kept, j, parameters, first + _ORDER)[1] / root
+                bond = bond + 0.5 * lift
+            energy = 0.5 * fade * bond
             strain = -0.5 * fade * pull * share / simd.fma(lesser, crowding, crowding)
             strain = simd.where_less(max(1e-100, lanes.tiny(kept)), crowding, strain)
-            along = fade * (steep * push - gentle * pull) - get(kept, j + _FADING) * (push - pull)
+            along = fade * (steep * push - gentle * pull) - get(kept, j + _FADING) * bond
             put(kept, j + _ALONG, simd.fma(strain, get(kept, j + _BY_LENGTH), along))
             put(kept, j + _STRAIN, strain)
             put(kept, j + lanes.ENERGY, energy)
