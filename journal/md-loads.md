@@ -29,9 +29,13 @@ Not built:
 
 Seven ordinary runs kept their bytes: LJ at two temperatures, EAM and Tersoff under a barostat, a pair function, a class and `yukawa`.
 
-## What rests on physics, and not on a check
+## What rested on physics
 
-- LJ's and EAM's uncounted pairs are safe unless nine or more, each just under the threshold, push one atom the same way.
-- A plain stage has no sums over all atoms between tallies if its grid spans the force that would blow it up. Nobody reads its loads then, since that would cost a hop. Terms that add up to four times that force should make the timestep unstable.
-- EAM's density is checked as a total, so huge densities of both signs could cancel unseen.
-- The minimizer's sum of energies has limbs only up to about 1e14.
+Four claims had no check. Three were then tried, with one rank against three, and all three failed.
+
+| Claim | Trial | Now |
+|---|---|---|
+| The minimizer's sums stay under 1e14. | 1,500 LJ atoms at random places, which is a usual start. The sums are of squared forces, and the bytes followed the cores. | Twelve more limbs hold 1e108. Only large terms pay for them. |
+| Fewer than nine uncounted pairs push an atom one way. | An EAM table with 120 eV/Å at all distances up to 10 Å, and a short timestep. The bytes followed the cores. | EAM allows for 128 such pairs. LJ keeps eight, since its force is steep. |
+| Where the grid spans the force that would blow a plain stage up, terms do not add up to four times that. Nobody reads loads between tallies then, since that would cost a hop. | The same table with 400 eV/Å and 2 fs. The bytes follow the cores. With 60 eV/Å they do not. | Open, with a test that is expected to fail. An overload could vote in the next round, if the timestep could be taken back. |
+| EAM's densities are not huge with both signs. Only their total is checked. | None | Unchecked |

@@ -134,3 +134,36 @@ def test_the_pressure_of_overlapping_held_atoms_does_not_depend_on_the_cores(tmp
     keys |= {"groups": {"wall": {"ids": [[1, 40]]}}, "freeze": ["wall"], "pressure_tensor": True}
     few, many = (run(tmp_path, crews, **keys)[-1] for crews in ((1, 1), (3, 2)))
     assert as_bytes(few) == as_bytes(many)
+
+
+def test_minimizing_atoms_that_overlap_does_not_depend_on_the_cores(tmp_path):
+    positions = np.random.default_rng(0).uniform(0, 12, (1500, 3))
+    keys = {"input": write_data(tmp_path / "in.data", positions, np.full(3, 12.0))}
+    keys |= {"minimize": {"force_tolerance": 1e-6}, "steps": 3, "timesteps_per_step": 2}
+    few, many = ([*map(as_bytes, run(tmp_path, crews, **keys))] for crews in ((1, 1), (3, 2)))
+    assert few == many
+
+
+def eam_file(path, embedding, density, pair):
+    """With densities up to 10, and a cutoff of 10."""
+    x = np.arange(1001) / 100
+    columns = np.concatenate([embedding(x), density(x), x * pair(x)])
+    np.savetxt(
+        path, columns, header="\n\n\n1 Cu\n1001 0.01 1001 0.01 10\n29 63.5 3.6 fcc", comments=""
+    )
+    return path.name
+
+
+UNREAD = pytest.mark.xfail(strict=True, reason="a plain stage reads the loads only in tallies")
+
+
+@pytest.mark.parametrize(
+    ("force", "dt"), [(120, 1e-4), (7.9, 1e-4), (60, 0.002), pytest.param(400, 0.002, marks=UNREAD)]
+)
+def test_many_weak_pairs_that_cancel_add_up_exactly(tmp_path, force, dt):
+    name = eam_file(
+        tmp_path / "a.eam.alloy", np.zeros_like, np.zeros_like, lambda r: force * (10 - r)
+    )
+    keys = {"eam": name, "lattice": {"cells": 7, "constant": 3.6}, "timesteps_per_step": 5} | COLD
+    few, many = (run(tmp_path, crews, **keys | {"dt": dt})[-1] for crews in ((1, 1), (3, 2)))
+    assert as_bytes(few) == as_bytes(many)

@@ -18,6 +18,10 @@ _ROUNDERS = tuple(1.5 * 2.0 ** (48 - 26 * limb) for limb in range(5))
 LIMBS = len(_ROUNDERS)
 ENERGY_LIMBS = 3
 """So many resolve an atom's energy to 1e-17."""
+_HIGHER_ROUNDERS = tuple(1.5 * 2.0 ** (48 + 26 * limb) for limb in range(1, 13))
+WIDE_LIMBS = LIMBS + len(_HIGHER_ROUNDERS)
+"""So many hold sums up to 1e108, where `LIMBS` end at 1e14."""
+_USUAL_MAX = 2.0**22
 
 
 @inlined
@@ -34,6 +38,17 @@ def add_finely(sums: Reals, column: int, term: float) -> None:
         part = term + _ROUNDERS[limb] - _ROUNDERS[limb]
         sums[limb, column] += part
         term -= part
+
+
+@inlined
+def add_widely(sums: Reals, column: int, term: float) -> None:
+    """The higher limbs follow the usual ones."""
+    if abs(term) > _USUAL_MAX:
+        for limb in range(WIDE_LIMBS - LIMBS - 1, -1, -1):
+            part = term + _HIGHER_ROUNDERS[limb] - _HIGHER_ROUNDERS[limb]
+            sums[LIMBS + limb, column] += part
+            term -= part
+    add_finely(sums, column, term)
 
 
 @inlined

@@ -41,6 +41,7 @@ _INTO = pairwise.SPARE  # How far its pairs are into their intervals.
 # These borrow the places of what is not known yet, or not needed any more.
 _DISTANCE, _PER_R, _EMBEDDING, _OWN, _OTHERS = PUSH, PUSH, FOURTH, FOURTH, PUSH
 _DENSITIES = Form(1, 1)
+_CROWD = 128.0  # In a table, distant neighbours can push as hard as near ones.
 
 
 class EmbeddedAtom(pairwise.Pairwise):
@@ -207,4 +208,4 @@ def _forces(
             rise = simd.fma(rise, per_r, get(kept, n, _EMBEDDING))
             put(kept, n, PUSH, (product * per_r * per_r - rise * per_dr) * per_r)
             put(kept, n, PAIR_ENERGY, product * per_r)
-        pairwise.add_forces(out, batch, listed, kept, (force_rounder, energy_rounder))
+        pairwise.add_forces(out, batch, listed, kept, (force_rounder, energy_rounder), _CROWD)

@@ -22,6 +22,8 @@ from lockstep.apps.md.forces.pairwise import (
 )
 from lockstep.apps.md.timestep.layout import TYPE
 
+_CROWD = 8.0  # Only the nearest neighbours push hard.
+
 
 class LennardJones(pairwise.Pairwise):
     cost = Cost(4e-8, 3e-9)
@@ -87,4 +89,4 @@ def _forces(
             put(kept, n, PUSH, work * per_r2)
             if tally:
                 put(kept, n, PAIR_ENERGY, energy - simd.where_less(r2, limit, offset))
-        pairwise.add_forces(out, batch, listed, kept, (force_rounder, energy_rounder))
+        pairwise.add_forces(out, batch, listed, kept, (force_rounder, energy_rounder), _CROWD)

@@ -19,9 +19,6 @@ WIDTH, BATCH = simd.DOUBLES, 32
 # They are NumPy's integers, because Numba compiles a helper again for each plain one.
 _X, _Y, _Z, SQUARE, FOURTH, PUSH, PAIR_ENERGY, SPARE = map(signed, range(KEPT := 8))
 ROOM = BATCH * KEPT * WIDTH
-# Of the rounder. Outside tallies, weaker pairs add no load, since few of that size fit around an
-# atom. Counting them all would cost LJ a sixth of its time.
-_LIGHT = 1 / 24
 _STEEPNESS = 8  # A hard collision's virial is some such multiple of its energy.
 
 
@@ -66,13 +63,23 @@ def gather(points: Reals, firsts: Indices, others: Indices, n: int, kept: Reals)
 
 @inlined
 def add_forces(
-    out: Reals, firsts: Indices, others: Indices, kept: Reals, rounders: tuple[float, float]
+    out: Reals,
+    firsts: Indices,
+    others: Indices,
+    kept: Reals,
+    rounders: tuple[float, float],
+    crowd: float,
 ) -> None:
-    """`PUSH` is the repulsion for each unit of distance. Only tallies read `PAIR_ENERGY`."""
-    if not is_tallying(out):
-        _add_forces(out, signed(4), firsts, others, kept, rounders[0])  # A known width is faster.
+    """`PUSH` is the repulsion for each unit of distance. Only tallies read `PAIR_ENERGY`.
+
+    Only tallies count every pair's load, which would cost LJ a sixth of its time. Otherwise a pair
+    adds none if a `crowd` of such, all pushing one way, would be weaker than the largest term.
+    """
+    light = (rounders[0] / (3 * crowd)) ** 2
+    if not is_tallying(out):  # A known width is faster.
+        _add_forces(out, signed(4), firsts, others, kept, rounders[0], light)
         return
-    _add_forces(out, out.shape[1], firsts, others, kept, rounders[0])
+    _add_forces(out, out.shape[1], firsts, others, kept, rounders[0], light)
     for n in range(len(firsts)):
         i, at, push = firsts[n], n * WIDTH, get(kept, n, PUSH)
         energy, virial = get(kept, n, PAIR_ENERGY), push * get(kept, n, SQUARE)
@@ -86,7 +93,13 @@ def add_forces(
 
 @inlined
 def _add_forces(
-    out: Reals, width: int, firsts: Indices, others: Indices, kept: Reals, rounder: float
+    out: Reals,
+    width: int,
+    firsts: Indices,
+    others: Indices,
+    kept: Reals,
+    rounder: float,
+    light: float,
 ) -> None:
     squares = nothing = simd.doubles(0.0)
     for n in range(len(firsts)):
@@ -94,7 +107,6 @@ def _add_forces(
         fx, fy, fz = rounded(x, push, rounder), rounded(y, push, rounder), rounded(z, push, rounder)
         simd.add_to_rows(out, 0, width, others, n * WIDTH, firsts[n], -1, fx, fy, fz, nothing)
         squares = simd.fma(push * push, get(kept, n, SQUARE), squares)
-    light = (rounder * _LIGHT) ** 2
     if width == 4 and simd.less_bits(light, squares):
         for n in range(len(firsts)):
             square = get(kept, n, PUSH) * get(kept, n, PUSH) * get(kept, n, SQUARE)

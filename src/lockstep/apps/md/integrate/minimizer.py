@@ -93,7 +93,7 @@ class Minimizer(Integrator):
 def _measure(
     atoms: In2, forces: In2, rows: IndicesIn, inertia: In1, bits: IndicesIn, roles: In2
 ) -> Reals:
-    sums = np.zeros((exact_sums.LIMBS, _DT))
+    sums = np.zeros((exact_sums.WIDE_LIMBS, _DT))
     for i in rows:
         role, mass = role_of(atoms[i, GROUPS], bits), inertia[int(atoms[i, TYPE])]
         power = motion = pull = square = 0.0
@@ -102,7 +102,7 @@ def _measure(
             power, motion = power + force * speed, motion + mass * speed * speed
             pull, square = pull + force * force / mass, square + force * force
         for column, term in enumerate((power, motion, pull, square)):
-            exact_sums.add_finely(sums, column, term)
+            exact_sums.add_widely(sums, column, term)
     return sums
 
 
