@@ -1,5 +1,7 @@
 """Gangs whose ranks follow the cores. `python -m tests.simulation --elastic` replays a seed."""
 
+import pytest
+
 from lockstep.controller.core.placement.balance import Balancer
 from lockstep.controller.core.placement.gangs import deal, spread
 from lockstep.controller.core.placement.geometry import Geometry
@@ -53,6 +55,14 @@ def test_a_slow_node_is_left():
     (slow := story.holders(2)[0]).speed = 0.5
     story.finish()
     assert slow.name not in story.loads and counts(story.program) == [10, 8]
+
+
+@pytest.mark.parametrize(("clock", "launches"), [(0.6, [10]), (0.25, [10, 8])])
+def test_only_a_far_slower_processor_is_left(clock, launches):
+    story = GangStory(nodes=5, state_bytes=1000, ranks_max=99, steps=150).reach(3)
+    story.holders(2)[0].clock = clock
+    story.finish()
+    assert counts(story.program) == launches
 
 
 def test_large_pieces_are_shared_out_once():

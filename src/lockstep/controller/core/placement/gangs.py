@@ -16,6 +16,7 @@ from lockstep.controller.core.placement.balance import Balancer
 from lockstep.protocol.record import RunSpec
 
 _SLOW_BELOW, _WELL_ABOVE = 0.7, 0.85  # Of the median speed. Smaller differences are mostly noise.
+_FEEBLE_BELOW, _ABLE_ABOVE = 0.45, 0.6  # Of the median clock, in an elastic gang.
 _EMPTY_BYTES = 1 << 20  # An empty piece still has its tasks, which cost as much as so many bytes,
 _EMPTY_PIECE = 0.65  # or among small pieces this share of the mean.
 _GAIN_MIN = 1.2  # A move starts all ranks again.
@@ -82,10 +83,18 @@ def choose_nodes(
     before: Sequence[str],
     cores: Mapping[str, int],
     speeds: Mapping[str, float],
+    clocks: Mapping[str, float],
     returned: Collection[str] = (),
 ) -> dict[str, int]:
-    """An elastic gang's, with their cores. It leaves out those that would slow the others."""
-    loads = Counter(before)
+    """An elastic gang's, with their cores. It leaves out those that would slow the others.
+
+    Its ranks can give a slower processor less work, so only a very low clock counts against a node.
+    """
+    loads, usual = Counter(before), statistics.median_high(clocks.values())
+    speeds = dict(speeds)
+    for name, clock in clocks.items():
+        if clock >= usual * (_FEEBLE_BELOW if loads[name] else _ABLE_ABOVE):
+            speeds[name] *= usual / clock
     speeds, total, power, slowest = _relative(speeds, loads, returned), 0, 0.0, 1.0
     for name in sorted(cores, key=lambda name: (-speeds[name], -cores[name]))[: spec.partitions]:
         total += cores[name]

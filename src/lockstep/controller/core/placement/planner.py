@@ -248,7 +248,8 @@ class Planner:
             speeds[name] = node.report.speed * self._clocks[name] if self._steers(record) else 1.0
         returned = {*record.plan.owed}.intersection(crew)
         if record.spec.ranks_max:
-            nodes = gangs.choose_nodes(record.spec, before, cores, speeds, returned)
+            clocks = {name: self._clocks[name] if self._steers(record) else 1.0 for name in crew}
+            nodes = gangs.choose_nodes(record.spec, before, cores, speeds, clocks, returned)
             return gangs.spread(self.costs.nbytes, before, nodes, self.balancer_of(record))
         if record.spec.independent:
             costs = self.costs.on_reference(self._clocks)
