@@ -41,3 +41,23 @@ Timers in the ranks gave these means, in seconds:
 The leader dropped a node below 0.7 of the median speed, and took it back at 0.85. That speed includes the node's clock, which on shared processors wanders, and which the cuts make up for anyway.
 Now a clock counts only below 0.45 of the median. A node whose cores are taken by others is still left, since no cut helps against a stall.
 Only separate machines have such clocks. So: on 64 of them, does this end the launches, and how long is a step then?
+
+It does. Both rules ran in turn on 64 fresh machines, which were faster and more alike than the first. A run under the old rule had one more step, by which the leader told them apart.
+
+| | Old rule | New rule | Launches, old and new |
+|---|---|---|---|
+| `clusters`, 4 million atoms | 0.64, 0.64, 0.62 | 0.52, 0.57, 0.46 | 4, 2 |
+| The melt, one pair | 1.58 | 1.26 | 3, 1 |
+
+Tasks and work now have 0.27 to 0.31 of the cores in `clusters`, and 0.39 in the melt. The results were the same bytes as on fewer machines. 0.7.0 and the smaller sizes did not run on these machines.
+The price: an elastic gang that shares its work out evenly now goes at the pace of a processor down to 0.45 of the usual.
+
+**Wrong guess:** that finer cells would shorten the step of `clusters`. With 1,024 in place of 256 it took 0.61 s, since the analysis and the workers' overhead grew by half or more.
+
+## Leads
+
+- `clusters` still starts again in step 2, when its pieces are first weighed. Each launch also forgets the cuts and the skin, so the step after it is slow too.
+- Its ranks wait for longer than they work. The cuts, the way to the cells and the pause each end with the slowest node.
+- A run uses no more nodes than it has partitions, and takes that many even if fewer are faster. Nothing measures which number helps.
+- EAM needs fewer exchanges, such as densities from a wider halo. That was not built.
+- One traced run, on machines that had idled for 13 minutes, waited over 8 s for the analysis of step 0, and had simulated eight steps when its client was stopped after 35 s. Some ranks got under half of their cores' time. The cause is not known.
