@@ -10,6 +10,8 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [What a resume may change, and results that are gone](resuming-and-gaps.md)
 - [Checkpoints that the vaults write](shared-checkpoints.md)
 - [Status that does not lie](status.md)
+- [Steering](steering.md)
+- [Sweeps](sweeps.md)
 
 ## Files of atoms
 
@@ -40,12 +42,14 @@ The notes on single faults are in [bugs/](bugs/README.md).
 
 ## Molecular dynamics
 
+- [What `md` spends between its steps](md-between-steps.md)
 - [MD follows the density](md-following-density.md)
 - [Loads: when an atom's sums are exact](md-loads.md)
 - [Many-body potentials, and LAMMPS's pair styles as tasks](md-many-body.md)
 - [The resident timestep on many nodes, and in any box](md-many-domains.md)
 - [Mixed precision](md-mixed-precision.md)
 - [Neighbour lists in MD](md-neighbour-lists.md)
+- [`md` on 8 to 64 separate machines](md-on-64-machines.md)
 - [One task and one hop for each timestep](md-one-hop.md)
 - [Making the resident timestep the only one](md-one-timestep.md)
 - [The pair kernels on one core](md-pair-kernels.md)

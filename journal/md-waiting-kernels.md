@@ -83,6 +83,7 @@ So EAM's forces have the worst ratio. They take 126 with 4,000 atoms, which poin
 ## Tersoff's variants
 
 `tersoff/mod` and `tersoff/mod/c` differ in the angle, the fade and one exponent, so they are branches in Tersoff's kernel. Their fade is `f * f * (3 - 2 * f)` of the usual one, and needs no second sine.
+On one core with 2,000 atoms, in three turns, a timestep of `tersoff/mod` fell from 2,027, 1,511 and 1,866 ns an atom to 151, 153 and 157. Plain Tersoff's forces took 74 to 78 ns both before and after.
 
 `tersoff/zbl` was tried the same way, with a Fermi function on the whole bond and the rest given to the nuclei's repulsion. It missed LAMMPS's forces by 4e-6 to 0.13 on the clusters of the check, which refused it.
 The cause was not found, and the code was dropped.
