@@ -175,6 +175,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Tables that a potential's file names were not found](tables-named-by-a-potential-file.md)
 - [A kernel dropped Tersoff's `shift`](tersoff-shift-escapes-the-kernel-check.md)
 - [The analysis did not follow an undivided axis that shrank](thin-box-that-shrinks.md)
+- [Listing all neighbours wrote past an array](md-neighbour-ranges-overrun.md)
 
 ## Placement and moving cores
 

@@ -75,7 +75,8 @@ def _build(job: Listing, size: int, is_halved: bool, keys: Reals | None) -> None
     firsts, others, blocks = lists.firsts[worker], lists.others[worker], lists.blocks[worker]
     queue, around = lists.queues[worker], keys is not None
     spans = math.ceil(reach * bins[RATE, 0]), math.ceil(reach * bins[RATE, 1])
-    runs = np.empty(((2 * spans[0] + 1) * (2 * spans[1] + 1), 2), np.int32)
+    columns = (2 * spans[0] + 1) * (2 * spans[1] + 1)
+    runs = np.empty((columns + 1, 2), np.int32)  # A group divides its own column in two.
     seen = np.zeros(len(atoms) // BLOCK + 1, np.int32)
     room = len(atoms) // WIDTH + len(runs) + WIDTH
     candidates, allowed = np.empty(room, np.int32), np.empty(room, np.int64)
