@@ -64,6 +64,20 @@ def test_a_parameter_that_the_program_does_not_read_is_refused(tmp_path, monkeyp
         next(lockstep.run_inline(file))
 
 
+@pytest.mark.parametrize("use", ["$Tk", "${T}", "$(2*v_T)"])
+def test_so_is_a_variable_that_a_script_never_names(tmp_path, monkeypatch, use):
+    (tmp_path / "in.part").write_text(f"print {use} # Temp\n")
+    (file := tmp_path / "in.box").write_text(
+        "include in.part\nregion box block 0 4 0 4 0 4\ncreate_box 1 box\n"
+        "create_atoms 1 single 1 1 1\nmass 1 1\nrun 1\n"
+    )
+    monkeypatch.setattr(parameters, "given", {"T": 2})
+    assert [*lockstep.run_inline(file)]
+    monkeypatch.setattr(parameters, "given", {"Temp": 2})
+    with pytest.raises(lockstep.ProgramError, match="sets Temp, which the script never names"):
+        next(lockstep.run_inline(file))
+
+
 def test_parameters_find_their_places_in_a_run_file(monkeypatch):
     monkeypatch.setattr(parameters, "given", {"stages.1.bath.T": 3, "seed": 2})
     table = parameters.put_into({"seed": 1, "stages": [{}, {"dt": 1}]})

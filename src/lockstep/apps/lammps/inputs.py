@@ -2,6 +2,7 @@
 
 import glob
 import os
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path, PurePath
 
@@ -44,7 +45,9 @@ class Inputs(Mapping[str, Path]):
         self.given: dict[str, str] = {}  # The names for `input_file`.
         self._folders = [PurePath(script).parent, *_lab_folders()]
         self._read = self._written = Patterns()
+        self._lines: list[Line] = []
         self._follow({PurePath(script).name})
+        self._refuse_unused(variables)
         self._find(self.names.read())
         for name in self.names.read().examples():
             if name not in self.given and "/" in name:
@@ -82,7 +85,8 @@ class Inputs(Mapping[str, Path]):
         while scripts or printed:
             known.update(scripts, printed)
             for name in sorted(scripts):
-                names.learn(name, read_lines(self[name], name))
+                names.learn(name, read := [*read_lines(self[name], name)])
+                self._lines += read
             for name, line in printed:
                 names.learn(name, [line])
             for variable, files in list(names.lists()):
@@ -92,6 +96,17 @@ class Inputs(Mapping[str, Path]):
             included = names.included()
             scripts = self._find(included) - known
             printed = [each for each in names.printed(included) if each not in known]
+
+    def _refuse_unused(self, variables: Iterable[str]) -> None:
+        """A sweep over a misspelt variable would give one run under many labels."""
+        for name in variables:
+            if any(
+                lockstep.parameter(key, None) is not None for key in (name, f"variables.{name}")
+            ):
+                text = "\n".join(line.text for line in self._lines)
+                word = re.escape(name)
+                if not re.search(rf"(\b|v_){word}\b" + rf"|\${word}" * (len(name) == 1), text):
+                    raise ProgramError(f"the sweep sets {name}, which the script never names")
 
     def _refuse_folders(self, script: str) -> None:
         """Only files travel. Where the script makes the folder if it is missing, that is enough."""
