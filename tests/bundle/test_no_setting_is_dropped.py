@@ -189,7 +189,27 @@ def test_one_that_cannot_travel_is_refused_unless_the_program_makes_it(tmp_path,
     assert found(tmp_path, script) == "[x]"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only installed libraries are read")
 def test_so_do_those_of_the_standard_library(tmp_path):
     script = "import calendar; calendar.setfirstweekday(6)\n"
     assert found(tmp_path, script + "send(program(lambda _: calendar.firstweekday()))") == 6
+
+
+def test_so_does_the_locale(tmp_path):
+    script = "import locale; locale.setlocale(locale.LC_TIME, 'C.UTF-8')\n"
+    script += "send(program(lambda _: locale.setlocale(locale.LC_TIME)))"
+    assert found(tmp_path, script) == "C.UTF-8"
+
+
+def test_a_factory_that_would_lose_one_of_the_standard_library_is_refused(tmp_path):
+    script = "import calendar; calendar.setfirstweekday(6)\n"
+    with pytest.raises(AssertionError, match="differs in the setting of calendar"):
+        found(tmp_path, script + "send(lambda: program(lambda _: calendar.firstweekday()))")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from a cache")
+def test_so_does_one_that_a_library_hides(tmp_path, monkeypatch):
+    (installed := tmp_path / "site-packages").mkdir()
+    (installed / "other.py").write_text("_held = [1]\ndef prefer(x): _held[0] = x\n")
+    monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
+    script = "import other; other.prefer(2)\n"
+    assert found(tmp_path, script + "send(program(lambda _: other._held[0]))") == 2

@@ -44,7 +44,20 @@ def _read_matplotlib(matplotlib: Any) -> dict[str, Any]:
     return dict(json.loads(json.dumps(own, default=str)))
 
 
+def _read_locale(locale: Any) -> dict[str, str]:
+    """Python itself takes `LC_CTYPE` from each machine's environment."""
+    kinds = "LC_COLLATE", "LC_MONETARY", "LC_NUMERIC", "LC_TIME"
+    now = {kind: locale.setlocale(getattr(locale, kind)) for kind in kinds}
+    return {kind: name for kind, name in now.items() if name != "C"}
+
+
+def _write_locale(locale: Any, names: dict[str, str]) -> None:
+    for kind, name in names.items():
+        locale.setlocale(getattr(locale, kind), name)
+
+
 _SETTINGS = {
+    "calendar": _Setting(lambda c: int(c.firstweekday()), lambda c, day: c.setfirstweekday(day), 0),
     "decimal": _Setting(
         _read_decimal,
         _write_decimal,
@@ -61,6 +74,7 @@ _SETTINGS = {
         lambda jax, value: jax.config.update("jax_enable_x64", bool(value)),
         False,
     ),
+    "locale": _Setting(_read_locale, _write_locale, {}),
     "matplotlib": _Setting(_read_matplotlib, lambda m, keys: m.rcParams.update(keys), {}),
     "mpmath": _Setting(
         lambda mpmath: int(mpmath.mp.prec),
@@ -85,22 +99,28 @@ def changed(imported: Collection[str] = _DRAWING) -> dict[str, Any]:
     loaded = {name: each for name, each in _SETTINGS.items() if sys.modules.get(name)}
     if _DRAWING.isdisjoint(imported):
         loaded.pop("matplotlib", None)  # Most scripts style only their own plots.
+    if "setlocale" not in _users_code():
+        loaded.pop("locale", None)  # Toolkits set it for their windows.
     found = {name: each.read(sys.modules[name]) for name, each in loaded.items()}
     return {name: value for name, value in found.items() if value != loaded[name].default}
 
 
 def found(imported: Collection[str]) -> tuple[dict[str, Any], library_state.Values]:
     """The other settings: those that travel, and all that a node must end up with."""
-    script = vars(sys.modules["__main__"])
-    files = [script.get("__file__"), *(each.__file__ for each in own_modules().values())]
-    texts = ["".join(linecache.getlines(file)) for file in files if file]
-    code = "\n".join([*texts, *script.get("_ih", ()), *sys.orig_argv])  # `_ih`: a notebook's cells.
+    code = _users_code()
     others = {"lockstep", "mpmath", *_DRAWING, *sys.stdlib_module_names}
     used = library_state.used_by({"numpy", *imported} - others) - others
     values = library_state.changed(used.intersection({*re.findall(r"\w+", code), *imported}), code)
     values = {at: values[at] for at in values if at != '["numpy", "geterr"]'}  # Listed.
     plain = {at: value for at, value in values.items() if not library_state.is_opaque(value)}
     return {FOUND: plain} if plain else {}, values
+
+
+def _users_code() -> str:
+    script = vars(sys.modules["__main__"])
+    files = [script.get("__file__"), *(each.__file__ for each in own_modules().values())]
+    texts = ["".join(linecache.getlines(file)) for file in files if file]
+    return "\n".join([*texts, *script.get("_ih", ()), *sys.orig_argv])  # `_ih`: a notebook's cells.
 
 
 def apply_found(settings: Mapping[str, Any]) -> None:
