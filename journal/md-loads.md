@@ -39,3 +39,6 @@ Four claims had no check. Three were then tried, with one rank against three, an
 | Fewer than nine uncounted pairs push an atom one way. | An EAM table with 120 eV/Å at all distances up to 10 Å, and a short timestep. The bytes followed the cores. | EAM allows for 128 such pairs. LJ keeps eight, since its force is steep. |
 | Where the grid spans the force that would blow a plain stage up, terms do not add up to four times that. Nobody reads loads between tallies then, since that would cost a hop. | The same table with 400 eV/Å and 2 fs. The bytes follow the cores. With 60 eV/Å they do not. | Open, with a test that is expected to fail. An overload could vote in the next round, if the timestep could be taken back. |
 | EAM's densities are not huge with both signs. Only their total is checked. | None | Unchecked |
+
+Other sums could pass 1e14 too. A saved piece adds its atoms in the order of their ids, so it only rounded. But the sums at a script's pauses, of groups and of the first velocities follow the workers, and now have the higher limbs.
+A thermostat's sums are taken in every timestep, where three times the limbs would cost every run. With masses and a temperature of 1e13, the bytes followed the cores. A step that ends with so much kinetic energy under a thermostat or barostat is now refused.

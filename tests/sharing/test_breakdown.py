@@ -8,9 +8,10 @@ import lockstep
 from lockstep.apps.md.remedies import FOR_ANY_RUN_FILE, FOR_MD
 from lockstep.controller.core.diagnosis.bottleneck import Bottleneck
 from lockstep.controller.core.metrics.breakdown import Verdict, Window, _Period
+from lockstep.controller.core.metrics.totals import Accounts
 from lockstep.protocol.control import Work
-from lockstep.protocol.record import RunSpec
-from lockstep.protocol.uses import Use
+from lockstep.protocol.record import RunSpec, Totals
+from lockstep.protocol.uses import Spent, Use
 
 
 def amounts(**core_s):
@@ -32,8 +33,8 @@ def judge(core_s, width=32, step_s=1.0, remedies=FOR_MD, before=""):
     return Bottleneck(record_with(remedies), window, {}, 16).verdict(Verdict(before))
 
 
-def record_with(remedies):
-    spec = RunSpec(name="", bundle=b"", partitions=8, steps=1, remedies=remedies)
+def record_with(remedies, partitions=8, **more):
+    spec = RunSpec(name="", bundle=b"", partitions=partitions, steps=1, remedies=remedies, **more)
     plan = SimpleNamespace(layout=lambda _: SimpleNamespace(partner_of={}))
     return SimpleNamespace(spec=spec, plan=plan, published=0)
 
@@ -61,6 +62,32 @@ def test_a_program_is_advised_in_its_own_keys(core_s, width, kind, ending):
 def test_a_script_is_not_advised_to_set_a_key_that_it_lacks():
     line = judge(FEW, 8, remedies=FOR_ANY_RUN_FILE).line
     assert line.startswith("too few tasks: 8 at a time") and "32" not in line
+
+
+@pytest.mark.parametrize(
+    ("ranks_max", "ending"),
+    [
+        (8, "no one change would gain much"),
+        (12, "1.5 times as fast, set a grid of at least 2 partitions"),
+        (99, "4.0 times as fast, set a grid of at least 4 partitions"),
+    ],
+)
+def test_an_elastic_gang_is_advised_only_partitions_that_it_can_use(ranks_max, ending):
+    nodes = {"a": amounts(simulation=8)} | dict.fromkeys("bcd", amounts(no_partition=8))
+    window, record = (
+        Window([_Period(0, 1, 1, (8, 0), nodes)]),
+        record_with(FOR_MD, 1, ranks_max=ranks_max),
+    )
+    assert Bottleneck(record, window, {}, 32).verdict(Verdict()).line.endswith(ending)
+
+
+def test_no_step_spends_less_than_nothing():
+    accounts = Accounts(Totals(), 0.0)
+    for step, simulation_s in enumerate([5, -2, 3]):  # A long turn ends, and has mostly waited.
+        accounts.spend("a", Spent(amounts(simulation=simulation_s), (), [], []), step)
+        record = SimpleNamespace(published=step, saved=step, plan=SimpleNamespace(crew=[]))
+        accounts.published(record, [], 0, step)
+    assert [each.spent[Use.SIMULATION] for each in accounts.history] == [5, 0, 1]
 
 
 def test_two_like_causes_do_not_take_turns():

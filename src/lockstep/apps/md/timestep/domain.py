@@ -29,18 +29,19 @@ _STRIPE_ROWS = 680  # Their forces fill one TLS record.
 _SIDE, _HELD, _WITH_ARRIVALS = range(3)  # The census. Its last entry is there for each side.
 
 
-def _rows_for(system: System, looks_around: bool) -> int:
-    """An atom can have many copies in one domain, each of which shares its totals with all."""
+def _rows_for(system: System, looks_around: bool, domains: int) -> int:
+    """An atom can have many copies in every domain, each of which shares its totals with all."""
     margins = 2 * system.cutoff * (1 + looks_around)
     copies = math.prod(math.ceil(1 + margins / length) for length in system.periods)
+    rows = min(max(copies**2 * domains * system.atoms, _ROWS_MIN), _ROWS_MAX)
     # An odd number of blocks keeps the workers' arrays out of each other's cache sets.
-    return (min(max(copies**2 * system.atoms, _ROWS_MIN), _ROWS_MAX) // BLOCK + 1000 | 1) * BLOCK
+    return (rows // BLOCK + 1000 | 1) * BLOCK
 
 
 class Domain:
     def __init__(self, crew: Crew, post: Post, system: System, rounds: Rounds) -> None:
         self.number, self._crew, self._post, self._potential = post.here, crew, post, rounds
-        rows, seats = _rows_for(system, rounds.looks_around), crew.seats
+        rows, seats = _rows_for(system, rounds.looks_around, len(post.seated)), crew.seats
         self._sides = crew.array("atoms", (2, rows, ATOM))
         self._census = crew.array("census", (_WITH_ARRIVALS + 2,), np.int64)
         self.shared: Callable[[str, int], Reals] = functools.cache(
@@ -88,7 +89,7 @@ class Domain:
         side = 1 - int(self._census[_SIDE])
         counts = self._crew.gather(len(atoms))
         if sum(counts) + 2 * BLOCK > len(self.points):
-            raise MemoryError(f"a node cannot hold {sum(counts):,} atoms")
+            raise MemoryError(f"a node cannot hold {sum(counts):,} atoms: use more nodes")
         self._sides[side, sum(counts[: self._crew.worker]) :][: len(atoms)] = atoms
         self._turn_to(side, sum(counts))
 

@@ -216,9 +216,7 @@ class Bottleneck:
         if hot := self._hot(uneven):
             return hot
         if spec.partitions < nodes:
-            detail = f"{spec.partitions:,} for {count(self._cores, 'core')} on {nodes:,} nodes"
-            wanted = self._cores if window.width < self._cores else nodes
-            return Cause("too few partitions", detail, self._remedy("partitions", wanted))
+            return self._idle_nodes()
         if uneven and window.width >= self._cores:
             finer = self._remedy("partitions", 2 * spec.partitions)
             remedy = finer if spec.policy.moves else "use the policy auto, which moves work"
@@ -234,6 +232,19 @@ class Bottleneck:
             return _FINE_GRAIN
         name = f", most for {task.name}" if task else ""
         return Cause("dependences", f"tasks wait for each other{name}", "")
+
+    def _idle_nodes(self) -> Cause:
+        """An elastic gang fills a node with one partition, but has no use for further ranks."""
+        spec, cores, nodes = self._record.spec, self._cores, len(self._window.nodes)
+        wanted, gain = cores if self._window.width < cores else nodes, None
+        if spec.ranks_max:
+            wanted = min(math.ceil(nodes * spec.ranks_max / max(cores, 1)), nodes)
+            if wanted <= spec.partitions:
+                detail = f"it can use {spec.ranks_max:,} of {count(cores, 'core')}"
+                return Cause("small system", detail, "")
+            gain = min(spec.ranks_max / max(cores, 1), 1) * nodes / spec.partitions
+        detail = f"{spec.partitions:,} for {count(cores, 'core')} on {nodes:,} nodes"
+        return Cause("too few partitions", detail, self._remedy("partitions", wanted), gain)
 
     def _regrained(self, kind: str) -> Cause:
         detail = f"{self._window.width:,} at a time for {count(self._cores, 'core')}"

@@ -152,7 +152,9 @@ class Accounts:
         lag = record.saved - step + 1
         self._moved_at = now
         self.breakdown.published((simulation_s or 0.0, analysis_s), now)
-        spent, self._spent_on_step = uses.rounded(self._spent_on_step), ()
+        # A task's end takes back time that an earlier step was given. Later steps make that good.
+        spent = uses.rounded(max(each, 0.0) for each in self._spent_on_step)
+        self._spent_on_step = tuple(min(each, 0.0) for each in self._spent_on_step)
         self._spent = uses.add(self._spent, spent)
         self.history.append(
             StepStats(step, self.wall_s(now), latency_s, *costs, *cores, lag, spent)
