@@ -183,3 +183,13 @@ def test_real_hosts_are_confined_unless_the_operator_says_otherwise(tmp_path, mo
     file.write_text(file.read_text() + "confine = false")
     with pytest.raises(LockstepError, match="as far as the test goes"):
         launch.start_hosts(file, tmp_path / "state")
+
+
+def test_a_task_meets_no_kernel_that_a_power_cut_has_emptied(lab):
+    for host in "ab":
+        cache = lab.folder / f"data/{host}/node/homes/user-ada/.cache/numba/own"
+        cache.mkdir(parents=True)
+        (cache / "lost.nbi").touch()
+        (cache / "kept.nbi").write_text("index")
+    found = lab.outcomes(files="os.listdir(os.environ['NUMBA_CACHE_DIR'] + '/own')")
+    assert found == {"files": "['kept.nbi']"}

@@ -3,6 +3,7 @@
 It starts outside the user's files, so that nothing of theirs can be loaded before.
 """
 
+import contextlib
 import os
 import site
 import sys
@@ -40,6 +41,7 @@ def enter(confinement: Confinement) -> None:
     linux.die_first_without_memory()
     landlock.confine(rules)
     _redirect(home, scratch, memory)
+    _remove_lost_kernels(Path(os.environ["NUMBA_CACHE_DIR"]))
     os.chdir(confinement.program)
 
 
@@ -80,6 +82,14 @@ def _redirect(home: Path, scratch: Path, memory: Path) -> None:
         (link := memory / f"preload-{os.urandom(8).hex()}.so").symlink_to(library)
         library = str(link)
     os.environ["LD_PRELOAD"] = f"{library} {os.environ.get('LD_PRELOAD', '')}".strip()
+
+
+def _remove_lost_kernels(cache: Path) -> None:
+    """A power cut empties the files that Numba has just written, and it then fails on them."""
+    for path in cache.glob("*/*.nb[ic]"):
+        with contextlib.suppress(OSError):
+            if not path.stat().st_size:
+                path.unlink()
 
 
 if __name__ == "__main__":

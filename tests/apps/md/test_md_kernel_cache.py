@@ -180,3 +180,20 @@ def test_two_processes_that_save_at_once_do_not_swap_their_kernels(tmp_path):
     one.save("doubles", "code for doubles")
     found = {key: code for key in ("floats", "doubles") if (code := one.load(key))}
     assert found and all(code == f"code for {key}" for key, code in found.items())
+
+
+@pytest.mark.parametrize("suffix", ["nbi", "nbc"])
+@pytest.mark.parametrize(
+    "tear",
+    [lambda _: b"", lambda data: data[:5000], lambda data: data[:4096] + bytes(4096) + data[8192:]],
+    ids=["empty", "short", "hole"],
+)
+def test_a_file_that_a_power_cut_tore_counts_as_absent(tmp_path, suffix, tear):
+    cache = caching.IndexDataCacheFile(str(tmp_path), "kernel", 1)
+    key, code = tuple(range(5000)), b"code" * 5000
+    cache.save(key, code)
+    [path] = tmp_path.glob(f"*.{suffix}")
+    path.write_bytes(tear(path.read_bytes()))
+    assert cache.load(key) is None
+    cache.save(key, code)
+    assert cache.load(key) == code

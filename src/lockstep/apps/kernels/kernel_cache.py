@@ -6,6 +6,7 @@ import enum
 import functools
 import hashlib
 import inspect
+import io
 import os
 import stat
 import tempfile
@@ -17,6 +18,7 @@ from typing import Any, TypeVar
 
 import numba
 import numpy as np
+import xxhash
 from numba.core import caching
 
 F = TypeVar("F", bound=Callable[..., Any])
@@ -143,5 +145,34 @@ def _save_under_its_key(file: Any, key: Any, data: Any) -> None:
     file._save_index(file._load_index() | {key: name})
 
 
+_File = caching.IndexDataCacheFile
+_open_for_write, _load_index, _load_data = (
+    _File._open_for_write,
+    _File._load_index,
+    _File._load_data,
+)
+
+
+@contextlib.contextmanager
+def _write_with_checksum(file: Any, path: str) -> Iterator[io.BytesIO]:
+    """Numba syncs nothing, so a power cut tears its files. Pickle ignores what follows its data."""
+    yield (content := io.BytesIO())
+    with _open_for_write(file, path) as target:
+        target.write(content.getvalue() + xxhash.xxh3_64_digest(content.getvalue()))
+
+
+def _is_whole(path: str) -> bool:
+    try:
+        content = Path(path).read_bytes()
+    except OSError:
+        return False
+    return xxhash.xxh3_64_digest(content[:-8]) == content[-8:]
+
+
 caching.Cache._load_overload = _load_own_or_installed
-caching.IndexDataCacheFile.save = _save_under_its_key
+_File.save = _save_under_its_key
+_File._open_for_write = _write_with_checksum
+_File._load_index = lambda file: _load_index(file) if _is_whole(file._index_path) else {}
+_File._load_data = lambda file, name: (
+    _load_data(file, name) if _is_whole(file._data_path(name)) else None
+)

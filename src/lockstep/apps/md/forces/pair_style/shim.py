@@ -177,7 +177,8 @@ def _load(lammps: Any) -> ctypes.CDLL:
         built = Path(scratch.name, name)
         _compile([*options, str(_SOURCE), "-o", str(built)])
         native = ctypes.CDLL(str(built))
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError), built.open("rb") as file:
+            os.fsync(file.fileno())  # A library that a power cut tore would crash whoever loads it.
             built.replace(cache / name)
     return native
 
