@@ -34,3 +34,6 @@ That is 2.4 s of the 5.2 s that a member took, and its tasks were about 0.7 s. T
 
 - Fork both loads from a process that has imported the app and loaded the analysis's kernels. That would save 1.75 s. A node's must be confined after the fork.
 - Let one rank serve several replicas in turn, which would remove their 20 MB each, and give replicas this table.
+
+Ten members of such a script that `md` runs took 5.6 CPU seconds each, by sampling the processes: 1.3 to pack, 0.9 to translate and try the script, 1.8 to load on the node,
+0.4 in workers, and 1.2 in the services and the client. No part is a third, so the first lead alone would leave a sweep five times as slow as plain jobs. It was not built.
