@@ -31,14 +31,17 @@ Seven ordinary runs kept their bytes: LJ at two temperatures, EAM and Tersoff un
 
 ## What rested on physics
 
-Four claims had no check. Three were then tried, with one rank against three, and all three failed.
+Five claims had no check. Each was then tried, and each failed.
 
 | Claim | Trial | Now |
 |---|---|---|
 | The minimizer's sums stay under 1e14. | 1,500 LJ atoms at random places, which is a usual start. The sums are of squared forces, and the bytes followed the cores. | Twelve more limbs hold 1e108. Only large terms pay for them. |
 | Fewer than nine uncounted pairs push an atom one way. | An EAM table with 120 eV/Å at all distances up to 10 Å, and a short timestep. The bytes followed the cores. | EAM allows for 128 such pairs. LJ keeps eight, since its force is steep. |
-| Where the grid spans the force that would blow a plain stage up, terms do not add up to four times that. Nobody reads loads between tallies then, since that would cost a hop. | The same table with 400 eV/Å and 2 fs. The bytes follow the cores. With 60 eV/Å they do not. | Open, with a test that is expected to fail. An overload could vote in the next round, if the timestep could be taken back. |
-| EAM's densities are not huge with both signs. Only their total is checked. | None | Unchecked |
+| Where the grid spans the force that would blow a plain stage up, terms do not add up to four times that. Nobody reads loads between tallies then, since that would cost a hop. | The same table with 400 eV/Å and 2 fs. The bytes follow the cores. With 60 eV/Å they do not. | Loads travel in every round, and the move reads them. An overload stops the run like any blow-up, at the same atom and timestep on any cores. |
+| EAM's densities are not huge with both signs. Only their total is checked. | A table that falls by 1,000 for each Å, through zero. The bytes followed the cores. | A table with more than slightly negative densities gets a round that adds those up, as a load. None of LAMMPS's tables needs it. |
+| No sum has more than a hundred million terms. | A million copies of the sum of a million terms. The limbs rounded. | Each worker carries its limbs over first, so that its sum counts as one term. |
+
+Sending the loads makes a plain stage's messages a third longer, which was not measured on a real network. Two ways around that were not built. The spare bits of three exponents could hold a load, but not beside a force that is not finite. A vote could ask for the loads a round later, but the timestep would have to be taken back.
 
 Other sums could pass 1e14 too. A saved piece adds its atoms in the order of their ids, so it only rounded. But the sums at a script's pauses, of groups and of the first velocities follow the workers, and now have the higher limbs.
 A thermostat's sums are taken in every timestep, where three times the limbs would cost every run. With masses and a temperature of 1e13, the bytes followed the cores. A step that ends with so much kinetic energy under a thermostat or barostat is now refused.

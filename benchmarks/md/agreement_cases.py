@@ -222,9 +222,12 @@ def _stages(low: float, length: float, boundary: str) -> dict[str, tuple[str, Ke
 
 
 STAGES = [*_stages(0, 1, "p p p")]
+_UNSTABLE = ("vashishta:drifting:moved", "meam-lammps:gas:nph")  # They blow up in LAMMPS too.
 
 
 def is_possible(name: str) -> bool:
+    if name in _UNSTABLE:
+        return False
     _, system, stage = name.split(":")
     boundary = SYSTEMS[system].boundary
     return boundary[0] == "p" or not {"barostat", "deform"} & {*_stages(0, 1, boundary)[stage][1]}

@@ -1,12 +1,14 @@
 """No byte of a run depends on its cores and domains."""
 
 import math
+import re
 
 import numpy as np
 import pytest
 
+from lockstep import LockstepError
 from lockstep.apps.kernels import exact_sums
-from lockstep.apps.md.timestep import totals
+from lockstep.apps.md.timestep import layout, pieces, totals
 from tests.apps.md.harness import droplet_in_gas, error, jostled, potential_file, run, write_data
 from tests.apps.md.test_md_forces import MORSE
 from tests.apps.md.test_md_many_body import ROOT
@@ -144,6 +146,15 @@ def test_minimizing_atoms_that_overlap_does_not_depend_on_the_cores(tmp_path):
     assert few == many
 
 
+def test_huge_energies_add_up_alike_in_any_order():
+    random = np.random.default_rng(0)
+    atoms, tallies = np.zeros((999, layout.ATOM)), random.normal(0, 1e18, (999, layout.TALLY))
+    exact = math.fsum(tallies[:, layout.ENERGY])
+    for rows in (tallies, tallies[::-1].copy()):
+        assert exact_sums.total(pieces.add_up(atoms, rows, np.ones(1)))[1] == exact
+        assert exact_sums.total(exact_sums.of_columns(rows))[layout.ENERGY] == exact
+
+
 def eam_file(path, embedding, density, pair):
     """With densities up to 10, and a cutoff of 10."""
     x = np.arange(1001) / 100
@@ -154,16 +165,54 @@ def eam_file(path, embedding, density, pair):
     return path.name
 
 
-UNREAD = pytest.mark.xfail(strict=True, reason="a plain stage reads the loads only in tallies")
+def cancelling(folder, force=0.0, density=0.0):
+    """A cold crystal with that force at all distances, and such densities of both signs."""
+    shells = np.sqrt((jostled((8, 8, 8), 3.6, amount=0)[0] - 14.4) ** 2 @ np.ones(3))
+    middle = shells[(shells > 1) & (shells < 10)].mean()
+    functions = (
+        lambda rho: rho * rho / 1e4,
+        lambda r: 0.01 + density * (middle - r),
+        lambda r: force * (10 - r),
+    )
+    keys = {"eam": eam_file(folder / "a.eam.alloy", *functions), "timesteps_per_step": 5}
+    return keys | {"lattice": {"cells": 7, "constant": 3.6}} | COLD
 
 
 @pytest.mark.parametrize(
-    ("force", "dt"), [(120, 1e-4), (7.9, 1e-4), (60, 0.002), pytest.param(400, 0.002, marks=UNREAD)]
+    ("force", "density", "dt"),
+    [(120, 0, 1e-4), (7.9, 0, 1e-4), (60, 0, 0.002), (400, 0, 1e-4), (0, 1e3, 1e-5)],
 )
-def test_many_weak_pairs_that_cancel_add_up_exactly(tmp_path, force, dt):
-    name = eam_file(
-        tmp_path / "a.eam.alloy", np.zeros_like, np.zeros_like, lambda r: force * (10 - r)
-    )
-    keys = {"eam": name, "lattice": {"cells": 7, "constant": 3.6}, "timesteps_per_step": 5} | COLD
-    few, many = (run(tmp_path, crews, **keys | {"dt": dt})[-1] for crews in ((1, 1), (3, 2)))
+def test_many_weak_pairs_that_cancel_add_up_exactly(tmp_path, force, density, dt):
+    keys = cancelling(tmp_path, force, density) | {"dt": dt}
+    few, many = (run(tmp_path, crews, **keys)[-1] for crews in ((1, 1), (3, 2)))
     assert as_bytes(few) == as_bytes(many)
+
+
+@pytest.mark.parametrize(
+    ("force", "density", "more"),
+    [(400, 0, {}), (0, 1e3, {}), (400, 0, {"groups": {"a": {"ids": [[1, 6]]}}, "freeze": ["a"]})],
+)
+def test_a_stage_that_cannot_add_them_up_exactly_stops(tmp_path, force, density, more):
+    keys = cancelling(tmp_path, force, density) | more | {"dt": 0.002, "initial_temperature": 1e-12}
+    for crews in ((1, 1), (3, 2)):
+        with pytest.raises(
+            LockstepError, match=f"timestep 1: atom {7 if more else 1} .* add up exactly"
+        ):
+            run(tmp_path, crews, **keys)
+
+
+@pytest.mark.parametrize("size", [1.0, 1e-9, 1e-18])
+def test_a_trillion_terms_add_up_exactly(size):
+    terms = np.random.default_rng(0).uniform(0.01, 0.03, (2**20, 1)).astype(np.float32) * size
+    own = exact_sums.of_columns(terms.astype(float))
+    whole = np.repeat(own, 2**20, axis=1).cumsum(axis=1)[:, -1]
+    assert (whole / 2**20).tolist() == own.ravel().tolist()
+    assert exact_sums.total(own)[0] == math.fsum(terms.ravel().tolist())
+
+
+def test_a_blow_up_in_a_shrinking_box_names_a_move_beyond_its_limit(tmp_path):
+    keys = {"lattice": {"cells": 4, "density": 0.8}, "initial_temperature": 1.0}
+    with pytest.raises(LockstepError) as caught:
+        run(tmp_path, **keys, timesteps_per_step=400, deform={a: {"scale": 0.4} for a in "xyz"})
+    move, limit = re.search(r"by (\S+), and the limit is (\S+);", str(caught.value)).groups()
+    assert float(move) >= float(limit)

@@ -2,7 +2,7 @@
 
 Each term is cut into *limbs*: multiples of ever finer powers of two, each with so few bits that a
 hundred million add up without rounding. An array of sums has a row for each limb, and such arrays
-add up exactly too. Only `total` rounds.
+add up exactly too: after `carry`, a whole array counts as one term. Only `total` rounds.
 """
 
 import math
@@ -22,6 +22,7 @@ _HIGHER_ROUNDERS = tuple(1.5 * 2.0 ** (48 + 26 * limb) for limb in range(1, 13))
 WIDE_LIMBS = LIMBS + len(_HIGHER_ROUNDERS)
 """So many hold sums up to 1e108, where `LIMBS` end at 1e14."""
 _USUAL_MAX = 2.0**22
+_RISING = (*_ROUNDERS[::-1], *_HIGHER_ROUNDERS)
 
 
 @inlined
@@ -41,14 +42,19 @@ def add_finely(sums: Reals, column: int, term: float) -> None:
 
 
 @inlined
-def add_widely(sums: Reals, column: int, term: float) -> None:
-    """The higher limbs follow the usual ones."""
+def add_excess(sums: Reals, column: int, term: float) -> float:
+    """To the higher limbs, which follow the usual ones. Returns what is left for those."""
     if abs(term) > _USUAL_MAX:
         for limb in range(WIDE_LIMBS - LIMBS - 1, -1, -1):
             part = term + _HIGHER_ROUNDERS[limb] - _HIGHER_ROUNDERS[limb]
             sums[LIMBS + limb, column] += part
             term -= part
-    add_finely(sums, column, term)
+    return term
+
+
+@inlined
+def add_widely(sums: Reals, column: int, term: float) -> None:
+    add_finely(sums, column, add_excess(sums, column, term))
 
 
 @inlined
@@ -63,12 +69,27 @@ def add_product(limbs: Reals, at: int, one: Any, other: Any) -> None:
         high, low = high - a, low - b
 
 
+@inlined
+def carry(sums: Reals) -> None:
+    """Moves what each of `LIMBS` or `WIDE_LIMBS` has gathered into the next higher one."""
+    low = LIMBS - 1
+    for rank in range(1, len(sums)):
+        high = LIMBS - 1 - rank if rank < LIMBS else rank
+        for column in range(sums.shape[1]):
+            if abs(sums[low, column]) < np.inf:
+                part = sums[low, column] + _RISING[rank] - _RISING[rank]
+                sums[low, column] -= part
+                sums[high, column] += part
+        low = high
+
+
 @Kernel
 def of_columns(terms: In2) -> Reals:
-    sums = np.zeros((LIMBS, terms.shape[1]))
+    sums = np.zeros((WIDE_LIMBS, terms.shape[1]))
     for row in range(len(terms)):
         for column in range(terms.shape[1]):
-            add_finely(sums, column, terms[row, column])
+            add_widely(sums, column, terms[row, column])
+    carry(sums)
     return sums
 
 

@@ -21,7 +21,7 @@ from typing import Any, NamedTuple, Protocol
 from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.kernels.terms import Term
 from lockstep.apps.md.forces import cells
-from lockstep.apps.md.timestep.layout import FORCE, FULL_TALLY, TALLY
+from lockstep.apps.md.timestep.layout import FULL_TALLY, TALLY
 
 # The largest forces that stay exact, as multiples of the potential's own scale.
 _FINEST, _HARDEST, _COARSEST = 2**9, 2**12, 2**16
@@ -45,15 +45,8 @@ class Chunks(enum.Enum):
     """The points in and around one of the `cells`, in the order of their ids."""
 
 
-class Form(NamedTuple):
-    """Of a round's results."""
-
-    width: int
-    """As the kernels write them."""
-    used: int
-
-
-FORCES = Form(4, FORCE)
+FORCES = 4
+"""The width of a round that gives a force and a load for each atom."""
 
 
 class Region(Protocol):
@@ -76,7 +69,7 @@ class Region(Protocol):
     def shared(self, name: str, width: int) -> Reals:
         """A row for each point. All workers can read in a round what each has written before it."""
 
-    def add_up(self, form: Form, make: Callable[..., list[Term]], *given: Any) -> Reals:
+    def add_up(self, width: int, make: Callable[..., list[Term]], *given: Any) -> Reals:
         """One round: for the `rows`, the totals of some terms over all chunks and images.
 
         The terms are `make(region, *given)`, and are kept for later rounds.
@@ -121,9 +114,7 @@ class Potential(ABC):
         if not region.tally:
             return region.add_up(FORCES, self.terms)
         width = 8 if self.tally_width == TALLY else 16  # Kernels add to four columns at a time.
-        return region.add_up(
-            Form(width, width if self.counts_dense else self.tally_width), self.terms
-        )
+        return region.add_up(width, self.terms)
 
     def note_force(self, strongest: float) -> None:
         """In a sample. The usual grid would round away the forces of a very weak potential."""

@@ -19,7 +19,7 @@ from lockstep.apps.kernels.kernel import (
     unsigned,
 )
 from lockstep.apps.kernels.terms import Term, of_kernel
-from lockstep.apps.md.forces import Cost, Form, Region, pairwise, rounder, splines
+from lockstep.apps.md.forces import Cost, Region, pairwise, rounder, splines
 from lockstep.apps.md.forces.eam_files import Tables
 from lockstep.apps.md.forces.pairwise import (
     BATCH,
@@ -40,8 +40,8 @@ _FELT, _GIVEN, _PAIR, _PLACES = (n * BATCH * WIDTH for n in range(4))
 _INTO = pairwise.SPARE  # How far its pairs are into their intervals.
 # These borrow the places of what is not known yet, or not needed any more.
 _DISTANCE, _PER_R, _EMBEDDING, _OWN, _OTHERS = PUSH, PUSH, FOURTH, FOURTH, PUSH
-_DENSITIES = Form(1, 1)
 _CROWD = 128.0  # In a table, distant neighbours can push as hard as near ones.
+_SLIGHT = 2.0**-14  # Of the densities' scale. It takes a quarter of a million such to spoil a sum.
 
 
 class EmbeddedAtom(pairwise.Pairwise):
@@ -65,25 +65,39 @@ class EmbeddedAtom(pairwise.Pairwise):
         # Some tables soar where no atom gets, and a grid that held that would be far too coarse.
         largest = np.clip(np.abs(tables.density[both]).max(), tables.rho_max, 16 * tables.rho_max)
         self._density_rounder = rounder(16 * largest)
+        self._deficits: Reals | None = None
+        """If densities can cancel: as `_pairs`, with only their negative parts."""
+        if felt.min() < -_SLIGHT * largest:
+            self._deficits = splines.knots(np.minimum(self._pairs[..., 0], 0)).copy()
 
     def load(self) -> None:
         load_all(_densities, _embed, _forces)
 
     def evaluate(self, region: Region) -> Reals:
-        densities, rows, tables = region.add_up(_DENSITIES, self._first), region.rows, self._tables
+        unit, rows, tables = (
+            3 / self._density_rounder / self.coarser_sums,
+            region.rows,
+            self._tables,
+        )
+        if self._deficits is not None:
+            # Unless they are large, a sum that is not exact lies beyond the table.
+            deficits = region.add_up(1, self._first, True)[:, 0] * (-8 * unit)
+        densities = region.add_up(1, self._first, False)
         sloped, grid = region.shared("sloped", POINT)[rows], (tables.drho, tables.rho_max)
         energies = _embed(region.points[rows], densities, self._embedding, *grid, sloped)
         totals = super().evaluate(region)
+        if self._deficits is not None:
+            totals[:, -1] = np.maximum(totals[:, -1], deficits)
         if region.tally:
             # Beyond the table, only energies depend on the density. Its terms need not be small.
-            load = np.abs(densities[:, 0]) * (3 / self._density_rounder / self.coarser_sums)
-            totals[:, -1] = np.maximum(totals[:, -1], load)
+            totals[:, -1] = np.maximum(totals[:, -1], np.abs(densities[:, 0]) * unit)
             totals[:, ENERGY] += energies + self.rounders[1] - self.rounders[1]
             totals[:, self.tally_width] = densities[:, 0] > tables.rho_max
         return totals
 
-    def _first(self, region: Region) -> list[Term]:
-        tables = (self._pairs, *self._grid, self._density_rounder * self.coarser_sums)
+    def _first(self, region: Region, of_deficits: bool) -> list[Term]:
+        knots = self._deficits if of_deficits else self._pairs
+        tables = (knots, *self._grid, self._density_rounder * self.coarser_sums)
         return [of_kernel(_densities, region.points, *tables)]
 
     def terms(self, region: Region) -> list[Term]:

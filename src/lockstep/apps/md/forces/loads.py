@@ -9,7 +9,7 @@ agrees on whether they do. They are the last column of the round that gives the 
 from typing import Any
 
 from lockstep.apps.kernels import simd
-from lockstep.apps.kernels.kernel import inlined
+from lockstep.apps.kernels.kernel import Reals, inlined
 
 LIMIT = 3.99
 _ROUNDER = 1.5 * 2.0**20
@@ -25,6 +25,12 @@ def of_term(size: float, rounder: float) -> float:
 def of_lanes(sizes: Any, rounder: float) -> Any:
     unit = _per_unit(rounder)
     return simd.fma(sizes, simd.fma(sizes, 3 * unit * unit, unit), _ROUNDER) - _ROUNDER
+
+
+@inlined
+def is_overloaded(totals: Reals, i: int) -> bool:
+    """Outside a tally. Forces that were saved have no loads."""
+    return bool(totals.shape[1] == 4 and totals[i, 3] > LIMIT)
 
 
 @inlined

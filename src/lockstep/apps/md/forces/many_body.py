@@ -9,7 +9,7 @@ import numpy as np
 from lockstep.apps.kernels import terms
 from lockstep.apps.kernels.kernel import Indices, Reals
 from lockstep.apps.kernels.terms import Term
-from lockstep.apps.md.forces import Chunks, Form, Potential, Region, cells
+from lockstep.apps.md.forces import Chunks, Potential, Region, cells
 from lockstep.apps.md.forces.atoms import Atoms, Forces, Sample
 from lockstep.apps.md.timestep.layout import ENERGY, TALLY, VIRIAL
 
@@ -25,7 +25,7 @@ class ManyBody(Potential):
     def evaluate(self, region: Region) -> Reals:
         done, load = 0, np.zeros(1)
         for width in self.widths:
-            limbs = region.add_up(Form(2 * width + 1, 2 * width + 1), self._sums, done)
+            limbs = region.add_up(2 * width + 1, self._sums, done)
             limbs, load = limbs[:, :-1], np.maximum(load, limbs[:, -1])
             sums = region.shared("sums", sum(self.widths))[region.rows]
             sums[:, done : done + width], done = limbs[:, :width] + limbs[:, width:], done + width

@@ -12,7 +12,7 @@ from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels import noise
 from lockstep.apps.kernels.kernel import Array, Reals
 from lockstep.apps.kernels.terms import Term, Terms
-from lockstep.apps.md.forces import Chunks, Form, Potential, cells
+from lockstep.apps.md.forces import Chunks, Potential, cells
 from lockstep.apps.md.forces.atoms import Forces, Sample
 from lockstep.apps.md.forces.neighbours import WIDTH, in_entries, with_far_points
 from lockstep.apps.md.timestep.layout import ENERGY, FORCE, ID, VIRIAL
@@ -37,10 +37,10 @@ class Small:
     def shared(self, name: str, width: int) -> Reals:
         return self._shared.setdefault(name, np.zeros((len(self.points), width)))
 
-    def add_up(self, form: Form, make: Callable[..., list[Term]], *given: Any) -> Reals:
+    def add_up(self, width: int, make: Callable[..., list[Term]], *given: Any) -> Reals:
         terms, (out, totals) = (
             Terms(make(self, *given)),
-            np.zeros((2, len(self.points), form.width)),
+            np.zeros((2, len(self.points), width)),
         )
         for firsts, others in self._chunks:
             terms.add(firsts, others, out)

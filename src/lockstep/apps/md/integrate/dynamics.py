@@ -25,6 +25,7 @@ from lockstep.apps.kernels.kernel import (
     unsigned,
 )
 from lockstep.apps.md.config.stages import Stage
+from lockstep.apps.md.forces import loads
 from lockstep.apps.md.integrate import pacing
 from lockstep.apps.md.integrate.couplings import ROW, VIRIAL, Couplings, Moment
 from lockstep.apps.md.integrate.groups import (
@@ -143,8 +144,11 @@ class Dynamics(Integrator):
         for at, keys in enumerate(self._frictions, 1):
             memory = remaining(dt, keys.damping)
             frictions[at] = memory, (1 - memory * memory) * self._thermal_energy(keys, timestep)
-        terms = (behind, dt / 2, moment.frame / moment.middle * dt, frictions, key)
-        self._apply(atoms, forces, timestep, terms, dt)
+        strides = (
+            moment.frame / moment.middle * dt
+        )  # In the frame, a shrunk box's moves are longer.
+        terms = (behind, dt / 2, strides, frictions, key)
+        self._apply(atoms, forces, timestep, terms, max(dt, *strides.tolist()))
 
     def _apply(
         self,
@@ -178,15 +182,10 @@ def _move(
     """Kicks for the time that the velocities are `behind`, scales them, kicks `ahead`, and drifts.
 
     A friction is a share of the velocity that stays, and a heat. It acts between the kicks.
-    An atom that is too fast stays where it is. The first result is the row `to_blame`, or -1.
+    An atom that is too fast or overloaded stays put. The first result is the row `to_blame`, or -1.
     """
     runaway, kind, mask, strays = -1, -1.0, -1.0, (0.0, 0.0, 0.0)
-    terms, memory, jolt = np.empty((3, 5)), 1.0, 0.0
-    limit = (
-        speed_max * min(2 * ahead / max(strides[0], strides[1], strides[2]), 1.0)
-        if ahead
-        else speed_max
-    ) ** 2
+    terms, memory, jolt, feels = np.empty((3, 5)), 1.0, 0.0, False
     for i in range(len(atoms)):
         if (atoms[i, TYPE] != kind) | (atoms[i, GROUPS] != mask):
             kind, mask = atoms[i, TYPE], atoms[i, GROUPS]
@@ -199,6 +198,7 @@ def _move(
                 terms[axis, 0], terms[axis, 1] = factor, (behind * factor * kept + ahead) / mass
                 terms[axis, 2], terms[axis, 3] = roles[role, FELT + axis], roles[role, ADDED + axis]
                 terms[axis, 4] = strides[axis] * roles[role, DRIFTS]
+            feels = terms[0, 2] + terms[1, 2] + terms[2, 2] > 0
         drawn = signed(noise.bits(unsigned(key), unsigned(atoms[i, ID]))) if jolt else 0
         square = 0.0
         for axis in range(3):
@@ -208,7 +208,7 @@ def _move(
                 speed = jolted(speed, memory, drawn, axis, jolt)
             atoms[i, VELOCITY + axis] = speed = speed + force * terms[axis, 1]
             square += speed**2
-        if not square < limit:
+        if (not square < speed_max * speed_max) | (feels & loads.is_overloaded(forces, i)):
             runaway = to_blame(atoms, runaway, i)
             continue
         strays = drift(atoms, i, (terms[0, 4], terms[1, 4], terms[2, 4]), points, strays)
@@ -242,3 +242,4 @@ def _measure(
             speed = atoms[i, VELOCITY + axis] + felt(forces[i, axis], roles, role, axis) * push
             exact_sums.add(sums, at + axis, mass * speed * speed)
         sums[0, at + 3] += roles[role, COUNTS]
+    exact_sums.carry(sums)

@@ -30,12 +30,14 @@ from lockstep.apps.kernels.kernel import (
 )
 from lockstep.apps.md.config.conditions import Thermostat
 from lockstep.apps.md.config.stages import Stage
+from lockstep.apps.md.forces import loads
 from lockstep.apps.md.timestep.layout import ANCHOR, ID, POINT, TYPE, VELOCITY
 
 MOVE_MAX = 0.49
 """The longest move in one timestep, in cutoffs."""
 NOT_FINITE = "feels a force that is not finite"
 
+_OVERLOADED = "feels forces or densities that cancel, but are too large to add up exactly"
 _NOISE_BITS = 21  # Three components come from one draw.
 
 Strays = tuple[float, float, float]
@@ -158,11 +160,9 @@ class Integrator:
     def _check(self, atoms: Reals, runaway: int, timestep: int, dt: float) -> None:
         if runaway >= 0:
             speed = math.hypot(*atoms[runaway, VELOCITY : VELOCITY + 3])
-            what = (
-                f"would move by {speed * dt:.3g}, and the limit is {self._longest:.3g}"
-                if math.isfinite(speed)
-                else NOT_FINITE
-            )
+            what = _OVERLOADED if math.isfinite(speed) else NOT_FINITE
+            if self._longest <= speed * dt < math.inf:
+                what = f"would move by {speed * dt:.3g}, and the limit is {self._longest:.3g}"
             raise BlowUp.at(timestep, atoms[runaway, ID], what)
 
     def _thermal_energy(self, thermostat: Thermostat, timestep: int) -> float:
@@ -214,7 +214,7 @@ def _move(
 ) -> tuple[int, Strays]:
     """Kicks for the time that the velocities are `behind`, and for half of `dt`, and drifts.
 
-    An atom that is too fast stays where it is. The first result is the row `to_blame`, or -1.
+    An atom that is too fast or overloaded stays put. The first result is the row `to_blame`, or -1.
     """
     runaway, kind, push, jolt = -1, -1.0, 0.0, 0.0
     strays = (0.0, 0.0, 0.0)
@@ -231,7 +231,7 @@ def _move(
                 speed = jolted(speed, memory, drawn, axis, jolt)
             atoms[i, VELOCITY + axis] = speed = speed + forces[i, axis] * push
             square += speed * speed
-        if not square < speed_max * speed_max:
+        if (not square < speed_max * speed_max) | loads.is_overloaded(forces, i):
             runaway = to_blame(atoms, runaway, i)
             continue
         strays = drift(atoms, i, (dt, dt, dt), points, strays)

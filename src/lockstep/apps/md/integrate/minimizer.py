@@ -103,6 +103,7 @@ def _measure(
             pull, square = pull + force * force / mass, square + force * force
         for column, term in enumerate((power, motion, pull, square)):
             exact_sums.add_widely(sums, column, term)
+    exact_sums.carry(sums)
     return sums
 
 

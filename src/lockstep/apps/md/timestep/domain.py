@@ -13,7 +13,6 @@ import numpy as np
 
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Reals
-from lockstep.apps.md.forces import Form
 from lockstep.apps.md.forces.neighbours import FAR, WIDTH
 from lockstep.apps.md.timestep import sorting, sweep, totals
 from lockstep.apps.md.timestep.chunks import BLOCK, QUEUE, Lists
@@ -65,10 +64,10 @@ class Domain:
             crew.array("blocks", (seats, rows), np.int32),
             crew.array("stamps", (seats, rows // BLOCK), np.int64),
         )
-        self._buffers: dict[Form, list[Reals]] = {}
-        self._form: Form | None = None
+        self._buffers: dict[int, list[Reals]] = {}
+        self._width = 0
         """That of the last round."""
-        self._rounds: dict[Form, sweep.Round] = {}
+        self._rounds: dict[int, sweep.Round] = {}
         self.progress = np.zeros(sweep.PROGRESS, np.int64)
         self.progress[sweep.OPENS_VOTE] = True
         self.first = self.end = 0
@@ -130,24 +129,24 @@ class Domain:
         self._common = (self._lists, crew.arrivals, crew.standing, self.progress, *post, spans)
         self._rounds.clear()
 
-    def add_up(self, terms: Sweep, form: Form, vote: int, last: bool = True) -> tuple[Reals, int]:
+    def add_up(self, terms: Sweep, width: int, vote: int, last: bool = True) -> tuple[Reals, int]:
         """One round: the totals of this worker's rows, and the highest of all workers' votes.
 
         Of several rounds, the first takes the votes, and only the `last` waits for the outcome.
         """
-        (kernel, arguments), job = terms, self._rounds.get(form) or self._round(form)
+        (kernel, arguments), job = terms, self._rounds.get(width) or self._round(width)
         self._last = job.out, int(self._crew.standing[MEETING]) + 1
-        self._form, self.progress[sweep.CLOSES_VOTE] = form, last
+        self._width, self.progress[sweep.CLOSES_VOTE] = width, last
         vote = check(kernel(job, vote, *arguments))
         self.progress[sweep.OPENS_VOTE] = last
         return job.totals[self.first : self.end], vote
 
     def share_again(self) -> Reals:
         """Among other workers. Returns the last round's totals of this one's new rows."""
-        atoms, form = self.all_atoms(), self._crew.tell(self._form)
+        atoms, width = self.all_atoms(), self._crew.tell(self._width)
         self.first, self.end = self._crew.share(len(atoms), BLOCK)
         self.atoms = atoms[self.first : self.end]
-        return self._buffers_of(form)[-1][self.first : self.end]
+        return self._buffers_of(width)[-1][self.first : self.end]
 
     def parts(self) -> tuple[Reals, Any, int]:
         """What this worker has added in the last round, in the blocks whose stamps are that one."""
@@ -182,17 +181,16 @@ class Domain:
             found.append([*self._post.links[to].addresses, *ends, 0, 0])
         return np.array(found, np.int64).reshape(-1, sweep.STRIPE)
 
-    def _round(self, form: Form) -> sweep.Round:
-        parts, *boxes = self._buffers_of(form)
-        self._rounds[form] = sweep.Round(*self._common, parts, parts[self._crew.worker], *boxes)
-        return self._rounds[form]
+    def _round(self, width: int) -> sweep.Round:
+        parts, *boxes = self._buffers_of(width)
+        self._rounds[width] = sweep.Round(*self._common, parts, parts[self._crew.worker], *boxes)
+        return self._rounds[width]
 
-    def _buffers_of(self, form: Form) -> list[Reals]:
+    def _buffers_of(self, width: int) -> list[Reals]:
         crew, rows = self._crew, len(self.points)
-        if form not in self._buffers:
-            shapes = {"parts": (crew.seats, rows, form.width), "outbox": (rows, form.used)}
-            shapes |= {"inbox": (rows, form.used), "totals": (rows, form.width)}
-            self._buffers[form] = [
-                crew.array(f"{name} {form}", each) for name, each in shapes.items()
+        if width not in self._buffers:
+            self._buffers[width] = [
+                crew.array(f"parts {width}", (crew.seats, rows, width)),
+                *(self.shared(f"{name} {width}", width) for name in ("outbox", "inbox", "totals")),
             ]
-        return self._buffers[form]
+        return self._buffers[width]

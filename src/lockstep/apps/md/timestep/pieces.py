@@ -63,12 +63,12 @@ def tallied(tallies: Reals, counts_dense: bool) -> Piece:
 @Kernel
 def add_up(atoms: In2, tallies: In2, inertia: In1) -> Reals:
     """As `exact_sums`, in the order of `snapshot.Sum`."""
-    sums = np.zeros((exact_sums.ENERGY_LIMBS, 4))
+    sums = np.zeros((exact_sums.WIDE_LIMBS, 4))
     for i in range(len(atoms)):
         square = 0.0
         for axis in range(3):
             square += atoms[i, VELOCITY + axis] ** 2
         kinetic = inertia[unsigned(atoms[i, TYPE])] * square / 2
         for column, term in enumerate((1.0, tallies[i, ENERGY], kinetic, tallies[i, VIRIAL])):
-            exact_sums.add(sums, column, term)
+            exact_sums.add(sums, column, exact_sums.add_excess(sums, column, term))
     return sums

@@ -7,7 +7,7 @@ from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels import terms
 from lockstep.apps.kernels.kernel import Kernel, Reals
 from lockstep.apps.kernels.terms import Term, Terms
-from lockstep.apps.md.forces import Chunks, Form, Potential, cells
+from lockstep.apps.md.forces import Chunks, Potential, cells
 from lockstep.apps.md.forces.neighbours import WIDTH
 from lockstep.apps.md.timestep import cell_lists, pair_lists, sweep
 from lockstep.apps.md.timestep.layout import ID
@@ -31,8 +31,6 @@ class Scene(NamedTuple):
     lengths: Reals
     """The same box among the points. Images lie exactly these lengths apart."""
     tally: bool
-    has_loads: bool
-    """Whether the totals must have whole `loads`, which lengthens the messages."""
 
 
 class Rounds:
@@ -87,14 +85,12 @@ class Rounds:
     def shared(self, name: str, width: int) -> Reals:
         return self._domain.shared(name, width)
 
-    def add_up(self, form: Form, make: Callable[..., list[Term]], *given: Any) -> Reals:
-        if not (bound := self._terms.get(key := (form, make, given, self._potential.rounders))):
+    def add_up(self, width: int, make: Callable[..., list[Term]], *given: Any) -> Reals:
+        if not (bound := self._terms.get(key := (width, make, given, self._potential.rounders))):
             bound = self._terms[key] = Terms(make(self, *given))
         work, is_last = (_sweep.load(), (bound.table,)), make == self._potential.terms
-        if is_last and self._scene.has_loads:
-            form = Form(form.width, form.width)
         try:
-            totals, self._vote = self._domain.add_up(work, form, self._vote, is_last)
+            totals, self._vote = self._domain.add_up(work, width, self._vote, is_last)
         except _TermFailed:
             raise bound.failure() from None
         return totals

@@ -14,6 +14,7 @@ from lockstep.apps.kernels.kernel import (
     inlined,
     unsigned,
 )
+from lockstep.apps.md.forces import FORCES
 from lockstep.apps.md.forces.loads import LIMIT
 from lockstep.apps.md.timestep.chunks import BLOCK
 from lockstep.apps.md.timestep.crew import Indices2, Longs, Longs2, Out3
@@ -59,8 +60,8 @@ def collect(
         rows = routes[low:high]
         if twin:
             _add_rows(parts, stamps, stamp, routes[twin : twin + len(rows)], rows, totals, width)
-        elif width == FORCE:
-            _add_received(inbox[low:high], rows, totals, FORCE)
+        elif width == FORCES:
+            _add_received(inbox[low:high], rows, totals, FORCES)
         else:
             _add_received(inbox[low:high], rows, totals, width)
 
@@ -111,6 +112,7 @@ def virial(points: In2, parts: In2, stamps: Longs, stamp: int, columns: int, sca
     sums = np.zeros((exact_sums.LIMBS, len(_AXES)))
     for at in range(len(limbs)):
         sums[at % size // simd.DOUBLES, at // size] += limbs[at]
+    exact_sums.carry(sums)
     return sums
 
 
@@ -161,9 +163,9 @@ def _add_rows(
     out: Reals,
     width: int,
 ) -> None:
-    """The usual widths get loops of their own, as in `rows`."""
-    if width == FORCE:
-        _add_columns(parts, stamps, stamp, rows, to, out, FORCE)
+    """The usual widths get loops of their own."""
+    if width == FORCES:
+        _add_columns(parts, stamps, stamp, rows, to, out, FORCES)
     elif width == 1:
         _add_columns(parts, stamps, stamp, rows, to, out, 1)
     else:

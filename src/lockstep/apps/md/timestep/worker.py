@@ -159,7 +159,7 @@ class Worker:
             self.integrator.scales(),
             self.integrator.strays,
         )
-        cutoff, has_loads = self._cutoff, tally or self._needs_sums
+        cutoff = self._cutoff
         if scales is not None:
             cutoff *= math.ceil(_CUTOFF_STEPS / min(1.0, *scales.tolist())) / _CUTOFF_STEPS
         while True:
@@ -171,7 +171,7 @@ class Worker:
             elif self._box is None:
                 self._box = points.stretch(self._points, self._frame, scales, cutoff)
             vote = BLOWN_UP if self._blow_up else points.vote(now, soon, (self._reach - cutoff) / 2)
-            scene = Scene(self._box[:2], self._box[2], self._box[3], tally, has_loads)
+            scene = Scene(self._box[:2], self._box[2], self._box[3], tally)
             self._totals, vote = self._rounds.evaluate(self._domain, scene, vote)
             if vote == BLOWN_UP:
                 raise self._first_blow_up()
@@ -209,7 +209,8 @@ class Worker:
         if fits:
             return own
         whole = exact_sums.total(self._placement.reduce(own.ravel()).reshape(own.shape)) / scale
-        return exact_sums.of_columns(whole[None]) if domain.is_first_of_all else np.zeros_like(own)
+        own[0], own[1:] = whole if domain.is_first_of_all else 0, 0
+        return own
 
     def _owned_rows(self) -> Indices:
         if self._owned is None:
