@@ -76,6 +76,8 @@ def test_a_function_imports_what_lies_beside_the_file(folder, tmp_path):
     ("table", "target", "message"),
     [
         ('[analysis]\ncolour = "displacement"', ".", "no displacement"),
+        ('[analysis]\nstrain = true\ncolour = "d2min"', ".", "no d2min"),
+        ('[analysis]\nvacancies = true\ncolour = "occupancy"', ".", "no occupancy"),
         ('[analysis]\ncolour = "von_mises"', ".", "no stresses"),
         ("[analysis]\nwidht = 3", ".", "did you mean 'width'"),
         ("", "out/frames", "the run's own results"),

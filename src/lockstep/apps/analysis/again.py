@@ -7,6 +7,7 @@ import msgspec
 
 import lockstep
 from lockstep.apps.analysis.analysis import Analysis
+from lockstep.apps.analysis.quantities import MEASURED_BY
 from lockstep.apps.analysis.settings import AnalysisSettings
 from lockstep.apps.analysis.view import Moment
 from lockstep.apps.atoms.snapshot import FORCES, NET_FORCES, VIRIALS, System
@@ -38,16 +39,21 @@ def render_again(
         views={name: table | _due(table) for name, table in settings.views.items()},
         **_due(msgspec.structs.asdict(settings)),
         rdf_bins=0,
+        partial_rdf=False,
+        surface=False,
+        probe_radius=None,
+        reference=None,
         clusters=False,
         msd=False,
         measure=[],
         total=[],
     )
     analysis = Analysis(first, settings, arrays=arrays, shells=shells)
-    if "displacement" in analysis.needs:
-        raise lockstep.ProgramError(
-            "one snapshot does not say where its atoms began, so it has no displacement"
-        )
+    for name in ("displacement", *MEASURED_BY["strain"], *MEASURED_BY["vacancies"]):
+        if name in analysis.needs and name not in arrays:
+            raise lockstep.ProgramError(
+                f"one snapshot does not say where its atoms began, so it has no {name}"
+            )
     for block, what in ((VIRIALS, "stresses"), (FORCES, "forces")):
         if block in analysis.needs and block not in piece(0):
             raise lockstep.ProgramError(

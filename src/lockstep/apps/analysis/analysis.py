@@ -12,17 +12,19 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.analysis import custom, dump, halo, placing, steered
 from lockstep.apps.analysis.custom import UserFunction, Workshop
+from lockstep.apps.analysis.materials.survey import Survey
 from lockstep.apps.analysis.measures import (
     clusters,
     displacement,
     far_pairs,
     mechanics,
     pairs,
+    partial_pairs,
     structure,
 )
 from lockstep.apps.analysis.measures.centrosymmetry import centrosymmetry_of
 from lockstep.apps.analysis.measures.shells import GAP, agree_on_gap, has_gap
-from lockstep.apps.analysis.quantities import Values
+from lockstep.apps.analysis.quantities import MEASURED_BY, Values
 from lockstep.apps.analysis.render import bonds
 from lockstep.apps.analysis.settings import (
     AnalysisSettings,
@@ -70,14 +72,22 @@ class Analysis:
         workshop: Workshop | None = None,
     ) -> None:
         self.system = system
-        self._settings = settings
+        self._settings, self.has_reference = settings, settings.has_reference
         views = settings_of_views(settings)
         self._distances = distances = Distances(system, views[""])
         distances.centrosymmetry = settings.structure_distance or max(system.cutoff, shells)
         self._rule = pairs.PairRule(distances.rdf, settings.rdf_bins, distances.neighbour)
         self._near = self._rule._replace(rdf_bins=0) if distances.rdf_is_far else self._rule
 
+        if settings.partial_rdf:
+            partial_pairs.check(system, settings.rdf_bins)
+        self._survey = Survey(system, settings, distances)
+        measured = {e for key, some in MEASURED_BY.items() if getattr(settings, key) for e in some}
+        if taken := sorted(name for name in measured if name in arrays):
+            raise ProgramError(f"the analysis measures {taken[0]!r}, so rename your own array")
+
         self._workshop = own = workshop or Workshop(arrays)
+        own.measured = measured
         self._replicas, self._shells, self._saved = replicas, shells, saved
         self._measures = [UserFunction("measure", each, own) for each in _list(settings.measure)]
         self._totals = [UserFunction("total", each, own) for each in _list(settings.total)]
@@ -202,6 +212,9 @@ class Analysis:
         if self._distances.rdf_is_far:
             far = far_pairs.declare_histogram(step, system, values, rule)
         step.publish_all(pairs.summarise_pairs(counts, box.lengths[: system.dimensions], rule, far))
+        if settings.partial_rdf:
+            partial_pairs.declare(step, system, values, rule)
+        self._survey.declare(step, system, values, self.needs, near_rule, neighbour)
         if labelled:
             arrays = clusters.declare_clusters(step, around, ids, labelled, ghosts, per_atom)
             values.update(zip(_CLUSTER_ARRAYS, arrays, strict=False))
@@ -259,6 +272,9 @@ class Analysis:
                 structure.add_diamond(*found, ghosts, [arms])
         if "centrosymmetry" in self.needs:
             self._centrosymmetry(positions, ghosts, prism, 1.0)
+        if self._settings.partial_rdf:
+            partial_pairs.count_by_types(positions, types, [border], around, prism, self._rule, 1)
+        self._survey.warm_up(self.system)
         if self._functions:
             with exact_numpy():
                 pass

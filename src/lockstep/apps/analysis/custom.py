@@ -36,6 +36,7 @@ class Workshop:
 
     def __init__(self, arrays: Container[str]) -> None:
         self.arrays = arrays
+        self.measured: set[str] = set()  # The arrays of measurements that the user has turned on.
         self.files: dict[str, dict[str, Any]] = {}
         self.tasks: dict[str, tuple[Any, ...]] = {}  # By a function's reference.
         self.functions: list[UserFunction] = []
@@ -44,6 +45,9 @@ class Workshop:
         other = Workshop(self.arrays)
         other.files, other.tasks, other.is_closed = self.files, self.tasks, True
         return other
+
+    def has(self, array: str) -> bool:
+        return array in self.arrays or array in self.measured
 
     def find(self, file: str, name: str) -> Any:
         if file not in self.files:
@@ -67,7 +71,7 @@ class UserFunction:
             raise ProgramError(f"analysis.{key}: {file} has no function {self.name!r}")
         self._reference, self.parameters = reference, []
         for name, parameter in inspect.signature(function).parameters.items():
-            if name in PER_ATOM + CONSTANTS or name in workshop.arrays:
+            if name in PER_ATOM + CONSTANTS or workshop.has(name):
                 has_default = all(parameter.default is not e for e in (None, parameter.empty))
                 if name in _OFTEN_OWN and has_default:
                     raise ProgramError(

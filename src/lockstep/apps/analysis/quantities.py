@@ -2,7 +2,7 @@
 
 import difflib
 import re
-from collections.abc import Callable, Container
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -50,6 +50,14 @@ _OF_SOME_SYSTEMS = {
     **dict.fromkeys(("charge", "q"), snapshot.CHARGES),
     **dict.fromkeys(("molecule", "mol"), snapshot.MOLECULES),
 }
+MEASURED_BY = {
+    "templates": ("template", "rmsd", "orientation"),
+    "grains": ("grain", "template", "rmsd", "orientation"),
+    "strain": ("shear_strain", "volumetric_strain", "d2min", "strains"),
+    "vacancies": ("occupancy",),
+}
+"""The arrays that each of these settings adds. Without it, their names are free for a user's."""
+_COLUMNS = {"orientation": 4, "strains": 6}
 TAKEN_NAMES = (
     *_BUILT_IN,
     *CONSTANTS,
@@ -104,7 +112,7 @@ class Quantity:
         if self._function:
             self._array, self._part, self.needs = name, None, self._function.parameters
         else:
-            self._array, self._part = _locate(key, name, workshop.arrays)
+            self._array, self._part = _locate(key, name, workshop)
             self.needs = [self._array]
 
     @property
@@ -118,15 +126,22 @@ class Quantity:
         return Column(self.name, values[self._array], self._part)
 
 
-def _locate(key: str, name: str, arrays: Container[str]) -> tuple[str, Part]:
+def _locate(key: str, name: str, workshop: Workshop) -> tuple[str, Part]:
     if name in _BUILT_IN:
         return _BUILT_IN[name]
-    if (match := re.fullmatch(r"(\w+)(?:\[([1-9]\d{0,5})\])?", name)) and match[1] in arrays:
+    if (match := re.fullmatch(r"(\w+)(?:\[([1-9]\d{0,5})\])?", name)) and workshop.has(match[1]):
+        columns, column = _COLUMNS.get(match[1], 0), int(match[2] or 0)
+        if match[1] in workshop.measured and not min(columns, 1) <= column <= columns:
+            valid = f"{match[1]}[1] to {match[1]}[{columns}]" if columns else match[1]
+            raise ProgramError(f"analysis.{key} has {name!r}, but there is only {valid}")
         return match[1], int(match[2]) - 1 if match[2] else None
     if block := _OF_SOME_SYSTEMS.get(name):
-        if block not in arrays:
+        if block not in workshop.arrays:
             raise ProgramError(f"analysis.{key} has {name!r}, but these atoms have no {block}")
         return block, None
+    for switch, arrays in MEASURED_BY.items():
+        if match and match[1] in arrays:
+            raise ProgramError(f"analysis.{key} has {name!r}, which needs {switch} = true")
     if name.startswith(("c_", "f_", "v_")):
         raise ProgramError(f"analysis.{key} has {name!r}, which only LAMMPS itself can compute")
     known = [*_BUILT_IN, *_OF_SOME_SYSTEMS]

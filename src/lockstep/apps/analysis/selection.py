@@ -10,6 +10,7 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.analysis.custom import Workshop
 from lockstep.apps.analysis.halo import Around, Halo
+from lockstep.apps.analysis.materials import templates
 from lockstep.apps.analysis.measures import structure
 from lockstep.apps.analysis.quantities import Column, Quantity, Values
 from lockstep.apps.analysis.settings import Conditions, Slice, ViewSettings
@@ -88,6 +89,8 @@ def _read(
             test, name = _Slab(_convert(f"{key}.slice", value, Slice, _SLICE)), "x"
         elif name == "structure":
             test = _among(f"{key}.structure", value, dict(enumerate(structure.NAMES)), False)
+        elif name == "template" and name in workshop.measured:
+            test = _among(f"{key}.template", value, dict(enumerate(templates.NAMES)), False)
         elif name == "type":
             test = _among(f"{key}.type", value, dict(enumerate(system.type_names, 1)), True)
         else:

@@ -22,6 +22,9 @@ Pixels = Annotated[int, Meta(ge=1, le=8192)]
 Elevation = Annotated[float, Meta(ge=-90, le=90)]
 Zoom = Annotated[float, Meta(ge=0.01, le=1000)]
 Step = Annotated[int, Meta(ge=0, le=2**40)]
+Template = Literal[
+    "fcc", "hcp", "bcc", "ico", "sc", "cubic_diamond", "hexagonal_diamond", "graphene"
+]
 Conditions = str | dict[str, Any]
 
 _Value = TypeVar("_Value")
@@ -89,6 +92,7 @@ class _LaterKeys(Struct, frozen=True, kw_only=True):
     """Stored pickles give a struct's fields by position, and keywords come after all of those."""
 
     bond_radius: Annotated[float, Meta(ge=0, le=1e9)] | None = None
+    line_radius: Annotated[float, Meta(ge=0, le=1e9)] | None = None
 
 
 class ViewSettings(_LaterKeys, forbid_unknown_fields=True, frozen=True):
@@ -130,6 +134,24 @@ class AnalysisSettings(ViewSettings, forbid_unknown_fields=True, frozen=True):
     total: str | list[str] = field(default_factory=list)
     reach: Annotated[float, Meta(ge=0, le=1e9)] | None = None
     longest_bond: Length | None = None
+
+    partial_rdf: bool = False
+    templates: bool | Annotated[list[Template], Meta(min_length=1)] = False
+    rmsd_max: Annotated[float, Meta(gt=0, le=1)] = 0.1
+    grains: bool = False
+    grain_angle: Annotated[float, Meta(ge=0.01, le=20)] = 2.0
+    grain_atoms_min: Annotated[int, Meta(ge=2, le=2**40)] = 100
+    dislocations: Literal["", "fcc", "hcp", "bcc", "cubic_diamond", "hexagonal_diamond"] = ""
+    surface: bool = False
+    probe_radius: Length | None = None
+    strain: bool = False
+    strain_distance: Length | None = None
+    vacancies: bool = False
+    reference: Step | None = None
+
+    @property
+    def has_reference(self) -> bool:
+        return self.strain or self.vacancies
 
 
 def settings_of_views(settings: AnalysisSettings) -> dict[str, AnalysisSettings]:
@@ -208,7 +230,18 @@ class Distances:
         if self.bond_radius:
             self.drawn = max(self.drawn, self.longest_bond / 2 + self.bond_radius)
             self.picture = max(self.occlusion + self.longest_bond / 4, TOUCHING * self.drawn)
+        if settings.line_radius and not settings.dislocations:
+            raise ProgramError("analysis.line_radius needs dislocations")
+        usual = full * bool(settings.dislocations)
+        self.line_radius = usual if settings.line_radius is None else settings.line_radius
+        self.line_stick = max(self.line_radius, full)
+        """The longest of those that a dislocation is drawn with."""
+        if self.line_radius:
+            self.drawn = max(self.drawn, self.line_radius + self.line_stick / 2)
+            self.picture = max(self.picture, self.occlusion + self.drawn, TOUCHING * self.drawn)
+        _check("strain_distance", settings.strain_distance or 0, shortest / 2)
         if settings.frame_every:
+            _check("line_radius", settings.line_radius or 0, divided / TOUCHING / 1.5)
             _check("bond_radius", self.bond_radius, divided / TOUCHING)
             _check("occlusion_distance", settings.occlusion_distance or 0, divided)
             _check("radius", max(self.radii), divided / TOUCHING)

@@ -11,7 +11,7 @@ from lockstep.apps.analysis.settings import AnalysisSettings
 from lockstep.apps.atoms import snapshot
 
 _OF_SNAPSHOTS = (snapshot.VELOCITIES, snapshot.ENERGIES, snapshot.FORCES, snapshot.VIRIALS)
-_SINCE_THE_START = ("msd",)
+_SINCE_THE_START = ("msd", "strain", "vacancies", "reference")
 """These hand a state on from step to step, so they cannot begin later or have a break."""
 
 

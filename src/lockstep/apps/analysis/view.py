@@ -8,6 +8,7 @@ import lockstep
 from lockstep.apps.analysis import selection
 from lockstep.apps.analysis.custom import Workshop
 from lockstep.apps.analysis.dump import Dump
+from lockstep.apps.analysis.materials import dislocations
 from lockstep.apps.analysis.quantities import Values
 from lockstep.apps.analysis.render import bonds, legend
 from lockstep.apps.analysis.render.colours import Colouring
@@ -54,6 +55,7 @@ class View:
                 distances.picture,
             )
             self.needs.update(self._colouring.needs, self._selection.needs)
+            self._line_stick = distances.line_stick * bool(distances.line_radius)
             self.has_bonds = distances.bond_radius > 0
             self.needs.update([snapshot.BONDED_TO] * self.has_bonds)
         if settings.dump_every:
@@ -72,12 +74,20 @@ class View:
             return
         shown, count = self._selection.declare(step, now.system, values)
         if shown is not None:
-            step.publish(f"{self._prefix}shown", step.reduce(operator.add, count))
+            count = step.reduce(operator.add, count)
+            step.publish(f"{self._prefix}shown", count)
         if self.renderer and has_frame:
             colours, key = self._colouring.declare(step, values, shown, self._prefix)
             atoms = [values[snapshot.POSITIONS], values[snapshot.TYPES], colours]
             seen = None if shown is None else selection.declare_seen(step, shown, ghosts, *border)
-            sticks = None
+            sticks = lines = None
+            if self._line_stick:
+                found = values[dislocations.LINES], self.settings.dislocations
+                lines = dislocations.declare_sticks(
+                    step, *found, now.system, self._line_stick, border[0]
+                )
+                if not step.partition:
+                    key = dislocations.add_to_key(key, *found, None if shown is None else count)
             if self.has_bonds:
                 sticks = bonds.declare_sticks(
                     step, values[bonds.FOUND], atoms, seen, ghosts, border
@@ -88,7 +98,7 @@ class View:
             caption = legend.Caption("" if step.partition else name_time(*clock), key)
             number = now.when(step, int) if self.settings.camera.moves else 0
             renderer = self.renderer.at(number, now.system, now.is_placed)
-            frame = renderer.declare(step, now.system, atoms, ghosts, sticks, caption)
+            frame = renderer.declare(step, now.system, atoms, ghosts, (sticks, lines), caption)
             if frame is not None:
                 step.publish(f"{self._prefix}frame", frame)
         if has_dump:

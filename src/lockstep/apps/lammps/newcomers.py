@@ -14,8 +14,8 @@ from lockstep.apps.lammps.image import Instance, ranks
 _ADDING = ("deposit", "pour", "gcmc", "append/atoms", "bond/react", "charge/regulation")
 _SPARE_GROUPS = 6  # Some fixes make groups of their own as a run begins.
 NO_ROOM = (
-    "msd and displacement need one of LAMMPS's 32 groups, to tell added atoms from earlier ones "
-    "with their ids. Delete a group, or set msd = false in [analysis] and use no displacement"
+    "msd and strain need one of LAMMPS's 32 groups, to tell added atoms from earlier ones with "
+    "their ids. Delete a group, or set msd = false in [analysis] and use no strain or displacement"
 )
 
 

@@ -15,6 +15,7 @@ from msgspec import Meta, Struct, field
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.analysis import Analysis, AnalysisSettings
+from lockstep.apps.analysis.materials import reference
 from lockstep.apps.analysis.measures.displacement import CHANGES, ORIGINS, carried_origins
 from lockstep.apps.analysis.measures.shells import with_gap
 from lockstep.apps.analysis.settings import Distances, shortest_side
@@ -132,6 +133,7 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
     analyses = [_analysis_of(survey, settings, len(surveys)) for survey in surveys]
     wanted = per_atom.among(analyses[0].needs)
     follows = settings.analysis.msd or "displacement" in analyses[0].needs
+    follows |= settings.analysis.strain
     for each in surveys if follows else ():
         if each.has_all_groups_at and newcomers.may_come(each.features):
             raise ProgramError(f"{each.has_all_groups_at}: {newcomers.NO_ROOM}")
@@ -195,8 +197,8 @@ def _analyse(
     if STARTS in step.names and step.snapshot(STARTS).value is None:
         solo.hide(STARTS)
     elif STARTS in step.names:  # The first run has not begun before this step.
-        solo.replace_carried(ORIGINS, None)
-        solo.replace_carried(CHANGES, None)
+        for name, block in {ORIGINS: None, CHANGES: None, **reference.RENEWED}.items():
+            solo.replace_carried(name, block)
     if WAS_SKIPPED in step.names:
         solo.replace_carried(ORIGINS, _unless_empty(carried_origins(alone)))
         solo.replace_carried(CHANGES, None)
@@ -206,6 +208,9 @@ def _analyse(
             changes = solo.broadcast(step.snapshot(name))
             solo.replace_carried(ORIGINS, follow(carried_origins(alone), changes))
             solo.replace_carried(CHANGES, None)
+            if name == "renumbered" and analysis.has_reference:
+                ids = renumbering.present_ids(solo.carried(reference.PRESENT_IDS), changes)
+                solo.replace_carried(reference.PRESENT_IDS, ids)
     if box := report.box:
         system = as_reported(analysis.system, box, report)
         if "per_atom" in step.names:
@@ -221,6 +226,8 @@ def _analyse(
         declare(alone, system, report.timestep, report.time)
     else:
         step.carry(ORIGINS, carried_origins(alone))
+        if analysis.has_reference:
+            reference.keep(alone)
     solo.publish_all(files)
     solo.finish()
 
@@ -337,6 +344,11 @@ def _check(survey: Survey, settings: Settings) -> None:
         raise ProgramError(
             f"{survey.obstacle}, so they cannot be analysed. "
             f"Remove {', '.join(wishes)} from [analysis]"
+        )
+    if settings.analysis.has_reference and survey.has_ended and "run" not in survey.features:
+        raise ProgramError(
+            f"strain and vacancies count from the first run, and {settings.input} has none. "
+            "Put `run 0` where they should begin"
         )
 
 

@@ -1,4 +1,4 @@
-"""Follows atoms through the commands that change their ids, for `msd`."""
+"""Follows atoms through the commands that change their ids, for `msd` and for strain."""
 
 from typing import Any
 
@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 import lockstep
+from lockstep.apps.analysis.materials.reference import GONE
 from lockstep.apps.lammps import atoms
 
 COMMANDS = frozenset({"delete_atoms", "reset_atoms", "reset_atom_ids", "reset_ids", "clear"})
@@ -52,3 +53,13 @@ def renumber(records: NDArray[Any] | None, pairs: Pairs) -> NDArray[Any] | None:
     kept = records[rows]
     kept["id"] = pairs[1][columns]
     return kept
+
+
+@lockstep.task
+def present_ids(ids: NDArray[np.int64] | None, pairs: Pairs) -> NDArray[np.int64] | None:
+    if ids is None:
+        return None
+    _, rows, columns = np.intersect1d(ids, pairs[0], return_indices=True)
+    present = np.full(len(ids), GONE)
+    present[rows] = pairs[1][columns]
+    return present

@@ -107,7 +107,7 @@ def match_origins(sources: tuple[Any, ...], ids: Array) -> tuple[Array | None, A
     """The origins, each atom's row in them or -1, the ids that have none, and those that left."""
     origins = origins_of(*sources)
     carried = np.empty(0, _ORIGIN) if origins is None else origins
-    here, there = _common(ids, carried["id"])
+    here, there = common(ids, carried["id"])
     rows = np.full(len(ids), -1, np.int32)
     rows[here] = there
     return origins, rows, ids[rows < 0], carried.take(np.delete(np.arange(len(carried)), there))
@@ -116,7 +116,7 @@ def match_origins(sources: tuple[Any, ...], ids: Array) -> tuple[Array | None, A
 @lockstep.task(outputs=2)
 def claim_origins(offers: list[Array], newcomers: Array) -> tuple[Array, Array]:
     offered = join_records(*offers)
-    arrivals = offered.take(_common(newcomers, offered["id"])[1])
+    arrivals = offered.take(common(newcomers, offered["id"])[1])
     return arrivals, arrivals["id"].copy()
 
 
@@ -139,7 +139,7 @@ def to_meeting(leavers: Array, newcomers: Array, partition: int, partitions: int
 def from_meeting(parcels: list[Parcel]) -> Parcel:
     origins, askers = routing.join(parcels).arrays.values()
     asks, offers = askers >= 0, origins[askers < 0]
-    here, there = _common(origins["id"][asks], offers["id"])
+    here, there = common(origins["id"][asks], offers["id"])
     return Parcel(askers[asks][here], {"origins": offers.take(there)})
 
 
@@ -167,7 +167,7 @@ def measure_displacement(
     # An atom that is seen for the first time begins here, unless all origins have been dropped.
     origins["position"][unknown] = np.nan if carried is None else unwrapped[unknown]
     offered = join_records(*found)
-    here, there = _common(ids[unknown], offered["id"])
+    here, there = common(ids[unknown], offered["id"])
     origins.put(unknown[here], offered.take(there))
     x, y, z = np.square(unwrapped - origins["position"]).T
     squares = x + y + z
@@ -189,7 +189,7 @@ def mean_of(sums: Array) -> float:
     return float(sums[0] / max(sums[1], 1))
 
 
-def _common(wanted: Array, offered: Array) -> tuple[Array, Array]:
+def common(wanted: Array, offered: Array) -> tuple[Array, Array]:
     """For each wanted id that is on offer, its place in both arrays."""
     if not len(offered) or not len(wanted):
         return np.empty(0, np.intp), np.empty(0, np.intp)

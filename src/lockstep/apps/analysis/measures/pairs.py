@@ -75,12 +75,18 @@ def summarise_pairs(
     if rule.rdf_bins:
         histogram = counts[_BINS:] if histogram is None else histogram
         edges = np.arange(rule.rdf_bins + 1) * (rule.rdf_distance / rule.rdf_bins)
-        shells = 4 / 3 * np.pi * np.diff(edges * edges * edges)
-        if len(sides) == 2:
-            shells = np.pi * np.diff(edges * edges)
+        shells = shells_of(rule, len(sides))
         values["rdf_r"] = [float(f"{r:.10g}") for r in (edges[1:] + edges[:-1]) / 2]
         values["rdf"] = histogram[:-1] / (shells * (max(atoms * (atoms - 1), 1) / math.prod(sides)))
     return values
+
+
+def shells_of(rule: PairRule, dimensions: int) -> Array:
+    """The volume or the area of each bin."""
+    edges = np.arange(rule.rdf_bins + 1) * (rule.rdf_distance / rule.rdf_bins)
+    if dimensions == 2:
+        return np.pi * np.diff(edges * edges)
+    return np.asarray(4 / 3 * np.pi * np.diff(edges * edges * edges))
 
 
 @inlined

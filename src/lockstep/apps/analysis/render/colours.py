@@ -10,7 +10,7 @@ from PIL import ImageColor
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.analysis.custom import Workshop
-from lockstep.apps.analysis.measures import structure
+from lockstep.apps.analysis.materials import rotations, templates
 from lockstep.apps.analysis.quantities import Column, Quantity, Values
 from lockstep.apps.analysis.render.legend import Bar, Swatches
 from lockstep.apps.analysis.settings import AnalysisSettings
@@ -30,7 +30,7 @@ _LONE = "#c4c8d0"
 _CLUSTER_ATOMS_MIN = 5
 _BY_MOLECULE = "one colour for each molecule"
 
-_OF_STRUCTURES = ("#d5d8de", _GREEN, _RED, _BLUE, _YELLOW, _SKY, _ORANGE)
+_OF_STRUCTURES = ("#d5d8de", _GREEN, _RED, _BLUE, _YELLOW, _SKY, _ORANGE, _PINK, "#332288")
 _NAMED_TYPES_MAX = len(_DISTINCT)
 
 _LENGTHS = ("x", "y", "z", "displacement")
@@ -52,8 +52,10 @@ def parse_colour(key: str, name: str) -> int:
 class Colouring:
     def __init__(self, system: System, settings: AnalysisSettings, workshop: Workshop) -> None:
         self._by = settings.colour or ("type" if len(system.masses) > 1 else "coordination")
-        self._quantity = Quantity("colour", self._by, workshop)
-        self.needs = self._quantity.needs
+        self._measured = self._by if self._by in workshop.measured else None
+        name = "orientation[1]" if self._measured == "orientation" else self._by
+        self._quantity = Quantity("colour", name, workshop)
+        self.needs = self._quantity.needs + ["template"] * (self._measured == "orientation")
         self._type_names = system.type_names
         unit = _METAL_UNITS.get(self._by) if system.units == "metal" else None
         title = "log10 of cluster size" if self._by == "cluster_size" else self._quantity.title
@@ -71,6 +73,8 @@ class Colouring:
             self._by = _BY_MOLECULE
         kinds = {"type": names, "structure": _OF_STRUCTURES}
         kinds |= dict.fromkeys(("cluster", _BY_MOLECULE), _DISTINCT)
+        if self._measured:
+            kinds |= {"template": _OF_STRUCTURES, "grain": _DISTINCT}
         if self._by in kinds:
             self._palette = np.array([parse_colour("type_colours", n) for n in kinds[self._by]])
         else:
@@ -86,9 +90,14 @@ class Colouring:
             labels = tuple(f"type {name}" if name.isdigit() else name for name in names)
             key = Swatches(labels, tuple(palette[: len(names)].tolist()))
             return paint_kinds(column.array, 1, palette), key
-        if self._by == "structure":
-            found = key_to_structures(values["structures"], palette)
-            return paint_kinds(column.array, 0, palette), found
+        if self._by == "structure" or self._measured == "template":
+            counts = values[templates.COUNTS if self._measured else "structures"]
+            return paint_kinds(column.array, 0, palette), key_to_structures(counts, palette)
+        if self._measured == "grain":
+            return paint_grains(column.array, palette), "one colour for each grain"
+        if self._measured == "orientation":
+            colours = paint_orientations(column.array, values["template"])
+            return colours, key_to_poles(values[templates.COUNTS])
         if self._by == "cluster":
             colours = paint_clusters(column.array, values["cluster_size"], palette)
             return colours, "one colour for each cluster"
@@ -132,7 +141,7 @@ def paint_kinds(kinds: Array, first: int, palette: Array) -> Array:
 
 @lockstep.task
 def key_to_structures(counts: dict[str, int], palette: Array) -> Swatches:
-    colours = tuple(int(palette[structure.NAMES.index(name)]) for name in counts)
+    colours = tuple(int(palette[templates.NAMES.index(name)]) for name in counts)
     return Swatches(tuple(name.replace("_", " ") for name in counts), colours)
 
 
@@ -145,6 +154,27 @@ def paint_clusters(labels: Array, sizes: Array, palette: Array) -> Array:
 def paint_molecules(molecules: Array, palette: Array) -> Array:
     labels = np.nan_to_num(molecules).astype(np.int64)
     return _paint_labels(labels, labels == 0, palette)
+
+
+@lockstep.task
+def paint_grains(grains: Array, palette: Array) -> Array:
+    return np.where(grains, palette.take(grains - 1, mode="wrap"), parse_colour("colour", _LONE))
+
+
+@lockstep.task
+def paint_orientations(orientations: Array, kinds: Array) -> Array:
+    colours, fits = np.full(len(kinds), parse_colour("colour", _LONE)), kinds > 0
+    shares = rotations.pole_colours(orientations[fits], kinds[fits])
+    colours[fits] = ((shares * 255).round().astype(int) << [16, 8, 0]).sum(axis=1)
+    return colours
+
+
+@lockstep.task
+def key_to_poles(counts: dict[str, int]) -> Swatches:
+    """For the commonest lattice."""
+    is_hexagonal = max([*counts][:-1], key=counts.__getitem__) in rotations.HEXAGONAL
+    poles = ("0001", "2-1-10", "10-10") if is_hexagonal else ("001", "011", "111")
+    return Swatches(tuple(f"z along [{each}]" for each in poles), (0xFF0000, 0x00FF00, 0x0000FF))
 
 
 def _paint_labels(labels: Array, is_lone: Array, palette: Array) -> Array:

@@ -77,9 +77,8 @@ class Renderer:
         self._outline = settings.outline
         self.camera = aim(system, settings, max(self._radii))
         background = parse_colour("background", settings.background)
-        self.look = Look(
-            settings.samples, distances.occlusion, background, settings.fog, distances.bond_radius
-        )
+        girths = distances.bond_radius, distances.line_radius
+        self.look = Look(settings.samples, distances.occlusion, background, settings.fog, *girths)
         self._band_rows = rows = max(_BAND_PIXELS // settings.width // SQUARE, 1) * SQUARE
         self.bands = [
             Band(top, min(top + rows, settings.height), settings.width, settings.samples)
@@ -109,7 +108,10 @@ class Renderer:
         sticks: Any,
         caption: legend.Caption,
     ) -> Any:
-        """`atoms` are blocks of positions, types and colours. Partition 0 gets the frame."""
+        """`atoms` are blocks of positions, types and colours. Partition 0 gets the frame.
+
+        `sticks` are those of the bonds and of the dislocations.
+        """
         reach = _Reach(self._drawn, 0 if self._is_placed else _STRAY)
         areas = _screen_areas(self.camera, system, reach)
         tiles = self._declare_tiles(step, areas[step.partition], atoms, halo, sticks)
@@ -171,7 +173,7 @@ class Renderer:
         if not (strips := list(itertools.pairwise(cuts))):
             return {}
         scenes = stage.options(outputs=len(strips))(
-            *atoms, halo, self._radii, self.camera, self.look, strips, sticks
+            *atoms, halo, self._radii, self.camera, self.look, strips, *sticks
         )
         tiles: dict[Band, list[Any]] = {}
         for scene, (top, bottom) in zip(scenes, strips, strict=True):
@@ -250,7 +252,8 @@ def stage(
     camera: Camera,
     look: Look,
     strips: list[tuple[int, int]],
-    sticks: tuple[Sticks, Sticks] | None = None,
+    bonds: tuple[Sticks, Sticks] | None = None,
+    lines: tuple[Sticks, Sticks] | None = None,
 ) -> list[Array]:
     """For each strip, the spheres that can show in it or shade those that do."""
     inside = np.flatnonzero((halo.wraps[:, 0] | halo.wraps[:, 1] | halo.wraps[:, 2]) == 0)
@@ -259,15 +262,13 @@ def stage(
     tracer.place(camera, positions, types, radii, own)
     tracer.place(camera, halo.positions.take(inside, axis=0), halo.types[inside], radii, others)
     own[:, tracer.COLOUR], others[:, tracer.COLOUR] = colours, tracer.UNDRAWN
+    sticks = []
+    for girth, both in ((look.bond_radius, bonds), (look.line_radius, lines)):
+        if both:
+            sticks.append(tracer.place_sticks(camera, girth, *both[0]))
+            sticks.append(tracer.place_sticks(camera, girth, *both[1][:2], tracer.UNDRAWN))
     if sticks:
-        drawn, undrawn = sticks
-        spheres = np.concatenate(
-            [
-                np.pad(spheres, [(0, 0), (0, tracer.STICK_COLUMNS)]),
-                tracer.place_sticks(camera, look, *drawn),
-                tracer.place_sticks(camera, look, *undrawn[:2], tracer.UNDRAWN),
-            ]
-        )
+        spheres = np.concatenate([np.pad(spheres, [(0, 0), (0, tracer.STICK_COLUMNS)]), *sticks])
     if len(strips) == 1:
         return [spheres]
 

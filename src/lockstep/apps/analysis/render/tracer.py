@@ -50,6 +50,7 @@ class Look(NamedTuple):
     background: int
     fog: float
     bond_radius: float = 0
+    line_radius: float = 0
 
 
 class _Lens(NamedTuple):
@@ -86,13 +87,13 @@ def place(
 
 
 def place_sticks(
-    camera: Camera, look: Look, starts: Array, vectors: Array, colours: Array | int
+    camera: Camera, girth: float, starts: Array, vectors: Array, colours: Array | int
 ) -> Array:
     spheres = np.empty((len(starts), GIRTH + STICK_COLUMNS), F)
     centres, (x, y, z) = camera.transform(starts + vectors / 2), np.square(vectors).T
     spheres[:, :RADIUS], spheres[:, AXIS:] = centres, centres - camera.transform(starts)
-    spheres[:, RADIUS] = np.sqrt(x + y + z) / 2 + look.bond_radius
-    spheres[:, COLOUR], spheres[:, GIRTH] = colours, look.bond_radius
+    spheres[:, RADIUS] = np.sqrt(x + y + z) / 2 + girth
+    spheres[:, COLOUR], spheres[:, GIRTH] = colours, girth
     return spheres
 
 

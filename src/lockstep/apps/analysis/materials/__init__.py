@@ -1,0 +1,9 @@
+"""The measurements of crystals, their defects and their surfaces.
+
+In reading order:
+
+    Which of them run           survey
+    What they work on           tiles, library, reference
+    With OVITO on each tile     templates, grains, rotations, surface, dislocations, stitching
+    Against a reference         strain, sites
+"""

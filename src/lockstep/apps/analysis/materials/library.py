@@ -1,0 +1,39 @@
+"""OVITO's Python module, on one thread and one tile."""
+
+import functools
+import importlib
+import os
+from typing import Any
+
+import numpy as np
+
+from lockstep import ProgramError
+from lockstep.apps.analysis.materials.tiles import Tile
+from lockstep.apps.atoms.snapshot import POSITIONS
+
+
+@functools.cache
+def load() -> Any:
+    os.environ["OVITO_THREAD_COUNT"] = "1"  # A task has one core, and threads would reorder lines.
+    try:
+        for part in ("data", "modifiers"):
+            importlib.import_module(f"ovito.{part}")
+    except ImportError as error:
+        raise ProgramError(
+            "templates, grains, surfaces and dislocations need OVITO's Python module on every "
+            f"node: install Lockstep with its extra [ovito] ({error})"
+        ) from None
+    return importlib.import_module("ovito")
+
+
+def collection_of(tile: Tile) -> Any:
+    """Its cell has the box's edges along the closed axes, and holds all atoms along the others."""
+    tiling, positions = tile.tiling, tile.arrays[POSITIONS]
+    prism, upright = tiling.prism, tiling.prism.upright(positions)
+    low, high = upright.min(axis=0) - tiling.depth, upright.max(axis=0) + tiling.depth
+    edges = prism.vectors.T * np.where(tiling.closed, 1, (high - low) / prism.lengths)
+    corner = prism.tilted(np.where(tiling.closed, prism.origin, low))
+    data = load().data.DataCollection()
+    data.create_cell(np.column_stack([edges, corner]), pbc=tiling.closed)
+    data.create_particles(count=len(positions)).create_property("Position", data=positions)
+    return data

@@ -1,0 +1,123 @@
+"""The earlier snapshot against which strain and vacancies are measured.
+
+Each partition carries the atoms that it had then. Both measurements are exact however the box is
+cut, so they take one tile of the reference for each partition.
+"""
+
+import operator
+from typing import Any, NamedTuple
+
+import numpy as np
+
+import lockstep
+from lockstep import ProgramError
+from lockstep.apps.analysis import routing
+from lockstep.apps.analysis.materials import tiles
+from lockstep.apps.analysis.materials.tiles import Tiling
+from lockstep.apps.analysis.quantities import Values
+from lockstep.apps.atoms.prism import Prism
+from lockstep.apps.atoms.snapshot import IDS, POSITIONS, System
+from lockstep.apps.kernels.kernel import Array
+
+PRESENT_IDS = "reference's present ids"
+"""Carried, and an array of a tile: what each atom is called now. Its `IDS` name its site."""
+GONE = np.iinfo(np.int64).min
+_BOX, _LATEST = "reference's box", "box without flips"
+_CARRIED = ("reference's ids", "reference's positions", PRESENT_IDS, _BOX, _LATEST)
+
+RENEWED = {_BOX: ()}
+"""In place of what was carried, this makes the next snapshot the reference."""
+
+
+class Reference(NamedTuple):
+    """Blocks. Before its step has come, each snapshot is its own reference."""
+
+    tiling: Any
+    tile: Any
+    box_now: Any  # As it would be if it had not flipped since.
+
+
+def declare(
+    step: lockstep.AnalysisStep, system: System, values: Values, wanted: int | None, depth: float
+) -> Reference:
+    before, atoms = [*map(step.carried, _CARRIED)], [values[IDS], values[POSITIONS]]
+    clock, box = (values["step"], values["timestep"]), (system.true_box, system.periodic)
+    *kept, box_now, published = choose_reference(before, atoms, *box, clock, wanted)
+    for name, block in zip(_CARRIED, kept, strict=True):
+        step.carry(name, block)
+    step.publish_all(step.reduce(operator.or_, published))
+    tiling = tile_reference(kept[3], system.periodic, system.grid.shape, depth)
+    arrays = dict(zip((IDS, POSITIONS, PRESENT_IDS), kept, strict=False))
+    parcels = routing.route(step, tiles.address(arrays, tiling, step.partition, step.partitions))
+    return Reference(tiling, tiles.assemble(parcels, tiling, step.partition), box_now)
+
+
+def keep(step: lockstep.AnalysisStep) -> None:
+    """Through a step that has no atoms to analyse. If it was to be the reference, the next is."""
+    for name in _CARRIED:
+        block = step.carried(name)
+        step.carry(name, _or_renewed(block) if name == _BOX else block)
+
+
+@lockstep.task
+def _or_renewed(box: Any) -> Any:
+    return RENEWED[_BOX] if box is None else box
+
+
+@lockstep.task(outputs=len(_CARRIED) + 2)
+def choose_reference(
+    before: list[Any],
+    atoms: list[Array],
+    prism: Prism,
+    periodic: tuple[bool, ...],
+    clock: tuple[int, int],
+    wanted: int | None,
+) -> tuple[Any, ...]:
+    """A box's rows are its origin, lengths and tilts.
+
+    The reference's has a fourth, with its step and timestep, and whether it only stands in.
+    """
+    (number, timestep), (*sites, box, latest) = clock, before
+    is_renewed = box is not None and (not len(box) or box[3, 2])
+    if is_renewed or box is None or wanted not in (None, box[3, 0]):
+        if wanted is not None and wanted < number:
+            if not is_renewed:
+                raise ProgramError(
+                    f"analysis.reference is step {wanted}, whose atoms were not kept as one; "
+                    f"name step {number} or a later one"
+                )
+            number = wanted
+        ids, positions = atoms
+        sites = [ids.astype(np.int64), positions.copy(), ids.astype(np.int64)]
+        latest = box = np.array([*prism, (number, timestep, number < (wanted or 0))], float)
+    now = unflipped(prism, _prism_of(latest), periodic)
+    return *sites, box, np.array(now, float), now, {"reference_timestep": int(box[3, 1])}
+
+
+def _prism_of(box: Array) -> Prism:
+    return Prism._make(map(tuple, box[:3].tolist()))
+
+
+@lockstep.task
+def tile_reference(
+    box: Array, periodic: tuple[bool, ...], shape: tuple[int, ...], depth: float
+) -> Tiling:
+    return Tiling(_prism_of(box), periodic, shape, depth)
+
+
+def unflipped(now: Prism, then: Prism, periodic: tuple[bool, ...]) -> Prism:
+    """The same periodic lattice, with the edges that are sheared least against the earlier ones."""
+    (lx, ly, _), (xy, xz, yz) = now.lengths, now.tilts
+    was_xy, was_xz, was_yz = np.divide(then.tilts, np.take(then.lengths, [0, 0, 1])).tolist()
+    laps = round(yz / ly - was_yz) * periodic[1]
+    yz, xz = yz - laps * ly, xz - laps * xy
+    xy -= round(xy / lx - was_xy) * periodic[0] * lx
+    xz -= round(xz / lx - was_xz) * periodic[0] * lx
+    return now._replace(tilts=(xy, xz, yz))
+
+
+def follow_box(points: Array, old: Prism, new: Prism, periodic: tuple[bool, ...]) -> Array:
+    """Moves them as the periodic edges have moved. An open face does not drag atoms along."""
+    shares = ((old.upright(points) - old.origin) / old.lengths) * periodic
+    moved = np.subtract(new.origin, old.origin) * periodic
+    return np.asarray(points + (new.shifts(shares) - old.shifts(shares) + moved))

@@ -1,0 +1,105 @@
+"""The same measurements for md, for scripts and for a simulation of one's own."""
+
+import numpy as np
+import pytest
+
+import lockstep
+from lockstep.apps.md import toolkit
+from tests.apps.analysis.materials.crystals import QUIET, crystal
+from tests.apps.lammps import comparing
+
+SOLID = (
+    "lattice fcc 1; region box block 0 4 0 4 0 4; create_box 1 box; create_atoms 1 box; "
+    "mass 1 1; pair_style zero 2.5; pair_coeff * *"
+)
+STRETCH = "change_box all x scale 1.02 y scale 1.02 z scale 1.02 remap"
+STRETCHED = (1.02**2 - 1) / 2
+EVERYTHING = """
+app = "md"
+steps = 3
+timesteps_per_step = 20
+initial_temperature = 0.05
+lattice = { cells = 6, density = 1.05, fractions = [0.5, 0.5] }
+grid = [2, 1, 2]
+
+[analysis]
+grains = true
+surface = true
+strain = true
+vacancies = true
+partial_rdf = true
+dislocations = "fcc"
+colour = "shear_strain"
+"""
+CLUSTER = {"nodes": 2, "cores": 1, "virtual_cores": True}
+
+
+def run_file(folder, script, table="", **keys):
+    pytest.importorskip("lammps")
+    comparing.load(folder, script, **keys)
+    path = folder / "run.toml"
+    path.write_text(f"{path.read_text()}\nstrain = true\nvacancies = true\nmsd = false\n{table}")
+    return path
+
+
+def test_md_on_a_cluster_has_the_results_of_one_process(tmp_path):
+    (path := tmp_path / "run.toml").write_text(EVERYTHING)
+    with lockstep.run(path, out=tmp_path / "out", **CLUSTER) as run:
+        results = list(run)
+    assert results == list(lockstep.run_inline(path))
+    last = results[-1]
+    assert last["grain_sizes"] == [last["templates"]["fcc"]] == [864]
+    assert last["vacancies"] == last["porosity"] == last["dislocation_length"] == 0
+    assert 0 < last["mean_shear_strain"] < 0.05
+    assert [*last["partial_rdf"]] == ["1-1", "1-2", "2-2"]
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_strain_follows_atoms_that_a_script_renumbers(ranks, tmp_path):
+    change = f"group few id 3:9; delete_atoms group few; reset_atoms id sort yes; {STRETCH}"
+    path = run_file(tmp_path, f"{SOLID}; run 10; {change}; run 20", ranks=ranks)
+    with lockstep.run(path, out=tmp_path / "out", **CLUSTER) as run:
+        _, *later = run
+    assert [each["mean_volumetric_strain"] for each in later] == pytest.approx([STRETCHED] * 2)
+    assert later[-1]["mean_shear_strain"] < 1e-9
+    assert (later[-1]["vacancies"], later[-1]["interstitials"]) == (7, 0)
+
+
+@pytest.mark.parametrize("table", ["", "reference = 0"])
+def test_the_system_after_clear_has_its_own_reference(table, tmp_path):
+    other = SOLID.replace("0 4", "0 5")
+    script = f"{SOLID}; run 20; clear; {other}; reset_timestep 50; run 10; {STRETCH}; run 10"
+    last = [*lockstep.run_inline(run_file(tmp_path, script, table))][-1]
+    assert (last["reference_timestep"], last["vacancies"]) == (60, 0)
+    assert last["mean_volumetric_strain"] == pytest.approx(STRETCHED)
+
+
+def test_a_script_that_only_minimises_needs_a_run_to_count_from(tmp_path):
+    relax = "minimize 0 0 5 50"
+    with pytest.raises(lockstep.ProgramError, match="`run 0`"):
+        [*lockstep.run_inline(run_file(tmp_path, f"{SOLID}; {relax}; {STRETCH}; {relax}"))]
+    path = run_file(tmp_path, f"{SOLID}; {relax}; run 1; {STRETCH}; {relax}; run 1")
+    assert [*lockstep.run_inline(path)][-1]["mean_volumetric_strain"] == pytest.approx(STRETCHED)
+
+
+def test_own_code_gets_distances_that_suit_its_atoms():
+    """Those of lead are farther apart than the fixed default."""
+    sites, side = crystal(5) / 1.6 * 4.95, 5 * 4.95
+    system = toolkit.make_system(
+        lengths=(side,) * 3, atoms=len(sites), grid=(2, 1, 1), cutoff=6.0, units="metal"
+    )
+    analysis = toolkit.make_analysis(system, **QUIET, strain=True, surface=True, grains=True)
+
+    def simulate(step):
+        ids = np.arange(step.partition, len(sites), 2)
+        step.save("ids", ids)
+        step.save("types", np.ones(len(ids), np.int32))
+        step.save("positions", sites[ids])
+
+    def analyse(step):
+        analysis.declare_anywhere(step, system, step.number)
+
+    program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=2, steps=2)
+    last = [*lockstep.run_inline(program)][-1]
+    assert (last["porosity"], last["grain_sizes"]) == (0, [500])
+    assert last["mean_shear_strain"] == pytest.approx(0, abs=1e-12)
