@@ -47,6 +47,32 @@ program = lockstep.Program(
 )
 """
 
+ONCE = """
+import os, time
+import lockstep
+
+class Values(dict):
+    def items(self):
+        if self["n"] == 3 and not os.path.exists({mark!r}):
+            os.mkdir({mark!r})
+            time.sleep(3600)
+        return super().items()
+
+    def __reduce__(self):  # So that only the packing calls `items`.
+        return Values, (dict(n=self["n"]),)
+
+program = lockstep.Program(
+    simulate=lambda step: step.save("x", step.number),
+    analyse=lambda step: step.publish_all(values(step.reduce(max, step.snapshot("x")))),
+    partitions=2,
+    steps=6,
+)
+
+@lockstep.task
+def values(n):
+    return Values(n=n)
+"""
+
 pytestmark = pytest.mark.xdist_group("hung tasks")
 
 
@@ -76,6 +102,16 @@ def test_its_owner_is_told_the_task_its_place_and_its_age(lab, side, step, usual
     try:
         text = reason(run, f"long task: {side} task stubborn (step {step}, partition 2, on node-00")
         assert re.search(r"has run for \d+ s", text) and "efficiency" not in text
+    finally:
+        run.cancel()
+
+
+def test_the_packing_of_a_result_is_also_started_elsewhere_if_it_hangs(lab, tmp_path):
+    (path := tmp_path / "once.py").write_text(ONCE.format(mark=str(tmp_path / "hung")))
+    run = lab.user("ada").submit(path, nodes_min=2)
+    try:
+        eventually(lambda: run.status().record.phase.stopped, 300)
+        assert [result["n"] for result in run] == [*range(6)] and (tmp_path / "hung").exists()
     finally:
         run.cancel()
 

@@ -8,6 +8,7 @@ import pytest
 from lockstep.node.core.gang.schedule import REPLAY_S_MAX
 from lockstep.protocol.record import Phase
 from tests.simulation import faults
+from tests.simulation.faults.script import cut_links, links_between
 from tests.simulation.gangs import GangProgram
 from tests.simulation.scenario import gangs, heal
 from tests.simulation.stories import RUN, Story
@@ -180,3 +181,14 @@ def test_gangs_that_outnumber_the_cores_never_wait_for_each_other_s_rows():
     """Three gangs come back from a cut together, on nodes of one and two cores."""
     world, problems = gangs(12, like=heal)
     assert problems == [] and len(world.programs) >= sum(host.cores for host in world.hosts)
+
+
+@pytest.mark.parametrize("way", ["out", "in", "both"])
+def test_a_gang_that_starts_during_a_cut_between_its_nodes_is_not_taken_for_stalled(way):
+    story = GangStory(2, 2, steps=6)
+    story.run_until(lambda: RUN in story.audit.records and story.record.phase.active, every_s=1e-3)
+    first, second = ([host.machine] for host in story.hosts)
+    story.spawn(cut_links(story, 20, links_between(story, first, second, way)))
+    story.wait(21)
+    story.finish()
+    assert not any("cannot go on" in line for line in story.story)

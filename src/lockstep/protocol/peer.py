@@ -5,6 +5,7 @@ from msgspec import Struct
 from lockstep.protocol.gang import Figures
 from lockstep.protocol.graph import Blob, Side
 from lockstep.protocol.record import Key
+from lockstep.protocol.result import Receipt
 from lockstep.protocol.work import Call, Usage
 
 
@@ -132,6 +133,7 @@ class Repeated(Message):
     usage: Usage | None = None
     digest: bytes = b""
     signature: Signature | None = None
+    receipt: Receipt | None = None  # If the task packs a result.
 
 
 PeerMessage = (

@@ -94,7 +94,7 @@ class Attempt:
         )
         self.homecoming = Rejoin(here, self.lanes, self.shipping, self._send)
         self.reruns = Reruns(here, record, self.lanes, sampling.signature, self._send, checks.after)
-        self.overdue = Overdue(self.reruns, self.pipelines)
+        self.overdue = Overdue(self.reruns, self.lanes, self._finish_task)
         self.comparisons = Comparisons(sampling, self.reruns, hardware.memory_bytes, checks.hold)
         self.gang: Gang | None = None
         if record.spec.is_gang:
@@ -239,9 +239,7 @@ class Attempt:
             self.reruns.on_ended(item, reply)
         elif isinstance(item, OwnTask):
             self.comparisons.on_done(item, reply)
-            if reply.receipt is not None:
-                self._receipts[item.step] = reply.receipt
-            self.pipelines[item.lane.side].finish(item, reply.outputs, reply.usage)
+            self._finish_task(item, reply)
         else:
             assert isinstance(item, StolenTask)
             self._returning.add(item)
@@ -425,6 +423,11 @@ class Attempt:
                 self.copies.keep(step, partition, piece, begin)
             else:
                 begin()
+
+    def _finish_task(self, task: OwnTask, reply: Called) -> None:
+        if reply.receipt is not None:
+            self._receipts[task.step] = reply.receipt
+        self.pipelines[task.lane.side].finish(task, reply.outputs, reply.usage)
 
     def _unfold(self, pipeline: Pipeline, step: int, partition: int, piece: Blobs) -> None:
         cores = self.record.plan.placement(step).cores

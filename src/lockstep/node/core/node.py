@@ -468,6 +468,7 @@ class Node:
         stuck = None if any(running) or record.id in self._turns.suspended else run.stuck()
         simulated = attempt.simulation.computed_through()
         messages = attempt.handovers.in_flight + attempt.vouching.in_flight
+        messages += attempt.gang.in_flight if attempt.gang else 0
         in_flight = attempt.board.in_flight() + messages
         held = 0 if stuck is None else attempt.board.held()
         waits = None if stuck is None else run.waits()

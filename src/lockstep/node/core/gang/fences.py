@@ -29,6 +29,13 @@ class Fences:
         self._open: dict[str, _Open] = {}  # Those that this node has entered.
         self._parts: defaultdict[str, list[Fence]] = defaultdict(list)
 
+    @property
+    def in_flight(self) -> int:
+        """Its sum over all nodes is the number of parts and totals that are on their way."""
+        sent = (1 - len(each.children) for k, each in self._open.items() if k not in self._parts)
+        heard = (len(parts) - (key in self._open) for key, parts in self._parts.items())
+        return sum(sent) - sum(heard)
+
     def enter(self, nodes: Sequence[str], part: Fence, then: Callable[[Fence], None]) -> None:
         at = nodes.index(self._here)
         parent = nodes[(at - 1) // _FAN_IN] if at else None

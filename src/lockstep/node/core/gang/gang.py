@@ -201,6 +201,10 @@ class Gang:
         self.failures.append(Failure(self._stint.step, error, tries, is_end))
         self._stint.is_busy, self._stint.left_at = True, None
 
+    @property
+    def in_flight(self) -> int:
+        return self._fences.in_flight
+
     def waits(self) -> list[str]:
         if (stint := self._stint) is None or not stint.is_busy:
             return []

@@ -6,15 +6,15 @@ there. See journal/hung-tasks.md.
 
 import copy
 import functools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from msgspec import structs
 
-from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask
-from lockstep.node.core.scheduling.steps import Pipeline
+from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, ReadyQueue, StolenTask
 from lockstep.node.core.stealing.reruns import Reruns
 from lockstep.protocol.peer import Repeated
+from lockstep.protocol.work import Called
 
 _AFTER_REFUSAL, _AFTER_START = 1.15, 3.0  # The task's age at the next try, over that at this one.
 _RIVALS_MAX = 2
@@ -30,14 +30,17 @@ class _Race:
 class Overdue:
     """For one generation."""
 
-    def __init__(self, reruns: Reruns, pipelines: Sequence[Pipeline]) -> None:
+    def __init__(
+        self, reruns: Reruns, lanes: Sequence[ReadyQueue], finish: Callable[[OwnTask, Called], None]
+    ) -> None:
         self._reruns = reruns
-        self._pipelines = pipelines
+        self._lanes = lanes
+        self._finish = finish
         self._races: dict[Item, _Race] = {}
 
     def on_overdue(self, task: OwnTask | StolenTask, age_s: float) -> None:
         """Call it again and again. Only a node with nothing else to start takes the task."""
-        if task.wide or (isinstance(task, OwnTask) and task.job.builtin):
+        if task.wide:
             return
         race = self._races.setdefault(task, _Race())
         if age_s < race.next_age_s:
@@ -67,10 +70,9 @@ class Overdue:
             self._races[task].next_age_s = age_s * _AFTER_REFUSAL
             return
         self.on_ended(task)
-        task.is_beaten, pipeline = True, self._pipelines[task.lane.side]
-        is_wanted = task.lane is pipeline.lane
+        task.is_beaten, is_wanted = True, task.lane is self._lanes[task.lane.side]
         if isinstance(task, OwnTask) and is_wanted and len(answer.blobs) == task.job.outputs:
             task.is_moot = True
-            pipeline.finish(task, answer.blobs, answer.usage)
+            self._finish(task, Called(answer.blobs, answer.usage, answer.receipt))
         else:  # It is another node's, or an earlier attempt's. Only its core matters.
             task.lane.predictor.learn(task.name, -1, answer.usage.cost_s, 0)

@@ -126,7 +126,7 @@ class Reruns:
             if guest.is_check:
                 answer.digest = digest_of(reply.outputs)
             else:
-                answer.blobs = reply.outputs
+                answer.blobs, answer.receipt = reply.outputs, reply.receipt
         self._post(guest.asker, answer)
 
     def _drop(self, asker: str, number: int) -> None:
