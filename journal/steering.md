@@ -21,7 +21,12 @@ The register of orders has the version of the last change, and it ranks records 
 | **The client loads the run's bundle, and asks it** | Chosen. The command takes 1.6 s for a small run of `md`. It runs the owner's code, so an administrator must say `--trust`. |
 
 A stopped run takes a change from its first unpublished step, or nobody could take back a change at which it fails. What the old attempt had analysed beyond that is thrown away, as with a changed program.
-One case is untested: such a result is published after all if both copies of its snapshot are then lost.
+At first, such results were published after all if both copies of their snapshot were then lost: a test got three steps with the old settings.
+The record now notes from which step the stopped attempt's results are outdated. Waiting for the search of the disks would need no field, but a run that was at rest is never searched.
+Moving the change to a later step would keep those results, and break the word of the command. A record that was rebuilt after the loss of a ledger cannot be steered until its disks are searched.
+
+The first trials beyond one run found three more faults. A second checkpoint of a stopped run reused the first, and so lacked a change made in between.
+Only the fetching process wrote `steering.json`, so a Slurm job that was killed at once left its successor without a confirmed change. The members of a local sweep named no access file to steer them by.
 
 ## Ending
 

@@ -8,6 +8,7 @@ import lockstep
 from lockstep.client.inline import inline_results
 from lockstep.client.steering import change_of
 from lockstep.output.folder import values_of
+from lockstep.output.steering import read as read_steering
 from lockstep.protocol.steering import in_force
 from tests.client.test_shared_cluster import running
 from tests.waiting import eventually
@@ -80,6 +81,23 @@ def test_a_running_run_is_steered_and_ended_and_a_rerun_gives_its_bytes(tmp_path
         assert [lockstep.read_snapshot(each, n).piece(1)["x"] for n in (4, 5, 6)] == [4, 5, 6]
     for name in ("results.jsonl", "steering.json"):
         assert (tmp_path / "again" / name).read_bytes() == (out / name).read_bytes()
+
+
+def test_a_checkpoint_has_every_change_that_came_before_it(tmp_path, cli):
+    file, gate, out = tmp_path / "own.py", tmp_path / "gate", tmp_path / "out"
+    file.write_text(OWN.format(gate=str(gate)))
+    with running(tmp_path / "state", 2):
+        run = lockstep.connect().submit(file)
+        eventually(lambda: run.status().record.published == 4)
+        run.steer({"factor": 10}, 12)
+        run.pause(wait=False)
+        gate.touch()
+        assert run.checkpoint(tmp_path / "saved", out).name == "step-000008"
+        cli("steer", out, "factor=2")
+        assert read_steering(out / "steering.json") == run.status().record.spec.steering
+        run.checkpoint(tmp_path / "saved", out)
+        later = lockstep.connect().submit(checkpoint=tmp_path / "saved")
+        assert [each["x"] for each in later] == [n * (2 if n < 12 else 10) for n in range(9, 17)]
 
 
 def results(folder, head, table, *changes):

@@ -1,6 +1,8 @@
 """A sweep's members are runs of their own, with one table."""
 
 import csv
+import functools
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -8,6 +10,9 @@ import pytest
 import lockstep
 from lockstep.bundle import parameters
 from lockstep.output import folder, sweep
+from tests.client.test_shared_cluster import running
+from tests.client.test_steering import OWN
+from tests.waiting import eventually
 
 PROGRAM = """
 import os
@@ -55,6 +60,46 @@ def test_a_member_fails_and_resumes_alone_and_another_is_added(tmp_path, cli):
     assert xs(out) == powers(2) + powers(3) + powers(4)
     assert runs == [folder.read_provenance(each.out).run for each in (two, three)]
     assert not lockstep.verify(three.out).problems
+
+
+@lockstep.task
+def times(x, rate):
+    return x * rate
+
+
+def growth(rate, steps=3):
+    return lockstep.Program(
+        start=lambda step: step.save("x", 1),
+        simulate=lambda step: step.save("x", times(step.previous("x"), rate)),
+        analyse=lambda step: step.publish_all({"x": step.snapshot("x"), "rate": "=own"}),
+        partitions=1,
+        steps=steps,
+    )
+
+
+def test_a_factory_is_swept_on_a_running_cluster_and_given_more_steps(tmp_path):
+    out, access = tmp_path / "out", tmp_path / "state/access.pem"
+    with running(tmp_path / "state", 2):
+        for factory, steps in (growth, 3), (functools.partial(growth, steps=5), 5):
+            members = lockstep.sweep(factory, {"rate": [2, 3]}, out=out, cluster=access)
+            assert [each.error for each in members] == ["", ""]
+            assert xs(out) == powers(2, steps) + powers(3, steps)
+        assert len(lockstep.connect().runs()) == 2
+
+
+def test_a_member_of_a_local_sweep_is_steered_by_its_folder(tmp_path, cli):
+    file, gate, out = tmp_path / "own.py", tmp_path / "gate", tmp_path / "out"
+    file.write_text(OWN.format(gate=str(gate)) + "lockstep.parameter('a', 0)")
+    with ThreadPoolExecutor() as pool:
+        swept = pool.submit(lockstep.sweep, file, {"a": 1}, out=out, virtual_cores=True)
+        try:
+            eventually(lambda: swept.done() or folder.last_step(out / "a=1") >= 0, 240)
+            cli("steer", out / "a=1", "factor=10", "--from-step=9")
+        finally:
+            gate.touch()
+    assert not swept.result()[0].error
+    with (out / sweep.TABLE).open() as table:
+        assert [row["x"] for row in csv.DictReader(table)][8:10] == ["8", "90"]
 
 
 def test_a_parameter_that_the_program_does_not_read_is_refused(tmp_path, monkeypatch):

@@ -18,6 +18,7 @@ from lockstep.cluster.supervisor import lockstep_command
 from lockstep.errors import LockstepError
 from lockstep.node.cpus import usable_cpus
 from lockstep.protocol.record import Phase
+from tests.client.test_steering import OWN
 from tests.cluster.batch import Batch
 from tests.cluster.rig import lockstep, processes_in
 from tests.cluster.test_batch_job import (
@@ -118,6 +119,25 @@ def test_a_takeover_that_hangs_in_the_earlier_program_goes_on_with_the_mended_on
         kill(processes_in(site))
     before = batch.lines()
     assert run_chain(batch).returncode == 0 and batch.lines()[: len(before)] == before
+
+
+@pytest.mark.parametrize("options", [(), ("--give-up-copies",)], ids=["same disks", "empty disks"])
+def test_the_next_job_has_a_change_that_was_confirmed_just_before_a_kill(site, options):
+    batch, program, gate = Batch(site), site / "own.py", site / "gate"
+    program.write_text(OWN.format(gate=str(gate)))
+    command = ["cluster", "job", program, batch.out, "--data", batch.data, "--stand-in"]
+    with subprocess.Popen([*lockstep_command(), *command]) as process:
+        try:
+            eventually(lambda: batch.lines() or process.poll() is not None, 240)
+            process.send_signal(signal.SIGSTOP)
+            lockstep("steer", batch.out, "factor=10", "--from-step=14")
+        finally:
+            kill(processes_in(site))
+    gate.touch()
+    if options:
+        shutil.rmtree(batch.data)
+    lockstep(*command, *options)
+    assert [json.loads(each)["x"] for each in batch.lines()] == [*range(14), 140, 150, 160]
 
 
 def test_the_copies_of_a_job_that_wrote_no_note_count_too(site, monkeypatch):

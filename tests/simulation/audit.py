@@ -222,8 +222,10 @@ class Audit:
             assert len(self._machines[key]) >= least, f"{key} was committed with one copy"
 
     def _check_loss(self, old, record):
-        """A run does not end before a saved step whose result is stored."""
+        """A run does not end before a saved step whose result is stored, with its settings."""
         lost = re.search(r"step (\d+)'s snapshot is lost", record.error)
+        if lost and old.is_outdated(old.attempt, int(lost[1])):
+            return
         if lost and record.published < int(lost[1]) <= record.saved:
             steps = range(record.published + 1, int(lost[1]) + 1)
             stored = (self.holders(Key(old.id, at, Kind.RESULT, 0, old.attempt)) for at in steps)

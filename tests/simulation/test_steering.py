@@ -12,6 +12,7 @@ from msgspec import structs
 
 from lockstep.controller.core.api.requests import ClientApi, User
 from lockstep.protocol import client, result
+from lockstep.protocol.control import Inventory, Progress
 from lockstep.protocol.record import Kind, Phase
 from lockstep.protocol.steering import Change, in_force
 from tests.simulation import faults, program, world
@@ -37,6 +38,11 @@ def analysed(monkeypatch):
 
 def is_of(line, *steps):
     return int(re.search(rb"\d+", line)[0]) in steps
+
+
+def unpublished_results(story):
+    keys = (key for host in story.hosts for key in host.disk.results)
+    return [key for key in keys if key.kind is Kind.RESULT and key.step > story.record.published]
 
 
 def steer(spec, value, step=None):
@@ -88,6 +94,38 @@ def test_a_restored_ledger_gets_the_change_back_although_no_step_has_passed():
     record = status_of(story).record
     assert (record.phase, record.spec.steering) == (Phase.PAUSED, steering)
     assert steering[0].step == record.published + 1
+
+
+def test_a_stored_result_is_not_published_once_its_step_was_steered():
+    """The run stops with such a result, and loses both holders of a piece before any search."""
+    story = held(nodes=6)
+    story.run_until(lambda: unpublished_results(story), every_s=0.0005)
+    story.on_upstream = lambda host, message: (
+        structs.replace(message, generation=0) if isinstance(message, Progress) else message
+    )
+    story.wait(3)
+    pair = next(p for p in map(story.holders, range(4)) if p[0].name not in story.record.keepers)
+    for host in pair:
+        story.begin(faults.empty_disk, 10, host)
+    story.spawn(story.request(client.Cancel(RUN), 1))
+    story.wait(4)
+    assert unpublished_results(story)
+    assert call(story, steer(story.record.spec, 1))
+    story.wait(15)
+    assert call(story, client.Resume(RUN))
+    story.wait(10)
+    assert "is lost" in story.record.error
+    assert story.record.published < story.record.spec.steering[0].step
+
+
+def test_a_rebuilt_record_is_not_steered_while_the_disks_may_have_later_results():
+    story = held()
+    story.on_upstream = lambda host, message: (
+        structs.replace(message, generation=0) if isinstance(message, Inventory) else message
+    )
+    restore(story, {})
+    story.wait(10)
+    assert not call(story, steer(story.record.spec, 1))
 
 
 def test_a_step_that_may_have_begun_is_refused_and_a_repeated_request_changes_nothing():

@@ -8,7 +8,9 @@ import click
 from lockstep.cli.completion import run_argument
 from lockstep.cli.options import cluster_option, json_option, parse_setting, print_json
 from lockstep.cli.runs import provenance_of
-from lockstep.client.remote import connect
+from lockstep.client import access
+from lockstep.client.leader import Leader
+from lockstep.client.remote import Run, connect
 from lockstep.cluster.local.run import run_in
 from lockstep.output.folder import read_access
 
@@ -41,7 +43,8 @@ def steer(
     elif provenance.local:
         target = run_in(Path(run))
     else:
-        target = connect(cluster or read_access(Path(run))).run(provenance.run)
+        leader = Leader(access.find(cluster or read_access(Path(run))))
+        target = Run(leader, provenance.run, Path(run))
     step = target.steer(table, **choices)
     if as_json:
         print_json({"id": target.id, "from_step": step, "settings": table})

@@ -214,8 +214,9 @@ def _existing(leader: Leader, folder: Path, head: Head) -> Checkpoint | None:
         with suppress(Damaged):
             found = Checkpoint.find(path)
             step, ours = found.head.origin.step, head.origin.step
-            if found.head.origin == head.origin and found.head.spec.bundle != head.spec.bundle:
-                break  # The run has another program now.
+            old, new = ((each.spec.bundle, each.spec.steering) for each in (found.head, head))
+            if found.head.origin == head.origin and old != new:
+                break  # The run has another program now, or was steered since.
             if found.head.origin == head.origin or (found.head.run == head.run and step > ours):
                 found.check()
                 if step > ours and not _has_published(leader, head.run, found.head.origin):

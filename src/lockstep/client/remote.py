@@ -32,6 +32,7 @@ from lockstep.output import folder
 from lockstep.output.file_errors import own_errors
 from lockstep.output.output import Output
 from lockstep.output.steering import read as read_steering
+from lockstep.output.steering import write as write_steering
 from lockstep.protocol import client as ask
 from lockstep.protocol.bulk import TRACE_LOGS
 from lockstep.protocol.client import ClusterStatus, RunStatus
@@ -140,9 +141,11 @@ class Cluster:
 class Run:
     """Iterating yields each step's values as it is published, with files as bytes."""
 
-    def __init__(self, leader: Leader, id: str) -> None:
+    def __init__(self, leader: Leader, id: str, out: Path | None = None) -> None:
+        """`out` is the output folder by which it was named, if any."""
         self.id = id
         self._leader = leader
+        self._out = out
 
     def __repr__(self) -> str:
         return f"<lockstep.Run {self.id}>"
@@ -241,7 +244,13 @@ class Run:
         packed = stores.download_bundle(self._leader, self.id)
         check_steering(packed, (*spec.steering, change), step)
         order = ask.Steer(self.id, change, packed.digest, known, or_later=from_step is None)
-        return self._leader.ask(order).record.spec.steering[known].step
+        steering = self._leader.ask(order).record.spec.steering
+        try:
+            if self._out:  # Whoever fetches may be killed first, and a later job goes by this file.
+                write_steering(self._out, steering, racing=True)
+        except OSError as error:
+            log.warning("%s gets this change only with its next fetch: %s", self._out, error)
+        return steering[known].step
 
     def pause(self, wait: bool = True) -> RunStatus:
         """Stops the run once the steps under way are published."""

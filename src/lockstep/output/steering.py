@@ -19,10 +19,12 @@ class _Entry(msgspec.Struct, forbid_unknown_fields=True):
     settings: dict[str, Any]
 
 
-def write(out: Path, steering: Steering) -> None:
+def write(out: Path, steering: Steering, racing: bool = False) -> None:
+    """One who does not hold the folder is `racing` with the one who does."""
     if steering:
         entries = [_Entry(each.step, json.loads(each.settings)) for each in steering]
-        replace_file(out / NAME, msgspec.json.format(msgspec.json.encode(entries)) + b"\n")
+        text = msgspec.json.format(msgspec.json.encode(entries)) + b"\n"
+        replace_file(out / NAME, text, racing=racing)
     else:
         (out / NAME).unlink(missing_ok=True)
 

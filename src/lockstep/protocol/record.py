@@ -339,6 +339,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     programs: tuple[ProgramUse, ...] = ()  # It lacks what ran before format 5.
     pledged: dict[int, bytes] = {}  # By step: the hashes of the results that came after it.
     replaced: tuple[tuple[int, bytes], ...] = ()  # The step and hash of each result given up.
+    # An attempt, and a step that was steered after it had stopped. Its results end before that.
+    outdated: tuple[int, int] | None = None
     rivals: tuple[int, ...] = ()  # The attempts of another history, if one has turned up.
     keeping: tuple[tuple[int, int], ...] = ()  # From which step on each `keep_every` has held.
     # Ranges of published steps: those that a result may yet ask to keep, and those that one has.
@@ -454,6 +456,10 @@ class RunRecord(Struct, frozen=True, kw_only=True):
         """No node analyses this step, or a later one, before it has a later record than this."""
         begun = self.last_credited if self.phase.active else self.published
         return max([begun, *self.pledged]) + 1
+
+    def is_outdated(self, generation: int, step: int) -> bool:
+        """Whether such a result has other settings than the spec names for its step."""
+        return self.outdated is not None and (generation, 0) <= self.outdated <= (generation, step)
 
     @property
     def last_placed(self) -> int:

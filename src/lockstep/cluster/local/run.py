@@ -14,7 +14,7 @@ from lockstep.client.leader import Leader
 from lockstep.client.logs import save_logs
 from lockstep.client.packing import Packed, Source, differences, packing
 from lockstep.client.rank_count import Offer
-from lockstep.client.remote import Run, connect
+from lockstep.client.remote import Run
 from lockstep.cluster import daemon
 from lockstep.cluster.admin import ACCESS_FILE, forget_others
 from lockstep.cluster.local.local import LocalCluster
@@ -159,7 +159,7 @@ def run_in(out: Path) -> Run:
     provenance = folder.read_provenance(out)
     if provenance is None or daemon.holder(out / folder.CLUSTER) is None:
         raise LockstepError(f"no run is under way in {out}")
-    return connect(out / folder.CLUSTER / ACCESS_FILE).run(provenance.run)
+    return Run(Leader(access.find(out / folder.CLUSTER / ACCESS_FILE)), provenance.run, out)
 
 
 def labels(shape: LocalShape, sleeping: bool) -> list[str]:

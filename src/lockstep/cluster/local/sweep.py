@@ -163,6 +163,7 @@ def _leader(out: Path, cluster: Place | None, members: int, virtual: bool) -> It
     cores, state = max(usable // nodes, 1), out / folder.CLUSTER
     with LocalCluster(state, nodes, cores, virtual or usable < 2) as local:
         access.write(state / ACCESS_FILE, local.controllers, local.credential.path.read_bytes())
-        leader = Leader(local.access, single.START_S, local.check)
+        # The members' folders note this file, by which `lockstep steer` finds the cluster.
+        leader = Leader(access.find(state / ACCESS_FILE), single.START_S, local.check)
         single.await_nodes(leader, nodes, lambda: False)
         yield leader

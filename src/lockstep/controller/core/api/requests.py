@@ -293,6 +293,8 @@ class ClientApi:
         head = f"run {run.record.id} cannot be changed yet"
         if run.may_be_old():
             return f"{head}, since {run.incomplete}"
+        if isinstance(request, client.Steer) and run.unsearched:
+            return f"{head}, since {run.unsearched}"
         registrar = self._registrar
         absent = registrar.unheard() or registrar.absent() or self._would_miss(run.record, request)
         return f"{head}, {_lacking(absent)}" if absent else ""

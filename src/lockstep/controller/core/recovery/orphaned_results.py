@@ -27,6 +27,8 @@ def chain(record: RunRecord, results: Iterable[Kept]) -> Iterator[Kept]:
         kept = following.get((step, previous))
         if kept is None or kept.generation < record.attempt:
             return
+        if record.is_outdated(kept.generation, step):
+            return
         previous = kept.receipt.hash
         if record.pledged.get(step, previous) != previous:
             return

@@ -137,6 +137,12 @@ class Coordinator:
             return ""
         if record.published + 1 in record.pledged:
             return f"result {record.published + 1} was lost, and has yet to be computed again"
+        return self.unsearched
+
+    @property
+    def unsearched(self) -> str:
+        """Why the nodes' disks may have published results that the record lacks, if so."""
+        record = self.record
         if not record.at_rest and freshness.of(record, self._context.term) is Freshness.STALE:
             return "the ledger was lost, and the run's latest results are still being looked for"
         return ""

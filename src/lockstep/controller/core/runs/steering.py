@@ -23,6 +23,8 @@ def with_change(request: Steer, record: RunRecord) -> RunRecord | str:
         return f"run {record.id} has no step left whose analysis has yet to begin"
     if not first <= step < spec.steps:
         return f"run {record.id} can be steered from steps {first} to {spec.steps - 1}, not {step}"
+    if step <= record.last_credited and not record.is_outdated(record.attempt, step):
+        record = structs.replace(record, outdated=(record.attempt, step))
     changes = (*spec.steering, structs.replace(wanted, step=step))
     return steering.flaw(changes) or structs.replace(
         record, spec=structs.replace(spec, steering=changes)
