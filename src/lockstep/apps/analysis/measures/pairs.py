@@ -6,11 +6,12 @@ from typing import Any, NamedTuple
 import numpy as np
 
 import lockstep
-from lockstep.apps.analysis.cells import Cells, find_near, room_for_near, sort_into_cells
+from lockstep.apps.analysis.cells import Cells, find_apart, find_near, room_for_near, sort_into_cells
 from lockstep.apps.analysis.halo import Halo
 from lockstep.apps.analysis.measures.clusters import find_root, flatten, join
 from lockstep.apps.atoms.prism import Prism
-from lockstep.apps.kernels.kernel import Array, Kernel, inlined, signed, unsigned
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import Array, Kernel, frozen, inlined, signed, unsigned
 
 _ATOMS, _BONDS, _BINS = 0, 1, 2
 
@@ -31,38 +32,40 @@ def count_pairs(
     """
     owned = len(positions)
     reach = max(rule.rdf_distance if rule.rdf_bins else 0, rule.neighbour_distance)
-    cells, points = sort_points(positions, halo, prism, reach)
+    own, others = frozen(positions, float), frozen(halo.positions, float)
+    shifts = frozen(prism.shifts(halo.wraps), float)
+    cells = _cells_of(own, others, shifts, prism, reach, len(others))
+    rows = np.zeros((2, len(cells.order) + simd.DOUBLES, 4))
+    _arrange(own, others, shifts, cells.order, rows)
     counts = np.zeros(_BINS + rule.rdf_bins + 1, np.int64)
-    coordination = np.zeros(len(points), np.int32)
-    parents = np.arange(len(points))
-    _count(
-        cells,
-        points,
-        owned,
-        rule.rdf_bins / rule.rdf_distance,
-        rule.neighbour_distance**2,
-        room_for_near(len(points)),
-        counts[_BINS:],
-        coordination,
-        parents,
-    )
+    bonds, parents = np.zeros(owned, np.int32), np.arange(len(cells.order))
+    scales = rule.rdf_bins / rule.rdf_distance, float(rule.neighbour_distance**2)
+    room = room_for_near(len(parents)), room_for_near(len(parents)), room_for_near(len(parents))
+    _count(cells, rows[0], rows[1], *scales, room, counts[_BINS:], bonds, parents)
     flatten(parents)
-    counts[_ATOMS], counts[_BONDS] = owned, coordination[:owned].sum()
-    return counts, coordination[:owned], parents
+    coordination, roots = np.empty_like(bonds), np.empty_like(parents)
+    _unsort(cells.order, bonds, parents, coordination, roots)
+    counts[_ATOMS], counts[_BONDS] = owned, bonds.sum()
+    return counts, coordination, roots
 
 
 def sort_points(positions: Array, halo: Halo, prism: Prism, reach: float) -> tuple[Cells, Array]:
     """The cells, and in their order rows of a position and a periodic shift."""
-    owned = len(positions)
+    owned, shifts = len(positions), prism.shifts(halo.wraps)
     points = np.zeros((owned + len(halo.positions), 6))
-    points[:owned, :3], points[owned:, :3] = positions, halo.positions
-    points[owned:, 3:] = prism.shifts(halo.wraps)
-    # Single precision only proposes pairs, with room for its rounding.
-    rough = np.empty((len(points), 3), np.float32)
-    _shift(points, rough)
-    extent = max(prism.lengths) + sum(map(abs, prism.tilts))
-    cells = sort_into_cells(rough, reach * 1.0001 + 1e-6 * extent)
+    points[:owned, :3], points[owned:, :3], points[owned:, 3:] = positions, halo.positions, shifts
+    cells = _cells_of(positions, halo.positions, shifts, prism, reach)
     return cells, points.take(cells.order, axis=0)
+
+
+def _cells_of(
+    own: Array, others: Array, shifts: Array, prism: Prism, reach: float, apart: int = 0
+) -> Cells:
+    """Single precision only proposes pairs, with room for its rounding."""
+    rough = np.empty((len(own) + len(others), 3), np.float32)
+    _shift(frozen(own, float), frozen(others, float), frozen(shifts, float), rough)
+    extent = max(prism.lengths) + sum(map(abs, prism.tilts))
+    return sort_into_cells(rough, reach * 1.0001 + 1e-6 * extent, apart)
 
 
 @lockstep.task
@@ -104,40 +107,80 @@ def squared_gap(points: Array, i: int, j: int) -> float:
 
 
 @Kernel
-def _shift(points: Array, rough: Array) -> None:
-    for index in range(len(points)):
+def _shift(own: Array, others: Array, shifts: Array, rough: Array) -> None:
+    for axis in range(3 * (len(rough) > 0)):
+        first = own[0, axis] if len(own) else others[0, axis]
+        for index in range(len(own)):
+            rough[index, axis] = own[index, axis] - first
+        for index in range(len(others)):
+            rough[len(own) + index, axis] = others[index, axis] + shifts[index, axis] - first
+
+
+@Kernel
+def _arrange(own: Array, others: Array, shifts: Array, order: Array, rows: Array) -> None:
+    """Positions, and then shifts."""
+    for index in range(len(own)):
         for axis in range(3):
-            rough[index, axis] = points[index, axis] + points[index, 3 + axis] - points[0, axis]
+            rows[0, index, axis] = own[unsigned(order[index]), axis]
+    for index in range(len(own), len(order)):
+        other = unsigned(order[index] - len(own))
+        for axis in range(3):
+            rows[0, index, axis], rows[1, index, axis] = others[other, axis], shifts[other, axis]
 
 
 @Kernel
 def _count(
     cells: Cells,
     points: Array,
-    owned: int,
+    shifts: Array,
     bins_per_length: float,
     bond_squared: float,
-    found: Array,
+    room: tuple[Array, Array, Array],
     histogram: Array,
     coordination: Array,
     parents: Array,
 ) -> None:
-    """`histogram` has one more bin, for pairs beyond its range."""
-    beyond = len(histogram) - 1.0
-    for i in range(len(points)):
-        atom = np.uint32(cells.order[i])
-        bonds = unsigned(0)
-        for index in range(find_near(cells, i, True, found)):
-            j = found[unsigned(index)]
-            squared = squared_gap(points, unsigned(i), j)
-            other = cells.order[j]
-            ends = signed(atom < owned) + signed(other < owned)
-            histogram[np.uint32(min(np.sqrt(squared) * bins_per_length, beyond))] += ends
-            found[bonds] = other
-            bonds += unsigned((squared < bond_squared) & (ends > 0))
-        coordination[atom] += bonds
-        root = find_root(parents, signed(atom))
-        for bond in range(bonds):
-            coordination[found[bond]] += 1
-            if parents[found[bond]] != root:
-                root = join(parents, root, signed(found[bond]))
+    """Own atoms look among each other, and then in the halo. Distances are those of `gap_along`.
+
+    `histogram` has one more bin, for pairs beyond its range.
+    """
+    (found, bins, bonded), beyond = room, len(histogram) - 1.0
+    for i in range(len(coordination)):
+        x, y, z, bonds = points[i, 0], points[i, 1], points[i, 2], 0
+        for in_halo in range(1 + (len(parents) > len(coordination))):
+            count = find_apart(cells, i, found) if in_halo else find_near(cells, i, True, found)
+            simd.store_range(found, count, 0)
+            for at in range(0, count, simd.DOUBLES):
+                a, b, c, _ = simd.load_rows(points, found, at)
+                a, b, c = a - x, b - y, c - z
+                if in_halo:
+                    u, v, w, _ = simd.load_rows(shifts, found, at)
+                    a, b, c = a + u, b + v, c + w
+                squared = a * a + b * b + c * c
+                place = simd.minimum(simd.sqrt(squared) * bins_per_length, beyond)
+                simd.store_whole(bins, at, simd.floor(place))
+                bits = simd.less_bits(squared, bond_squared)
+                bits &= (1 << min(count - at, simd.DOUBLES)) - 1
+                bonds = simd.append_chosen(bonded, bonds, bits, found, at)
+            for at in range(count):
+                histogram[bins[at]] += 2 - in_halo
+            for at in range(0 if in_halo else bonds):
+                coordination[bonded[at]] += 1
+        coordination[i] += bonds
+        root = find_root(parents, i)
+        for at in range(bonds):
+            if parents[bonded[at]] != root:
+                root = join(parents, root, signed(bonded[at]))
+
+
+@Kernel
+def _unsort(order: Array, bonds: Array, parents: Array, coordination: Array, roots: Array) -> None:
+    """A root comes before the rest of its component, and keeps the name for them meanwhile."""
+    for index in range(len(bonds)):
+        coordination[unsigned(order[index])] = bonds[index]
+    for index in range(len(order)):
+        atom, root = order[index], unsigned(order[unsigned(parents[index])])
+        if parents[index] == index or atom < roots[root]:
+            roots[root] = atom
+    for index in range(len(order)):
+        roots[unsigned(order[index])] = roots[unsigned(order[unsigned(parents[index])])]

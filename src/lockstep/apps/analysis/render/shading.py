@@ -56,7 +56,7 @@ def make_lighting(distance: float, spheres: int) -> Lighting:
         _RAYS,
         room_for_near(spheres),
         np.empty((5, spheres + simd.FLOATS), F),
-        np.empty((5, simd.FLOATS), F),
+        np.empty((4, spheres + simd.FLOATS), F),
     )
 
 
@@ -100,7 +100,7 @@ def illuminate(
     ry = a * twist + b * (F(1) - ny * ny * bend) + c * ny + lamp * _LAMP[1]
     rz = a * nx + b * ny + c * nz + lamp * _LAMP[2]
 
-    blocked = simd.floats(0)  # A maximum, which unlike a sum does not depend on the order.
+    found, listed = lighting.found, 0
     for start in range(0, count, simd.FLOATS):
         x = simd.load_at(blockers, 0, start) - point[0]
         y = simd.load_at(blockers, 1, start) - point[1]
@@ -111,16 +111,18 @@ def illuminate(
         inverse = 1 / simd.sqrt(x * x + y * y + z * z + 1e-30)
         sine = simd.minimum(size * inverse, 1)
         sharpness = (1 / _CONE) / (sine + 0.1)
-        simd.store_at(cones, 0, 0, x * (inverse * sharpness))
-        simd.store_at(cones, 1, 0, y * (inverse * sharpness))
-        simd.store_at(cones, 2, 0, z * (inverse * sharpness))
-        simd.store_at(cones, 3, 0, 0.6 - simd.sqrt(1 - sine * sine) * sharpness)
-        simd.store_at(cones, 4, 0, simd.load_at(blockers, 4, start))
-        while above:
-            at = unsigned(simd.lowest_bit(above))
-            above &= above - 1
-            covered = rx * cones[0, at] + ry * cones[1, at] + rz * cones[2, at] + cones[3, at]
-            blocked = simd.maximum(blocked, simd.minimum(covered, cones[4, at]))
+        simd.store_at(cones, 0, start, x * (inverse * sharpness))
+        simd.store_at(cones, 1, start, y * (inverse * sharpness))
+        simd.store_at(cones, 2, start, z * (inverse * sharpness))
+        simd.store_at(cones, 3, start, 0.6 - simd.sqrt(1 - sine * sine) * sharpness)
+        listed = simd.append_bits(found, listed, above, start)
+        listed = simd.append_bits(found, listed, above >> 8, start + 8)
+
+    blocked = simd.floats(0)  # A maximum, which unlike a sum does not depend on the order.
+    for index in range(listed):
+        at = found[index]
+        covered = rx * cones[0, at] + ry * cones[1, at] + rz * cones[2, at] + cones[3, at]
+        blocked = simd.maximum(blocked, simd.minimum(covered, blockers[4, at]))
 
     # The sky is brighter overhead, which rounds off even the unlit side.
     sky = simd.total((1 - blocked) * simd.load_at(rays, 3, 0) * (1 - ry * 0.3))
