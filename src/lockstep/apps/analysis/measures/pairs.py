@@ -6,7 +6,13 @@ from typing import Any, NamedTuple
 import numpy as np
 
 import lockstep
-from lockstep.apps.analysis.cells import Cells, find_apart, find_near, room_for_near, sort_into_cells
+from lockstep.apps.analysis.cells import (
+    Cells,
+    find_apart,
+    find_near,
+    room_for_near,
+    sort_into_cells,
+)
 from lockstep.apps.analysis.halo import Halo
 from lockstep.apps.analysis.measures.clusters import find_root, flatten, join
 from lockstep.apps.atoms.prism import Prism

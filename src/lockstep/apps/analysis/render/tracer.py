@@ -29,7 +29,7 @@ from lockstep.apps.analysis.render.shading import (
     make_lighting,
 )
 from lockstep.apps.kernels import simd
-from lockstep.apps.kernels.kernel import Array, Kernel, frozen, inlined, signed
+from lockstep.apps.kernels.kernel import Array, Kernel, frozen, inlined, signed, unsigned
 
 X, Y, Z, RADIUS, COLOUR = range(5)
 """The float32 columns of a sphere, in camera space. The colour is 0xRRGGBB, or `UNDRAWN`."""
@@ -40,6 +40,7 @@ AXIS, STICK_COLUMNS = GIRTH + 1, 4
 SQUARE = 32
 _PACKET = 4
 _ACROSS = SQUARE // _PACKET
+_FIRST_COLUMN = sum(1 << _ACROSS * row for row in range(_ACROSS))  # As bits of packets.
 _DEPTH_BUCKETS = 1024
 _LANE_PIXELS = np.array(np.divmod(np.arange(simd.FLOATS), _PACKET)[::-1], F)
 
@@ -222,23 +223,33 @@ def _trace_row(
                 elif not square.seen[place] or spheres[sphere, COLOUR] == UNDRAWN:
                     continue
                 front = spheres[sphere, Z] - F(1.01) * spheres[sphere, RADIUS]
-                blockers = signed(-1)
-                for y in range(max(boxes[sphere, 2], y0), min(boxes[sphere, 3] + 1, y0 + _ACROSS)):
-                    last = min(boxes[sphere, 1] + 1, x0 + _ACROSS)
-                    for x in range(max(boxes[sphere, 0], x0), last):
-                        packet = (y - y0) * _ACROSS + x - x0
-                        if front > square.furthest[packet]:
-                            continue
-                        if not lighting_pass:
-                            _intersect(spheres, members, first, place, lens, square, packet, x, y)
-                            continue
-                        pixels = _find_pixels(square, packet, place)
-                        if pixels:
-                            if blockers < 0:
-                                blockers = gather_blockers(lighting, cells, spheres, sphere)
-                            light = (lighting, blockers, square.masks, pixels)
-                            count = _light(spheres, sphere, lens, light, x, y, fragments, count)
+                packets, blockers = _open_packets(square, boxes, sphere, x0, y0, front), signed(-1)
+                while packets:
+                    packet = simd.lowest_bit(packets)
+                    packets &= ~(1 << packet)
+                    x, y = x0 + packet % _ACROSS, y0 + packet // _ACROSS
+                    if not lighting_pass:
+                        _intersect(spheres, members, first, place, lens, square, packet, x, y)
+                        continue
+                    pixels = _find_pixels(square, packet, place)
+                    if pixels:
+                        if blockers < 0:
+                            blockers = gather_blockers(lighting, cells, spheres, sphere)
+                        light = (lighting, blockers, square.masks, pixels)
+                        count = _light(spheres, sphere, lens, light, x, y, fragments, count)
     return count
+
+
+@inlined
+def _open_packets(square: _Square, boxes: Array, sphere: int, x0: int, y0: int, front: F) -> int:
+    """A bit for each packet in the sphere's box that is not covered in `front` of it."""
+    left, right = max(boxes[sphere, 0] - x0, 0), min(boxes[sphere, 1] - x0, _ACROSS - 1)
+    top, bottom = max(boxes[sphere, 2] - y0, 0), min(boxes[sphere, 3] - y0, _ACROSS - 1)
+    column = _FIRST_COLUMN >> _ACROSS * (_ACROSS - 1 - bottom + top) << _ACROSS * top
+    bits = signed(unsigned(column) * unsigned((2 << right) - (1 << left)))
+    for at in range(0, _ACROSS**2, simd.FLOATS):
+        bits &= ~(simd.less_bits(simd.load(square.furthest, at), front) << at)
+    return bits
 
 
 @inlined
