@@ -1,5 +1,6 @@
 """Templates, grains, surfaces and dislocations, against OVITO on the whole system."""
 
+import dataclasses
 import json
 
 import numpy as np
@@ -125,6 +126,22 @@ def test_a_line_along_the_faces_of_tiles_counts_once(offset, cells, small_tiles)
     rise = np.subtract(line["points"][-1], line["points"][0])
     assert np.abs(rise) == pytest.approx([0, 0, cells * 1.27], abs=1e-6)
     assert np.abs(line["burgers_vector_in_box"]) == pytest.approx([0, 0, 1.27], abs=0.1)
+
+
+def test_lengths_may_be_in_metres():
+    system, atoms = with_loops(16, loops=2)
+    atoms = atoms[np.linalg.norm(atoms - 4, axis=1) > 3]
+
+    def measure(unit):
+        lengths = tuple(each * unit for each in system.lengths)
+        scaled = dataclasses.replace(system, lengths=lengths, cutoff=2.5 * unit)
+        settings = {"grains": True, "surface": True, "dislocations": "fcc"}
+        found = analyse(scaled, atoms * unit, **QUIET, **settings, neighbour_distance=1.4 * unit)
+        area, length = found["surface_area"] / unit**2, found["dislocation_length"] / unit
+        return [found["grain_sizes"][0], area, length]
+
+    assert min(usual := measure(1.0)) > 10
+    assert measure(2.3e-10) == pytest.approx(usual, 0.02)
 
 
 def test_no_result_depends_on_the_partitions(small_tiles, monkeypatch):

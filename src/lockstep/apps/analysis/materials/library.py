@@ -2,13 +2,14 @@
 
 import functools
 import importlib
+import math
 import os
 from typing import Any
 
 import numpy as np
 
 from lockstep import ProgramError
-from lockstep.apps.analysis.materials.tiles import Tile
+from lockstep.apps.analysis.materials.tiles import Tile, Tiling
 from lockstep.apps.atoms.snapshot import POSITIONS
 
 
@@ -26,6 +27,11 @@ def load() -> Any:
     return importlib.import_module("ovito")
 
 
+def scale_of(tiling: Tiling) -> float:
+    """OVITO's lengths over ours. Its tolerances are fixed, and do not suit metres or microns."""
+    return 1.0 if 1 <= tiling.depth <= 256 else math.ldexp(16, -math.frexp(tiling.depth)[1])
+
+
 def collection_of(tile: Tile) -> Any:
     """Its cell has the box's edges along the closed axes, and holds all atoms along the others."""
     tiling, positions = tile.tiling, tile.arrays[POSITIONS]
@@ -33,7 +39,7 @@ def collection_of(tile: Tile) -> Any:
     low, high = upright.min(axis=0) - tiling.depth, upright.max(axis=0) + tiling.depth
     edges = prism.vectors.T * np.where(tiling.closed, 1, (high - low) / prism.lengths)
     corner = prism.tilted(np.where(tiling.closed, prism.origin, low))
-    data = load().data.DataCollection()
-    data.create_cell(np.column_stack([edges, corner]), pbc=tiling.closed)
-    data.create_particles(count=len(positions)).create_property("Position", data=positions)
+    data, scale = load().data.DataCollection(), scale_of(tiling)
+    data.create_cell(np.column_stack([edges, corner]) * scale, pbc=tiling.closed)
+    data.create_particles(count=len(positions)).create_property("Position", data=positions * scale)
     return data

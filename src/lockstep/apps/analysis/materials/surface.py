@@ -30,7 +30,8 @@ def measure_surface(tile: Tile, radius: float) -> tuple[float, float]:
     mesh, (low, high) = data.surfaces["surface"], tiling.bounds(tile.number)
     if not mesh.faces.count:
         return 0.0, 0.0
-    triangles = tiling.places(np.asarray(mesh.vertices["Position"]))[mesh.get_face_vertices()]
+    corners = np.asarray(mesh.vertices["Position"]) / library.scale_of(tiling)
+    triangles = tiling.places(corners)[mesh.get_face_vertices()]
     for axis in range(2):
         triangles = _beyond(_beyond(triangles, axis, low[axis], 1), axis, high[axis], -1)
     floor = low[2] if np.isfinite(low[2]) else triangles[..., 2].min(initial=0) - 1
