@@ -65,8 +65,17 @@ PEERS = (templates, grains, dislocations, surface, strain, vacancies, partial_rd
 TABLES = {dislocations: {"dislocations": "fcc"}, partial_rdf: {"rdf_bins": 100}}
 
 
-def read(path, copies):
-    data = library.load().io.import_file(path, sort_particles=True).compute()
+def read(paths):
+    """The later atoms are put at their images nearest to the earlier, so that copies match."""
+    then, now = (library.load().io.import_file(e, sort_particles=True).compute() for e in paths)
+    edges = now.cell[:, :3].T
+    moved = np.subtract(now.particles.positions, then.particles.positions)
+    laps = np.rint(moved @ np.linalg.inv(edges))
+    now.particles_.positions_[...] -= laps @ edges
+    return then, now
+
+
+def copied(data, copies):
     by_ovito(data, "Replicate", num_x=copies, num_y=copies, num_z=copies)
     cell, positions = np.array(data.cell), np.array(data.particles.positions)
     tilts = tuple(cell[[0, 0, 1], [1, 2, 2]].tolist())
@@ -91,7 +100,7 @@ def compared(ours, theirs):
 @click.option("--repeats", default=3)
 @click.option("--only", multiple=True)
 def main(dumps, copies, repeats, only):
-    snapshots = [read(each, copies) for each in dumps]
+    snapshots = [copied(each, copies) for each in read(dumps)]
     print(f"{snapshots[0][0].atoms:,} atoms")
     plain = QUIET | {"neighbour_distance": NEIGHBOURS, "dump_every": 0}
     without = min(timed(follow, snapshots, **plain)[1] for _ in range(2))

@@ -123,6 +123,10 @@ class Analysis:
         for function in self._functions:
             function.check_for_tilts()
 
+    def check_length(self, steps: int) -> None:
+        if (wanted := self._settings.reference) and wanted >= steps:
+            raise ProgramError(f"analysis.reference is step {wanted}, but the last is {steps - 1}")
+
     def steered(self, steering: Mapping[str, Any]) -> "Analysis":
         """This analysis with some keys of its table changed. It serves as `check_steering`."""
         settings = steered.changed(self._settings, steering)

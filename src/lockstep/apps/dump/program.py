@@ -104,6 +104,7 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
     if not (follows_atoms or "msd" in table.get("analysis", {})):
         chosen = msgspec.structs.replace(chosen, msd=False)
     analysis = CheckingAnalysis(dump.system, chosen, arrays=dump.names, saved=dump.names)
+    analysis.check_length(len(dump.frames))
     if (chosen.msd or "displacement" in analysis.needs) and not follows_atoms:
         raise ProgramError("msd and displacements need the columns xu yu zu, or ix iy iz")
     given = {*dump.names, *["masses"] * bool(settings.masses)}

@@ -131,6 +131,7 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
     if obstacle := next(filter(None, (each.obstacle for each in surveys)), None):
         description += f"\n{obstacle}, so they get no frames or measurements"
     analyses = [_analysis_of(survey, settings, len(surveys)) for survey in surveys]
+    analyses[0].check_length(replicas[0].steps)
     wanted = per_atom.among(analyses[0].needs)
     follows = settings.analysis.msd or "displacement" in analyses[0].needs
     follows |= settings.analysis.strain

@@ -98,6 +98,8 @@ def assemble(
     has_starts = settings.analysis.msd or "displacement" in analysis.needs
     keeps = bool(settings.keep_every or settings.keep_on_request)
     analyses = observer is None or observer.analyses
+    if analyses:
+        analysis.check_length(sum(stage.steps for stage in schedule))
     needs_virials = observer and observer.needs_virials(analysis.needs)
     if needs_virials or snapshot.VIRIALS in analysis.needs:
         potential.tally_stresses()

@@ -5,6 +5,7 @@ import pytest
 
 import lockstep
 from lockstep.apps.md import toolkit
+from lockstep.bundle import loading
 from tests.apps.analysis.materials.crystals import QUIET, crystal
 from tests.apps.lammps import comparing
 
@@ -80,6 +81,21 @@ def test_a_script_that_only_minimises_needs_a_run_to_count_from(tmp_path):
         [*lockstep.run_inline(run_file(tmp_path, f"{SOLID}; {relax}; {STRETCH}; {relax}"))]
     path = run_file(tmp_path, f"{SOLID}; {relax}; run 1; {STRETCH}; {relax}; run 1")
     assert [*lockstep.run_inline(path)][-1]["mean_volumetric_strain"] == pytest.approx(STRETCHED)
+
+
+@pytest.mark.parametrize("engine", ["md", "lammps", "script on md"])
+def test_a_reference_that_never_comes_is_refused(engine, tmp_path):
+    def load(reference):
+        moving = SOLID.replace("zero", "lj/cut") + " 1 1; velocity all create 1 1; fix 1 all nve"
+        script = SOLID if engine == "lammps" else moving
+        path = run_file(tmp_path, f"{script}; run 30", line := f"reference = {reference}")
+        if engine == "md":
+            path.write_text(EVERYTHING + line)
+        return loading.load(path)
+
+    assert load(2).steps == 3
+    with pytest.raises(lockstep.ProgramError, match="step 3, but the last is 2"):
+        load(3)
 
 
 def test_own_code_gets_distances_that_suit_its_atoms():

@@ -98,7 +98,10 @@ def trace_lines(tile: Tile, lattice: str, spacing: float) -> list[Line]:
     overlap = stitching.OVERLAP * spacing * (np.array(tile.tiling.shape) > 1)
     pieces, scale = [], library.scale_of(tile.tiling)
     for found in data.dislocations.lines:
-        vectors = np.array(found.true_burgers_vector), np.array(found.spatial_burgers_vector) / scale
+        vectors = (
+            np.array(found.true_burgers_vector),
+            np.array(found.spatial_burgers_vector) / scale,
+        )
         line = Line(np.array(found.points) / scale, *vectors, tile.number, (found.is_loop,) * 2)
         line = stitching.cut_at_faces(line, tile.tiling).divided(stitching.SEGMENT * spacing)
         middles = stitching.middles_of(line.points)

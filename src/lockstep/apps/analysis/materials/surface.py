@@ -26,6 +26,7 @@ def measure_surface(tile: Tile, radius: float) -> tuple[float, float]:
     if len(tile.is_own) < 4:
         return 0.0, 0.0
     data, tiling = library.collection_of(tile), tile.tiling
+    radius *= library.scale_of(tiling)
     data.apply(library.load().modifiers.ConstructSurfaceModifier(radius=radius, smoothing_level=0))
     mesh, (low, high) = data.surfaces["surface"], tiling.bounds(tile.number)
     if not mesh.faces.count:
