@@ -346,10 +346,17 @@ def _check(survey: Survey, settings: Settings) -> None:
             f"{survey.obstacle}, so they cannot be analysed. "
             f"Remove {', '.join(wishes)} from [analysis]"
         )
-    if settings.analysis.has_reference and survey.has_ended and "run" not in survey.features:
+    if not settings.analysis.has_reference:
+        return
+    if survey.has_ended and not survey.has_timesteps:
         raise ProgramError(
-            f"strain and vacancies count from the first run, and {settings.input} has none. "
-            "Put `run 0` where they should begin"
+            f"strain and vacancies count from the first timesteps, and {settings.input} runs none. "
+            "Put `run 1` where they should begin"
+        )
+    if survey.reboxed and (settings.analysis.reference or 0) < survey.reboxed[1]:
+        raise ProgramError(
+            f"{survey.reboxed[0]}: this changes the periodic box without its atoms, so strain and "
+            f"vacancies need a reference after it. Set reference = {survey.reboxed[1]} or later"
         )
 
 

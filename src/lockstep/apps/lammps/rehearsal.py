@@ -33,6 +33,7 @@ from lockstep.apps.lammps.script import Line, commands_in, unquoted, words_of
 RUNS_MAX = 100_000
 _TURNS_MAX = 20
 """Of a loop that only a result can end. It is then taken to end there."""
+_REBOXING = ("change_box", "read_data", "replicate")
 _MINIMISED_MAX = 2_000_000
 """Atoms times iterations, where the length of a later `run ... upto` depends on them."""
 _BYTES_PER_NUMBER = 10  # In a dump.
@@ -108,6 +109,9 @@ class Survey(Struct):
     may_tilt: bool = False  # Its box is tilted in some run, or a fix is there to tilt it.
     remembers: bool = False  # A compute keeps something of its first evaluation.
     defined: set[str] = set()  # Computes, fixes and variables, as `c_ID`, `f_ID` and `v_name`.
+    has_timesteps: bool = False
+    reboxed: tuple[Line, int] | None = None
+    """The last line that gives atoms other periodic images after a run, and the steps before it."""
 
     @property
     def sampled_atoms(self) -> int:
@@ -177,6 +181,7 @@ class _Rehearsal(Interpreter):
         self._dumps: dict[str, tuple[Line, float]] = {}  # Bytes for each timestep.
         self._turns: Counter[Line] = Counter()
         self._has_skipped = False  # Dynamics, so that its results are not the true ones.
+        self._has_moved = False  # The present system has had timesteps.
         self._has_failed = False  # A command, which later ones may need.
         self._rehearsed: set[tuple[Line, int]] = set()  # Runs, with their numbers of atoms.
         self._has_branched = False  # On such a result.
@@ -235,6 +240,7 @@ class _Rehearsal(Interpreter):
         if not self._attempt(act, depends, undo=depends and changes):
             self._has_failed |= changes and words[0] != "run"
             self._survey.steps += words[0] == "run"
+            self._survey.has_timesteps |= words[0] == "run" and words[1:2] != ["0"]
             if changes or words[0] in _FLOW:
                 self._survey.open_at = self._survey.open_at or line
             if words[0] == "variable" and not self.lammps.has_id("variable", words[1]):
@@ -268,13 +274,28 @@ class _Rehearsal(Interpreter):
             case ["run", *_]:
                 self._set_up(words)
             case _:
+                is_watched = self._has_moved and words[0] in _REBOXING
+                images = is_watched and self._images(words)
                 super().execute(words)
+                if is_watched and self._images(words) != images:
+                    self._survey.reboxed = self._line, self._survey.steps
+                self._has_moved &= words[0] != "clear"
                 self._note_outputs([unquoted(word) for word in words])
                 if words[0] == "read_restart":
                     self._note_restored_styles()
 
+    def _images(self, words: list[str]) -> list[object]:
+        """The periodic edges. If the command takes the atoms along, only which there are."""
+        if not self.lammps.extract_setting("box_exist"):
+            return []
+        edges, periodic = atoms.read_box(self.lammps).prism.vectors, self.lammps.extract_box()[5]
+        sizes = [True] * 3 if "remap" in words[2:] else edges.tolist()
+        return [each and size for each, size in zip(periodic, sizes, strict=True)]
+
     def _skip(self, run: Run) -> None:
         request, survey = self._request, self._survey
+        if run.last > run.first:
+            survey.has_timesteps = self._has_moved = True
         options = [f"{key} {run.options[key]}" for key in ("start", "stop") if key in run.options]
         is_new = (key := (run.line, self.lammps.get_natoms())) not in self._rehearsed
         self._rehearsed.add(key)

@@ -77,8 +77,8 @@ def test_the_system_after_clear_has_its_own_reference(table, tmp_path):
 
 def test_a_script_that_only_minimises_needs_a_run_to_count_from(tmp_path):
     relax = "minimize 0 0 5 50"
-    with pytest.raises(lockstep.ProgramError, match="`run 0`"):
-        [*lockstep.run_inline(run_file(tmp_path, f"{SOLID}; {relax}; {STRETCH}; {relax}"))]
+    with pytest.raises(lockstep.ProgramError, match="`run 1`"):
+        [*lockstep.run_inline(run_file(tmp_path, f"{SOLID}; {relax}; run 0; {STRETCH}"))]
     path = run_file(tmp_path, f"{SOLID}; {relax}; run 1; {STRETCH}; {relax}; run 1")
     assert [*lockstep.run_inline(path)][-1]["mean_volumetric_strain"] == pytest.approx(STRETCHED)
 
@@ -96,6 +96,17 @@ def test_a_reference_that_never_comes_is_refused(engine, tmp_path):
     assert load(2).steps == 3
     with pytest.raises(lockstep.ProgramError, match="step 3, but the last is 2"):
         load(3)
+
+
+@pytest.mark.parametrize(
+    "change", ["change_box all boundary p p s", "change_box all z delta 0 5", "replicate 2 1 1"]
+)
+def test_the_reference_must_follow_a_change_of_the_box_alone(change, tmp_path):
+    script = f"{SOLID}; run 20; {change}; run 20"
+    with pytest.raises(lockstep.ProgramError, match=f"{change}.*reference = 2 or later"):
+        loading.load(run_file(tmp_path, script, "reference = 1"))
+    last = [*lockstep.run_inline(run_file(tmp_path, script, "reference = 2"))][-1]
+    assert (last["vacancies"], last["mean_shear_strain"]) == pytest.approx((0, 0), abs=1e-9)
 
 
 def test_own_code_gets_distances_that_suit_its_atoms():
