@@ -267,6 +267,7 @@ class Analysis:
             positions, [border], around, prism, self._rule, (ids, rows)
         )
         clusters.merge_censuses([clusters.take_census(components, ghosts, [labels])], False)
+        displacement.warm_up()
         if self._distances.rdf_is_far:
             found = far_pairs.gather(positions, [border], around, prism, self._rule)
             far_pairs.count_share(found, self._rule, 0, 1)

@@ -73,11 +73,9 @@ def check_partitions(step: lockstep.Step, system: System) -> None:
 def find_border(
     positions: Array, types: Array, prism: Prism, core: list[list[float]]
 ) -> tuple[Array, Array]:
-    upright, faces = prism.upright(positions), np.zeros(len(positions), np.uint8)
-    for axis, (low, high) in enumerate(zip(*core, strict=True)):
-        faces += (upright[:, axis] < low) * np.uint8(1 << 2 * axis)
-        faces += (upright[:, axis] > high) * np.uint8(2 << 2 * axis)
-    rows = np.flatnonzero(faces)
+    faces = np.empty(len(positions), np.uint8)
+    _find_faces(frozen(prism.upright(positions), float), np.array(core, float), faces)
+    rows = np.flatnonzero(faces > 0)
     border = lockstep.empty(len(rows), _BORDER)
     border["position"] = positions.take(rows, axis=0)
     border["type"], border["faces"] = types[rows], faces[rows]
@@ -115,6 +113,16 @@ def _directions(around: Around) -> _Directions:
     facing[(wraps[:, np.logical_not(around.periodic)] != 0).any(axis=1)] = _NO_FACE
     partners, sources = np.unique(np.ravel_multi_index(cells.T, grid.shape), return_inverse=True)
     return _Directions(partners.tolist(), sources, facing, wraps.astype(np.int16))
+
+
+@Kernel
+def _find_faces(upright: Array, core: Array, faces: Array) -> None:
+    for row in range(len(upright)):
+        bits = 0
+        for axis in range(3):
+            x = upright[row, axis]
+            bits |= (x < core[0, axis]) + 2 * (x > core[1, axis]) << 2 * axis
+        faces[row] = bits
 
 
 @Kernel

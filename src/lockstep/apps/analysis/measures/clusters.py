@@ -100,6 +100,9 @@ def take_census(components: Components, halo: Halo, border_labels: list[Array]) 
     mine = of_atom[len(of_atom) - len(halo.rows) :]
     theirs = np.concatenate(border_labels)[halo.rows[mine >= 0]]
     mine = mine[mine >= 0]
+    is_new = np.ones(len(mine), bool)  # In a solid, nearly every link repeats the one before.
+    is_new[1:] = (mine[1:] != mine[:-1]) | (theirs[1:] != theirs[:-1])
+    mine, theirs = mine[is_new], theirs[is_new]
     is_open = np.zeros(len(labels), bool)
     is_open[mine] = True
     others, which = np.unique(theirs, return_inverse=True)

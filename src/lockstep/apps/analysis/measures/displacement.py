@@ -21,12 +21,14 @@ from lockstep.apps.analysis.routing import Parcel
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.kernels import exact_sums
-from lockstep.apps.kernels.kernel import Array
+from lockstep.apps.kernels.kernel import Array, Kernel, frozen, inlined, signed, unsigned
 
 ORIGINS = "msd origins"
 CHANGES = "msd changes"
 _CHANGED_SHARE_MAX = 0.25
 _ORIGIN = np.dtype([("id", np.int64), ("position", np.float64, 3)])
+_DROPPED = np.empty(0, _ORIGIN), np.empty(0, np.int32), np.empty(0, _ORIGIN)
+_SCRAMBLER = np.uint64(0x9E3779B97F4A7C15)  # 2**64 over the golden ratio.
 
 Changes = tuple[Array, Array]
 """The rows of the base whose atoms have left, and the origins of those that have come."""
@@ -50,7 +52,7 @@ def declare(
     Without `around`, their origins may be on any partition.
     """
     sources = _sources(step)
-    carried, rows, newcomers, leavers = match_origins(sources, atoms[0])
+    rows, newcomers, leavers = match_origins(sources, atoms[0])
     if around:
         arrivals, claimed = claim_origins(around.swap(step, leavers), newcomers)
         strays = find_strays(leavers, around.swap(step, claimed))
@@ -58,9 +60,7 @@ def declare(
     else:
         met = routing.route(step, to_meeting(leavers, newcomers, step.partition, step.partitions))
         found = [origins_in(routing.route(step, from_meeting(met)))]
-    squares, total, base, changes = measure_displacement(
-        sources[:2], carried, rows, found, *atoms, prism
-    )
+    squares, total, base, changes = measure_displacement(sources, rows, found, *atoms, prism)
     step.carry(ORIGINS, base)
     step.carry(CHANGES, changes)
     return squares, mean_of(step.reduce(np.add, total))
@@ -87,30 +87,82 @@ def _apply_changes(base: Array | None, changes: Changes | None) -> Array | None:
     return join_records(base.take(np.delete(np.arange(len(base)), gone)), added)
 
 
-def find_changes(
-    base: Array | None, changes: Changes | None, rows: Array, origins: Array
-) -> tuple[Array, Changes | None]:
-    """`rows` are those of `origins` in what `_apply_changes` gave."""
+def find_changes(base: Array | None, others: Array, rows: Array) -> tuple[Array, Changes | None]:
+    """`rows` are each atom's, in the base followed by the `others`."""
     if base is None:
-        return origins, None
-    present = np.delete(np.arange(len(base)), changes[0] if changes else [])
-    stayed = (rows >= 0) & (rows < len(present))
-    gone = np.delete(np.arange(len(base), dtype=np.int32), present[rows[stayed]])
-    added = origins[~stayed]
+        return others.take(rows), None
+    stayed = rows < len(base)
+    gone = np.delete(np.arange(len(base), dtype=np.int32), rows[stayed])
+    added = others.take(rows[~stayed] - len(base))
     if max(len(gone), len(added)) > _CHANGED_SHARE_MAX * len(base):
-        return origins, None
+        return join_records(base, others).take(rows), None
     return base, (gone, added)
 
 
-@lockstep.task(outputs=4)
-def match_origins(sources: tuple[Any, ...], ids: Array) -> tuple[Array | None, Array, Array, Array]:
-    """The origins, each atom's row in them or -1, the ids that have none, and those that left."""
+def _parts(sources: tuple[Any, ...]) -> tuple[Array, Array, Array] | None:
+    """`origins_of` as a base and its changes, which spares a copy."""
+    (base, changes, *_), (empty, no_rows, _) = sources, _DROPPED
+    if base is not None:
+        return base, *(changes or (no_rows, empty))
     origins = origins_of(*sources)
-    carried = np.empty(0, _ORIGIN) if origins is None else origins
-    here, there = common(ids, carried["id"])
-    rows = np.full(len(ids), -1, np.int32)
-    rows[here] = there
-    return origins, rows, ids[rows < 0], carried.take(np.delete(np.arange(len(carried)), there))
+    return None if origins is None else (empty, no_rows, origins)
+
+
+@lockstep.task(outputs=3)
+def match_origins(sources: tuple[Any, ...], ids: Array) -> tuple[Array, Array, Array]:
+    """Each atom's row in the base and the added, or -1; the ids without one; and who has left."""
+    base, gone, added = _parts(sources) or _DROPPED
+    is_free = np.ones(len(base) + len(added), bool)
+    is_free[gone], rows = False, np.empty(len(ids), np.int32)
+    slots = np.full(4 << len(is_free).bit_length(), -1, np.int32)
+    _match(frozen(ids, np.int64), np.concatenate([base["id"], added["id"]]), is_free, slots, rows)
+    leavers = base.compress(is_free[: len(base)]), added.compress(is_free[len(base) :])
+    return rows, ids[rows < 0], join_records(*leavers)
+
+
+@inlined
+def _slot_of(wanted: int, offered: Array, slots: Array) -> int:
+    """In a hash table of rows: the slot that has the id, or else a vacant one."""
+    slot = signed(unsigned(wanted) * _SCRAMBLER >> unsigned(32)) & len(slots) - 1
+    while slots[slot] >= 0 and offered[slots[slot]] != wanted:
+        slot = slot + 1 & len(slots) - 1
+    return slot
+
+
+@Kernel
+def _match(wanted: Array, offered: Array, is_free: Array, slots: Array, rows: Array) -> None:
+    for row in range(len(offered)):
+        if is_free[row]:
+            slots[_slot_of(offered[row], offered, slots)] = row
+    for at in range(len(wanted)):
+        rows[at] = slots[_slot_of(wanted[at], offered, slots)]
+        if rows[at] >= 0:
+            is_free[rows[at]] = False
+
+
+def _squares_of(positions: Array, shifts: Array, base: Array, others: Array, rows: Array) -> Array:
+    first, second = (frozen(each.view(float).reshape(-1, 4), float) for each in (base, others))
+    squares = np.empty(len(rows))
+    _square(frozen(positions, float), frozen(shifts, float), first, second, rows, squares)
+    return squares
+
+
+@Kernel
+def _square(
+    positions: Array, shifts: Array, base: Array, others: Array, rows: Array, squares: Array
+) -> None:
+    for at in range(len(rows)):
+        row, total = rows[at], 0.0
+        origin = base[row] if row < len(base) else others[row - len(base)]
+        for axis in range(3):
+            gap = positions[at, axis] + shifts[at, axis] - origin[1 + axis]
+            total += gap * gap
+        squares[at] = total
+
+
+def warm_up() -> None:
+    rows, _, origins = match_origins((None, None, None, True), np.empty(0, np.int64))
+    _squares_of(np.empty((0, 3)), np.empty((0, 3)), origins, origins, rows)
 
 
 @lockstep.task(outputs=2)
@@ -122,7 +174,7 @@ def claim_origins(offers: list[Array], newcomers: Array) -> tuple[Array, Array]:
 
 @lockstep.task
 def find_strays(leavers: Array, claimed: list[Array]) -> Array:
-    return leavers[~np.isin(leavers["id"], np.concatenate(claimed))]
+    return np.delete(leavers, common(leavers["id"], np.concatenate(claimed))[0])
 
 
 @lockstep.task
@@ -150,8 +202,7 @@ def origins_in(parcels: list[Parcel]) -> Array:
 
 @lockstep.task(outputs=4)
 def measure_displacement(
-    before: tuple[Array | None, Changes | None],
-    carried: Array | None,
+    sources: tuple[Any, ...],
     rows: Array,
     found: list[Array],
     ids: Array,
@@ -159,19 +210,18 @@ def measure_displacement(
     images: Array,
     prism: Prism,
 ) -> tuple[Array, Array, Array, Changes | None]:
-    unwrapped, unknown = positions + prism.shifts(images), np.flatnonzero(rows < 0)
-    origins = lockstep.empty(len(ids), _ORIGIN)
-    if carried is not None and len(carried):
-        carried.take(rows, out=origins, mode="clip")
-    origins["id"] = ids
+    parts, shifts, unknown = _parts(sources), prism.shifts(images), np.flatnonzero(rows < 0)
+    base, _, added = parts or _DROPPED
+    new = np.empty(len(unknown), _ORIGIN)
     # An atom that is seen for the first time begins here, unless all origins have been dropped.
-    origins["position"][unknown] = np.nan if carried is None else unwrapped[unknown]
-    offered = join_records(*found)
-    here, there = common(ids[unknown], offered["id"])
-    origins.put(unknown[here], offered.take(there))
-    x, y, z = np.square(unwrapped - origins["position"]).T
-    squares = x + y + z
-    return squares, _add_squares(squares), *find_changes(*before, rows, origins)
+    new["position"] = positions.take(unknown, 0) + shifts.take(unknown, 0) if parts else np.nan
+    new["id"], offered = ids[unknown], join_records(*found)
+    here, there = common(new["id"], offered["id"])
+    new.put(here, offered.take(there))
+    others, rows = join_records(added, new), rows.copy()
+    rows[unknown] = len(base) + len(added) + np.arange(len(new))
+    squares = _squares_of(positions, shifts, base, others, rows)
+    return squares, _add_squares(squares), *find_changes(sources[0], others, rows)
 
 
 @lockstep.task

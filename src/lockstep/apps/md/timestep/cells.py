@@ -17,6 +17,7 @@ from lockstep.apps.kernels.kernel import (
     Kernel,
     Out1,
     Reals,
+    inlined,
     unsigned,
 )
 from lockstep.apps.md.timestep.crew import Longs, Longs2
@@ -40,13 +41,14 @@ class Cells:
         self.first_domain = [0 in each for each in cells].index(True)
         """Its first worker saves partition 0."""
         self._own, self._first = cells[here := placement.domain.number], self._ends[here]
-        self._table = self._crew.array("cells", (min(system.atoms, _ROWS_MAX) * self._width,))
+        self._ids = self._crew.array("cell ids", (min(system.atoms, _ROWS_MAX),))
+        self._table = self._crew.array("cells", (len(self._ids) * self._width,))
         self._counts = self._crew.array("counts", (self._crew.seats, len(self._own) + 1), np.int64)
 
     def sort(
         self, atoms: Reals, tallies: Reals, frame: System
-    ) -> Iterator[tuple[int, Reals, Reals]]:
-        """From all workers' atoms to those of this worker's cells, each in the order of the ids."""
+    ) -> Iterator[tuple[int, Reals, Reals, Indices]]:
+        """From all workers' atoms to those of this worker's cells, and their order by id."""
         homes = self._homes(atoms, frame)
         parts = [(atoms, tallies, 0, homes)]
         if len(self._ends) > 2:
@@ -59,12 +61,13 @@ class Cells:
         crew.meet()
         places, ends = _places(self._counts[: crew.size], crew.worker)
         for part in parts:
-            _spread(*part, self._first, places[:count], self._width, self._table)
+            _spread(*part, self._first, places[:count], self._width, self._table, self._ids)
         crew.meet()
         rows = self._table.reshape(-1, self._width)
         for at in range(*self._share()):
-            own = rows[ends[at] : ends[at + 1]]
-            yield self._own[at], *_take(own, np.argsort(own[:, ID]))
+            own = slice(ends[at], ends[at + 1])
+            order = np.argsort(self._ids[own]).astype(np.int32)
+            yield self._own[at], rows[own, :ANCHOR], rows[own, ANCHOR:], order
 
     def _share(self) -> tuple[int, int]:
         """The first worker has the first cell."""
@@ -81,25 +84,29 @@ class Cells:
         counts[own] = 0
         places = np.append(0, counts.cumsum())
         rows, ends, places[own] = np.empty((places[-1], self._width)), places[self._ends], -1
-        _spread(atoms, tallies, 0, homes, 0, places, self._width, rows.reshape(-1))
+        _spread(
+            atoms, tallies, 0, homes, 0, places, self._width, rows.reshape(-1), np.empty(len(rows))
+        )
         return {to: rows[ends[to] : ends[to + 1]] for to in np.flatnonzero(np.diff(ends)).tolist()}
 
 
 @Kernel
 def _find_homes(atoms: In2, x: In1, y: In1, z: In1, numbers: IndicesIn) -> Indices:
     """As `System.partitions_of`. Most atoms lie in or beside the cell of the one before."""
-    homes = np.zeros(len(atoms), np.int32)
-    for axis, edges in enumerate((x, y, z)):
-        at, last = 0, len(edges) - 2
-        for i in range(len(atoms) * (last > 0)):
-            while at < last and atoms[i, axis] >= edges[unsigned(at + 1)]:
-                at += 1
-            while at and atoms[i, axis] < edges[unsigned(at)]:
-                at -= 1
-            homes[i] = homes[i] * (last + 1) + at
+    homes, a, b, c = np.empty(len(atoms), np.int32), 0, 0, 0
     for i in range(len(atoms)):
-        homes[i] = numbers[unsigned(homes[i])]
+        a, b, c = _walk(x, a, atoms[i, 0]), _walk(y, b, atoms[i, 1]), _walk(z, c, atoms[i, 2])
+        homes[i] = numbers[unsigned((a * (len(y) - 1) + b) * (len(z) - 1) + c)]
     return homes
+
+
+@inlined
+def _walk(edges: Reals, at: int, to: float) -> int:
+    while at < len(edges) - 2 and to >= edges[unsigned(at + 1)]:
+        at += 1
+    while at and to < edges[unsigned(at)]:
+        at -= 1
+    return at
 
 
 @Kernel
@@ -132,25 +139,15 @@ def _spread(
     places: Longs,
     width: int,
     table: Out1,
+    ids: Out1,
 ) -> None:
     """Puts each row at the next place of its home, counted from the `first`, if that has one."""
     for i in range(len(atoms)):
         home = homes[i] - first
         if 0 <= home < len(places) and places[home] >= 0:
-            at = places[home] * width
+            at, ids[unsigned(places[home])] = places[home] * width, atoms[i, ID]
             places[home] += 1
             for column in range(ANCHOR):
                 table[unsigned(at + column)] = atoms[i, column]
             for column in range(width - ANCHOR):
                 table[unsigned(at + ANCHOR + column)] = tallies[i, unsigned(skipped + column)]
-
-
-@Kernel
-def _take(rows: In2, order: Longs) -> tuple[Reals, Reals]:
-    atoms, tallies = np.empty((len(rows), ANCHOR)), np.empty((len(rows), rows.shape[1] - ANCHOR))
-    for i in range(len(rows)):
-        for column in range(ANCHOR):
-            atoms[i, column] = rows[unsigned(order[i]), column]
-        for column in range(tallies.shape[1]):
-            tallies[i, column] = rows[unsigned(order[i]), unsigned(ANCHOR + column)]
-    return atoms, tallies

@@ -2,7 +2,7 @@
 
 import copy
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -14,7 +14,7 @@ from lockstep.apps.atoms.formats import kept
 from lockstep.apps.atoms.snapshot import BOX, FORCES, STARTS, SUMS, VARIABLES, VIRIAL
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels import exact_sums
-from lockstep.apps.kernels.kernel import Reals
+from lockstep.apps.kernels.kernel import Indices, Reals
 from lockstep.apps.md.config import stages
 from lockstep.apps.md.integrate.integrator import BlowUp
 from lockstep.apps.md.integrate.opening import Opening
@@ -191,22 +191,22 @@ class Simulation:
             box.stretch(atoms, before.frame(self._system), now.frame(self._system))
         return _State(atoms, tallies, virial, variables, now, timestep)
 
-    def _piece(self, state: _State, partition: int) -> Piece:
+    def _piece(self, state: _State, partition: int, order: Indices | None = None) -> Piece:
         atoms, tallies, staging = state.atoms, state.tallies[:, : self._width], self._staging
-        piece = pieces.state_of(atoms, bool(staging.stage.groups))
-        piece |= pieces.tallied(tallies, self._job.potential.counts_dense)
-        piece[SUMS] = pieces.add_up(atoms, state.tallies, self._inertia)
+        piece = pieces.state_of(atoms, bool(staging.stage.groups), order)
+        piece |= pieces.tallied(tallies, self._job.potential.counts_dense, order)
+        piece[SUMS] = pieces.add_up(atoms, state.tallies, self._inertia, order)
         if staging.reports:
             piece[BOX] = state.box.block()
             piece[VIRIAL] = np.zeros_like(state.virial) if partition else state.virial
         return piece if state.variables is None else piece | {VARIABLES: state.variables}
 
-    def _pieces(self, state: _State) -> list[tuple[int, Piece]]:
+    def _pieces(self, state: _State) -> Iterator[tuple[int, Piece]]:
+        """One at a time, so that each is saved while it is in the cache."""
         found = self._cells.sort(state.atoms, state.tallies, state.box.frame(self._system))
-        return [
-            (partition, self._piece(state._replace(atoms=atoms, tallies=tallies), partition))
-            for partition, atoms, tallies in found
-        ]
+        for partition, atoms, tallies, places in found:
+            own = state._replace(atoms=atoms, tallies=tallies)
+            yield partition, self._piece(own, partition, places)
 
     def _save_pause(self, step: lockstep.RankStep, state: _State, names: Collection[str]) -> None:
         for partition, piece in self._pieces(state) if names else ():
