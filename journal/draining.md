@@ -30,3 +30,10 @@ The homes' filling already covers all that it was sent, so the comparison is gon
 Filling reaches 4 steps beyond the published one, so a run that stood still held the drain too. To wait only for the published steps would be wrong:
 a result can be stored on the old keepers and published later, and both may be switched off by then. The bound comes from the meters instead. A node that
 has the new record, and has not simulated a step, has sent that step's result to nobody. A run whose *analysis* stands still within those 4 steps still holds the drain, which says so.
+
+## A recovery that waits for silent nodes
+
+Such a run held every drain of its nodes until the silent ones returned, although cancelling it let the drain end. It now gets the care of a queued run for as long as one of its nodes is being drained.
+Copying only the snapshots was the first try, and would have helped for some 16 steps: after that nearly every node is a home of results too.
+Once copies have moved, the inventories are out of date, so any news begins another generation. Otherwise a search could miss the heirs, and call a piece lost.
+A record that a lost ledger has left behind is not touched, since its keepers must first say what they served. After a power cut the drain still waits, because the run needs that node's answer.

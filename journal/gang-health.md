@@ -73,4 +73,5 @@ Shorter steps do the same today, and 512 nodes with a loss every 86 hours would 
 - MPI's resets are the worst row. [The ranks' stream](gang-links.md#what-is-left) could mend it.
 - A gang with fewer ranks than nodes cannot give every healed node one: `tests/simulation/test_open_faults.py` has the case. Each further node would cost a recovery, and gain no speed.
 - A node that freezes for 1 s in 3 runs up no debt. Its agent could report the gaps between its ticks.
-- `--gangs --sick --seeds 313` waits for a destroyed machine after a power cut, as the guarantees say. The simulation's operator does not expect that of a machine which only may hold a result.
+- `--gangs --sick --seeds 313` waits for a destroyed machine after a power cut, as the guarantees say. Both copies of a piece had rotted, and that keeper may hold the result that stands in for it. The simulation's operator now expects this.
+- Seed 900335 failed a gang as stalled, 7 s after it began behind a cut link. Its fences were not counted among the messages on their way. They are now.

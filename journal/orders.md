@@ -77,6 +77,8 @@ and one from a program that was not deterministic. Its first 18 seeds pass on 0.
 
 It also demands that a run publishes nothing new after a stop without a warning. Its controllers' dates are hours apart, and 160 seeds pass.
 `--giving-up` has right clocks, and gives up whatever is off. In 2 of its 120 seeds the other group's record had got further, and the run failed and asked for its file, sooner than use the older program. Those are seeds 62 and 88, and count as failures.
+In 3 of 400 further seeds it went on with the older program in silence. A group that had given the others up confirmed a plain resume, which entered its own spec as the latest.
+A resume that changes the spec now has a version apart, as steering has, and no later resume covers it. The price: a change that was never confirmed, and that a minority brings back after a restore, can fail the run too.
 A restore used to hand the ledger the backup itself, so a second restore of one backup was none. It is now a copy.
 
 Two tries at the pause and the cancel passed on the old code. A cancel of a paused run was not counted, so the restored run must be admitted first.

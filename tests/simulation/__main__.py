@@ -6,6 +6,7 @@ import multiprocessing
 import os
 import sys
 import time
+import traceback
 from collections import Counter
 
 from lockstep.protocol.record import Phase
@@ -24,7 +25,10 @@ def _seeds(text):
 
 
 def _outcome(options, seed):
-    world, problems = options.play(seed, options.nodes, options.faults)
+    try:
+        world, problems = options.play(seed, options.nodes, options.faults)
+    except Exception:
+        return seed, [traceback.format_exc(limit=-2)], Counter()
     records = world.audit.records.values()
     counts = Counter(
         {

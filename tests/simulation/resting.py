@@ -17,6 +17,7 @@ from tests.simulation import faults as scripts
 from tests.simulation.storage import settle
 from tests.simulation.stories import RUN, Story
 from tests.simulation.users import BUNDLE_DIGEST, Client
+from tests.simulation.verdict import await_calm
 
 QUEUED = "queued"
 _FAULTS = [
@@ -119,7 +120,7 @@ def _play(world, names):
         if random.random() < 0.3:
             world.spawn(_resume_and_cancel(world), random.uniform(0, 2))
         _disturb(world, names)
-        world.run_until(lambda: not world.faults, limit_s=1000, every_s=0.25)
+        await_calm(world)
         world.spawn(world.request(client.Cancel(RUN)), 10)
         world.wait(15)
         if problems := settle(world, lambda: single_copies(world)):

@@ -114,6 +114,30 @@ def cancelled_with_a_silent_pair(story, unheard_s=0):
     return story, leaving
 
 
+@pytest.mark.parametrize("silent", [0, 5], ids=["the keepers are silent", "a keeper leaves"])
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_a_node_can_be_drained_while_a_recovery_waits_for_a_silent_pair(fails_over, silent):
+    with storage.keeping_every(10):
+        story = Story(6, (0.02, 0.05), steps=70).reach(60)
+    (leaving, partner), pair = story.holders(5 - silent), story.holders(silent)
+    for host in pair:
+        host.stop()
+    story.wait(10)
+    pieces = [key for key in leaving.disk.files if not story.record.is_obsolete(key)]
+    drain(story, leaving)
+    assert story.record.phase is Phase.RECOVERING
+    for key in (each for each in pieces if each.step <= story.record.saved):
+        assert len(story.audit.holders(key) - {leaving.machine}) >= 2
+    leaving.stop()
+    story.begin(faults.empty_disk, 1, partner)
+    if fails_over:
+        story.begin(faults.kill_leader, 1)
+    story.wait(10)
+    for host in pair:
+        host.restart()
+    story.finish()
+
+
 @pytest.mark.parametrize("unheard_s", [0, 2])
 def test_a_node_with_a_piece_s_only_copy_can_be_drained_while_a_pair_is_silent(unheard_s):
     costs_s = (0.4, 0.1) if unheard_s else (0.1, 0.4)

@@ -1,14 +1,18 @@
 """Orders that a restored ledger and a whole group of machines know nothing of."""
 
 import pytest
+from msgspec import structs
 
+from lockstep.controller.core.runs.orders import LOST_CHANGE
 from lockstep.protocol import client, control
+from lockstep.protocol.layout import Topology
 from lockstep.protocol.record import LAG_STEPS_MAX, Phase
 from tests.simulation import faults
 from tests.simulation.ordering import StoryWithRightClocks, call, give_orders_apart
 from tests.simulation.stories import RUN
 from tests.simulation.test_backups import restore, status_of
 from tests.simulation.test_orders import draining, held
+from tests.simulation.test_steering import steer
 
 
 def leave_on(story, hosts):
@@ -63,6 +67,30 @@ def test_an_order_outranks_one_that_a_returned_machine_has_from_a_clock_in_the_f
     story.wait(5)
     assert call(story, client.Drain("node-0", draining=False))
     assert "node-0" not in draining(story)
+
+
+@pytest.mark.parametrize("is_steered", [False, True], ids=["another program", "steered"])
+def test_a_plain_resume_hides_no_change_that_only_given_up_machines_know(is_steered):
+    story = StoryWithRightClocks(nodes=5, nodes_min=6)
+    story.wait(10)
+    story.owners[RUN].holds, backup, spec = 1, dict(story.ledger.keys), story.record.spec
+    longer = client.Resume(RUN, structs.replace(spec, steps=99), Topology())
+    change = steer(spec, 1) if is_steered else longer
+    for group, order in (story.hosts[1::2], change), (story.hosts[::2], client.Resume(RUN)):
+        leave_on(story, group)
+        restore(story, dict(backup))
+        story.wait(10)
+        for host in story.hosts:
+            assert host in group or call(story, client.Drain(host.name, give_up=True), 10)
+        story.wait(10)
+        assert call(story, client.Cancel(RUN)).record and call(story, order).record
+    leave_on(story, story.hosts)
+    story.wait(20)
+    record = status_of(story).record
+    assert record.spec != spec or LOST_CHANGE in record.error
+    assert call(story, client.Cancel(RUN)) and call(story, longer)
+    story.wait(10)
+    assert status_of(story).record.phase is Phase.QUEUED
 
 
 def test_the_last_order_holds_whoever_is_given_up():

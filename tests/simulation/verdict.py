@@ -15,6 +15,7 @@ from tests.simulation.users import is_resumable
 
 STANDSTILL_S = 90.0
 _OPERATOR_S = 20.0
+_ORDER_S = 500.0
 _RECOVERIES_PER_FAULT = 5
 _DIFFERS = re.compile(r"result (\d+) was lost with the only machine")
 _FLAWS = {"crashes": "segmentation fault", "raises": "the flaw", "stalls": "waits for the halo"}
@@ -22,7 +23,7 @@ _FLAWS = {"crashes": "segmentation fault", "raises": "the flaw", "stalls": "wait
 
 def judge(world):
     """Runs the cluster to its end. Returns everything that is wrong."""
-    world.run_until(lambda: not (world.faults or world.brewing), limit_s=1000, every_s=0.25)
+    await_calm(world)
     calm_at, problems, rather_drains = world.clock.now, [], world.random.random() < 0.5
     while waiting := {run: why for run in world.programs if (why := _awaited(world, run))}:
         still_s = world.clock.now - max(calm_at, *world.audit.changed_at.values(), 0)
@@ -41,6 +42,21 @@ def judge(world):
     if _is_back_in_service(world):
         problems.append(f"{world.retired.name} was drained, and is in service again")
     return violations(world.history) + problems
+
+
+def await_calm(world):
+    """A fault that gives an order lasts until that is confirmed, which may need the dead."""
+    began = world.clock.now
+
+    def is_calm():
+        leader = world.leader and world.leader.core.leader
+        if world.gone and leader and world.clock.now - began > _ORDER_S:
+            registrar = leader.desk._registrar
+            if registrar.unheard() or registrar.absent():
+                faults.replace_destroyed_machines(world)
+        return not (world.faults or world.brewing)
+
+    world.run_until(is_calm, limit_s=1000, every_s=0.25)
 
 
 def _operate(world, reasons, rather_drains):

@@ -4,7 +4,7 @@ import itertools
 import math
 
 from lockstep.protocol.policy import Policy
-from lockstep.protocol.record import RunSpec
+from lockstep.protocol.record import Kind, RunSpec
 from tests.promises.history import Begun
 from tests.simulation.audit import Audit
 from tests.simulation.clock import Clock
@@ -81,7 +81,11 @@ class World:
             no_whole_pair = all(pair & (dead | restarted) for pair in pairs)
             return of_pieces or bool(voters & dead and voters & restarted and no_whole_pair)
 
-        further, pairings = len(gone) > 1 or self.audit.ledgers > 0, self.audit.pairings
+        # A dead keeper may have the result that would stand in for a snapshot that is lost.
+        ruined = {key.run for key in self.audit.lost if key.kind is Kind.PIECE}
+        stands_in = any(dead.intersection(self.audit.records[run].keepers) for run in ruined)
+        further = len(gone) > 1 or self.audit.ledgers > 0 or (stands_in and len(self.damaged) > 1)
+        pairings = self.audit.pairings
         return bool(gone) and (further or any(itertools.starmap(lacks_witnesses, pairings)))
 
     @property

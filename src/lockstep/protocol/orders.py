@@ -42,7 +42,7 @@ class RunOrders(Struct, frozen=True, array_like=True, gc=False):
     spec: int = 0  # The digest of the spec that it was resumed with.
     paused: int = 0
     cancelled: int = 0
-    steered: int = 0
+    steered: int = 0  # Or resumed with another spec, which no later resume may hide.
 
     @property
     def latest(self) -> int:

@@ -236,7 +236,7 @@ class Run:
 
     def duplicate(self, order: Duplicate) -> None:
         record = self.record
-        if order.generation == record.generation and not record.phase.active:
+        if order.generation == record.generation and record.phase is not Phase.RUNNING:
             self._duplication = Duplication(record, order, self._out)
 
     def widen(self, order: Widen) -> None:

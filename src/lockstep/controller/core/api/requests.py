@@ -171,6 +171,8 @@ class ClientApi:
             # To stop a run loses nothing, so that need not wait for a version.
             if not (unheard or (is_repeat and registrar.is_own(known.latest))):
                 new = orders.entered(order, registrar.next_version(), steered.spec)
+                if orders.is_change(order, run.orders, record, steered):
+                    new = structs.replace(new, steered=new.resumed)
                 steered = structs.replace(steered, obeyed=record.obeyed | new)
             return committed if steered == committed else steered
 

@@ -121,7 +121,7 @@ def _of_node(
 
 
 def _need(run: Coordinator, membership: Membership, name: str) -> str:
-    record = run.record
+    record = stopped_runs.as_if_queued(run.record) if run.mender else run.record
     if record.phase.active:
         holds = run.waiting or "it works for the run, or holds its latest snapshots"
     elif record.rivals:

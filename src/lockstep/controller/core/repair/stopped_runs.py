@@ -26,7 +26,7 @@ COPYING = "its snapshots are being copied to other nodes"
 
 
 class Repairer:
-    """For one spell in which a run is stopped or queued."""
+    """For one spell in which a run is stopped, queued, or waits for silent nodes."""
 
     def __init__(self, membership: Membership, planner: Planner, epoch: int) -> None:
         self.waiting = ""  # Why the search cannot end, if it waits for more than answers.
@@ -136,6 +136,22 @@ class Repairer:
         record = structs.replace(with_saved(record, record.reach), fallback=None)
         return self._planner.amend(record, restores=())
 
+    def drain_meanwhile(
+        self, record: RunRecord, inquiry: InventoryRound, why: str, now: float
+    ) -> RunRecord:
+        """For a recovery that waits: takes the run's copies off the nodes that are drained."""
+        self.waiting, queued = why, as_if_queued(record)
+        if self._freed is None:
+            self._round = (record.generation, self._membership.changes)
+        if (moved := self.tend(queued, now)) is queued:
+            moved = self._salvage(queued, inquiry, None)
+        return record if moved is queued else structs.replace(moved, phase=record.phase)
+
+    def outdates(self, inquiry: InventoryRound) -> bool:
+        """Whether that recovery must ask anew, since copies have moved and there is news."""
+        is_current = self._round is not None and self._round[1] == self._membership.changes
+        return self._freed is not None and not (is_current and inquiry.awaited)
+
     def interrupt(self) -> None:
         if self._round is not None:
             self._round = (self._round[0], -1)
@@ -209,6 +225,11 @@ class Repairer:
         return (
             self._planner.amend(record, vacated=(*record.plan.vacated, *done)) if done else record
         )
+
+
+def as_if_queued(record: RunRecord) -> RunRecord:
+    """A recovery that waits for silent nodes computes and stores nothing either."""
+    return structs.replace(record, phase=Phase.QUEUED) if record.phase.active else record
 
 
 def _voters(record: RunRecord) -> frozenset[str]:

@@ -263,7 +263,7 @@ class Coordinator:
         record = self.record
         invariants.check(record)
         self._generation.steps.validate(record)
-        assert self.mender is None or not record.phase.active, "a running run is being mended"
+        assert not (self.mender and record.phase is Phase.RUNNING), "a running run is being mended"
         workers = record.plan.workers if record.phase.active else frozenset()
         assert self.accounts.splits.keys() <= workers, "a node has a grant and no work"
 
@@ -359,14 +359,18 @@ class Coordinator:
         # Mending a run with two histories would copy one of them over the other.
         return self.record if self.record.rivals else self._preserve(self.record, now)
 
-    def _preserve(self, record: RunRecord, now: float) -> RunRecord:
+    def _mender(self) -> Repairer:
         if self.mender is None:
             self.mender = Repairer(self._membership, self.planner, self._context.term.epoch)
-        if (tended := self.mender.tend(record, now)) is not record:
+        return self.mender
+
+    def _preserve(self, record: RunRecord, now: float) -> RunRecord:
+        mender = self._mender()
+        if (tended := mender.tend(record, now)) is not record:
             return tended
-        if self.mender.is_due(record, now):
-            return self.mender.begin(self._next_generation(record), now)
-        return self.mender.advance(record, self._generation.inquiry, self.audience.nodes, now)
+        if mender.is_due(record, now):
+            return mender.begin(self._next_generation(record), now)
+        return mender.advance(record, self._generation.inquiry, self.audience.nodes, now)
 
     def _admit(self, record: RunRecord, now: float) -> RunRecord:
         if not self.crew:
@@ -409,11 +413,17 @@ class Coordinator:
             return structs.replace(record, engine="")
         inquiry = self._generation.inquiry
         found = inquiry.conclude(record, self.audience.nodes, now)
+        if self.mender and self.mender.outdates(inquiry):
+            return self._recovering(record)
         if isinstance(found, str):
             self.waiting = found
             for name in inquiry.awaited:
                 membership.swap_ends(name)
+            drains = membership.draining & membership.up.keys() & record.plan.member.keys()
+            if found and inquiry.awaited and drains and not self.unsearched:
+                return self._mender().drain_meanwhile(record, inquiry, found, now)
             return inquiry.fail(record, found) if inquiry.hopeless else record
+        self.mender = None
         lack = memory.awaited(record, crew, membership.up, self.open_records())
         self.waiting = lack or crews.unready(crew, self.accounts)
         if self.waiting or (engine := engines.of_crew(record, crew, membership)) is None:
@@ -574,6 +584,8 @@ class Coordinator:
             if record.generation != old.generation:
                 self.accounts.new_generation()
                 self._generation, self.waiting = self._new_generation(now), ""
+            if old.phase.active and not record.phase.active:
+                self.mender = None
             if record.phase is not old.phase:
                 self._checked = -1
                 self._context.out.append(Note(f"run {record.id} is {record.phase}"))

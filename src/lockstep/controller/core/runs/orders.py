@@ -29,11 +29,16 @@ def entered(order: Order, version: int, spec: RunSpec) -> RunOrders:
     return RunOrders(paused=version) if isinstance(order, Pause) else RunOrders(cancelled=version)
 
 
+def is_change(order: Order, orders: RunOrders, before: RunRecord, after: RunRecord) -> bool:
+    """Whether a resume gives the run another spec, or one in place of a change that is lost."""
+    return isinstance(order, Resume) and (after.spec != before.spec or lacks_change(orders, before))
+
+
 def lacks_change(orders: RunOrders, record: RunRecord) -> bool:
     """Whether the record is a backup from before the run got its present spec."""
     if record.phase is Phase.DELETED:
         return False
-    if orders.steered > max(record.obeyed.steered, record.obeyed.resumed):
+    if orders.steered > record.obeyed.steered:
         return True
     return orders.resumed > record.obeyed.resumed and orders.spec != _digest(record.spec)
 
@@ -84,7 +89,7 @@ def _resumed(orders: RunOrders, record: RunRecord) -> RunRecord:
     # To resume a run that has failed can give up results, which takes a user who has seen why.
     if pausing or record.error or lacks_change(orders, record):
         return record
-    unstopped = structs.replace(record, obeyed=RunOrders())
+    unstopped = structs.replace(record, obeyed=RunOrders(steered=record.obeyed.steered))
     resumed = _with_order(Resume(record.id), orders.resumed, unstopped)
     return record if resumed is unstopped else resumed
 
