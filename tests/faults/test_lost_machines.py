@@ -6,6 +6,8 @@ import re
 import pytest
 
 import lockstep
+from lockstep.client import access
+from lockstep.cluster import admin
 from lockstep.protocol.record import Phase
 from tests.faults import catalogue, disks, sandbox
 from tests.faults.lab import Lab, Shape
@@ -75,6 +77,21 @@ def test_with_both_holders_silent_it_waits_and_names_them(tmp_path):
         pair = holders(trial)
         with trial.lab.frozen(trial.lab.processes(*pair)):
             await_reason(trial, "waiting for", *pair)
+        trial.settle()
+        trial.finish()
+
+
+def test_meanwhile_another_node_can_be_drained_and_its_copies_are_not_missed(tmp_path):
+    with trial_on(tmp_path, nodes=5) as trial:
+        trial.advance()
+        lab, pair = trial.lab, holders(trial)
+        leaving = next(node for node in lab.nodes if node not in pair)
+        with lab.frozen(lab.processes(*pair)):
+            await_reason(trial, "waiting for", *pair)
+            admin.drain(access.find(lab.access), leaving)
+            with lab.down(leaving):
+                wipe(trial, leaving)
+        admin.drain(access.find(lab.access), leaving, draining=False)
         trial.settle()
         trial.finish()
 
