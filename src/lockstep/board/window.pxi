@@ -3,7 +3,7 @@
 
 cdef size_t PAGE = sysconf(_SC_PAGESIZE)
 cdef size_t WINDOW_BYTES_MIN = 64 << 20
-cdef Py_ssize_t PREFAULT_BYTES_MIN = 1 << 20
+cdef Py_ssize_t PREFAULT_BYTES_MIN = 64 << 10
 cdef int MADV_POPULATE_READ = 22
 
 
