@@ -68,6 +68,8 @@ def has_mpi() -> bool:
 def join(members: range) -> None:
     """From now on, this process computes one LAMMPS with those ranks of its gang."""
     hooks.hooked().join(members)
+    # Lone replicas may be hundreds on a core, and cannot spare the memory.
+    ctypes.c_int.in_dll(hooks.hooked().native, "has_huge_pages").value = len(members) > 1
     # Otherwise some ranks would load a state while the others replay, and all would wait.
     here = os.uname().nodename
     host, build = ranks.broadcast((here, build_id()))

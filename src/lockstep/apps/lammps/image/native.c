@@ -54,6 +54,8 @@ static unsigned class_of(size_t bytes) {
     return 4 * (shift - 4) + ((bytes - 1) >> shift) - 3;
 }
 
+int has_huge_pages;  // They gain 3 to 6%, and cost some megabytes. See journal/gang-noise.md.
+
 static int reserve(size_t bytes) {
     if (bytes <= mapped) return 1;
     size_t more = ROUND_UP(bytes - mapped, GROWTH);
@@ -62,6 +64,7 @@ static int reserve(size_t bytes) {
     void *got = mmap(end, more, PROT_READ | PROT_WRITE, flags, -1, 0);
     if (got == end) mapped += more;
     else if (got != MAP_FAILED) munmap(got, more);
+    if (got == end && has_huge_pages) madvise(got, more, MADV_HUGEPAGE);
     return got == end;
 }
 
