@@ -40,8 +40,10 @@ def mpiexec(folder: Path, script: str, ranks: int, *options: str, **variables: s
     done = subprocess.run(
         command, cwd=folder, env=environment | variables, capture_output=True, input=b""
     )
+    if b"TIMED OUT" in (said := done.stdout + done.stderr):  # Its exit code is then sometimes 0.
+        raise TimeoutError
     if done.returncode:
-        raise RuntimeError((done.stdout + done.stderr)[-500:].decode(errors="replace"))
+        raise RuntimeError(said[-500:].decode(errors="replace"))
 
 
 def unbroken(script: Path, ranks: int, seconds: float = 300) -> differential.Outcome:
@@ -49,12 +51,7 @@ def unbroken(script: Path, ranks: int, seconds: float = 300) -> differential.Out
     settings = mpi.settings(["localhost"], "localhost") | {"MALLOC_PERTURB_": "255"}
     with tempfile.TemporaryDirectory() as scratch:
         folder = differential.copy_of(script.parent, Path(scratch))
-        try:
-            mpiexec(folder, script.name, ranks, MPIEXEC_TIMEOUT=str(round(seconds)), **settings)
-        except RuntimeError as error:
-            if "TIMED OUT" in str(error):
-                raise TimeoutError from None
-            raise
+        mpiexec(folder, script.name, ranks, MPIEXEC_TIMEOUT=str(round(seconds)), **settings)
         return differential.Outcome({}, differential.written_in(folder))
 
 
