@@ -28,7 +28,6 @@ enum {
     HOLD_NS_MIN = 50000,  // Two ranks that both wait would otherwise do nothing but switch.
     POLL_NS_MAX = 20000,  // Between two calls of sched_yield that are so close, a rank has waited.
     POLLS_A_YIELD = 64,   // Alone on a core. The node's own services then run during the wait.
-    PAUSES_A_POLL = 16,
 };
 
 typedef struct {  // `baton.py` lays out the rings.
@@ -124,13 +123,6 @@ int lockstep_baton_join(int fd, int seat) {
     return timer_create(CLOCK_MONOTONIC, &event, &timer);
 }
 
-// Leaves the core's units to its other thread. A virtual machine may hide that this is a rank.
-static void relax(void) {
-#ifdef __x86_64__
-    for (int count = 0; count < PAUSES_A_POLL; count++) __builtin_ia32_pause();
-#endif
-}
-
 int sched_yield(void) {
     static unsigned polls;
     if (mine) mine->waits++;
@@ -143,7 +135,6 @@ int sched_yield(void) {
         if (now_ns - taken_ns > HOLD_NS_MIN) pass(0);
         return 0;
     }
-    relax();
     return mine->is_pinned && ++polls % POLLS_A_YIELD ? 0 : syscall(SYS_sched_yield);
 }
 
