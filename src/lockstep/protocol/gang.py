@@ -129,7 +129,7 @@ class Figures(Struct, frozen=True, array_like=True):
     """What the nodes of a gang tell each other before each turn. All get the largest of each."""
 
     turn_s: Seconds = 0.0  # This and the next four are of the turn before.
-    state_bytes: int = 0  # Of one rank.
+    state_bytes: int = 0  # Of one node.
     ended: int = -1  # A rank that ended its step.
     left: int = -1  # A rank that left `main` instead.
     differs: int = -1  # A rank whose replay gave other digests.

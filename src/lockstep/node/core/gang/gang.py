@@ -179,7 +179,7 @@ class Gang:
             stint.has_work = not all(each.is_idle for each in reply.reports)
         stint.figures = Figures(
             turn_s=reply.turn_s,
-            state_bytes=max(_state_bytes(each.pieces or {}) for each in reply.reports),
+            state_bytes=sum(_state_bytes(each.pieces or {}) for each in reply.reports),
             ended=max(reports.keys() - left, default=-1),
             left=max(left, default=-1),
             differs=-1 if order.is_new else self._compare(stint, order, reply.reports, left),
@@ -316,7 +316,7 @@ class Gang:
             total.data, figures.turn_s, stint.schedule.launch_s
         ):
             self._resize(stint, table)
-        order = stint.order = stint.schedule.next(figures)
+        order = stint.order = stint.schedule.next(figures, self.record.last_step)
         stint.pauses, stint.keeps_rows_until = sharing.wants_pause(self.record, figures), 0.0
         if was_trial and not order.is_trial:
             self.launchers.remove(stint.launcher(is_trial=True))

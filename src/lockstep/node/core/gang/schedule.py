@@ -12,10 +12,11 @@ from lockstep.protocol.gang import Figures
 REPLAY_S_MAX = 8.0
 """On half the cores, such a replay and a recovery still fit the 30 s in which a node heals."""
 
-_STATE_BYTE_S = 3e-9  # Of a core: making, copying, hashing and encrypting it, at both ends.
+_STATE_BYTE_S = 3e-9
+"""Copying, hashing and encrypting it. A node's vault takes that from one rank, and all wait."""
 _STATE_SHARE_MAX = 0.01  # Of the gang's time.
 _TRIAL_STEPS = 2
-_TRIAL_FROM = 0.5  # States must have cost so much of a trial. A very short run would not repay it.
+_HORIZON_STEPS = 200  # In which a trial must repay itself. A gang may end before its last step.
 
 
 class Order(NamedTuple):
@@ -46,12 +47,14 @@ class Schedule:
         self._sampled = 0
         self.launch_s = self.step_s = self._state_s = 0.0
         self._replay_s = 0.0  # What a recovery would now take for it.
-        self._wasted_s = 0.0  # On states that a proof would have spared.
 
-    def next(self, figures: Figures) -> Order:
+    def next(self, figures: Figures, last_step: int) -> Order:
         if self._last is not None:
             self._learn(self._last, figures)
-        self._last = self._queue.popleft() if self._queue else self._new_step(figures.must_save)
+        if self._queue:
+            self._last = self._queue.popleft()
+        else:
+            self._last = self._new_step(figures.must_save, last_step)
         return self._last
 
     def _learn(self, last: Order, figures: Figures) -> None:
@@ -68,19 +71,21 @@ class Schedule:
         elif last.is_replay and not self._queue:
             self.replays = Replays.EXACT
 
-    def _new_step(self, must_save: bool) -> Order:
+    def _new_step(self, must_save: bool, last_step: int) -> Order:
         step, self.step = self.step, self.step + 1
         span_s = self._replay_s + self.step_s
         is_due = must_save or span_s > REPLAY_S_MAX or self._state_s <= _STATE_SHARE_MAX * span_s
         if self.replays is not Replays.UNTRIED:
             return Order(step, wants_state=is_due or self.replays is Replays.INEXACT)
-        self._wasted_s += 0.0 if is_due else self._state_s
-        trial_s = self.launch_s + _TRIAL_STEPS * self.step_s
-        if self._sampled or self._wasted_s > _TRIAL_FROM * trial_s:
+        if self._sampled or (not is_due and self._repays_trial(last_step - step - _TRIAL_STEPS)):
             self._sampled += 1
         if self._sampled == _TRIAL_STEPS:
             self._queue += self._replay(self.step - _TRIAL_STEPS, is_trial=True)
         return Order(step, wants_state=True, is_sampled=self._sampled > 0)
+
+    def _repays_trial(self, steps: int) -> bool:
+        spared = min(steps, _HORIZON_STEPS) * REPLAY_S_MAX / (REPLAY_S_MAX + self.step_s)
+        return spared * self._state_s > self.launch_s + _TRIAL_STEPS * self.step_s
 
     def _replay(self, first: int, is_trial: bool) -> list[Order]:
         steps = (Order(n, is_replay=True, is_trial=is_trial) for n in range(first, self.step))
