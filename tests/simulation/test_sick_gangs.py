@@ -112,6 +112,38 @@ def test_three_losses_of_all_launchers_in_one_step_fail_no_run():
     assert story.record.totals.recoveries == 3
 
 
+@KINDS
+@pytest.mark.parametrize("nodes", [3, 6])
+def test_a_step_outlives_as_many_kills_as_a_task_does(nodes, ranks_max):
+    story = started(nodes, 12, steps=3, costs_s=(9.0, 0.01), ranks_max=ranks_max).reach(0)
+    for _ in range(7):
+        story.wait(2)
+        pools = ((host, pool) for host in story.hosts for pool in host.agent.pools.values())
+        busy = ((*at, each) for at in pools for each in at[1].workers.values() if each.effect)
+        host, pool, launcher = next(busy)
+        pool.kill(launcher)
+        story.faults_begun += 1
+        host.agent.wake()
+    assert story.record.saved <= 1
+    story.finish()
+    assert story.record.totals.recoveries >= 7
+
+
+@KINDS
+@pytest.mark.parametrize("nodes", [2, 3])
+def test_no_number_of_kills_on_one_machine_fails_a_run(nodes, ranks_max):
+    story = started(nodes, 6, steps=3, costs_s=(9.0, 0.01), ranks_max=ranks_max).reach(0)
+    agent = story.hosts[1].agent
+    for _ in range(20):
+        story.wait(2)
+        for pool in agent.pools.values():
+            for worker in [*pool.workers.values()]:
+                pool.kill(worker)
+        agent.wake()
+    story.finish()
+    assert story.record.totals.recoveries == 2
+
+
 def test_connections_that_break_for_minutes_stop_no_run():
     story = started(3, 6, steps=8, launch_s=3).reach(2)
     for host in story.hosts:

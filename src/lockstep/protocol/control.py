@@ -255,6 +255,8 @@ class Mishap(Message, frozen=True):
     lost_s: float
     hangs: bool
     why: str = ""  # For a gang: a clause about the node.
+    step: int = 0  # If a rank has died: in which step, and how many tries that gets in all.
+    tries: int = 0
 
 
 class Straggler(Message, frozen=True):

@@ -9,8 +9,10 @@ from lockstep.protocol.gang import RANKS_MAX, Launch, RankReport, Seconds
 from lockstep.protocol.graph import Blob, Packed, Side
 from lockstep.protocol.result import Receipt
 
-KILLS_MAX = 4
-"""How often one step may lose a rank to a signal, or to an error of its machine."""
+CRASHES_MAX = 4
+"""The `tries` of a step whose rank has crashed, or has met an error of its machine."""
+KILLS_MAX = 8
+"""Those after a kill from outside, as for a task. A program's use of memory may have caused it."""
 BREAKS_MAX = 1000
 """The `tries` of a gang that has lost a connection. Only the leader's limits end those."""
 

@@ -111,7 +111,7 @@ class Launcher:
         except _Failed as failure:
             # Killed, they would close their links, and ranks elsewhere would fail with that.
             self._signal_all(signal.SIGSTOP)
-            if self._is_on_one_host and failure.reply.tries < work.KILLS_MAX:
+            if self._is_on_one_host and failure.reply.tries < work.CRASHES_MAX:
                 failure.reply.tries = 1  # No network can have caused it.
             elif failure.reply.tries > 1 and self._batons.connection_error():
                 failure.reply.tries = work.BREAKS_MAX

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import shutil
+import signal
 import socket
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
@@ -164,7 +165,7 @@ class RankProcess(Rank):
         except BaseException as error:
             if not (isinstance(error, Ended) or (isinstance(error, SystemExit) and not error.code)):
                 tries = 1 if isinstance(error, LockstepError) else 2
-                tries = work.KILLS_MAX if execute.may_be_local(error) else tries
+                tries = work.CRASHES_MAX if execute.may_be_local(error) else tries
                 text = f"rank {self.number}: {execute.describe(error)}"
                 last = work.Raised(text, isinstance(error, MemoryError), tries=tries)
         if os.getpid() != pid:
@@ -281,9 +282,8 @@ def _by_node(owners: bytes) -> dict[int, tuple[int, ...]]:
 
 
 def death_of(rank: int, code: int) -> work.Raised:
-    return work.Raised(
-        f"rank {rank} {linux.describe_exit(code)}", tries=work.KILLS_MAX if code < 0 else 2
-    )
+    tries = work.KILLS_MAX if -code in (signal.SIGKILL, signal.SIGTERM) else work.CRASHES_MAX
+    return work.Raised(f"rank {rank} {linux.describe_exit(code)}", tries=tries if code < 0 else 2)
 
 
 def _schedule_times(pid: int) -> tuple[float, float]:

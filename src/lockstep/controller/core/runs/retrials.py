@@ -7,7 +7,6 @@ from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.runs.hung_ranks import HungRanks
 from lockstep.protocol.control import Fatal, Mishap, Straggler
 from lockstep.protocol.record import RunRecord
-from lockstep.protocol.work import KILLS_MAX
 from lockstep.words import few
 
 _FAILURES_MAX = 3  # In one step. A program may kill its workers in every partition.
@@ -22,6 +21,7 @@ class Retrials:
         self._membership = membership
         self._failures: dict[tuple[int, str], Fatal] = {}  # By generation and machine.
         self._barred: dict[str, int] = {}  # By node: the step in which it failed.
+        self._deaths: dict[int, Mishap] = {}  # Of ranks, by generation.
         self._hung = HungRanks()
 
     def judge(self, node: str, failure: Fatal, record: RunRecord) -> Fatal | None:
@@ -31,14 +31,11 @@ class Retrials:
         membership, machine = self._membership, self._membership.nodes[node].member.machine
         self._failures.setdefault((failure.generation, machine), failure)
         in_step = {at: each for at, each in self._failures.items() if each.step == failure.step}
-        is_of_gang = record.spec.is_gang and failure.has_inputs and len(in_step) > 1
-        # Ranks that die together on many machines have had only one try.
-        is_early = is_of_gang and failure.generation < min(in_step)[0] + KILLS_MAX // 2
         tried = {at[1] for at, each in in_step.items() if each.retry == failure.retry} | {machine}
         workers, barred = membership.workers(), membership.barred(record.id)
         others = {each.member.machine for name, each in workers.items() if name not in barred}
         counts = len(tried) > 1 or len(in_step) >= _FAILURES_MAX or others <= {machine}
-        if counts and not is_early:
+        if counts and not self._gang_has_tries(failure.generation):
             self._acquit(record)
             also = f"\nIt also failed on machine {few(sorted(tried - {machine}))}."
             return structs.replace(failure, error=failure.error + also * (len(tried) > 1))
@@ -51,6 +48,8 @@ class Retrials:
     def on_mishap(self, node: str, mishap: Mishap, record: RunRecord) -> str:
         """Returns why the run cannot wait until the node's partitions have moved, if so."""
         membership, plan = self._membership, record.plan
+        if mishap.tries:
+            self._deaths[mishap.generation] = mishap
         is_leaving = node in plan.owners and node not in plan.crew
         is_urgent = mishap.hangs and is_leaving and node in membership.barred(record.id)
         why = mishap.why or ("tasks hang there" if mishap.hangs else "its workers keep dying")
@@ -78,12 +77,20 @@ class Retrials:
         if record.error or not record.phase.active:
             self._acquit(record)
             self._failures.clear()
+            self._deaths.clear()
         for name in [name for name, step in self._barred.items() if step <= record.published]:
             del self._barred[name]
             self._membership.health.confirm(name, record.id, record.user)
         self._failures = {
             at: each for at, each in self._failures.items() if max(each.step, 0) > record.published
         }
+        self._deaths = {at: e for at, e in self._deaths.items() if e.step > record.published}
+
+    def _gang_has_tries(self, generation: int) -> bool:
+        """Ranks that die together on many machines have had only one."""
+        if (last := self._deaths.get(generation)) is None:
+            return False
+        return sum(each.step == last.step for each in self._deaths.values()) < last.tries
 
     def _acquit(self, record: RunRecord) -> None:
         while self._barred:

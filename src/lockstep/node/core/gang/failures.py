@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from lockstep.protocol.control import Broken, Fatal, Mishap
 from lockstep.protocol.record import RunRecord
-from lockstep.protocol.work import BREAKS_MAX, KILLS_MAX
+from lockstep.protocol.work import BREAKS_MAX, CRASHES_MAX
 
 # A little less than a recovery costs, so that only a second one sets the node aside.
 _KILL_S = 4.0
@@ -38,11 +38,11 @@ class Failures:
             mishap = Mishap(*head, _BREAK_S, False, "the connections of its ranks keep breaking")
             return mishap, Broken(*head, cause=cause, is_outside=True)
         self._counts[step] += 1
-        may_be_local = tries == KILLS_MAX
-        if may_be_local and len(record.plan.holders) > 2:
-            tries //= 2  # Another machine gets the rest.
-        if self._counts[step] < tries:
-            mishap = Mishap(*head, _KILL_S, False, "its ranks keep dying")
-            return mishap if may_be_local else None, Broken(*head, cause=cause)
+        may_be_local = tries >= CRASHES_MAX
+        why = "its ranks keep dying"
+        death = Mishap(*head, _KILL_S, False, why, step, tries) if may_be_local else None
+        # From a second death on, the leader decides. It knows the other machines' too.
+        if self._counts[step] < min(tries, 2):
+            return death, Broken(*head, cause=cause)
         error = f"the gang failed in step {step}, on {self._here}:\n{failure.error}"
-        return None, Fatal(*head, step, error, failure.is_end, True, what * may_be_local)
+        return death, Fatal(*head, step, error, failure.is_end, True, what * may_be_local)
