@@ -12,7 +12,6 @@ from typing import Any
 import uvloop
 
 from lockstep import linux
-from lockstep.beat import until_beat_s
 from lockstep.errors import LockstepError
 
 _LONG_TURN_S = 0.2
@@ -52,7 +51,7 @@ async def ticks(every_s: float) -> AsyncIterator[float]:
     while True:
         began, cpu_began = time.monotonic(), time.thread_time()
         yield began
-        await asyncio.sleep(until_beat_s(every_s))
+        await asyncio.sleep(every_s)
         if (cpu_s := time.thread_time() - cpu_began) > _LONG_TURN_S:
             took_s = time.monotonic() - began
             log.info("a long turn: %.2f s of CPU time in %.2f s", cpu_s, took_s)

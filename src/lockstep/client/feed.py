@@ -9,7 +9,6 @@ from typing import Self
 
 import msgspec
 
-from lockstep.beat import until_beat_s
 from lockstep.client import gaps
 from lockstep.client.leader import PATIENCE_S, Leader, Unreachable
 from lockstep.errors import LockstepError
@@ -123,7 +122,7 @@ class Feed:
         while True:
             with self._changed:
                 if not self._batch:
-                    self._changed.wait(until_beat_s(TICK_S))
+                    self._changed.wait(TICK_S)
                 batch, self._batch, self._batch_bytes = self._batch, [], 0
                 step, error = self._step, self._error
                 self._changed.notify_all()

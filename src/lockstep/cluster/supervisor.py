@@ -14,7 +14,6 @@ from dataclasses import dataclass
 from enum import IntEnum
 from pathlib import Path
 
-from lockstep.beat import until_beat_s
 from lockstep.errors import LockstepError
 from lockstep.linux import PARENT_VARIABLE
 
@@ -178,7 +177,7 @@ class Supervisor:
                     if trim:
                         child.trim_log()
                         trim_at = time.monotonic() + _LOG_CHECK_S
-                self._stopping.wait(until_beat_s(_POLL_S))
+                self._stopping.wait(_POLL_S)
         finally:
             for tier in Tier:
                 _stop([child for child in self._children if child.service.tier is tier])

@@ -12,7 +12,6 @@ import time
 from collections.abc import Collection
 
 from lockstep import landlock, linux, service
-from lockstep.beat import until_beat_s
 from lockstep.board import Board
 from lockstep.errors import LockstepError
 from lockstep.net import dial
@@ -226,9 +225,7 @@ class Agent:
                 # Sending is also what makes TCP notice a cut.
                 while not (link.closed or link.worn) and link.backlog < _UNREAD_MAX:
                     link.send(control.Present(self._config.name, self._release))
-                    # With any tick, since all nodes must not call at once.
-                    wait_s = _PRESENT_EVERY_S - TICK_S + until_beat_s(TICK_S)
-                    timer = self._loop.call_later(wait_s, closed.set)
+                    timer = self._loop.call_later(_PRESENT_EVERY_S, closed.set)
                     await closed.wait()
                     timer.cancel()
                     closed.clear()
@@ -255,17 +252,17 @@ class Agent:
     async def _sweep(self) -> None:
         while self._config.allowance:
             await asyncio.to_thread(confining.sweep, self._config)
-            await asyncio.sleep(until_beat_s(_SWEEP_EVERY_S))
+            await asyncio.sleep(_SWEEP_EVERY_S)
 
     async def _weigh_runs(self) -> None:
         while True:
-            await asyncio.sleep(until_beat_s(_WEIGH_EVERY_S))
+            await asyncio.sleep(_WEIGH_EVERY_S)
             self._private_bytes = {run: pool.private_bytes() for run, pool in self._pools.items()}
 
     async def _keep_house(self) -> None:
         watchdog = Watchdog()
         while True:
-            await asyncio.sleep(until_beat_s(1))
+            await asyncio.sleep(1)
             now = time.monotonic()
             pids = [pid for pool in self._pools.values() for pid in pool.watched(now)]
             watchdog.check([self._vault.process.pid, *pids], now)

@@ -16,7 +16,6 @@ from dataclasses import dataclass
 from typing import NoReturn, TypeVar
 
 from lockstep import linux
-from lockstep.beat import until_beat_s
 from lockstep.model.program import Program
 from lockstep.net.frames import Channel, Codec
 from lockstep.protocol import work
@@ -228,7 +227,7 @@ class Launcher:
         whole_at = time.monotonic()
         stragglers = Stragglers(self._waits(), self._count, self._is_steady, is_launch)
         while not all(child.report for child in self._children):
-            for key, _ in self.selector.select(until_beat_s(_GLANCE_EVERY_S)):
+            for key, _ in self.selector.select(_GLANCE_EVERY_S):
                 try:
                     key.data()
                 except Aborted as abort:
