@@ -22,11 +22,30 @@ Only about a quarter of it falls in a turn's first 0.1 s, when the step before i
 
 | Option | Outcome |
 |---|---|
-| **Periodic work falls on multiples of its period on the wall clock** (`beat.py`) | Chosen. No period grows, and a clock that is set moves only the phase. Nodes still report at different ticks. |
+| All services' periodic work falls on the same instants of the wall clock | Built (BEAT). No gain, so it was dropped. |
+| The agent and the vault keep to the core of the rank that waits most | Tried. The gain was within the noise. |
+| A free core on each node: 30 ranks on 2 × 16 | It removes the pause, and the turns grow by as much. |
+| MPI's blocking calls, without the alarm | No gain. |
 | Tick less often during turns | Not built. Leases, evictions and the watch for hangs all count on the ticks. |
 | Services that run only when a rank yields | Not built. The slowest rank never yields. |
 | **Huge pages for the heap of a LAMMPS with several ranks** | Chosen. See below. |
-| **16 `pause` instructions in each poll** | Chosen, from [one noisy series](lammps-as-a-gang.md#measured). Its gain by itself is unproven. |
+| 16 `pause` instructions in each poll | Built (PAUSE). No gain, so it was dropped. |
+| **An earlier trial of replays** | Chosen. ReaxFF's turns are [13% shorter](gang-state.md#the-rules) after it. |
+
+These are milliseconds for a turn on 4 × 8 cores of a virtual machine, as the median of a run's five or six. Each column is one series, taken in turn. A star marks a run during which the host was plainly overloaded.
+
+| | Charges | ReaxFF | Indenter | Indenter | Indenter | Indenter |
+|---|---|---|---|---|---|---|
+| `mpiexec`, as a mean | 1,888 | 2,357 | 1,441 | 2,958* | 1,663 | 1,598 |
+| The gang before | 2,624* | 3,321 | 1,668 | 10,539* | 2,018 | 1,777 |
+| Huge pages | | | | 2,003 | 1,969 | 1,762 |
+| With the beat too | 2,025 | | 1,600 | 2,113 | 1,917 | 1,773 |
+| Those two, and the services on the idlest rank's core | | | | 1,966 | 2,086 | 1,673 |
+| Those two, and `pause` | 2,189 | 2,911 | 2,126* | | | |
+| Those three, and blocking calls | 2,027 | 2,789 | 1,635 | | | |
+| Those three, on 30 ranks | 2,092 | | 1,744 | | | |
+
+**The guess that the services explain the loss is unproven.** Neither a common beat nor a free core closed the gap, and runs differ by as much as any of these options could gain.
 
 Huge pages alone were timed in plain `mpiexec -n 4`, through glibc's tunables. These are seconds for a step, as medians of four runs in turn on a shared virtual machine, with the range.
 
@@ -37,6 +56,6 @@ Huge pages alone were timed in plain `mpiexec -n 4`, through glibc's tunables. T
 
 ## Next steps
 
-- A script's default rank count could leave a core free on nodes of 32, as [an elastic gang does](gang-pauses.md). That costs 3%, and takes all services off the ranks' cores.
-- The vault's tick is not on the beat, since its clock is the simulation's too.
-- A state is priced at 3 ns a byte, which leaves out `whole_state`'s restart file. The trial may therefore come too late, and until then every step saves a state.
+- Record the context switches of 32 ranks on a machine with no other tenants. About 10% are still lost within turns.
+- The pause of 60 ms is the analysis's chain of tasks, a quarter of it unfolding. LAMMPS's analysis never reuses its graph.
+- ReaxFF spends 7% in the wrappers of the old versions of `pow` and `exp` to which the wheel binds, and in their underflows.

@@ -54,7 +54,7 @@ static unsigned class_of(size_t bytes) {
     return 4 * (shift - 4) + ((bytes - 1) >> shift) - 3;
 }
 
-int has_huge_pages;  // They gain 3 to 6%, and cost some megabytes. See journal/gang-noise.md.
+int has_huge_pages;  // They gain up to 6%, and cost some megabytes. See journal/gang-noise.md.
 
 static int reserve(size_t bytes) {
     if (bytes <= mapped) return 1;
