@@ -19,6 +19,17 @@ The leader sees all nodes, so it decides (`runs/hung_ranks.py`).
 A rank that computes, reads or writes is never interrupted. The price falls on a program in which one machine's ranks block for over 5 s, or sleep for over 30 s: it pays one recovery.
 `md` says that it is `steady`, so there a rank that computes alone counts like one that sleeps.
 
+## Ranks that die
+
+Four kills within a step could fail a run. We took those for kills on one node, but in the simulation and on real processes the gang left such a node after two. It took two on each of two machines, where a task outlives seven.
+
+| Option | Verdict |
+|---|---|
+| Eight tries after any signal | Built. A program that always crashes then cost more recoveries than the simulation allows a run without faults. |
+| Four deaths on each of two machines | Not built. The gang leaves a machine after two, so a large cluster would hardly ever reach that. |
+| A kill never counts | Not built. A program that outgrows every node's memory would recover for minutes. |
+| **A crash is the program's doing and gets four tries. A kill comes from outside and gets a task's eight.** | Chosen. The leader counts them, so ranks that die together count once. |
+
 ## Wrong numbers
 
 | Option | Verdict |

@@ -22,14 +22,14 @@ Only about a quarter of it falls in a turn's first 0.1 s, when the step before i
 
 | Option | Outcome |
 |---|---|
-| All services' periodic work falls on the same instants of the wall clock | Built (BEAT). No gain, so it was dropped. |
+| All services' periodic work falls on the same instants of the wall clock | Built. No gain, so it was dropped. |
 | The agent and the vault keep to the core of the rank that waits most | Tried. The gain was within the noise. |
 | A free core on each node: 30 ranks on 2 × 16 | It removes the pause, and the turns grow by as much. |
 | MPI's blocking calls, without the alarm | No gain. |
 | Tick less often during turns | Not built. Leases, evictions and the watch for hangs all count on the ticks. |
 | Services that run only when a rank yields | Not built. The slowest rank never yields. |
 | **Huge pages for the heap of a LAMMPS with several ranks** | Chosen. See below. |
-| 16 `pause` instructions in each poll | Built (PAUSE). No gain, so it was dropped. |
+| 16 `pause` instructions in each poll | Built. No gain, so it was dropped. |
 | **An earlier trial of replays** | Chosen. ReaxFF's turns are [13% shorter](gang-state.md#the-rules) after it. |
 
 These are milliseconds for a turn on 4 × 8 cores of a virtual machine, as the median of a run's five or six. Each column is one series, taken in turn. A star marks a run during which the host was plainly overloaded.

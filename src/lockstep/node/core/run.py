@@ -62,7 +62,7 @@ from lockstep.protocol.knots import Waits
 from lockstep.protocol.peer import PeerMessage, Returned
 from lockstep.protocol.record import Copy, Key, Member, Phase, RunRecord
 from lockstep.protocol.releases import engine_of
-from lockstep.protocol.work import Dismiss, Fenced, Straggling, Unanswered
+from lockstep.protocol.work import KILLS_MAX, Dismiss, Fenced, Straggling, Unanswered
 
 TRIES_MAX = 4
 """How many workers a task, or the loading of a program, may kill."""
@@ -414,7 +414,7 @@ class Run:
         """`cause` is None for a task that was only waiting in the worker that died."""
         item.crashed(to_blame=cause is not None)
         if isinstance(item, GangTurn):
-            self.on_raised(item, f"its launcher {cause or 'has ended'}", tries=TRIES_MAX)
+            self.on_raised(item, f"its launcher {cause or 'has ended'}", tries=KILLS_MAX)
         elif isinstance(item, StolenTask | Rerun) or item.crashes >= TRIES_MAX:
             self.on_raised(item, f"its worker {cause}, {TRIES_MAX} times", may_be_local=True)
         elif cause is None or self.attempt is None:
