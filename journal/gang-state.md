@@ -26,7 +26,7 @@ Fresh pages are slow, so block files are reused like segments. In 30 steps the t
 
 - A state is wanted when it costs under 1% of the time since the last, at 3 ns for each byte of a node, or when a replay would pass 8 s. On half the cores, that still fits P5's 30 s.
 - **The trial uses a second gang,** beside the sleeping first. Restarting the only one would turn an incomplete state into a wrong answer, in a run without any fault. It replays two steps without saving a state, which also catches a save that changes the trajectory.
-- It starts as soon as the states of the steps that are left, 200 at most, would cost more than it does. A short run skips it.
+- It starts as soon as the states of the steps that are left would cost more than it does. A short run skips it.
 
 At first the price counted one rank's bytes, and the trial waited until states had cost half of it. But a node's vault takes the time for all its ranks' bytes from one of them, and all wait.
 ReaxFF on 4 × 8 cores lost about 0.4 s a step, priced at about 0.06 s, and would have had its trial after some 45 steps. Now it came after six.

@@ -1,5 +1,6 @@
 """Gangs on real processes and the real MPI library, on one cluster of two nodes."""
 
+import contextlib
 import ctypes
 import itertools
 import json
@@ -45,9 +46,10 @@ def ranks_of(local):
     """Each rank's process, and the files in shared memory that it has."""
     found = {}
     for process in psutil.Process().children(recursive=True):
-        if str(local.state) in " ".join(process.as_dict(["cmdline"])["cmdline"] or ()):
-            files = {each.path for each in process.memory_maps() if "/dev/shm/" in each.path}
-            found |= {process: files} if files else {}
+        with contextlib.suppress(psutil.NoSuchProcess):  # Ranks end when their gang moves.
+            if str(local.state) in " ".join(process.as_dict(["cmdline"])["cmdline"] or ()):
+                files = {each.path for each in process.memory_maps() if "/dev/shm/" in each.path}
+                found |= {process: files} if files else {}
     return found
 
 

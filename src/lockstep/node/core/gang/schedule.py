@@ -16,7 +16,6 @@ _STATE_BYTE_S = 3e-9
 """Copying, hashing and encrypting it. A node's vault takes that from one rank, and all wait."""
 _STATE_SHARE_MAX = 0.01  # Of the gang's time.
 _TRIAL_STEPS = 2
-_HORIZON_STEPS = 200  # In which a trial must repay itself. A gang may end before its last step.
 
 
 class Order(NamedTuple):
@@ -84,7 +83,8 @@ class Schedule:
         return Order(step, wants_state=True, is_sampled=self._sampled > 0)
 
     def _repays_trial(self, steps: int) -> bool:
-        spared = min(steps, _HORIZON_STEPS) * REPLAY_S_MAX / (REPLAY_S_MAX + self.step_s)
+        """Whether the states that so many steps could leave out cost more."""
+        spared = steps * REPLAY_S_MAX / (REPLAY_S_MAX + self.step_s)
         return spared * self._state_s > self.launch_s + _TRIAL_STEPS * self.step_s
 
     def _replay(self, first: int, is_trial: bool) -> list[Order]:
