@@ -7,7 +7,7 @@ import pytest
 import lockstep
 from lockstep.client.inline import inline_results
 from lockstep.client.steering import change_of
-from lockstep.output.folder import values_of
+from lockstep.output.folder import last_step, values_of
 from lockstep.output.steering import read as read_steering
 from lockstep.protocol.steering import in_force
 from tests.client.test_shared_cluster import running
@@ -98,6 +98,15 @@ def test_a_checkpoint_has_every_change_that_came_before_it(tmp_path, cli):
         run.checkpoint(tmp_path / "saved", out)
         later = lockstep.connect().submit(checkpoint=tmp_path / "saved")
         assert [each["x"] for each in later] == [n * (2 if n < 12 else 10) for n in range(9, 17)]
+
+
+def test_a_local_run_that_a_result_has_ended_goes_on_with_more_steps(tmp_path):
+    file, out, shape = tmp_path / "own.py", tmp_path / "out", {"cores": 1, "virtual_cores": True}
+    text = OWN.format(gate=str(tmp_path)).replace("x >= 12", "x == 2")
+    for steps, last in (12, 6), (14, 13):
+        file.write_text(text.replace("steps=100", f"steps={steps}"))
+        lockstep.run(file, out=out, nodes=2, **shape).wait()
+        assert last_step(out) == last
 
 
 def results(folder, head, table, *changes):

@@ -29,8 +29,12 @@ def steps_of(out: Path, packed: Packed) -> int:
 
 
 def _has_ended_early(before: Provenance) -> bool:
+    return before.steps < _steps_planned(before)
+
+
+def _steps_planned(before: Provenance) -> int:
     manifest = before.versions[-1].manifest if before.versions else None
-    return manifest is not None and before.steps < manifest.steps
+    return manifest.steps if manifest else before.steps
 
 
 def require_same_run(
@@ -54,6 +58,8 @@ def require_same_run(
         problem = f"{written:,} steps, more than this program's {spec.steps:,}"
     elif written < (before.steps if _has_ended_early(before) else spec.steps):
         return
+    elif _has_ended_early(before) and spec.steps > _steps_planned(before):
+        return  # That undoes an end for which a result has asked.
     elif _has_ended_early(before) and _is_same(out, before.versions[-1], packed):
         return  # It may have had no step to add.
     elif written < spec.steps and before.identity != spec.identity:
