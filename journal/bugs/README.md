@@ -246,6 +246,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [One bad sector in an archive kept its node down](bad-sector-in-archive-kills-node.md)
 - [A run waited for a link that broke during a repair](broken-link-during-repair.md)
 - [Damage to a segment's newest batch reads as a torn write](damage-in-the-newest-batch.md)
+- [A reused file of a gang's state came back with two names](reused-state-file-with-two-names.md)
 - [Workers could wait for ever on a broken board's lock](dead-holder-hangs-waiters.md)
 - [A dead home was replaced only when its run finished a step](dead-home-waits-for-a-step.md)
 - [A drain ended before a stopped run's program was copied](drain-loses-a-stopped-runs-program.md)

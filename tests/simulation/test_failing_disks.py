@@ -10,7 +10,9 @@ from lockstep.vault.rules import Urgency
 from tests.simulation import faults, resting
 from tests.simulation.disk import ROOT, Disk
 from tests.simulation.faults.disks import hang_disk, replace_disk
+from tests.simulation.file_system import FileSystem
 from tests.simulation.stories import RUN, Story
+from tests.simulation.test_gangs import GangStory
 
 
 @pytest.mark.parametrize("lasts_s", [0.1, 100])
@@ -161,3 +163,23 @@ def test_a_burst_of_errors_holds_up_two_machines_for_less_time_than_a_heal_may_t
     assert name not in membership.up
     held_at = story.record.saved
     story.run_until(lambda: story.record.saved > held_at, limit_s=22)
+
+
+def test_no_power_cut_can_leave_two_of_a_gang_s_states_in_one_file(monkeypatch):
+    """Their files are renamed and reused, and a name that is not durably gone may come back."""
+    story, rename, shared = (
+        GangStory(2, 2, steps=12, stored_bytes=530_000, state_bytes=1000),
+        FileSystem.rename,
+        [],
+    )
+
+    def checking(fs, old, new):
+        rename(fs, old, new)
+        for disk in (host.disk for host in story.hosts if new.suffix == ".block"):
+            names = {*disk.inodes.items(), *disk.unsynced.items()}
+            files = [inode for path, inode in names if inode and path.endswith(".block")]
+            shared.append(len(files) - len({*files}))
+
+    monkeypatch.setattr(FileSystem, "rename", checking)
+    story.finish()
+    assert shared and not any(shared)

@@ -161,14 +161,22 @@ class PieceStore(SegmentStore):
         yield from super().read_back(kept)
 
     def prune(self, kept: RunRecord, spares_max: int | None) -> bool:
-        is_done = super().prune(kept, spares_max)
+        is_done, blanks = super().prune(kept, spares_max), []
         with self._sharing:
             for path in self._unneeded():
                 self._good.discard(path)
                 with contextlib.suppress(FileNotFoundError):
                     self._fs.rename(path, blank := self._new_name())
-                    self._blanks.append(blank)
+                    blanks.append(blank)
                 del self._users[path]
+        if blanks:
+            with contextlib.ExitStack() as on_error:
+                for blank in blanks:
+                    on_error.callback(self._fs.remove, blank)
+                self._fs.sync(self._folder)  # Or a power cut could leave a file with two names.
+                on_error.pop_all()
+        with self._sharing:
+            self._blanks += blanks
             while spares_max is not None and len(self._blanks) > spares_max:
                 self._fs.remove(self._blanks.pop())
         return is_done
