@@ -15,7 +15,7 @@ import lockstep
 from lockstep.apps.atoms.box import Box
 from lockstep.apps.atoms.snapshot import System, Vector
 from lockstep.apps.atoms.units import UNITS
-from lockstep.apps.kernels import elementary, noise
+from lockstep.apps.kernels import elementary, noise, simd
 from lockstep.apps.kernels.kernel import (
     In1,
     In2,
@@ -38,6 +38,7 @@ MOVE_MAX = 0.49
 NOT_FINITE = "feels a force that is not finite"
 
 _OVERLOADED = "feels forces or densities that cancel, but are too large to add up exactly"
+_AHEAD = 48  # So many moves outlast a cache miss.
 _NOISE_BITS = 21  # Three components come from one draw.
 
 Strays = tuple[float, float, float]
@@ -191,6 +192,7 @@ def to_blame(atoms: Reals, runaway: int, i: int) -> int:
 def drift(atoms: Reals, i: int, times: Vector, points: Reals, strays: Strays) -> Strays:
     """For so long along each axis."""
     now = soon = move = 0.0
+    simd.prefetch_to_write(points, (i + _AHEAD) * POINT)  # Other cores have read them.
     for axis in range(3):
         step = atoms[i, VELOCITY + axis] * times[axis]
         points[i, axis] = atoms[i, axis] = x = atoms[i, axis] + step

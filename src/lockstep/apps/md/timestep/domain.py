@@ -24,7 +24,7 @@ from lockstep.apps.md.timestep.post import Post, check
 from lockstep.apps.md.timestep.rounds import Rounds, Sweep
 
 _ROWS_MIN, _ROWS_MAX = 1 << 20, 1 << 25
-_STRIPE_ROWS = 680  # Their forces fill one TLS record.
+_STRIPE_ROWS = 512  # Their forces fill one TLS record.
 _SIDE, _HELD, _WITH_ARRIVALS = range(3)  # The census. Its last entry is there for each side.
 
 

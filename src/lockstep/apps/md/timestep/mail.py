@@ -62,7 +62,7 @@ class Mail:
                 *self.deliver({to: _pick(*mail, to, worker, crew.size) for to in others}),
             ]
         crew.meet()
-        lanes = self._post.open_lanes(sizes, _LANE_DOUBLES).items()
+        lanes = self._post.open_lanes(sizes, _LANE_DOUBLES // 8).items()
         parcels = self._post.swap({to: _pick(*mail, to, *lane).tobytes() for to, lane in lanes})
         return [images, *(np.frombuffer(each).reshape(-1, ANCHOR) for each in parcels if each)]
 
