@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from lockstep.apps.md.timestep import points
+from lockstep.apps.md.timestep import anchors, points
 from tests.apps.md.harness import brute_force, error, jostled, potential_file, run, write_data
 
 BLOCKS = ("positions", "velocities", "images", "energies")
@@ -50,6 +50,21 @@ def test_a_warm_crystal_keeps_its_lists_for_many_timesteps(tmp_path, votes):
     keys = {"lattice": {"cells": 6, "constant": 3.615}, "eam": potential_file("Cu_u3.eam")}
     run(tmp_path, **keys, initial_temperature=600, timesteps_per_step=128)
     assert len(votes) > 128 and np.count_nonzero(votes) <= 128 // 16
+
+
+def test_anchors_ahead_of_flying_atoms_spare_renewals_and_change_no_digit(
+    tmp_path, monkeypatch, votes
+):
+    keys = {"lattice": {"cells": 6, "density": 0.4}, "initial_temperature": 3.0}
+    keys |= {"timesteps_per_step": 200, "boundary": "p p s"}
+    [led], renewals = run(tmp_path, **keys), np.count_nonzero(votes)
+    [divided] = run(tmp_path, (4, 2), **keys)
+    votes.clear()
+    monkeypatch.setattr(anchors.Trial, "leads", False)
+    [plain] = run(tmp_path, **keys)
+    assert renewals < 0.75 * np.count_nonzero(votes)
+    for name in BLOCKS:
+        assert len({getattr(each, name).tobytes() for each in (plain, led, divided)}) == 1, name
 
 
 def test_hot_atoms_with_a_long_timestep_get_a_skin_that_holds_them(tmp_path, votes):

@@ -160,7 +160,7 @@ class Integrator:
 
     def _check(self, atoms: Reals, runaway: int, timestep: int, dt: float) -> None:
         if runaway >= 0:
-            speed = math.hypot(*atoms[runaway, VELOCITY : VELOCITY + 3])
+            speed = float(atoms[runaway, VELOCITY])
             what = _OVERLOADED if math.isfinite(speed) else NOT_FINITE
             if self._longest <= speed * dt < math.inf:
                 what = f"would move by {speed * dt:.3g}, and the limit is {self._longest:.3g}"
@@ -184,7 +184,14 @@ def jolted(velocity: float, memory: float, drawn: int, axis: int, jolt: float) -
 
 @inlined
 def to_blame(atoms: Reals, runaway: int, i: int) -> int:
-    """The row with the lower id. The first may be -1."""
+    """The row with the lower id. The first may be -1.
+
+    Row `i` gets its speed in place of its velocity, on whose digits its holders may disagree.
+    """
+    speed = math.hypot(
+        math.hypot(atoms[i, VELOCITY], atoms[i, VELOCITY + 1]), atoms[i, VELOCITY + 2]
+    )
+    atoms[i, VELOCITY], atoms[i, VELOCITY + 1] = speed, np.nan  # Its anchor then has no lead.
     return i if runaway < 0 or atoms[i, ID] < atoms[runaway, ID] else runaway
 
 

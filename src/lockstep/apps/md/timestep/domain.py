@@ -96,17 +96,17 @@ class Domain:
         side, count = self._census[:_WITH_ARRIVALS].tolist()
         return np.asarray(self._sides[side, :count])
 
-    def renew(self, old: Layout | None, new: Layout) -> None:
+    def renew(self, old: Layout | None, new: Layout, lead: Reals) -> None:
         """Hands on the atoms that have crossed a border, sorts all, and lists their pairs."""
         crew, (side, count) = self._crew, self._census[:_WITH_ARRIVALS].tolist()
         worker, size, partners = crew.worker, crew.size, len(new.partners)
         before, atoms = self._sides[side], self._sides[1 - side]
-        keys, mark = self._swap_atoms(side, count, old, new), int(crew.standing[MEETING])
+        keys, mark = self._swap_atoms(side, count, old, new, lead), int(crew.standing[MEETING])
         shared, overlaps = self._shared[worker], self._overlaps[worker]
         order, first, count = sorting.order_columns(
             before, keys, self._columns[:size], worker, new.bins, self._starts
         )
-        sorting.arrange(before, order, first, atoms, self.points, self._table)
+        sorting.arrange(before, lead, order, first, atoms, self.points, self._table)
         sorting.find_shared(self._table, first, first + len(order), new.overlaps, shared, overlaps)
         sorting.mark_border(shared, overlaps, new.places, partners, self._marks, mark)
         self._turn_to(1 - side, count)
@@ -153,7 +153,9 @@ class Domain:
         out, stamp = self._last
         return out, self._lists.stamps[self._crew.worker], stamp
 
-    def _swap_atoms(self, side: int, count: int, old: Layout | None, new: Layout) -> Any:
+    def _swap_atoms(
+        self, side: int, count: int, old: Layout | None, new: Layout, lead: Reals
+    ) -> Any:
         """Appends those that arrive. Returns the bins of all, as from `sorting.find_bins`."""
         atoms, total = self._sides[side], self._census[_WITH_ARRIVALS + side :]
         (first, end), columns = self._crew.share(count, BLOCK), self._columns[self._crew.worker]
@@ -161,10 +163,10 @@ class Domain:
         if deep * across * high >= len(self._starts):
             raise MemoryError("a node cannot hold so large a part of the box")
         columns[: deep * across] = 0
-        sorting.find_bins(atoms[first:end], new.held, new.bins, self._keys[first:], columns)
-        for arrived in self.mail.swap(atoms[first:end], old, new):
+        sorting.find_bins(atoms[first:end], lead, new.held, new.bins, self._keys[first:], columns)
+        for arrived in self.mail.swap(atoms[first:end], lead, old, new):
             first = sorting.take_in(arrived, atoms, total)
-            sorting.find_bins(arrived, new.held, new.bins, self._keys[first:], columns)
+            sorting.find_bins(arrived, lead, new.held, new.bins, self._keys[first:], columns)
         self._crew.meet()
         return self._keys[: total[0]]
 

@@ -8,16 +8,18 @@ from typing import NamedTuple
 
 import numpy as np
 
-from lockstep.apps.kernels.kernel import In1, In2, IndicesOut, Kernel, Out2, Reals, unsigned
+from lockstep.apps.kernels.kernel import In1, In2, IndicesOut, Kernel, Out2, Reals
+from lockstep.apps.md.timestep import anchors
+from lockstep.apps.md.timestep.anchors import is_in
 from lockstep.apps.md.timestep.chunks import BLOCK
 from lockstep.apps.md.timestep.crew import LINE, Crew, Indices2, Longs, Longs2, Out3
 from lockstep.apps.md.timestep.division import HIGH, Layout, Views
 from lockstep.apps.md.timestep.layout import ANCHOR, IMAGE
 from lockstep.apps.md.timestep.post import Post
 from lockstep.apps.md.timestep.rows import copy
-from lockstep.apps.md.timestep.sorting import is_in
 
 _LANE_DOUBLES = 1 << 14
+_ARRIVING_DOUBLES = 1 << 11  # In a renewal, all wait for the workers that take them in.
 _CROSSING = 0.03  # About this share of a domain's atoms enters another between two renewals.
 
 
@@ -45,14 +47,14 @@ class Mail:
         self._counts = crew.array("mailed", (crew.seats, LINE), np.int64)
         self._usual: tuple[Layout, Layout, _Addresses, dict[int, int]] | None = None
 
-    def swap(self, atoms: Reals, old: Layout | None, new: Layout) -> list[Reals]:
+    def swap(self, atoms: Reals, lead: Reals, old: Layout | None, new: Layout) -> list[Reals]:
         """Each worker brings some of the domain's atoms, and gets some of those that arrive."""
         crew, worker, sizes = self._crew, self._crew.worker, None
         if old and (old is new or np.array_equal(old.boxes, new.boxes)):
             addresses, sizes = self._to_neighbours(old, new)
         else:
             addresses = _Addresses.of(new.holders_of(_bounds(atoms, new.reach)), old, new)
-        count = _address(atoms, *addresses, self._atoms[worker], self._to[worker])
+        count = _address(atoms, lead, *addresses, self._atoms[worker], self._to[worker])
         self._counts[worker, 0], mail = count, (self._atoms, self._to, self._counts[: crew.size])
         images = _pick(*mail, new.here, worker, crew.size)
         if sizes is None:
@@ -62,7 +64,7 @@ class Mail:
                 *self.deliver({to: _pick(*mail, to, worker, crew.size) for to in others}),
             ]
         crew.meet()
-        lanes = self._post.open_lanes(sizes, _LANE_DOUBLES // 8).items()
+        lanes = self._post.open_lanes(sizes, _ARRIVING_DOUBLES).items()
         parcels = self._post.swap({to: _pick(*mail, to, *lane).tobytes() for to, lane in lanes})
         return [images, *(np.frombuffer(each).reshape(-1, ANCHOR) for each in parcels if each)]
 
@@ -94,9 +96,9 @@ class Mail:
         return [parcel for each in sacks for parcel in pickle.loads(each)]
 
     def _to_neighbours(self, old: Layout, new: Layout) -> tuple[_Addresses, dict[int, int]]:
-        """No atom has moved further than half the skin, and then half a cutoff in one timestep."""
+        """An anchor moves by half the skin at most, half a cutoff in one timestep, and its lead."""
         if not self._usual or self._usual[:2] != (old, new):
-            views = new.neighbours(old.reach / 2)
+            views = new.neighbours(old.reach / 2 + new.reach / 4)
             size = 1 + int(_CROSSING * ANCHOR * new.survey.atoms / len(new.boxes))
             sizes = dict.fromkeys({*views.domains.tolist()} - {new.here}, size)
             self._usual = old, new, _Addresses.of(views, old, new), sizes
@@ -118,6 +120,7 @@ def _bounds(atoms: In2, margin: float) -> Reals:
 @Kernel
 def _address(
     atoms: In2,
+    lead: In1,
     owned: In1,
     before: In2,
     now: In2,
@@ -128,14 +131,14 @@ def _address(
     to: IndicesOut,
 ) -> int:
     """Copies each owned atom for the views that hold it now, and did not. Returns how many."""
-    count, low, high, is_loose = 0, np.empty(3), np.empty(3), not len(owned)
+    count, is_loose = 0, not len(owned)
     for first in range(0, len(atoms), BLOCK):
         end = min(first + BLOCK, len(atoms))
-        for axis in range(3):
-            least = most = atoms[first, axis]
-            for i in range(unsigned(first), unsigned(end)):
-                least, most = min(least, atoms[i, axis]), max(most, atoms[i, axis])
-            low[axis], high[axis] = least, most
+        low = high = anchors.new(atoms, first, lead)
+        for i in range(first + 1, end):
+            x, y, z = anchors.new(atoms, i, lead)
+            low = min(low[0], x), min(low[1], y), min(low[2], z)
+            high = max(high[0], x), max(high[1], y), max(high[2], z)
         for view in range(len(now)):
             is_near = True
             for axis in range(3):
@@ -146,8 +149,9 @@ def _address(
                 raise MemoryError("a core cannot hand on so many atoms")
             holds, held = now[view], now[view] if is_loose else before[view]
             for i in range(first, end):
-                is_new = is_in(holds, atoms, i, 0) > (is_in(held, atoms, i, ANCHOR) > is_loose)
-                if is_new and (is_loose or is_in(owned, atoms, i, ANCHOR)):
+                was = anchors.old(atoms, i)
+                is_new = is_in(holds, anchors.new(atoms, i, lead)) > (is_in(held, was) > is_loose)
+                if is_new and (is_loose or is_in(owned, was)):
                     copy(mail, count, atoms, i, ANCHOR)
                     for axis in range(3):
                         mail[count, axis] -= laps[view, axis] * periods[axis]

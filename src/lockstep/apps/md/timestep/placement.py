@@ -12,7 +12,7 @@ import lockstep
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels.kernel import Indices, Kernel, Reals
-from lockstep.apps.md.timestep import cuts, division, mail, sorting, space, sums, tuning
+from lockstep.apps.md.timestep import anchors, cuts, division, mail, sorting, space, sums, tuning
 from lockstep.apps.md.timestep.crew import WAITED, WORKERS_MAX, Crew
 from lockstep.apps.md.timestep.division import Layout, Survey
 from lockstep.apps.md.timestep.domain import Domain
@@ -27,7 +27,7 @@ _SURVEYED, _SURVEY_RENEWALS = 2048, 32
 
 
 def load() -> None:
-    for module in (cuts, division, mail, sorting, space, sums):
+    for module in (anchors, cuts, division, mail, sorting, space, sums):
         for each in vars(module).values():
             if isinstance(each, Kernel):
                 each.load()
@@ -64,6 +64,7 @@ class Placement:
         self._layout: Layout | None = None
         """That of the lists. Without one the atoms are *loose*: each is in some domain, once."""
         self._survey, self._survey_left = Survey(0, np.empty((3, 0))), 0
+        self._trial = anchors.Trial()
         self._record = Record(np.zeros(len(self.crews)))
         self._turn, self.times, self._listed_skin, self._renewal_s = 0, Times(), 0.0, 0.0
 
@@ -86,7 +87,7 @@ class Placement:
         seated, self._skin, self._cost_s, self._is_due = self.crew.tell(verdict)
         self._has_new_crews = seated is not None
         if seated:  # This worker may have sat out the last step.
-            post.seated = seated
+            post.seated, self._trial = seated, anchors.Trial()
             self.space, self._boxes, self._layout, self._survey, self._survey_left = self.crew.tell(
                 (self.space, self._boxes, self._layout, self._survey, self._survey_left)
             )
@@ -124,11 +125,15 @@ class Placement:
             self._cutting_s += (time.perf_counter() - began) * (not is_new)
         return cost_s is not None or self._is_due or self._layout is None, is_new
 
-    def renew(self, cutoff: float) -> float:
-        """Returns how far the new lists reach. A box that has shrunk needs a longer `cutoff`."""
+    def renew(self, cutoff: float, age: int) -> float:
+        """Returns how far the new lists reach. The old ones have held for `age` timesteps.
+
+        A box that has shrunk needs a longer `cutoff`.
+        """
         began, new, reach = time.perf_counter(), self._layout, cutoff + self._skin
         if not (old := self._layout):
             self.crew.meet()
+        lead = self._lead(age if old and old.boxes is self._boxes else None)
         if not self._survey_left:
             self._survey, self._survey_left = self._surveyed(), _SURVEY_RENEWALS
         if not (
@@ -136,7 +141,7 @@ class Placement:
         ):
             around = self._rounds.looks_around
             new = Layout(self._boxes, self._survey, self._post.here, self.space, reach, around)
-        self.domain.renew(old, new)
+        self.domain.renew(old, new, lead)
         self._layout, self._survey_left = new, self._survey_left - 1
         self._listed_skin, self._renewal_s = self._skin, time.perf_counter() - began
         if old and old.boxes is not new.boxes:
@@ -173,6 +178,17 @@ class Placement:
     def renew_keys(self) -> None:
         self._post.renew_keys()
 
+    def _lead(self, life: int | None) -> Reals:
+        """Lists that are given up for another reason than their age have no `life`."""
+        if not self._survey_left or self._skin != self._listed_skin:
+            self._trial = anchors.Trial()
+        elif life:
+            self._trial = self._trial.after(life)
+        if self._trial.leads and self._trial.speed is None:
+            [speed] = self.reduce(np.array([anchors.top_speed(self.loose_atoms())]), np.maximum)
+            self._trial = self._trial._replace(speed=float(speed))
+        return self._trial.lead(self._skin)
+
     def _times(self) -> Times:
         for_post_s = self._post.waited_s + self.domain.progress[WAITED_FOR_POST] / 1e9
         waits = (self.crew.standing[WAITED] / 1e9, for_post_s)
@@ -190,7 +206,9 @@ class Placement:
         self._record = record = self._record.after([Times(*each) for _, each in notes], cores)
         skin = self._skin
         if skin == self._listed_skin:
-            skin = tuning.within_limits(record.best_skin(skin, cutoff), cutoff)
+            skin = tuning.within_limits(
+                record.best_skin(skin, cutoff, self._rounds.looks_around), cutoff
+            )
         if has_new_skin := skin != self._listed_skin:
             self._record = record.for_another_skin()
         if seated == post.seated and not record.is_uneven(cores):

@@ -14,11 +14,10 @@ from lockstep.apps.kernels.kernel import (
     IndicesOut,
     Kernel,
     Out2,
-    Reals,
-    inlined,
     signed,
     unsigned,
 )
+from lockstep.apps.md.timestep import anchors
 from lockstep.apps.md.timestep.chunks import BLOCK
 from lockstep.apps.md.timestep.crew import Indices2, Longs
 from lockstep.apps.md.timestep.division import HIGH, SHAPE, bin_of
@@ -26,21 +25,12 @@ from lockstep.apps.md.timestep.layout import ANCHOR, ID, POINT
 from lockstep.apps.md.timestep.rows import copy
 
 
-@inlined
-def is_in(box: Reals, atoms: Reals, i: int, column: int) -> bool:
-    inside = True
-    for axis in range(3):
-        x = atoms[unsigned(i), column + axis]
-        inside &= (box[axis] <= x) & (x < box[HIGH + axis])
-    return inside
-
-
 @Kernel
 def owned_rows(atoms: In2, box: In1) -> Indices:
     rows, count = np.empty(len(atoms) + 1, np.int32), 0
     for i in range(len(atoms)):
         rows[count] = i
-        count += is_in(box, atoms, i, ANCHOR)
+        count += anchors.is_in(box, anchors.old(atoms, i))
     return rows[:count]
 
 
@@ -56,14 +46,16 @@ def take_in(arrived: In2, atoms: Out2, count: Longs) -> int:
 
 
 @Kernel
-def find_bins(atoms: In2, held: In1, bins: In2, keys: IndicesOut, counts: IndicesOut) -> None:
+def find_bins(
+    atoms: In2, lead: In1, held: In1, bins: In2, keys: IndicesOut, counts: IndicesOut
+) -> None:
     """Each atom's bin, or -1 if it has left. Adds to the `counts` of the columns."""
     deep, high = int(bins[SHAPE, 0]), int(bins[SHAPE, 2])
     for i in range(len(atoms)):
-        keys[i] = -1
-        if is_in(held, atoms, i, 0):
-            column = bin_of(bins, 1, atoms[i, 1]) * deep + bin_of(bins, 0, atoms[i, 0])
-            keys[i] = column * high + bin_of(bins, 2, atoms[i, 2])
+        keys[i], anchor = -1, anchors.new(atoms, i, lead)
+        if anchors.is_in(held, anchor):
+            column = bin_of(bins, 1, anchor[1]) * deep + bin_of(bins, 0, anchor[0])
+            keys[i] = column * high + bin_of(bins, 2, anchor[2])
             counts[unsigned(column)] += 1
 
 
@@ -109,15 +101,16 @@ def order_columns(
 
 @Kernel
 def arrange(
-    before: In2, order: IndicesIn, first: int, atoms: Out2, points: Out2, table: Out2
+    before: In2, lead: In1, order: IndicesIn, first: int, atoms: Out2, points: Out2, table: Out2
 ) -> None:
     """Drops the anchors too. The `table` has the points transposed."""
     for at in range(len(order)):
         row, i = unsigned(order[at]), unsigned(first + at)
         copy(atoms, i, before, row, ANCHOR)
         copy(points, i, before, row, POINT)
+        anchor = anchors.new(before, order[at], lead)
         for axis in range(3):
-            atoms[i, ANCHOR + axis] = table[axis, i] = before[row, axis]
+            atoms[i, ANCHOR + axis] = table[axis, i] = anchor[axis]
 
 
 @Kernel

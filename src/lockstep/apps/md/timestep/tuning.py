@@ -12,6 +12,7 @@ _MEMORY = 0.8  # The weight of a step, relative to the next.
 _UNEVEN, _NOISE = 0.04, 0.2  # Of the mean cost: the error of a cut, and that of a single step.
 _SKIN_FACTORS = np.array([1.0, 0.6, 0.8, 1.25, 1.6])
 _SKIN_MIN = 0.02  # In cutoffs.
+_GROWING, _GROWING_IF_SIFTED = 0.6, 0.08  # Shares of all work.
 _GAIN_MIN = 0.02
 _CHEAP = 0.1  # Of a step.
 _PAYBACK = 2  # Other cuts must have been worth so many times what the last cut took.
@@ -88,13 +89,17 @@ class Record(NamedTuple):
         evened_s = costs_s / self.costs_s * (math.fsum(self.costs_s) / sum(cores))
         return float((costs_s / cores).max() - evened_s.max())
 
-    def best_skin(self, skin: float, cutoff: float) -> float:
-        """All work grows with the lists' volume, and a list lasts as long as its skin is thick."""
+    def best_skin(self, skin: float, cutoff: float, sifts: bool = False) -> float:
+        """Some work grows with the lists' volume, and a list lasts as long as its skin is thick.
+
+        A potential that `sifts` drops the pairs beyond its cutoff before it works on any.
+        """
         share = min(self.renewing_s / self.all_s, 1.0)
         if self.renewals < _RENEWALS_MIN and share > _RARE:
             return skin
         growth = (cutoff + skin * _SKIN_FACTORS) / (cutoff + skin)
-        costs = growth * growth * growth * (1 - share + share / _SKIN_FACTORS)
+        work = 1 + (growth * growth * growth - 1) * (_GROWING_IF_SIFTED if sifts else _GROWING)
+        costs = work * (1 - share + share / _SKIN_FACTORS)
         return float(skin * _SKIN_FACTORS[costs.argmin()]) if costs.min() < 1 - _GAIN_MIN else skin
 
 

@@ -45,7 +45,7 @@ class Outcome(NamedTuple):
 class Worker:
     def __init__(self, placement: Placement, rounds: Rounds) -> None:
         self._placement, self._domain, self._rounds = placement, placement.domain, rounds
-        self._vote, self._reach = EXPIRE, 0.0
+        self._vote, self._reach, self._age = EXPIRE, 0.0, 0
         self._totals: Reals = np.empty((0, 0))
         self._virial, self._are_finite = _NO_VIRIAL, True
         self._sums: Reals | None = None
@@ -88,6 +88,7 @@ class Worker:
         for timestep in range(first + 1, last + 1):
             if not timestep % _KEY_TIMESTEPS:
                 placement.renew_keys()
+            self._age += 1
             self._evaluate(tally=timestep == last)
             move = integrator.finish if timestep == last else integrator.advance
             self._move(move, domain.atoms, timestep, self._sums)
@@ -180,8 +181,8 @@ class Worker:
                 return scene
 
     def _renew(self, cutoff: float) -> None:
-        self._reach, self._is_loose = self._placement.renew(cutoff), False
-        self._owned = self._box = None
+        self._reach, self._is_loose = self._placement.renew(cutoff, self._age), False
+        self._owned, self._box, self._age = None, None, 0
 
     @property
     def _points(self) -> Reals:
