@@ -1,6 +1,5 @@
 """What kernels need to work together: atomic places in `flat` arrays of int64, and C calls."""
 
-import platform
 import time
 from typing import Any
 
@@ -11,7 +10,6 @@ from numba.core import cgutils
 from lockstep.apps.kernels.simd import _operation
 
 _INT, _LONG = ir.IntType(32), ir.IntType(64)
-_PAUSES = 48 * (platform.machine() == "x86_64")  # About a microsecond.
 
 
 @_operation(types.int64)
@@ -33,13 +31,7 @@ def add(builder: Any, array: Any, place: Any, value: Any) -> Any:
 
 @_operation(types.none)
 def give_way(builder: Any) -> None:
-    """`sched_yield`, by which a rank that waits passes its core on.
-
-    It pauses first, since a loop of system calls slows down the core's other hardware thread.
-    """
-    for _ in range(_PAUSES):
-        pause = builder.module, ir.FunctionType(ir.VoidType(), []), "llvm.x86.sse2.pause"
-        builder.call(cgutils.get_or_insert_function(*pause), [])
+    """`sched_yield`, by which a rank that waits passes its core on."""
     kind = ir.FunctionType(_INT, [])
     builder.call(cgutils.get_or_insert_function(builder.module, kind, "sched_yield"), [])
 

@@ -261,24 +261,12 @@ def store(builder: Any, array: Any, index: Any, lanes: Any) -> None:
     builder.store(lanes, _address(builder, array, index, lanes.type), align=4)
 
 
-def _prefetching(writes: int) -> Any:
-    def emit(builder: Any, array: Any, index: Any) -> None:
-        kind = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, _INT32, _INT32, _INT32])
-        hint = cgutils.get_or_insert_function(builder.module, kind, "llvm.prefetch.p0")
-        builder.call(hint, [_address(builder, array, index, _INT8), *map(_INT32, (writes, 3, 1))])
-
-    return _storing(emit)
-
-
-prefetch, prefetch_to_write = _prefetching(0), _prefetching(1)
-"""Asks for the cache line of `array.flat[index]`, which may lie beyond the array."""
-
-
 @_storing
-def add_four(builder: Any, array: Any, index: Any, source: Any, at: Any) -> None:
-    """`array.flat[index : index + 4] += source.flat[at : at + 4]`."""
-    values = builder.load(_address(builder, source, at, _ROW), align=8)
-    _add_to(builder, builder.gep(array, [index]), values)
+def prefetch_to_write(builder: Any, array: Any, index: Any) -> None:
+    """Asks for the cache line of `array.flat[index]`, which may lie beyond the array."""
+    kind = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, _INT32, _INT32, _INT32])
+    hint = cgutils.get_or_insert_function(builder.module, kind, "llvm.prefetch.p0")
+    builder.call(hint, [_address(builder, array, index, _INT8), *map(_INT32, (1, 3, 1))])
 
 
 @inlined

@@ -96,8 +96,6 @@ class Potential(ABC):
     """Whether a tally has one more column, with 1 where a density lies beyond an EAM table."""
     chunks = Chunks.PAIRS
     chunk_atoms = 64
-    reads = "points"
-    """The shared array in which its `terms` find the positions."""
     is_halved = False
     """Whether it ignores the neighbours that an atom does not take: see lists.cpp."""
     scale = (1.0, 1.0)

@@ -49,7 +49,6 @@ class EmbeddedAtom(pairwise.Pairwise):
 
     cost = Cost(6e-8, 1e-8)
     rounds = 1
-    reads = "sloped"
 
     def __init__(self, tables: Tables, elements: Sequence[int]) -> None:
         """`elements` gives each type's place in the tables."""
@@ -84,7 +83,7 @@ class EmbeddedAtom(pairwise.Pairwise):
             # Unless they are large, a sum that is not exact lies beyond the table.
             deficits = region.add_up(1, self._first, True)[:, 0] * (-8 * unit)
         densities = region.add_up(1, self._first, False)
-        sloped, grid = region.shared(self.reads, POINT)[rows], (tables.drho, tables.rho_max)
+        sloped, grid = region.shared("sloped", POINT)[rows], (tables.drho, tables.rho_max)
         energies = _embed(region.points[rows], densities, self._embedding, *grid, sloped)
         totals = super().evaluate(region)
         if self._deficits is not None:
@@ -102,7 +101,7 @@ class EmbeddedAtom(pairwise.Pairwise):
         return [of_kernel(_densities, region.points, *tables)]
 
     def terms(self, region: Region) -> list[Term]:
-        sloped = region.shared(self.reads, POINT)
+        sloped = region.shared("sloped", POINT)
         sloped[-WIDTH:] = region.points[-WIDTH:]
         return [of_kernel(_forces, region.points, sloped, self._pairs, *self._grid, *self.rounders)]
 

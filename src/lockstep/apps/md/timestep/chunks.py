@@ -15,7 +15,6 @@ from lockstep.apps.kernels.kernel import (
     unsigned,
 )
 from lockstep.apps.md.timestep.crew import LINE, Indices2, Indices4, Longs2, fields_of
-from lockstep.apps.md.timestep.layout import POINT
 
 BLOCK = 32
 BORDER, INTERIOR = 0, 1
@@ -42,9 +41,7 @@ ListsIn = Annotated[Lists, fields_of(Lists)]
 
 
 @inlined
-def take(
-    lists: Lists, worker: int, stamp: int, pauses: bool, points: Reals, out: Reals
-) -> tuple[int, int, int]:
+def take(lists: Lists, worker: int, stamp: int, pauses: bool, out: Reals) -> tuple[int, int, int]:
     """Who has listed the next chunk, or -1, and its range in `firsts`.
 
     A worker that `pauses` gets none once the border is complete.
@@ -63,10 +60,6 @@ def take(
         block = unsigned(lists.blocks[owner, at])
         if lists.stamps[worker, block] != stamp:
             lists.stamps[worker, block] = stamp
-            for entry in range(0, BLOCK * POINT, simd.DOUBLES):  # Another core may have them.
-                simd.prefetch(points, signed(block) * BLOCK * POINT + entry)
-            for entry in range(0, size, simd.DOUBLES):
-                simd.prefetch_to_write(out, signed(block) * size + entry)
             for entry in range(0, size, simd.DOUBLES):
                 simd.store(out, signed(block) * size + entry, simd.doubles(0.0))
     return owner, signed(chunk[0]), signed(chunk[1])

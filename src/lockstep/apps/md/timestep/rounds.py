@@ -5,12 +5,12 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels import terms
-from lockstep.apps.kernels.kernel import Kernel, Out2, Reals
+from lockstep.apps.kernels.kernel import Kernel, Reals
 from lockstep.apps.kernels.terms import Term, Terms
 from lockstep.apps.md.forces import Chunks, Potential, cells
 from lockstep.apps.md.forces.neighbours import WIDTH
 from lockstep.apps.md.timestep import cell_lists, pair_lists, sweep
-from lockstep.apps.md.timestep.layout import ID, POINT
+from lockstep.apps.md.timestep.layout import ID
 from lockstep.apps.md.timestep.sweep import CHUNK, RoundIn
 
 if TYPE_CHECKING:
@@ -88,9 +88,7 @@ class Rounds:
     def add_up(self, width: int, make: Callable[..., list[Term]], *given: Any) -> Reals:
         if not (bound := self._terms.get(key := (width, make, given, self._potential.rounders))):
             bound = self._terms[key] = Terms(make(self, *given))
-        is_last = make == self._potential.terms
-        points = self.shared(self._potential.reads, POINT) if is_last else self.points
-        work = _sweep.load(), (bound.table, points)
+        work, is_last = (_sweep.load(), (bound.table,)), make == self._potential.terms
         try:
             totals, self._vote = self._domain.add_up(work, width, self._vote, is_last)
         except _TermFailed:
@@ -103,10 +101,10 @@ class _TermFailed(Exception):
 
 
 @Kernel
-def _sweep(job: RoundIn, vote: int, table: terms.Table, points: Out2) -> int:
+def _sweep(job: RoundIn, vote: int, table: terms.Table) -> int:
     sweep.begin(job, vote)
     firsts, others, progress, out = job.lists.firsts, job.lists.others, job.progress, job.out
-    while sweep.take_chunk(job, points):
+    while sweep.take_chunk(job):
         owner, first, end = progress[CHUNK], progress[CHUNK + 1], progress[CHUNK + 2]
         listed = others[owner, first * WIDTH : end * WIDTH]
         if not terms.add(table, firsts[owner, first:end], listed, out):

@@ -63,11 +63,11 @@ def begin(job: Round, vote: int) -> None:
 
 
 @inlined
-def take_chunk(job: Round, points: Out2) -> bool:
+def take_chunk(job: Round) -> bool:
     progress, worker, stamp = job.progress, job.standing[WORKER], job.standing[MEETING]
     tree.poll(job.votes)
     while True:
-        chunk = chunks.take(job.lists, worker, stamp, not progress[_IS_PACKED], points, job.out)
+        chunk = chunks.take(job.lists, worker, stamp, not progress[_IS_PACKED], job.out)
         progress[CHUNK], progress[CHUNK + 1], progress[CHUNK + 2] = chunk
         if chunk[0] >= 0 or progress[_IS_PACKED]:
             return chunk[0] >= 0

@@ -47,10 +47,8 @@ def collect(
 ) -> None:
     """The totals of a worker's blocks, with its `own_spans`."""
     size, width = BLOCK * totals.shape[1], inbox.shape[1]
-    first, end = -(-first // BLOCK), -(-end // BLOCK)
-    following = _fetch(parts, stamps, stamp, first)
-    for block in range(first, end):
-        touched, following = following, _fetch(parts, stamps, stamp, min(block + 1, end - 1))
+    for block in range(-(-first // BLOCK), -(-end // BLOCK)):
+        touched = _who_touched(stamps, stamp, block)
         for at in range(block * size, (block + 1) * size, simd.DOUBLES):
             total, workers = simd.doubles(0.0), touched
             while workers:
@@ -62,10 +60,10 @@ def collect(
         rows = routes[low:high]
         if twin:
             _add_rows(parts, stamps, stamp, routes[twin : twin + len(rows)], rows, totals, width)
+        elif width == FORCES:
+            _add_received(inbox[low:high], rows, totals, FORCES)
         else:
-            for at in range(low, high):
-                simd.prefetch(inbox, (at + BLOCK) * width)
-                _add_row(totals, routes[at], inbox, at, width)
+            _add_received(inbox[low:high], rows, totals, width)
 
 
 @Kernel
@@ -149,26 +147,10 @@ def _who_touched(stamps: Longs2, stamp: int, block: int) -> int:
 
 
 @inlined
-def _fetch(parts: Reals, stamps: Longs2, stamp: int, block: int) -> int:
-    """As `_who_touched`. Their parts also set out from their cores' caches."""
-    workers = touched = _who_touched(stamps, stamp, block)
-    _, rows, width = parts.shape
-    while workers:
-        first, workers = simd.lowest_bit(workers) * rows + block * BLOCK, workers & workers - 1
-        for at in range(first * width, (first + BLOCK) * width, simd.DOUBLES):
-            simd.prefetch(parts, at)
-    return touched
-
-
-@inlined
-def _add_row(out: Reals, to: int, source: Reals, row: int, width: int) -> None:
-    if width == FORCES:
-        simd.add_four(out, to * FORCES, source, row * FORCES)
-    elif width == 1:
-        out[unsigned(to), 0] += source[unsigned(row), 0]
-    else:
+def _add_received(received: Reals, rows: Indices, totals: Reals, width: int) -> None:
+    for at in range(len(rows)):
         for column in range(width):
-            out[unsigned(to), column] += source[unsigned(row), column]
+            totals[unsigned(rows[at]), column] += received[at, column]
 
 
 @inlined
@@ -181,20 +163,32 @@ def _add_rows(
     out: Reals,
     width: int,
 ) -> None:
-    """Adds all parts of some rows to those of `out`. A first pass only asks for their lines."""
-    for adds in range(2):
-        first = 0
-        while first < len(rows):
-            block, end = rows[first] // BLOCK, first + 1
-            while end < len(rows) and rows[end] // BLOCK == block:
-                end += 1
-            workers = _who_touched(stamps, stamp, block)
-            while workers:
-                part, workers = parts[simd.lowest_bit(workers)], workers & workers - 1
-                for at in range(first, end):
-                    row = rows[unsigned(at)]
-                    if adds:
-                        _add_row(out, at if to is None else to[unsigned(at)], part, row, width)
-                    else:
-                        simd.prefetch(part, row * width)
-            first = end
+    """The usual widths get loops of their own."""
+    if width == FORCES:
+        _add_columns(parts, stamps, stamp, rows, to, out, FORCES)
+    elif width == 1:
+        _add_columns(parts, stamps, stamp, rows, to, out, 1)
+    else:
+        _add_columns(parts, stamps, stamp, rows, to, out, width)
+
+
+@inlined
+def _add_columns(
+    parts: Reals,
+    stamps: Longs2,
+    stamp: int,
+    rows: Indices,
+    to: Indices | None,
+    out: Reals,
+    width: int,
+) -> None:
+    block, touched = -1, 0
+    for at in range(len(rows)):
+        if rows[at] // BLOCK != block:
+            block = rows[at] // BLOCK
+            touched = _who_touched(stamps, stamp, block)
+        workers, target = touched, unsigned(at if to is None else to[at])
+        while workers:
+            worker, workers = unsigned(simd.lowest_bit(workers)), workers & workers - 1
+            for column in range(width):
+                out[target, column] += parts[worker, unsigned(rows[at]), column]
