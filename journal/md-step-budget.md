@@ -2,7 +2,7 @@
 
 ## The problem
 
-[md misses its goals](md-one-timestep.md), although its force kernels alone take only 47 ns an atom for LJ, 104 for EAM and 46 for SW. Nothing was changed for this entry.
+[md misses its goals](md-one-timestep.md), although its force kernels alone take only 47 ns an atom for LJ, 104 for EAM and 46 for SW.
 
 ## The budget
 
@@ -24,9 +24,39 @@ The kernels were not timed alone on that processor, so the figures above cannot 
 
 Two threads that pass one cache line back and forth took 40 to 50 ns each way between core 0 and six others, and 220 ns or more with 24 of the other 25. The guest shows one L3 for all.
 
-## Leads, none of them tried
+## Inside a round
 
-1. Rounds are half to three quarters of the ranks' time, and their work costs about the same at both grains. So Python is not the first thing to remove. Time the kernels, `totals.pack`, the links and `totals.collect` apart.
-2. Lines that pass between cores are the suspect. Workers read each other's points, parts and stamps in every round. Their rows are slices along y, which at 1,200 atoms a core are thinner than LJ's reach. Compact shares would have fewer such lines.
-3. Sorting costs up to 4.5 times as much as listing, and up to half of it is waits. `order_columns` has each worker read all keys, and shares out whole columns. The waits also include those for the slowest lister.
-4. The sums of `npt` cost 264 at 1,200 atoms a core, with two meetings and a hop of their own.
+With temporary timers in `sweep`, on the same kind of machine, one run each:
+
+| | LJ, 1,200 on 2 × 2 | LJ, 1,200 on 2 × 16 | SW | `npt` | SW, 30,000 | `npt`, 30,000 |
+|---|---|---|---|---|---|---|
+| Waiting for all to have moved | 4 | 59 | 64 | 104 | 66 | 102 |
+| Kernels, with taking chunks | 104 | 198 | 228 | 393 | 279 | 423 |
+| Packing and sending | 57 | 55 | 68 | 69 | 18 | 18 |
+| Receiving, with waits | 44 | 45 | 72 | 55 | 58 | 42 |
+| Waiting for all to have received | 9 | 33 | 39 | 54 | 64 | 59 |
+| `totals.collect` | 17 | 44 | 45 | 58 | 44 | 46 |
+
+On 2 × 16 with 1,200 atoms a core, a quarter of the chunks go to another worker than the one that listed them.
+
+The commit "Fetch other cores' lines before a round needs them" has five trials. They ran together, three times in turn with the code before, and each is judged by its own phase of LJ:
+
+| Trial | Before | After | Kept |
+|---|---|---|---|
+| The move asks for its points' lines 48 rows ahead, to write them | 57, 65, 62 | 38, 37, 34 | Yes. With 30,000 atoms a core it gains nothing. |
+| A chunk prefetches its new blocks of points and parts | 199, 231, 213 | 202, 204, 192 | No |
+| `collect` prefetches others' parts, and adds rows as vectors | 47, 49, 48 | 48, 46, 43 | No |
+| Eight times as many lanes for arriving atoms: work and waits of the mail, for 100 renewals | 9.3, 28, 12.6 | 10.5, 11.9, 9.8 | No |
+| `pause` before each `sched_yield`, for the core's other hardware thread | | It would have shown in the second row. | No |
+
+I had expected most from the second and third.
+
+MEAM with 30,000 atoms a core, which once timed out, has no such trouble on 2 × 3: `md` took 3.3 s and LAMMPS 18.8, in one run. The benchmark runs LAMMPS at least seven times, which is the likely cause.
+
+## Leads
+
+1. Compact shares were not built. With 1,200 LJ atoms a core, even a cube touches nearly three times its own rows, which is no fewer than a slice does. With 30,000 they would halve the shared rows.
+2. The kernels take twice as long on the full machine, perhaps because its 32 cores are 16 with two threads each.
+3. With 30,000 atoms a core, moving and `collect` seem to wait for memory. One pass for both, and shorter rows, would cut that traffic.
+4. A chunk could begin once its own blocks have moved, without the first meeting. That needs two sets of parts.
+5. The sums of `npt` cost 264 at 1,200 atoms a core, with two meetings and a hop of their own.

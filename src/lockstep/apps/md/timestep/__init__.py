@@ -5,6 +5,6 @@ See docs/internals/timestep.md. In reading order:
     A step                      job, staging, simulation, pieces, cells, peers
     Its timesteps               worker, points, layout, rows
     Who holds which atoms       placement, tuning, cuts, space, division, domain, mail, sorting
-    Forces                      pair_lists, chunks, rounds, sweep, totals
+    Forces                      anchors, pair_lists, chunks, rounds, sweep, totals
     Within and between nodes    crew, post, tree
 """
