@@ -60,6 +60,8 @@ copies of one, and a single case.
   must see its neighbours' lines as it sees their bonds.
 - **OVITO's tolerances are absolute.** At a spacing of 2e-4 it found 252 of 6,032 fcc atoms, without
   an error. Such lengths are scaled by a power of two.
+- **Importing OVITO sets the process's locale,** after which a factory was refused as differing from
+  a fresh import. It is put back.
 - **A script's box can change without its atoms.** Added vacuum gave 200 vacancies in 500 atoms. A
   silent new reference would hide earlier damage, so the rehearsal refuses a reference before it.
   It also refuses a script without timesteps, each of whose steps would be its own reference.

@@ -182,6 +182,7 @@ class _Rehearsal(Interpreter):
         self._turns: Counter[Line] = Counter()
         self._has_skipped = False  # Dynamics, so that its results are not the true ones.
         self._has_moved = False  # The present system has had timesteps.
+        self._reboxed: tuple[Line, int] | None = None  # It counts once a run follows.
         self._has_failed = False  # A command, which later ones may need.
         self._rehearsed: set[tuple[Line, int]] = set()  # Runs, with their numbers of atoms.
         self._has_branched = False  # On such a result.
@@ -278,7 +279,7 @@ class _Rehearsal(Interpreter):
                 images = is_watched and self._images(words)
                 super().execute(words)
                 if is_watched and self._images(words) != images:
-                    self._survey.reboxed = self._line, self._survey.steps
+                    self._reboxed = self._line, self._survey.steps
                 self._has_moved &= words[0] != "clear"
                 self._note_outputs([unquoted(word) for word in words])
                 if words[0] == "read_restart":
@@ -294,6 +295,7 @@ class _Rehearsal(Interpreter):
 
     def _skip(self, run: Run) -> None:
         request, survey = self._request, self._survey
+        survey.reboxed = self._reboxed
         if run.last > run.first:
             survey.has_timesteps = self._has_moved = True
         options = [f"{key} {run.options[key]}" for key in ("start", "stop") if key in run.options]
@@ -335,6 +337,7 @@ class _Rehearsal(Interpreter):
             survey.obstacle = survey.obstacle or f"{self._line}: {obstacle}"
         self._note_sample(is_analysed=not obstacle)
         survey.may_tilt |= any(atoms.read_box(lammps).tilts)
+        survey.reboxed = self._reboxed
         if lammps.get_natoms() > survey.atoms:
             self.instance.needs_scratch = survey.needs_scratch
             survey.atoms, survey.memory_bytes = lammps.get_natoms(), self.instance.image_bytes()

@@ -102,7 +102,7 @@ def test_a_reference_that_never_comes_is_refused(engine, tmp_path):
     "change", ["change_box all boundary p p s", "change_box all z delta 0 5", "replicate 2 1 1"]
 )
 def test_the_reference_must_follow_a_change_of_the_box_alone(change, tmp_path):
-    script = f"{SOLID}; run 20; {change}; run 20"
+    script = f"{SOLID}; run 20; {change}; run 20; replicate 1 2 1"  # No step sees the last.
     with pytest.raises(lockstep.ProgramError, match=f"{change}.*reference = 2 or later"):
         loading.load(run_file(tmp_path, script, "reference = 1"))
     last = [*lockstep.run_inline(run_file(tmp_path, script, "reference = 2"))][-1]

@@ -1,5 +1,7 @@
 """What cannot be measured is refused while the program loads."""
 
+import os
+import subprocess
 import sys
 
 import pytest
@@ -39,6 +41,14 @@ def test_the_reference_cannot_be_steered(change):
 def test_a_plane_has_no_grains():
     with pytest.raises(ProgramError, match="grains needs three dimensions"):
         program_of(system_of(12, dimensions=2), [], grains=True)
+
+
+def test_loading_the_library_keeps_the_locale():
+    code = (
+        f"import locale, {library.__name__} as library; library.load(); "
+        "assert locale.setlocale(locale.LC_TIME) == 'C'"
+    )
+    subprocess.run([sys.executable, "-c", code], env=os.environ | {"LC_ALL": "C.UTF-8"}, check=True)
 
 
 def test_a_missing_extra_is_named(monkeypatch):

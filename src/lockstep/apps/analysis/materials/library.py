@@ -2,6 +2,7 @@
 
 import functools
 import importlib
+import locale
 import math
 import os
 from typing import Any
@@ -16,6 +17,7 @@ from lockstep.apps.atoms.snapshot import POSITIONS
 @functools.cache
 def load() -> Any:
     os.environ["OVITO_THREAD_COUNT"] = "1"  # A task has one core, and threads would reorder lines.
+    language, variables = locale.setlocale(locale.LC_ALL), {*os.environ}
     try:
         for part in ("data", "modifiers"):
             importlib.import_module(f"ovito.{part}")
@@ -24,6 +26,10 @@ def load() -> Any:
             "templates, grains, surfaces and dislocations need OVITO's Python module on every "
             f"node: install Lockstep with its extra [ovito] ({error})"
         ) from None
+    finally:  # Qt starts with the import, and its settings must not become the program's.
+        locale.setlocale(locale.LC_ALL, language)
+        for name in {"QT_PLUGIN_PATH", "QT_QPA_PLATFORM"} - variables:
+            os.environ.pop(name, None)
     return importlib.import_module("ovito")
 
 
