@@ -13,3 +13,5 @@ At first the runtime's own tasks were not either, and 2 of some 1,000 seeds with
 **Spare runs kept earlier steps from their cores.** After a recovery, step 7's long task of the old attempt held a node's only core, and steps 5 and 6 had to be analysed again. They waited for as long as it ran.
 A test of Slurm's takeover met this once in some ten runs. Two rivals could fill the other cores in the same way. So an overdue spare run of a later step now ends when the run's own work waits on its node.
 Ending every old task at a recovery would be simpler, but the memo reuses those that finish, which matters when all tasks are long.
+
+**Under `turns`, no node took a second run.** A node refused one while any of its tasks waited, also those of the program whose turn it was not (seed 911367 of `--sick`). Only tasks that may start count now.

@@ -93,3 +93,21 @@ The harness had also bent what the checkers saw. It now records a fact, and the 
   and the core cap is still checked.
 - No task takes over 30 s, since P5 ends only when a task does.
 - Clocks jump forwards, by 1 s or more. A monotonic clock that stands still is outside what leases assume.
+
+## New seeds for 0.8.0
+
+The seeds from 900,000 and from 910,000 on, 5,000 each, were spread over all modes. They found five bugs: a [copy that was confirmed with an overwritten state](bugs/reused-state-file-with-two-names.md),
+a [gang that was taken for stalled](gang-health.md), two [hung tasks that were not raced](hung-tasks.md), and a [resume that hid a change](orders.md). These also failed:
+
+| Seeds | What happened |
+|---|---|
+| `--resting` 903132 | A fault's order waited for a quorum, with half of the machines destroyed or emptied. The operator now replaces the dead after 500 s. A first version asked the leader whether it lacked a quorum, which would have excused a wrong leader. |
+| `--sick` 901301, 911277 | A wide task hung, and those are not raced. |
+| `--sick` 911279 | Workers kept dying on the only machine that was up, so the run failed. |
+| `--gangs --sick` 900280 | A node had computed wrong numbers, and the replay stopped the run. |
+| `--sick` 911672 | A drain and its undoing were both repeated without a quorum, and each flip began another search. |
+| `--giving-up`, 2 to 4 in 100 | Mostly the known failure that asks for the run's file. |
+| `--giving-up` 900904 | A node ended as drained, although that had been taken back. Probably a group that had not heard so found it given up, and back. |
+| `--gangs --healing` 903905, 903974 | P5 was missed, in the first by a second, after a restore of the ledger and a replay. Not mended. |
+| `--moving` 913434 | After two disks were emptied, a run asked for its file, although a node that it no longer named had the program. |
+| `--sick` 901212, `--elastic` 902323, `--gangs --sick` 910212 | They failed in a sweep, and pass alone. So something in the process outlives a seed. |

@@ -170,6 +170,14 @@ def test_a_hung_task_ends_elsewhere_and_its_core_comes_back(tasks, partitions):
     assert not story.record.totals.recoveries
 
 
+def test_a_hung_task_is_raced_although_other_tasks_wait_for_their_program_s_turn():
+    story = Story(2, policy="turns", partitions=8, steps=8, tasks=1).reach(2)
+    host, fates = story.hosts[0], ["hangs"]
+    host.ailment = lambda code: fates.pop() if fates and code.cost_s < 0.01 else ""
+    story.finish()
+    assert not fates
+
+
 def test_a_shipped_task_that_hangs_gives_up_its_node_s_only_core():
     story = running(3, tasks=2, steps=30)
     host, fates = story.add_node("machine-3", 1), ["hangs"]

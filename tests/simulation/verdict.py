@@ -45,15 +45,14 @@ def judge(world):
 
 
 def await_calm(world):
-    """A fault that gives an order lasts until that is confirmed, which may need the dead."""
+    """A fault that gives an order lasts until over half of the machines can confirm it."""
     began = world.clock.now
 
     def is_calm():
-        leader = world.leader and world.leader.core.leader
-        if world.gone and leader and world.clock.now - began > _ORDER_S:
-            registrar = leader.desk._registrar
-            if registrar.unheard() or registrar.absent():
-                faults.replace_destroyed_machines(world)
+        mute = {machine for machine, _ in world.gone}
+        mute.update(world.host(name).machine for name in world.replaced_disks)
+        if 2 * len(mute) >= len(world.machines) and world.clock.now - began > _ORDER_S:
+            faults.replace_destroyed_machines(world)
         return not (world.faults or world.brewing)
 
     world.run_until(is_calm, limit_s=1000, every_s=0.25)

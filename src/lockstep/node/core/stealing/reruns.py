@@ -117,7 +117,7 @@ class Reruns:
             and order.age_s < predictor.overdue_s(order.name) / 2
         ):
             return False
-        return self.has_free_core and not any(lane.waiting for lane in self._lanes)
+        return self.has_free_core and not any(lane.waiting for lane in self._lanes if lane.open)
 
     def _answer(self, guest: Rerun, reply: Called | None) -> None:
         answer = Repeated(*self._head, [], guest.id)
