@@ -18,7 +18,7 @@ from lockstep.output import linked_files
 from lockstep.output.folder import HIDDEN
 from lockstep.output.snapshots import read_snapshot
 
-_SUFFIXES = {"frame": ".png", "dump": ".lammpstrj"}
+_SUFFIXES = {"frame": ".png", "dump": ".lammpstrj", "dislocation_lines": ".json"}
 
 
 @click.command()

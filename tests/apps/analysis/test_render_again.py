@@ -51,6 +51,13 @@ def render(folder, table, *more):
     )
 
 
+def test_dislocations_are_written_beside_their_frame(folder, tmp_path):
+    table = '[analysis]\ndislocations = "fcc"\ngrains = true\nstrain = true\npartial_rdf = true'
+    assert render(folder, table, "-o", tmp_path).exit_code == 0
+    made = {each.name for each in tmp_path.iterdir()}
+    assert made == {"dislocation_lines-000002.json", "frame-000002.png"}
+
+
 def test_a_kept_step_gives_the_files_of_the_run_even_where_none_were_due(folder, tmp_path):
     table = VIEWS.replace("dump_every = 1", "dump_every = 5, frame_every = 2")
     assert render(folder, table, "--step", 1, "-o", tmp_path).exit_code == 0
