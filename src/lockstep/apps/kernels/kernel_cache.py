@@ -155,10 +155,12 @@ _open_for_write, _load_index, _load_data = (
 
 @contextlib.contextmanager
 def _write_with_checksum(file: Any, path: str) -> Iterator[io.BytesIO]:
-    """Numba syncs nothing, so a power cut tears its files. Pickle ignores what follows its data."""
+    """Numba trusts a file that a power cut has torn. Pickle ignores what follows its data."""
     yield (content := io.BytesIO())
     with _open_for_write(file, path) as target:
         target.write(content.getvalue() + xxhash.xxh3_64_digest(content.getvalue()))
+        target.flush()
+        os.fsync(target.fileno())  # Else a run would wait for a minute's compiling after a cut.
 
 
 def _is_whole(path: str) -> bool:
