@@ -57,6 +57,14 @@ def test_a_slow_node_is_left():
     assert slow.name not in story.loads and counts(story.program) == [10, 8]
 
 
+def test_many_ranks_do_not_start_again_for_one_node_whose_speed_wavers():
+    story = GangStory(nodes=21, ranks=23, state_bytes=1000, ranks_max=99, steps=30).reach(3)
+    for step, speed in ((10, 0.3), (24, 1.0)):
+        story.hosts[2].speed = speed
+        story.reach(step)
+    assert counts(story.program) == [42, 40]
+
+
 @pytest.mark.parametrize(("clock", "launches"), [(0.6, [10]), (0.25, [10, 8])])
 def test_only_a_far_slower_processor_is_left(clock, launches):
     story = GangStory(nodes=5, state_bytes=1000, ranks_max=99, steps=150).reach(3)

@@ -20,6 +20,7 @@ _FEEBLE_BELOW, _ABLE_ABOVE = 0.45, 0.6  # Of the median clock, in an elastic gan
 _EMPTY_BYTES = 1 << 20  # An empty piece still has its tasks, which cost as much as so many bytes,
 _EMPTY_PIECE = 0.65  # or among small pieces this share of the mean.
 _GAIN_MIN = 1.2  # A move starts all ranks again.
+_SHARE_MIN = 0.05  # Of the nodes, or of their power. See journal/hundreds-of-machines.md.
 
 
 def place(
@@ -102,7 +103,19 @@ def choose_nodes(
             power, slowest = with_it, speeds[name]
     fast = (name for name in cores if speeds[name] >= slowest)
     in_turn = sorted(fast, key=lambda name: (name not in returned, not loads[name], -cores[name]))
-    return {name: cores[name] for name in in_turn[: spec.partitions]}
+    chosen = {name: cores[name] for name in in_turn[: spec.partitions]}
+    if matter(newcomers := chosen.keys() - loads.keys(), chosen, returned):
+        return chosen
+    return {name: count for name, count in chosen.items() if name not in newcomers}
+
+
+def matter(nodes: Collection[str], rates: Mapping[str, float], returned: Collection[str]) -> bool:
+    """Whether they are worth a move. Among hundreds of nodes, one is always coming or going."""
+    return (
+        len(nodes) >= _SHARE_MIN * len(rates)
+        or sum(rates.get(name, 0) for name in nodes) >= _SHARE_MIN * sum(rates.values())
+        or any(name in returned for name in nodes)
+    )
 
 
 def spread(

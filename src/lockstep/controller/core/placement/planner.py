@@ -214,7 +214,8 @@ class Planner:
         balancer, (costs, rates) = self.balancer_of(record), self._measure(record, ready)
         if record.spec.is_gang:
             is_settled = step >= self._moved_at + _GANG_REST_STEPS
-            if is_settled or self._fitted != frozenset(rates) or set(last.nodes).difference(ready):
+            is_urgent = gangs.matter(rates.keys() ^ (self._fitted or ()), rates, record.plan.owed)
+            if is_settled or is_urgent or set(last.nodes).difference(rates):
                 owners = self._of_gang(record, before, [*rates])
         elif rates.keys() - (self._fitted or set(last.nodes)):
             owners = balancer.cut(before, costs, rates)
