@@ -6,7 +6,6 @@ import json
 import sys
 import tempfile
 import time
-import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -15,7 +14,7 @@ import click
 import lockstep
 from benchmarks.case import write_case
 from benchmarks.runs import digest_of
-from benchmarks.scale import faults, lab, long, machines, timeline
+from benchmarks.scale import faults, long, machines
 from benchmarks.scale.witness import Witness, await_nodes
 from benchmarks.workloads import WORKLOADS, Size, Workload
 from tests.faults import sandbox
@@ -126,25 +125,6 @@ def describe(
     """Print a cluster file that deals a workload's nodes out. Repeat an address for more."""
     workload = _workload(name, shape, seed)
     click.echo(machines.cluster_file(workload, addresses, control.split(","), data))
-
-
-@main.command(name="lab")
-@_NODES
-@_CLUSTER
-@click.option("--steps", default=24, show_default=True, type=click.IntRange(12))
-@click.option("--spot", default=1.0, help="The cost rises so much more in an eighth of the box.")
-@click.option("--set", "extras", multiple=True, help="Another line for md's run file.")
-@_KEEP
-def run_lab(
-    nodes: str, access: Path | None, steps: int, spot: float, extras: list[str], keep: Path | None
-) -> None:
-    """Run the lab's whole graph, on the cluster that `describe nodes-N-slow` gives."""
-    with _folder(keep, None) as folder:
-        more = tomllib.loads("\n".join(extras))
-        program = lab.write(folder / "job", int(nodes), steps, spot, more)
-        timeline.run(lockstep.connect(access), program, int(nodes), folder / "out")
-        cores = _workload(f"nodes-{nodes}-slow", None, 0).full_cores
-        click.echo(json.dumps(timeline.figures(folder / "out", cores)))
 
 
 @main.command()
