@@ -190,12 +190,3 @@ def test_a_run_keeps_its_uneven_cells_through_a_resume_and_for_pictures(tmp_path
     assert max(len(piece["ids"]) for piece in stored) < len(positions) / 2
     *_, expected = lockstep.run_inline(path)
     assert rendering.render(stored, keys)["frame"] == expected["frame"]
-
-
-@pytest.mark.parametrize("shape", [(3, 1, 1), (3, 2, 1), (4, 2, 1), (5, 3, 2), (8, 4, 2)])
-def test_domains_of_an_even_system_lie_where_their_cells_do(shape):
-    points = np.random.default_rng(0).random((60_000, 3))
-    homes = (np.indices(shape).reshape(3, -1).T + 0.5) / shape * (16, 8, 8)
-    boxes = cuts.Bisection(homes, None).boxes(points, [1] * len(homes), np.ones(3))
-    savers = np.ravel_multi_index((points * shape).astype(int).T, shape)
-    assert np.mean(counts_in(boxes, points).argmax(axis=0) != savers) < 0.05

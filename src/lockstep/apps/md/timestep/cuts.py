@@ -12,7 +12,6 @@ from lockstep.apps.md.timestep.division import HIGH
 # in which ranks read and analyse the atoms are also numbered along x first.
 _LIKING = np.array([1.0, 0.9, 0.6])
 _HABIT = 2
-_LOYALTY = 0.7  # To a cut that parts the homes. Atoms away from home travel in every step.
 _WHOLE = np.repeat([-np.inf, np.inf], 3)
 GOLDEN = 0.6180339887498949
 _SOME = np.arange(512) * GOLDEN % 1
@@ -40,10 +39,9 @@ class Bisection:
             if len(domains) == 1 or not (count and may_cut.any()):
                 boxes[domains[rates[domains].argmax()]] = box
                 continue
-            halves, clarities = _partings(self._homes[domains])
-            axis = self._axis(place, points, lengths * (1 + _LOYALTY * clarities), may_cut)
+            axis = self._axis(place, points, lengths, may_cut)
             domains = domains[self._homes[domains, axis].argsort(kind="stable")]
-            shares, half = rates[domains].cumsum() / rates[domains].sum(), int(halves[axis])
+            shares, half = rates[domains].cumsum() / rates[domains].sum(), len(domains) // 2
             below = min(int(count * shares[half - 1]), count - 1)
             points = points.take(points[axis].argpartition(below), axis=1)
             cut, lower, upper = float(points[axis, below]), box.copy(), box.copy()
@@ -64,18 +62,6 @@ class Bisection:
             spreads[self._axes[place]] *= _HABIT
         self._axes[place] = int(np.where(may_cut, spreads, -1).argmax())
         return self._axes[place]
-
-
-def _partings(homes: Reals) -> tuple[Any, Reals]:
-    """For each axis, how many homes lie before a wide gap near their middle, and how clear it is.
-
-    The homes come from a bisection too, whose first cut has left the widest gap.
-    """
-    counts = np.arange(1, len(homes))
-    gaps, off = np.diff(np.sort(homes, axis=0), axis=0), abs(counts - len(homes) // 2) / len(homes)
-    scores = (gaps + 1e-9) * np.where(off <= 0.25, 1 - off, 0)[:, None]
-    widest = scores.max(axis=0)
-    return counts[scores.argmax(axis=0)], (widest / widest.max()) ** 2
 
 
 def scattered(weights: Reals, count: int) -> Indices:
