@@ -279,7 +279,7 @@ The [journal](lab-scale.md) says where the time goes.
 
 Does `md` keep 512 nodes of 32 cores busy, and what does a lost machine cost there?
 
-**Measured on 0.3.0, with sleeping tasks** on virtual cores, by [`python -m benchmarks.scale lab`](../benchmarks/README.md#the-labs-whole-graph). The 19 million atoms, their halos,
+**Measured on 0.3.0, with sleeping tasks** on virtual cores, by that release's `python -m benchmarks.scale lab`. The 19 million atoms, their halos,
 snapshots and 4K frames are real, and the potential sleeps for its cost. Steps go from 3 s to 15 s and back, and one node in 64 is four times slower. Each VM holds 8 nodes.
 
 | Nodes | VMs | Load and faults | Runs | First result, s | Efficiency (goal 0.85) | In tasks after the start | Recoveries without a fault |
