@@ -18,8 +18,9 @@ import os, time
 import lockstep
 
 @lockstep.task
-def grow(x):
-    while x == 4 and not os.path.exists({gate!r}):
+def grow(x, partition):
+    # Only one waits, or two could take all cores of a node from the analysis of earlier steps.
+    while (x, partition) == (4, 0) and not os.path.exists({gate!r}):
         time.sleep(0.02)
     return x + 1
 
@@ -36,7 +37,7 @@ def check(settings):
 
 program = lockstep.Program(
     start=lambda step: step.save("x", -1),
-    simulate=lambda step: step.save("x", grow(step.previous("x"))),
+    simulate=lambda step: step.save("x", grow(step.previous("x"), step.partition)),
     analyse=analyse, check_steering=check, partitions=2, steps=100, keep_last=True,
     keep_on_request=3,
 )
