@@ -22,14 +22,14 @@ Only about a quarter of it falls in a turn's first 0.1 s, when the step before i
 
 | Option | Outcome |
 |---|---|
-| All services' periodic work falls on the same instants of the wall clock | Built. No gain, so it was dropped. |
+| All services' periodic work falls on the same instants of the wall clock | Built in 9fe3cd51. No gain, so it was dropped. |
 | The agent and the vault keep to the core of the rank that waits most | Tried. The gain was within the noise. |
 | A free core on each node: 30 ranks on 2 × 16 | It removes the pause, and the turns grow by as much. |
 | MPI's blocking calls, without the alarm | No gain. |
 | Tick less often during turns | Not built. Leases, evictions and the watch for hangs all count on the ticks. |
 | Services that run only when a rank yields | Not built. The slowest rank never yields. |
 | **Huge pages for the heap of a LAMMPS with several ranks** | Chosen. See below. |
-| 16 `pause` instructions in each poll | Built. No gain, so it was dropped. |
+| 16 `pause` instructions in each poll | Built in 1430b767. No gain, so it was dropped. |
 | **An earlier trial of replays** | Chosen. ReaxFF's turns are [13% shorter](gang-state.md#the-rules) after it. |
 
 These are milliseconds for a turn on 4 × 8 cores of a virtual machine, as the median of a run's five or six. Each column is one series, taken in turn. A star marks a run during which the host was plainly overloaded.
@@ -53,6 +53,9 @@ Huge pages alone were timed in plain `mpiexec -n 4`, through glibc's tunables. T
 |---|---|---|---|---|
 | Small pages | 0.73 (0.69–0.78) | 0.87 (0.82–0.89) | 0.88 (0.83–0.91) | 1.42 (1.37–1.44) |
 | Huge pages | 0.69 (0.65–0.71) | 0.82 (0.82–0.89) | 0.84 (0.82–0.87) | 1.32 (1.31–1.35) |
+
+With the chosen options, the four jobs had [0.81 to 0.84](../docs/reference/performance.md#scripts-as-gangs) once under way, against 0.76 to 0.89 on another day. So the median did not move.
+Shear had 0.81 twice, where it once had 0.89, and was not timed in turn with the old code. The indenter's other run had 1.18, while the host was overloaded.
 
 ## Next steps
 

@@ -87,6 +87,8 @@ All against plain `mpiexec` with flat sums, with the ranks killed between steps,
 |---|---|
 | Debian's examples on two ranks, with runs of 30 timesteps | 275 of the 277 that were compared are equal, and two are refused. Another 304 fail in plain LAMMPS, take it over 3 s, or may open a shell. |
 | Random ones with charges, bonds and tilt, on two to four ranks | 512 of 512 equal |
+| With huge pages, new random ones from seed 400,000 | 1040 of 1040 equal |
+| With huge pages, Debian's 666 examples again | 272 of 280 equal. Three are refused for `fix external`, three for `hyper` or `prd`, and two compute nothing. Another 311 fail in plain LAMMPS, 8 are too slow, and 67 may open a shell or a socket. |
 | Debian's examples of ReaxFF and `qeq`, from states without their lists | 16 of 16 equal |
 
 Five of those examples failed at first. We had refused `MPI_Type_create_subarray`, taking its handles for lasting ones, and `fix bond/react` makes them for one call.
@@ -103,7 +105,7 @@ One profile of each of three jobs gives these leads:
 
 - Processes other than the ranks take 5 to 8% of the cores. A rank that is interrupted holds up all, and with `pppm` the time in MPI's library is 12%, against 4% under `mpiexec`. The non-blocking calls may have a part in that.
 
-On 4 × 8 cores the four jobs had [0.76 to 0.89](../docs/reference/performance.md#scripts-as-gangs), and most of the loss was within the timesteps. We then changed one thing at a time. These are seconds for a step, as medians of four steps in one run each.
+On 4 × 8 cores the four jobs had 0.76 to 0.89, and most of the loss was within the timesteps. We then changed one thing at a time. These are seconds for a step, as medians of four steps in one run each.
 
 | | Indenter | Charges |
 |---|---|---|
@@ -115,7 +117,7 @@ On 4 × 8 cores the four jobs had [0.76 to 0.89](../docs/reference/performance.m
 | `mpiexec` with the gang's variables | 1.09 | 1.76 |
 
 The host was crowded and grew quieter during each series, as the first row shows, so none of this is proof, and we changed nothing. On four cores no variant stood out from the noise.
-The two leads are the `pause`, which would spare a hidden second thread of the core, and the non-blocking collectives.
+The two leads are the `pause`, which would spare a hidden second thread of the core, and the non-blocking collectives. [Neither held](gang-noise.md).
 
 ## Next steps
 
