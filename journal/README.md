@@ -26,6 +26,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [How a gang shares cores](gang-cores.md)
 - [Gangs beside sick nodes](gang-health.md)
 - [Links between ranks that outlast their connections](gang-links.md)
+- [What ranks lose within a turn](gang-noise.md)
 - [The time between a gang's steps](gang-pauses.md)
 - [How often a gang saves its state](gang-state.md)
 - [LAMMPS's gang on separate machines](gangs-on-machines.md)
@@ -42,6 +43,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 
 ## Molecular dynamics
 
+- [Anchors ahead of the atoms, and a thicker skin](md-anchors.md)
 - [What `md` spends between its steps](md-between-steps.md)
 - [MD follows the density](md-following-density.md)
 - [Loads: when an atom's sums are exact](md-loads.md)
@@ -58,6 +60,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [The resident timestep: one domain for a node](md-resident.md)
 - [The same bytes on every processor](md-same-bytes.md)
 - [Scenes that show changing costs](md-scenes.md)
+- [Where a step's core time goes](md-step-budget.md)
 - [Every potential on the resident timestep](md-terms.md)
 - [Kernels of our own for LAMMPS's commonest styles](md-vectorised-styles.md)
 - [Kernels that wait for their own results](md-waiting-kernels.md)
@@ -133,6 +136,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [What the corrections cost](cost-of-corrections.md)
 - [Where the older figures came from](earlier-measurements.md)
 - [Faults on real processes: how to judge from outside, and what that found](fault-tests.md)
+- [Power cuts, lost racks and hundreds of machines](hundreds-of-machines.md)
 - [Measurements of releases 0.2.0 to 0.7.0](measurements-until-0.7.md)
 - [What we took from OCR-Vx, DLB and TINS](prior-art.md)
 - [The real vault in the simulation](simulated-vault.md)
@@ -148,5 +152,6 @@ The notes on single faults are in [bugs/](bugs/README.md).
 ## The toolkit and the analysis
 
 - [Surroundings for a researcher's own functions](md-surroundings.md)
+- [Measuring crystals, defects and surfaces](measuring-materials.md)
 - [Ray tracing across partitions](ray-tracing.md)
 - [Seeing inside a crystal](seeing-inside.md)
