@@ -108,6 +108,7 @@ a [gang that was taken for stalled](gang-health.md), two [hung tasks that were n
 | `--sick` 911672 | A drain and its undoing were both repeated without a quorum, and each flip began another search. |
 | `--giving-up`, 2 to 4 in 100 | Mostly the known failure that asks for the run's file. |
 | `--giving-up` 900904 | A node ended as drained, although that had been taken back. Probably a group that had not heard so found it given up, and back. |
-| `--gangs --healing` 903905, 903974 | P5 was missed, in the first by a second, after a restore of the ledger and a replay. Not mended. |
+| `--healing` 923025, of a third sweep | A restarted node became a keeper before the plan knew its new process, and so never loaded the program. Mended. |
+| `--gangs --healing` 903905, 903974, 923154, 923165 | P5 was missed, in the first by a second, after a restore of the ledger and a replay. Not mended. |
 | `--moving` 913434 | After two disks were emptied, a run asked for its file, although a node that it no longer named had the program. |
 | `--sick` 901212, `--elastic` 902323, `--gangs --sick` 910212 | They failed in a sweep, and pass alone. So something in the process outlives a seed. |

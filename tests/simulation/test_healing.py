@@ -65,3 +65,7 @@ def test_a_run_with_one_core_on_a_node_is_not_starved_by_another_run(policy):
     story.add_node("machine-1", 0)
     story.reach(1).submit("late", Program(4, 10, lambda *_: 0.1), policy)
     story.run_until(lambda: story.audit.published["late"] == 9, limit_s=30)
+
+
+def test_a_restarted_node_that_becomes_a_keeper_at_once_works_too():
+    assert heal(923025)[1] == []

@@ -461,7 +461,8 @@ class Coordinator:
         if self._checked >= 0 and self.crew != self._generation.followed:
             self._generation.followed = self.crew
             if not record.degraded and self.planner.must_replace_keepers(record):
-                record = self.planner.with_keepers(record, record.plan.crew)
+                # The members first, or a node that has restarted stays listed as its old process.
+                record = self.planner.with_keepers(self.planner.amend(record), record.plan.crew)
             record = crews.follow(record, self.crew, self._membership, self.planner)
         record = crews.let_finish(
             self.record, record, self._membership, self.accounts, self.planner
