@@ -36,7 +36,7 @@ class _Trial:
     call: Call
     sample: Sample
     cost_s: float
-    release: Callable[[], None]
+    releases: dict[int, Callable[[], None]]  # By step, what ends its hold.
     spares: list[str]  # The peers that have not been asked.
     digests: dict[str, bytes]  # Of this vote, by node.
     before: dict[str, bytes] = field(default_factory=dict)  # Of the vote before.
@@ -90,9 +90,11 @@ class Comparisons:
         side, record, sampling = task.lane.side, self._reruns.record, self._sampling
         sample = sampling.begin(side, task.step, record, self._now)
         name = task.job.kind if isinstance(task, OwnTask) else task.name
-        if not sampling.wants(sample, name) or (side, name) in self._trials:
+        if trial := self._trials.get((side, name)):
+            if task.step < min(trial.releases):  # Stolen tasks come in any order of steps.
+                trial.releases[task.step] = self._hold(side, task.step)
             return
-        if not self._is_possible():
+        if not (sampling.wants(sample, name) and self._is_possible()):
             return
         call = task.message()
         nbytes = sum(blob.nbytes for blob in (*call.inputs, *reply.outputs))
@@ -107,7 +109,7 @@ class Comparisons:
         peers = self._reruns.peers()
         first = sample.number % len(peers)
         own = {self._reruns.here: digest_of(reply.outputs)}
-        about = (task, name, call, sample, cost_s, self._hold(side, task.step))
+        about = (task, name, call, sample, cost_s, {task.step: self._hold(side, task.step)})
         trial = self._trials[side, name] = _Trial(*about, peers[first:] + peers[:first], own)
         sample.cost_s += cost_s * (task.step != START)  # No later sample has those tasks.
         self._count(trial)
@@ -182,4 +184,5 @@ class Comparisons:
     def _close(self, trial: _Trial) -> None:
         del self._trials[trial.task.lane.side, trial.name]
         trial.sample.taken.add(trial.name)
-        trial.release()
+        for release in trial.releases.values():
+            release()
