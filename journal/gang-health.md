@@ -76,6 +76,8 @@ Shorter steps do the same today, and 512 nodes with a loss every 86 hours would 
 
 - **Hung tasks of the analysis were covered.** The gang's turn waited for that task's core while the other nodes spun, so no core was idle for a second run. A turn now does without such a core.
 - **A probation's end means that the node is there.** One that flaps had gone again 2 s before, and was not yet evicted. It got ranks, and cost a recovery in every cycle.
+- **Keeping ranks from such a node is enough.** Its probation still ended, so the next layout made it a partner, and its eviction cost a recovery. That happened in 6 of 32 stories (16 seeds, fixed and elastic), and in the test's own only once an added fsync had shifted its timing.
+  Now the cluster's probation does not end while the node's report is overdue, which covers every role: 0 of 80 stories. Stopping its clock for all overdue time was not built, since late reports would then stretch the 12 s that P5 relies on. A node that goes in the last 0.75 s is still taken for present.
 - **A killed rank ends.** One that slept in the kernel kept all of its launcher's cores.
 - **Two deaths on each of two machines are four tries.** They are two if the ranks die together.
 

@@ -8,7 +8,7 @@ only for their run, since the program may be to blame, until the runs of two use
 """
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -78,14 +78,15 @@ class Health:
     def pardon(self, node: str, run: str = "") -> None:
         self.changes += self.cases.pop((node, run), None) is not None
 
-    def tick(self, elapsed_s: float, up: Collection[str]) -> None:
-        """The cluster counts only the time for which a node is there."""
+    def tick(self, elapsed_s: float, up: Collection[str], is_quiet: Callable[[str], bool]) -> None:
+        """The cluster counts only the time for which a node is there, and frees no quiet one."""
         for key, case in list(self.cases.items()):
             if not (case.run or case.node in up):
                 continue
             if case.left_s:
-                case.left_s = max(0.0, case.left_s - elapsed_s)
-                self.changes += not case.left_s
+                if case.run or case.left_s > elapsed_s or not is_quiet(case.node):
+                    case.left_s = max(0.0, case.left_s - elapsed_s)
+                    self.changes += not case.left_s
                 continue
             case.debt_s = max(0.0, case.debt_s - elapsed_s * min(_PAYS_MAX, 1 / (len(up) or 1)))
             case.term_s *= 0.5 ** (elapsed_s / _HALF_LIFE_S)

@@ -14,6 +14,7 @@ from lockstep.protocol.releases import work_together
 
 SILENCE_S = 2.5
 _SILENCE_PER_NODE_S = 0.002  # A large cluster has more chances to raise a false alarm.
+_QUIET_S = 1.5 * REPORT_EVERY_S
 _STARVED_FROM_S = 0.15  # A well node's report waits for one tick at most.
 _STARVED_PATIENCE = 3
 _STRIKE_MEMORY_S = 30.0
@@ -119,6 +120,10 @@ class Membership:
 
     def is_silent(self, name: str) -> bool:
         return name not in self.nodes or self.nodes[name].silent
+
+    def is_quiet(self, name: str, now: float) -> bool:
+        """Whether a node is down or its report is overdue. One that flaps may have gone again."""
+        return name not in self.up or now - self.up[name].heard_at >= _QUIET_S
 
     def is_linked(self, name: str) -> bool:
         return not self.is_silent(name) and self.nodes[name].link is not None
@@ -320,7 +325,7 @@ class Membership:
             self._began_at += stalled_s * self.warming_up(now - stalled_s)
             for node in self.nodes.values():
                 node.heard_at = min(now, node.heard_at + stalled_s)
-        self.health.tick(min(stalled_s, _PROBE_EVERY_S), self.up)
+        self.health.tick(min(stalled_s, _PROBE_EVERY_S), self.up, lambda n: self.is_quiet(n, now))
         deadline = now - self.silence_s
         if self.warming_up(now) and self._rest_are_silent(deadline):
             self._began_at -= self.silence_s

@@ -8,11 +8,9 @@ import math
 from collections.abc import Callable
 
 from lockstep.controller.core.membership.nodes import Membership
-from lockstep.protocol.control import REPORT_EVERY_S
 from lockstep.protocol.record import RunRecord
 
 _PROBATION_S = 12.0
-_QUIET_S = 1.5 * REPORT_EVERY_S  # A node that flaps may have gone again.
 _WAIT_S_MAX = 15.0  # A replay may follow.
 _WAIT_AND_STEP_S_MAX = 22.0  # The rest is for the recovery, the launch and the analysis.
 
@@ -45,8 +43,7 @@ class Returns:
 
     def keeps_out(self, record: RunRecord, name: str) -> bool:
         """Whether a probation does. A gang cuts that short, and skips a first one that is dear."""
-        node = self._membership.up.get(name)
-        if name in record.plan.owed and not (node and self._now - node.heard_at < _QUIET_S):
+        if name in record.plan.owed and self._membership.is_quiet(name, self._now):
             return True
         case = self._membership.aside.get(name)
         if case and record.spec.is_gang and not case.is_grave:
