@@ -27,5 +27,5 @@ In the simulation, comparisons add between 0.1 and 1% to the work of 300 steps w
 
 A comparison held its task's step and the later ones, on the guess that a node meets steps in order. A node that has just joined does not:
 in the story of a wrong node that joins later, it stole a task of step 9, and then one of step 8 while the first was being compared.
-The second went back unchecked, and step 8 was saved, wrong, and named as in doubt. The story had passed by its timing until an added fsync shifted that.
+The second went back unchecked, and step 8 was saved, wrong, and named as in doubt. The story had passed by its timing until a change in the vault shifted that.
 Now a task of the same name that ends during the comparison extends the hold to its own step.

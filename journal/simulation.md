@@ -112,3 +112,10 @@ a [gang that was taken for stalled](gang-health.md), two [hung tasks that were n
 | `--gangs --healing` 903905, 903974, 923154, 923165 | P5 was missed, in the first by a second, after a restore of the ledger and a replay. Not mended. |
 | `--moving` 913434 | After two disks were emptied, a run asked for its file, although a node that it no longer named had the program. |
 | `--sick` 901212, `--elastic` 902323, `--gangs --sick` 910212 | They failed in a sweep, and pass alone. So something in the process outlives a seed. |
+
+## A lock is a turn of the dice
+
+The first fix for the reused state file took the store's lock twice in every pruning, also for runs without such files. That shifted the timing of every story, and four tests changed their verdicts.
+Two showed real bugs, in [comparing nodes](comparing-nodes.md) and in [probation](gang-health.md), which were mended under the shifted timing.
+The other two lie on the edge of the known faults of sharing: the hand-over of one-core nodes missed two thirds of a share in 4 of 33 seeds before, and in 10 after. Its mean share was 2.4 and 2.3 of 3 cores.
+The second lock is now taken only when a file is to be reused. That restores those stories' timing, and mends nothing in sharing.

@@ -59,6 +59,6 @@ def test_such_a_change_outlasts_a_plain_resume_among_the_machines_that_were_give
     assert give_orders_apart(900904)[1] == []
 
 
-@open_fault(reason="a healed node gets no ranks in time")
-def test_gangs_work_on_a_healed_node_again_after_a_burst_of_faults():
-    assert gangs(923154, like=heal)[1] == []
+@open_fault(reason="the next result comes too late")
+def test_a_gang_goes_on_in_time_after_a_burst_of_faults():
+    assert gangs(903905, like=heal)[1] == []

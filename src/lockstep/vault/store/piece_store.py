@@ -169,17 +169,21 @@ class PieceStore(SegmentStore):
                     self._fs.rename(path, blank := self._new_name())
                     blanks.append(blank)
                 del self._users[path]
+            self._trim_blanks(spares_max)
         if blanks:
             with contextlib.ExitStack() as on_error:
                 for blank in blanks:
                     on_error.callback(self._fs.remove, blank)
                 self._fs.sync(self._folder)  # Or a power cut could leave a file with two names.
                 on_error.pop_all()
-        with self._sharing:
-            self._blanks += blanks
-            while spares_max is not None and len(self._blanks) > spares_max:
-                self._fs.remove(self._blanks.pop())
+            with self._sharing:
+                self._blanks += blanks
+                self._trim_blanks(spares_max)
         return is_done
+
+    def _trim_blanks(self, spares_max: int | None) -> None:
+        while spares_max is not None and len(self._blanks) > spares_max:
+            self._fs.remove(self._blanks.pop())
 
     def _unneeded(self) -> list[Path]:
         """A block goes only after every segment that may refer to it, whatever became of those."""
