@@ -89,7 +89,7 @@ def analyse(step):
 
 
 program = lockstep.Program(
-    simulate=lockstep.Gang(main),
+    simulate=lockstep.Gang(main, replay="state_bytes" in SETTINGS),
     analyse=analyse,
     partitions=SETTINGS.get("ranks") or lockstep.rank_count(),
     steps=SETTINGS["steps"],

@@ -15,8 +15,6 @@ import psutil
 import pytest
 
 import lockstep
-from lockstep.client.leader import Leader
-from lockstep.cluster.local.local import LocalCluster
 from tests.gang.rings import expected, ring
 from tests.waiting import eventually
 
@@ -27,19 +25,6 @@ HERE = Path(__file__).parent
 EXAMPLES = HERE.parents[1] / "examples/gang"
 MPICH = Path(sys.prefix)
 OPEN_MPI = os.environ.get("LOCKSTEP_TEST_OPEN_MPI")  # The folder that has its bin/ and lib/.
-
-
-@pytest.fixture(scope="module")
-def local(tmp_path_factory):
-    with LocalCluster(tmp_path_factory.mktemp("gangs"), 2, 2, virtual=True) as local:
-        yield local
-
-
-@pytest.fixture
-def cluster(local):
-    cluster = lockstep.Cluster(Leader(local.access))
-    eventually(lambda: len(cluster.status().nodes) == 2)
-    return cluster
 
 
 def ranks_of(local):

@@ -6,7 +6,7 @@ module lockstep
   private
   public :: lockstep_init, lockstep_begin_step, lockstep_put, lockstep_get, lockstep_file
   public :: lockstep_end_step
-  integer, parameter, public :: LOCKSTEP_CHECKPOINT = 1, LOCKSTEP_STOP = 2
+  integer, parameter, public :: LOCKSTEP_CHECKPOINT = 1, LOCKSTEP_STOP = 2, LOCKSTEP_REPLAY = 4
 
   interface
     type(c_funptr) function dlsym(library, name) bind(C)

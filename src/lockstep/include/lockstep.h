@@ -16,7 +16,7 @@
 #include <dlfcn.h>
 #include <stdint.h>
 
-enum { LOCKSTEP_CHECKPOINT = 1, LOCKSTEP_STOP = 2 };
+enum { LOCKSTEP_CHECKPOINT = 1, LOCKSTEP_STOP = 2, LOCKSTEP_REPLAY = 4 };
 
 /* `function` is the runtime's call of that name, or null. */
 #define LOCKSTEP_FIND_(function, name) \

@@ -21,8 +21,12 @@ class Gang:
     _: KW_ONLY
     mpi: bool = True
     """`MPI_Init` in `main` joins the ranks in one `MPI_COMM_WORLD`."""
-    replay: bool = True
-    """A large state may be saved in only some steps, once a replay has proved to be exact."""
+    replay: bool = False
+    """Promises that every step can be repeated exactly, so a large state is saved only at times.
+
+    That spares about 3 s a step for each GB of a node's state. The default is off, since a run that
+    breaks the promise cannot go on after a stop. See journal/gang-state.md.
+    """
     ranks_max: int | None = None
     """Makes the gang elastic: it has a rank for each core, up to so many, and never replays."""
     probe: Callable[[int], Any] | None = None
@@ -150,7 +154,7 @@ class Rank(ABC):
     is_idle = False
     """Set by a rank that has nothing left to compute. Ranks that never talk can so end together."""
     all_are_idle = False
-    """Whether every rank was when the present step began. Never in a replay."""
+    """Whether every rank was when the present step began."""
     is_retry = True
     """False if this is a first try of the present step, so that a crash would get another."""
     replay_may_differ = False

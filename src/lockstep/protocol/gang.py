@@ -18,6 +18,10 @@ RANKS_MAX = 1 << 40
 
 STATE = HIDDEN + "state "
 TRAIL = HIDDEN + "trail 1"  # The number is its format.
+IDLE = HIDDEN + "idle 1"
+"""Marks the piece of a rank that was idle after the step."""
+LEFT = HIDDEN + "left 1"
+"""Marks that of a rank that left `main` after the step, with the steps that the run then had."""
 
 IN_DOUBT = 1 / 8
 """What a second without progress counts, for a rank that may yet go on by itself."""
@@ -37,15 +41,25 @@ class Trail(Struct, frozen=True, array_like=True):
     def of(cls, step: int, piece: Piece) -> "Trail":
         if TRAIL not in piece:
             return cls(step)
-        return msgspec.msgpack.decode(piece[TRAIL].form.removeprefix(FORM_LITERAL), type=cls)
+        return _read_mark(piece[TRAIL], cls)
 
     def then(self, digest: bytes) -> "Trail":
         return Trail(self.state_step, xxhash.xxh3_128_digest(self.digest + digest))
 
-    def blob(self) -> Blob:
-        """It has no bytes but its form, so an agent can read it."""
-        form = FORM_LITERAL + msgspec.msgpack.encode(self)
-        return Blob(form, -1, 0, 0, xxhash.xxh3_128_digest(b""))
+
+def mark(value: object) -> Blob:
+    """A block whose value lies in its form, where an agent can read it."""
+    form = FORM_LITERAL + msgspec.msgpack.encode(value)
+    return Blob(form, -1, 0, 0, xxhash.xxh3_128_digest(b""))
+
+
+def _read_mark(blob: Blob, kind: type[T]) -> T:
+    return msgspec.msgpack.decode(blob.form.removeprefix(FORM_LITERAL), type=kind)
+
+
+def is_final(piece: Piece, steps: int) -> bool:
+    """Whether its rank has left for good. Only more `steps` than it then had call it back."""
+    return LEFT in piece and steps <= _read_mark(piece[LEFT], int)
 
 
 def state_of(piece: Piece) -> Piece:
@@ -57,7 +71,7 @@ def state_of(piece: Piece) -> Piece:
 def with_earlier_state(blobs: Piece, digest: bytes, step: int, before: Piece) -> Piece:
     """The piece of a step without a state. Like any other, it is enough to go on from."""
     state = {STATE + name: blob for name, blob in state_of(before).items()}
-    return blobs | state | {TRAIL: Trail.of(step - 1, before).then(digest).blob()}
+    return blobs | state | {TRAIL: mark(Trail.of(step - 1, before).then(digest))}
 
 
 def spares_among(nodes: int) -> int:
@@ -111,6 +125,7 @@ class RankReport(Struct, array_like=True):
     row: int = 0  # Of the turn's rows, the one that it ran on.
     waited_s: Seconds = 0.0  # Of `cpu_s`: it spun, for other ranks.
     probed: Probed = Probed()
+    unchecked: list[str] = []  # The names of the blocks that `digest` leaves out.
 
 
 def joined(reports: Iterable[RankReport], partitions: Iterable[int]) -> dict[int, Piece]:
@@ -123,6 +138,20 @@ def joined(reports: Iterable[RankReport], partitions: Iterable[int]) -> dict[int
             raise ProgramError(f"two ranks have saved {min(twice)!r} of partition {partition}")
         pieces[partition] |= blobs
     return pieces
+
+
+def add_marks(pieces: dict[int, Piece], reports: Sequence[RankReport], steps: int) -> None:
+    """Notes what later steps depend on. A rank without a piece counts for all of its node's."""
+    idle, left = {*pieces}, {*pieces}
+    for report in reports:
+        if not report.is_idle:
+            idle.difference_update(report.pieces or pieces)
+        if not report.has_left:
+            left.difference_update(report.pieces or pieces)
+    for partition in idle:
+        pieces[partition][IDLE] = mark(True)
+    for partition in left:
+        pieces[partition][LEFT] = mark(steps)
 
 
 class Figures(Struct, frozen=True, array_like=True):
@@ -138,6 +167,9 @@ class Figures(Struct, frozen=True, array_like=True):
     is_shared: bool = False  # Another run has cores of the node.
     ticket: int = 0  # The turn's place among those of all gangs.
     has_work: bool = False  # Some rank is not idle.
+    trial_has_work: bool = False  # The same of the trial's ranks.
+    has_checked: bool = False  # Some rank has saved a value that a replay must repeat.
+    goes_on: bool = False  # Some piece of the last step is not final.
 
     def merged(self, other: "Figures") -> "Figures":
         return Figures(*map(max, msgspec.structs.astuple(self), msgspec.structs.astuple(other)))

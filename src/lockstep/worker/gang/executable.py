@@ -19,7 +19,7 @@ from lockstep.worker.gang import baton
 # As in `calls.c` and `lockstep.h`.
 _HEADER, _REQUEST, _ANSWER = struct.Struct("112s8s2q15q"), struct.Struct("4q"), struct.Struct("q")
 _BEGIN = 0
-_CHECKPOINT, _STOP = 1, 2
+_CHECKPOINT, _STOP, _REPLAY = 1, 2, 4
 
 _FILE = "file/"
 
@@ -56,8 +56,9 @@ def execute(
                 exchange.save(step, nbytes)
             rank.end_step()
         request = b""
+        flags = _CHECKPOINT * step.wants_state | _REPLAY * step.is_replay if step else _STOP
         with baton.kept(), contextlib.suppress(ConnectionError):
-            ours.send(_ANSWER.pack(_CHECKPOINT * step.wants_state if step else _STOP))
+            ours.send(_ANSWER.pack(flags))
             request = ours.recv(_REQUEST.size)
     if code := child.wait():
         raise Died(code)

@@ -21,7 +21,7 @@ from lockstep.model.gang import Gang, Rank, RankLink, RankStep
 from lockstep.model.program import Program
 from lockstep.net.frames import Channel, Codec, frame
 from lockstep.protocol import work
-from lockstep.protocol.gang import Launch, Piece, RankReport, dealt, rings
+from lockstep.protocol.gang import HIDDEN, IDLE, Launch, Piece, RankReport, dealt, rings
 from lockstep.protocol.graph import digest_of
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, prints
@@ -74,7 +74,7 @@ class _Restored(Mapping[str, Any]):
     def __init__(self, heap: Heap, blobs: Piece) -> None:
         self.is_open = True  # The agent holds the blocks only for the first turn.
         self._heap = heap
-        self._blobs = blobs
+        self._blobs = {name: each for name, each in blobs.items() if not name.startswith(HIDDEN)}
 
     def __getitem__(self, name: str) -> Any:
         blob = self._blobs[name]
@@ -118,7 +118,9 @@ class RankProcess(Rank):
         self._heap = Heap(attach.source)
         self._hosts, self._node = launch.hosts, launch.node
         self.partitions = self.partitions_beside = self.partitions_of(self.number)
-        states = zip(self.partitions, dealt(launch.states, len(self.beside))[seat], strict=True)
+        own = dealt(launch.states, len(self.beside))[seat]
+        self.is_idle = all(IDLE in each for each in own or launch.states)
+        states = zip(self.partitions, own, strict=True)
         self.pieces = self._restored = {at: _Restored(self._heap, each) for at, each in states}
         self._steps_left = 0
         self._step: RankStep | None = None
@@ -201,6 +203,8 @@ class RankProcess(Rank):
             raise ProgramError("no step has begun: call begin_step() first")
         digest = digest_of(self._step.number, self.number, self._checked)
         self._report = RankReport(self._saved, digest, waited_s=self._step._waited_s)
+        names = (name for piece in self._saved.values() for name in piece)
+        self._report.unchecked = [name for name in names if name not in self._checked]
         self._step._keep, self._step = None, None
         self._steps_left -= 1
 

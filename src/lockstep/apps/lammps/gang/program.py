@@ -2,7 +2,6 @@
 
 import functools
 import itertools
-import re
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -18,7 +17,6 @@ RANKS = "ranks of a replica"
 """In the identity, if it has several."""
 
 _VOID = "pieces of the failed step"
-_BY_THE_CLOCK = re.compile(r"\bweight\s+time\b")  # Of `balance`, so no replay would be exact.
 
 Analyse = Callable[[lockstep.AnalysisStep, Solo, int], None]
 """Declares the analysis of the replica with that number."""
@@ -26,10 +24,8 @@ Analyse = Callable[[lockstep.AnalysisStep, Solo, int], None]
 
 def simulation(replicas: Sequence[Replica], each: int) -> lockstep.Gang:
     """`each` replica has so many ranks."""
-    scripts = (lines for replica in replicas for lines in replica.survey.names.scripts.values())
-    is_exact = not any(_BY_THE_CLOCK.search(line.text) for line in itertools.chain(*scripts))
     main = functools.partial(rank.main, replicas=replicas)
-    return lockstep.Gang(main, mpi=each > 1, independent=each == 1, replay=is_exact)
+    return lockstep.Gang(main, mpi=each > 1, independent=each == 1)
 
 
 def analysis(

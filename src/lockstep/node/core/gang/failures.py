@@ -17,6 +17,7 @@ class Failure(NamedTuple):
     error: str
     tries: int = 1  # It fails the run when it has happened so often in that step.
     is_end: bool = False
+    is_trial: bool = False  # Of the second gang, which tries whether replays are exact.
 
 
 class Failures:
@@ -25,6 +26,7 @@ class Failures:
     def __init__(self, here: str) -> None:
         self._here = here
         self._counts = Counter[int]()  # By step.
+        self.has_failed_trial = False  # From then on, every step saves a state.
 
     def __contains__(self, step: object) -> bool:
         return step in self._counts
@@ -37,6 +39,9 @@ class Failures:
         if tries == BREAKS_MAX:
             mishap = Mishap(*head, _BREAK_S, False, "the connections of its ranks keep breaking")
             return mishap, Broken(*head, cause=cause, is_outside=True)
+        if failure.is_trial:
+            self.has_failed_trial = True
+            return None, Broken(*head, cause=f"gave up the trial of its gang's replays: {what}")
         self._counts[step] += 1
         may_be_local = tries >= CRASHES_MAX
         why = "its ranks keep dying"

@@ -6,7 +6,7 @@ so that no rank spins while another node lacks the step's credit, or is busy wit
 
 import functools
 from collections import defaultdict
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 import xxhash
@@ -15,9 +15,10 @@ from msgspec import structs
 from lockstep.errors import ProgramError
 from lockstep.node.core.effects import Effect, Log, SettleAgain, TellLauncher
 from lockstep.node.core.gang import sharing
-from lockstep.node.core.gang.failures import Failure
+from lockstep.node.core.gang.failures import Failure, Failures
 from lockstep.node.core.gang.fences import Fences
 from lockstep.node.core.gang.probes import Probes
+from lockstep.node.core.gang.replay import DIFFERS, Replay, checked_in, have_same_state
 from lockstep.node.core.gang.schedule import Order, Schedule
 from lockstep.node.core.gang.sizing import Sizing
 from lockstep.node.core.scheduling.core_table import CoreTable
@@ -31,9 +32,9 @@ from lockstep.protocol.gang import (
     Launch,
     Piece,
     RankReport,
-    Trail,
+    add_marks,
+    is_final,
     joined,
-    state_of,
     with_earlier_state,
 )
 from lockstep.protocol.graph import Packed
@@ -42,26 +43,6 @@ from lockstep.protocol.peer import Fence
 from lockstep.protocol.record import RunRecord
 
 _ONE_TASK = Packed(b"", b"", 0, {GangTurn.NAME: 1}, 1, [], {}, {}, {}, None, width=1)
-
-_DIFFERS = (
-    "replayed from the saved state, rank {} did not repeat the steps before. Its simulation "
-    "depends on the machine, on timing or on something that its state lacks. "
-    "On the processors and libraries that computed those steps, the run may resume"
-)
-
-
-@dataclass
-class _Replay:
-    """Where some ranks begin, what they must repeat, and how far they have done so."""
-
-    states: list[Piece]
-    wanted: list[Trail]
-    trails: list[Trail]
-
-    @classmethod
-    def after(cls, step: int, pieces: list[Piece]) -> "_Replay":
-        wanted = [Trail.of(step, piece) for piece in pieces]
-        return cls([*map(state_of, pieces)], wanted, [Trail(each.state_step) for each in wanted])
 
 
 @dataclass
@@ -74,7 +55,7 @@ class _Stint:
     sizing: Sizing | None  # Without it, each partition is a rank.
     step: int  # The first that is not computed.
     schedule: Schedule
-    replay: _Replay | None
+    replay: Replay | None
     figures: Figures = field(default_factory=Figures)
     order: Order | None = None  # Of the last turn.
     is_busy: bool = False  # In a fence or a turn.
@@ -111,7 +92,7 @@ class Gang:
         self.record = record
         self.launchers: set[str] = set()  # Those that are to live on.
         self.failures: list[Failure] = []  # For the run to take.
-        self.failed_steps: Container[int] = ()  # On this node, in earlier attempts.
+        self.failed_steps = Failures(here)  # On this node, in earlier attempts.
         self.turned: list[tuple[GangTurn, work.Turned]] = []  # Until the attempt collects.
         self.loan = 0  # The cores that it has from the analysis for now, or gives to it.
         self._here = here
@@ -175,14 +156,17 @@ class Gang:
         order, reports = stint.order, dict(zip(stint.ranks, reply.reports, strict=True))
         left = [rank for rank, each in reports.items() if each.has_left and each.pieces is None]
         stint.is_busy, stint.is_in_turn, stint.may_replay = False, False, reply.may_replay
+        has_work = not all(each.is_idle for each in reply.reports)
         if not order.is_trial:
-            stint.has_work = not all(each.is_idle for each in reply.reports)
+            stint.has_work = has_work
         stint.figures = Figures(
             turn_s=reply.turn_s,
             state_bytes=sum(_state_bytes(each.pieces or {}) for each in reply.reports),
             ended=max(reports.keys() - left, default=-1),
             left=max(left, default=-1),
             differs=-1 if order.is_new else self._compare(stint, order, reply.reports, left),
+            trial_has_work=has_work,
+            has_checked=any(map(checked_in, reply.reports)),
         )
         if item.turn.is_probed and not left:
             self._vote(stint, reply.reports)
@@ -197,9 +181,11 @@ class Gang:
 
     def fail(self, error: str, tries: int = 1, is_end: bool = False) -> None:
         """The ranks stay until the leader has heard, or their ends would fail other nodes' too."""
-        assert self._stint is not None
-        self.failures.append(Failure(self._stint.step, error, tries, is_end))
-        self._stint.is_busy, self._stint.left_at = True, None
+        stint = self._stint
+        assert stint is not None
+        is_trial = bool(stint.order and stint.order.is_trial)
+        self.failures.append(Failure(stint.step, error, tries, is_end, is_trial))
+        stint.is_busy, stint.left_at = True, None
 
     @property
     def in_flight(self) -> int:
@@ -239,14 +225,14 @@ class Gang:
         partitions, sizing = layout.partitions_of[self._here], None
         if len(self._pieces[step]) < len(partitions):
             return None
-        replay = _Replay.after(step - 1, [self._pieces[step][each] for each in partitions])
+        replay = Replay(step - 1, [self._pieces[step][each] for each in partitions])
         if record.spec.ranks_max:
             sizing = Sizing(
                 len(layout.nodes), layout.nodes.index(self._here), record.spec.ranks_max
             )
         root = record.plan.member[layout.nodes[0]].incarnation
         name = xxhash.xxh3_64_hexdigest(f"{record.id} {record.generation} {step} {root}".encode())
-        schedule = Schedule(replay.wanted[0].state_step, step)
+        schedule = Schedule(replay.state_step, step)
         return _Stint(name, layout, partitions, sizing, step, schedule, replay)
 
     def _is_ready(
@@ -274,12 +260,13 @@ class Gang:
 
     def _muster(self, stint: _Stint, table: CoreTable) -> None:
         record, step, cores = self.record, stint.step, sharing.cores_for(self.record, table)
-        may_replay = stint.may_replay and not stint.sizing
+        may_replay = stint.may_replay and not (stint.sizing or self.failed_steps.has_failed_trial)
         must_save = not may_replay or step == record.last_step or record.may_keep(step)
         figures = structs.replace(
             stint.figures,
             must_save=must_save,
             has_work=stint.has_work,
+            goes_on=not all(is_final(p, record.spec.steps) for p in self._pieces[step].values()),
             needs_pause=self._lane.width >= cores or self._analysis.computed_through() < step - 2,
             is_shared=table.granted != [record.id],
         )
@@ -328,7 +315,7 @@ class Gang:
         self.launchers.add(name)
         launch = self._launch(stint, order) if order.is_launch else None
         turn = work.Turn(name, order.step, order.wants_state, order.is_replay, launch)
-        turn.all_are_idle = order.is_new and not figures.has_work
+        turn.all_are_idle = not (figures.trial_has_work if order.is_trial else figures.has_work)
         turn.is_retry = order.is_replay or order.step in self.failed_steps
         end = self.record.spec.steps if order.is_new else stint.step
         turn.is_probed = self._probes.is_due(order, figures.turn_s, end)
@@ -342,18 +329,20 @@ class Gang:
         stint.replay = self._replay_from_here(stint)
         self._lane.width = sharing.rows_for(len(stint.ranks), self.record, table)
 
-    def _replay_from_here(self, stint: _Stint) -> _Replay:
+    def _replay_from_here(self, stint: _Stint) -> Replay:
         pieces = [self._pieces[stint.step][each] for each in stint.partitions]
-        return _Replay.after(stint.step - 1, pieces)
+        return Replay(stint.step - 1, pieces)
 
     def _stops(self, stint: _Stint, figures: Figures) -> bool:
         if figures.differs >= 0:
-            self.fail(_DIFFERS.format(figures.differs))
+            self.fail(DIFFERS.format(figures.differs))
         elif figures.left >= 0 and figures.ended >= 0:
             self.fail(work.LEFT_ALONE.format(figures.left))
-        elif figures.left >= 0:
+        elif figures.left >= 0 or not figures.goes_on:
             self.fail(work.LEFT_AT_ONCE, is_end=stint.step > 0)
-        return figures.differs >= 0 or figures.left >= 0
+        else:
+            return False
+        return True
 
     def _begin_step(self, stint: _Stint, order: Order) -> None:
         for partition in stint.partitions:
@@ -383,11 +372,19 @@ class Gang:
         if left and order.step < stint.step:
             return left[0]
         if order.is_replay:
-            replay.trails = _extended(replay.trails, reports)
+            replay.follow(order.step, stint.ranks, reports)
         if not (order.is_replay and order.step == stint.step - 1):
             return -1
-        trails = zip(stint.ranks, replay.trails, replay.wanted, reports, strict=True)
-        return next((n for n, got, wanted, by in trails if got != wanted and not by.may_differ), -1)
+        for seat, (rank, report) in enumerate(zip(stint.ranks, reports, strict=True)):
+            if order.is_trial:
+                saved, repeated = self._pieces[stint.step][rank], (report.pieces or {})[rank]
+                is_exact = replay.has_repeated(seat) and have_same_state(saved, repeated)
+                passes = is_exact and not report.may_differ
+            else:
+                passes = replay.has_repeated(seat) or report.may_differ
+            if not passes:
+                return rank
+        return -1
 
     def _vote(self, stint: _Stint, reports: list[RankReport]) -> None:
         ballot, count = self._probes.vote(self.record, stint.step, [r.probed for r in reports])
@@ -400,10 +397,11 @@ class Gang:
         except ProgramError as error:
             self.fail(str(error))
             return
+        add_marks(pieces, reports, self.record.spec.steps)
         step, stint.step = stint.step, stint.step + 1
         stage, before = self._simulation.stages[step], self._pieces.pop(step)
         if stint.replay is not None:
-            stint.replay.wanted = _extended(stint.replay.wanted, reports)
+            stint.replay.expect(reports)
         if stint.sizing:  # Its work belongs to no one partition.
             mean_s = sum(each.cpu_s - each.waited_s for each in reports) / len(pieces)
             reports = [RankReport(cpu_s=mean_s)] * len(pieces)
@@ -423,10 +421,6 @@ class Gang:
 
     def _part(self, key: str, data: bytes, figures: Figures) -> Fence:
         return Fence(self.record.id, self.record.generation, [], key, data, figures)
-
-
-def _extended(trails: list[Trail], reports: list[RankReport]) -> list[Trail]:
-    return [trail.then(each.digest) for trail, each in zip(trails, reports, strict=True)]
 
 
 def _state_bytes(pieces: Mapping[int, Piece]) -> int:

@@ -53,7 +53,8 @@ class Schedule:
         if self._queue:
             self._last = self._queue.popleft()
         else:
-            self._last = self._new_step(figures.must_save, last_step)
+            # A replay of steps without a checked value could go astray unseen.
+            self._last = self._new_step(figures.must_save or not figures.has_checked, last_step)
         return self._last
 
     def _learn(self, last: Order, figures: Figures) -> None:
@@ -88,5 +89,7 @@ class Schedule:
         return spared * self._state_s > self.launch_s + _TRIAL_STEPS * self.step_s
 
     def _replay(self, first: int, is_trial: bool) -> list[Order]:
-        steps = (Order(n, is_replay=True, is_trial=is_trial) for n in range(first, self.step))
+        steps = [Order(n, is_replay=True, is_trial=is_trial) for n in range(first, self.step)]
+        if is_trial:  # So that the states are compared too.
+            steps[-1] = steps[-1]._replace(wants_state=True)
         return [Order(first, is_launch=True, is_trial=is_trial), *steps]
