@@ -1,4 +1,8 @@
-"""The DYNAMO formats of embedded-atom potentials: funcfl, setfl and Finnis-Sinclair setfl."""
+"""The DYNAMO formats of embedded-atom potentials: funcfl, setfl and Finnis-Sinclair setfl.
+
+They are read as LAMMPS reads them. After the title, `#` begins a comment. Each table, and each row
+of the header, begins on a new line, takes the lines that it needs, and drops the rest of the last.
+"""
 
 import math
 import re
@@ -13,6 +17,7 @@ from lockstep.apps.kernels.kernel import Reals
 
 _HARTREE_BOHR = 27.2 * 0.529  # The format's own rounding of the unit of Z squared.
 _KCAL_PER_EV = 23.060549  # LAMMPS's.
+_SETFL_TITLE = 3  # In lines.
 
 
 @dataclass(frozen=True)
@@ -38,35 +43,23 @@ class Tables:
 
 
 def read_file(path: Path, name: str) -> Tables:
-    with reading(path, name) as text:
-        return read_tables(text)
-
-
-def read_tables(text: Text) -> Tables:
     """A funcfl file gives one nameless element, with its effective charge in place of `pair`."""
-    units = re.search(r"(?:^|\s)UNITS:\s+(\S+)", text.raw())
-    if units and units[1] not in ("metal", "real"):
-        raise text.error(f"the potential is in {units[1]} units, and must be in metal or real ones")
-    second, third, fourth = (text.raw().partition("#")[0].split() for _ in range(3))
-    if len(fourth) > 1 and fourth[0].isdigit() and fourth[1][0].isalpha():
-        tables = _setfl(text, fourth, ".fs" in text.name.lower())
-    else:
-        text.line, line = 2, text.line
-        mass = _mass(text, second)
-        text.line = 3
-        rhos, drho, radii, dr, cutoff = _sampling(text, third)
-        text.line = line
-        values = _values(text, rhos + 2 * radii, fourth)
-        embedding, charge, density = np.split(values, [rhos, rhos + radii])
-        rho_max = (rhos - 1) * drho
-        functions = (embedding, density, charge)
-        tables = Tables([], [mass], cutoff, dr, drho, rho_max, *functions, float(second[0]))
-    # LAMMPS ignores what follows the tables. A whole table more is another format, though.
-    line = text.line + 1
-    spare = sum(len(each.partition("#")[0].split()) for each in text)
-    if spare >= tables.pair.shape[-1]:
-        problem = f"there are {spare:,} values more than the header says, as in an ADP file"
-        raise text.error(problem + _fs_hint(text, len(tables.elements)), line)
+    with reading(path, name) as text:
+        units = re.search(r"(?:^|\s)UNITS:\s+(\S+)", text.raw())
+        if units and units[1] not in ("metal", "real"):
+            problem = f"the potential is in {units[1]} units, and must be in metal or real ones"
+            raise text.error(problem)
+        _skip_title(text, _SETFL_TITLE)
+        named = _words(text, 1, "its tables do")
+    with reading(path, name) as text:
+        is_setfl = len(named) > 1 and named[0].isdigit() and named[1][0].isalpha()
+        tables = _setfl(text, ".fs" in name.lower()) if is_setfl else _funcfl(text)
+        # LAMMPS ignores what follows the tables. A whole table more is another format, though.
+        line = text.line + 1
+        spare = sum(len(each.partition("#")[0].split()) for each in text)
+        if spare >= tables.pair.shape[-1]:
+            problem = f"there are {spare:,} values more than the header says, as in an ADP file"
+            raise text.error(problem + _fs_hint(text, len(tables.elements)), line)
     return _from_real(tables) if units and units[1] == "real" else tables
 
 
@@ -97,31 +90,39 @@ def combine(files: Sequence[Tables]) -> Tables:
 
 def read_setfl(text: Text, is_fs: bool, more: int) -> tuple[Tables, list[Reals]]:
     """With so many `more` functions of two elements after the pair energy, as ADP has."""
-    *_, named = (text.raw().partition("#")[0].split() for _ in range(4))
-    tables = _setfl(text, named, is_fs)
+    tables = _setfl(text, is_fs)
     return tables, [_symmetric(text, *tables.pair.shape[1:]) for _ in range(more)]
 
 
 def _symmetric(text: Text, count: int, radii: int) -> Reals:
     table, (rows, columns) = np.empty((count, count, radii)), np.tril_indices(count)
-    values = _values(text, len(rows) * radii).reshape(-1, radii)
-    table[rows, columns] = table[columns, rows] = values
+    table[rows, columns] = table[columns, rows] = [_by_distance(text, radii) for _ in rows]
     return table
 
 
-def _setfl(text: Text, named: list[str], is_fs: bool) -> Tables:
-    count, elements = text.count(named[0]), named[1:]
-    if count != len(elements):
+def _funcfl(text: Text) -> Tables:
+    _skip_title(text, 1)
+    number, mass = _element(text, "the mass")
+    rhos, drho, radii, dr, cutoff = _sampling(text)
+    embedding = _table(text, rhos)
+    charge, density = _by_distance(text, radii), _by_distance(text, radii)
+    rho_max = (rhos - 1) * drho
+    return Tables([], [mass], cutoff, dr, drho, rho_max, embedding, density, charge, number)
+
+
+def _setfl(text: Text, is_fs: bool) -> Tables:
+    _skip_title(text, _SETFL_TITLE)
+    stated, *elements = _words(text, 1, "the names of its elements")
+    if (count := text.count(stated)) != len(elements):
         raise text.error(f"expected the names of {count} elements")
-    rhos, drho, radii, dr, cutoff = _sampling(text, text.expect("the table sizes").split())
-    densities = count if is_fs else 1
+    rhos, drho, radii, dr, cutoff = _sampling(text)
     masses, embedding, density = [], [], []
     for index, element in enumerate(elements):
-        words = text.expect(f"the tables of {element}").split()
-        masses.append(_mass(text, words, _fs_hint(text, count) if index else ""))
-        values = _values(text, rhos + densities * radii)
-        embedding.append(values[:rhos])
-        density.append(np.broadcast_to(values[rhos:].reshape(densities, radii), (count, radii)))
+        hint = _fs_hint(text, count) if index else ""
+        masses.append(_element(text, f"the tables of {element}", hint)[1])
+        embedding.append(_table(text, rhos))
+        given = [_by_distance(text, radii) for _ in range(count if is_fs else 1)]
+        density.append(np.broadcast_to(given, (count, radii)))
     pair, rho_max = _symmetric(text, count, radii), (rhos - 1) * drho
     return Tables(
         elements, masses, cutoff, dr, drho, rho_max, np.array(embedding), np.array(density), pair
@@ -134,25 +135,49 @@ def _fs_hint(text: Text, elements: int) -> str:
     return " (a Finnis-Sinclair file needs .fs in its name)" if may_be else ""
 
 
-def _mass(text: Text, words: list[str], hint: str = "") -> float:
-    number, mass = text.numbers(words[:2]) if len(words) > 1 else (0.0, 0.0)
+def _skip_title(text: Text, lines: int) -> None:
+    for _ in range(lines - text.line):
+        text.raw()
+
+
+def _words(text: Text, least: int, what: str) -> list[str]:
+    """Those of as many whole lines as it takes."""
+    words: list[str] = []
+    while len(words) < least:
+        words += text.expect(what).partition("#")[0].split()
+    return words
+
+
+def _element(text: Text, what: str, hint: str = "") -> tuple[float, float]:
+    """Its atomic number and its mass."""
+    number, mass = text.numbers(_words(text, 2, what)[:2])
     if not number.is_integer() or mass <= 0:
         raise text.error(f"expected an atomic number and a mass{hint}")
-    return mass
+    return number, mass
 
 
-def _sampling(text: Text, words: list[str]) -> tuple[int, float, int, float, float]:
-    rhos, drho, radii, dr, cutoff = text.numbers(words, 5)
-    if min(rhos, radii) < 6 or min(drho, dr, cutoff) <= 0:
+def _sampling(text: Text) -> tuple[int, float, int, float, float]:
+    rhos, drho, radii, dr, cutoff = text.numbers(_words(text, 5, "the table sizes")[:5])
+    are_counts = rhos.is_integer() and radii.is_integer() and min(rhos, radii) >= 6
+    if not are_counts or min(drho, dr, cutoff) <= 0:
         raise text.error("expected positive Nrho, drho, Nr, dr and cutoff")
     return int(rhos), drho, int(radii), dr, cutoff
 
 
-def _values(text: Text, count: int, first: Sequence[str] = ()) -> Reals:
-    values = text.numbers(list(first))
-    while len(values) < count:
-        values += text.numbers(text.expect("its tables do").partition("#")[0].split())
-    return np.array(values[:count])
+def _by_distance(text: Text, count: int) -> Reals:
+    """A function may diverge at r = 0, where no pair gets. The next value then stands in there."""
+    words = _words(text, 2, "its tables do")
+    if words[0].lower().lstrip("+-") in ("inf", "infinity", "nan"):
+        words[0] = words[1]
+    return _table(text, count, words)
+
+
+def _table(text: Text, count: int, first: Sequence[str] = ()) -> Reals:
+    values = text.numbers(list(first[:count]))
+    while missing := count - len(values):
+        words = _words(text, 1, "its tables do, each of which begins on a new line")
+        values += text.numbers(words[:missing])
+    return np.array(values)
 
 
 def _resample(values: Reals, places: Reals) -> Reals:

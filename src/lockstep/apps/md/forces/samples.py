@@ -96,14 +96,15 @@ def probe_of(potential: Potential, system: System) -> Callable[[int], Reals]:
     spacing, types = usual_spacing(potential, system.units), len(system.masses)
 
     def probe(number: int) -> Reals:
-        sample, rounders = porous(spacing, 0.1, types, 4, number), potential.rounders
-        potential.rounders = (0.0, 0.0)
+        sample = porous(spacing, 0.1, types, 4, number)
+        fitted = potential.rounders, potential.coarser_sums  # They follow this rank's last forces.
+        potential.rounders, potential.coarser_sums = (0.0, 0.0), 1.0
         try:
             found = evaluate(potential, sample._replace(side=sample.side + potential.cutoff))
         except Exception:  # A table may start at a greater distance, on every machine alike.
             return np.zeros(1)
         finally:
-            potential.rounders = rounders
+            potential.rounders, potential.coarser_sums = fitted
         return np.nan_to_num(np.append(found.forces, found.energies))
 
     return probe

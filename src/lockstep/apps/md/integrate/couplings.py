@@ -8,6 +8,7 @@ import math
 
 import numpy as np
 
+from lockstep import ProgramError
 from lockstep.apps.atoms.box import AHEAD, DT, LENGTHS, Box
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
@@ -32,6 +33,7 @@ SEEN, FRAME, _FIRST = (
     slice(at, at + 3) for at in (nose_hoover.SEEN, nose_hoover.FRAME, nose_hoover.FIRST)
 )
 _SHORTEST = 1 / 32  # Of a length that changes, in cutoffs.
+_KINETIC_MAX = 5e13  # The usual limbs of `exact_sums` hold twice as much.
 
 VIRIAL, ROW = 3, 4
 """Sums begin with the virial's diagonal. A row follows for each bath and for the atoms in none,
@@ -48,13 +50,22 @@ class Moment:
         self.lengths, self.seen, self.frame = (variables[at] for at in (LENGTHS, SEEN, FRAME))
         self.middle = self.lengths.copy()
         """The lengths halfway through the drift."""
+        self._kinetic_max = 0.0
 
     def renewed(self, sums: Reals | None) -> "Moment":
         """For the next timestep, from flat `exact_sums`."""
         if sums is not None:
             exact_sums.round_into(sums, self._sums)
+            self._kinetic_max = max(self._kinetic_max, sum(self._sums[VIRIAL:].tolist()) / 2)
         self.factors.fill(1.0)
         return self
+
+    def check_sums(self) -> None:
+        if self._kinetic_max > _KINETIC_MAX:
+            raise ProgramError(
+                f"md cannot add up a kinetic energy of {self._kinetic_max:.1e} exactly in every "
+                "timestep: give energies and masses in reduced or metal units"
+            )
 
 
 class _Bath:
@@ -120,6 +131,7 @@ class Couplings:
     ) -> None:
         """`earlier` are those of the stage before."""
         self._stage, self._seed, self._stretches = stage, seed, stage.keys.stretches
+        self._system = system
         self._changing, self._shortest = stage.keys.changing_axes, _SHORTEST * system.cutoff
         rescaling = [each for each in stage.keys.thermostats if each.kind != "langevin"]
         self._baths = [_Bath(keys, at, stage, system.units) for at, keys in enumerate(rescaling, 1)]
@@ -148,7 +160,7 @@ class Couplings:
     def load(self) -> None:
         load_all(exact_sums.round_into, *[nose_hoover.act] * self._has_chains)
 
-    def resume(self, saved: Reals | None, box: Box, volume: float, is_new: bool) -> Reals:
+    def resume(self, saved: Reals | None, box: Box, is_new: bool) -> Reals:
         """The variables for a step. If the stage `is_new`, the `saved` ones are another's."""
         variables = np.zeros(self._sums_at + self.sums)
         if saved is not None:  # Until 0.3.0, a stage with only `csvr` had none.
@@ -159,9 +171,13 @@ class Couplings:
             for axis in {0, 1, 2} - {*(self._barostat.terms if self._barostat else ())}:
                 variables[BAROSTAT + RATES + axis] = 0
         variables[LENGTHS] = variables[SEEN] = variables[FRAME] = box.lengths
-        variables[_FIRST], variables[PADDING] = box.first, volume / math.prod(box.lengths)
-        variables[AHEAD] = box.ahead
+        variables[_FIRST], variables[AHEAD] = box.first, box.ahead
+        self.take_volume(variables, box)
         return variables
+
+    def take_volume(self, variables: Reals, box: Box) -> None:
+        """Gives the barostat the volume within faces that follow the atoms."""
+        variables[PADDING] = math.prod(box.reported(self._system)[1]) / math.prod(box.lengths)
 
     def moment(self, variables: Reals) -> Moment:
         return Moment(variables, self._sums_at)

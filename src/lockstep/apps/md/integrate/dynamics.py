@@ -69,6 +69,7 @@ class Dynamics(Integrator):
         self._changes_box = bool(stage.keys.changing_axes)
         self.measures = couplings.needs_sums
         self.needs_virial = stage.keys.barostat is not None
+        self.needs_extent = self.needs_virial and bool({"s", "m"} & {*system.boundary})
 
     def load(self) -> None:
         super().load()
@@ -77,9 +78,12 @@ class Dynamics(Integrator):
         if self._pacing:
             self._pacing.load()
 
-    def resume(self, saved: Reals | None, box: Box, volume: float, is_new: bool) -> None:
-        self.variables = self._couplings.resume(saved, box, volume, is_new)
-        self._moment = self._couplings.moment(self.variables)
+    def resume(self, saved: Reals | None, box: Box, is_new: bool) -> None:
+        self.variables = self._couplings.resume(saved, box, is_new)
+        self._moment, self._box = self._couplings.moment(self.variables), box
+
+    def follow_faces(self, extent: Reals) -> None:
+        self._couplings.take_volume(self.variables, self._box.after(None, extent))
 
     def set_up(self, sums: Any) -> None:
         self._couplings.set_up(self._renewed(sums))
@@ -115,6 +119,10 @@ class Dynamics(Integrator):
         if self._pacing:
             return np.append(sums, self._pacing.find(atoms, forces, rows, kick))
         return sums.ravel()
+
+    def check_sums(self) -> None:
+        if self._stage.keys.thermostats or self._stage.keys.barostat:
+            self._moment.check_sums()
 
     def scales(self) -> Reals | None:
         return self._moment.seen / self._moment.frame if self._changes_box else None

@@ -86,7 +86,7 @@ def stochastic_scale(
 class Integrator:
     """Each worker has one, for its own rows. Some need the `sums` of all workers' `measure`."""
 
-    measures = needs_virial = False
+    measures = needs_virial = needs_extent = False
     variables: Any = None
     """What it keeps from step to step. They are the same in all workers."""
     combine: Any = np.add
@@ -107,8 +107,11 @@ class Integrator:
         _move.load()
         noise.load()
 
-    def resume(self, saved: Reals | None, box: Box, volume: float, is_new: bool) -> None:
+    def resume(self, saved: Reals | None, box: Box, is_new: bool) -> None:
         """Begins a step with the variables of the one before."""
+
+    def follow_faces(self, extent: Reals) -> None:
+        """If it `needs_extent`: takes the `box.extent` of all atoms, before each of the sums."""
 
     def is_done(self) -> bool:
         """Whether further timesteps would change nothing."""
@@ -134,6 +137,9 @@ class Integrator:
     ) -> Reals:
         """Exact sums over those rows, as a flat array. The `virial` is the worker's own."""
         return np.empty(0)
+
+    def check_sums(self) -> None:
+        """Raises if any of this step's was too large to be exact."""
 
     def scales(self) -> Reals | None:
         """The lengths that the potential is to see over those of the frame, if the box changes."""

@@ -45,7 +45,7 @@ class Minimizer(Integrator):
         super().load()
         load_all(_measure, _descend)
 
-    def resume(self, saved: Reals | None, box: Box, volume: float, is_new: bool) -> None:
+    def resume(self, saved: Reals | None, box: Box, is_new: bool) -> None:
         self.variables = np.array([0, 0, 0, math.inf, self.dt, _FIRST_TURN, 0] if is_new else saved)
 
     def is_done(self) -> bool:

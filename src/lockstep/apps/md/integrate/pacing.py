@@ -21,7 +21,7 @@ from lockstep.apps.kernels.kernel import (
 )
 from lockstep.apps.md.config.conditions import AdaptiveDt
 from lockstep.apps.md.integrate.groups import DRIFTS, PACES, Roles, felt, role_of, row_of
-from lockstep.apps.md.timestep.layout import GROUPS, TYPE, VELOCITY
+from lockstep.apps.md.timestep.layout import GROUPS, ID, TYPE, VELOCITY
 
 # A pacer has the timestep that it allows, its id, its mass, its velocity and its force.
 _ID, _MASS, _SPEED, _FORCE, _PACER = 1, 2, 3, 6, 9
@@ -105,6 +105,7 @@ def _find(
         role = role_of(atoms[i, GROUPS], bits)
         if roles[role, PACES]:
             atom[_MASS] = mass = inertia[int(atoms[i, TYPE])]
+            atom[_ID] = atoms[i, ID]
             own_kick = kick * roles[role, DRIFTS]
             for axis in range(3):
                 atom[_FORCE + axis] = force = felt(forces[i, axis], roles, role, axis)

@@ -19,7 +19,6 @@ from lockstep.apps.md.integrate.integrator import BlowUp, freedoms
 from lockstep.apps.md.integrate.minimizer import force_norm
 from lockstep.apps.md.timestep.peers import Peers
 
-_KINETIC_MAX = 5e13  # The usual limbs of `exact_sums` hold twice as much.
 _MOVING = (snapshot.TYPES, snapshot.VELOCITIES)
 _OF_GROUPS = (*_MOVING, snapshot.POSITIONS, snapshot.IMAGES, snapshot.FORCES, snapshot.ENERGIES)
 
@@ -35,15 +34,14 @@ def declare(
     """A block of all the values, on partition 0. If the timestep is a block, so is its `time`."""
     time = stage.time(timestep) if time is None else time
     sums = step.reduce(np.add, piece[snapshot.SUMS])
-    is_coupled = bool(stage.keys.thermostats or stage.keys.barostat)
     if snapshot.BOX not in piece:
-        return thermo(system, time, timestep, sums, None, is_coupled)
+        return thermo(system, time, timestep, sums, None)
     box, of_groups = piece[snapshot.BOX], None
     works = step.reduce(np.add, _works(system, *map(piece.get, (*_MOVING, snapshot.VIRIAL))))
     if stage.groups:
         blocks = map(piece.get, (snapshot.GROUPS, *_OF_GROUPS))
         of_groups = step.reduce(np.add, _group_sums(system, box, len(stage.groups), *blocks))
-    values = thermo(system, time, timestep, sums, box, is_coupled)
+    values = thermo(system, time, timestep, sums, box)
     name = stage.keys.name or stage.number
     values = _with_more(values, system, box, works, name, stage.groups, of_groups)
     if stage.keys.adaptive_dt or stage.keys.minimize:
@@ -53,17 +51,12 @@ def declare(
 
 @lockstep.task
 def thermo(
-    system: System, time: float, timestep: int, sums: Reals, box: Reals | None, is_coupled: bool
+    system: System, time: float, timestep: int, sums: Reals, box: Reals | None
 ) -> dict[str, float]:
     units, found = UNITS[system.units], Box.read(box, system)
     if sums[Sum.ATOMS] != system.atoms:
         raise BlowUp(f"timestep {timestep} has {sums[Sum.ATOMS]:.0f} atoms, not {system.atoms}")
     potential, kinetic = float(sums[Sum.POTENTIAL]), float(sums[Sum.KINETIC])
-    if is_coupled and kinetic > _KINETIC_MAX:
-        raise lockstep.ProgramError(
-            f"a thermostat or barostat cannot add up a kinetic energy of {kinetic:.1e} exactly: "
-            "give energies and masses in reduced or metal units"
-        )
     volume = math.prod(found.reported(system)[1])
     return {
         "timestep": timestep,

@@ -9,8 +9,9 @@ ID = 4
 VELOCITY = 5
 IMAGE = 8
 GROUPS = 11  # A bit for each.
-ANCHOR = 12  # Where neighbour lists take it to be: see `anchors`.
-ATOM = 15
+RESTING = 12  # Its coordinates with all their digits, or NaN once they change: see `space`.
+ANCHOR = 15  # Where neighbour lists take it to be: see `anchors`.
+ATOM = 18
 
 # A force has its components in columns 0 to 2. When tallying, the atom's shares of totals follow.
 FORCE = 3

@@ -118,4 +118,5 @@ def _add_up(atoms: _Columns, tallies: _Columns, inertia: In1, order: IndicesIn) 
         kinetic = inertia[unsigned(atoms[i, TYPE])] * square / 2
         for column, term in enumerate((1.0, tallies[i, ENERGY], kinetic, tallies[i, VIRIAL])):
             exact_sums.add(sums, column, exact_sums.add_excess(sums, column, term))
+    exact_sums.carry(sums)
     return sums

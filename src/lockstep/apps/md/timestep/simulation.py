@@ -1,7 +1,6 @@
 """What one rank does in each step: from the input or the pieces before, to the next pieces."""
 
 import copy
-import math
 from collections.abc import Collection, Iterator
 from typing import Any, NamedTuple
 
@@ -109,7 +108,7 @@ class Simulation:
         peers = Peers(self._placement, step.number, self._cells.first_domain)
         if is_new := step.number == stage.first_step:
             before = self._open_stage(peers, before)
-        saved = (shared.variables, before, math.prod(before.reported(system)[1]), is_new)
+        saved = (shared.variables, before, is_new)
         worker.begin(staging, before.frame(system), shared.is_loose, *saved)
         if is_new or worker.is_done or not shared.has_forces:
             worker.set_up()

@@ -4,6 +4,9 @@ Along a periodic axis, the box and its nearer images lie between two powers of t
 are evenly spaced. So an image moves exactly as its atom does, and a pair's distance is the same in
 any domain. No result depends on the cuts, on the skin, or on when the lists were made. An open axis
 has no images, and keeps its coordinates.
+
+Entering rounds a coordinate, which could take a lattice plane out of a region or across a face. So
+an atom carries the coordinates that it came with, and leaves with those that it has not changed.
 """
 
 import math
@@ -11,8 +14,8 @@ import math
 import numpy as np
 
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.kernels.kernel import In1, Kernel, Out2, Reals
-from lockstep.apps.md.timestep.layout import IMAGE
+from lockstep.apps.kernels.kernel import In1, In2, Kernel, Out2, Reals, inlined
+from lockstep.apps.md.timestep.layout import IMAGE, RESTING
 
 _ROOM_MIN = 15  # In cutoffs.
 
@@ -32,6 +35,7 @@ class Space:
         self.periods = self.lengths * periodic
         self.origin = np.where(periodic, self.snapped(floor + room), origin)
         self._offset = (self.origin - low) * periodic
+        self._faces = np.array([origin, origin + lengths])
 
     def snapped(self, lengths: Reals | float) -> Reals:
         """The next larger ones that can be added to a position without rounding."""
@@ -43,22 +47,53 @@ class Space:
         return np.asarray(across - np.floor(across) * self.periodic)
 
     def enter(self, atoms: Reals) -> None:
-        _wrap(atoms, self._offset, self.origin, self.periods, np.zeros(3))
+        _enter(atoms, self._offset, self.origin, self.periods, self._faces)
+
+    def note_moves(self, atoms: Reals) -> None:
+        """For all copies of the atoms, before any `leave`. A resumed run then has the same rows."""
+        _note_moves(atoms, self._offset, self.periods)
 
     def leave(self, atoms: Reals) -> None:
         """`enter` undoes it exactly."""
-        _wrap(atoms, np.zeros(3), self.origin, self.periods, -self._offset)
+        _leave(atoms, self._offset, self.origin, self.periods)
+
+
+@inlined
+def _wrapped(atoms: Reals, i: int, axis: int, x: float, origin: float, period: float) -> float:
+    """Counts the laps in the atom's image flag."""
+    if period and not 0 <= x - origin < period:
+        laps = np.floor((x - origin) / period)
+        atoms[i, IMAGE + axis] += laps
+        return float(x - laps * period)
+    return x
 
 
 @Kernel
-def _wrap(atoms: Out2, before: In1, origin: In1, periods: In1, after: In1) -> None:
-    """Adds one offset `before` that, and another `after` it."""
+def _enter(atoms: Out2, offset: In1, origin: In1, periods: In1, faces: In2) -> None:
     for i in range(len(atoms)):
         for axis in range(3):
-            x = atoms[i, axis] + before[axis]
-            along = x - origin[axis]
-            if periods[axis] and not 0 <= along < periods[axis]:
-                laps = np.floor(along / periods[axis])
-                x -= laps * periods[axis]
-                atoms[i, IMAGE + axis] += laps
-            atoms[i, axis] = x + after[axis]
+            x = atoms[i, axis]
+            is_rounded_in_place = periods[axis] > 0 and faces[0, axis] <= x < faces[1, axis]
+            atoms[i, RESTING + axis] = x if is_rounded_in_place else np.nan
+            atoms[i, axis] = _wrapped(atoms, i, axis, x + offset[axis], origin[axis], periods[axis])
+
+
+@Kernel
+def _note_moves(atoms: Out2, offset: In1, periods: In1) -> None:
+    for i in range(len(atoms)):
+        for axis in range(3):
+            away = atoms[i, axis] - (atoms[i, RESTING + axis] + offset[axis])
+            if not math.isnan(away) and away != np.rint(away / periods[axis]) * periods[axis]:
+                atoms[i, RESTING + axis] = np.nan
+
+
+@Kernel
+def _leave(atoms: Out2, offset: In1, origin: In1, periods: In1) -> None:
+    for i in range(len(atoms)):
+        for axis in range(3):
+            x, resting, period = atoms[i, axis], atoms[i, RESTING + axis], periods[axis]
+            if math.isnan(resting):
+                atoms[i, axis] = _wrapped(atoms, i, axis, x, origin[axis], period) - offset[axis]
+            else:
+                atoms[i, IMAGE + axis] += np.rint((x - (resting + offset[axis])) / period)
+                atoms[i, axis] = resting

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from lockstep.apps.atoms.box import extent as extent_of
 from lockstep.apps.atoms.snapshot import TENSOR, System
 from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import Indices, Reals
@@ -94,12 +95,14 @@ class Worker:
             self._move(move, domain.atoms, timestep, self._sums)
         if placement.reduce(np.array([float(bool(self._blow_up))]))[0]:
             raise self._first_blow_up()
+        integrator.check_sums()
 
     def outcome(self) -> Outcome:
         """Until `set_up` or `run`, only the forces among its tallies are known."""
         if self._is_loose:
             atoms, tallies = self._placement.loose_atoms().copy(), self._totals
         else:
+            self._placement.space.note_moves(self._domain.atoms)
             rows = self._owned_rows()
             atoms, tallies = self._domain.atoms.take(rows, axis=0), self._totals.take(rows, axis=0)
         self._placement.space.leave(atoms)
@@ -194,6 +197,9 @@ class Worker:
         domain, integrator, virial = self._domain, self.integrator, _NO_VIRIAL
         if integrator.needs_virial or (tally and self._staging.reports):
             virial = self._own_virial(len(TENSOR) if tally else 3, bound)
+        if integrator.needs_extent:
+            extent = self._placement.reduce(extent_of(domain.atoms[:, :3]), np.maximum)
+            integrator.follow_faces(extent)
         own = integrator.measure(domain.atoms, self._totals, self._owned_rows(), virial, is_level)
         beyond, shown = totals.count_beyond(self._totals, bound), virial.size * tally
         sums = np.concatenate([[beyond], virial.ravel()[:shown], own])
