@@ -20,7 +20,7 @@ from types import SimpleNamespace
 from typing import Any, NamedTuple
 
 import lockstep
-from lockstep.apps.lammps import build, columns, library, outputs
+from lockstep.apps.lammps import build, columns, interpreter, library, outputs
 from lockstep.errors import Ended
 
 _M_PERTURB = -6
@@ -184,7 +184,8 @@ def differences(expected: Outcome, found: Outcome, tolerance: float = 0) -> list
         and not _is_close(found.thermo.get(name), value, tolerance)
     ]
     wrong += [f"{name} is missing" for name in expected.files.keys() - found.files.keys()]
-    wrong += [f"{name} is too many" for name in found.files.keys() - expected.files.keys()]
+    further = found.files.keys() - expected.files.keys() - {interpreter.SCREEN}
+    wrong += [f"{name} is too many" for name in further]
     for name in expected.files.keys() & found.files.keys():
         pair = [comparable(name, each.files[name]) for each in (expected, found)]
         if name.endswith(".xtc"):  # Plain LAMMPS drops what is left in this file's buffer.

@@ -1,6 +1,8 @@
 """An output folder joins the parts of a file, whatever has happened to the joined one."""
 
+import errno
 import json
+from unittest import mock
 
 import pytest
 
@@ -78,3 +80,27 @@ def test_no_path_leads_out_of_the_folder(tmp_path):
     for path in ("../../../a.txt", str(tmp_path / "a.txt")):
         append(tmp_path / "out", b"one", path=path)
     assert not (tmp_path / "a.txt").exists()
+
+
+def test_a_name_may_stand_for_another_file_in_each_step(tmp_path):
+    first = append(tmp_path, b"one", continues=False, path="first")
+    second = append(tmp_path, b"other", continues=False, path="second")
+    (tmp_path / folder.JOINED).unlink()
+    append(tmp_path, b"two", path="first")
+    assert (first.read_bytes(), second.read_bytes()) == (b"onetwo", b"other")
+
+
+def test_a_full_disk_is_an_error_and_the_file_is_joined_later(tmp_path):
+    whole = append(tmp_path, b"one")
+    full = mock.patch("shutil.copyfileobj", side_effect=OSError(errno.ENOSPC, "No space"))
+    with full, pytest.raises(OSError, match="No space"):
+        append(tmp_path, b"two")
+    with Output(tmp_path):
+        assert whole.read_bytes() == b"onetwo"
+
+
+def test_steps_whose_lines_were_removed_come_only_once(tmp_path):
+    for data in (b"one", b"two"):
+        append(tmp_path, data)
+    (lines := tmp_path / folder.RESULTS).write_text(lines.read_text().splitlines(True)[0])
+    assert append(tmp_path, b"two").read_bytes() == b"onetwo"

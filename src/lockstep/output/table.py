@@ -2,13 +2,17 @@
 
 import csv
 import json
+import logging
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, TextIO
 
-from lockstep.output import folder
+from lockstep.output import folder, whole_files
+
+log = logging.getLogger(__name__)
 
 COLUMNS_MAX = 1_000
+_FILES = (folder.VALUES, folder.RESULTS)
 _FORMULA_STARTS = ("=", "+", "-", "@", "\t", "\r")
 
 Row = dict[str, Any]
@@ -18,6 +22,7 @@ class Table:
     def __init__(self, path: Path) -> None:
         self._folder = path
         self._columns: dict[str, None] = {}
+        self._has_warned = False
 
     def extend(self, lines: Iterable[bytes]) -> None:
         """Takes lines that results.jsonl already has."""
@@ -43,6 +48,9 @@ class Table:
             for name in row:
                 if len(self._columns) < COLUMNS_MAX:
                     self._columns.setdefault(name)
+                elif name not in self._columns and not self._has_warned:
+                    log.warning("%s is full, so only %s has %s", *_FILES, name)
+                    self._has_warned = True
         return len(self._columns) > before
 
     def _write(self, file: TextIO, rows: Iterable[Row]) -> None:
@@ -55,7 +63,10 @@ def rows(out: Path) -> Iterator[Row]:
 
 
 def _scalars(line: bytes) -> Row:
-    return {name: v for name, v in json.loads(line).items() if not isinstance(v, list | dict)}
+    """Without the parts of files in whole/, since each step may bring new names of those."""
+    values = json.loads(line)
+    parts = whole_files.names_of_parts(values)
+    return {k: v for k, v in values.items() if k not in parts and not isinstance(v, list | dict)}
 
 
 def cell(value: Any) -> Any:

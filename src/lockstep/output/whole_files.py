@@ -6,10 +6,12 @@ voids so many bytes of the latest parts. The parts are the record: a file whose 
 noted one is joined again. See journal/whole-files.md.
 """
 
+import errno
 import itertools
 import json
 import logging
 import os
+import re
 import shutil
 from collections.abc import Iterator
 from pathlib import Path, PurePath
@@ -24,6 +26,8 @@ from lockstep.output import folder
 log = logging.getLogger(__name__)
 
 _PATHS, _CONTINUED, _HEADS, _TAKEN_BACK = "whole_files", "continued", "heads", "taken_back"
+_OF_A_FAILED_STEP = re.compile(r".*-\d+\.failed\.\w+")
+_OF_THE_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO)
 
 
 class _Progress(Struct):
@@ -31,9 +35,17 @@ class _Progress(Struct):
     sizes: dict[str, int] = {}  # Of the files that have several parts.
 
 
-class _Name(NamedTuple):
+class _File(NamedTuple):
     prefix: str  # Of all its values, such as `replica0.`. It becomes a folder.
-    name: str
+    path: str
+    latest_name: str
+
+    def name_in(self, line: dict[str, Any]) -> str | None:
+        """In another step it may have another name, and its name may be another file's."""
+        paths = line.get(self.prefix + _PATHS)
+        if paths is None or paths.get(self.latest_name) == self.path:  # Early releases gave none.
+            return self.latest_name
+        return next((name for name, path in paths.items() if path == self.path), None)
 
 
 class _Part(NamedTuple):
@@ -54,21 +66,26 @@ class WholeFiles:
 
     def catch_up(self, again: bool = False) -> None:
         """With results.jsonl. `again` is for when that has changed other than at its end."""
-        progress = self._progress = _Progress() if again else self._progress
-        names: dict[str, _Name] = {}
-        for line in self._lines(progress.step) if self._is_wanted() else ():
-            names |= {path: name for path, name in _paths_in(line) if path not in names}
-        for path, name in names.items():
+        before = self._progress = _Progress() if again else self._progress
+        last = folder.last_step(self._out)
+        was_cut = last < before.step  # The files then have parts that will come again.
+        files: dict[str, _File] = {}
+        for line in self._lines(before.step) if self._is_wanted() else ():
+            files |= {path: file for path, file in _files_in(line) if path not in files}
+        sizes = {} if was_cut else dict(before.sizes)
+        for path, file in files.items():
             try:
-                self._join(path, name)
+                self._join(path, file, sizes)
             except (OSError, ValueError, TypeError, AttributeError) as error:
-                progress.sizes.pop(path, None)
+                if isinstance(error, OSError) and error.errno in _OF_THE_DISK:
+                    raise  # The next call joins the same parts.
+                sizes.pop(path, None)
                 if path not in self._warned:
                     log.warning("%s/%s lacks the latest parts: %s", folder.WHOLE, path, error)
                 self._warned.add(path)
-        progress.step = folder.last_step(self._out)
-        if names or (again and (self._out / folder.JOINED).exists()):
-            durable.replace_file(self._out / folder.JOINED, msgspec.json.encode(progress))
+        self._progress = _Progress(last, sizes)
+        if files or was_cut or (again and (self._out / folder.JOINED).exists()):
+            durable.replace_file(self._out / folder.JOINED, msgspec.json.encode(self._progress))
 
     def _is_wanted(self) -> bool:
         """Who links files/ to another disk may have no room for them here."""
@@ -76,11 +93,11 @@ class WholeFiles:
         is_elsewhere = parts.is_symlink() or parts.is_mount()
         return (self._out / folder.WHOLE if is_elsewhere else parts).exists()
 
-    def _join(self, path: str, name: _Name) -> None:
+    def _join(self, path: str, of: _File, sizes: dict[str, int]) -> None:
         if PurePath(path).is_absolute() or ".." in PurePath(path).parts:
             raise ValueError("its path leads out of the folder")
-        target, sizes = self._out / folder.WHOLE / path, self._progress.sizes
-        parts, void = _parts_of(self._out, name, self._lines(self._progress.step))
+        target = self._out / folder.WHOLE / path
+        parts, void = _parts_of(self._out, of, self._lines(self._progress.step))
         is_whole = target.is_file() and target.stat().st_size == sizes.get(path)
         if parts[0].continues and is_whole and not void:
             with target.open("r+b") as file:
@@ -88,7 +105,7 @@ class WholeFiles:
         else:
             if parts[0].continues and path in self._warned:  # It would only fail again.
                 return
-            parts, _ = _parts_of(self._out, name, self._unbroken_lines())
+            parts, _ = _parts_of(self._out, of, self._unbroken_lines())
             draft = target.with_name(".partial")
             target.parent.mkdir(parents=True, exist_ok=True)
             try:
@@ -130,33 +147,40 @@ class WholeFiles:
                 raise ValueError(f"the folder has no step {line['step'] - 1}")
 
 
-def _paths_in(line: dict[str, Any]) -> Iterator[tuple[str, _Name]]:
+def names_of_parts(line: dict[str, Any]) -> set[str]:
+    return {file.prefix + file.latest_name for _, file in _files_in(line)}
+
+
+def _files_in(line: dict[str, Any]) -> Iterator[tuple[str, _File]]:
     for key, paths in line.items():
         if key.rpartition(".")[2] == _PATHS and isinstance(paths, dict):
             prefix = key.removesuffix(_PATHS)
             for name, path in paths.items():
-                yield str(PurePath(prefix.rstrip("."), str(path))), _Name(prefix, name)
+                yield str(PurePath(prefix.rstrip("."), str(path))), _File(prefix, path, name)
 
 
-def _parts_of(out: Path, of: _Name, lines: Iterator[dict[str, Any]]) -> tuple[list[_Part], int]:
+def _parts_of(out: Path, of: _File, lines: Iterator[dict[str, Any]]) -> tuple[list[_Part], int]:
     """In order, since the file last began afresh, and how many bytes before them are void.
 
     The lines go backwards.
     """
-    parts, void = [], 0
+    parts: list[_Part] = []
+    void = 0
     for line in lines:
-        if folder.FILE_NAME.fullmatch(file := line.get(of.prefix + of.name, "")):
-            if void and void >= (size := (out / file).stat().st_size):
-                void -= size
-            else:
-                head = bytes.fromhex(line.get(of.prefix + _HEADS, {}).get(of.name, ""))
-                parts.append(
-                    _Part(file, of.name in line.get(of.prefix + _CONTINUED, ()), head, void)
-                )
-                void = 0
-                if not parts[-1].continues:
-                    break
-            void += line.get(of.prefix + _TAKEN_BACK, {}).get(of.name, 0)
+        name = of.name_in(line)
+        if not (name and folder.FILE_NAME.fullmatch(file := line.get(of.prefix + name, ""))):
+            continue
+        # A failed step that has only emptied the file leaves no bytes to take back.
+        may_be_void = void or (parts and _OF_A_FAILED_STEP.fullmatch(file))
+        if may_be_void and void >= (size := (out / file).stat().st_size):
+            void -= size
+        else:
+            head = bytes.fromhex(line.get(of.prefix + _HEADS, {}).get(name, ""))
+            parts.append(_Part(file, name in line.get(of.prefix + _CONTINUED, ()), head, void))
+            void = 0
+            if not parts[-1].continues:
+                break
+        void += line.get(of.prefix + _TAKEN_BACK, {}).get(name, 0)
     if not parts:
         raise ValueError("no file has that name")
     return parts[::-1], void

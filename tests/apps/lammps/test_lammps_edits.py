@@ -72,7 +72,7 @@ def test_an_edit_cannot_read_a_file_that_the_run_has_not_kept(keys, run):
 
 def test_a_replay_reads_the_scripts_as_they_were(tmp_path):
     (path := tmp_path / "stage.in").write_text("print old")
-    instance = mock.Mock(**{"files.find.return_value": path, "files.input.return_value": path})
+    instance = mock.Mock(**{"files.to_read.return_value": path, "files.input.return_value": path})
     edits.take_on(cursor := Cursor([]), {"stage.in": read_lines(path, "stage.in")})
     path.write_text("print new")
     [line] = Interpreter(instance, cursor, ()).read("./stage.in")

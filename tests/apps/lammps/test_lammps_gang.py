@@ -181,7 +181,8 @@ def test_ranks_with_different_builds_of_lammps_are_refused(apart, tmp_path):
 
 def test_a_column_that_fails_only_between_the_scripts_lines_is_no_error(run):
     script = f"{SLAB}; variable a equal 1/(step-20); thermo_style custom step v_a; run 35"
-    assert [each["Step"] for each in run(script, 3, restarts=0)] == [10, 14, 30, 35]
+    found = {each["Step"]: "v_a" in each for each in run(script, 3, restarts=0)}
+    assert found == {10: True, 20: False, 30: True, 35: True}
 
 
 @pytest.mark.skipif(not shutil.which("g++"), reason="It compiles a plugin.")

@@ -1,8 +1,10 @@
 """Names thermo columns as the log does. LAMMPS's library ignores `thermo_modify colname`."""
 
-from typing import Any
+from collections.abc import Sequence
 
 from msgspec import Struct
+
+from lockstep.apps.lammps import failures, outputs
 
 TIMINGS = frozenset({"CPU", "T/CPU", "S/CPU", "CPULeft", "%CPU", "TimeoutLeft"})
 _KEYWORDS = {
@@ -10,7 +12,13 @@ _KEYWORDS = {
     "multi": "etotal ke temp pe ebond eangle edihed eimp evdwl ecoul elong press vol",
     "yaml": "step temp ke pe evdwl ecoul elong ebond eangle edihed eimp press vol",
 }
-_TAKEN = ("step", "msd", "rdf", "frame", "threads")  # By the result's other values.
+_TAKEN = {
+    *("step", "timestep", "time", "atoms", "threads", "msd", "rdf", "frame", "minimising"),
+    *("not_analysed", "trajectory_changed", failures.FAILED, failures.QUIT, failures.COUNT),
+    *(failures.RUN_FAILED, "run_ended", "keep_snapshots"),
+    *(outputs.CONTINUED, outputs.HEADS, outputs.TAKEN_BACK, outputs.WHOLE_FILES),
+}
+"""They mean something else in any result, even in a step that lacks them."""
 _NAMED_AS_WRITTEN = ("c_", "f_", "v_")
 _UNITS = {  # Of temperature, energy and time.
     "lj": ("", "", "tau"),
@@ -46,12 +54,22 @@ class Columns(Struct):
                     else:
                         self.renamed.append((rest[at + 1], rest[at + 2]))
 
-    def values(self, thermo: dict[str, Any]) -> dict[str, Any]:
-        """From LAMMPS's `last_thermo`, without the timings."""
-        names = list(thermo)
+    def headings(self, names: Sequence[str]) -> dict[str, str]:
+        """Those in the log, by the `names` that the library gives the columns."""
         plain = [name for name in names if not name.startswith(_NAMED_AS_WRITTEN)]
         by_key = dict(zip(self.keywords or _KEYWORDS["one"].split(), plain, strict=False))
         for number, name in enumerate(names):
             by_key |= dict.fromkeys((name, str(number + 1), str(number - len(names))), name)
-        new = {by_key.get(key): name for key, name in self.renamed if name not in _TAKEN}
-        return {new.get(name) or name: thermo[name] for name in names if name not in TIMINGS}
+        new = {by_key.get(key): name for key, name in self.renamed}
+        return {name: new.get(name) or name for name in names}
+
+    def published(self, names: Sequence[str]) -> dict[str, str]:
+        """Those `names` by the ones in a result, without the timings.
+
+        A column keeps its name if another value has its heading.
+        """
+        found: dict[str, str] = {}
+        for name, heading in self.headings(names).items():
+            is_free = heading not in _TAKEN and heading not in names and heading not in found
+            found[heading if is_free else name] = name
+        return {key: name for key, name in found.items() if name not in TIMINGS}

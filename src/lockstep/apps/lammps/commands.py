@@ -80,7 +80,7 @@ def features_of(words: list[str], lammps: Any) -> list[str]:
 def only_printed(lines: Iterable[Line]) -> set[str]:
     """The variables that may read the clock, as `v_name`: their values go only into text."""
     defined, used = dict[str, set[str]](), set[str]()
-    for words in (each for line in lines for each in commands_in(line.text)):
+    for words in (each for line in lines for each in commands_in(line.code)):
         text = " ".join(words)
         if _COMPOSED_NAME.search(text):
             return set()

@@ -23,7 +23,7 @@ from lockstep.apps.lammps.stepping import Report
 from lockstep.apps.md import exporting
 
 _TOO_OLD = (
-    "would lack some of the atoms' values, which releases before 0.8.0 did not save for export: "
+    "would lack some of the atoms' values, which releases before 0.8.1 did not save for export: "
     "resume the run for a step and export that, or run it anew if its script has ended"
 )
 _PART_BYTES = 4 << 20

@@ -4,7 +4,6 @@ Such a step says so in its values and in the names of its files. The run fails o
 anything left to publish.
 """
 
-import errno
 import functools
 import os
 import re
@@ -12,6 +11,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 import lockstep
+from lockstep.apps.lammps.image import SHORTAGES
 
 FAILED = "failed"
 """A value of a step: the error that has ended the script."""
@@ -25,10 +25,9 @@ Outlook = tuple[bool, list[str]]
 """Of some replicas: whether any may have more to publish, and why those failed that have."""
 
 _NAMED_MAX = 8
-_SHORTAGES = (errno.ENOMEM, errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EMFILE, errno.EROFS)
 _OF_THE_MACHINE = re.compile(
     r"(Failed|Unable) to (re)?allocate|bad_alloc|[Oo]ut of memory|I/O error|Error (while )?writing|"
-    + "|".join(map(os.strerror, _SHORTAGES))
+    + "|".join(map(os.strerror, SHORTAGES))
 )
 
 

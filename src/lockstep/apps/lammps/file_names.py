@@ -6,8 +6,10 @@ A name is a pattern: a variable stands for each value that the script or the run
 import functools
 import itertools
 import math
+import os
 import re
 from collections.abc import Collection, Iterable, Iterator
+from fnmatch import fnmatchcase
 from pathlib import PurePath
 
 from msgspec import Struct
@@ -24,7 +26,7 @@ for _ in range(8):
     _NESTED = rf"(?:[^()]|\({_NESTED}\))*"
 _IMMEDIATE = re.compile(rf"\$\({_NESTED}\)")
 _VARIABLE = re.compile(r"\$\{(\w+)\}|\$(\w)")
-_IS_FILE = re.compile(r"\bis_file\(([^)]+)\)")
+_IS_FILE = re.compile(rf"\bis_file\(({_NESTED})\)")
 _ENTERS = re.compile(r"\bshell\s+cd\b")
 _WRITERS = re.compile(r"write_\w+|dump(_modify)?|restart|log")
 _WITHOUT_FILES = ("if", "print", "variable", "label", "run", "shell", "thermo_style")
@@ -63,22 +65,23 @@ class Patterns(frozenset[str]):
 
 class FileNames(Struct):
     scripts: dict[str, list[Line]] = {}
-    values: dict[str, set[str]] = {}  # Of each variable, which may name further variables.
+    values: dict[str, set[str]] = {}
+    """Of each variable, which may name further variables. In a name, `*` is a substitution."""
 
     def learn(self, name: str, lines: list[Line]) -> None:
         self.scripts[name] = [*self.scripts.get(name, ()), *lines]
         for words in _commands(lines):
             match words:
                 case ["variable", variable, "index" | "string" | "world" | "universe", *values]:
-                    self.values.setdefault(variable, set()).update(values)
+                    self.values.setdefault(_any_spelling(variable), set()).update(values)
                 case ["variable", variable, style, *_] if style not in ("delete", "file"):
-                    self.values.setdefault(variable, set()).add(_NUMBER)
+                    self.values.setdefault(_any_spelling(variable), set()).add(_NUMBER)
 
     def lists(self) -> Iterator[tuple[str, Patterns]]:
         """Each variable that takes its values from the lines of a file, with that file."""
         for words in _commands(self._all()):
             if words[0] == "variable" and words[2:3] == ["file"]:
-                yield words[1], self._patterns(words[3:])
+                yield _any_spelling(words[1]), self._patterns(words[3:])
 
     def printed(self, files: Patterns) -> Iterator[tuple[str, Line]]:
         """Each line that the script may print into one of these files, with the file's pattern."""
@@ -100,7 +103,7 @@ class FileNames(Struct):
         return Patterns(self._patterns(words) | self.asked_for())
 
     def asked_for(self) -> Patterns:
-        return self._patterns(name for line in self._all() for name in _IS_FILE.findall(line.text))
+        return self._patterns(name for line in self._all() for name in _IS_FILE.findall(line.code))
 
     def made_folders(self) -> Patterns:
         commands = (each for each in _commands(self._all()) if each[:2] == ["shell", "mkdir"])
@@ -122,6 +125,22 @@ class FileNames(Struct):
         for each in _commands(self._all()):
             words += each[1:] if _WRITERS.fullmatch(each[0]) else _after_keywords(each)
         return self._patterns(_with_wildcards(word) for word in words)
+
+    def appended(self) -> Patterns:
+        """The files whose earlier contents may stay."""
+        words, commands = [], [*_commands(self._all())]
+        dumps = {each[1] for each in commands if each[0] == "dump_modify" and "append" in each}
+        for each in commands:
+            match each:
+                case ["log", name, "append"]:
+                    words.append(name)
+                case ["dump", dump, _, _, _, name, *_] if dump in dumps:
+                    words.append(_with_wildcards(name))
+                case ["write_dump", _, _, name, *rest] if "append" in rest:
+                    words.append(_with_wildcards(name))
+                case ["print" | "fix", _, *rest]:
+                    words += _after_keywords(rest, ["append"])
+        return self._patterns(words)
 
     def _all(self) -> Iterator[Line]:
         return itertools.chain(*self.scripts.values())
@@ -145,26 +164,34 @@ class FileNames(Struct):
         texts = {text for word in set(words) for text in self._spellings(word, ())}
         texts.update([part for text in texts for part in text.split()])
         texts = {text for text in texts if PurePath(text).name.strip(_ANY)}
-        if any(_ENTERS.search(line.text) for line in self._all()):  # A name may be in any folder.
+        if any(_ENTERS.search(line.code) for line in self._all()):  # A name may be in any folder.
             texts |= {f"{at}{PurePath(text).name}" for text in texts for at in ("", f"{_ANY}/")}
-        return Patterns(map(plain_name, texts))
+        return Patterns(form(text) for text in texts for form in (plain_name, os.path.normpath))
 
     def _spellings(self, word: str, outer: Collection[str]) -> list[str]:
         parts = _VARIABLE.split(_IMMEDIATE.sub(_NUMBER, word))
         choices = [[parts[0]]]
         for long, short, text in zip(parts[1::3], parts[2::3], parts[3::3], strict=True):
             name = long or short
-            given = [_ANY] if name in outer else self.values.get(name, ())
+            given = [_ANY] if name in outer else self._values_of(name)
             values = {each for value in given for each in self._spellings(value, [*outer, name])}
             choices += [sorted(values), [text]]
         if math.prod(map(len, choices)) > _SPELLINGS_MAX:
             choices[1::2] = [[_ANY]] * (len(choices) // 2)
         return ["".join(each) for each in itertools.product(*choices)]
 
+    def _values_of(self, variable: str) -> set[str]:
+        namesakes = (each for name, each in self.values.items() if fnmatchcase(variable, name))
+        return set[str]().union(*namesakes)
+
+
+def _any_spelling(variable: str) -> str:
+    return _VARIABLE.sub("*", variable).replace(_NUMBER, "*")
+
 
 def _commands(lines: Iterable[Line]) -> Iterator[list[str]]:
     for line in lines:
-        yield from commands_in(_IMMEDIATE.sub(_NUMBER, line.text))
+        yield from commands_in(_IMMEDIATE.sub(_NUMBER, line.code))
 
 
 def _read_by(words: list[str]) -> list[str]:
@@ -190,8 +217,8 @@ def _with_wildcards(name: str) -> str:
     return name.replace("*", _NEWEST, 1).replace("%", _PART, 1)
 
 
-def _after_keywords(words: list[str]) -> list[str]:
-    return [word for key, word in itertools.pairwise(words) if key in ("file", "append")]
+def _after_keywords(words: list[str], keywords: Collection[str] = ("file", "append")) -> list[str]:
+    return [word for key, word in itertools.pairwise(words) if key in keywords]
 
 
 def _is_flow(words: list[str]) -> bool:

@@ -8,12 +8,19 @@ from pathlib import Path, PurePath
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.lammps import library
+from lockstep.apps.lammps import library, outputs
 from lockstep.apps.lammps.file_names import FileNames, Patterns
 from lockstep.apps.lammps.image import LAB, plain_name
 from lockstep.apps.lammps.script import Line, read_lines
 
 _POTENTIALS = "LAMMPS_POTENTIALS"
+_APPENDED = "appended files"
+
+
+def has_earlier_inputs() -> bool:
+    """Whether the run began before 0.8.1, which finds more of a script's files."""
+    earlier = lockstep.earlier_identity()
+    return bool(earlier) and _APPENDED not in earlier
 
 
 def identity_of(given: Iterable[str]) -> dict[str, str]:
@@ -22,7 +29,8 @@ def identity_of(given: Iterable[str]) -> dict[str, str]:
         return {}
     paths = [*map(PurePath, given)]
     used = (each for each in _lab_folders() if any(p.is_relative_to(each) for p in paths))
-    return {_POTENTIALS: earlier.get(_POTENTIALS, ":".join(map(str, used)))}
+    folders = {_POTENTIALS: earlier.get(_POTENTIALS, ":".join(map(str, used)))}
+    return folders if has_earlier_inputs() else folders | {_APPENDED: "travel"}
 
 
 def in_lab(name: str) -> str:
@@ -55,6 +63,8 @@ class Inputs(Mapping[str, Path]):
         self._refuse_folders(PurePath(script).name)
         for name in files:
             self.given[plain_name(name)] = str(self._folders[0] / name)
+        self.appended = set[str]() if has_earlier_inputs() else self._find_appended()
+        """Those that the script only adds to. They may change while the run is stopped."""
         self._read, self._written = self.names.read(), self.names.written()
 
     def __getitem__(self, name: str) -> Path:
@@ -96,6 +106,16 @@ class Inputs(Mapping[str, Path]):
             included = names.included()
             scripts = self._find(included) - known
             printed = [each for each in names.printed(included) if each not in known]
+
+    def _find_appended(self) -> set[str]:
+        read, most = {*self.given}, outputs.bytes_per_step(1)
+        for name in sorted(found := self._find(self.names.appended()) - read):
+            if self[name].stat().st_size > most:
+                raise ProgramError(
+                    f"the script appends to {name}, and such a file can bring at most {most:,} "
+                    "bytes along. Move it aside, and join the two after the run"
+                )
+        return found
 
     def _refuse_unused(self, variables: Iterable[str]) -> None:
         """A sweep over a misspelt variable would give one run under many labels."""

@@ -21,6 +21,7 @@ from lockstep.apps.lammps.script import (
     Line,
     is_label,
     read_lines,
+    survives_parsing,
     unquoted,
     without_comment,
     words_of,
@@ -33,6 +34,9 @@ LEAPFROG = "fire leapfrog"
 """It sets all velocities whenever it is entered, and then iterates as `eulerimplicit` does."""
 _FIRE = ("fire", LEAPFROG)
 _NEXT_TURN, _AFTER_RUN = "# next turn", "# after run"  # In place of commands, in a `Loop`.
+_VERBATIM = "lockstep_words"  # A variable.
+SCREEN = "screen.log"
+"""Takes the place of the log after `log none`, since no screen shows what LAMMPS prints."""
 
 
 class Run(Struct, frozen=True):
@@ -76,6 +80,8 @@ class Cursor(Struct):
     min_style: str = "cg"
     has_suffix: bool = False  # The script's own, such as `opt`.
     past: Past = field(default_factory=Past)
+    closing: dict[str, int] = {}  # So many bytes of each file are there only for the script's end.
+    unseen: bytes = b""  # The `Changes` to the atoms since the analysis last saw them.
 
     @property
     def has_ended(self) -> bool:
@@ -94,6 +100,8 @@ def start(instance: Instance, variables: dict[str, str], has_omp: bool) -> None:
 
 class Interpreter:
     status = 0  # With which the script has quit.
+    has_quit = False
+    _code = ""  # Of the line that is being executed.
 
     def __init__(self, instance: Instance, cursor: Cursor, allowed: Collection[str]) -> None:
         self.instance, self.cursor, self.allowed = instance, cursor, allowed
@@ -107,6 +115,7 @@ class Interpreter:
         return self.cursor.loops[-1].latest if self.cursor.loops else None
 
     def include(self, name: str) -> None:
+        name = self.instance.files.full_name(name)
         self.cursor.pending.append(self.read(name)[::-1])
         self.cursor.past.files.append(name)
 
@@ -160,8 +169,10 @@ class Interpreter:
             self.instance.command(f"min_modify integrator {name}")
 
     def interpret(self, line: Line) -> None:
-        cursor, words = self.cursor, words_of(self.instance.expand(line.text, self._amid))
+        self._code = line.code
+        cursor, words = self.cursor, words_of(self.instance.expand(self._code, self._amid))
         plain = [unquoted(word) for word in words]
+        words[:1] = plain[:1]
         self.check(plain)
         cursor.past.note(line, plain)
         match plain:
@@ -172,7 +183,9 @@ class Interpreter:
                 self.begin(run := self._plan_run(line, arguments))
                 cursor.past.note_run(line, run.first)
             case ["include", file]:
-                self.include(file)
+                self.include(self.instance.expand(file, self._amid))
+            case ["log", "none", *_]:
+                self.execute(["log", SCREEN, "append"])
             case ["jump", file, *label]:
                 if not cursor.skip_jump:
                     self._jump(line, file, label)
@@ -203,7 +216,7 @@ class Interpreter:
         return style not in ("omp", "opt")
 
     def quit(self, status: int = 0) -> None:
-        self.status = status
+        self.status, self.has_quit = status, True
         self.cursor.pending.clear()
         self.cursor.loops.clear()
 
@@ -219,7 +232,8 @@ class Interpreter:
         if words[0] in ("minimize", "clear"):
             self._leave_runs()
         amid = None if words[0] == "run" else self._amid
-        self.instance.command(" ".join(map(self._passable, words)), amid)
+        with self.instance.files.noting_headers(words[0] == "fix"):
+            self.instance.command(" ".join([words[0], *self._passable(words[1:])]), amid)
         if words[0] in ("min_style", "clear"):
             self.cursor.min_style = unquoted(words[1]) if words[1:] else "cg"
         plain = [unquoted(word) for word in words]
@@ -229,8 +243,9 @@ class Interpreter:
         self.cursor.columns.note(plain)
 
     def read(self, name: str) -> list[Line]:
+        """`name` starts at the script's own folder."""
         files, edition = self.instance.files, self.cursor.past.edition
-        if (path := files.find(name)) is None:
+        if (path := files.to_read(name)) is None:
             raise ProgramError(f"the file {name} does not exist")
         if plain_name(name) in edition and path.absolute() == files.input(name):
             # A replay must not see what has been edited since.
@@ -241,8 +256,20 @@ class Interpreter:
         self.cursor.past.scripts[name] = lines
         return lines
 
-    def _passable(self, word: str) -> str:
-        """LAMMPS garbles all but ASCII."""
+    def _passable(self, words: list[str]) -> list[str]:
+        """What makes LAMMPS arrive at these words, although it parses them a second time."""
+        words = [*map(self._with_ascii_name, words)]
+        # LAMMPS garbles what is not ASCII in a line, but not in the value of a variable.
+        is_garbled = any(not c.isascii() and c not in self._code for c in "".join(words))
+        if all(map(survives_parsing, words)) and not is_garbled:
+            return words
+        with self.instance.files.unwritten():
+            self.lammps.command(f"variable {_VERBATIM} string none")
+        self.lammps.set_string_variable(_VERBATIM, " ".join(words))
+        return [f"${{{_VERBATIM}}}"]
+
+    def _with_ascii_name(self, word: str) -> str:
+        """An input file may have any name."""
         is_file = (
             not word.isascii() and len(word) < 250 and self.instance.files.find(unquoted(word))
         )
@@ -304,14 +331,16 @@ class Interpreter:
 
     def _choose(self, words: list[str]) -> list[str]:
         """The commands of the branch that LAMMPS takes."""
-        if len(words) < 4 or words[2] != "then":
+        plain = [unquoted(word) for word in words]
+        if len(words) < 4 or plain[2] != "then":
             raise ProgramError("`if` needs a condition, `then` and a command")
-        starts = [0, *(at for at, word in enumerate(words) if word in ("elif", "else"))]
+        starts = [0, *(at for at, word in enumerate(plain) if word in ("elif", "else"))]
         for start, end in itertools.pairwise([*starts, len(words)]):
-            if words[start] == "else":
+            if plain[start] == "else":
                 return words[start + 1 : end]
             mark = '"variable lockstep_if string {}"'.format
-            test = f"if {words[start + 1]} then {mark('yes')} else {mark('no')}"
+            condition = " ".join(self._passable(words[start + 1 : start + 2]))
+            test = f"if {condition} then {mark('yes')} else {mark('no')}"
             self.instance.command(test, self._amid)
             if self.lammps.extract_variable("lockstep_if") == "yes":
                 return words[start + (2 if start else 3) : end]
@@ -325,17 +354,22 @@ class Interpreter:
             rest = [each for each in rest if each.text == _NEXT_TURN]
             for loop in loops[len(loops) - len(rest) :]:
                 loop.commands = []
-        self.cursor.pending[-1] = [*rest, *self._after_label(line, file, label)][::-1]
-        self.cursor.past.files[-1:] = [line.file if file == "SELF" else file]
+        past = self.cursor.past
+        name = line.file if file == "SELF" else self.instance.files.full_name(file)
+        # LAMMPS rewinds the open file, whatever has become of its name.
+        is_open = file == "SELF" and name in past.scripts
+        script = past.scripts[name] if is_open else self.read(name)
+        self.cursor.pending[-1] = [*rest, *_after_label(script, label)][::-1]
+        past.files[-1:] = [name]
 
-    def _after_label(self, line: Line, file: str, label: list[str]) -> list[Line]:
-        lines = self.read(line.file if file == "SELF" else file)
-        if not label:
-            return lines
-        for index, each in enumerate(lines):
-            if is_label(each, label):
-                return lines[index + 1 :]
-        raise ProgramError(f"there is no label {label[0]}")
+
+def _after_label(lines: list[Line], label: list[str]) -> list[Line]:
+    if not label:
+        return lines
+    for index, each in enumerate(lines):
+        if is_label(each, label):
+            return lines[index + 1 :]
+    raise ProgramError(f"there is no label {label[0]}")
 
 
 def _words_of(run: Run, options: dict[str, str]) -> list[str]:

@@ -69,20 +69,22 @@ def may_cause(words: list[str]) -> bool:
     return sets_flags or words[0] in ("change_box", "read_data")
 
 
-def add(
-    earlier: Jumps | None, words: list[str], before: Placed | None, lammps: Any
-) -> Jumps | None:
-    """Extends `earlier` over the command that LAMMPS has just executed."""
+def since(before: Placed | None, words: list[str], lammps: Any) -> Jumps | None:
+    """Those of the command that LAMMPS has just executed."""
     if before is None or (after := Placed.read(lammps)) is None:
-        return earlier
+        return None
     _, was, now = np.intersect1d(before.ids, after.ids, return_indices=True)
     before, after = before.take(was), after.take(now)
-    added = after.unwrapped - before.unwrapped
+    moves = after.unwrapped - before.unwrapped
     if words[0] == "change_box" and "remap" in words[2:]:  # Only that moves atoms.
         bit = lammps.available_ids("group").index(words[1])
         if len(rows := np.flatnonzero(after.masks >> bit & 1)):
-            added[rows] -= _motion(words[2:], before.take(rows), after.take(rows))
-    jumps: Jumps = np.column_stack([after.ids, added])
+            moves[rows] -= _motion(words[2:], before.take(rows), after.take(rows))
+    return np.column_stack([after.ids, moves])
+
+
+def added(earlier: Jumps | None, later: Jumps) -> Jumps:
+    jumps = later.copy()
     if earlier is not None:
         _, old, new = np.intersect1d(earlier[:, 0], jumps[:, 0], return_indices=True)
         jumps[new, 1:] += earlier[old, 1:]

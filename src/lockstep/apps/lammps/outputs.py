@@ -1,8 +1,12 @@
 """Publishes what the script wrote, over several steps if one result cannot hold it."""
 
+import itertools
 import re
+from collections.abc import Iterable
 from pathlib import PurePath
 from typing import Any
+
+from msgspec import structs
 
 import lockstep
 from lockstep.apps.lammps.file_names import FileNames
@@ -25,13 +29,10 @@ def paths_in(names: FileNames) -> list[str]:
 def take(backlog: list[Piece], size: int, others: list[str]) -> tuple[dict[str, Any], list[Piece]]:
     """The values that publish the first `size` bytes, and the pieces that must wait.
 
-    With the `others` that the script may write, a file has the same name in every step.
+    With the `others` that the script may write, most files have the same name in every step.
+    Only `whole_files` tells for sure which file a name stands for.
     """
-    queue: dict[str, Piece] = {}
-    for piece in backlog:
-        if piece.continues and (earlier := queue.get(piece.name)):
-            piece = _joined(earlier, piece)
-        queue[piece.name] = piece
+    queue = _merged(backlog)
     names = published_names(sorted({*queue, *others}))
     values: dict[str, Any] = {CONTINUED: []}
     waiting = []
@@ -56,7 +57,33 @@ def take(backlog: list[Piece], size: int, others: list[str]) -> tuple[dict[str, 
     return dict(sorted(values.items())), waiting
 
 
+def of_ranks(pieces: list[list[Piece]]) -> list[Piece]:
+    """A piece for each file of a step. Some styles open a file on every rank, and write on one."""
+    merged = [*itertools.chain(*(_merged(each).values() for each in pieces))]
+    filled = {each.name for each in merged if each.data}
+    return [each for each in merged if each.data or each.name not in filled]
+
+
+def taking_back(failed: list[Piece], backlog: list[Piece]) -> list[Piece]:
+    """The pieces that undo those of a step which has `failed`, with this `backlog` before it."""
+    waiting, undoing = _merged(backlog), []
+    for name, piece in _merged(failed).items():
+        undoing.append(Piece(name, b"", True, takes_back=len(piece.data)))
+        if name in waiting and not piece.continues:  # That was never published.
+            undoing.append(structs.replace(waiting[name], takes_back=0))
+    return undoing
+
+
+def _merged(pieces: Iterable[Piece]) -> dict[str, Piece]:
+    found: dict[str, Piece] = {}
+    for piece in pieces:
+        found[piece.name] = _joined(found[piece.name], piece) if piece.name in found else piece
+    return found
+
+
 def _joined(earlier: Piece, later: Piece) -> Piece:
+    if not later.continues:  # What is void must stay so, in case the later is taken back too.
+        return structs.replace(later, takes_back=earlier.takes_back + later.takes_back)
     head = later.head + earlier.head[len(later.head) :]
     kept = len(earlier.data) - later.takes_back
     data, void = earlier.data[: max(0, kept)] + later.data, earlier.takes_back + max(0, -kept)

@@ -203,6 +203,7 @@ def _analyse(
     if WAS_SKIPPED in step.names:
         solo.replace_carried(ORIGINS, _unless_empty(carried_origins(alone)))
         solo.replace_carried(CHANGES, None)
+    solo.original_names = report.original_names
     solo.publish_all(({} if report.time is None else {"time": report.time}) | report.values)
     for name, follow in (("renumbered", renumbering.renumber), ("jumps", jumps.move_origins)):
         if follows_atoms and name in step.names and step.snapshot(name).value is not None:
@@ -266,8 +267,9 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
         names |= survey.files
     earlier = lockstep.earlier_identity()
     editable = set[str]().union(*(edits.editable(each.names, earlier) for each in surveys))
+    changing = editable | _only_appended(surveys)
     files = {
-        name: lockstep.input_file(given, may_change=name in editable)
+        name: lockstep.input_file(given, may_change=name in changing)
         for name, given in sorted(names.items())
     }
     scripts = {name: read_lines(path, name) for name, path in files.items() if name in editable}
@@ -300,6 +302,11 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
         )
         for each, survey, length, pace in zip(variables, surveys, lengths, paces, strict=True)
     ]
+
+
+def _only_appended(surveys: list[Survey]) -> set[str]:
+    read = (each.files.keys() - each.appended for each in surveys)
+    return set[str]().union(*(each.appended for each in surveys)).difference(*read)
 
 
 def _iterations_per_step(survey: Survey, settings: Settings) -> int:
@@ -435,9 +442,10 @@ def _with_neighbours(
 
 def _identity_of_files(replicas: list[Replica]) -> dict[str, str]:
     first, set_up = replicas[0], (line for each in replicas for line in each.survey.set_up)
-    fixed = {
-        _key_of(name): _digest(at) for name, at in first.files.items() if name not in first.scripts
-    }
+    changing = _only_appended([each.survey for each in replicas]).union(first.scripts)
+    paths = {_key_of(name): path for name, path in first.files.items() if name not in changing}
+    known = lockstep.earlier_identity() if inputs.has_earlier_inputs() else paths
+    fixed = {key: _digest(path) for key, path in paths.items() if key in known}
     return fixed | edits.identity_of(first.scripts, set_up, first.edit)
 
 

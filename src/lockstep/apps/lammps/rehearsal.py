@@ -25,7 +25,7 @@ from lockstep.apps.lammps import (
     per_atom,
 )
 from lockstep.apps.lammps.file_names import FileNames
-from lockstep.apps.lammps.inputs import Inputs
+from lockstep.apps.lammps.inputs import Inputs, has_earlier_inputs
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
 from lockstep.apps.lammps.result_dependence import Foresight
 from lockstep.apps.lammps.script import Line, commands_in, unquoted, words_of
@@ -95,6 +95,7 @@ class Survey(Struct):
     open_at: Line | None = None  # The first line at which a result may make it longer.
     unpublished_bytes: int = 0  # Of written files, after those steps.
     files: dict[str, str] = {}  # From the script's name for a file to the name for `input_file`.
+    appended: set[str] = set()  # Those of them that it only adds to.
     names: FileNames = field(default_factory=FileNames)
     paths: list[str] = []  # That it may write.
     sample: Sample | None = None
@@ -157,7 +158,7 @@ def _survey(request: Request, variables: dict[str, str]) -> Survey:
             survey.names_omp, survey.set_up = True, []
             survey.steps = survey.unpublished_bytes = survey.iterations = 0
             _Rehearsal(instance, request, survey).perform(variables, has_omp=lammps_has_omp)
-    survey.files = inputs.given
+    survey.files, survey.appended = inputs.given, inputs.appended
     if survey.sample is None:
         raise ProgramError(
             f"{request.script} has no `run` and no `minimize`, so it computes nothing"
@@ -215,16 +216,16 @@ class _Rehearsal(Interpreter):
         return self._scripts[name]
 
     def interpret(self, line: Line) -> None:
-        self._line, words = line, words_of(line.text)
+        self._line, words = line, words_of(line.code)
         _latest_line[:] = str(line).encode().ljust(len(_latest_line), b"\0")[: len(_latest_line)]
         if not words:
             return None
         if words[0] == "next":
             self._turns.clear()
         depends = self._foresight.depends_on_results(
-            line.text, self._is_printed.get(line.file, False)
+            line.code, self._is_printed.get(line.file, False)
         )
-        is_doubtful = self._doubt.depends_on_results(line.text)
+        is_doubtful = self._doubt.depends_on_results(line.code)
         if not self._has_skipped:
             self._survey.set_up += [line] * (words[0] != "run")
             return super().interpret(line)
@@ -305,6 +306,11 @@ class _Rehearsal(Interpreter):
             if is_new:  # Setting up each turn of a loop would take long, and tell little.
                 self._set_up(["run", "0", *options, "post", "no"])
             self._write_restarts(run)
+            if (names := self.instance.files.unjoinable()) and not has_earlier_inputs():
+                raise ProgramError(
+                    f"{names[0]} would be written over several steps, and its format cannot be "
+                    "continued. End its name in .xz or .gz"
+                )
             self.instance.timestep, self.cursor.run, self._has_skipped = run.last, None, True
             # Commands after a run may ask for the energy, which only a set-up makes current.
             if is_new and any(self.cursor.pending):
@@ -460,7 +466,7 @@ class _Rehearsal(Interpreter):
         for lines in (self._survey.names.scripts | self._scripts).values():
             for self._line in lines:
                 with blamed_on(self._line):
-                    for words in commands_in(self._line.text):
+                    for words in commands_in(self._line.code):
                         if self._has_branched and not words[0].startswith("$"):
                             self.check(words)
                         else:  # It may well be a branch for another machine.

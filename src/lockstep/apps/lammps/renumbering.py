@@ -28,12 +28,13 @@ def places_of(lammps: Any, box: atoms.Box | None) -> tuple[NDArray[Any], NDArray
     return cells.astype(np.int64).view("V24").ravel(), atoms.read_all(lammps, "id").astype(np.int64)
 
 
-def follow(
-    pairs: Pairs | None, before: tuple[NDArray[Any], ...], after: tuple[NDArray[Any], ...]
-) -> Pairs:
-    """Extends `pairs` over one more command, given `places_of` on each side of it."""
+def between(before: tuple[NDArray[Any], ...], after: tuple[NDArray[Any], ...]) -> Pairs:
+    """Those of one command, given `places_of` on each side of it."""
     _, was, now = np.intersect1d(before[0], after[0], return_indices=True)
-    latest = np.stack([before[1][was], after[1][now]])
+    return np.stack([before[1][was], after[1][now]])
+
+
+def chained(pairs: Pairs | None, latest: Pairs) -> Pairs:
     if pairs is None:
         return latest
     _, earlier, later = np.intersect1d(pairs[1], latest[0], return_indices=True)

@@ -31,7 +31,7 @@ class Foresight:
         is_variable = words[:1] == ["variable"] and len(words) > 2
         if words[:1] == ["if"]:  # Its branches come later, as lines of their own.
             text = " ".join(words[at + 1] for at, w in enumerate(words[:-1]) if w in ("if", "elif"))
-        formulas = [each.formula for each in substitutions(text, in_quotes=True)]
+        formulas = [each.formula for each in substitutions(text, depth=3)]
         styles = " ".join(self._with_texts(words[2:3])).split() if is_variable else []
         lasting = self._with_texts(words[3:]) if {"equal", "vector", "atom"} & {*styles} else []
         if is_variable and words[2] == "format":

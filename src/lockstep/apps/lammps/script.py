@@ -1,4 +1,8 @@
-"""Splits a LAMMPS input into commands and words, as LAMMPS's own parser does."""
+"""Splits a LAMMPS input into commands and words, as LAMMPS's own parser does.
+
+LAMMPS joins rows, cuts the comment, replaces typographic characters, substitutes variables, and
+splits words. It does each once and in that order, so a `#` or `$` in a value means nothing.
+"""
 
 import itertools
 import re
@@ -10,6 +14,14 @@ QUOTED = r'""".*?"""|"[^"]*"|\'[^\']*\''
 _WORD = re.compile(rf"{QUOTED}|\S+", re.DOTALL)
 _BEFORE_COMMENT = re.compile(rf"(?:{QUOTED}|[^#])*", re.DOTALL)
 _DOLLAR = r"\$(?:\{(?P<long>[^}]*)\}|(?P<short>[^({])|\()"
+_BLANKS = " \t\n\v\f\r"
+_TO_ASCII = {
+    **dict.fromkeys((0xA0, *range(0x2000, 0x200C), 0x202F, 0x2060, 0x2063, 0xFEFF), " "),
+    **dict.fromkeys((0x2018, 0x2019), "'"),
+    **dict.fromkeys((0x201C, 0x201D), '"'),
+    **dict.fromkeys((0x2D6, 0x2064), "+"),
+    **dict.fromkeys((0x2D7, 0x2212), "-"),
+}
 
 
 class Substitution(NamedTuple):
@@ -22,22 +34,36 @@ class Substitution(NamedTuple):
 class Line(NamedTuple):
     file: str
     number: int
-    text: str
+    text: str  # As it was written, without its comment.
 
     def __str__(self) -> str:
         return f"{self.file}, line {self.number} ({' '.join(self.text.split())})"
 
+    @property
+    def code(self) -> str:
+        """The text in which LAMMPS substitutes variables.
+
+        Within triple quotes too, an `&` joins two rows and an empty row is dropped.
+        """
+        *rows, last = self.text.split("\n")
+        joined = ""
+        for row in rows:
+            joined = (joined + row).rstrip(_BLANKS)
+            joined = joined[:-1] if joined.endswith("&") else f"{joined}\n"
+        return (joined + last).translate(_TO_ASCII).strip()
+
 
 def read_lines(path: Path, name: str) -> list[Line]:
     """Whole commands, without comments."""
-    lines, text, first = [], "", 1
+    lines, text, first, triple_quotes = [], "", 1, 0
     # Comments are often in an old encoding, and LAMMPS reads nothing but ASCII outside them.
     rows = path.read_text("utf-8-sig", errors="replace").split("\n")
     for number, row in enumerate([*rows, ""], 1):
-        text += row.rstrip()
-        if text.count('"""') % 2 and number <= len(rows):
+        text = text + row.rstrip(_BLANKS) if triple_quotes % 2 else (text + row).rstrip(_BLANKS)
+        triple_quotes += row.count('"""')
+        if triple_quotes % 2 and number <= len(rows):
             text += "\n"
-        elif text.endswith("&"):
+        elif text.endswith("&") and number <= len(rows):
             text = text[:-1]
         else:
             if code := without_comment(text):
@@ -52,7 +78,7 @@ def without_comment(text: str) -> str:
 
 
 def is_label(line: Line, label: list[str]) -> bool:
-    return line.text.startswith("label") and next(commands_in(line.text)) == ["label", *label]
+    return "label" in line.text and next(commands_in(line.code)) == ["label", *label]
 
 
 def words_of(text: str) -> list[str]:
@@ -74,13 +100,19 @@ def commands_in(text: str) -> Iterator[list[str]]:
         yield from commands_in(without_comment(each))
 
 
-def substitutions(text: str, in_quotes: bool) -> Iterator[Substitution]:
-    """Each `$x`, `${name}` and `$(formula:format)`. Only some commands look within quotes."""
-    pattern = re.compile(_DOLLAR if in_quotes else f"{QUOTED}|{_DOLLAR}", re.DOTALL)
-    end = 0
+def substitutions(text: str, depth: int) -> Iterator[Substitution]:
+    """Each `$x`, `${name}` and `$(formula:format)` that lies within at most `depth` quotes.
+
+    A command such as `print` substitutes in its argument, but not within further quotes there.
+    """
+    pattern, end = re.compile(f"(?P<quoted>{QUOTED})|{_DOLLAR}", re.DOTALL), 0
     while match := pattern.search(text, end):
         start, end = match.span()
-        if name := match["long"] or match["short"]:
+        if match["quoted"] and depth:
+            offset = start + (len(match[0]) - len(inner := unquoted(match[0]))) // 2
+            for each in substitutions(inner, depth - 1):
+                yield each._replace(start=each.start + offset, end=each.end + offset)
+        elif name := match["long"] or match["short"]:
             yield Substitution(start, end, f"v_{name}", "%.15g")
         elif match[0] == "$(":
             while text.count("(", start, end) > text.count(")", start, end) and end < len(text):
@@ -96,13 +128,7 @@ def unquoted(word: str) -> str:
     return word
 
 
-def command_of(words: list[str]) -> str:
-    """From words that have lost their quotes."""
-    return " ".join(_quoted(word) for word in words)
-
-
-def _quoted(word: str) -> str:
-    if word and not re.search(r"""[\s#$"']""", word):
-        return word
-    quote = '"""' if "\n" in word or {'"', "'"} <= {*word} else "'" if '"' in word else '"'
-    return f"{quote}{word}{quote}"
+def survives_parsing(word: str) -> bool:
+    """Whether LAMMPS would find no comment, variable or open quote in a substituted word."""
+    is_quoted = unquoted(word) != word and words_of(word) == [word]
+    return is_quoted or not re.search("""[#$"']""", word)

@@ -1,5 +1,6 @@
 """Lets the analysis treat one partition as a whole system, and gathers all their results."""
 
+from collections import Counter
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any
 
@@ -21,6 +22,7 @@ class Solo:
         self._added: dict[str, Any] = {}
         self.carry, self.when, self.steering = step.carry, step.when, step.steering
         self.outlook: Any = True, []  # A `failures.Outlook`, or a block of one.
+        self.original_names: Mapping[str, str] = {}  # Of the thermo columns that a script renames.
 
     def snapshot(self, name: str) -> Any:
         return self._added[name] if name in self._added else self._step.snapshot(name)
@@ -68,19 +70,22 @@ class Solo:
         self._published.append(block)
 
     def finish(self) -> None:
-        own = None if self.partition else (self._published, self.outlook)
+        own = None if self.partition else (self._published, self.original_names, self.outlook)
         self._step.publish_all(label_replicas(self._step.gather(own)))
 
 
 @lockstep.task
 def label_replicas(
-    partitions: list[tuple[list[Mapping[str, Any]], failures.Outlook] | None],
+    partitions: list[tuple[list[Mapping[str, Any]], Mapping[str, str], failures.Outlook] | None],
 ) -> dict[str, Any]:
     replicas = [each for each in partitions if each is not None]
-    values = failures.verdict([outlook for _, outlook in replicas])
-    for number, (published, _) in enumerate(replicas):
+    values = failures.verdict([outlook for *_, outlook in replicas])
+    for number, (published, original_names, _) in enumerate(replicas):
         prefix = f"replica{number}." if len(replicas) > 1 else ""
-        for name, value in (entry for each in published for entry in each.items()):
+        uses = Counter(name for each in published for name in each)
+        giving_way = {name: own for name, own in original_names.items() if uses[name] > 1}
+        for given, value in (entry for each in published for entry in each.items()):
+            name = giving_way.pop(given, given)  # The columns come first.
             if prefix + name in values:
                 raise lockstep.ProgramError(f"the result already has a value named {name!r}")
             values[prefix + name] = value

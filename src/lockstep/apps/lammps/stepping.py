@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import math
+import re
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -27,26 +28,27 @@ from lockstep.apps.lammps import (
     upgrade,
     whole_state,
 )
+from lockstep.apps.lammps.changes import Changes
 from lockstep.apps.lammps.failures import FAILED, QUIT
 from lockstep.apps.lammps.image import Image, Instance, Piece, Span, ranks
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run
-from lockstep.apps.lammps.jumps import Jumps
 from lockstep.apps.lammps.rehearsal import Survey
 from lockstep.apps.lammps.script import Line, unquoted
 
-FORMAT = 6
-_ONLY_ADDED_FIELDS = ((2, 6), (3, 6), (4, 6), (5, 6))
+FORMAT = 7
+_ONLY_ADDED_FIELDS = ((2, 7), (3, 7), (4, 7), (5, 7), (6, 7))
 STATE = ("pages", "state")
 SEEN = (*atoms.BLOCKS, "per_atom", whole_state.BLOCK)
 _LOOKED_AT = ("renumbered", "report", *SEEN, "jumps")
 PIECES = "pieces"
 
 _MINIMISING = "minimising"
+_VARIABLE = re.compile(r"v_(?P<name>\w+)(\[(?P<index>\d+)\])?")  # As a thermo column.
 _LASTING = ("timestep", QUIT, FAILED)
 _PAUSING = ("cg", "sd", "quickmin", "fire")  # Other minimisers keep state on the stack.
 _WITH_FURTHER_FREEDOMS = ("electron", "wavepacket")
-_AHEAD = 2
-"""Timesteps of each run that are computed twice."""
+_AHEAD, _CHECK_EVERY = 2, 100
+"""So many timesteps are computed twice to check a snapshot, about once in so many."""
 
 
 class Replica(Struct, frozen=True):
@@ -74,6 +76,7 @@ class Report(Struct, frozen=True):
     values: dict[str, Any]
     time: float | None = None
     kinds: atoms.Kinds | None = None
+    original_names: dict[str, str] = {}  # Of the columns that the script has renamed.
 
     def idle(self) -> "Report":
         """For a later step in which the script computes nothing, and so has no thermo line."""
@@ -93,8 +96,7 @@ class _State(_Head, kw_only=True):
 
 class _Live(Interpreter):
     seen: list[Any]  # The blocks from `renumbered` on, as of the last run or minimisation.
-    renumbered: renumbering.Pairs | None = None
-    jumps: Jumps | None = None  # By the ids that the atoms now have.
+    changes = Changes()  # Since the step before was seen.
     follows_atoms = False
     wanted: tuple[str, ...] = ()
     starts: Any = None  # Where the atoms were when the first run began, if it has just done so.
@@ -138,16 +140,13 @@ class _Live(Interpreter):
         if self.follows_atoms and jumps.may_cause(plain := [*map(unquoted, words)]):
             placed = jumps.Placed.read(self.lammps)
             super().execute(words)
-            self.jumps = jumps.add(self.jumps, plain, placed, self.lammps)
+            self._follow(Changes(jumps=jumps.since(placed, plain, self.lammps)))
         elif self.follows_atoms and words[0] in renumbering.COMMANDS:
             box = atoms.read_box(self.lammps) if self.lammps.get_natoms() else None
             before = renumbering.places_of(self.lammps, box)
             super().execute(words)
             after = renumbering.places_of(self.lammps, box)
-            self.renumbered = renumbering.follow(self.renumbered, before, after)
-            if self.jumps is not None:
-                latest = renumbering.follow(None, before, after)
-                self.jumps = renumbering.renumber_starts(self.jumps, latest)
+            self._follow(Changes(renumbering.between(before, after)))
         else:
             super().execute(words)
         if words[0] == "clear":  # The next system counts from its own first run.
@@ -156,6 +155,11 @@ class _Live(Interpreter):
             self._latest = None
         if words[0] in ("run", "minimize") and not is_ignored:
             self.look()
+
+    def _follow(self, latest: Changes) -> None:
+        """The cursor keeps them too, since the script may end here and be extended later."""
+        self.changes = self.changes.then(latest)
+        self.cursor.unseen = Changes.unpacked(self.cursor.unseen).then(latest).packed()
 
     @property
     def has_halted(self) -> bool:
@@ -182,27 +186,34 @@ class _Live(Interpreter):
     def look(self) -> None:
         lammps, timestep = self.lammps, self.instance.timestep
         values = {"timestep": timestep, "atoms": lammps.get_natoms(), **self.thermo()}
-        values["threads"] = 1
+        values["threads"], self.cursor.unseen = 1, b""
+        names = self.cursor.columns.published([*(lammps.last_thermo() or ())])
+        renamed = {name: original for name, original in names.items() if name != original}
         is_wanted = self.may_be_kept or self.cursor.run is None or self.has_halted
         whole = whole_state.read(self.instance, self.features) if is_wanted else None
         if obstacle := atoms.obstacle_to_analysis(lammps):
-            report = Report(None, timestep, values | {"not_analysed": obstacle})
-            self.seen = _without_atoms(report, self.renumbered, self.jumps, whole)
+            values["not_analysed"] = obstacle
+            report = Report(None, timestep, values, original_names=renamed)
+            self.seen = _without_atoms(report, *self.changes, whole)
         else:
             box = atoms.read_box(lammps)
             span = self._latest.span if self._latest else Span(*[timestep] * 4)
+            time, kinds = atoms.read_time(lammps), atoms.read_kinds(lammps)
             self.seen = [
-                self.renumbered,
-                Report(box, timestep, values, atoms.read_time(lammps), atoms.read_kinds(lammps)),
+                self.changes.renumbered,
+                Report(box, timestep, values, time, kinds, renamed),
                 *atoms.read_atoms(lammps, box),
                 atoms.read_more(lammps)
                 | per_atom.read(self.instance, self.wanted, span, self.remembers),
                 whole,
-                self.jumps,
+                self.changes.jumps,
             ]
 
     def thermo(self) -> dict[str, Any]:
-        return self.cursor.columns.values(self.lammps.last_thermo() or {})
+        """The columns, if the latest line is that of the present timestep."""
+        is_current = self.lammps.last_thermo_step == self.instance.timestep
+        line = (is_current and self.lammps.last_thermo()) or {}
+        return {name: line[own] for name, own in self.cursor.columns.published([*line]).items()}
 
 
 class Stepper:
@@ -277,10 +288,10 @@ class Stepper:
         """
         live = _live(self._instance, self._cursor, self._replica)
         live.follows_atoms, live.wanted = not live.cursor.is_preparing, self._replica.per_atom
-        live.may_be_kept = wants_state
+        live.may_be_kept, live.changes = wants_state, Changes.unpacked(live.cursor.unseen)
         last: Report = before.get("report") or Report(None, 0, {})
         live.seen = unseen = _without_atoms(last.idle())
-        self._pieces = []
+        self._pieces = self.reopen_files()
         try:
             blocks = self._take(live, step, self._pieces, wants_state)
         except ProgramError as error:
@@ -292,6 +303,11 @@ class Stepper:
             blocks |= {name: before[name] for name in SEEN if name in before}
             blocks["last report"] = before.get("last report") or last
         return blocks
+
+    def reopen_files(self) -> list[Piece]:
+        """The pieces that take back what closed the files, if a script goes on after its end."""
+        closing, self._cursor.closing = self._cursor.closing, {}
+        return [Piece(name, b"", True, takes_back=size) for name, size in closing.items()]
 
     def fail(self, error: ProgramError, seen: Mapping[str, Any]) -> dict[str, Any]:
         """Ends the script within a step, and returns that step's blocks."""
@@ -332,6 +348,8 @@ class Stepper:
                 bookmark = _Bookmark(live, replica)
             else:
                 bookmark.go_back()
+        if live.cursor.has_ended and not live.has_quit:
+            pieces += _close_files(live, replica)
         self._cursor = bookmark.cursor()
         blocks = {PIECES: pieces, STARTS: starts, **dict(zip(_LOOKED_AT, seen, strict=True))}
         if wants_state:
@@ -399,6 +417,18 @@ def _finishes(live: _Live, replica: Replica, is_last: bool) -> bool:
             raise
         return False  # The next step will report it.
     return True
+
+
+def _close_files(live: _Live, replica: Replica) -> list[Piece]:
+    """What fixes write as LAMMPS ends, such as the last line of YAML. A copy of it does that."""
+    if not ranks.anywhere(bool(names := live.instance.files.of_fixes())):
+        return []
+    (bookmark := _Bookmark(live, replica)).leave()
+    live.instance.command("clear")
+    pieces = [each for each in live.instance.files.take_pieces() if each.name in names]
+    bookmark.go_back()
+    live.cursor.closing = {each.name: len(each.data) for each in pieces}
+    return pieces
 
 
 def iterations_per_step(atoms: int, timesteps_per_step: int, minimised_per_step: int) -> int:
@@ -505,9 +535,9 @@ def _run_one_step(live: _Live, replica: Replica, ahead: list[float] | None) -> N
             break
         if live.cursor.is_preparing:
             live.starts, live.follows_atoms = atoms.read_starts(live.lammps), True
-            live.cursor.is_preparing, live.jumps = False, None
+            live.cursor.is_preparing = False
             # Starts replace an earlier system's origins. Without any, those must be dropped.
-            live.renumbered = np.empty((2, 0), np.int64) if live.starts is None else None
+            live.changes = Changes(np.empty((2, 0), np.int64) if live.starts is None else None)
         with newcomers.watched(live.instance, live.features, replica.follows_atoms) as watch:
             if ahead:
                 _check_ahead(live, run, ahead)
@@ -517,7 +547,7 @@ def _run_one_step(live: _Live, replica: Replica, ahead: list[float] | None) -> N
             ):
                 live.run(left)
         if (ids := watch.stayers) is not None:
-            live.renumbered = renumbering.follow(live.renumbered, (ids, ids), (ids, ids))
+            live.changes = live.changes.then(Changes(renumbering.between((ids, ids), (ids, ids))))
         if live.instance.timestep > begin:  # LAMMPS ignores runs after a `fix halt`.
             live.look()
             break
@@ -538,7 +568,7 @@ def _without_atoms(
 ) -> list[Any]:
     return [
         renumbered,
-        Report(None, report.timestep, report.values),
+        Report(None, report.timestep, report.values, original_names=report.original_names),
         *[None] * len(atoms.BLOCKS),
         {},
         whole,
@@ -552,7 +582,7 @@ def _look_ahead(live: _Live, replica: Replica, bookmark: _Bookmark) -> list[floa
     if not run or now <= run.first:
         return None
     has_thermo, length = live.lammps.last_thermo_step == now, replica.timesteps_per_step
-    is_due = now - run.first <= length
+    is_due = (now - run.first - 1) % max(_CHECK_EVERY, length) < length
     if is_due and not run.minimize and min(run.end - now, length) >= _AHEAD:
         bookmark.leave()
         with contextlib.suppress(ProgramError):  # The next step will report it.
@@ -577,11 +607,35 @@ def _look_at_halt(live: _Live, replica: Replica) -> None:
 def _compute_columns(live: _Live, run: Run) -> None:
     """It prints a line, so the instance must be thrown away afterwards."""
     live.cursor.run = run
-    # It fails if a column is an average that has no value now. The last line then stays.
     with contextlib.suppress(ProgramError):
         live.lammps.clearstep_compute()
+        lacking = _blank_variables(live.instance, run.span)
         live.run(0, prints_thermo=True)
-        live.seen[1].values.update(live.thermo())
+        report: Report = live.seen[1]
+        for name, value in live.thermo().items():
+            if report.original_names.get(name, name) not in lacking:
+                report.values[name] = value
+
+
+def _blank_variables(instance: Instance, span: Span) -> set[str]:
+    """The columns that have no value now, as amid the period of an average.
+
+    Their variables become 0, so that LAMMPS can compute the rest of the line.
+    """
+    lammps, lacking = instance.lammps, dict[str, str]()
+    columns = [found for name in lammps.last_thermo() or () if (found := _VARIABLE.fullmatch(name))]
+    for column in columns:
+        try:
+            instance.expand(f"$({column[0]})", span)
+        except Exception as error:
+            if not interpreter.is_from_lammps(error):
+                raise
+            length = max(int(each["index"] or 0) for each in columns)
+            zeros = f"vector [{','.join('0' * length)}]" if column["index"] else "equal 0"
+            lacking[column["name"]] = zeros
+    for name, zeros in lacking.items():
+        instance.command(f"variable {name} {zeros}")
+    return {column[0] for column in columns if column["name"] in lacking}
 
 
 def _read_later(live: _Live, replica: Replica) -> Callable[[list[str]], set[str]]:

@@ -1,7 +1,6 @@
 """The two halves of the program of a script's replicas, whose partitions are ranks."""
 
 import functools
-import itertools
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -10,6 +9,7 @@ from lockstep.apps.lammps import failures, stepping
 from lockstep.apps.lammps.gang import rank, teams
 from lockstep.apps.lammps.gang.pieces import GOES_BACK
 from lockstep.apps.lammps.image import Piece
+from lockstep.apps.lammps.outputs import of_ranks, taking_back
 from lockstep.apps.lammps.single_partition import Solo
 from lockstep.apps.lammps.stepping import PIECES, Replica
 
@@ -34,7 +34,7 @@ def analysis(
     # A replay writes other timings, so what is left to publish cannot be the ranks' own state.
     @lockstep.task(outputs=2)
     def publish_files(replica: int, step: int, backlog: Any, new: list[list[Piece]]) -> list[Any]:
-        return stepping.publish(replicas[replica], step, [*(backlog or ()), *_without_echoes(new)])
+        return stepping.publish(replicas[replica], step, [*(backlog or ()), *of_ranks(new)])
 
     def analyse(step: lockstep.AnalysisStep) -> None:
         members = rank.members_of(step.partition, step.partitions, len(replicas))
@@ -56,25 +56,17 @@ def analysis(
 def _follow_failures(step: lockstep.AnalysisStep, backlog: Any, files: Any) -> Any:
     """The backlog. If a corrected script goes on, it takes back what the failed step wrote."""
     goes_back = GOES_BACK in step.names
+    backlog = _together(backlog, step.carried(_VOID)) if goes_back else backlog
     if failures.FAILED in step.snapshot("report").value.values:
-        step.carry(_VOID, _taking_back(None if goes_back else step.carried(_VOID), files))
-    return _together(backlog, step.carried(_VOID)) if goes_back else backlog
+        step.carry(_VOID, _taking_back(None if goes_back else step.carried(_VOID), files, backlog))
+    return backlog
 
 
 @lockstep.task
-def _taking_back(before: list[Piece] | None, new: list[list[Piece]]) -> list[Piece]:
-    void = (
-        Piece(e.name, b"", True, takes_back=len(e.data)) for e in itertools.chain(*new) if e.data
-    )
-    return [*(before or ()), *void]
+def _taking_back(before: list[Piece] | None, new: list[list[Piece]], backlog: Any) -> list[Piece]:
+    return [*(before or ()), *taking_back(of_ranks(new), backlog or [])]
 
 
 @lockstep.task
 def _together(first: list[Piece] | None, second: list[Piece] | None) -> list[Piece]:
     return [*(first or ()), *(second or ())]
-
-
-def _without_echoes(of_ranks: list[list[Piece]]) -> list[Piece]:
-    """Some styles open a file on every rank, and write it on one."""
-    filled = {each.name for each in itertools.chain(*of_ranks) if each.data}
-    return [each for each in itertools.chain(*of_ranks) if each.data or each.name not in filled]

@@ -82,7 +82,7 @@ class _Loop:
         stepper = self._stepper
         take_on_edits = functools.cache(stepper.take_on_edits)
         for step in self._rank.steps():
-            if self._rank.all_are_idle:
+            if self._rank.all_are_idle and not step.is_replay:
                 if failure := self._failure_of(self._blocks["report"]):
                     raise ProgramError(failures.sum_up([failure]))
                 return
@@ -104,6 +104,7 @@ class _Loop:
             self._instance.abandon_command()
         back.failed, self._is_torn = None, False
         self._remarks = stepper.restore(back.first_step, back.state)
+        stepper.reopen_files()  # The step that followed that state has published this.
         if back.steps and not stepper.is_exact:
             self._remarks = self._remarks or stepper.judge(replay.NOT_COMPARED)
         self._blocks = {name: back.state[name] for name in _LAST if name in back.state}

@@ -3,7 +3,7 @@
 Its code and its heap lie at fixed addresses, so every pointer in a saved image stays valid.
 """
 
-from lockstep.apps.lammps.image.files import LAB, Piece, ascii_name, local_name, plain_name
+from lockstep.apps.lammps.image.files import LAB, SHORTAGES, Piece
 from lockstep.apps.lammps.image.instance import (
     Image,
     Instance,
@@ -14,10 +14,12 @@ from lockstep.apps.lammps.image.instance import (
     prepare,
     session,
 )
+from lockstep.apps.lammps.image.places import ascii_name, local_name, plain_name
 from lockstep.apps.lammps.image.running import Span
 
 __all__ = [
     "LAB",
+    "SHORTAGES",
     "Image",
     "Instance",
     "Piece",

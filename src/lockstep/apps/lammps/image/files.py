@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import os
 import re
 import shlex
@@ -9,9 +10,11 @@ import shutil
 from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path, PurePath
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
+from lockstep import ProgramError
 from lockstep.apps.lammps.image import ranks
+from lockstep.apps.lammps.image.places import Places, ascii_name, plain_name, true_name
 from lockstep.apps.lammps.image.relocated import libc
 
 ReadLater = Callable[[list[str]], Collection[str]]
@@ -21,8 +24,11 @@ STREAM_BYTES = 224  # A FILE of glibc, with its table of functions.
 STREAMS_MAX = 4096
 LAB = "LAMMPS_POTENTIALS"
 """The folder, among the inputs, in which LAMMPS finds the potentials of a lab."""
+SHORTAGES = (errno.ENOMEM, errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EMFILE, errno.EROFS)
+"""The errors for which a machine is to blame, and not the script."""
 
-_HEAD_BYTES = 4096  # Of an open file. The keyword `overwrite` replaces all but the header.
+_HEAD_BYTES = 4096  # Of an open file, in which `dump dcd` counts its frames.
+_UNJOINABLE = re.compile("lzma|brotli|7z")  # Their formats hold only one stream.
 _UNBUFFERED = 2
 _DEVICES = ("/dev/null", "/dev/stdout", "/dev/stderr")
 _SYSTEM = ("/proc/", "/sys/", "/etc/os-release")  # LAMMPS describes the machine from these.
@@ -48,6 +54,7 @@ class Stream(Struct):
     mode: str
     program: str | None = None  # That compresses or expands the file.
     position: int = 0
+    header_bytes: int | None = None  # If a fix has opened it. `overwrite` replaces all but those.
 
     @property
     def writes(self) -> bool:
@@ -62,11 +69,7 @@ class SavedFiles(Struct):
     entered: str = ""
     forgotten: list[str] = []
     dropped: list[str] = []
-
-
-def ascii_name(name: str) -> str:
-    """A name that LAMMPS passes on unharmed, and that `Files` understands."""
-    return re.sub(r"[^\0-\x7f]", lambda match: f"+U{ord(match[0]):06x}", name)
+    publishes_appended: bool = False  # What a file held before the run. Up to 0.8.0, none did.
 
 
 class Files:
@@ -80,7 +83,7 @@ class Files:
         self._base, self._inputs, self._potentials = base, inputs, potentials
         self._entries: Iterator[str] = iter(())  # Of the folder that is being listed.
         self._entry = ctypes.create_string_buffer(_ENTRY_NAME_AT + 256)
-        self._spellings: dict[str, str] = {}  # The script's names, where the local ones differ.
+        self._places = Places()
         self._streams: dict[int, Stream] = {}
         self._originals: dict[int, int] = {}
         self._taken: dict[str, int] = {}  # Of files that go on: the bytes that are in pieces.
@@ -91,7 +94,11 @@ class Files:
         self._told: list[str] = []  # The names that the other ranks know of.
         self._elsewhere: set[str] = set()  # Those that they have told.
         self._has_news = False
-        self.misread: str | None = None  # One of those that this rank has tried to read.
+        self._publishes_appended = True
+        self._passing: set[str] | None = None  # What has been opened within `passing`.
+        self._failure: str | None = None  # Of the first write that has failed.
+        self._misread: str | None = None  # Another rank's file that this one has tried to read.
+        self._missed: set[str] = set()  # Dropped files that it has tried to read.
 
     def open(self, name: str, mode: str, program: str | None = None) -> int:
         free = (self._base + STREAM_BYTES * slot for slot in range(STREAMS_MAX))
@@ -99,21 +106,41 @@ class Files:
         if not address:
             return 0
         name = self.full_name(name)
-        local = local_name(name)
-        self._has_news |= not mode.startswith("r")
-        if local != name and not mode.startswith("r"):
-            self._spellings[local] = name
-        if mode.startswith("w") or (mode.startswith("a") and local in self._forgotten):
+        if mode.startswith("r"):
+            self.to_read(name)
+            return self._open_at(address, Stream(name, mode, program), mode)
+        try:
+            self._prepare_to_write(name, appends=mode.startswith("a"))
+        except OSError as error:
+            if error.errno in SHORTAGES:  # Some styles go on without their file.
+                self._note_failure(name, os.strerror(error.errno))
+            raise
+        return self._open_at(address, Stream(name, mode, program), mode)
+
+    def _prepare_to_write(self, name: str, appends: bool) -> None:
+        """The file exists from here on, although a program such as gzip opens it only later."""
+        if name in _DEVICES:
+            return
+        local, self._has_news = self._places.claim(name), True
+        self._missed.discard(local)  # LAMMPS has only looked whether it can write there.
+        if self._passing is not None:
+            self._passing.add(name)
+        Path(local).parent.mkdir(parents=True, exist_ok=True)
+        if not appends or local in self._forgotten:
             self._taken.pop(local, None)
             self._dropped.pop(local, None)
             self._forgotten.discard(local)
-        elif mode.startswith("a") and not os.path.lexists(local):
-            self._taken[local] = 0
-            if plain_name(name) in set(self._inputs):  # The script reads it too.
-                Path(local).parent.mkdir(parents=True, exist_ok=True)
-                shutil.copyfile(self._inputs[plain_name(name)], local)
-                self._taken[local] = Path(local).stat().st_size
-        return self._open_at(address, Stream(name, mode, program), mode)
+            Path(local).write_bytes(b"")
+        elif not os.path.lexists(local):
+            Path(local).touch()
+            if local not in self._dropped and (earlier := self._travelling(name)):
+                shutil.copyfile(earlier, local)
+            self._taken[local] = 0 if self._publishes_appended else Path(local).stat().st_size
+
+    def _travelling(self, name: str) -> Path | None:
+        """The input of that name, without taking on one that no line has named."""
+        known = set(self._inputs)
+        return next((self._inputs[each] for each in _forms_of(name) if each in known), None)
 
     def open_pipe(self, command: str, mode: str) -> int:
         """LAMMPS reads and writes compressed files through programs such as gzip."""
@@ -127,32 +154,32 @@ class Files:
 
     def remove(self, name: str) -> int:
         """What has been published stays, and so does an input file."""
-        local = local_name(self.full_name(name))
+        local = self._local(name)
         self._taken.pop(local, None)
-        self._spellings.pop(local, None)
         self._dropped.pop(local, None)
         Path(local).unlink(missing_ok=True)
         self._has_news = True
         return 0
 
     def rename(self, old: str, new: str) -> int:
-        old, new = (local_name(self.full_name(name)) for name in (old, new))
+        old, new = self._local(old), self._places.claim(self.full_name(new))
         Path(old).rename(new)
+        self._dropped.pop(new, None)
         self._has_news = True
         self._taken = {name: size for name, size in self._taken.items() if name not in (old, new)}
         return 0
 
     def make_folders(self, names: list[str]) -> None:
         for name in names:
-            Path(local_name(self.full_name(name))).mkdir(parents=True, exist_ok=True)
+            Path(self._local(name)).mkdir(parents=True, exist_ok=True)
 
     def enter(self, folder: str) -> None:
         self._entered = self.full_name(folder)
 
     def forget(self, name: str) -> None:
         """Like `remove`, but the script does not find an input of that name either."""
-        local = local_name(self.full_name(name))
-        if any(local_name(each.name) == local for each in self._streams.values()):
+        local = self._local(name)
+        if any(self._places.of(each.name) == local for each in self._streams.values()):
             raise ranks.own_error(
                 f"{name} is still open. Close it first, as with `undump` or `log`"
             )
@@ -161,15 +188,15 @@ class Files:
 
     def copy(self, old: str, new: str) -> bool:
         """Returns whether there was anything to do."""
-        source, local = self.find(old), local_name(name := self.full_name(new))
-        if source is None or (own := local_name(self.full_name(old))) == local:
+        source, own = self.to_read(self.full_name(old)), self._local(old)
+        if source is None or own == self._local(new):
             return False
+        local = self._places.claim(self.full_name(new))
         self.forget(new)
         self._forgotten.remove(local)
         if Path(own).exists() or not (ranks.number() or own in self._elsewhere):
             Path(local).parent.mkdir(parents=True, exist_ok=True)
             shutil.copyfile(source, local)
-            self._spellings[local] = name
         return True
 
     def open_folder(self, name: str) -> int:
@@ -184,12 +211,13 @@ class Files:
         return ctypes.addressof(self._entry)
 
     def names_in(self, folder: str) -> list[str]:
-        paths = map(PurePath, [*map(local_name, self._inputs), *self.names(), *self._elsewhere])
-        local = PurePath(local_name(self.full_name(folder)))
+        inputs = map(self._places.of, self._inputs)
+        paths = map(PurePath, [*inputs, *self.names(), *self._elsewhere])
+        local = PurePath(self._local(folder))
         return sorted({path.name for path in paths if path.parent == local})
 
     def is_folder(self, name: str) -> bool:
-        return Path(local_name(self.full_name(name))).is_dir() or bool(self.names_in(name))
+        return Path(self._local(name)).is_dir() or bool(self.names_in(name))
 
     def close(self, address: int) -> int:
         stream, handle = self._streams.pop(address, None), ctypes.c_void_p(address)
@@ -197,40 +225,58 @@ class Files:
             is_ours = 0 <= address - self._base < STREAM_BYTES * STREAMS_MAX
             return -1 if is_ours else int(libc.fclose(handle))
         self._note_misreading(address, stream)
-        failed = libc.fflush(handle) if stream.writes else 0
+        if stream.writes:
+            self._write_out(address, stream)
         libc.setvbuf(handle, None, _UNBUFFERED, 0)  # Frees its buffer.
         close = libc.pclose if stream.program else libc.fclose
-        return int(close(ctypes.c_void_p(self._originals.pop(address))) or failed)
+        status = int(close(ctypes.c_void_p(self._originals.pop(address))))
+        if status and stream.writes:
+            why = f"`{stream.program.strip()}` has failed" if stream.program else None
+            self._note_failure(stream.name, why)
+        return status
 
     def truncate(self, descriptor: int, length: int) -> int:
         for address, stream in self._streams.items():
             if libc.fileno(ctypes.c_void_p(address)) == descriptor:
-                self._taken.pop(local_name(stream.name), None)
+                self._taken.pop(self._places.of(stream.name), None)
         return int(libc.ftruncate(descriptor, ctypes.c_int64(length)))
 
     def find(self, name: str) -> Path | None:
         """What the script has written under a name, or else its input file."""
         return self._find(self.full_name(name))
 
+    def to_read(self, full_name: str) -> Path | None:
+        """Like `find`. If an image has left the file out, `misreading` says so from now on."""
+        if (local := self._places.of(full_name)) in self._dropped and not Path(local).is_dir():
+            self._missed.add(local)
+        return self._find(full_name)
+
     def input(self, full_name: str) -> Path:
-        if (path := self._inputs.get(plain_name(full_name))) is None:
+        if (path := self._input(full_name)) is None:
             raise FileNotFoundError(f"the file {full_name} does not exist")
         return path.absolute()
 
     def full_name(self, name: str) -> str:
         """From the script's own folder on."""
         if not self._entered or name.startswith(f"{LAB}/"):
-            return _true_name(name)
-        return os.path.normpath(PurePath(self._entered, _true_name(name)))
+            return true_name(name)
+        return os.path.normpath(PurePath(self._entered, true_name(name)))
+
+    def _local(self, name: str) -> str:
+        return self._places.of(self.full_name(name))
+
+    def _input(self, name: str) -> Path | None:
+        return next(filter(None, map(self._inputs.get, _forms_of(name))), None)
 
     def _find(self, name: str) -> Path | None:
         if name.startswith(_SYSTEM) or PurePath(name).is_relative_to(self._potentials):
             return Path(name)
-        if name in _DEVICES or os.path.lexists(local_name(name)):
-            return Path(name if name in _DEVICES else local_name(name))
-        if local_name(name) in self._elsewhere:
+        local = self._places.of(name)
+        if name in _DEVICES or os.path.lexists(local):
+            return Path(name if name in _DEVICES else local)
+        if local in self._elsewhere:
             return Path(os.devnull)
-        return None if local_name(name) in self._forgotten else self._inputs.get(plain_name(name))
+        return None if local in self._forgotten else self._input(name)
 
     def share_names(self) -> None:
         """All ranks call it together, and learn which files the others have."""
@@ -239,9 +285,18 @@ class Files:
             self._elsewhere = ranks.broadcast(set[str]().union(*ranks.gather(names))) - {*names}
         self._told, self._has_news = names, False
 
-    def note_misreadings(self) -> None:
+    def misreading(self) -> str | None:
+        """Says so if LAMMPS has read something else than it would have by itself."""
         for address, stream in self._streams.items():
             self._note_misreading(address, stream)
+        if self._misread:
+            return f"one rank reads {self._misread}, which another wrote: set ranks = 1"
+        if self._missed:
+            return (
+                f"the run has published {self._places.name_at(min(self._missed))} and not kept it, "
+                "since no line seemed to read it. Name it more plainly here"
+            )
+        return None
 
     def names(self) -> list[str]:
         return sorted(str(path) for path in Path().rglob("*") if path.is_file())
@@ -265,42 +320,55 @@ class Files:
         """Of what is only written, little need be kept: the rest is in pieces."""
         self._flush()
         contents, names = {}, self.names()
-        whole = set(map(local_name, read_later([self._spellings.get(n, n) for n in names])))
-        whole.update(local_name(each.name) for each in self._streams.values() if not each.writes)
-        for name in sorted(whole.union(local_name(each.name) for each in self._streams.values())):
+        whole = self._chosen(read_later, names)
+        kept: dict[str, int] = dict.fromkeys(whole, -1)  # So many bytes of each.
+        for each in self._streams.values():
+            local, start = self._places.of(each.name), max(_HEAD_BYTES, each.header_bytes or 0)
+            if not each.writes:
+                whole.add(local)
+            kept[local] = -1 if local in whole else start
+        for name, size in sorted(kept.items()):
             if os.path.isfile(name):  # noqa: PTH113 (a Path raises on a name that is too long)
                 with Path(name).open("rb") as file:
-                    start = file.read(-1 if name in whole else _HEAD_BYTES)
-                    contents[name] = (start, file.seek(0, os.SEEK_END))
-        streams = {
-            address: Stream(
-                each.name, each.mode, each.program, libc.ftell(ctypes.c_void_p(address))
-            )
-            for address, each in self._streams.items()
-        }
+                    contents[name] = (file.read(size), file.seek(0, os.SEEK_END))
+        streams = {address: self._as_it_stands(address) for address in self._streams}
         made = sorted(str(path) for path in Path().rglob("*") if path.is_dir())
         whole.update(folders := sorted(read_later(made)))
         dropped = self._dropped | {name: None for name in (*names, *made) if name not in whole}
-        spellings = {k: v for k, v in self._spellings.items() if k in contents or k in dropped}
-        forgotten = sorted(self._forgotten)
         return SavedFiles(
-            streams, contents, spellings, folders, self._entered, forgotten, [*dropped]
+            streams,
+            contents,
+            self._places.saved(),
+            folders,
+            self._entered,
+            sorted(self._forgotten),
+            [*dropped],
+            self._publishes_appended,
         )
 
     def lacking(self, read_later: ReadLater) -> list[str]:
         """What the script may read, although an earlier image has left it out."""
-        names = [self._spellings.get(name, name) for name in (*self._dropped, *self.names())]
-        return sorted(name for name in read_later(names) if local_name(name) in self._dropped)
+        wanted = self._chosen(read_later, [*self._dropped, *self.names()])
+        return sorted(map(self._places.name_at, wanted.intersection(self._dropped)))
+
+    def _chosen(self, read_later: ReadLater, names: list[str]) -> set[str]:
+        return {*map(self._places.of, read_later([*map(self._places.name_at, names)]))}
+
+    def _as_it_stands(self, address: int) -> Stream:
+        position = libc.ftell(ctypes.c_void_p(address))
+        return structs.replace(self._streams[address], position=position)
 
     def load(self, saved: SavedFiles) -> None:
         self.close_all()
         for path in sorted(Path().rglob("*"), reverse=True):
             (path.rmdir if path.is_dir() else path.unlink)()
-        self._entered = ""
-        self.make_folders(saved.folders)
+        for name in saved.folders:
+            Path(name).mkdir(parents=True, exist_ok=True)
+        self._failure, self._missed = None, set()
+        self._publishes_appended = saved.publishes_appended
         self._entered, self._forgotten = saved.entered, {*saved.forgotten}
         self._heads = {name: start[:_HEAD_BYTES] for name, (start, _) in saved.contents.items()}
-        self._spellings, self._dropped = dict(saved.spellings), dict.fromkeys(saved.dropped)
+        self._places, self._dropped = Places(saved.spellings), dict.fromkeys(saved.dropped)
         self._taken = {name: length for name, (_, length) in saved.contents.items()}
         for name, (start, length) in saved.contents.items():
             Path(name).parent.mkdir(parents=True, exist_ok=True)
@@ -310,6 +378,37 @@ class Files:
             self._reopen(address, stream)
         self._has_news = True
         self.share_names()
+
+    def undoer(self) -> Callable[[], None]:
+        """A function that puts each file that is being read back to its present place."""
+        read = (at for at, each in self._streams.items() if not (each.writes or each.program))
+        streams = {address: self._as_it_stands(address) for address in read}
+
+        def undo() -> None:
+            for address, stream in streams.items():
+                self.close(address)  # At the file's end, LAMMPS may have done so itself.
+                self._reopen(address, stream)
+
+        return undo
+
+    @contextlib.contextmanager
+    def noting_headers(self, is_of_a_fix: bool) -> Iterator[None]:
+        """What a fix writes while it is defined is its file's header."""
+        before = dict(self._streams)
+        yield
+        for address, stream in self._streams.items() if is_of_a_fix else ():
+            if stream.writes and stream is not before.get(address):
+                stream.header_bytes = max(0, libc.ftell(ctypes.c_void_p(address)))
+
+    def of_fixes(self) -> set[str]:
+        """The files that fixes hold open."""
+        streams = (each for each in self._streams.values() if each.header_bytes is not None)
+        return {self._places.of(each.name) for each in streams}
+
+    def unjoinable(self) -> list[str]:
+        """The open files whose pieces would not make one file."""
+        streams = (each for each in self._streams.values() if each.writes)
+        return [each.name for each in streams if _UNJOINABLE.search(each.program or "")]
 
     @contextlib.contextmanager
     def unwritten(self) -> Iterator[None]:
@@ -326,36 +425,54 @@ class Files:
 
     @contextlib.contextmanager
     def passing(self) -> Iterator[None]:
-        """Closes and removes the files that are made meanwhile, so that none is published.
+        """Closes and removes the files that are opened meanwhile, so that none is published.
 
         Their names start at the working directory, whichever folder the script has entered.
         """
-        streams, names = {*self._streams}, {*self.names()}
-        entered, self._entered = self._entered, ""
+        streams, entered = {*self._streams}, self._entered
+        self._entered, self._passing = "", (opened := set[str]())
         try:
             yield
         finally:
             for address in self._streams.keys() - streams:
                 self.close(address)
-            for name in {*self.names()} - names:
+            for name in opened:
                 self.remove(name)
-            self._entered = entered
+            self._entered, self._passing = entered, None
 
     def close_all(self) -> None:
         for address in list(self._streams):
             self.close(address)
 
     def _note_misreading(self, address: int, stream: Stream) -> None:
-        if local_name(stream.name) in self._elsewhere and libc.ferror(ctypes.c_void_p(address)):
-            self.misread = stream.name
+        is_foreign = self._elsewhere and self._places.of(stream.name) in self._elsewhere
+        if is_foreign and not stream.writes and libc.ferror(ctypes.c_void_p(address)):
+            self._misread = stream.name
 
     def _flush(self) -> None:
+        """Raises if any write has failed. LAMMPS itself checks only a few of them."""
         for address, stream in list(self._streams.items()):
             if stream.program and stream.writes:  # Compressed files can be joined.
                 self.close(address)
                 self._reopen(address, stream)
             elif stream.writes:
-                libc.fflush(ctypes.c_void_p(address))
+                self._write_out(address, stream)
+        if self._failure:
+            raise ProgramError(self._failure)
+
+    def _write_out(self, address: int, stream: Stream) -> None:
+        if libc.fflush(handle := ctypes.c_void_p(address)):
+            self._note_failure(stream.name, os.strerror(ctypes.get_errno()))
+        elif libc.ferror(handle):
+            self._note_failure(stream.name, None)
+
+    def _note_failure(self, name: str, why: str | None) -> None:
+        if not self._failure and name not in _DEVICES:
+            self._failure = (
+                f"Error writing {name}: {why or 'a write has failed'}. On {os.uname().nodename}, a "
+                f"step's files pass through {Path.cwd()}, where "
+                f"{shutil.disk_usage('.').free:,} bytes are free"
+            )
 
     def _reopen(self, address: int, stream: Stream) -> None:
         mode = stream.mode
@@ -371,9 +488,9 @@ class Files:
         if not stream.writes:
             path = self._find(stream.name)
         elif stream.name not in _DEVICES:
-            path = Path(local_name(stream.name))
+            path = Path(self._places.of(stream.name))
             path.parent.mkdir(parents=True, exist_ok=True)
-        if path == Path(os.devnull) and local_name(stream.name) in self._elsewhere:
+        if path == Path(os.devnull) and self._places.of(stream.name) in self._elsewhere:
             mode = "w"
         if stream.program and path:
             arrow = {"r": "<", "w": ">", "a": ">>"}[mode[0]]
@@ -397,14 +514,6 @@ def _changed_start(before: bytes, now: bytes) -> bytes:
     return now[: max((end for end, (old, new) in pairs if old != new), default=0)]
 
 
-def _true_name(name: str) -> str:
-    return re.sub(r"\+U([\da-f]{6})", lambda match: chr(int(match[1], 16)), name)
-
-
-def plain_name(name: str) -> str:
-    """It keeps each `..`, since the folder before it may be a link."""
-    return str(PurePath(name))
-
-
-def local_name(name: str) -> str:
-    return str(PurePath(*("_" if part in ("/", "..") else part for part in PurePath(name).parts)))
+def _forms_of(name: str) -> tuple[str, str]:
+    """Of an input. The folder before a `..` may be a link, or one that only the script makes."""
+    return plain_name(name), os.path.normpath(name)

@@ -143,7 +143,7 @@ class Instance:
         return bool(self._hooked.lammps_config_has_package(name.encode()))
 
     def start(self, arguments: Sequence[str]) -> None:
-        self.files.load(SavedFiles({}, {}))
+        self.files.load(SavedFiles({}, {}, publishes_appended=True))
         self._hooked.plugins.load([], self.files.input)
         self._open_heap(0)
         self._reset(1)
@@ -198,9 +198,10 @@ class Instance:
         count, numbers = len(heap), self._pages_needed()
         pages, variables = heap[numbers], [each.variables().copy() for each in self._hooked.saved]
         recipes = made.save() if (made := self._hooked.handles) else {}
-        loaded = self._hooked.plugins.save()
+        loaded, undo_reading = self._hooked.plugins.save(), self.files.undoer()
 
         def undo() -> None:
+            undo_reading()
             self._hooked.plugins.load(loaded, self.files.input)
             if made:
                 made.load(recipes)
@@ -233,7 +234,9 @@ class Instance:
     def expand(self, text: str, amid: running.Span | None = None) -> str:
         """Substitutes variables, as if the run `amid` were still going on."""
         with self.as_if_running(amid):
-            return self.lammps.expand(text) or ""
+            expanded = self.lammps.expand(text) or ""
+        self._check_reading()
+        return expanded
 
     def command(self, text: str, amid: running.Span | None = None) -> None:
         is_running = ctypes.c_void_p.in_dll(self._hooked.native, "is_running")
@@ -246,10 +249,12 @@ class Instance:
             is_running.value = None
             if refusal := self._hooked.refusal:
                 raise ranks.own_error(refusal)
-            self.files.note_misreadings()
-            if name := self.files.misread:
-                raise ranks.own_error(f"one rank reads {name}, which another wrote: set ranks = 1")
+            self._check_reading()
         self.files.share_names()
+
+    def _check_reading(self) -> None:
+        if misreading := self.files.misreading():
+            raise ranks.own_error(misreading)
 
     def abandon_command(self) -> None:
         """For one that will never return. `start` or `load` must follow."""

@@ -39,5 +39,5 @@ class Watched(NamedTuple):
     hastened: list[str]  # Commands that make periodic fixes act on every timestep.
 
 
-Entry = list[str] | Watched | Tables | Probe | Shot
-"""What LAMMPS does next in the trial. A list has the words of a command."""
+Entry = list[str] | Line | Watched | Tables | Probe | Shot
+"""What LAMMPS does next in the trial. A list has a command's words, as substituted."""

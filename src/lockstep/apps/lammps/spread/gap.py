@@ -53,12 +53,12 @@ class Gap:
 
     def takes_results(self, line: Line) -> bool:
         """Deals with a line into which `$` puts the result of a run."""
-        vocabulary, text, words = self._defined.vocabulary, line.text, words_of(line.text) or [""]
+        vocabulary, text, words = self._defined.vocabulary, line.code, words_of(line.code) or [""]
         if reports.MARK[:-3] in text:
             raise Unfit("md cannot read back a file that has results")
         if words[0] == "if":  # Its branches come later, as lines of their own.
             text = " ".join(words[at + 1] for at, w in enumerate(words[:-1]) if w in ("if", "elif"))
-        found = substitutions(text, in_quotes=words[0] in ("if", "print"))
+        found = substitutions(text, depth=int(words[0] in ("if", "print", "include")))
         if not (taken := [each for each in found if not vocabulary.is_foreseen(each.formula)]):
             return False
         is_variable = words[0] == "variable" and words[2:3] == ["equal"] and "$" not in words[1]
@@ -68,13 +68,13 @@ class Gap:
         expanded = words_of(self._player.instance.expand(text))
         self._player.execute(expanded)  # LAMMPS does not evaluate the variable.
         self._defined.note(line, [*map(unquoted, expanded)])
-        self._script += [probe, *[words] * is_variable]
+        self._script += [probe, *[line] * is_variable]
         return True
 
     def _with_results(
         self, line: Line, taken: list[Substitution], is_variable: bool
     ) -> tuple[Probe, str]:
-        vocabulary, text, probe = self._defined.vocabulary, line.text, Probe(line, {})
+        vocabulary, text, probe = self._defined.vocabulary, line.code, Probe(line, {})
         if not is_variable and "$" in "".join(words_of(text)[2:]):
             raise Unfit("md cannot choose a file by a result")
         with vocabulary.without_effect():  # The last run must not sum over a later group.

@@ -200,6 +200,8 @@ def averaged(name: str, fix: Fix, vocabulary: Vocabulary, first: int) -> Periodi
     if not re.fullmatch(rf"\s*{_FORMAT}\s*", form := given.get("format", " %g")):
         raise Unfit(f"md has no equivalent of the format {form}")
     file = given.get("file", given.get("append"))
+    if file and re.search(r"(?i)\.ya?ml$", file):
+        raise Unfit("md writes no YAML")
     inputs = [*map(vocabulary.parse, vocabulary.sampled(fix.arguments))]
     window *= given.get("ave") != "running"
     sample = Average(name, inputs, repeats, window, file and file_name(file), form)
@@ -217,7 +219,7 @@ def printed(
     """What it writes, and the formulas in that, by the script's words for them."""
     (every, text, *rest), found = fix.arguments, {}
     given = dict(keywords(rest, dict.fromkeys(("file", "append", "screen", "title"), 1)))
-    for start, end, formula, form in [*substitutions(text, in_quotes=True)][::-1]:
+    for start, end, formula, form in [*substitutions(text, depth=0)][::-1]:
         if text[start + 1] != "(" and formula[2:] not in vocabulary.variables:  # A constant.
             value = vocabulary.lammps.expand(text[start:end])
         else:

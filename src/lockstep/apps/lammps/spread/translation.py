@@ -1,5 +1,6 @@
 """Makes the plan of a script, and accepts it only if `md` then does what LAMMPS does."""
 
+import os
 import re
 import sys
 import tempfile
@@ -51,6 +52,7 @@ def _in_child(function: Callable[..., T], *arguments: Any) -> T:
 def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[Plan, Trial] | None:
     """Unless it `minimises`, a script that does so is only searched for obstacles."""
     inputs = Inputs(job.script, job.variables, job.files)
+    _check_paths(inputs)
     with image.session(inputs) as instance:
         interpreter.start(instance, job.variables, has_omp=False)
         translator = Translator(instance, minimises)
@@ -85,7 +87,7 @@ def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[P
             potential=potential.keys(instance.lammps, named),
             runs=translator.runs,
             marks=[*translator.defined.marks],
-            files=sorted({*inputs.given.values()} - {job.script}),
+            files=sorted(_read(inputs) - {job.script}),
             potential_files=named,
             written_bytes=sum(len(each.data) for each in pieces),
             paths=outputs.paths_in(inputs.names),
@@ -93,6 +95,18 @@ def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[P
         if any(word.startswith("eam") for word in potential.style):
             trial.warn_of_densities(instance, plan.runs)
     return plan, tried
+
+
+def _read(inputs: Inputs) -> set[str]:
+    return {given for name, given in inputs.given.items() if name not in inputs.appended}
+
+
+def _check_paths(inputs: Inputs) -> None:
+    """Only a LAMMPS's own files get another place where two would have the same."""
+    paths: dict[str, str] = {}
+    for path in map(os.path.normpath, inputs.names.written().examples()):
+        if (other := paths.setdefault(image.local_name(path), path)) != path:
+            raise Obstacle(f"md would take {path} and {other} for one file")
 
 
 def _groups(translator: Translator) -> list[str]:

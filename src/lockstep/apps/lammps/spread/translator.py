@@ -46,7 +46,6 @@ _SET_UP = {
     *("set", "displace_atoms", "minimize", "run", "write_restart", "write_coeff"),
 }
 _ATOM_STYLES = ("atomic", "charge", "bond", "angle", "molecular", "full")
-_PLAIN_QUOTES = str.maketrans("\u2018\u2019\u201c\u201d", "''\"\"")  # As LAMMPS reads them.
 _MISSING_PAIRS = "under `neigh_modify every` or `delay`, LAMMPS may miss pairs that md would find"
 
 
@@ -89,12 +88,11 @@ class Translator(Interpreter):
     def interpret(self, line: Line) -> None:
         self._line = self._gap.line = line
         self._commands += 1
-        line = line._replace(text=line.text.translate(_PLAIN_QUOTES))
         try:
             if self._commands > _COMMANDS_MAX or self.defined.set_ups > _SET_UPS_MAX:
                 raise Unfit("the script loops too often")
             if re.match(
-                r"(suffix|package|quit\s+\S)\b|shell\b(?!\s+mkdir)|run\b.*\bevery\b", line.text
+                r"(suffix|package|quit\s+\S)\b|shell\b(?!\s+mkdir)|run\b.*\bevery\b", line.code
             ):
                 raise Unfit("md has no equivalent of this command")
             if not (self.runs and self._gap.takes_results(line)):

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from lockstep.apps.lammps import atoms, interpreter
 from lockstep.apps.lammps.image import Instance
 from lockstep.apps.lammps.interpreter import Interpreter
-from lockstep.apps.lammps.script import unquoted
+from lockstep.apps.lammps.script import Line, unquoted
 from lockstep.apps.lammps.spread import fixes, start
 from lockstep.apps.lammps.spread.checks import Probe, Shot, Tables, Watched, dollars
 from lockstep.apps.lammps.spread.plan import (
@@ -42,6 +42,11 @@ _EVERY_DIGIT = "thermo_modify format none format float %.17g"
 _THERMO = re.compile(r"^Per MPI rank memory.*?\n(.*?)^Loop time", re.DOTALL | re.MULTILINE)
 _WARNING = re.compile(r"^WARNING: (?:.*\n)*?.*\(\S+:\d+\)\n", re.MULTILINE)
 _HEAD = re.compile(r"([^\n]*?), timestep = .*? zlo zhi\n(.*?)Atoms # atomic\n", re.DOTALL)
+_OF_THE_ANALYSIS = re.compile(
+    r"(.*\.)?(frame|dump|shown|colour_range|bonds_not_drawn)|rdf_r|partial_rdf|not_\w+|"
+    r"mean_(coordination|\w+_strain)|clusters|cluster_sizes|largest_cluster|structures|templates|"
+    r"grains|(grain|dislocation)_\w+|surface_area|solid_volume|porosity|vacancies|interstitials"
+)
 _TABLE = "Per MPI rank memory allocation (min/avg/max) = 0 | 0 | 0 Mbytes\n"
 
 
@@ -96,6 +101,8 @@ def perform(
             outcomes[-1].expected.append(_dumped(player, entry))
         elif isinstance(entry, Tables):
             _copy_tables(player, *entry)
+        elif isinstance(entry, Line):
+            player.interpret(entry)
         elif entry[0] != "unfix" or lammps.has_id("fix", unquoted(entry[1])):
             player.execute(entry)
     return Trial(begun, outcomes, (x, y, z))
@@ -218,15 +225,17 @@ def _name_columns(player: Interpreter, run: Run, words: list[str], warnings: lis
     found, formulas = player.lammps.last_thermo(), [*run.columns.values()]
     if len(found) != len(formulas):
         raise Obstacle.at(run.line, "md does not know LAMMPS's thermo columns")
-    places = player.cursor.columns.values({name: at for at, name in enumerate(found)})
-    names = dict(enumerate(found)) | {at: name for name, at in places.items()}
+    names = player.cursor.columns.headings([*found])
+    published = player.cursor.columns.published([*found])
+    if taken := next(filter(_OF_THE_ANALYSIS.fullmatch, published), None):
+        raise Obstacle.at(run.line, f"md cannot tell the column {taken} from a measurement")
     if run.heading is not None:
         titles = dict(zip(run.columns, names.values(), strict=True))
         heading = "".join(f"{titles[w]:^{11 if w in WHOLE_NUMBERS else 14}} " for w in words)
         output = run.periodic[run.heading].output
         assert isinstance(output, Text)
         output.text = f"run {run.last - run.first}\n{''.join(warnings)}{_TABLE}{heading}\n".encode()
-    run.columns = {name: formulas[at] for name, at in places.items()}
+    run.columns = {name: formulas[[*found].index(own)] for name, own in published.items()}
 
 
 def _copy_tables(player: Interpreter, data: Data, warnings: list[Text]) -> None:

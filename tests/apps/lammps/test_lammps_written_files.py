@@ -1,0 +1,185 @@
+"""What a script writes arrives whole and under its own path, or its step fails."""
+
+import csv
+import resource
+from pathlib import Path
+
+import pytest
+
+import lockstep
+from benchmarks.lammps import differential
+from lockstep.apps.lammps import outputs
+from lockstep.apps.lammps.image import Piece
+from lockstep.apps.lammps.image.files import Files
+from lockstep.apps.lammps.spread import translator
+from tests.apps.lammps import comparing
+from tests.apps.lammps.styles import NVE
+from tests.apps.lammps.test_lammps_on_one_node import CLUSTER
+
+pytest.importorskip("lammps")
+
+INPUTS = {
+    "old.txt": "earlier\n",
+    "cell.in": "variable a equal 7\n",
+    "times.txt": "".join(f"{each}\n" for each in range(7, 50, 7)),
+}
+SHOW = "include cell.in; print $a file a.txt"
+SCRIPTS = {
+    "an appended file": "run 15; print a append old.txt; run 15; print b append old.txt; run 5",
+    "an appended dump": "dump 1 all atom 5 old.txt; dump_modify 1 append yes; run 15; undump 1; "
+    "run 15; write_dump all atom old.txt modify append yes",
+    "an appended file that is read": "print '' append cell.in; include cell.in; run 15; "
+    "print '# b' append cell.in; run 5",
+    "times from a file": "variable f file times.txt; variable s equal next(f); "
+    "fix p all print v_s '$(step)' file p.txt; run 40",
+    "a long header": "fix a all ave/time 1 5 5 c_thermo_temp file a.txt ave running overwrite "
+    f"title1 {'x' * 5000}; run 25",
+    "yaml": "fix a all ave/time 1 5 5 c_thermo_temp file a.yaml; run 25",
+    "a path with dots": "shell mkdir r; print 'variable a equal 8' file r/../cell.in; run 15; "
+    f"{SHOW}; run 5",
+    "an input behind a new folder": "shell mkdir r; include r/../cell.in; run $a",
+    "a formula in is_file": "write_restart r.$(step); run 25; "
+    "variable n equal is_file(r.$(step-25)); print $n file a.txt",
+    "a composed variable": "variable i index 1; variable f$i string s$i.in; "
+    "print 'print a file a.txt' file ${f1}; run 25; include ${f1}",
+    "a file that is opened anew at a step's end": "print old file a.txt; run 10; "
+    "dump 1 all atom 99 a.txt; run 10; undump 1; print new append a.txt",
+    "a loop in another folder": "shell mkdir r; shell cd r; variable i loop 2; label turn; run 15; "
+    "print $i file $i.txt; next i; jump SELF turn",
+    "a quoted include": "variable d string cell; include '${d}.in'; run $a",
+}
+
+
+def load(folder, script, **keys):
+    for name, text in INPUTS.items():
+        (folder / name).write_text(text)
+    return comparing.load(folder, f"atom_style charge; {NVE}; {script}", **keys)
+
+
+def whole_files(program):
+    results = [*lockstep.run_inline(program)]
+    files = differential.joined(results).files
+    return {path: files[name] for e in results for name, path in e["whole_files"].items()}
+
+
+@pytest.fixture(params=["on LAMMPS", "spread"])
+def either_engine(request, monkeypatch):
+    monkeypatch.setattr(translator, "ATOMS_MIN", 0 if request.param == "spread" else 10**6)
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_the_files_are_those_of_lammps(name, tmp_path, machines):
+    found = differential.joined([*machines.results(load(tmp_path, SCRIPTS[name], ranks=1))])
+    assert differential.differences(differential.unbroken(tmp_path / "in.test"), found) == []
+
+
+def test_results_are_kept_without_a_log_and_appended_files_whole(tmp_path, either_engine):
+    script = "log none; fix p all print 10 'at $(step)' append old.txt; run 20; print E=$(pe)"
+    files = whole_files(load(tmp_path, script))
+    assert b"\nat 10\n" in files["screen.log"] and b"\nE=-" in files["screen.log"]
+    assert files["old.txt"].startswith(b"earlier\n#") and files["old.txt"].endswith(b"at 20\n")
+
+
+def test_an_average_in_yaml_is_yaml(tmp_path, either_engine):
+    assert whole_files(load(tmp_path, SCRIPTS["yaml"]))["a.yaml"].endswith(b"]\n...\n")
+
+
+def test_paths_outside_the_folder_stay_apart(tmp_path, either_engine):
+    paths = enumerate(("../x/a", "/x/a", "_/x/a"))
+    script = "".join(f"fix {at} all print 99 {at} file {path} title t; " for at, path in paths)
+    found = whole_files(load(tmp_path, f"{script}run 20")).values()
+    assert {b"t\n0\n", b"t\n1\n", b"t\n2\n"} < {*found}
+
+
+def test_what_cannot_arrive_whole_is_refused(tmp_path):
+    with pytest.raises(lockstep.ProgramError, match=r"a\.lzma .* cannot be continued"):
+        load(tmp_path, "dump 1 all atom 5 a.lzma; run 20")
+    with (tmp_path / "large.txt").open("wb") as file:
+        file.truncate(outputs.bytes_per_step(1) + 1)
+    with pytest.raises(lockstep.ProgramError, match=r"appends to large\.txt"):
+        load(tmp_path, "run 5; print a append large.txt")
+
+
+def test_a_file_that_was_not_kept_is_never_taken_for_missing(tmp_path):
+    ask = "variable f string is_file; variable n equal ${f}(r); print $n"
+    with pytest.raises(lockstep.LockstepError, match="published r and not kept it"):
+        whole_files(load(tmp_path, f"write_restart r; run 25; {ask}"))
+
+
+def test_a_file_that_appears_beside_a_passing_one_stays(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    with (files := Files(0, {}, tmp_path / "potentials")).passing():
+        Path("a.gz").touch()  # As by a gzip that LAMMPS has started before.
+    assert files.names() == ["a.gz"]
+
+
+class SmallDisks(differential.Machines):
+    def call(self, *given):
+        return super().call(_with_little_room, *given)
+
+
+def _with_little_room(function, *arguments):
+    resource.setrlimit(resource.RLIMIT_FSIZE, (8 << 20, 8 << 20))
+    return function(*arguments)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "replicate 9 9 9; run 1; write_data large",
+        f"fix p all print 1 {'x' * 10**6} file large screen no; run 10",
+        "replicate 9 9 9; displace_atoms all random 0.1 0.1 0.1 1; velocity all create 1 1; run 1; "
+        "write_dump all custom large.gz x y z vx vy vz fx fy fz modify format float %.40g",
+    ],
+    ids=["write_data", "fix print", "gzip"],
+)
+def test_a_failed_write_stops_its_step(script, tmp_path):
+    program, machines = comparing.load(tmp_path, f"{NVE}; {script}", ranks=1), SmallDisks()
+    try:
+        with pytest.raises(lockstep.ProgramError, match="Error writing"):
+            next(machines.results(program))
+    finally:
+        machines.close()
+
+
+@pytest.fixture
+def run(tmp_path):
+    def run(script):
+        (home := tmp_path / "home").mkdir(exist_ok=True)
+        comparing.load(home, f"{NVE}; {script}", ranks=1)
+        lockstep.run(home / "run.toml", out=tmp_path / "out", **CLUSTER).wait()
+        found = differential.Outcome({}, differential.written_in(tmp_path / "out/whole"))
+        expected = differential.unbroken(home / "in.test")._replace(thermo={})
+        return differential.differences(expected, found)
+
+    return run
+
+
+def test_nothing_stays_of_two_failed_steps(run, tmp_path):
+    script = "print sound file a.txt; dump 1 all atom 2 f.*; restart 2 a.rs b.rs; run 10; "
+    failing = "dump 2 all atom 99 a.txt; dump 3 all atom 99 empty; variable s equal step; "
+    failing += "fix h all halt 1 v_s == 17 error hard; run "
+    for length in (10, 20):
+        with pytest.raises(lockstep.RunFailed, match="step 17"):
+            run(f"{script}{failing}{length}")
+    assert run(f"{script}write_data end.data") == []
+    assert not (tmp_path / "out/whole/empty").exists()
+
+
+def test_an_extended_script_closes_its_files_once_and_they_take_no_columns(run, tmp_path):
+    script = f"dump 1 all atom 5 f.*; {SCRIPTS['yaml']}"
+    assert run(script) == run(f"{script}; run 10") == []
+    with (tmp_path / "out/values.csv").open(newline="") as file:
+        assert {*next(csv.reader(file))} & {"Temp", "f.5", "a.yaml"} == {"Temp"}
+
+
+def test_a_failed_step_gives_back_what_it_pushed_out_of_the_backlog():
+    backlog = [Piece("a.rs", b"sound and long", False)]
+    values, backlog = outputs.take(backlog, 5, [])
+    undoing = outputs.taking_back(failed := [Piece("a.rs", b"bad", False)], backlog)
+    for new in (failed, undoing):
+        values, backlog = outputs.take(backlog + new, 99, [])
+    assert (values["a.rs"], values["taken_back"]) == (
+        lockstep.File(b" and long", ".rs"),
+        {"a.rs": 3},
+    )
