@@ -1,8 +1,10 @@
 import pytest
 
 import lockstep
+from lockstep import landlock
 from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster
+from tests.cluster import rig
 from tests.waiting import eventually
 
 
@@ -17,3 +19,26 @@ def cluster(local):
     cluster = lockstep.Cluster(Leader(local.access))
     eventually(lambda: len(cluster.status().nodes) == 2)
     return cluster
+
+
+@pytest.fixture(scope="module")
+def hosts(tmp_path_factory, etcd_program):
+    """Three hosts with addresses of their own, so that their ranks talk over TCP."""
+    folder, names = tmp_path_factory.mktemp("hosts"), ["a", "b", "c"]
+    tables = (f'[host.{name}]\naddress = "127.0.0.{at}"\n' for at, name in enumerate(names, 1))
+    (file := folder / "lab.toml").write_text(
+        f'hosts = {names}\ncontrol = ["a"]\ndata = "{folder}/data"\nport = {rig.free_ports(10)}\n'
+        f'etcd = "{etcd_program}"\nstand_in = true\nvirtual_cores = true\ncores = 1\n'
+        f"confine = {str(landlock.is_available()).lower()}\n{''.join(tables)}"
+    )
+    rig.lockstep("cluster", "prepare", file)
+    shares = sorted(folder.glob("lab.state/hosts/*"))
+    try:
+        for share in shares:
+            rig.lockstep("cluster", "host", "start", share)
+        cluster = lockstep.connect(folder / "lab.state/access.pem")
+        eventually(lambda: len(cluster.status().nodes) == len(names))
+        yield cluster
+    finally:
+        for share in shares:
+            rig.lockstep("cluster", "host", "stop", share)

@@ -155,3 +155,15 @@ def test_a_certificate_is_no_substitute_for_the_key(tmp_path, calls):
         pool.submit(other.do_handshake)
         with pytest.raises(ConnectionError):
             shake_hands(link_on(ours, b"a", calls))
+
+
+def test_the_rest_of_a_message_may_lie_elsewhere():
+    near, far = socket.socketpair()
+    one, other = shake_hands(link_on(near, b"a", False), link_on(far, b"a", True))
+    rests = [message := bytes(range(251)) * 8000]
+    arrived = b""
+    while rests[-1]:
+        assert (sent := one.send(rests[-1]))
+        rests.append(rests[-1][sent:])
+        arrived += read(other, sent)
+    assert arrived == message

@@ -138,7 +138,10 @@ class _Child:
 class Supervisor:
     """A context manager. Its one thread makes every child, as the kernel ties them to it."""
 
-    def __init__(self, services: Iterable[Service], logs: Path) -> None:
+    def __init__(
+        self, services: Iterable[Service], logs: Path, variables: Mapping[str, str] = {}
+    ) -> None:
+        self._variables = variables
         logs.mkdir(parents=True, exist_ok=True)
         self._children = [_Child(service, logs) for service in services]
         self._stopping = threading.Event()
@@ -165,7 +168,7 @@ class Supervisor:
                 )
 
     def _run(self) -> None:
-        environment = {**os.environ, PARENT_VARIABLE: str(os.getpid())}
+        environment = {**os.environ, **self._variables, PARENT_VARIABLE: str(os.getpid())}
         trim_at = 0.0
         try:
             while True:

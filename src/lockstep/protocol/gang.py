@@ -16,6 +16,9 @@ RANKS = "gang ranks"
 
 RANKS_MAX = 1 << 40
 
+WRITTEN_VARIABLE = "LOCKSTEP_WRITTEN_FOLDER"
+"""For the nodes of a local run: where the files from the ranks' working folders are kept."""
+
 STATE = HIDDEN + "state "
 TRAIL = HIDDEN + "trail 1"  # The number is its format.
 IDLE = HIDDEN + "idle 1"

@@ -17,7 +17,7 @@ BREAKS_MAX = 1000
 """The `tries` of a gang that has lost a connection. Only the leader's limits end those."""
 
 LEAVING_S = 30.0
-"""When one rank has left its gang's `main`, the others have so long to do the same."""
+"""When one rank has left its gang's `main`, the others may wait so long while none works."""
 LEFT_ALONE = "rank {} has left main(), and other ranks have not"
 LEFT_AT_ONCE = "the ranks have left main() without ending a step"
 
@@ -80,6 +80,7 @@ class Fenced(Message):
     """From a launcher, its ranks' part of a fence. To one, the parts of all nodes."""
 
     data: bytes
+    topic: str = ""  # Makes it a notice, which waits for nobody. Each topic is passed on once.
 
 
 class Unanswered(Message):

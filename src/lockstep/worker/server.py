@@ -22,7 +22,7 @@ from lockstep.model.gang import Gang
 from lockstep.model.program import Program
 from lockstep.net.frames import HEADER, Codec, frame
 from lockstep.protocol.work import Exited, Fork, Forked, Loaded, Raised
-from lockstep.worker import execute, prints, threads
+from lockstep.worker import execute, orphans, prints, threads
 from lockstep.worker.handover import Handover
 from lockstep.worker.worker import Worker
 
@@ -50,7 +50,7 @@ def serve(agent: socket.socket, folder: Path, mode: str, preload: bool) -> None:
     gc.freeze()  # Keeps the collector off the pages that workers share.
     agent.sendall(frame(Loaded(program.ranks_max if program else 0)))
     try:
-        _Server(agent, program or folder, mode == "timers").run()
+        _Server(agent, program, folder, mode == "timers").run()
     except Exception as error:
         agent.sendall(frame(Raised(f"{type(error).__name__}: {error}")))
         raise
@@ -68,11 +68,16 @@ def _load(folder: Path) -> Program:
 
 
 class _Server:
-    def __init__(self, agent: socket.socket, program: Program | Path, timers: bool) -> None:
-        """`program` is the bundle's folder if the workers are to load it."""
+    def __init__(
+        self, agent: socket.socket, program: Program | None, folder: Path, timers: bool
+    ) -> None:
+        """Without a `program`, the workers load it from the bundle's `folder`."""
         self._agent = agent
         self._program = program
+        self._folder = folder.absolute()
         self._timers = timers
+        self._launchers: set[int] = set()
+        self._orphans: orphans.Orphans | None = None  # Once it has had a launcher.
         self._workers: dict[int, int] = {}
         self._signals, self._signal_sink = socket.socketpair()
 
@@ -99,6 +104,9 @@ class _Server:
 
     def _fork(self, request: Fork, link: socket.socket, memory: socket.socket) -> None:
         server = os.getpid()
+        if request.is_launcher:
+            self._launchers.add(request.worker)
+            self._orphans = self._orphans or orphans.Orphans()
         if pid := os.fork():
             link.close()
             memory.close()
@@ -122,7 +130,8 @@ class _Server:
             if request.is_launcher:
                 from lockstep.worker.gang.service import Service  # It loads a library.
 
-                Service(link, Handover(memory), self._loaded).run()
+                folder = bundle.entry_of(self._folder).parent
+                Service(link, Handover(memory), self._loaded, folder).run()
             else:
                 Worker(link, Handover(memory), self._loaded(), request.cpu, self._timers).run()
         except ConnectionError:
@@ -133,11 +142,17 @@ class _Server:
             os._exit(1)
 
     def _loaded(self) -> Program:
-        return _load(self._program) if isinstance(self._program, Path) else self._program
+        return self._program or _load(self._folder)
 
     def _reap(self) -> None:
         for pid in list(self._workers):
             ended, status = os.waitpid(pid, os.WNOHANG)
             if ended:
                 code = os.waitstatus_to_exitcode(status)
-                self._agent.sendall(frame(Exited(self._workers.pop(pid), code)))
+                worker = self._workers.pop(pid)
+                if self._orphans and worker in self._launchers and code < 0:
+                    self._orphans.kill(self._workers)  # Its ranks, and what those have started.
+                self._launchers.discard(worker)
+                self._agent.sendall(frame(Exited(worker, code)))
+        if self._orphans:
+            self._orphans.beside(self._workers)

@@ -21,6 +21,7 @@ from lockstep.net.tls import Address, format_address
 from lockstep.node.cpus import block_memory_bytes, free_cpus, usable_cpus
 from lockstep.output.folder import LocalShape
 from lockstep.protocol.confinement import NO_LANDLOCK, Allowance
+from lockstep.protocol.gang import WRITTEN_VARIABLE
 
 LOOPBACK = "127.0.0.1"
 NODES_MAX = 4096
@@ -36,6 +37,7 @@ class LocalCluster:
     `slow` gives nodes, by number, a factor by which they are slower. `data` takes the nodes'
     folders in place of `state`. `ledger` is the URL of one to use in place of the cluster's own.
     The controllers listen on `ports`, if those are free. The last node has `last_cores`, if given.
+    `written` gets the files from the working folders of a gang's ranks.
     """
 
     controllers: list[Address]
@@ -54,6 +56,7 @@ class LocalCluster:
         ports: tuple[int, int] = (0, 0),
         last_cores: int | None = None,
         confine: bool = False,
+        written: Path | None = None,
     ) -> None:
         if confine and not landlock.is_available():
             raise LockstepError(NO_LANDLOCK)
@@ -81,6 +84,7 @@ class LocalCluster:
         )
         self._ledger = ledger
         self._ports = ports
+        self._variables = {WRITTEN_VARIABLE: str(written.absolute()) if written else ""}
         self._held = contextlib.ExitStack()
 
     def __enter__(self) -> "LocalCluster":
@@ -91,7 +95,9 @@ class LocalCluster:
             self.credential = Credential(self.authority.issue(Role.ADMIN, account_name()))
             self.controllers = [reserve_port(held, port) for port in self._ports]
             services = self._control_services(held) + self._node_services(cpus)
-            self._supervisor = held.enter_context(Supervisor(services, self.state / "logs"))
+            self._supervisor = held.enter_context(
+                Supervisor(services, self.state / "logs", self._variables)
+            )
             self._held = held.pop_all()
         return self
 

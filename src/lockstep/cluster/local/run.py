@@ -109,6 +109,7 @@ def run_local(
                 data=data,
                 ledger=options.ledger,
                 last_cores=shape.last_cores,
+                written=out / "written",
             ) as cluster,
         ):
             own = cluster.credential.path.read_bytes()  # So that a dashboard can find it.

@@ -11,8 +11,10 @@ import numpy as np
 from lockstep import linux, preload
 
 _FIELDS = ["may_run", "is_parked", "next", "is_pinned", "process", "is_asleep", "giver", "broken"]
-_FIELDS += ["waits", "waited_ns"]  # As in `native.c`.
-_SEAT = np.dtype({"names": _FIELDS, "formats": ["i4"] * 9 + ["i8"], "itemsize": 64}, align=True)
+_FIELDS += ["waits", "waited_ns", "was_hung_up_on"]  # As in `native.c`.
+_SEAT = np.dtype(
+    {"names": _FIELDS, "formats": ["i4"] * 9 + ["i8", "i4"], "itemsize": 64}, align=True
+)
 
 native = ctypes.CDLL(preload.library(), use_errno=True)
 
@@ -44,9 +46,13 @@ class Batons:
         self._seats["waited_ns"] = 0
         return waits_s
 
-    def connection_error(self) -> int:
-        """The errno with which some rank has lost a connection to another, or 0."""
-        return int(self._seats["broken"].max())
+    def connection_errors(self) -> list[int]:
+        """The errno with which each rank has lost a connection to another, or 0."""
+        return [*map(int, self._seats["broken"])]
+
+    def hang_ups(self) -> list[bool]:
+        """Whether another rank has closed a connection to each."""
+        return [*map(bool, self._seats["was_hung_up_on"])]
 
 
 def join(fd: int, seat: int) -> None:

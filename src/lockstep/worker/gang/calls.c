@@ -35,13 +35,28 @@ __attribute__((constructor)) static void join(void) {
     int batons_fd, seat;
     const char *given = getenv("LOCKSTEP_RANK") ?: "";
     if (sscanf(given, "%d %d %d %d %ld %ld %2047[^\n]", &link_fd, &arrays_fd, &batons_fd, &seat,
-               &first_step, &restored_bytes, folder) == 7 && !lockstep_baton_join(batons_fd, seat))
-        lockstep_baton_allow(1);
+               &first_step, &restored_bytes, folder) != 7 || lockstep_baton_join(batons_fd, seat))
+        return;
+    if (lockstep_baton_is_claimed()) return;
+    if (dlsym(RTLD_DEFAULT, "PMPI_Init")) lockstep_baton_claim();
+    else lockstep_baton_allow(1);
+}
+
+// A saved step is never computed again, so what it has written must not wait in a buffer.
+static void flush_files(void) {
+    void (*flush_fortran_units)(void *) = dlsym(RTLD_DEFAULT, "_gfortran_flush_i4");
+    if (flush_fortran_units) flush_fortran_units(NULL);
+    if (fflush(NULL)) refuse("fflush", "", strerror(errno));
+}
+
+// The C library's own flush at an exit keeps its errors to itself.
+__attribute__((destructor)) static void leave(void) {
+    if (has_begun && fflush(NULL)) refuse("fflush", "", strerror(errno));
 }
 
 static int64_t ask(int64_t request) {
     int64_t words[] = {request, put_bytes, getpid(), lockstep_mpi_is_initialised(RTLD_DEFAULT)};
-    fflush(NULL);
+    flush_files();
     lockstep_baton_allow(0);
     if (TEMP_FAILURE_RETRY(send(link_fd, words, sizeof words, 0)) < 0 ||
         TEMP_FAILURE_RETRY(recv(link_fd, words, sizeof *words, 0)) <= 0)
@@ -58,6 +73,7 @@ static int moves(ssize_t (*move)(int, void *, size_t, off_t), void *data, long c
 
 int64_t lockstep_1_init(void) {
     unsetenv("LOCKSTEP_RANK");  // What this process starts is no rank.
+    lockstep_baton_claim();
     return first_step;
 }
 

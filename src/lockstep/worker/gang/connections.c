@@ -38,12 +38,19 @@ static void on_error(int fd, int error, void *caller) {
     errno = kept;
 }
 
+static void on_hang_up(int fd, void *caller) {
+    int kept = errno;
+    if (has_carried_messages(fd) && is_in_mpi(caller)) lockstep_note_hang_up();
+    errno = kept;
+}
+
 #define WATCH(name, parameters, ...)                                      \
     ssize_t name parameters {                                             \
         static ssize_t(*_Atomic next) parameters;                         \
         if (!next) next = dlsym(RTLD_NEXT, #name);                        \
         ssize_t result = next(fd, __VA_ARGS__);                           \
         if (result < 0) on_error(fd, errno, __builtin_return_address(0)); \
+        if (!result) on_hang_up(fd, __builtin_return_address(0));         \
         return result;                                                    \
     }
 

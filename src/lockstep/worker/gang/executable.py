@@ -1,6 +1,7 @@
 """Runs a compiled program in a rank's place, and answers its calls of `lockstep.h`."""
 
 import contextlib
+import functools
 import mmap
 import os
 import socket
@@ -42,7 +43,8 @@ def execute(
         variables = (
             os.environ | preload.environment() | {"LOCKSTEP_RANK": " ".join(map(str, given))}
         )
-        child = subprocess.Popen(command, close_fds=False, env=variables)
+        follow = functools.partial(linux.die_with_parent, os.getpid())
+        child = subprocess.Popen(command, close_fds=False, env=variables, preexec_fn=follow)
         theirs.close()
         request = ours.recv(_REQUEST.size)
     step = None

@@ -11,39 +11,46 @@ import signal
 import socket
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import NoReturn, TypeVar
 
 from lockstep import linux
+from lockstep.errors import ProgramError
 from lockstep.model.program import Program
 from lockstep.net.frames import Channel, Codec
 from lockstep.protocol import work
 from lockstep.protocol.gang import RankReport, rings
 from lockstep.protocol.layout import unpack_indices
-from lockstep.worker import execute
+from lockstep.worker import execute, orphans
 from lockstep.worker.gang import baton
+from lockstep.worker.gang.departures import Departures
+from lockstep.worker.gang.ending import OpenFiles
 from lockstep.worker.gang.pmi import Aborted, Pmi
 from lockstep.worker.gang.pmix import Pmix
+from lockstep.worker.gang.printed import Printed
 from lockstep.worker.gang.rank import (
     Begin,
+    Exited,
     FromRank,
     Leaving,
     NeedsPmix,
     RankProcess,
-    death_of,
 )
 from lockstep.worker.gang.scratch import Scratch, remove_segments
-from lockstep.worker.gang.stragglers import Stragglers
+from lockstep.worker.gang.stragglers import Stragglers, await_helpers
+from lockstep.worker.gang.working_folder import WorkingFolder
 
 T = TypeVar("T")
 
 _WATCH_EVERY_S = 1.0
 _GLANCE_EVERY_S = 0.1  # At the connections, which takes no system call.
 _FINALIZING_S = 0.3  # From a reset in MPI_Finalize to the end of the turn.
-_ENDING_S = 2.0
+_CAUSE_S = 1.0  # For the news of a failure to catch up with the failures that it has caused.
+_VERDICT_S = 10.0  # For the leader to act on that first one.
 _STOPPED_LOOKS_MAX = 3
-_TAIL_BYTES = 2000
+_ALL = slice(None)  # Seats.
 
 _UNKNOWN_MPI = (
     "rank {} has initialised an MPI library that did not ask for the other ranks. "
@@ -52,8 +59,9 @@ _UNKNOWN_MPI = (
 
 
 class _Failed(Exception):
-    def __init__(self, reply: work.Raised) -> None:
-        self.reply = reply
+    def __init__(self, reply: work.Raised, seats: slice = slice(0)) -> None:
+        """If one of these `seats` has lost a connection, that may be the cause."""
+        self.reply, self.seats = reply, seats
 
 
 @dataclass
@@ -61,12 +69,12 @@ class _Child:
     rank: int
     pid: int
     link: Channel[FromRank]
-    errors: socket.socket
+    output: Printed
+    errors: Printed
     cpu: int | None = None
     row: int = 0
     cpu_s: float = 0.0  # In its last turn.
     report: RankReport | None = None
-    tail: bytes = b""  # Of its standard error.
     stopped_looks: int = 0
 
 
@@ -77,11 +85,17 @@ class Launcher:
         attach: work.Attach,
         first: work.Turn,
         fence: Callable[[bytes], bytes],
+        tell: Callable[[work.Fenced | work.Straggling], None] | None = None,
+        program_folder: Path | None = None,
     ) -> None:
-        """`fence` gives some bytes to all nodes, and returns those of all."""
+        """`fence` gives some bytes to all nodes, and returns those of all.
+
+        `tell` reaches the agent. An inline run has none, and keeps the user's process and folder.
+        """
         assert first.launch is not None
         self.selector = selectors.PollSelector()  # Each key's data is the function to call.
-        self.on_straggling: Callable[[work.Straggling], None] = lambda news: None
+        self._tell = tell or (lambda news: None)
+        self.departures = Departures(self._tell)
         self._program, self._attach, self._launch = program, attach, first.launch
         addresses, owners = first.launch.hosts, unpack_indices(first.launch.owners)
         numbers = {host: at for at, host in enumerate(dict.fromkeys(addresses))}
@@ -91,14 +105,20 @@ class Launcher:
         self._may_replay = self._is_steady = self._is_independent = False
         self._turn = first
         self._queued: list[int] = []  # Seats that wait for a row, the next one last.
-        self._left: list[int] = []
+        self._is_linked = True  # Until the ranks say otherwise.
         self._pmi = Pmi(first.launcher, hosts, self.selector, fence)
         self._pmix: Pmix | None = None
         self._name, self._fence = first.launcher, fence
         self._batons = baton.Batons(len(self._ranks))
         self._scratch = Scratch(first.launcher)
+        self._files = OpenFiles(self._scratch.path)
         self._folder = self._scratch.path / f"node-{first.launch.node}"
         self._children: list[_Child] = []
+        self._orphans = orphans.Orphans() if tell else None
+        self._working: WorkingFolder | None = None
+        if program_folder:
+            spare = self._scratch.path / f"working-{first.launch.node}"
+            self._working = WorkingFolder(program_folder, first.launcher, first.step, spare)
 
     def turn(self, turn: work.Turn) -> work.Turned | work.Raised:
         began = time.monotonic()
@@ -107,14 +127,23 @@ class Launcher:
                 self._fork(rank)
             self._wake(turn)
             reports = self._await_reports(turn.launch is not None)
+            if all(each.has_left for each in reports):
+                await_helpers(self._helpers, self._serve_for)
+            if self._working:
+                self._working.keep()
         except _Failed as failure:
+            reply = self._judge(failure)
             # Killed, they would close their links, and ranks elsewhere would fail with that.
-            self._signal_all(signal.SIGSTOP)
-            if self._is_on_one_host and failure.reply.tries < work.CRASHES_MAX:
-                failure.reply.tries = 1  # No network can have caused it.
-            elif failure.reply.tries > 1 and self._batons.connection_error():
-                failure.reply.tries = work.BREAKS_MAX
-            return failure.reply
+            orphans.signal_trees(self._pids(), signal.SIGSTOP)
+            return reply
+        except ProgramError as error:
+            return work.Raised(str(error))
+        finally:
+            for child in self._children:
+                child.output.pass_on()
+                child.errors.pass_on()
+        if self._orphans:
+            self._orphans.beside(self._pids())
         turn_s = time.monotonic() - began
         for report, polled_s in zip(reports, self._batons.take_waits_s(), strict=True):
             on_cpu = report.cpu_s / (report.cpu_s + report.delay_s or 1)  # Its own are wall time.
@@ -125,53 +154,72 @@ class Launcher:
         return work.Turned(reports, work.Usage(wall_s, cost_s, cpu_s), turn_s, self._may_replay)
 
     def close(self) -> None:
-        for child in self._children:
-            if child.pid:
-                remove_segments(child.pid)
-                os.kill(child.pid, signal.SIGKILL)
-        _await_ends([child.pid for child in self._children if child.pid])
+        for pid in self._pids():
+            remove_segments(pid)
+        orphans.kill_children(self._pids())
+        if self._orphans:
+            self._orphans.kill(self._pids())
+        if self._working:
+            self._working.remove()
         self._close_links()
         os.close(self._batons.fd)
         self._scratch.remove()
 
+    def _pids(self) -> list[int]:
+        return [child.pid for child in self._children if child.pid]
+
+    def _helpers(self) -> set[int]:
+        """The processes that the ranks have started."""
+        adopted = self._orphans.beside(self._pids()) if self._orphans else set()
+        return adopted.union(*map(orphans.children_of, self._pids()))
+
     def _close_links(self) -> None:
         for child in self._children:
             child.link.close()
+            child.output.close()
             child.errors.close()
         self._pmi.close()
 
     def _fork(self, rank: int) -> None:
-        (ours, theirs), (errors, their_errors) = socket.socketpair(), socket.socketpair()
+        (ours, theirs), streams = socket.socketpair(), (Printed(1), Printed(2))
         wire, variables = self._pmi.connect(rank)
         parent = os.getpid()
         if not (pid := os.fork()):
             ours.close()
-            errors.close()
-            self._become_rank(parent, theirs, their_errors, variables)
-        for each in (theirs, their_errors, wire):
-            each.close()
-        errors.setblocking(False)
-        self._children.append(child := _Child(rank, pid, Channel(ours, Codec(FromRank)), errors))
-        for link, read in ((ours, self._read_report), (errors, self._read_errors)):
-            self.selector.register(link, selectors.EVENT_READ, functools.partial(read, child))
+            self._become_rank(parent, theirs, streams, variables)
+        theirs.close()
+        wire.close()
+        self._children.append(child := _Child(rank, pid, Channel(ours, Codec(FromRank)), *streams))
+        for stream in streams:
+            stream.watch(self.selector)
+        read = functools.partial(self._read_report, child)
+        self.selector.register(ours, selectors.EVENT_READ, read)
 
     def _become_rank(
-        self, parent: int, link: socket.socket, errors: socket.socket, variables: dict[str, str]
+        self,
+        parent: int,
+        link: socket.socket,
+        streams: Iterable[Printed],
+        variables: dict[str, str],
     ) -> NoReturn:
         try:
             linux.die_with_parent(parent)
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
             baton.join(self._batons.fd, seat := len(self._children))
             baton.wait()
-            os.dup2(errors.fileno(), 2)
+            for stream in streams:
+                stream.adopt()
             self._close_links()
             execute.reseed()
             os.environ["LOCKSTEP_GANG_FOLDER"] = str(self._scratch.path)
             self._folder.mkdir(exist_ok=True)
+            program = self._program()
+            if self._working:
+                self._working.enter()
             process = RankProcess(
-                link, self._attach, self._launch, seat, self._batons.fd, self._folder
+                link, self._attach, self._launch, seat, self._batons.fd, self._folder, self._files
             )
-            process.run(self._program(), variables)
+            process.run(program, variables)
         except BaseException:
             os.write(2, traceback.format_exc().encode(errors="replace"))
         finally:
@@ -180,7 +228,8 @@ class Launcher:
     def _wake(self, turn: work.Turn) -> None:
         self._turn, count = turn, len(turn.cpus)
         sharing = [[*ring] for ring in rings(len(self._children), count)]
-        if self._is_independent and len(self._children) > count:
+        # Linked ranks may wait for each other outside the steps, as in MPI_Finalize.
+        if self._is_independent and not self._is_linked and len(self._children) > count:
             self._queued = sorted(range(len(self._children)), key=lambda n: self._children[n].cpu_s)
             sharing = [[self._queued.pop()] for _ in turn.cpus]
         for child in self._children:
@@ -223,45 +272,103 @@ class Launcher:
             self._mourn(child)
 
     def _await_reports(self, is_launch: bool) -> list[RankReport]:
-        look_at, looks_since_leaving = time.monotonic() + _WATCH_EVERY_S, 0
-        whole_at = time.monotonic()
+        look_at, whole_at = time.monotonic() + _WATCH_EVERY_S, time.monotonic()
         stragglers = Stragglers(self._waits(), self._count, self._is_steady, is_launch)
         while not all(child.report for child in self._children):
-            for key, _ in self.selector.select(_GLANCE_EVERY_S):
-                try:
-                    key.data()
-                except Aborted as abort:
-                    self._on_abort(*abort.args)
-            if not self._batons.connection_error():
+            self._serve()
+            if not self._connection_error():
                 whole_at = time.monotonic()
             elif time.monotonic() > whole_at + _FINALIZING_S:
                 self._look_for_lost_connections()
             if time.monotonic() >= look_at:
                 look_at = time.monotonic() + _WATCH_EVERY_S
                 self._look_for_lost_ranks()
-                busy = {
-                    child.rank: child.pid
-                    for seat, child in enumerate(self._children)
-                    if not (child.report or seat in self._queued)
-                }
-                if news := stragglers.look(busy, self._waits()):
-                    self.on_straggling(news)
-                looks_since_leaving += bool(self._left) and not self._is_independent
-                if looks_since_leaving * _WATCH_EVERY_S > work.LEAVING_S:
-                    raise _Failed(work.Raised(work.LEFT_ALONE.format(self._left[0]), tries=2))
+                self._look_for_late_ranks(stragglers)
         reports = [child.report for child in self._children if child.report]
         if not all(each.has_left for each in reports):  # MPI_Finalize may reset connections.
             self._look_for_lost_connections()
         return reports
+
+    def _serve(self) -> None:
+        """Answers what has come, after a short wait for it."""
+        for key, _ in self.selector.select(_GLANCE_EVERY_S):
+            try:
+                key.data()
+            except Aborted as abort:
+                self._on_abort(*abort.args)
+
+    def _serve_for(self, seconds: float) -> None:
+        until = time.monotonic() + seconds
+        while time.monotonic() < until:
+            self._serve()
+
+    def _judge(self, failure: _Failed) -> work.Raised:
+        """The end of one rank fails those that talk to it. Only the first failure may count."""
+        began, departures = time.monotonic(), self.departures
+        while self._may_be_echo(failure):
+            if departures.has_quit:
+                failure = _Failed(work.Raised(departures.complaint, tries=2))
+                continue
+            has_waited = failure.reply.tries == work.BREAKS_MAX
+            patience_s = _VERDICT_S if departures.has_failed else _CAUSE_S * (not has_waited)
+            if time.monotonic() >= began + patience_s:
+                break
+            try:
+                self._serve()
+            except _Failed as other:
+                failure = failure if self._may_be_echo(other) else other
+        else:
+            departures.on_failed()
+        reply = failure.reply
+        if self._is_on_one_host and reply.tries < work.CRASHES_MAX:
+            reply.tries = 1  # No network can have caused it.
+        elif reply.tries > 1 and self._connection_error(failure.seats):
+            reply.tries = work.BREAKS_MAX
+        return reply
+
+    def _may_be_echo(self, failure: _Failed) -> bool:
+        return failure.reply.tries > 1 and self._has_lost_a_peer(failure.seats)
+
+    def _has_lost_a_peer(self, seats: slice = _ALL) -> bool:
+        return bool(self._connection_error(seats) or self._highest(self._batons.hang_ups(), seats))
+
+    def _connection_error(self, seats: slice = _ALL) -> int:
+        return self._highest(self._batons.connection_errors(), seats)
+
+    def _highest(self, values: Sequence[int], seats: slice) -> int:
+        """Among those seats whose ranks still need their connections."""
+        pairs = [*zip(self._ranks, values, strict=True)][seats]
+        return max((value for rank, value in pairs if not self._has_finalized(rank)), default=0)
+
+    def _has_joined(self, rank: int) -> bool:
+        return any(each and rank in each.joined for each in (self._pmi, self._pmix))
+
+    def _has_finalized(self, rank: int) -> bool:
+        return any(each and rank in each.finalized for each in (self._pmi, self._pmix))
+
+    def _look_for_late_ranks(self, stragglers: Stragglers) -> None:
+        busy = {
+            child.rank: child.pid
+            for seat, child in enumerate(self._children)
+            if not (child.report or seat in self._queued)
+        }
+        if news := stragglers.look(busy, self._waits()):
+            self._tell(news)
+        if self._is_linked:  # If their library never yields, a wait looks like work.
+            is_working = stragglers.is_working and any(self._batons.waits())
+        else:
+            is_working = stragglers.is_working or self._is_independent
+        if self.departures.is_deserted(is_working, self._has_lost_a_peer()):
+            raise _Failed(work.Raised(self.departures.complaint, tries=2))
 
     def _waits(self) -> dict[int, int]:
         return dict(zip(self._ranks, self._batons.waits(), strict=True))
 
     def _look_for_lost_connections(self) -> None:
         """A message may have gone with one, and MPI would wait for it for ever."""
-        if error := self._batons.connection_error():
+        if (error := self._connection_error()) and not self.departures.has_quit:
             text = f"a connection between two ranks was lost ({os.strerror(error)})"
-            raise _Failed(work.Raised(text, tries=work.BREAKS_MAX))
+            raise _Failed(work.Raised(text, tries=work.BREAKS_MAX), _ALL)
 
     def _look_for_lost_ranks(self) -> None:
         """A rank that a signal has stopped holds up all. A dead one's child may keep its link."""
@@ -281,17 +388,20 @@ class Launcher:
             child.link.send(self._pmix_of(message.library).connect(child.rank))
             return
         if isinstance(message, Leaving):
-            self._left.append(child.rank)
+            has_quit = self._has_joined(child.rank) and not self._has_finalized(child.rank)
+            complaint = work.LEFT_ALONE.format(child.rank) + child.errors.last_words()
+            self.departures.on_left(complaint, message.has_exited and has_quit)
             return
+        if isinstance(message, Exited):
+            self._fail_with(child, _death_of(child.rank, message.code))
         if isinstance(message, work.Raised):
-            self._read_errors(child)
-            message.error += _last_words(child) * (message.tries > 1)
-            raise _Failed(message)
-        has_joined = any(each and child.rank in each.joined for each in (self._pmi, self._pmix))
-        if message.uses_mpi and not has_joined:
+            message.error += child.errors.last_words() * (message.tries > 1)
+            raise _Failed(message, _ALL)  # An exception closes no connection of the others.
+        if message.uses_mpi and not self._has_joined(child.rank):
             raise _Failed(work.Raised(_UNKNOWN_MPI.format(child.rank)))
         child.report, self._may_replay = message.report, message.may_replay
         self._is_steady, self._is_independent = message.is_steady, message.is_independent
+        self._is_linked = message.is_linked
         child.report.row, child.cpu_s = child.row, child.report.cpu_s
         if self._queued:
             self._hand_on(child)
@@ -302,32 +412,19 @@ class Launcher:
             self._pmix = Pmix(library, self._name, *place, self.selector, self._fence)
         return self._pmix
 
-    def _read_errors(self, child: _Child) -> None:
-        """Passes them on to the node's log."""
-        with contextlib.suppress(OSError, KeyError):
-            while data := child.errors.recv(1 << 16):
-                child.tail = (child.tail + data)[-_TAIL_BYTES:]
-                os.write(2, data)
-            self.selector.unregister(child.errors)
-
     def _on_abort(self, rank: int, code: int) -> NoReturn:
-        self._read_errors(child := self._children[self._ranks.index(rank)])
-        error = f"rank {rank} called MPI_Abort with code {code}{_last_words(child)}"
-        raise _Failed(work.Raised(error, tries=2))
+        abort = work.Raised(f"rank {rank} called MPI_Abort with code {code}", tries=2)
+        self._fail_with(self._children[self._ranks.index(rank)], abort)
 
     def _mourn(self, child: _Child) -> NoReturn:
-        os.kill(child.pid, signal.SIGKILL)
+        orphans.signal_trees([child.pid], signal.SIGKILL)
         code, child.pid = os.waitstatus_to_exitcode(os.waitpid(child.pid, 0)[1]), 0
-        self._read_errors(child)
-        death = death_of(child.rank, code)
-        death.error += _last_words(child)
-        raise _Failed(death)
+        self.selector.unregister(child.link.socket)
+        self._fail_with(child, _death_of(child.rank, code))
 
-    def _signal_all(self, number: int) -> None:
-        for child in self._children:
-            for thread in linux.threads_below(child.pid) if child.pid else ():
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(thread, number)
+    def _fail_with(self, child: _Child, end: work.Raised) -> NoReturn:
+        end.error += child.errors.last_words()
+        raise _Failed(end, slice(seat := self._children.index(child), seat + 1))
 
 
 def receive(link: socket.socket, codec: Codec[T]) -> T:
@@ -344,15 +441,6 @@ def receive(link: socket.socket, codec: Codec[T]) -> T:
     return codec.read(take)
 
 
-def _await_ends(pids: list[int]) -> None:
-    """Of killed children. One that sleeps on in the kernel, as on a dead mount, needs no core."""
-    until = time.monotonic() + _ENDING_S
-    while pids := [pid for pid in pids if not os.waitpid(pid, os.WNOHANG)[0]]:
-        if time.monotonic() > until and not any(linux.Thread(n).is_runnable() for n in pids):
-            return
-        time.sleep(0.002)
-
-
-def _last_words(child: _Child) -> str:
-    text = child.tail.decode(errors="replace").strip()
-    return text and f"\nIts standard error ended with:\n{text}"
+def _death_of(rank: int, code: int) -> work.Raised:
+    tries = work.KILLS_MAX if -code in (signal.SIGKILL, signal.SIGTERM) else work.CRASHES_MAX
+    return work.Raised(f"rank {rank} {linux.describe_exit(code)}", tries=tries if code < 0 else 2)

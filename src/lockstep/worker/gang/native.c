@@ -15,7 +15,6 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
@@ -39,7 +38,9 @@ typedef struct {  // `baton.py` lays out the rings.
     _Atomic int32_t broken;  // The errno with which it has lost a connection to another rank.
     uint32_t waits;          // How often it has called sched_yield.
     int64_t waited_ns;
-    int32_t padding[4];
+    _Atomic int32_t was_hung_up_on;
+    int32_t claimant;  // The process that is known to be the rank's program, and not its helper.
+    int32_t padding[2];
 } Seat;
 
 static Seat *seats, *mine;
@@ -97,8 +98,22 @@ void lockstep_baton_park(void) {
     if (successor() != mine) give_on();
 }
 
+static int is_alive(int pid) {
+    int error = errno, answer = pid && !kill(pid, 0);
+    errno = error;
+    return answer;
+}
+
+int lockstep_baton_is_claimed(void) { return mine->claimant != process && is_alive(mine->claimant); }
+
+// Keeps the baton from the programs that this process starts, and from those beside it in a pipe.
+void lockstep_baton_claim(void) {
+    if (mine) mine->claimant = process;
+    lockstep_baton_allow(1);
+}
+
 static void pass(int signal) {
-    if (!may_pass || mine->process != process) return;
+    if (!may_pass || (mine->process != process && is_alive(mine->process))) return;
     int error = errno;
     lockstep_baton_allow(0);
     mine->may_run = 0;
@@ -142,6 +157,10 @@ void lockstep_note_broken(int error) {
     if (mine) mine->broken = error;
 }
 
+void lockstep_note_hang_up(void) {
+    if (mine) mine->was_hung_up_on = 1;
+}
+
 static int mpi_says(void *library, const char *question) {
     int (*ask)(int *) = dlsym(library, question), answer = 0;
     return ask && !ask(&answer) && answer;
@@ -160,9 +179,4 @@ void lockstep_mpi_drain(void *library) {
     void *world = dlsym(library, "ompi_mpi_comm_world") ?: numbered;
     barrier(world);
     barrier(world);
-}
-
-// A program that a rank starts ends with the rank, however deep it lies.
-__attribute__((constructor)) static void follow_parent(void) {
-    if (getenv("LOCKSTEP_GANG_FOLDER")) prctl(PR_SET_PDEATHSIG, SIGKILL);
 }

@@ -25,6 +25,7 @@ class Pmi:
     ) -> None:
         """`hosts` has a number for each rank of the gang. Ranks with the same share memory."""
         self.joined: set[int] = set()
+        self.finalized: set[int] = set()
         self._size = len(hosts)
         self._selector = selector
         self._fence = fence
@@ -75,6 +76,8 @@ class Pmi:
         command = request[b"cmd"]
         if command == b"abort":
             raise Aborted(rank, int(request.get(b"exitcode", 1)))
+        if command == b"finalize":
+            self.finalized.add(rank)
         if command == b"put":
             self._values[request[b"key"]] = request[b"value"]
             self._new.append(b"%s=%s " % (request[b"key"], request[b"value"]))

@@ -1,6 +1,7 @@
 """Hosts the PMIx server of Open MPI's own libpmix, which leaves only the fences to Lockstep."""
 
 import ctypes
+import functools
 import os
 import queue
 import selectors
@@ -14,7 +15,7 @@ from lockstep.errors import LockstepError
 _STRING, _UINT32, _REGEX = 3, 14, 49
 _INFO_BYTES = 552
 _DONE_AT_ONCE = -157
-_CONNECTED_UPCALL, _FENCE_UPCALL, _UPCALLS = 0, 3, 64
+_CONNECTED_UPCALL, _FINALIZED_UPCALL, _FENCE_UPCALL, _UPCALLS = 0, 1, 3, 64
 
 _Answer = ctypes.CFUNCTYPE(None, c_int, c_char_p, c_size_t, c_void_p, c_void_p, c_void_p)
 _Fence = ctypes.CFUNCTYPE(c_int, *[c_void_p] * 5, c_size_t, _Answer, c_void_p)
@@ -22,6 +23,11 @@ _Fence = ctypes.CFUNCTYPE(c_int, *[c_void_p] * 5, c_size_t, _Answer, c_void_p)
 
 class _Process(ctypes.Structure):
     _fields_ = (("job", ctypes.c_char * 256), ("rank", c_uint32))
+
+
+def _note(ranks: set[int], process: Any) -> int:
+    ranks.add(process[0].rank)
+    return _DONE_AT_ONCE
 
 
 class Pmix:
@@ -43,6 +49,7 @@ class Pmix:
             raise LockstepError("one process can run only one inline gang with Open MPI")
         Pmix._exists = True
         self.joined: set[int] = set()
+        self.finalized: set[int] = set()
         self._library = ctypes.CDLL(library, ctypes.RTLD_GLOBAL)
         self._job = gang.encode()
         self._fence = fence
@@ -50,10 +57,15 @@ class Pmix:
         self._total = b""  # The library reads it later, from its own thread.
         self._bell = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_SEMAPHORE)
         selector.register(self._bell, selectors.EVENT_READ, self._pass_fence)
-        self._upcall, self._upcalls = _Fence(self._on_fence), (c_void_p * _UPCALLS)()
-        self._upcalls[_FENCE_UPCALL] = ctypes.cast(self._upcall, c_void_p)
-        self._greeting = ctypes.CFUNCTYPE(c_int, ctypes.POINTER(_Process))(self._on_connected)
-        self._upcalls[_CONNECTED_UPCALL] = ctypes.cast(self._greeting, c_void_p)
+        of_process = ctypes.CFUNCTYPE(c_int, ctypes.POINTER(_Process))
+        self._handlers = {
+            _CONNECTED_UPCALL: of_process(functools.partial(_note, self.joined)),
+            _FINALIZED_UPCALL: of_process(functools.partial(_note, self.finalized)),
+            _FENCE_UPCALL: _Fence(self._on_fence),
+        }
+        self._upcalls = (c_void_p * _UPCALLS)()
+        for at, handler in self._handlers.items():
+            self._upcalls[at] = ctypes.cast(handler, c_void_p)
         os.environ.setdefault("PMIX_MCA_gds", "hash")  # The other needs one address in all ranks.
         place = bytes(folder)
         own = {b"pmix.hname": (b"node%d" % node, _STRING), b"pmix.srvr.tmpdir": (place, _STRING)}
@@ -92,10 +104,6 @@ class Pmix:
     def _call(self, name: str, *arguments: object) -> None:
         if (status := self._library[f"PMIx_{name}"](*arguments)) not in (0, _DONE_AT_ONCE):
             raise LockstepError(f"Open MPI cannot start: PMIx_{name} failed with status {status}")
-
-    def _on_connected(self, process: Any) -> int:
-        self.joined.add(process[0].rank)
-        return _DONE_AT_ONCE
 
     def _on_fence(self, *arguments: Any) -> int:
         *_, data, nbytes, answer, context = arguments

@@ -4,7 +4,6 @@ import contextlib
 import ctypes
 import os
 import shutil
-import signal
 import socket
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
@@ -13,7 +12,6 @@ from typing import Any, NoReturn
 
 from msgspec import Struct
 
-from lockstep import linux
 from lockstep.board import Attachment, WorkerHandle
 from lockstep.errors import Ended, LockstepError, ProgramError
 from lockstep.model import context
@@ -26,6 +24,7 @@ from lockstep.protocol.graph import digest_of
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, prints
 from lockstep.worker.gang import baton, executable, mesh, mpi, probe
+from lockstep.worker.gang.ending import ExitHandlers, OpenFiles
 from lockstep.worker.values import Heap
 
 
@@ -48,10 +47,19 @@ class Parked(Struct, tag=True, array_like=True):
     may_replay: bool
     is_steady: bool
     is_independent: bool
+    is_linked: bool  # To other ranks, by MPI or by `connect`.
 
 
 class Leaving(Struct, tag=True, array_like=True):
-    """It has left `main` without ending this turn's step, and waits for the others."""
+    """It has left `main` before the steps ran out, and waits for the others."""
+
+    has_exited: bool  # A process that ran in its place.
+
+
+class Exited(Struct, tag=True, array_like=True):
+    """The process that ran in its place has failed."""
+
+    code: int
 
 
 class NeedsPmix(Struct, tag=True, array_like=True):
@@ -60,14 +68,12 @@ class NeedsPmix(Struct, tag=True, array_like=True):
     library: str
 
 
-FromRank = Parked | Leaving | NeedsPmix | work.Raised
+FromRank = Parked | Leaving | Exited | NeedsPmix | work.Raised
 
 _TOO_EARLY = (
     "MPI was initialised while the program loaded, so each rank would be alone. "
     "Initialise it in the gang's main(): with mpi4py, import MPI there"
 )
-
-_libc = ctypes.CDLL(None)
 
 
 class _Restored(Mapping[str, Any]):
@@ -101,7 +107,9 @@ class RankProcess(Rank):
         seat: int,
         batons: int,
         scratch: Path,
+        files: OpenFiles,
     ) -> None:
+        self._files, self._exit_handlers = files, ExitHandlers()
         owners = unpack_indices(launch.owners)
         self._ranks, self._partitions = _by_node(launch.owners), _by_node(launch.partitions)
         self.nodes, self.beside = tuple(self._ranks.values()), self._ranks[launch.node]
@@ -111,7 +119,7 @@ class RankProcess(Rank):
         self.first_step = launch.first_step
         self._baton = batons, seat
         self._child = 0  # A process that runs in this one's place.
-        self._child_uses_mpi = False
+        self._child_uses_mpi = self._has_executed = False
         self._launcher: Channel[Any] = Channel(link, Codec(Begin | dict[str, str]))
         # In an inline run it has inherited the board.
         self._board = attach.address and Attachment(attach.source, attach.address)
@@ -130,7 +138,7 @@ class RankProcess(Rank):
         self._report = RankReport()
         self._times = self._child_times = (0.0, 0.0)
         self._checks_mpi = self._may_replay = self._is_elastic = self._is_steady = False
-        self._is_independent = False
+        self._is_independent = self._has_links = False
         self._probe_due: int | None = launch.first_step  # Its number, if this turn ends with one.
         self._probe: Callable[[int], Any] | None = None
 
@@ -161,21 +169,26 @@ class RankProcess(Rank):
         pid = os.getpid()
         last: FromRank | None = None
         try:
-            rest()
+            _call_to_its_end(rest)
+            if os.getpid() == pid:
+                self._exit_handlers.run()
+                self._files.close()
         except executable.Died as death:
-            last = death_of(self.number, *death.args)
+            last = Exited(*death.args)
         except BaseException as error:
-            if not (isinstance(error, Ended) or (isinstance(error, SystemExit) and not error.code)):
-                tries = 1 if isinstance(error, LockstepError) else 2
-                tries = work.CRASHES_MAX if execute.may_be_local(error) else tries
-                text = f"rank {self.number}: {execute.describe(error)}"
-                last = work.Raised(text, isinstance(error, MemoryError), tries=tries)
+            tries = 1 if isinstance(error, LockstepError) else 2
+            tries = work.CRASHES_MAX if execute.may_be_local(error) else tries
+            text = f"rank {self.number}: {execute.describe(error)}"
+            last = work.Raised(text, isinstance(error, MemoryError), tries=tries)
+            with contextlib.suppress(Exception):
+                self._files.flush()
         if os.getpid() != pid:
             os._exit(last is not None)
+        if last is None and self._steps_left > 0:
+            prints.flush()
+            self._launcher.send(Leaving(has_exited=self._has_executed))
         while True:
             self._report.has_left = True
-            if last is None and self._report.pieces is None:
-                self._launcher.send(Leaving())
             self._park(last)
 
     def partitions_of(self, rank: int) -> tuple[int, ...]:
@@ -187,6 +200,7 @@ class RankProcess(Rank):
             raise ProgramError(f"step {self._step.number} has not ended: call end_step() first")
         if self._steps_left <= 0:
             return None
+        self._files.flush()
         begin = self._park()
         self.all_are_idle, self.is_retry = begin.all_are_idle, begin.is_retry
         self._probe_due = begin.step if begin.is_probed else None
@@ -216,6 +230,7 @@ class RankProcess(Rank):
         ]:
             raise ProgramError(f"rank {self.number} cannot connect to {strangers[0]!r}")
         hosts = [self._hosts[node] for node in self._owners]
+        self._has_links = True
         return mesh.connect(self._pmi, self.number, hosts, {*peers})
 
     def execute(self, command: Sequence[str | os.PathLike[str]]) -> None:
@@ -226,6 +241,7 @@ class RankProcess(Rank):
         if (program := shutil.which(command[0])) is None:
             raise ProgramError(f"there is no executable file {command[0]} on this node")
         self._join_pmix(mpi.pmix_for(str(program)))
+        self._has_executed = True
         executable.execute(self, [*map(str, command)], self._baton, self._on_child)
 
     def _on_child(self, pid: int, uses_mpi: bool) -> None:
@@ -253,18 +269,18 @@ class RankProcess(Rank):
         self._heap.end()
         if self._checks_mpi and not (self._mpi or self._child):
             self._mpi = mpi.in_use()
-        if self._mpi and failure is None and not self._is_independent:
+        if self._mpi and failure is None:
             mpi.drain(self._mpi)
         if self._probe_due is not None and failure is None:
             self._report.probed = probe.run(self._probe, self._probe_due)
         prints.flush()
-        _libc.fflush(None)
         report, self._report = self._report, RankReport()
         report.is_idle, report.may_differ = bool(self.is_idle), bool(self.replay_may_differ)
         (cpu_s, delay_s), self._times = self._times, self._read_times()
         report.cpu_s, report.delay_s = self._times[0] - cpu_s, self._times[1] - delay_s
         uses_mpi = self._checks_mpi and (self._child_uses_mpi or bool(self._mpi))
-        kind = (self._may_replay, self._is_steady, self._is_independent)
+        is_linked = uses_mpi or self._has_links
+        kind = (self._may_replay, self._is_steady, self._is_independent, is_linked)
         message = frame(failure or Parked(report, uses_mpi, *kind))
         baton.park()
         self._launcher.socket.sendall(message)
@@ -278,16 +294,21 @@ class RankProcess(Rank):
         return time.process_time() + cpu_s, _schedule_times(os.getpid())[1] + delay_s
 
 
+def _call_to_its_end(function: Callable[[], object]) -> None:
+    try:
+        function()
+    except Ended:
+        pass
+    except SystemExit as request:
+        if request.code:
+            raise
+
+
 def _by_node(owners: bytes) -> dict[int, tuple[int, ...]]:
     numbers: dict[int, list[int]] = {}
     for number, node in enumerate(unpack_indices(owners)):
         numbers.setdefault(node, []).append(number)
     return {node: tuple(its) for node, its in numbers.items()}
-
-
-def death_of(rank: int, code: int) -> work.Raised:
-    tries = work.KILLS_MAX if -code in (signal.SIGKILL, signal.SIGTERM) else work.CRASHES_MAX
-    return work.Raised(f"rank {rank} {linux.describe_exit(code)}", tries=tries if code < 0 else 2)
 
 
 def _schedule_times(pid: int) -> tuple[float, float]:

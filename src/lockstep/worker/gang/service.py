@@ -3,6 +3,7 @@
 import selectors
 import socket
 from collections.abc import Callable
+from pathlib import Path
 
 from lockstep import linux
 from lockstep.model.program import Program
@@ -19,8 +20,10 @@ class _Dismissed(BaseException):
 
 class Service:
     def __init__(
-        self, link: socket.socket, memory: Handover, program: Callable[[], Program]
+        self, link: socket.socket, memory: Handover, program: Callable[[], Program], folder: Path
     ) -> None:
+        """`folder` is the one with the program's own file."""
+        self._folder = folder
         self._link = link
         self._memory = memory
         self._codec: Codec[work.ToLauncher] = Codec(work.ToLauncher)
@@ -47,25 +50,34 @@ class Service:
             return work.Raised("the process that starts its ranks was killed", tries=work.KILLS_MAX)
         try:
             if self._launcher is None:
-                self._launcher = Launcher(self._program, attach, turn, self._fence)
+                self._launcher = Launcher(
+                    self._program, attach, turn, self._fence, self._tell, self._folder
+                )
                 self._launcher.selector.register(self._link, selectors.EVENT_READ, self._next)
-                self._launcher.on_straggling = lambda news: self._link.sendall(frame(news))
             return self._launcher.turn(turn)
         except Exception as error:
-            return work.Raised(execute.describe(error))
+            tries = work.CRASHES_MAX if execute.may_be_local(error) else 1
+            return work.Raised(execute.describe(error), tries=tries)
+
+    def _tell(self, news: work.Fenced | work.Straggling) -> None:
+        self._link.sendall(frame(news))
 
     def _fence(self, data: bytes) -> bytes:
-        self._link.sendall(frame(work.Fenced(data)))
-        answer = self._next()
-        assert isinstance(answer, work.Fenced)
-        return answer.data
+        self._tell(work.Fenced(data))
+        while True:
+            answer = self._next()
+            assert isinstance(answer, work.Fenced)
+            if not answer.topic:
+                return answer.data
 
     def _next(self) -> work.ToLauncher:
-        """Within a turn, nothing comes unasked but a dismissal."""
+        """Within a turn, nothing comes unasked but notices and a dismissal."""
         try:
             request = receive(self._link, self._codec)
         except ConnectionError:
             raise _Dismissed from None
         if isinstance(request, work.Dismiss):
             raise _Dismissed
+        if isinstance(request, work.Fenced) and request.topic and self._launcher:
+            self._launcher.departures.hear(request)
         return request

@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -14,12 +14,17 @@ _BUSY_SHARE = 0.02  # Of a core. Passing the baton takes less.
 _WAITING = 2 * _BUSY_SHARE  # So a rank that mostly waits for its core is busy too.
 _UNSEEN_S_MAX = 2.0  # In a longer gap between two looks, the whole gang may have stood still.
 _IN_LAUNCH = 1 / 4  # Libraries then wait for name servers and for cold file systems.
+_HELPERS_LOOK_S, _HELPERS_SLEEP_S = 0.25, 30.0
 
 
 class _Activity(NamedTuple):
     cpu_s: float
     traffic: list[bytes]  # Its counts of bytes read and written.
     sleeps: bool  # For a set time.
+
+    def is_busy_since(self, then: "_Activity", elapsed_s: float) -> bool:
+        has_computed = abs(self.cpu_s - then.cpu_s) > _BUSY_SHARE * elapsed_s
+        return has_computed or self.traffic != then.traffic
 
 
 class Stragglers:
@@ -33,12 +38,14 @@ class Stragglers:
         self._weight = _IN_LAUNCH if is_launch else 1.0
         self._seen: dict[int, tuple[_Activity, float]] = {}  # With how long it has been stuck.
         self._looked_at = time.monotonic()
+        self.is_working = False  # At the last look, some rank was getting on by itself.
 
     def look(self, pids: Mapping[int, int], waits: Mapping[int, int]) -> Straggling | None:
         """`pids` has the ranks that have not ended their turn."""
         before_at, self._looked_at = self._looked_at, time.monotonic()
         elapsed_s = min(self._looked_at - before_at, _UNSEEN_S_MAX)
         before, self._seen, computing = self._seen, {}, 0
+        self.is_working = False
         for rank in (each for each in pids if waits[each] == self._waits[each]):
             now = _activity(pids[rank])
             then, stuck_s = before.get(rank, (None, 0.0))
@@ -49,12 +56,37 @@ class Stragglers:
                 computing += 1
             else:
                 stuck_s += elapsed_s * (IN_DOUBT if now.sleeps else self._weight)
+            self.is_working |= bool(then and (now.sleeps or now.is_busy_since(then, elapsed_s)))
             self._seen[rank] = now, stuck_s
         self._waits = waits
         times_s = [stuck_s for _, stuck_s in self._seen.values()]
         if not times_s:
             return None
         return Straggling(min(self._seen), min(times_s), computing / self._ranks)
+
+
+def await_helpers(pids: Callable[[], set[int]], pause: Callable[[float], object]) -> None:
+    """Lets the processes that ranks have left behind end their work, such as a `gzip &`.
+
+    One that waits for input has none. One that mostly sleeps, like a monitor, gets a limited time.
+    """
+    before: dict[int, _Activity] = {}
+    slept_s = 0.0
+    while now := {pid: _activity(pid) for pid in pids()}:
+        used_s = sum(abs(each.cpu_s - before.get(pid, each).cpu_s) for pid, each in now.items())
+        if used_s <= _BUSY_SHARE * _HELPERS_LOOK_S and not any(map(_is_active, now)):
+            slept_s += _HELPERS_LOOK_S
+            are_blocked = now == before and not any(each.sleeps for each in now.values())
+            if are_blocked or slept_s > _HELPERS_SLEEP_S:
+                return
+        before = now
+        pause(_HELPERS_LOOK_S)
+
+
+def _is_active(pid: int) -> bool:
+    """Whether one of its threads wants a core, or waits for a disk."""
+    states = (_read(thread, "stat").rpartition(b") ")[2][:1] for thread in linux.threads_below(pid))
+    return any(state in (b"R", b"D") for state in states)
 
 
 def _activity(pid: int) -> _Activity:

@@ -3,8 +3,9 @@
 import ctypes
 import errno
 import functools
+import os
 import ssl
-from ctypes import c_int, c_uint, c_void_p
+from ctypes import c_int, c_long, c_uint, c_void_p
 from typing import Any
 
 import numpy as np
@@ -17,6 +18,7 @@ from lockstep.worker.gang.stream import Stream
 
 _MUST_WAIT = (2, 3)  # Results of `SSL_get_error`.
 _SET_MIN_VERSION, _ALERT = 123, 0x4000
+_SET_MODE, _PARTIAL_WRITES_FROM_ANY_ADDRESS = 33, 1 | 2
 _KEY_NAME = b"gang\0"
 _CALL_BYTES_MAX = 1 << 30
 _SIGNATURES: dict[str, tuple[Any, ...]] = {  # The result, then the arguments after the first.
@@ -26,6 +28,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {  # The result, then the arguments af
     "SSL_CTX_set_psk_server_callback": (None, c_void_p),
     "SSL_accept": (c_int,),
     "SSL_connect": (c_int,),
+    "SSL_ctrl": (c_long, c_int, c_long, c_void_p),
     "SSL_free": (None,),
     "SSL_get_error": (c_int, c_int),
     "SSL_is_init_finished": (c_int,),
@@ -102,7 +105,11 @@ class TlsLink(RankLink):
         self._call("SSL_free")
 
     def send(self, data: Any) -> int:
-        return self._move("SSL_write", np.frombuffer(data, np.uint8))
+        self._call("SSL_ctrl", _SET_MODE, _PARTIAL_WRITES_FROM_ANY_ADDRESS, None)
+        whole, sent = np.frombuffer(data, np.uint8), 0
+        while moved := self._move("SSL_write", whole[sent:]):  # One record at a time.
+            sent += moved
+        return sent
 
     def receive_into(self, room: Any) -> int:
         if memoryview(room).readonly:
@@ -119,6 +126,7 @@ class TlsLink(RankLink):
             return 0
         if (moved := self._call(name, data.ctypes.data, min(len(data), _CALL_BYTES_MAX))) <= 0:
             self._check(moved)
+            os.sched_yield()  # So the rank counts as waiting, and one on its core may run.
         return max(moved, 0)
 
     def _check(self, result: int) -> None:

@@ -28,6 +28,7 @@ class Fences:
         self._send = send
         self._open: dict[str, _Open] = {}  # Those that this node has entered.
         self._parts: defaultdict[str, list[Fence]] = defaultdict(list)
+        self._noticed: set[str] = set()
 
     @property
     def in_flight(self) -> int:
@@ -37,10 +38,18 @@ class Fences:
         return sum(sent) - sum(heard)
 
     def enter(self, nodes: Sequence[str], part: Fence, then: Callable[[Fence], None]) -> None:
-        at = nodes.index(self._here)
-        parent = nodes[(at - 1) // _FAN_IN] if at else None
-        self._open[part.key] = _Open(parent, nodes[at * _FAN_IN + 1 :][:_FAN_IN], then)
+        self._open[part.key] = _Open(*self._family(nodes), then)
         self.receive(part)
+
+    def spread(self, nodes: Sequence[str], notice: Fence) -> bool:
+        """Passes a notice on along the tree, if its key is new here, and says whether it was."""
+        if notice.key in self._noticed:
+            return False
+        self._noticed.add(notice.key)
+        parent, children = self._family(nodes)
+        for node in filter(None, (parent, *children)):
+            self._send(node, notice)
+        return True
 
     def receive(self, fence: Fence) -> None:
         if fence.is_total:
@@ -61,6 +70,11 @@ class Fences:
             self._release(total)
         else:
             self._send(entered.parent, total)
+
+    def _family(self, nodes: Sequence[str]) -> tuple[str | None, Sequence[str]]:
+        """This node's parent and children."""
+        at = nodes.index(self._here)
+        return nodes[(at - 1) // _FAN_IN] if at else None, nodes[at * _FAN_IN + 1 :][:_FAN_IN]
 
     def _release(self, total: Fence) -> None:
         if entered := self._open.pop(total.key, None):

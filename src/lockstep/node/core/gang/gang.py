@@ -43,6 +43,7 @@ from lockstep.protocol.peer import Fence
 from lockstep.protocol.record import RunRecord
 
 _ONE_TASK = Packed(b"", b"", 0, {GangTurn.NAME: 1}, 1, [], {}, {}, {}, None, width=1)
+_NOTICE = " notice "  # In a key, between the launcher's name and the topic.
 
 
 @dataclass
@@ -68,7 +69,8 @@ class _Stint:
     turns: int = 0
     fences: int = 0
     sizes: int = 0  # How many it has had.
-    left_at: float | None = None
+    has_left: bool = False  # One of its ranks has, without ending the step.
+    notices: list[TellLauncher] = field(default_factory=list)
 
     @property
     def ranks(self) -> list[int]:
@@ -129,12 +131,18 @@ class Gang:
             self.loan = rows - owned[lane.tenant]
 
     def tick(self, now: float) -> None:
-        stint = self._stint
-        if stint and stint.left_at is not None and now - stint.left_at > 2 * work.LEAVING_S:
-            self.fail(work.LEFT_ALONE.format(stint.figures.left), tries=2)
+        """Repeats the notices that may have come before their launcher was there."""
+        if (stint := self._stint) and stint.order and stint.order.is_launch and stint.is_in_turn:
+            self._out += stint.notices
 
     def on_peer(self, fence: Fence) -> None:
-        self._fences.receive(fence)
+        name, is_notice, topic = fence.key.partition(_NOTICE)
+        stint = self._stint
+        if not is_notice:
+            self._fences.receive(fence)
+        elif stint and stint.name in name and self._fences.spread(stint.layout.nodes, fence):
+            stint.notices.append(TellLauncher(self.record.id, name, work.Fenced(fence.data, topic)))
+            self._out.append(stint.notices[-1])
 
     def on_launcher(self, item: GangTurn, message: work.Fenced | work.Unanswered) -> None:
         if not (stint := self._stint) or (name := item.turn.launcher) not in self.launchers:
@@ -144,6 +152,9 @@ class Gang:
             for at, node in enumerate(stint.layout.nodes):
                 if at in message.nodes and node != self._here:
                     self._send(node, structs.replace(self._part("", b"", Figures()), is_total=True))
+        elif message.topic:
+            notice = self._part(name + _NOTICE + message.topic, message.data, Figures())
+            self._fences.spread(stint.layout.nodes, notice)
         else:
             stint.fences += 1
             part = self._part(f"{name} fence {stint.fences}", message.data, Figures())
@@ -171,7 +182,7 @@ class Gang:
         if item.turn.is_probed and not left:
             self._vote(stint, reply.reports)
         if left:
-            stint.left_at = now
+            stint.has_left = True
         elif order.is_new:
             self._keep(stint, order, reply.reports, now)
 
@@ -185,7 +196,7 @@ class Gang:
         assert stint is not None
         is_trial = bool(stint.order and stint.order.is_trial)
         self.failures.append(Failure(stint.step, error, tries, is_end, is_trial))
-        stint.is_busy, stint.left_at = True, None
+        stint.is_busy, stint.has_left = True, False
 
     @property
     def in_flight(self) -> int:
@@ -194,7 +205,7 @@ class Gang:
     def waits(self) -> list[str]:
         if (stint := self._stint) is None or not stint.is_busy:
             return []
-        if stint.left_at is not None:
+        if stint.has_left:
             return [work.LEFT_ALONE.format(stint.figures.left)]
         return [f"simulation step {stint.step}: the gang waits for its other nodes"]
 
@@ -238,7 +249,7 @@ class Gang:
     def _is_ready(
         self, stint: _Stint, owned: Mapping[Tenant, int], running: Mapping[Tenant, int], now: float
     ) -> bool:
-        if stint.left_at is not None:
+        if stint.has_left:
             return True
         if len(self._pieces.get(stint.step, ())) < len(stint.partitions):
             stint.pauses = True
@@ -311,7 +322,7 @@ class Gang:
             self._out.append(Log(f"run {self.record.id}: the gang's replays are {verdict}"))
         if order.is_new:
             self._begin_step(stint, order)
-        name, stint.left_at, stint.is_in_turn = stint.launcher(order.is_trial), None, True
+        name, stint.has_left, stint.is_in_turn = stint.launcher(order.is_trial), False, True
         self.launchers.add(name)
         launch = self._launch(stint, order) if order.is_launch else None
         turn = work.Turn(name, order.step, order.wants_state, order.is_replay, launch)

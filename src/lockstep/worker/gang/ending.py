@@ -1,0 +1,132 @@
+"""Does for a rank what an exit does for a program, since its process is only ever killed."""
+
+import atexit
+import contextlib
+import ctypes
+import fcntl
+import gc
+import io
+import multiprocessing
+import os
+import stat
+import threading
+import weakref
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+_STREAM = io.IOBase.__mro__[1]  # The true base of all file objects. `IOBase` is only abstract.
+_ARCHIVES = {("zipfile", "ZipFile"), ("tarfile", "TarFile")}
+_HDF5 = ("h5py", "File")
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+class ExitHandlers:
+    """Those that are registered from now on. Earlier ones belong to the process that forked."""
+
+    def __init__(self) -> None:
+        atexit._clear()
+        self._inherited = multiprocessing.active_children()
+
+    def run(self) -> None:
+        threading._shutdown()  # type: ignore[attr-defined]
+        atexit._run_exitfuncs()
+        for child in {*multiprocessing.active_children()}.difference(self._inherited):
+            if child.daemon:
+                child.terminate()
+            child.join()
+
+
+class OpenFiles:
+    """Finds the objects that may hold bytes for a file. Ranks inherit it from their launcher."""
+
+    def __init__(self, scratch: Path) -> None:
+        """Files in `scratch` do not matter."""
+        self._scratch = str(scratch)
+        self._descriptors: dict[int, str] = {}
+        self._files: list[weakref.ref[Any]] = []
+        self._inherited: list[weakref.ref[Any]] = []
+        was_frozen = gc.get_freeze_count()
+        gc.unfreeze()  # The program may have opened some while it loaded.
+        self._search()
+        if was_frozen:
+            gc.freeze()
+        self._inherited, self._files = self._files, []
+        with contextlib.suppress(OSError):
+            self.flush()  # Or each rank would write those bytes again.
+
+    def flush(self) -> None:
+        """Before a step is saved, which no rank will compute again."""
+        have_closed = not all(_is_open(each()) for each in self._files)
+        if have_closed or self._written() != self._descriptors:
+            self._search()
+        for file in _open_among(self._inherited + self._files):
+            with contextlib.suppress(BrokenPipeError):
+                if hasattr(file, "flush"):
+                    file.flush()
+        if _libc.fflush(None):
+            raise OSError(error := ctypes.get_errno(), os.strerror(error))
+
+    def close(self) -> None:
+        """Completes the rank's own files. A compressed one gets its end only now."""
+        self.flush()
+        for file in sorted(_open_among(self._files), key=_depth):
+            with contextlib.suppress(BrokenPipeError):
+                file.close()
+
+    def _search(self) -> None:
+        self._descriptors = self._written()
+        objects = gc.get_objects() if self._descriptors else []
+        kinds = {*filter(_is_file_type, {*map(type, objects)})}
+        inherited = {id(each()) for each in self._inherited}
+        self._files = [
+            weakref.ref(each)
+            for each in objects
+            if type(each) in kinds and id(each) not in inherited and self._may_write(each)
+        ]
+
+    def _may_write(self, file: Any) -> bool:
+        with contextlib.suppress(Exception):  # An object of any class may be asked.
+            is_stream = isinstance(file, _STREAM)
+            return _is_open(file) and (not is_stream or file.fileno() in self._descriptors)
+        return False
+
+    def _written(self) -> dict[int, str]:
+        """The files and pipes that are open for writing, by their descriptors."""
+        found = {}
+        for fd in map(int, os.listdir("/proc/self/fd")):  # noqa: PTH208
+            with contextlib.suppress(OSError):  # The listing's own is closed by now.
+                file = os.fstat(fd)
+                lasts = stat.S_ISFIFO(file.st_mode) or (
+                    stat.S_ISREG(file.st_mode) and file.st_nlink
+                )
+                if fd > 2 and lasts and fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_ACCMODE:
+                    found[fd] = os.readlink(f"/proc/self/fd/{fd}")  # noqa: PTH115
+        return {fd: path for fd, path in found.items() if not path.startswith(self._scratch)}
+
+
+def _name_of(kind: type) -> tuple[str, str]:
+    return str(getattr(kind, "__module__", "")).partition(".")[0], kind.__name__
+
+
+def _is_file_type(kind: type) -> bool:
+    return issubclass(kind, _STREAM) or _name_of(kind) in (*_ARCHIVES, _HDF5)
+
+
+def _is_open(file: Any) -> bool:
+    with contextlib.suppress(ValueError):  # A wrapper has been detached.
+        return bool(file) and not getattr(file, "closed", False)
+    return False
+
+
+def _open_among(references: list[weakref.ref[Any]]) -> Iterator[Any]:
+    return filter(_is_open, (each() for each in references))
+
+
+def _depth(file: Any) -> int:
+    """A wrapper must close before what it wraps."""
+    is_buffer = isinstance(file, io.BufferedWriter | io.BufferedRandom)
+    if isinstance(file.raw if is_buffer else file, io.FileIO):
+        return 3 if is_buffer else 4
+    return 1 if is_buffer else 2 * isinstance(file, io.BufferedIOBase | io.RawIOBase)

@@ -1,0 +1,59 @@
+"""Keeps hold of the processes that user code has left behind, so that they can be ended."""
+
+import contextlib
+import ctypes
+import os
+import signal
+import time
+from collections.abc import Collection, Iterable
+from pathlib import Path
+
+from lockstep import linux
+
+_PR_SET_CHILD_SUBREAPER = 36
+_ENDING_S = 2.0
+
+
+class Orphans:
+    """From now on, each descendant of this process that loses its parent becomes its child."""
+
+    def __init__(self) -> None:
+        ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
+        self._earlier = children_of(os.getpid())
+
+    def beside(self, own: Collection[int]) -> set[int]:
+        """The living children that are not this process's `own`. Ended ones are reaped."""
+        adopted = children_of(os.getpid()).difference(self._earlier, own)
+        return {pid for pid in adopted if not os.waitpid(pid, os.WNOHANG)[0]}
+
+    def kill(self, own: Collection[int] = ()) -> None:
+        spared = {*own}
+        while found := self.beside(spared):  # One may have forked while it was being killed.
+            kill_children(found)
+            spared |= found
+
+
+def children_of(pid: int) -> set[int]:
+    found: set[int] = set()
+    with contextlib.suppress(OSError):  # The process has ended.
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                found.update(map(int, (thread / "children").read_text().split()))
+    return found
+
+
+def signal_trees(pids: Iterable[int], number: int) -> None:
+    """Signals some processes, and all that they have started."""
+    for thread in [thread for pid in pids for thread in linux.threads_below(pid)]:
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            os.kill(thread, number)
+
+
+def kill_children(pids: Collection[int]) -> None:
+    """Waits for their ends, unless one sleeps on in the kernel, where it needs no core."""
+    signal_trees(pids, signal.SIGKILL)
+    until = time.monotonic() + _ENDING_S
+    while pids := [pid for pid in pids if not os.waitpid(pid, os.WNOHANG)[0]]:
+        if time.monotonic() > until and not any(linux.Thread(n).is_runnable() for n in pids):
+            return
+        time.sleep(0.002)

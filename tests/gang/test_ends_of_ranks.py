@@ -1,0 +1,97 @@
+"""Ranks end in order, with what they have started, and the first failure is the one named."""
+
+import os
+import sys
+
+import psutil
+import pytest
+
+import lockstep
+from lockstep.protocol import work
+from tests.gang.programs import compiled, gang, values
+from tests.waiting import eventually
+
+pytest.importorskip("mpi4py")
+pytestmark = pytest.mark.xdist_group("ends of ranks")
+
+LOOP = """for (long step = lockstep_init(); !(lockstep_begin_step() & LOCKSTEP_STOP); step++) {
+    %s; lockstep_put("x", &x, "f8", 0, 0), lockstep_end_step();
+}
+return MPI_Finalize();"""
+
+
+@pytest.mark.parametrize("victim", ["os.getpid()", "os.getppid()"], ids=["rank", "launcher"])
+def test_a_forked_child_ends_with_its_gang(cluster, tmp_path, victim):
+    code = f"""
+    def main(rank):
+        if not (HERE / "child").exists():
+            if not (child := os.fork()):
+                time.sleep(999)
+            (HERE / "child").write_text(str(child))
+            os.kill({victim}, signal.SIGKILL)
+        for step in rank.steps():
+            step.save("x", 0)
+    """
+    run = cluster.submit(gang(tmp_path, code, ranks=1, steps=10**6, mpi=False))
+    try:
+        eventually(lambda: run.status().record.published >= 0)
+        eventually(lambda: not psutil.pid_exists(int((tmp_path / "child").read_text())))
+    finally:
+        run.cancel()
+
+
+def test_a_child_outlives_the_thread_that_started_it(cluster, tmp_path):
+    code = """
+    from concurrent.futures import ThreadPoolExecutor
+    def start():
+        child = subprocess.Popen("echo; sleep 0.3", shell=True, stdout=subprocess.PIPE)
+        child.stdout.readline()
+        return child
+    def main(rank):
+        for step in rank.steps():
+            with ThreadPoolExecutor() as pool:
+                child = pool.submit(start).result()
+            step.save("x", child.wait())
+    """
+    assert values(cluster.submit(gang(tmp_path, code, steps=1, mpi=False))) == [[0, 0]]
+
+
+def test_a_command_before_the_first_step_leaves_the_core_to_the_ranks(cluster, tmp_path):
+    body = 'if (system("true")) return 1; MPI_Barrier(MPI_COMM_WORLD);' + LOOP % ""
+    assert values(cluster.submit(compiled(tmp_path, body, ranks=6))) == [[1] * 6] * 3
+
+
+def test_independent_ranks_may_use_mpi_outside_their_steps(cluster, tmp_path):
+    path = compiled(tmp_path, LOOP % "", ranks=6, independent=True)
+    assert values(cluster.submit(path)) == [[1] * 6] * 3
+
+
+def test_a_rank_may_work_for_long_after_the_others_have_left(cluster, tmp_path):
+    code = f"""
+    def main(rank):
+        for step in rank.steps():
+            if step.number == 1:
+                break
+            step.save("x", 0)
+        for _ in range({round(work.LEAVING_S) + 6} * 4 * (rank.number == 0)):
+            print('at work'), time.sleep(0.25)
+    """
+    assert values(cluster.submit(gang(tmp_path, code, ranks=4, mpi=False))) == [[0] * 4]
+
+
+@pytest.mark.parametrize("code", [0, 3])
+@pytest.mark.parametrize(
+    "mpi", [sys.prefix, os.environ.get("LOCKSTEP_TEST_OPEN_MPI")], ids=["MPICH", "Open MPI"]
+)
+def test_on_several_hosts_the_rank_that_exits_is_blamed(hosts, tmp_path, mpi, code):
+    if mpi is None:
+        pytest.skip("LOCKSTEP_TEST_OPEN_MPI names no installation")
+    step = f"""static double out[60000], back[60000];
+    for (int n = 0; n < 6; n++) {{
+        if (step == 1 && n == 5 && rank == 1) usleep(50000), fputs("bad", stderr), exit({code});
+        MPI_Alltoall(out, 20000, MPI_DOUBLE, back, 20000, MPI_DOUBLE, MPI_COMM_WORLD);
+    }}"""
+    run = hosts.submit(compiled(tmp_path, LOOP % step, mpi, ranks=3))
+    with pytest.raises(lockstep.RunFailed, match=r"(?s)rank 1 .*bad"):
+        run.wait()
+    assert not any("keep breaking" in each.reason for each in hosts.status().nodes)
