@@ -5,6 +5,7 @@ from lockstep import landlock
 from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster
 from tests.cluster import rig
+from tests.gang.programs import OPEN_MPI
 from tests.waiting import eventually
 
 
@@ -29,6 +30,7 @@ def hosts(tmp_path_factory, etcd_program):
     (file := folder / "lab.toml").write_text(
         f'hosts = {names}\ncontrol = ["a"]\ndata = "{folder}/data"\nport = {rig.free_ports(10)}\n'
         f'etcd = "{etcd_program}"\nstand_in = true\nvirtual_cores = true\ncores = 1\n'
+        f"readable = {[OPEN_MPI] if OPEN_MPI else []}\n"
         f"confine = {str(landlock.is_available()).lower()}\n{''.join(tables)}"
     )
     rig.lockstep("cluster", "prepare", file)

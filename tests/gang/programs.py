@@ -1,10 +1,13 @@
 """Writes small gangs, whose ranks each save a value "x"."""
 
+import os
 import subprocess
 import sys
 import textwrap
 
 import lockstep
+
+OPEN_MPI = os.environ.get("LOCKSTEP_TEST_OPEN_MPI")  # The folder that has its bin/ and lib/.
 
 _PROGRAM = """
 import os, signal, subprocess, sys, time

@@ -1,6 +1,5 @@
 """Ranks end in order, with what they have started, and the first failure is the one named."""
 
-import os
 import sys
 
 import psutil
@@ -8,7 +7,7 @@ import pytest
 
 import lockstep
 from lockstep.protocol import work
-from tests.gang.programs import compiled, gang, values
+from tests.gang.programs import OPEN_MPI, compiled, gang, values
 from tests.waiting import eventually
 
 pytest.importorskip("mpi4py")
@@ -80,9 +79,7 @@ def test_a_rank_may_work_for_long_after_the_others_have_left(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("code", [0, 3])
-@pytest.mark.parametrize(
-    "mpi", [sys.prefix, os.environ.get("LOCKSTEP_TEST_OPEN_MPI")], ids=["MPICH", "Open MPI"]
-)
+@pytest.mark.parametrize("mpi", [sys.prefix, OPEN_MPI], ids=["MPICH", "Open MPI"])
 def test_on_several_hosts_the_rank_that_exits_is_blamed(hosts, tmp_path, mpi, code):
     if mpi is None:
         pytest.skip("LOCKSTEP_TEST_OPEN_MPI names no installation")

@@ -15,6 +15,7 @@ import psutil
 import pytest
 
 import lockstep
+from tests.gang.programs import OPEN_MPI
 from tests.gang.rings import expected, ring
 from tests.waiting import eventually
 
@@ -24,7 +25,6 @@ pytestmark = pytest.mark.xdist_group("gangs")
 HERE = Path(__file__).parent
 EXAMPLES = HERE.parents[1] / "examples/gang"
 MPICH = Path(sys.prefix)
-OPEN_MPI = os.environ.get("LOCKSTEP_TEST_OPEN_MPI")  # The folder that has its bin/ and lib/.
 
 
 def ranks_of(local):
