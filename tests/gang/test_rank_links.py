@@ -163,7 +163,8 @@ def test_the_rest_of_a_message_may_lie_elsewhere():
     rests = [message := bytes(range(251)) * 8000]
     arrived = b""
     while rests[-1]:
-        assert (sent := one.send(rests[-1]))
+        sent = one.send(rests[-1])
+        assert sent
         rests.append(rests[-1][sent:])
         arrived += read(other, sent)
     assert arrived == message
