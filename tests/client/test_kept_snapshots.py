@@ -16,6 +16,7 @@ from lockstep.net.vault_client import VaultClient
 from lockstep.protocol import homes
 from lockstep.protocol.record import Kind
 from tests.client.test_shared_cluster import running
+from tests.processes import freeze, kill
 from tests.waiting import eventually
 
 PROGRAM = """
@@ -79,13 +80,9 @@ def test_a_run_keeps_snapshots_and_a_resume_may_keep_others(program, cli, tmp_pa
 
 def wipe(cluster, name):
     """The node comes back with an empty disk."""
-    node = psutil.Process(cluster.pids()[name])
-    processes = [node, *node.children(recursive=True)]
-    for process in processes:
-        process.suspend()
+    processes = freeze([psutil.Process(cluster.pids()[name])])
     shutil.rmtree(cluster.folders / name)
-    for process in processes:
-        process.kill()
+    kill(processes)
 
 
 def large_copies(cluster):

@@ -1,3 +1,4 @@
+import contextlib
 import itertools
 import json
 import threading
@@ -17,6 +18,7 @@ from lockstep.client import access
 from lockstep.client.remote import Run
 from lockstep.cluster.local.local import LocalCluster
 from lockstep.net.vault_client import VaultClient
+from tests.processes import frozen
 
 
 @lockstep.task
@@ -91,18 +93,12 @@ def test_a_reader_outlives_a_frozen_leader_and_a_frozen_store(run_file, tmp_path
     with running(tmp_path / "state", 3) as cluster:
         shared = lockstep.connect()
         run = shared.submit(path)
-        results, seen, frozen = iter(run), [], []
-        try:
+        results, seen = iter(run), []
+        with contextlib.ExitStack() as freezes:
             for name in (lambda: shared.status().leader, lambda: run.status().stores[0].name):
                 seen += itertools.islice(results, 10)
-                parent = psutil.Process(cluster.pids()[name()])
-                for process in (parent, *parent.children()):
-                    process.suspend()
-                    frozen.append(process)
+                freezes.enter_context(frozen([psutil.Process(cluster.pids()[name()])]))
             seen += results
-        finally:
-            for process in frozen:
-                process.resume()
     assert seen == list(lockstep.run_inline(path))
 
 
@@ -111,22 +107,16 @@ def test_a_keeper_that_freezes_during_an_upload_is_replaced(run_file, tmp_path, 
         if first.acquire(blocking=False):
             port = vault._channel.socket.getpeername()[1]
             [name] = [n.member.name for n in shared.status().nodes if n.member.vault_port == port]
-            parent = psutil.Process(cluster.pids()[name])
-            frozen.extend((parent, *parent.children()))
-            for process in frozen:
-                process.suspend()
+            freezes.enter_context(frozen([psutil.Process(cluster.pids()[name])]))
         return upload(vault, *arguments)
 
-    upload, first, frozen = VaultClient.upload_bundle, threading.Lock(), []
+    upload, first, freezes = VaultClient.upload_bundle, threading.Lock(), contextlib.ExitStack()
     monkeypatch.setattr(VaultClient, "upload_bundle", freeze_and_upload)
     with running(tmp_path / "state", 3) as cluster, ThreadPoolExecutor() as pool:
         shared = lockstep.connect()
-        try:
+        with freezes:
             run = pool.submit(shared.submit, run_file(2)).result(120)
-        finally:
-            for process in frozen:
-                process.resume()
-        assert frozen and len(list(run)) == 2
+        assert first.locked() and len(list(run)) == 2
 
 
 def test_a_follower_goes_on_if_the_run_is_resumed_while_it_ends(run_file, tmp_path, monkeypatch):

@@ -18,8 +18,9 @@ from lockstep.cluster.hosts import probe
 from lockstep.cluster.slurm import ending, job_monitor
 from lockstep.node.cpus import usable_cpus
 from tests.cluster.batch import Batch
-from tests.cluster.rig import alive, lockstep, processes_in, refusal, reserve_ports, words_of
+from tests.cluster.rig import lockstep, processes_in, refusal, reserve_ports, words_of
 from tests.gang import rings
+from tests.processes import frozen, kill
 from tests.waiting import eventually
 
 pytestmark = [
@@ -64,13 +65,6 @@ def free_job_id():
         if reserve_ports(10_000 + number % 400 * 50, 30):
             return str(number)
     raise AssertionError("no ports are free")
-
-
-def kill(processes):
-    for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process.kill()
-    eventually(lambda: not alive(processes))
 
 
 def lead_from(site, name):
@@ -228,11 +222,8 @@ def test_copies_that_are_out_of_date_are_not_taken_over(site):
     batch, old = Batch(site), site / "old disks"
     process = begin(batch, 100_000, "--checkpoint-every=0.3")
     eventually(lambda: batch.checkpointed() or process.poll() is not None, 240)
-    for each in (frozen := processes_in(site)):
-        each.suspend()
-    shutil.copytree(batch.data, old, ignore=shutil.ignore_patterns("etcd"))
-    for each in frozen:
-        each.resume()
+    with frozen(processes_in(site)):
+        shutil.copytree(batch.data, old, ignore=shutil.ignore_patterns("etcd"))
     kill_after_more_steps(batch, process)
     shutil.rmtree(batch.data)
     old.rename(batch.data)

@@ -25,12 +25,12 @@ from tests.cluster.test_batch_job import (
     SINFO,
     begin,
     describe_job,
-    kill,
     kill_after_more_steps,
     kill_host,
     pytestmark,
     site,
 )
+from tests.processes import kill
 from tests.waiting import eventually
 
 __all__ = ["pytestmark", "site"]

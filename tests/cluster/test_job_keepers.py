@@ -13,9 +13,10 @@ from lockstep.node.cpus import usable_cpus
 from lockstep.output.output import Output
 from tests.cluster.batch import Batch
 from tests.cluster.rig import lockstep, processes_in, words_of
-from tests.cluster.test_batch_job import kill, pytestmark, site
+from tests.cluster.test_batch_job import pytestmark, site
 from tests.cluster.test_job_copies import show_idle_hosts
 from tests.cluster.test_job_takeovers import job, taken_over
+from tests.processes import frozen, kill
 from tests.waiting import eventually
 
 __all__ = ["pytestmark", "site"]
@@ -79,11 +80,8 @@ def kill_first_job(site, monkeypatch, behind):
             if "folder" in behind:
                 process.kill()
             if "disk" in behind:
-                for each in (vaults := [each for each in processes_in(site) if is_vault(each)]):
-                    each.suspend()
-                shutil.copytree(disk, site / "disk")
-                for each in vaults:
-                    each.resume()
+                with frozen(filter(is_vault, processes_in(site))):
+                    shutil.copytree(disk, site / "disk")
             if behind:
                 (site / "hold-5").unlink()
             if "folder" in behind:
@@ -126,7 +124,7 @@ def test_it_goes_on_or_leaves_the_copies_fit_for_the_job_that_it_advises(
     assert not (batch.out / "superseded").exists()
 
 
-@pytest.mark.skipif(len(usable_cpus()) < 3, reason="needs three cores")
+@pytest.mark.skipif(len(usable_cpus()) < 4, reason="needs four cores")
 def test_a_result_that_only_its_keepers_had_is_no_obstacle_after_a_takeover_is_killed(
     site, monkeypatch
 ):
@@ -134,7 +132,7 @@ def test_a_result_that_only_its_keepers_had_is_no_obstacle_after_a_takeover_is_k
     batch, command, allot, live = kill_first_job(site, monkeypatch, "folder and disk")
     before = batch.lines()
     (hold := site / "hold-7").touch()
-    allot({"n5": 2, "n6": 1})
+    allot({"n5": 2, "n6": 2})  # The held task takes a core on either.
     with job(site, *command):
         eventually(lambda: (record := taken_over(site)) and record.published == 6, 100)
     hold.unlink()

@@ -16,8 +16,9 @@ from lockstep.output import folder
 from lockstep.protocol.record import Phase
 from tests.cluster.batch import Batch
 from tests.cluster.rig import lockstep, processes_in
-from tests.cluster.test_batch_job import kill, pytestmark, site
+from tests.cluster.test_batch_job import pytestmark, site
 from tests.cluster.test_job_copies import run_chain, seen, write_chain
+from tests.processes import kill
 from tests.waiting import eventually
 
 __all__ = ["pytestmark", "site"]

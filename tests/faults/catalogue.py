@@ -13,8 +13,8 @@ import psutil
 
 from lockstep.protocol.record import Phase
 from tests.faults import disks, loads, sandbox
-from tests.faults.lab import send
 from tests.faults.observers import now
+from tests.processes import send
 from tests.promises import history as h
 
 

@@ -13,10 +13,11 @@ from lockstep.cluster import daemon
 from lockstep.cluster.hosts.host import folder_of
 from tests.faults import loads, sandbox
 from tests.faults.catalogue import MOMENTS
-from tests.faults.lab import Lab, send
+from tests.faults.lab import Lab
 from tests.faults.observers import now
 from tests.faults.scenario import LASTS_S, Scenario, back_up, inflict
 from tests.faults.trial import Trial
+from tests.processes import send
 from tests.promises import history as h
 
 _LASTS_S = (1, 3, LASTS_S, 9)

@@ -18,6 +18,7 @@ from lockstep.net.credentials import Role
 from lockstep.net.tls import parse_address
 from tests.cluster.rig import alive, free_ports
 from tests.faults import sandbox
+from tests.processes import freeze, send
 from tests.waiting import eventually
 
 _SMALL_DISK_BYTES = 96 << 20
@@ -123,7 +124,7 @@ class Lab:
 
     def back_up(self, name):
         shutil.rmtree(self.folder / f"backup-{name}", ignore_errors=True)
-        with self.frozen(self.processes(name)):
+        with self.frozen(freeze(self.processes(name))):
             _copy(self.disk(name), self.folder / f"backup-{name}")
 
     def replace_disk(self, name, old):
@@ -179,12 +180,6 @@ class Lab:
 
     def _endpoints(self, names):
         return ",".join("{}:{}".format(*self.endpoint(name)) for name in names)
-
-
-def send(processes, number):
-    for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process.send_signal(number)
 
 
 def _copy(source, target):

@@ -6,9 +6,10 @@ import signal
 import pytest
 
 from lockstep.node.cpus import free_cpus
-from tests.faults.lab import Lab, Shape, send
+from tests.faults.lab import Lab, Shape
 from tests.faults.meddler import Meddler
 from tests.faults.trial import Trial
+from tests.processes import send
 from tests.promises import checkers
 from tests.promises import history as h
 from tests.waiting import eventually

@@ -14,10 +14,11 @@ import pytest
 
 import lockstep
 from lockstep.cluster.supervisor import lockstep_command
-from tests.cluster.rig import alive
+from tests.cluster.rig import alive, words_of
 from tests.faults import loads, sandbox
-from tests.faults.lab import Lab, Shape, send
+from tests.faults.lab import Lab, Shape
 from tests.faults.trial import Trial
+from tests.processes import send
 from tests.signals import heed_signals
 from tests.waiting import eventually
 
@@ -61,7 +62,10 @@ def started_here():
 
 def named_shared_memory(processes):
     """Memory with no name goes with its last process. These would stay."""
-    paths = {each.path for process in processes for each in process.memory_maps()}
+    paths = set()
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            paths |= {each.path for each in process.memory_maps()}
     return {path for path in paths if path.startswith(("/dev/shm/", "/SYSV"))}
 
 
@@ -104,7 +108,7 @@ def test_a_task_that_kills_every_worker_fails_only_its_own_run(tmp_path):
 def test_no_exit_leaves_a_process_or_shared_memory(tmp_path, number, frozen):
     misbehave(tmp_path, "spawn and hang")
     process = start(FAILING, tmp_path / "out")
-    eventually(lambda: any(each.name() == "sleep" for each in started_here()))
+    eventually(lambda: any(words_of(each) == ["sleep", "600"] for each in started_here()))
     family = process.children(recursive=True)
     assert not named_shared_memory(family), named_shared_memory(family)
     send(family * frozen, signal.SIGSTOP)
@@ -112,7 +116,7 @@ def test_no_exit_leaves_a_process_or_shared_memory(tmp_path, number, frozen):
     process.wait(120)
     with contextlib.suppress(AssertionError):
         eventually(lambda: not started_here(), timeout_s=20)
-    left = [each.cmdline() for each in started_here()]
+    left = [words_of(each) for each in started_here()]
     send(started_here(), signal.SIGKILL)
     assert not left, left
 

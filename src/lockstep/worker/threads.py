@@ -15,7 +15,7 @@ _SPIN_S_MAX = 0.25
 """Of CPU time for each thread. Libraries spin for less, so this one is the task's own."""
 _NOT_MISSED = ("async", "jemalloc_bg_thd")
 """Threads that a forked process does without: that of UCX, under MPI, and an allocator's."""
-_EXIT_S = 0.05
+_EXIT_LOOKS, _EXIT_LOOK_EVERY_S = 3, 0.02
 
 
 def exist() -> bool:
@@ -33,8 +33,12 @@ def prevent_forking() -> bool:
         # Once used, its OpenMP layer ends any forked process, even with one thread.
         with contextlib.suppress(ValueError):
             return bool(numba.threading_layer())
-    if exist():
-        time.sleep(_EXIT_S)  # A thread that has been joined stays listed for a moment.
+    # A joined thread stays listed until it has had a CPU on which to end, however long that takes.
+    for _ in range(_EXIT_LOOKS):
+        if not exist():
+            return False
+        time.sleep(_EXIT_LOOK_EVERY_S)
+        wait_for_others()
     return exist()
 
 
