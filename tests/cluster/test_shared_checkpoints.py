@@ -3,7 +3,6 @@
 import json
 import shlex
 import shutil
-import signal
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -15,9 +14,10 @@ from lockstep.client import access
 from lockstep.client.checkpoint import Checkpoint, saved_in
 from lockstep.client.leader import Leader
 from lockstep.cluster import daemon
+from lockstep.net.checkpoint_files import DRAFT, step_name
 from lockstep.protocol.client import Inspect
-from tests.cluster.rig import alive, free_ports, lockstep
-from tests.faults.lab import send
+from tests.cluster.rig import free_ports, lockstep
+from tests.processes import kill
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.xdist_group("shared-checkpoints")
@@ -96,11 +96,7 @@ def sums():
 
 def lose_at_once(folders):
     """If one holder went first, the run could copy its pieces again before the other goes."""
-    hosts = [psutil.Process(daemon.holder(folder)) for folder in folders]
-    processes = [each for host in hosts for each in (host, *host.children(recursive=True))]
-    for number in (signal.SIGSTOP, signal.SIGKILL):
-        send(processes, number)
-    eventually(lambda: not alive(processes))
+    kill([psutil.Process(daemon.holder(folder)) for folder in folders])
 
 
 def next_checkpoint(run):
@@ -140,3 +136,22 @@ def test_a_run_goes_on_without_its_shared_folder_and_says_so(lab):
     path = Path(next_checkpoint(run))
     assert "checkpoint" not in run.cancel().reason
     Checkpoint.find(path.parent).check()
+
+
+def test_checkpoints_that_fail_leave_no_drafts(lab):
+    run = lab.submit(TASKS)
+    next_checkpoint(run)
+    first, folder = run.cancel().record.published + 1, lab.shared / run.id
+    for step in range(first, first + 3000):
+        (folder / step_name(step)).touch()  # A file has each checkpoint's name.
+    run.resume()
+    tries = set()
+
+    def failed_tries():
+        state = run.status().record.checkpoints
+        tries.update([state.began_s] if state.trouble else [])
+        return len(tries)
+
+    eventually(lambda: failed_tries() >= 3, 300)
+    run.cancel()
+    eventually(lambda: list(folder.glob(f"{DRAFT}*")), holds=lambda drafts: not drafts)

@@ -3,6 +3,7 @@
 stall-SUFFIX   fsyncs of files with that suffix wait; `stalled` says that one does
 fail-SUFFIX    one such fsync fails
 slow           writes of bulk data wait
+sluggish       reads beyond a file's first 4 MiB wait
 bad-INODE      the first sector of that file cannot be read
 ruined-NAME    the file of that name cannot be opened
 scrubbing      if it is there at the start, days pass in moments
@@ -58,6 +59,8 @@ def write(fd, data, offset):
 
 
 def read(fd, nbytes, offset):
+    if offset > 4 << 20:
+        wait_while("sluggish")
     if offset < 4096 and fault(f"bad-{os.fstat(fd).st_ino}").exists():
         raise OSError(errno.EIO, "Input/output error")
     return real_read(fd, nbytes, offset)

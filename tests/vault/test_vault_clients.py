@@ -149,6 +149,27 @@ def test_a_checkpoint_moves_to_a_new_run(lab):
         client.upload_copy("run-2", path)
 
 
+def test_a_checkpoint_with_very_many_blocks_moves_to_a_new_run(lab):
+    old, new, path = lab.node(), lab.node(), lab.folder / "piece"
+    old.keep()
+    copy = old.write(key(7), **{f"{number:0200}": b"x" for number in range(6000)})
+    new.keep(run="run-2", generation=0, phase=Phase.UPLOADING)
+    with old.client() as source, new.client() as target, new.client("bob") as stranger:
+        source.download_copy(copy.key, path)
+        with pytest.raises(LockstepError, match="belongs to ada"):
+            stranger.upload_copy("run-2", path)
+        assert target.upload_copy("run-2", path).digest == copy.digest
+
+
+def test_a_user_may_ask_for_very_many_copies(lab):
+    node, run = lab.node(), "r" * 60
+    node.keep(run=run)
+    keys = [key(7, partition, run=run) for partition in range(16_000)]
+    node.write(keys[-1], a=b"x")
+    with node.client() as client:
+        assert [manifest.key for manifest, _ in client.copies(keys)] == keys[-1:]
+
+
 def test_a_revoked_credential_is_cut_off_for_good(lab):
     node = lab.node()
     node.keep()

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from lockstep.board import bytes_of
+from lockstep.net.vault_client import Unavailable
 from lockstep.protocol import vault as v
 from lockstep.protocol.control import Fatal
 from lockstep.protocol.record import Kind, Phase, Term
@@ -94,6 +95,24 @@ def test_a_copy_that_does_not_match_its_digest_is_not_acknowledged(lab):
     assert sends[0].result(PATIENCE_S).cause is v.Cause.ALTERED
     assert sends[1].result(PATIENCE_S) == v.Done()
     assert there.restart().survey() == ({copy_of(key(0, 1), good)}, False)
+
+
+def test_a_large_result_begins_to_arrive_before_the_disk_has_read_it_all(lab):
+    node = lab.node(faulty=True)
+    node.keep()
+    copy = node.write_result(0, nbytes=20 * MB)
+    node.keep(0, nodes=[node])
+    node.fault("sluggish").touch()
+    with node.client() as client:
+        manifest, chunks = next(client.open_copies([copy.key]))
+        first = next(chunks)
+        node.fault("sluggish").unlink()
+        assert sum(map(len, manifest.checked([first, *chunks]))) == manifest.nbytes
+        flip(node.folder, noise(20 * MB)[-30:])
+        with pytest.raises((OSError, Unavailable)):
+            client.result(RUN, 0)
+    with node.client() as client, pytest.raises(Unavailable, match="no good copy"):
+        client.result(RUN, 0)
 
 
 def test_a_second_copy_is_acknowledged_only_after_its_fsync(lab):
@@ -255,6 +274,20 @@ def test_a_later_step_cannot_take_the_file_that_the_oldest_one_needs(cramped):
     node.do(v.Write(key(2), blobs))
     node.keep(2, released=1)
     assert later.result(PATIENCE_S) == v.Done()
+
+
+def test_later_steps_leave_room_for_the_largest_step_so_far(cramped):
+    node, _ = cramped
+    large, small = (node.blobs(a=noise(nbytes)) for nbytes in (26 * MB, 1000))
+    node.keep()
+    for step, blobs in enumerate((large, small, small, small)):
+        node.do(v.Write(key(step), blobs))
+        node.keep(step, released=step - 1)
+        until(lambda: len(node.survey()[0]) == 1)
+    later = [node.ask(v.Write(key(5, p), node.blobs(a=noise(9 * MB)))) for p in range(2)]
+    later += [node.ask(v.Write(key(6, p), node.blobs(a=noise(9 * MB)))) for p in range(2)]
+    until(lambda: node.disk.full or all(each.done() for each in later))
+    node.do(v.Write(key(4), large))
 
 
 def test_a_run_whose_results_fill_the_disk_stops_only_itself(cramped):

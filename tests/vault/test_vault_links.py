@@ -1,9 +1,12 @@
 """Targets that are dead, cut off, frozen, slow or someone else."""
 
+import contextlib
 import ctypes
 import signal
 import socket
 import struct
+import threading
+import time
 
 import pytest
 from msgspec import structs
@@ -11,6 +14,7 @@ from msgspec import structs
 from lockstep.net.authority import read_identity
 from lockstep.protocol import vault as v
 from lockstep.protocol.record import Member
+from lockstep.vault.transfer.sender import UNREACHABLE_AFTER_S
 from tests.vault.harness import PATIENCE_S, key, noise, until
 
 SO_ATTACH_FILTER = 26
@@ -75,6 +79,35 @@ def test_a_send_outlives_a_broken_link(lab):
     there.restart().keep()
     here.do(v.Send(key(1), 1, there.member, here.blobs(a=b"y")))
     until(lambda: len(there.survey()[0]) == 2)
+
+
+def test_a_slow_copy_outlives_two_resets(lab):
+    here, there = lab.node(), lab.node()
+
+    def carry(source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                sink.sendall(data)
+
+    with socket.create_server(("127.0.0.1", 0)) as proxy:
+        proxy.settimeout(PATIENCE_S)
+        target = structs.replace(there.member, vault_port=proxy.getsockname()[1])
+        send = here.ask(v.Send(key(0), 1, target, here.blobs(a=noise(30_000_000))))
+        for lasts_s in (0, UNREACHABLE_AFTER_S + 0.5, None):
+            with proxy.accept()[0] as near, socket.socket() as far:
+                far.connect(("127.0.0.1", there.port))
+                threading.Thread(target=carry, args=(far, near), daemon=True).start()
+                if lasts_s is None:
+                    threading.Thread(target=carry, args=(near, far), daemon=True).start()
+                    assert send.result(PATIENCE_S) == v.Done()
+                else:
+                    carried, ends_at = 0, time.monotonic() + lasts_s
+                    while carried < 100_000 or time.monotonic() < ends_at:
+                        far.sendall(data := near.recv(1 << 16))
+                        assert data
+                        carried += len(data)
+                        time.sleep(0.03)
+                far.shutdown(socket.SHUT_RDWR)
 
 
 def test_a_vault_without_an_openssl_library_sends_takes_and_is_fenced(lab):

@@ -46,8 +46,9 @@ def test_a_state_outlives_its_own_step_and_goes_with_the_last_that_needs_it(lab)
         assert node.load(copies[3]) == blocks(3)
 
 
+@pytest.mark.parametrize("is_read", [True, False], ids=["noticed", "unnoticed"])
 @pytest.mark.parametrize("fate", ["rots", "is deleted", "is cut short"])
-def test_a_bad_state_spoils_its_pieces_and_is_written_again_for_the_next(lab, fate):
+def test_a_bad_state_spoils_its_pieces_and_is_written_again_for_the_next(lab, fate, is_read):
     nodes = lab.node(), lab.node()
     save(*nodes, 0)
     for node in nodes:
@@ -57,6 +58,7 @@ def test_a_bad_state_spoils_its_pieces_and_is_written_again_for_the_next(lab, fa
         else:
             path.unlink() if fate == "is deleted" else path.write_bytes(STATES[0][:1000])
         node.keep()
-        assert node.survey() == (set(), True)
+        if is_read:
+            assert node.survey() == (set(), True)
     copy = save(*nodes, 1)
     assert [node.load(copy) for node in nodes] == [blocks(1)] * 2

@@ -35,6 +35,7 @@ T = TypeVar("T")
 DISK_TIMEOUT_S = 600.0
 """For replies that wait until a large file has been fsynced or checked."""
 
+_KEYS_PER_REQUEST = 4096  # A user's request has a limit.
 _REPLIES: Codec[bulk.Reply] = Codec(bulk.Reply)
 
 
@@ -101,8 +102,9 @@ class VaultClient:
 
     def open_copies(self, keys: list[Key]) -> Iterator[tuple[Manifest, Iterator[Chunk]]]:
         """Those of `keys` that this vault has. Read all chunks of each, and check them."""
-        self._send(bulk.GetCopies(keys))
-        for _ in keys:
+        for at in range(len(keys)):
+            if at % _KEYS_PER_REQUEST == 0:
+                self._send(bulk.GetCopies(keys[at : at + _KEYS_PER_REQUEST]))
             reply = self._channel.receive()
             if not isinstance(reply, bulk.Lacking):
                 manifest = self._expect(bulk.Found, reply).manifest
@@ -160,6 +162,8 @@ class VaultClient:
             old = read_manifest(file)
             key = msgspec.structs.replace(old.key, run=run, generation=0)
             manifest = Manifest(key, old.blobs)
+            self._send(bulk.BeginCheckpoint(run), DISK_TIMEOUT_S)
+            self._expect(bulk.Wanted)
             self.upload(bulk.PutCopy(manifest), read_chunks(file, manifest.nbytes), str(path))
         return manifest.copy
 

@@ -108,6 +108,12 @@ class Offer(Message, frozen=True):
     unchanged: dict[int, Unchanged] = {}  # By index into `manifests`.
 
 
+class BeginCheckpoint(Message, frozen=True):
+    """Lets the run's owner send manifests as long as a node's. Answered by `Wanted`."""
+
+    run: str
+
+
 class PutCopy(Message, frozen=True):
     """Part of a checkpoint. Goes on like an `Offer` that is not eager."""
 
@@ -158,7 +164,18 @@ class ReadLog(Message, frozen=True):
     offset: int
 
 
-Request = Offer | PutCopy | PutBundle | GetCopies | Vouch | GetResult | Follow | GetBundle | ReadLog
+Request = (
+    Offer
+    | BeginCheckpoint
+    | PutCopy
+    | PutBundle
+    | GetCopies
+    | Vouch
+    | GetResult
+    | Follow
+    | GetBundle
+    | ReadLog
+)
 
 
 # Replies.

@@ -6,6 +6,7 @@ one thread for this, so a shared file system that hangs holds up nothing else.
 
 import contextlib
 import itertools
+import os
 import shutil
 from collections.abc import Generator, Iterable
 from pathlib import Path
@@ -49,11 +50,13 @@ class Exporter:
         return bool(self._busy)
 
     def _write(self, run: Run, record: RunRecord, wanted: Wanted) -> None:
+        export = _Export(self._folder / run.id, self._node, run, record, wanted)
         try:
-            if path := _Export(self._folder / run.id, self._node, run, record, wanted).write():
+            if path := export.write():
                 self.outcomes[run.id] = Outcome(wanted.step, str(path))
         except (OSError, LockstepError) as error:
             self.outcomes[run.id] = Outcome(wanted.step, trouble=str(error))
+        export.tidy_when_over()
         self._busy.remove(run.id)
 
 
@@ -95,6 +98,14 @@ class _Export:
             threads.sleep(_LOOK_EVERY_S * (1 + len(self._keys) / 2000))
         return None
 
+    def tidy_when_over(self) -> None:
+        """A draft that is still there when the record no longer asks for it has failed."""
+        while self._latest():
+            threads.sleep(_LOOK_EVERY_S)
+        with contextlib.suppress(OSError):
+            for path in list(self._draft.parent.glob(f"{self._draft.name}*")):
+                _discard(path)
+
     def _latest(self) -> RunRecord | None:
         latest = self._run.latest
         return latest if latest and latest.checkpoints.wanted == self._wanted else None
@@ -119,6 +130,7 @@ class _Export:
             return
         # Not the shared folder itself, which may be the place of a file system that is not mounted.
         self._draft.parent.mkdir(exist_ok=True)
+        self._discard_earlier_drafts()  # They may have the room that this one needs.
         self._draft.mkdir(exist_ok=True)
         for name in itertools.takewhile(lambda _: self._latest(), due):
             with contextlib.suppress(Damaged):  # The other holder stands in.
@@ -142,15 +154,32 @@ class _Export:
         draft, target, folder = self._draft, self._target, self._target.parent
         if not self._is_done():
             self._put(files.BUNDLE, self._bundle())
-            files.checked_parts(draft, self._head)
-            durable.replace_file(draft / files.HEAD, files.text_of(self._head), racing=True)
+            # Other nodes may discard the draft, and begin it again, while this one checks it.
+            own = draft.rename(f"{draft}-{os.urandom(8).hex()}")
+            files.checked_parts(own, self._head)
+            durable.replace_file(own / files.HEAD, files.text_of(self._head), racing=True)
             if target.exists() and not self._is_done():  # The run was put back to before it.
                 target.rename(folder / f"superseded-{draft.name.removeprefix(files.DRAFT)}")
-            draft.rename(target)
+            own.rename(target)
         durable.sync(folder)
         durable.sync(folder.parent)
         saved = files.saved_in(folder)
         older = saved[saved.index(target) + 2 :] if target in saved else []
-        for path in (*older, *(each for each in folder.glob(f"{files.DRAFT}*") if each < draft)):
-            shutil.rmtree(path, ignore_errors=True)
+        for path in older:
+            _discard(path)
+        self._discard_earlier_drafts()
         return target
+
+    def _discard_earlier_drafts(self) -> None:
+        for path in list(self._draft.parent.glob(f"{files.DRAFT}*")):
+            if path < self._draft:
+                _discard(path)
+
+
+def _discard(folder: Path) -> None:
+    """The name goes first, so that half a folder is never taken for a checkpoint.
+
+    The new name sorts before every draft's, so the next try removes what is left of it.
+    """
+    with contextlib.suppress(OSError):
+        shutil.rmtree(folder.rename(folder.with_name(f"{files.DRAFT}-{os.urandom(8).hex()}")))

@@ -224,9 +224,10 @@ class PieceStore(SegmentStore):
     def _draft(
         self, path: Path, nbytes: int, urgency: Urgency, stack: contextlib.ExitStack
     ) -> _Draft | None:
-        with contextlib.suppress(FileNotFoundError):
-            if path in self._good and self._fs.size(path) == nbytes:
+        if path in self._good:
+            if self._is_intact(path):
                 return None
+            self._space.bad_copies += 1
         with self._sharing:
             blank = self._blanks.pop() if self._blanks else self._new_name()
         stack.callback(self._discard, draft := _Draft(self._fs, blank, path))
@@ -243,8 +244,10 @@ class PieceStore(SegmentStore):
         return draft
 
     def _is_intact(self, path: Path) -> bool:
+        """On the disk, since the page cache would hide rot."""
         state = xxhash.xxh3_128()
         with contextlib.suppress(OSError), self._fs.open(path) as file:
+            file.uncache()
             while chunk := file.read(CHUNK_BYTES):
                 state.update(chunk)
         return path.stem.endswith(state.hexdigest())

@@ -51,7 +51,7 @@ class SegmentStore(Store[SegmentSlot]):
         space: Space,
         latest: Callable[[], RunRecord | None],
     ) -> None:
-        self.step_bytes = 0  # The most that one step has asked for lately.
+        self.step_bytes = 0  # The most that one step has asked for. The next may be as large.
         self._fs = fs
         self._folder = folder
         self._make_folder = make_folder
@@ -204,8 +204,6 @@ class SegmentStore(Store[SegmentSlot]):
                 obsolete = [key for key in self._groups if rules.may_delete(kept, key)]
                 obsolete = [key for key in obsolete if not kept.is_held(key)]
                 free = [key for key in obsolete if not any(s.pins for s in self._groups[key])]
-                if free:
-                    self.step_bytes = max(map(self._group_bytes, self._groups))
                 retired = [segment for key in free for segment in self._groups.pop(key)]
             for segment in retired:
                 self._retire(segment)

@@ -1,10 +1,8 @@
 """Answers the requests of one authenticated link. A `LockstepError` refuses one and ends it."""
 
-import contextlib
-
 from lockstep.errors import LockstepError
 from lockstep.net.credentials import Identity, Role
-from lockstep.net.frames import frame
+from lockstep.net.frames import Codec, frame
 from lockstep.protocol import bulk, homes
 from lockstep.protocol.bulk import Damaged, Lacking, Manifest, Verdict, describe
 from lockstep.protocol.record import Key, Kind, Phase, RunRecord
@@ -20,6 +18,9 @@ from lockstep.vault.transfer.relay import Relay
 from lockstep.vault.transfer.wire import Wire
 from lockstep.vault.util.files import is_full
 
+LONG_REQUESTS: Codec[bulk.Request] = Codec(bulk.Request)
+
+_CHECKED_FIRST_BYTES_MAX = 8 << 20
 _READ_WAIT_S = 0.5
 _UPLOAD_WAIT_S = 10.0
 """The leader's reply may reach a client before its record reaches this node."""
@@ -54,6 +55,10 @@ class Connection:
             match request:
                 case bulk.Offer():
                     self._take_offer(request)
+                case bulk.BeginCheckpoint():
+                    self._find_uploading(request.run)
+                    self.wire.codec = LONG_REQUESTS
+                    self.wire.send(bulk.Wanted([True]))
                 case bulk.PutCopy():
                     self._take_checkpoint(request.manifest)
                 case bulk.PutBundle():
@@ -89,6 +94,12 @@ class Connection:
             raise LockstepError(f"run {name} belongs to {user}, so {peer.name} cannot upload to it")
         return run
 
+    def _find_uploading(self, name: str) -> tuple[Run, RunRecord]:
+        run = self._find_own(name)
+        if (record := run.latest) is None or record.phase is not Phase.UPLOADING:
+            raise LockstepError(f"run {run.id} has started, so it takes no checkpoint")
+        return run, record
+
     def _take_offer(self, offer: bulk.Offer) -> None:
         if self.peer.role is not Role.NODE:
             raise LockstepError("only nodes may offer copies")
@@ -100,10 +111,9 @@ class Connection:
 
     def _take_checkpoint(self, manifest: Manifest) -> None:
         _check([manifest])
-        run = self._find_own(manifest.key.run)
-        record = run.latest
-        if record is None or record.phase is not Phase.UPLOADING or manifest.key.generation:
-            raise LockstepError(f"run {run.id} has started, so it takes no checkpoint")
+        run, record = self._find_uploading(manifest.key.run)
+        if manifest.key.generation:
+            raise LockstepError("a checkpoint's copies are of generation 0")
         if manifest.key.partition >= record.spec.partitions:
             raise LockstepError(f"run {run.id} has no partition {manifest.key.partition}")
         self._take(run, bulk.Offer(record.generation, [manifest], eager=False), None)
@@ -181,19 +191,27 @@ class Connection:
             self.wire.send(bulk.Vouched(run.vouch(key)))
 
     def _give(self, run: Run, key: Key) -> None:
-        store = run.stores[key.kind]
-        with contextlib.ExitStack() as stack:
-            try:
-                if not rules.may_serve(run.kept, key):
-                    raise _Lacks(f"knows of no published result for step {key.step}")
-                store.verify(key)  # No refusal fits in the middle of a copy.
-                manifest, chunks = stack.enter_context(store.read(key))
-            except Damaged:
-                run.miss(key)
-                raise _Lacks(f"has no good copy of {describe(key)}") from None
-            self.wire.write(frame(bulk.Found(manifest)))
-            for chunk in chunks:
-                self.wire.write(chunk)
+        """No refusal fits in the middle of a copy, so a small one is checked first.
+
+        Checking a large one could outlast the reader's patience. If it is bad, the link ends.
+        """
+        if not rules.may_serve(run.kept, key):
+            raise _Lacks(f"knows of no published result for step {key.step}")
+        store, has_begun = run.stores[key.kind], False
+        try:
+            with store.read(key) as (manifest, chunks):
+                if manifest.nbytes <= _CHECKED_FIRST_BYTES_MAX:
+                    chunks = iter([bytes(chunk) for chunk in chunks])
+                has_begun = True
+                self.wire.write(frame(bulk.Found(manifest)))
+                for chunk in chunks:
+                    self.wire.write(chunk)
+        except Damaged:
+            run.miss(key)
+            if has_begun:
+                self.wire.abort()
+                raise ConnectionAbortedError(f"{describe(key)} is damaged") from None
+            raise _Lacks(f"has no good copy of {describe(key)}") from None
 
     def _follow(self, run: Run, step: int) -> None:
         def is_due() -> bool:

@@ -29,6 +29,8 @@ _BATCH_BYTES = 16 << 20
 
 Found = tuple[Manifest, Iterable[Chunk]]
 
+_START_BYTES = 1 << 16  # For the folders that a program gets as it starts.
+
 
 def rounds() -> Iterator[tuple[float, float]]:
     """Each round's timeout, and the pause after it.
@@ -53,6 +55,7 @@ class Fetcher:
                 break
             if record and self.get_bundle(run, record, timeout_s) is None:
                 try:
+                    run.space.demand(_START_BYTES, Urgency.ESSENTIAL)
                     folder, unpacking = run.bundles.unpack(digest)
                     return Unpacked(str(folder), str(run.logs.create("output")), unpacking)
                 except Damaged:
@@ -60,6 +63,7 @@ class Fetcher:
                 except (BadBundle, OSError) as error:
                     if isinstance(error, OSError) and is_full(error):
                         run.space.refuse(run.id, Urgency.OLDEST)
+                        pause_s = RETRY_S  # Or the disk would not count as full meanwhile.
                     elif not (run.latest and run.latest.phase.active):
                         break  # Or one ruined file would keep the node from every later run.
                     else:

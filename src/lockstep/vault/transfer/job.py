@@ -23,6 +23,7 @@ class Job:
     offered: bool = False
     unchanged: Unchanged | None = None  # What its target need not be sent.
     failing_since: float | None = None
+    links_used: int = 0  # Since its last verdict.
 
     def __post_init__(self) -> None:
         if self.blobs is not None:

@@ -30,6 +30,9 @@ _IDLE_S = 60.0
 _EAGER_BYTES = 16 << 20
 """Up to here, a new copy goes without asking first. It is nearly always wanted."""
 
+_RESETS_FORGIVEN = 10
+"""A node that takes a new link is reachable, unless so many in a row break during one copy."""
+
 _SHELVED = (Kind.PIECE, Kind.CARRY)
 _REPLIES: Codec[bulk.Reply] = Codec(bulk.Reply)
 
@@ -131,7 +134,7 @@ class Sender:
         except OSError as error:
             return [job for job in jobs if self._may_retry(job, error)]
         for job, verdict in zip(jobs, verdicts, strict=True):
-            job.offered, job.failing_since = True, None
+            job.offered, job.failing_since, job.links_used = True, None, 0
             if verdict is Verdict.STORED and job.manifest and job.key.kind in _SHELVED:
                 self._confirmed[job.key.partition] = job.manifest
             if verdict is Verdict.CORRUPT and job.unchanged:
@@ -160,6 +163,10 @@ class Sender:
 
     def _offer(self, jobs: list[Job]) -> list[Verdict]:
         link = self._take_link()
+        for job in jobs:
+            job.links_used += 1
+            if job.links_used <= _RESETS_FORGIVEN:
+                job.failing_since = None
         try:
             verdicts = self._converse(link, jobs)
         except BaseException:

@@ -10,7 +10,7 @@ from lockstep.net.frames import REQUEST_BYTES_MAX, Codec
 from lockstep.protocol import bulk
 from lockstep.vault.store.disk import DataFolder
 from lockstep.vault.store.write_batch import Announce
-from lockstep.vault.transfer.connection import Connection
+from lockstep.vault.transfer.connection import LONG_REQUESTS, Connection
 from lockstep.vault.transfer.links import Dialer
 from lockstep.vault.transfer.network import Network
 from lockstep.vault.transfer.wire import Wire
@@ -21,7 +21,6 @@ _TIMEOUT_S = 60.0
 _STRANGERS_MAX = 1024
 _LINKS_PER_USER_MAX = 256
 _FROM_USERS: Codec[bulk.Request] = Codec(bulk.Request, REQUEST_BYTES_MAX)
-_FROM_NODES: Codec[bulk.Request] = Codec(bulk.Request)
 
 log = logging.getLogger(__name__)
 
@@ -102,7 +101,7 @@ class Server:
             self._strangers.pop(visit.wire, None)
             self._visits[visit] = None
         if visit.peer.role is Role.NODE:
-            visit.wire.codec = _FROM_NODES
+            visit.wire.codec = LONG_REQUESTS
             visit.wire.stream.set_timeout(None)
 
     def _check(self, peer: Identity) -> None:
