@@ -14,11 +14,12 @@ cdef struct Loan:
 
 
 @cython.final
+@cython.no_gc_clear  # `__dealloc__` needs `pages`, also when the collector frees a cycle.
 cdef class Mapping:
     cdef Guard guard
     cdef bint writable
     cdef Loan loans  # The head of a ring.
-    cdef list pages  # The ranges that it has mapped.
+    cdef tuple pages  # The ranges that it has mapped. The collector would empty a list.
     cdef Site site
 
     def __cinit__(self, int fd, size_t nbytes, bint writable, Site site=None, int64_t offset=0):
@@ -28,7 +29,7 @@ cdef class Mapping:
         self.site = site
         self.guard.start = map_memory(site.address if site else 0, nbytes, rights, flags, fd, offset)
         self.guard.nbytes, self.guard.fd, self.writable = nbytes, fd, writable
-        self.pages = [(0, nbytes)]
+        self.pages = ((0, nbytes),)
         if not writable:
             guard_add(&self.guard)
 
@@ -70,7 +71,7 @@ cdef class Mapping:
                 pages.append((first, last))
                 at = last
         guard_remove(&self.guard)
-        at, self.pages = 0, pages
+        at, self.pages = 0, tuple(pages)
         for first, last in [*pages, (self.guard.nbytes, 0)]:
             munmap(start + at, first - at)
             at = last
