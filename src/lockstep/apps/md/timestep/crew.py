@@ -30,7 +30,7 @@ WORKER, SIZE, MEETING, WAITED = range(4)
 """The entries of `Crew.standing`. A meeting's number never comes again. Waits are in ns."""
 
 _VOTE_BITS = 2
-_NOTE_BYTES = 1 << 31
+_NOTE_BYTES_MIN = 1 << 20
 _VALUES_MAX = 1 << 14
 
 
@@ -48,7 +48,8 @@ class Crew:
         """Among those that work in this step."""
         self.standing = np.array([seat, seats, 0, 0])
         self.arrivals = self.array("arrivals", (seats, LINE), np.int64)
-        self._notes = self.array("notes", (seats, _NOTE_BYTES), np.uint8)
+        self._note_sizes = self.array("note sizes", (seats, LINE), np.int64)
+        self._pads: dict[str, Any] = {}
         self.shown = self.array("values", (2, seats, _VALUES_MAX + LINE))
         """Each worker's values, on the side of the last meeting's parity."""
 
@@ -71,25 +72,36 @@ class Crew:
 
     def gather(self, value: Any, for_all: bool = True) -> list[Any]:
         """Every worker's value. Unless it is `for_all`, only the first worker gets any."""
-        note = pickle.dumps(value)
-        self._notes[self.worker, : len(note)] = np.frombuffer(note, np.uint8)
+        self._write_note(value)
         self.meet()
-        values = [
-            pickle.loads(each.data)
-            for each in self._notes[: self.size * (for_all or not self.worker)]
-        ]
+        values = [*map(self._read_note, range(self.size))] if for_all or not self.worker else []
         self.meet()
         return values
 
     def tell(self, value: Any) -> Any:
         """The first worker's value."""
         if not self.worker:
-            note = pickle.dumps(value)
-            self._notes[0, : len(note)] = np.frombuffer(note, np.uint8)
+            self._write_note(value)
         self.meet()
-        value = pickle.loads(self._notes[0].data) if self.worker else value
+        value = self._read_note(0) if self.worker else value
         self.meet()
         return value
+
+    def _write_note(self, value: Any) -> None:
+        note = pickle.dumps(value)
+        self._note_sizes[self.worker, 0] = len(note)
+        self._note_of(self.worker)[:] = np.frombuffer(note, np.uint8)
+
+    def _read_note(self, worker: int) -> Any:
+        return pickle.loads(self._note_of(worker).data)
+
+    def _note_of(self, worker: int) -> Any:
+        """A note lies on the smallest of its worker's pads that holds it."""
+        size = int(self._note_sizes[worker, 0])
+        nbytes = max(1 << size.bit_length(), _NOTE_BYTES_MIN)
+        if (name := f"notes {worker} {nbytes}") not in self._pads:
+            self._pads[name] = self.array(name, (nbytes,), np.uint8)
+        return self._pads[name][:size]
 
     def reduce(self, values: Reals, combine: Any) -> Reals:
         """Of all workers' values, which have one shape."""

@@ -14,7 +14,7 @@ import numpy as np
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.forces.neighbours import FAR, WIDTH
-from lockstep.apps.md.timestep import sorting, sweep, totals
+from lockstep.apps.md.timestep import sorting, sweep, totals, ulimits
 from lockstep.apps.md.timestep.chunks import BLOCK, QUEUE, Lists
 from lockstep.apps.md.timestep.crew import MEETING, Crew
 from lockstep.apps.md.timestep.division import SHAPE, Layout
@@ -28,19 +28,20 @@ _STRIPE_ROWS = 512  # Their forces fill one TLS record.
 _SIDE, _HELD, _WITH_ARRIVALS = range(3)  # The census. Its last entry is there for each side.
 
 
-def _rows_for(system: System, looks_around: bool, domains: int) -> int:
+def _rows_for(system: System, looks_around: bool, domains: int, seats: int) -> int:
     """An atom can have many copies in every domain, each of which shares its totals with all."""
     margins = 2 * system.cutoff * (1 + looks_around)
     copies = math.prod(math.ceil(1 + margins / length) for length in system.periods)
     rows = min(max(copies**2 * domains * system.atoms, _ROWS_MIN), _ROWS_MAX)
     # An odd number of blocks keeps the workers' arrays out of each other's cache sets.
-    return (rows // BLOCK + 1000 | 1) * BLOCK
+    return (min(rows // BLOCK + 1000, ulimits.rows_allowed(seats) // BLOCK - 1) | 1) * BLOCK
 
 
 class Domain:
     def __init__(self, crew: Crew, post: Post, system: System, rounds: Rounds) -> None:
         self.number, self._crew, self._post, self._potential = post.here, crew, post, rounds
-        rows, seats = _rows_for(system, rounds.looks_around, len(post.seated)), crew.seats
+        seats = crew.seats
+        rows = _rows_for(system, rounds.looks_around, len(post.seated), seats)
         self._sides = crew.array("atoms", (2, rows, ATOM))
         self._census = crew.array("census", (_WITH_ARRIVALS + 2,), np.int64)
         self.shared: Callable[[str, int], Reals] = functools.cache(
@@ -83,6 +84,7 @@ class Domain:
         values = self._crew.gather(value)
         return list(self._crew.tell(None if self._crew.worker else self._post.gather(values)))
 
+    @ulimits.blamed()
     def fill(self, atoms: Reals) -> None:
         """With atoms from anywhere in the box. The next renewal sends them to their holders."""
         side = 1 - int(self._census[_SIDE])
@@ -96,6 +98,7 @@ class Domain:
         side, count = self._census[:_WITH_ARRIVALS].tolist()
         return np.asarray(self._sides[side, :count])
 
+    @ulimits.blamed()
     def renew(self, old: Layout | None, new: Layout, lead: Reals) -> None:
         """Hands on the atoms that have crossed a border, sorts all, and lists their pairs."""
         crew, (side, count) = self._crew, self._census[:_WITH_ARRIVALS].tolist()
