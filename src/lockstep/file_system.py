@@ -10,7 +10,6 @@ import fcntl
 import io
 import mmap
 import os
-import shutil
 import socket
 import sqlite3
 import time
@@ -18,6 +17,7 @@ from abc import abstractmethod
 from pathlib import Path
 from typing import Any
 
+from lockstep.folders import remove_tree
 from lockstep.locks import flock
 
 REPLACE = os.O_RDWR | os.O_CREAT | os.O_TRUNC
@@ -144,7 +144,7 @@ class FileSystem:
 
     def remove_folder(self, folder: Path) -> None:
         """As much of it as it can."""
-        shutil.rmtree(folder, ignore_errors=True)
+        remove_tree(folder, ignore_errors=True)
 
     def sync(self, path: Path) -> None:
         """Makes a file's bytes, or a folder's names, durable."""

@@ -4,13 +4,13 @@ import contextlib
 import errno
 import fcntl
 import os
-import shutil
 import weakref
 from collections.abc import Iterable
 from pathlib import Path
 from typing import IO, Any
 
 from lockstep.errors import LockstepError
+from lockstep.folders import remove_tree
 
 _UNSUPPORTED = (errno.ENOSYS, errno.EOPNOTSUPP, errno.ENOLCK, 524)  # The kernel's own ENOTSUPP.
 
@@ -66,4 +66,4 @@ def remove_unheld(folders: Iterable[Path]) -> None:
         with contextlib.suppress(OSError, RecursionError), contextlib.ExitStack() as stack:
             stack.callback(os.close, fd := os.open(path, os.O_DIRECTORY | os.O_NOFOLLOW))
             fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            shutil.rmtree(path)
+            remove_tree(path)

@@ -9,7 +9,7 @@ _SOURCES = (".py", ".pyx", ".pxi", ".h", ".c", ".cpp")  # A wheel has the same a
 _OF_MESSAGES = ("protocol", "net")
 _NOT_COMPUTING = (
     *("cli", "cluster", "controller", "dashboard", "ledger", "vault"),
-    *("durable.py", "file_system.py", "locks.py", "service.py", "words.py"),
+    *("durable.py", "file_system.py", "folders.py", "locks.py", "service.py", "words.py"),
 )
 
 

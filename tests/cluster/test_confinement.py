@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import socket
 import subprocess
 import sys
@@ -14,7 +15,7 @@ import pytest
 import lockstep as api
 from lockstep import landlock
 from lockstep.cluster import launch
-from lockstep.cluster.hosts import hosts, probe, remote
+from lockstep.cluster.hosts import host, hosts, probe, remote
 from lockstep.errors import LockstepError, RunFailed
 from tests.cluster.rig import free_ports, lockstep
 from tests.waiting import eventually
@@ -25,7 +26,7 @@ pytestmark = [
 ]
 
 HEAD = """
-import multiprocessing, os, socket, subprocess, tempfile
+import ctypes, multiprocessing, os, socket, subprocess, tempfile
 from pathlib import Path
 import lockstep
 
@@ -64,18 +65,27 @@ program = lockstep.Program(simulate=lockstep.Gang(main), analyse=analyse, partit
 def lab(tmp_path_factory, etcd_program):
     """Its operator allows the folder that also holds its keys and its data."""
     folder, other = tmp_path_factory.mktemp("lab"), tmp_path_factory.mktemp("other")
-    (folder / "drop").mkdir()
+    for name in ("drop", "etc", "project/checkpoints"):
+        (folder / name).mkdir(parents=True)
     for each in (folder, other):
         (each / "table").write_text("42")
     (folder / "link").symlink_to(other)
     (file := folder / "lab.toml").write_text(
         f'hosts = ["a", "b"]\ncontrol = ["a"]\ndata = "{folder}/data"\nport = {free_ports(20)}\n'
         f'etcd = "{etcd_program}"\nstand_in = true\nvirtual_cores = true\ncores = 2\n'
-        f'confine = true\nreadable = ["{folder}"]\nwritable = ["{folder}/drop"]\n'
+        f'confine = true\nreadable = ["{folder}"]\n'
+        f'writable = ["{folder}/drop", "{folder}/project"]\n'
+        f'checkpoints = "{folder}/project/checkpoints"\n'
         '[host.a]\naddress = "127.0.0.1"\n[host.b]\naddress = "127.0.0.1"\n'
     )
     lockstep("cluster", "prepare", file)
-    shares = sorted(folder.glob("lab.state/hosts/*"))
+    shares = [shutil.copy(each, folder / "etc") for each in folder.glob("lab.state/hosts/*")]
+    shutil.copyfile(shares[0], folder / "etc/backup")
+    (folder / "etc/motd").write_text("hello")
+    (folder / "etc/motd").chmod(0o644)
+    (cache := other / "cache/lockstep").mkdir(parents=True)
+    for name in ("adapter.so", "replay.npz"):
+        (cache / name).write_text(name)
 
     def outcomes(form=AS_TASK, user="ada", **deeds):
         (program := other / "deeds.py").write_text(f"{HEAD}\nDEEDS = {deeds!r}\n{form}")
@@ -83,8 +93,10 @@ def lab(tmp_path_factory, etcd_program):
         return result["outcomes"]
 
     try:
-        for share in shares:
-            lockstep("cluster", "host", "start", share)
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("XDG_CACHE_HOME", str(cache.parent))
+            for share in shares:
+                lockstep("cluster", "host", "start", share)
         for name in ("ada", "bob"):
             out = other / f"{name}.pem"
             lockstep(
@@ -107,6 +119,11 @@ def test_only_the_listed_files_can_be_used(lab, form):
     denied = {
         "root key": read(lab.folder / "lab.state/authority/root-members.pem"),
         "node key": read(lab.folder / "data/a/node.pem"),
+        "host's file": read(lab.folder / "etc/a.json"),
+        "other host's file": read(lab.folder / "etc/b.json"),
+        "its backup": read(lab.folder / "etc/backup"),
+        "checkpoints": write(lab.folder / "project/checkpoints/new"),
+        "account's cache": read(lab.other / "cache/lockstep/replay.npz"),
         "stored data": write(lab.folder / "data/b/node/new"),
         "unlisted": read(lab.other / "table"),
         "linked": read(lab.folder / "link/table"),
@@ -117,6 +134,10 @@ def test_only_the_listed_files_can_be_used(lab, form):
     allowed = {
         "readable": read(lab.folder / "table"),
         "writable": write(lab.folder / "drop/new"),
+        "beside the keys": read(lab.folder / "etc/motd"),
+        "compiled adapter": "(Path.home() / '.cache/lockstep/adapter.so').read_text()",
+        "shared value": "multiprocessing.Value('i', 1), multiprocessing.Barrier(1).wait()",
+        "tmpfile": "ctypes.CDLL(None).tmpfile() or 'denied'",
         "program": "len(Path(__file__).read_text())",
         "scratch": "tempfile.mkdtemp()",
         "child": "subprocess.run('echo hello >/dev/null', shell=True, check=True)",
@@ -124,6 +145,38 @@ def test_only_the_listed_files_can_be_used(lab, form):
     }
     found = lab.outcomes(form, **denied, **allowed)
     assert {name for name in found if found[name] == "denied"} == {*denied}
+
+
+def test_the_key_of_an_existing_etcd_is_hidden(lab, tmp_path):
+    share = hosts.read_share((lab.folder / "etc/b.json").read_bytes())
+    share.ledger = "etcd://127.0.0.1:2379?ca=/etc/x/ca.pem&cert=/etc/x/b.pem&key=/etc/x/b%20key.pem"
+    [node] = host._services(share, tmp_path)
+    [option] = [word for word in node.arguments if word.startswith("--confine=")]
+    assert json.loads(option.partition("=")[2])["keys"] == ["/etc/x/b key.pem"]
+
+
+def test_a_program_that_starts_mpi_while_it_loads_is_loaded_once(lab):
+    loads = "from mpi4py import MPI\nLOADER = os.getpid()\n"
+    assert lab.outcomes(loads + AS_TASK, forked="LOADER != os.getpid()") == {"forked": "True"}
+
+
+def test_read_only_folders_are_removed(tmp_path):
+    (inner := tmp_path / "scratch/run/copy/deeper").mkdir(parents=True)
+    (tmp_path / "outside").mkdir(0o500)
+    (inner / "link").symlink_to(tmp_path / "outside")
+    shutil.copytree(tmp_path / "scratch", tmp_path / "host/node", symlinks=True)
+    for top in ("scratch", "host/node"):
+        (tmp_path / top / "run/copy/deeper").chmod(0)
+        (tmp_path / top / "run/copy").chmod(0o500)
+    code = (
+        "from pathlib import Path; from lockstep import locks\n"
+        "from lockstep.cluster.hosts import host\n"
+        "locks.remove_unheld([Path('scratch/run')]); host.delete(Path('host'))"
+    )
+    as_any_user = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] * (not os.getuid())
+    subprocess.run([*as_any_user, sys.executable, "-c", code], cwd=tmp_path, check=True)
+    assert {path.name for path in tmp_path.rglob("*")} == {"scratch", "outside"}
+    assert (tmp_path / "outside").stat().st_mode & 0o777 == 0o500
 
 
 def test_a_home_is_kept_for_its_user_alone_and_scratch_goes_with_its_run(lab):
@@ -186,8 +239,8 @@ def test_real_hosts_are_confined_unless_the_operator_says_otherwise(tmp_path, mo
 
 
 def test_a_task_meets_no_kernel_that_a_power_cut_has_emptied(lab):
-    for host in "ab":
-        cache = lab.folder / f"data/{host}/node/homes/user-ada/.cache/numba/own"
+    for name in "ab":
+        cache = lab.folder / f"data/{name}/node/homes/user-ada/.cache/numba/own"
         cache.mkdir(parents=True)
         (cache / "lost.nbi").touch()
         (cache / "kept.nbi").write_text("index")

@@ -255,6 +255,8 @@ def one_host(action: str, share: BinaryIO, state: Path | None, adopt: bool) -> N
         click.echo(msgspec.json.encode(probe.answer(probe.read(share.read()))))
         return
     own = read_share(share.read())
+    if (source := Path(f"/proc/self/fd/{share.fileno()}")).is_file():  # Also as standard input.
+        own.files.append(str(source.resolve()))
     if state and Role.CONTROLLER in own.credentials:
         attempts.keep_noting(state)
     if action == "stop" and share.name != "<stdin>":  # `cluster stop` has put all runs to rest.

@@ -72,6 +72,7 @@ def node(
 
     from lockstep.node.agent import serve
     from lockstep.node.config import NodeConfig
+    from lockstep.node.confining import with_secrets_hidden
     from lockstep.protocol.checkpoints import SharedFolder
     from lockstep.protocol.confinement import Allowance
 
@@ -88,7 +89,7 @@ def node(
         bind=bind or options["host"],
         **options,
     )
-    serve(config)
+    serve(with_secrets_hidden(config))
 
 
 @click.command()

@@ -35,6 +35,12 @@ def open_ledger(url: str, credential: Credential) -> Ledger:
     )
 
 
+def key_files(url: str) -> list[str]:
+    """The private keys that the URL names."""
+    options = parse_qsl(url.partition("?")[2])
+    return [str(Path(file).absolute()) for name, file in options if name == "key"]
+
+
 def _open_etcd(text: str, credential: Credential) -> Ledger:
     from lockstep.ledger.etcd import EtcdLedger
 

@@ -20,6 +20,7 @@ class Allowance(Struct, frozen=True, forbid_unknown_fields=True):
     readable: tuple[str, ...] = ()
     writable: tuple[str, ...] = ()
     hidden: tuple[str, ...] = ()  # They stay closed even below an allowed folder.
+    keys: tuple[str, ...] = ()  # Files that are hidden, with all that look like keys beside them.
 
     def __str__(self) -> str:
         """As `lockstep node --confine` takes it."""

@@ -1,4 +1,4 @@
-"""`python -m lockstep.worker SOCKET_FD FOLDER MODE [--no-preload]`. An agent starts it."""
+"""`python -m lockstep.worker SOCKET_FD FOLDER MODE [--no-preload RANKS]`. An agent starts it."""
 
 import socket
 import sys
@@ -7,6 +7,7 @@ from pathlib import Path
 
 from lockstep.worker.server import NO_PRELOAD, serve
 
+ranks_max = int(sys.argv[5]) if NO_PRELOAD in sys.argv[4:] else None
 agent = socket.socket(fileno=int(sys.argv[1]))
 with suppress(ConnectionError):  # The agent has let go of it, as when a run stops while it loads.
-    serve(agent, Path(sys.argv[2]), sys.argv[3], preload=NO_PRELOAD not in sys.argv[4:])
+    serve(agent, Path(sys.argv[2]), sys.argv[3], ranks_max)

@@ -4,15 +4,19 @@ It starts outside the user's files, so that nothing of theirs can be loaded befo
 """
 
 import contextlib
+import errno
 import os
 import site
+import stat
 import sys
+import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
 
 from lockstep import landlock, linux, locks, preload
+from lockstep.folders import resolved
 from lockstep.protocol.confinement import MEMORY_VARIABLE, Confinement
 
 _SYSTEM = "/usr /bin /sbin /lib /lib32 /lib64 /etc /opt /proc /sys /nix/store /gnu/store"
@@ -20,29 +24,48 @@ _NAME_SERVICES = "/etc/resolv.conf /run/nscd /run/systemd/resolve /run/systemd/u
 _SEARCH_PATHS = ("PATH", "LD_LIBRARY_PATH", "LIBRARY_PATH", "CPATH", "LAMMPS_POTENTIALS")
 _DEVICES = "null zero full random urandom stdout infiniband hfi1* cxi* xpmem nvidia* kfd dri"
 _OF_THE_ACCOUNT = ("XDG_", "SSH_AUTH_SOCK", "DBUS_SESSION_BUS_ADDRESS", "KRB5CCNAME", "SLURM_JWT")
+_FULL_DISK_RETRY_S = 0.5
+_KEY_FILE_BYTES_MAX = 1 << 18
 
 
 def enter(confinement: Confinement) -> None:
     home, scratch, memory = map(Path, (confinement.home, confinement.scratch, confinement.memory))
-    home.mkdir(0o700, parents=True, exist_ok=True)
-    scratch.parent.mkdir(0o700, parents=True, exist_ok=True)
-    for folder in (scratch, memory):
-        os.set_inheritable(locks.hold_folder(folder), True)
+    for held in (_make_on_disk(home, scratch), locks.hold_folder(memory)):
+        os.set_inheritable(held, True)
     allowance = confinement.allowance
-    hidden = [*map(_resolved, allowance.hidden)]
-    rules: list[landlock.Rule] = [(confinement.program, landlock.READ)]
+    hidden = [*map(Path, allowance.hidden)]
+    for key in map(resolved, allowance.keys):
+        if not any(map(key.is_relative_to, hidden)):
+            hidden += _keys_beside(key)
+    rules: list[landlock.Rule] = [(confinement.program, landlock.READ), _thread_names()]
+    adapters = _accounts_adapters()
+    rules += [(adapter, landlock.READ) for adapter in adapters]
     rules += [(each, landlock.WRITE) for each in (home, scratch, memory, *_devices())]
     for names, rights in (
         ((*_software(), *allowance.readable), landlock.READ),
         (allowance.writable, landlock.WRITE),
     ):
-        for path in set(map(_resolved, names)):
+        for path in set(map(resolved, names)):
             rules += _around(hidden, path, rights)
     linux.die_first_without_memory()
     landlock.confine(rules)
     _redirect(home, scratch, memory)
+    _link_into(home / ".cache/lockstep", adapters)
     _remove_lost_kernels(Path(os.environ["NUMBA_CACHE_DIR"]))
     os.chdir(confinement.program)
+
+
+def _make_on_disk(home: Path, scratch: Path) -> int:
+    """Waits while the disk is full, since that is no fault of the program. Holds the scratch."""
+    while True:
+        try:
+            home.mkdir(0o700, parents=True, exist_ok=True)
+            scratch.parent.mkdir(0o700, parents=True, exist_ok=True)
+            return locks.hold_folder(scratch)
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+        time.sleep(_FULL_DISK_RETRY_S)
 
 
 def _software() -> list[str]:
@@ -56,8 +79,27 @@ def _devices() -> Iterator[Path]:
     return (path for pattern in _DEVICES.split() for path in Path("/dev").glob(pattern))
 
 
-def _resolved(name: str) -> Path:
-    return Path(os.path.realpath(os.path.expanduser(os.path.expandvars(name))))  # noqa: PTH111
+def _keys_beside(key: Path) -> Iterator[Path]:
+    """Other hosts' files, backups and a key's earlier versions tend to lie in the same folder."""
+    yield key
+    with contextlib.suppress(OSError):
+        for path in key.parent.iterdir():
+            with contextlib.suppress(OSError):
+                mode = path.stat().st_mode
+                if stat.S_ISREG(mode) and (not mode & stat.S_IROTH or _has_private_key(path)):
+                    yield path.resolve()
+
+
+def _has_private_key(path: Path) -> bool:
+    with path.open("rb") as file:
+        return b"PRIVATE KEY-----" in file.read(_KEY_FILE_BYTES_MAX)
+
+
+def _thread_names() -> landlock.Rule:
+    """Libraries name their threads there, and `threads.exist` goes by the names."""
+    folder = "/proc/self/task"
+    os.set_inheritable(os.open(folder, os.O_PATH), True)  # Or Linux forgets it, and the rule.
+    return folder, landlock.WRITE
 
 
 def _around(hidden: Sequence[Path], path: Path, rights: int) -> Iterator[landlock.Rule]:
@@ -67,7 +109,8 @@ def _around(hidden: Sequence[Path], path: Path, rights: int) -> Iterator[landloc
     elif path not in hidden and os.access(path, os.R_OK):
         yield path, landlock.LIST
         for child in path.iterdir():
-            yield from () if child.is_symlink() else _around(hidden, child, rights)
+            if child not in hidden and not child.is_symlink():
+                yield from _around(hidden, child, rights)
 
 
 def _redirect(home: Path, scratch: Path, memory: Path) -> None:
@@ -82,6 +125,21 @@ def _redirect(home: Path, scratch: Path, memory: Path) -> None:
         (link := memory / f"preload-{os.urandom(8).hex()}.so").symlink_to(library)
         library = str(link)
     os.environ["LD_PRELOAD"] = f"{library} {os.environ.get('LD_PRELOAD', '')}".strip()
+
+
+def _accounts_adapters() -> list[Path]:
+    """The compiled adapters to LAMMPS in the account's own cache, for nodes without a compiler."""
+    cache = resolved(os.environ.get("XDG_CACHE_HOME") or "~/.cache") / "lockstep"
+    with contextlib.suppress(OSError):
+        return list(cache.glob("*.so"))
+    return []
+
+
+def _link_into(folder: Path, files: Sequence[Path]) -> None:
+    for file in files:
+        with contextlib.suppress(OSError):  # The folder has it already.
+            folder.mkdir(0o700, parents=True, exist_ok=True)
+            (folder / file.name).symlink_to(file)
 
 
 def _remove_lost_kernels(cache: Path) -> None:

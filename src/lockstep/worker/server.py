@@ -21,6 +21,7 @@ from lockstep.model import symbols
 from lockstep.model.gang import Gang
 from lockstep.model.program import Program
 from lockstep.net.frames import HEADER, Codec, frame
+from lockstep.protocol.confinement import MEMORY_VARIABLE
 from lockstep.protocol.work import Exited, Fork, Forked, Loaded, Raised
 from lockstep.worker import execute, orphans, prints, threads
 from lockstep.worker.handover import Handover
@@ -29,26 +30,34 @@ from lockstep.worker.worker import Worker
 NO_PRELOAD = "--no-preload"
 
 
-def serve(agent: socket.socket, folder: Path, mode: str, preload: bool) -> None:
-    """`mode` is "timers" where the agent serves the tasks' sleep, and else "real"."""
+def serve(agent: socket.socket, folder: Path, mode: str, ranks_max: int | None) -> None:
+    """`mode` is "timers" where the agent serves the tasks' sleep, and else "real".
+
+    `ranks_max` is None at first. A server that starts again without the program is told it.
+    """
     linux.die_first_without_memory()
     linux.keep_freed_memory()
     prints.take_over()
+    if memory := os.environ.get(MEMORY_VARIABLE):  # `multiprocessing.Value` avoids `shm_open`.
+        importlib.import_module("multiprocessing.heap").Arena._dir_candidates = [memory]
     environment = dict(os.environ)  # The program may change it.
-    try:
-        program = _load(folder) if preload else None
-    except LockstepError as error:
-        agent.sendall(frame(Raised(str(error))))
-        return
-    prints.flush()  # Or each worker would print the rest again.
-    if preload and threads.prevent_forking():
-        os.chdir(folder)
-        os.execve(sys.executable, [*sys.orig_argv, NO_PRELOAD], environment)
+    program = None
+    if ranks_max is None:
+        try:
+            program = _load(folder)
+        except LockstepError as error:
+            agent.sendall(frame(Raised(str(error))))
+            return
+        ranks_max = program.ranks_max
+        prints.flush()  # Or each worker would print the rest again.
+        if threads.prevent_forking():
+            os.chdir(folder)
+            os.execve(sys.executable, [*sys.orig_argv, NO_PRELOAD, str(ranks_max)], environment)
     if program and isinstance(program.simulate, Gang):  # Or each launch would.
         for name in ("lockstep.worker.gang.service", "encodings.idna"):
             importlib.import_module(name)
     gc.freeze()  # Keeps the collector off the pages that workers share.
-    agent.sendall(frame(Loaded(program.ranks_max if program else 0)))
+    agent.sendall(frame(Loaded(ranks_max)))
     try:
         _Server(agent, program, folder, mode == "timers").run()
     except Exception as error:

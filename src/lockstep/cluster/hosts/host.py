@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import shutil
 from pathlib import Path
 
 import msgspec
@@ -21,8 +20,9 @@ from lockstep.cluster.hosts.hosts import (
 from lockstep.cluster.supervisor import Service, Supervisor, Tier, arguments
 from lockstep.durable import write_private
 from lockstep.errors import LockstepError
+from lockstep.folders import remove_tree
 from lockstep.ledger.interface import Unavailable
-from lockstep.ledger.opening import open_ledger
+from lockstep.ledger.opening import key_files, open_ledger
 from lockstep.net.credentials import Credential, Role
 from lockstep.net.tls import format_address
 from lockstep.node import leaving
@@ -55,7 +55,7 @@ def run(share: Share, adopt: bool = False) -> None:
 
     With `adopt`, it goes on with the folder's data whichever cluster has left that.
     """
-    folder = folder_of(share)
+    folder, share = folder_of(share), _with_earlier_files(share)
     if not adopt:
         _take_data(share)
     with daemon.claim(folder):
@@ -68,7 +68,7 @@ def run(share: Share, adopt: bool = False) -> None:
 
 def start(share: Share) -> None:
     """Runs the share in the background, unless it runs already."""
-    folder, content = folder_of(share), msgspec.json.encode(share)
+    folder, content = folder_of(share), msgspec.json.encode(_with_earlier_files(share))
     if daemon.holder(folder) is not None:
         if not share.has_settings_of(read_share((folder / "share.json").read_bytes())):
             raise LockstepError(f"{folder} is in use with other settings: stop that cluster first")
@@ -118,7 +118,7 @@ def delete(folder: Path) -> None:
     """Only what a share makes, as a folder with the host's name may have been there before."""
     for name in (*_STORES, "logs"):
         if (folder / name).exists():
-            shutil.rmtree(folder / name)
+            remove_tree(folder / name)
     files = (*(f"{role}.pem" for role in Role), "launcher.log", "ready", daemon.FAILURE, "lock")
     former = [path.name for path in folder.glob(f"{_FORMER}*")]
     for name in (*files, *former, "share.json"):  # That one last, so a second try finds the rest.
@@ -154,6 +154,14 @@ def erase_ledger(share: Share) -> None:
         asyncio.run(empty())
     except Unavailable as error:
         raise LockstepError(str(error)) from None
+
+
+def _with_earlier_files(share: Share) -> Share:
+    """A file from which the host was once started still holds its keys."""
+    with contextlib.suppress(OSError, LockstepError):
+        before = read_share((folder_of(share) / "share.json").read_bytes())
+        return msgspec.structs.replace(share, files=sorted({*before.files, *share.files}))
+    return share
 
 
 def _is_own(share: Share) -> bool:
@@ -219,7 +227,10 @@ def _services(share: Share, folder: Path) -> list[Service]:
         )
     if Role.NODE in share.credentials:
         hidden = tuple(filter(None, (str(folder.parent), share.state)))
-        allowance = share.allowance and msgspec.structs.replace(share.allowance, hidden=hidden)
+        keys = (*share.files, *key_files(share.ledger))
+        allowance = share.allowance and msgspec.structs.replace(
+            share.allowance, hidden=hidden, keys=keys
+        )
         add(
             Role.NODE,
             Tier.NODE,

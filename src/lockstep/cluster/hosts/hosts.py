@@ -97,6 +97,7 @@ class Share(Struct, kw_only=True):
     checkpoints: str | None = None
     checkpoint_minutes: float = 10.0
     state: str = ""  # The operator's folder, which the host may see.
+    files: list[str] = []  # From which the host has read its share, with the keys.
 
     def __post_init__(self) -> None:
         if self.allowance is UNSET:  # A release before 0.8.0 wrote it.
@@ -104,7 +105,9 @@ class Share(Struct, kw_only=True):
 
     def has_settings_of(self, other: "Share") -> bool:
         """A host that runs learns of revocations from the leader."""
-        return self == msgspec.structs.replace(other, revoked=self.revoked, state=self.state)
+        return self == msgspec.structs.replace(
+            other, revoked=self.revoked, state=self.state, files=self.files
+        )
 
     def follows(self, earlier: "Share") -> bool:
         """Whether it is of the same cluster, which may change its keys or its control hosts."""

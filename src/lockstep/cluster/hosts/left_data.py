@@ -10,6 +10,7 @@ from msgspec import Struct
 from lockstep.cluster import daemon
 from lockstep.cluster.hosts.host import cluster_in, data_folder
 from lockstep.errors import LockstepError
+from lockstep.folders import remove_tree
 
 
 class Left(Struct, frozen=True):
@@ -33,7 +34,7 @@ class LeftData(Struct, frozen=True):
             if daemon.holder(folder) is not None:
                 in_use = True
             elif self.delete:
-                shutil.rmtree(folder)
+                remove_tree(folder)
                 with contextlib.suppress(OSError):
                     folder.parent.rmdir()
             elif self.run and (folder / "node" / "runs" / self.run).is_dir():

@@ -43,9 +43,10 @@ def _state(run: Coordinator, membership: Membership, now: float) -> str:
         case Phase.QUEUED:
             return "starting" if run.crew else run.rationed or "waiting for a node with cores"
         case Phase.RECOVERING:
-            return run.waiting or (
-                "asking the nodes what they hold" if record.attempt else "starting"
-            )
+            usual = "asking the nodes what they hold" if record.attempt else "starting"
+            up = (name for name in record.plan.member if name in membership.up)
+            full = [name for name in up if membership.up[name].report.disk.full]
+            return (run.waiting or usual) + (f"; the disk of {full[0]} is full" if full else "")
         case Phase.RUNNING:
             names = sorted(record.plan.holders.union(record.writes_to, record.plan.crew))
             nodes = {name: membership.up[name] for name in names if name in membership.up}
