@@ -143,7 +143,7 @@ def test_checkpoints_that_fail_leave_no_drafts(lab):
     next_checkpoint(run)
     first, folder = run.cancel().record.published + 1, lab.shared / run.id
     for step in range(first, first + 3000):
-        (folder / step_name(step)).touch()  # A file has each checkpoint's name.
+        (folder / step_name(step)).symlink_to("nowhere")  # No draft can take that name.
     run.resume()
     tries = set()
 

@@ -28,7 +28,7 @@ def run_under(folder, kind, nbytes, cells, cores=2):
     ("kind", "nbytes"), [(resource.RLIMIT_AS, 8 << 30), (resource.RLIMIT_FSIZE, 256 << 20)]
 )
 def test_a_small_system_runs_under_a_ulimit(tmp_path, kind, nbytes):
-    done = run_under(tmp_path, kind, nbytes, cells=6)
+    done = run_under(tmp_path, kind, nbytes, cells=16, cores=4)
     assert done.returncode == 0, done.stderr
 
 

@@ -107,7 +107,9 @@ class RunRegistry:
         self._membership.settle()
         records = (run.record for run in self.open.values() if run.record.phase is Phase.RUNNING)
         return node in self._membership.leaving and any(
-            node in each.plan.holders or node in each.writes_to for each in records
+            node in each.plan.holders or node in each.writes_to
+            for each in records
+            if not each.quiescent  # At rest for a stop of the cluster.
         )
 
     def touch(self, run: Coordinator) -> None:
