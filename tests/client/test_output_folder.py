@@ -11,7 +11,8 @@ from PIL import Image
 import lockstep
 from lockstep.cli import main
 from lockstep.output.folder import NamedGap, Provenance
-from lockstep.output.output import InUse, Output
+from lockstep.output.output import Output
+from lockstep.output.ownership import InUse
 from lockstep.protocol.result import Result, hash_of, pack
 
 

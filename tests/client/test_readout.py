@@ -25,6 +25,13 @@ def test_numbers_have_their_units_and_time_is_a_speed(monkeypatch):
     assert shown(monkeypatch, 0) == "temperature 300.25 K, total energy -1234.5 eV, 21.6 ns/day"
 
 
+def test_a_follower_that_fetches_again_keeps_its_numbers():
+    status = SimpleNamespace(record=SimpleNamespace(phase=Phase.QUEUED))
+    numbers = readout.Readout()
+    for line in b'{"temperature":300}', b"":
+        assert numbers.numbers(Progress(status, 1, "", line, MANIFEST)) == "temperature 300 K"
+
+
 def test_results_that_come_together_show_no_speed(monkeypatch):
     assert "/day" not in shown(monkeypatch, 0, apart_s=0.003)
 

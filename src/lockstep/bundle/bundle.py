@@ -10,7 +10,7 @@ import re
 import stat
 import sys
 import zipfile
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -21,7 +21,14 @@ import xxhash
 
 from lockstep import __version__
 from lockstep.bundle import library_settings, loading, parameters, variables
-from lockstep.bundle.imports import APP_PACKAGES, Imports, import_from, installed_version, top_of
+from lockstep.bundle.imports import (
+    APP_PACKAGES,
+    Imports,
+    import_from,
+    installed_version,
+    top_of,
+    without_main_part,
+)
 from lockstep.bundle.manifest import (
     BUNDLE_FORMAT,
     MANIFEST_NAME,
@@ -53,6 +60,10 @@ class Entry:
     imports: Imports
     digest: bytes = b""  # It stands for a pickle when versions are compared.
     library_settings: dict[str, Any] = field(default_factory=dict)
+    # Of a factory, as in the manifest:
+    script: Path | None = None
+    read_by_script: dict[str, Input] = field(default_factory=dict)
+    copied: list[str] = field(default_factory=list)
 
 
 @dataclass
@@ -92,6 +103,20 @@ class Contents:
 
 def texts_in(pickled: bytes) -> set[str]:
     return {each for _, each, _ in pickletools.genops(pickled) if isinstance(each, str)}
+
+
+def refuse_paths_as_text(pickled: bytes, inputs: Iterable[Path], program: Program) -> None:
+    """For `inputs` that the pickle does not hold as paths. Tasks would read the originals."""
+    if not (data := [path for path in inputs if path.suffix != ".py"]):  # Code names its own file.
+        return
+    labels = {*map(str, program.identity.values()), program.description}
+    texts = "\0".join(texts_in(pickled) - labels)
+    for path in data:
+        if re.search(rf"(?<![\w./-]){re.escape(str(path))}(?![\w./-])", texts):
+            raise ProgramError(
+                f"the program holds {path} as text, which names the file on this machine: "
+                "keep what input_file returns as a Path, and make the text within the task"
+            )
 
 
 def entry_of(folder: Path) -> Path:
@@ -240,6 +265,11 @@ def contents_of(
             f"a program and its input files have at most {BUNDLE_BYTES_MAX:,} bytes, not {size:,}"
         )
     digests = {name: digest_of(path) for name, path in sorted(files.items())}
+    script = {
+        name: xxhash.xxh3_128_hexdigest(without_main_part(path.read_bytes()))
+        for name, path in files.items()
+        if path.resolve() == first.script and path not in inputs.values()
+    }
     meaning = msgspec.msgpack.encode([first.digest, first.library_settings])
     manifest = Manifest(
         format=BUNDLE_FORMAT,
@@ -272,10 +302,14 @@ def contents_of(
         module_folders={top: inside(at) for top, at in sorted(homes.items()) if at != entry.parent},
         keep_last=bool(program.keep_last),
         readout={str(name): str(unit) for name, unit in program.readout.items()},
-        other_files=other_files(first.digest or first.content, digests),
+        other_files=other_files(first.digest or first.content, digests | script),
         meaning=xxhash.xxh3_128_hexdigest(meaning) if first.digest else "",
         library_settings=first.library_settings,
         parameters=dict(sorted(parameters.given.items())),
+        script=script,
+        with_main_part=other_files(first.digest, digests) if script else "",
+        read_by_script=first.read_by_script,
+        copied=first.copied,
     )
     files |= {each.path: Path(file) for each, file in prepared.values() if file}
     return Contents(manifest, topology_of(program), first.content, files)

@@ -1,10 +1,16 @@
 """A factory is a function that returns a program. Every process calls it after a fresh import."""
 
 import ast
+import copy
+import dataclasses
 import functools
 import gc
+import importlib
+import pickle
+import random
+import re
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from types import ModuleType
@@ -12,15 +18,26 @@ from typing import IO, Any
 
 import numpy as np
 
-from lockstep.bundle import bundle, library_settings, library_state, loading, reloading, sending
+from lockstep.bundle import (
+    bundle,
+    library_settings,
+    library_state,
+    loading,
+    parameters,
+    reloading,
+    seeds,
+    sending,
+)
 from lockstep.bundle.fingerprint import fingerprint, is_unseeded
 from lockstep.bundle.imports import MAIN_GUARD, Imports, script_name
-from lockstep.bundle.manifest import Manifest
+from lockstep.bundle.manifest import Input, Manifest, digest_of
 from lockstep.bundle.reach import NAMES, Reach, State
+from lockstep.bundle.sharing import Variable
 from lockstep.errors import ProgramError
 from lockstep.model.program import Program
 
 _ADVICE = "Give a setting to the factory as an argument, or make it there"
+_SEEDS_RANDOM = re.compile(r"(?<![\w.])(random\.)?seed\(")
 
 
 class Factory:
@@ -34,15 +51,32 @@ class Factory:
         }
         sender = sending.Sender(call, inputs, script)
         self._entry = bundle.Entry(Path.cwd() / loading.PICKLE_NAME, sender.content, sender.imports)
+        self._entry.script = _script_path() if script else None
+        self._named = {name: path for name, path in inputs.items() if path.is_file()}
+        self._may_change = {path.resolve() for path in inputs.values()} - loading.script_fixed
+        self._entry.read_by_script = {
+            name: Input("", path.stat().st_size, digest_of(path), unmentioned=True)
+            for name, path in sorted(self._named.items())
+            if name not in sender.mentioned and path.resolve() not in self._may_change
+        }
         self._search = [str(Path(each).absolute()) for each in sys.path]
         self._settings = library_settings.changed(sender.imports.installed)
         self._has_options, self._is_seeded = len(sys.argv) > 1, not is_unseeded()
+        self._may_seed_random = bool(_SEEDS_RANDOM.search(library_settings.users_code()))
         gc.collect()  # A notebook's earlier versions of a class may linger.
         self._state = State.of(sender.imports.files, inputs.values(), script)
         found = library_settings.found(sender.imports.installed)
         self._entry.library_settings, self._state.of_libraries = found
-        reached = Reach(call, self._state).digests
-        self._state.digests = {at: each for at, each in reached.items() if at[1] != NAMES}
+        reach = Reach(call, self._state)
+        self._state.digests = {at: each for at, each in reach.digests.items() if at[1] != NAMES}
+        if self._state.modules:
+            self._entry.content = sending.Sender(call, inputs, script, reach).content
+
+    def with_parameters(self, encoded: Mapping[str, Any]) -> "Factory":
+        """For one member of a sweep. Nothing of the caller's process is read again."""
+        member, content = copy.copy(self), _with_keywords(self._entry.content, encoded)
+        member._entry = dataclasses.replace(self._entry, content=content)
+        return member
 
     def __str__(self) -> str:
         return f"the factory of {self.name}"
@@ -51,14 +85,39 @@ class Factory:
         bundle.pack_loading(self._entry, lambda: self.load(earlier), output)
 
     def load(self, earlier: Manifest | None = None) -> Program:
-        with _without_options() if self._has_options else nullcontext():
-            return loading.load(self._entry.path, earlier=earlier, make=self._call)
+        entry, options = self._entry, _without_options() if self._has_options else nullcontext()
+        undrawn = random.getstate()
+        with options:
+            program = loading.load(entry.path, earlier=earlier, make=self._call)
+        if self._may_seed_random and random.getstate() != undrawn and not seeds.seeds_random():
+            raise ProgramError(f"the factory draws from random without your seed. {_ADVICE}")
+        travelling = {*loading.origin.inputs.values()}
+        left = {
+            name: path for name, path in self._named.items() if path.resolve() not in travelling
+        }
+        entry.read_by_script = {n: each for n, each in entry.read_by_script.items() if n in left}
+        bundle.refuse_paths_as_text(entry.content, left.values(), program)
+        return program
+
+    def _shares(self, variable: Variable) -> bool:
+        """Whether an import gives it the caller's contents. If not, the factory may yet set it."""
+        state = self._state
+        if variable not in state.digests or variable in state.leftovers:
+            return True
+        importlib.import_module(variable[0])
+        fresh = Reach(None, dataclasses.replace(state, digests={variable: b""})).digests
+        if not (is_same := fresh.get(variable) == state.digests[variable]):
+            self._entry.copied.append(".".join(variable))
+        return is_same
 
     def _call(self) -> Program:
         """Refuses a setting that the caller has made outside the factory, where it is lost."""
         sys.path[:], entry, state = self._search, self._entry, self._state
         undrawn = fingerprint(np.random.get_state())
-        call = loading.unpickled(entry.content, entry.library_settings)
+        call = loading.unpickled(
+            entry.content, entry.library_settings, functools.cache(self._shares)
+        )
+        loading.origin.fixed -= self._may_change  # The pickle names each input without its options.
         entry.digest = sending.digest(call, loading.origin.inputs, entry.content)
         fresh = Reach(call, state).digests
         state.of_libraries = library_state.missing(
@@ -88,6 +147,19 @@ class Factory:
         return program
 
 
+def _with_keywords(pickled_call: bytes, encoded: Mapping[str, Any]) -> bytes:
+    """The pickle of `_bound(call, encoded)`, made without opening that of the call."""
+    function = pickle.GLOBAL + f"{__name__}\n{_bound.__name__}\n".encode()
+    call = pickled_call.removesuffix(pickle.STOP) + pickle.MEMOIZE  # Its frame keeps its length.
+    keywords = pickle.dumps(encoded, 3).removesuffix(pickle.STOP)  # That protocol numbers its memo.
+    return function + call + keywords + pickle.TUPLE2 + pickle.REDUCE + pickle.STOP
+
+
+def _bound(call: functools.partial[Any], encoded: Mapping[str, Any]) -> functools.partial[Any]:
+    """Stored bundles name this function."""
+    return functools.partial(call, **parameters.decoded(encoded))
+
+
 @contextmanager
 def _without_options() -> Iterator[None]:
     """The user's code would take the words that started this process for its script's."""
@@ -114,10 +186,14 @@ def _without_options() -> Iterator[None]:
             raise ProgramError(f"the factory reads the command line ({places[0]}). {_ADVICE}")
 
 
+def _script_path() -> Path:
+    return Path(str(sys.modules["__main__"].__file__)).resolve()
+
+
 def _guarded_script() -> str:
     """The script's name as a module, if an import of it would leave out its main part."""
     if not (name := script_name()):
         return ""
-    body = ast.parse(Path(str(sys.modules["__main__"].__file__)).read_bytes()).body
+    body = ast.parse(_script_path().read_bytes()).body
     tests = (ast.unparse(each.test) for each in body if isinstance(each, ast.If))
     return name if MAIN_GUARD in tests else ""

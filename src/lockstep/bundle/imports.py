@@ -216,6 +216,15 @@ def imported_by(code: CodeType, package: str) -> Iterator[tuple[str, bool]]:
             yield from imported_by(inner, package)
 
 
+def without_main_part(source: bytes) -> bytes:
+    """What an import of a script runs."""
+    lines = source.splitlines()
+    for node in reversed(ast.parse(source).body):
+        if isinstance(node, ast.If) and ast.unparse(node.test) == MAIN_GUARD:
+            del lines[node.lineno : node.body[-1].end_lineno]
+    return b"\n".join(lines).rstrip()
+
+
 class _Prune(ast.NodeTransformer):
     def visit_If(self, node: ast.If) -> ast.AST:
         if ast.unparse(node.test) in _NEVER_ON_A_NODE:

@@ -99,7 +99,7 @@ def changed(imported: Collection[str] = _DRAWING) -> dict[str, Any]:
     loaded = {name: each for name, each in _SETTINGS.items() if sys.modules.get(name)}
     if _DRAWING.isdisjoint(imported):
         loaded.pop("matplotlib", None)  # Most scripts style only their own plots.
-    if "setlocale" not in _users_code():
+    if "setlocale" not in users_code():
         loaded.pop("locale", None)  # Toolkits set it for their windows.
     found = {name: each.read(sys.modules[name]) for name, each in loaded.items()}
     return {name: value for name, value in found.items() if value != loaded[name].default}
@@ -107,7 +107,7 @@ def changed(imported: Collection[str] = _DRAWING) -> dict[str, Any]:
 
 def found(imported: Collection[str]) -> tuple[dict[str, Any], library_state.Values]:
     """The other settings: those that travel, and all that a node must end up with."""
-    code = _users_code()
+    code = users_code()
     others = {"lockstep", "mpmath", *_DRAWING, *sys.stdlib_module_names}
     used = library_state.used_by({"numpy", *imported} - others) - others
     values = library_state.changed(used.intersection({*re.findall(r"\w+", code), *imported}), code)
@@ -116,7 +116,7 @@ def found(imported: Collection[str]) -> tuple[dict[str, Any], library_state.Valu
     return {FOUND: plain} if plain else {}, values
 
 
-def _users_code() -> str:
+def users_code() -> str:
     script = vars(sys.modules["__main__"])
     files = [script.get("__file__"), *(each.__file__ for each in own_modules().values())]
     texts = ["".join(linecache.getlines(file)) for file in files if file]

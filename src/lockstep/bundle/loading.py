@@ -15,9 +15,10 @@ from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
 
-from lockstep.bundle import library_settings, parameters, reloading
+from lockstep.bundle import library_settings, parameters, reloading, seeds
 from lockstep.bundle.imports import Imports
 from lockstep.bundle.manifest import Input, Manifest, digest_of
+from lockstep.bundle.sharing import Variable
 from lockstep.bundle.stored import MODULE_NAME as MODULE_NAME
 from lockstep.bundle.stored import load_program
 from lockstep.errors import ProgramError
@@ -197,7 +198,8 @@ def load(
         reloading.begin(path, origin.folder)
     elif str(origin.folder) not in sys.path:
         sys.path.insert(0, str(origin.folder))
-    with in_progress():
+    seeds.forget()
+    with in_progress(), seeds.noting():
         program = make() if make else _load(path)
     parameters.require_read()
     if program.description and inputs is None:
@@ -219,18 +221,22 @@ def _load(path: Path) -> Program:
             return _from_run_file(path)
         case ".pickle":
             sent_with = origin.earlier if origin.has_travelled else None
+            settings = sent_with.library_settings if sent_with else {}
+            copied = sent_with.copied if sent_with else []
             return built(
-                unpickled(path.read_bytes(), sent_with.library_settings if sent_with else {})
+                unpickled(path.read_bytes(), settings, lambda at: ".".join(at) not in copied)
             )
     if _LAMMPS_COMMAND.search(path.read_bytes()):
         return _of_app("lammps", {"input": path.name, "variables": parameters.put_into({})})
     raise ProgramError(f"{path} is neither a .py program nor a .toml run file nor a LAMMPS script")
 
 
-def unpickled(data: bytes, settings: Mapping[str, Any]) -> Any:
+def unpickled(
+    data: bytes, settings: Mapping[str, Any], is_shared: Callable[[Variable], bool]
+) -> Any:
     """A `Program` object, or a factory with its arguments."""
     library_settings.begin(settings)
-    sent, origin.functions = load_program(data)
+    sent, origin.functions = load_program(data, is_shared)
     library_settings.apply_found(settings)
     return sent
 

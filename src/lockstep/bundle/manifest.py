@@ -58,6 +58,11 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     meaning: str = ""  # Of a `Program` object: a finer digest of it, with its `library_settings`.
     library_settings: dict[str, Any] = {}
     parameters: dict[str, Any] = {}  # From a sweep.
+    # The rest is for factories. By its place, a digest of the script without its main part:
+    script: dict[str, str] = {}
+    with_main_part: str = ""  # What `other_files` was before 0.8.1, if it has a `script`.
+    read_by_script: dict[str, Input] = {}  # They do not travel, but it may hold their contents.
+    copied: list[str] = []  # The variables of modules whose objects its pickle does not share.
 
 
 def digest_of(path: Path) -> str:

@@ -54,7 +54,8 @@ def pack(program: Program, output: IO[bytes]) -> None:
         ways.append((ways[1][0], settings | {"jax": [*state.modules][: count + 1]}))
     problems = []
     for sent, settings in ways:
-        sender = sender if sent is program else sending.Sender(sent, inputs)
+        if sent is not program or state.modules:
+            sender = sending.Sender(sent, inputs, reach=reach)
         contents = _contents(program, sent, sender, inputs | sender.mentioned, settings)
         problem, read = "", variables.if_named(variables.of_script())
         if state.modules or sender.copied or state.of_libraries:
@@ -92,13 +93,8 @@ def _contents(
     path, digest = Path.cwd() / loading.PICKLE_NAME, sending.digest(sent, inputs, sender.content)
     entry = bundle.Entry(path, sender.content, sender.imports, digest, settings)
     texts = bundle.texts_in(sender.content)
-    labels = {*map(str, program.identity.values())}
-    for path in {*inputs.values()} - {*sender.mentioned.values()}:
-        if str(path) in texts - labels and path.suffix != ".py":  # Code names its own file.
-            raise ProgramError(
-                f"the program holds {path} as text, which names the file on this machine: "
-                "keep what input_file returns as a Path, and make the text within the task"
-            )
+    unheld = {*inputs.values()} - {*sender.mentioned.values()}
+    bundle.refuse_paths_as_text(sender.content, unheld, program)
     return bundle.contents_of(program, entry, inputs, loading.script_fixed, {}, {*inputs} - texts)
 
 

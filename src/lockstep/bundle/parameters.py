@@ -1,20 +1,22 @@
 """The values that a sweep gives to the program of one of its members."""
 
-import copy
+import json
+from collections.abc import Mapping
 from typing import Any
 
 from lockstep.errors import ProgramError
 from lockstep.words import few
 
 given: dict[str, Any] = {}
-"""Of the one program that this process packs or runs. They travel in its manifest."""
+"""Of the one program that this process packs or runs. They are `encoded`, as in its manifest."""
 _read: set[str] = set()
+_KIND = "__python__"
 
 
 def parameter(name: str, default: Any) -> Any:
     """The value that a sweep gives this member, or else `default`. Call it while loading."""
     _read.add(name)
-    return copy.deepcopy(given[name]) if name in given else default
+    return decoded(given[name]) if name in given else default
 
 
 def put_into(table: dict[str, Any]) -> dict[str, Any]:
@@ -25,10 +27,73 @@ def put_into(table: dict[str, Any]) -> dict[str, Any]:
         try:
             for key in outer:
                 place = place[int(key)] if isinstance(place, list) else place.setdefault(key, {})
-            place[int(last) if isinstance(place, list) else last] = parameter(name, None)
+            place[int(last) if isinstance(place, list) else last] = plain(parameter(name, None))
         except (AttributeError, IndexError, TypeError, ValueError):
             raise ProgramError(f"the run file has no place for {name}") from None
     return table
+
+
+def encoded(value: Any) -> Any:
+    """As JSON, in which a table names the kinds that JSON lacks. Raises `TypeError` for others."""
+    kind = type(value)
+    if kind is list:
+        return [*map(encoded, value)]
+    if kind is dict and all(type(key) is str and key != _KIND for key in value):
+        return {key: encoded(each) for key, each in value.items()}
+    if kind is dict:
+        return {_KIND: "dict", "parts": encoded([[*pair] for pair in value.items()])}
+    if kind is tuple:
+        return {_KIND: "tuple", "parts": encoded([*value])}
+    if kind is range:
+        return {_KIND: "range", "parts": [value.start, value.stop, value.step]}
+    if (
+        kind.__module__ == "numpy"
+        and getattr(getattr(value, "dtype", None), "kind", "?") in "biufU"
+    ):
+        if kind.__name__ == "ndarray":
+            return {_KIND: "array", "parts": [value.tolist(), value.dtype.str, [*value.shape]]}
+        value = value if value.shape else value.item()
+    if value is None or type(value) in (bool, int, float, str):
+        return value
+    raise TypeError(f"they hold a {kind.__name__}")
+
+
+def decoded(value: Any) -> Any:
+    if isinstance(value, list):
+        return [*map(decoded, value)]
+    if not isinstance(value, dict):
+        return value
+    table = {key: decoded(each) for key, each in value.items()}
+    match table.get(_KIND), table.get("parts"):
+        case "dict", list(pairs):
+            return dict(pairs)
+        case "tuple", list(items):
+            return tuple(items)
+        case "range", list(bounds):
+            return range(*bounds)
+        case "array", [items, dtype, shape]:
+            import numpy as np  # It would slow every command's start.
+
+            return np.array(items, dtype).reshape(shape)
+    return table
+
+
+def plain(value: Any) -> Any:
+    """With lists for all sequences, as a run file or a table has them."""
+    if isinstance(value, dict):
+        return {key: plain(each) for key, each in value.items()}
+    if isinstance(value, list | tuple | range):
+        return [*map(plain, value)]
+    return value.tolist() if hasattr(value, "tolist") else value
+
+
+def as_json(value: Any) -> Any:
+    """What is left of an `encoded` value in plain JSON, by which members are told apart."""
+    return json.loads(json.dumps(plain(decoded(value)), allow_nan=False))
+
+
+def changed(before: Mapping[str, Any], after: Mapping[str, Any]) -> list[str]:
+    return sorted(name for name in before if as_json(before[name]) != as_json(after.get(name)))
 
 
 def require_read() -> None:

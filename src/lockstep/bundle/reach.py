@@ -20,11 +20,12 @@ import numpy as np
 from lockstep.bundle import library_state
 from lockstep.bundle.fingerprint import Known, Walk, fingerprint
 from lockstep.bundle.imports import imported_by, module_of, own_modules, with_inner
+from lockstep.bundle.sharing import Variable
 from lockstep.model import pickling
 from lockstep.model.program import Program
+from lockstep.model.task import Task
 from lockstep.words import few
 
-Variable = tuple[str, str]
 UNREADABLE = b""
 
 NAMES, _SUBCLASSES, _PER_PROCESS = "*", "__subclasses__", "__per_process__"
@@ -123,6 +124,7 @@ class Reach(Walk):
     def __init__(self, root: object, state: State) -> None:
         super().__init__(pickling.Pickler(io.BytesIO()), Known(), "")
         self.digests: dict[Variable, bytes] = {}
+        self.values: dict[Variable, Any] = {}  # Also of those that are not compared.
         self.classes: dict[int, type] = {}
         self.subclasses: list[type] = []  # Of `classes`, if some code asks for any.
         self.holders: dict[int, Variable] = {}  # Of `classes`.
@@ -156,6 +158,10 @@ class Reach(Walk):
                     self.digests[at] = digest
         return self.digests
 
+    def home_of(self, function: FunctionType) -> str | None:
+        """The module whose variables it uses, if that travels."""
+        return self._homes.get(id(function.__globals__))
+
     def _of_variable(self, at: Variable) -> bytes:
         space, self._variable, self._seen = vars(self._own[at[0]]), at, {}
         depth = at[0].count(".") + 1 + ("__path__" in space)
@@ -168,6 +174,8 @@ class Reach(Walk):
             return self.digest([name for name in names if name not in _per_process(space)])
         try:
             value = space.get(at[1], NotImplemented)
+            if at[1] in space:
+                self.values[at] = value
             if space["__file__"].endswith(".so") and callable(value):
                 value = None  # Compiled code counts like an installed package's.
             return self.digest(value.__name__ if isinstance(value, ModuleType) else value)
@@ -202,6 +210,9 @@ class Reach(Walk):
             return []
         if isinstance(value, vars(ctypes)["_CFuncPtr"]):
             return [value.__name__, str(value.restype), str(value.argtypes)]
+        is_wrapper = kind in (Task, pickling.CACHED) and self._state.script
+        if is_wrapper and value.__module__ in pickling.SCRIPT and pickling.is_variable(value):
+            return self._named(value, value.__qualname__)  # As where the script is imported.
         if kind is FunctionType and {"dispatch", "registry"} <= vars(value).keys():
             return [dict(value.registry)]  # Of `singledispatch`.
         if issubclass(kind, np.ndarray | np.generic) and value.dtype.char in "gGV":

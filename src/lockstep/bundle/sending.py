@@ -1,16 +1,18 @@
 """Pickles what a script submits: its own definitions by value, and its modules' by their names."""
 
+import importlib
 import io
 import sys
 from pathlib import Path
-from types import CellType, FunctionType, ModuleType
+from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
 
-from lockstep.bundle import loading, places
+from lockstep.bundle import loading, places, sharing
 from lockstep.bundle.fingerprint import fingerprint
 from lockstep.bundle.imports import Imports, own_modules
+from lockstep.bundle.reach import Reach
 from lockstep.errors import ProgramError
 from lockstep.model import pickling
 
@@ -40,8 +42,15 @@ class _InputPickler(pickling.Pickler):
 
 
 class Sender(_InputPickler):
-    def __init__(self, value: object, inputs: dict[str, Path], script: str = "") -> None:
-        """With `script`, the receiver imports the script by that name."""
+    def __init__(
+        self, value: object, inputs: dict[str, Path], script: str = "", reach: Reach | None = None
+    ) -> None:
+        """With `script`, the receiver imports the script by that name.
+
+        With the `reach` of the value, it shares with the receiver's modules what it shares here.
+        """
+        self._reach, self._routes = reach, sharing.routes(reach.values) if reach else {}
+        self._copying: object = None
         super().__init__(file := io.BytesIO(), inputs)
         self.imports = Imports()
         self.copied: list[type] = []  # The classes that go in whole.
@@ -54,6 +63,16 @@ class Sender(_InputPickler):
             problem = f"the program holds something that cannot travel: {error}"
             raise ProgramError(f"{problem}. {loading.USE_A_FACTORY}") from error
         self.content = file.getvalue()
+
+    def persistent_id(self, value: Any) -> tuple[sharing.Route, Any] | None:
+        """The copy comes along, for a variable that has other contents after an import."""
+        if id(value) not in self._routes:
+            return None
+        if value is self._copying:
+            self._copying = None
+            return None
+        self._copying = value
+        return self._routes[id(value)], value
 
     def reducer_override(self, value: Any) -> Any:
         name = value.__name__ if isinstance(value, ModuleType) else getattr(value, "__module__", "")
@@ -70,6 +89,10 @@ class Sender(_InputPickler):
         if isinstance(value, FunctionType) and reduced is not NotImplemented:
             self.imports.add_code(value.__code__, value.__globals__.get("__package__") or "")
             cells = [self._cells.setdefault(id(c), CellType()) for c in value.__closure__ or ()]
+            if self._reach and (module := self._reach.home_of(value)):
+                self.imports.add_module(module)
+                parts, state = (module, value.__code__, tuple(cells)), (reduced[5], *reduced[2])
+                return _in_module, parts, state, None, None, _fill_in_module
             return _with_cells, (*reduced[:2], tuple(cells)), *reduced[2:]
         if isinstance(name, str) and not name.startswith("cloudpickle"):
             self.imports.add_module(name)
@@ -82,6 +105,17 @@ class Sender(_InputPickler):
         roots = {name: vars(each) for name, each in own_modules(self._script).items()}
         found = places.Places(roots).of(kind)
         return min(found, key=lambda at: (at[0] != kind.__module__, len(at), at), default=None)
+
+
+def _in_module(module: str, code: CodeType, cells: tuple[CellType, ...]) -> FunctionType:
+    """Gives a nested function the variables of its module. Stored bundles name this function."""
+    return FunctionType(code, vars(importlib.import_module(module)), None, None, cells)
+
+
+def _fill_in_module(function: FunctionType, state: Any) -> None:
+    """Leaves the module's variables as they are. Stored bundles name this function."""
+    fill, attributes, slots = state
+    fill(function, (attributes, slots | {"__globals__": {}}))
 
 
 def _with_cells(make: Any, arguments: Any, cells: tuple[CellType, ...]) -> FunctionType:

@@ -13,11 +13,12 @@ import pickle
 import sys
 import weakref
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from types import FunctionType
 from typing import Any
 
+from lockstep.bundle import sharing
 from lockstep.bundle.fingerprint import fingerprint
 from lockstep.bundle.imports import is_program_file, script_name
 from lockstep.errors import ProgramError
@@ -92,9 +93,12 @@ def loads(data: Any, buffers: Sequence[memoryview] = ()) -> Any:
     return _BlockUnpickler(data, buffers, present).load() if present else value
 
 
-def load_program(data: bytes) -> tuple[Any, list[FunctionType]]:
+def load_program(
+    data: bytes, is_shared: Callable[[sharing.Variable], bool] = lambda variable: False
+) -> tuple[Any, list[FunctionType]]:
     """Opens a bundle's pickle. Also gives the functions that its script has defined."""
-    program = (unpickler := _ProgramUnpickler(data)).load()
+    (unpickler := _ProgramUnpickler(data)).is_shared = is_shared
+    program = unpickler.load()
     made: list[Any] = [*unpickler.memo.copy().values()]
     _sent.extend(each for each in made if isinstance(each, type))
     functions = (each for each in made if type(each) is FunctionType)
@@ -124,6 +128,12 @@ class _Unpickler(pickle.Unpickler):
 
 
 class _ProgramUnpickler(_Unpickler):
+    is_shared: Callable[[sharing.Variable], bool]
+
+    def persistent_load(self, held: tuple[sharing.Route, Any]) -> Any:
+        route, sent = held
+        return sharing.follow(route, sent) if self.is_shared(route[0]) else sent
+
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
         begins = found is class_copies.begin_class or name in _OLD_BEGIN

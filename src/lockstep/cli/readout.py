@@ -72,7 +72,8 @@ class Readout:
 
     def numbers(self, progress: Progress) -> str:
         """Those of the last result that the program's `readout` names."""
-        if progress.line == self._line or not (progress.manifest and progress.manifest.readout):
+        is_new = progress.line not in (b"", self._line)  # Each fetch begins without a line.
+        if not (is_new and progress.manifest and progress.manifest.readout):
             return self._numbers
         self._line, parts = progress.line, []
         values, record = msgspec.json.decode(progress.line), progress.status.record

@@ -15,7 +15,7 @@ from lockstep.client.remote import Run, connect
 from lockstep.cluster import daemon
 from lockstep.cluster.local import prints
 from lockstep.errors import LockstepError
-from lockstep.output import folder, snapshots
+from lockstep.output import folder, ownership, snapshots
 from lockstep.output.verify import verify
 from lockstep.words import count, span
 
@@ -135,7 +135,7 @@ def costs(run: str, output: Path | None, cluster: Path | None, as_json: bool) ->
 def _find(run: str, cluster: Path | None) -> Run | Path:
     """A local run's folder has its logs. Any other output folder names its run."""
     provenance = provenance_of(run)
-    if provenance and provenance.local:
+    if provenance and ownership.cluster_of(Path(run)):
         return Path(run)
     if provenance:
         return connect(cluster or folder.read_access(Path(run))).run(provenance.run)
@@ -145,12 +145,13 @@ def _find(run: str, cluster: Path | None) -> Run | Path:
 def _local_lines(out: Path, follow: bool) -> Iterator[tuple[str, str]]:
     """The folder's own copy is made only at an orderly stop, but outlasts the nodes' data."""
     provenance, link = folder.read_provenance(out), out / folder.DATA_LINK
-    nodes = (link if link.is_symlink() else out / folder.CLUSTER) / "nodes"
+    state = ownership.cluster_of(out) or out / folder.CLUSTER
+    nodes = (link if link.is_symlink() else state) / "nodes"
     if provenance and nodes.is_dir():
         yield from prints.printed(
             nodes,
             provenance.run,
-            lambda: follow and daemon.holder(out / folder.CLUSTER) is not None,
+            lambda: follow and daemon.holder(state) is not None,
         )
         return
     for node, path in saved_logs(out / folder.LOGS, "output").items():

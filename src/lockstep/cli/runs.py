@@ -27,9 +27,8 @@ from lockstep.cluster import daemon
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.slurm import job_lock
 from lockstep.errors import LockstepError
-from lockstep.output import snapshots
+from lockstep.output import ownership, snapshots, steering
 from lockstep.output.folder import (
-    CLUSTER,
     INLINE_RUN,
     Provenance,
     failure_of,
@@ -69,14 +68,18 @@ def submit(
     origin = Checkpoint.find(choices["checkpoint"]) if out and choices["checkpoint"] else None
     if out and origin:
         _catch_up(out, origin, cluster)
+        choices["steering"] = choices["steering"] or _later_steering(out, origin)
     if out:  # A refusal must leave no run behind.
-        rewind.check(out, origin)
+        wanted = steering.read(choices["steering"])
+        rewind.check(out, origin, wanted or (origin.head.spec.steering if origin else ()))
     if origin:
         choices["checkpoint"] = origin.path
     with loading(file):
         run = connect(cluster).submit(file, **choices)
     if out and origin and (moved := rewind.rewind(out, origin)):
         click.echo(moved, err=True)
+    if out and origin and (lack := what_it_lacks(out)):
+        click.echo(f"The run goes on, although {lack}.", err=True)
     if as_json and not out:
         print_json(views.run_fields(run.status()))
     else:
@@ -111,10 +114,10 @@ def status(run: str | None, cluster: Path | None, as_json: bool) -> None:
         provenance, out = provenance_of(run), Path(run)
         if provenance and provenance.run == INLINE_RUN:
             return _show_at_rest(out, provenance, as_json, "unfinished")  # It may still be running.
-        if provenance and provenance.local:
-            if daemon.holder(out / CLUSTER) is None:
+        if provenance and (state := ownership.cluster_of(out)):
+            if daemon.holder(state) is None:
                 return _show_at_rest(out, provenance, as_json)
-            cluster = out / CLUSTER / ACCESS_FILE
+            cluster = state / ACCESS_FILE
         elif provenance:
             if cluster is None and job_lock.has_ended(out):
                 return _show_at_rest(out, provenance, as_json)
@@ -230,7 +233,17 @@ def _catch_up(out: Path, origin: Checkpoint, cluster: Path | None) -> None:
     provenance, head = read_provenance(out), origin.head
     if provenance and provenance.run == head.run and last_step(out) < head.origin.step:
         with suppress(LockstepError):  # If that leaves it short, the folder is refused next.
-            connect(cluster).run(head.run).fetch(out)
+            connect(cluster).run(head.run).fetch(out, allow_gaps=True)
+
+
+def _later_steering(out: Path, origin: Checkpoint) -> Path | None:
+    """The folder's steering.json, if its run was steered after the checkpoint was written."""
+    known = origin.head.spec.steering
+    found = steering.in_folder(out) if read_provenance(out) else ()
+    if len(found) <= len(known) or found[: len(known)] != known:
+        return None
+    click.echo(f"The run keeps the later changes in {out / steering.NAME}", err=True)
+    return out / steering.NAME
 
 
 def _show_at_rest(out: Path, provenance: Provenance, as_json: bool, short: str = "stopped") -> None:

@@ -13,6 +13,7 @@ from lockstep.client.leader import Leader
 from lockstep.client.remote import Run, connect
 from lockstep.cluster.local.run import run_in
 from lockstep.output.folder import read_access
+from lockstep.output.ownership import cluster_of
 
 
 @click.command()
@@ -40,7 +41,7 @@ def steer(
         _put(table, key, value)
     if (provenance := provenance_of(run)) is None:
         target = connect(cluster).run(run)
-    elif provenance.local:
+    elif cluster_of(Path(run)):
         target = run_in(Path(run))
     else:
         leader = Leader(access.find(cluster or read_access(Path(run))))

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from lockstep.bundle.manifest import Manifest
-from lockstep.client import feed, last_snapshot, stores
+from lockstep.client import feed, last_snapshot, steering, stores
 from lockstep.client.feed import Batch, Feed
 from lockstep.client.gaps import Gap, Missing, Search
 from lockstep.client.interrupts import deferring_interrupts
@@ -20,7 +20,7 @@ from lockstep.client.packing import Packed
 from lockstep.durable import replace_file
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.net.vault_client import Unavailable
-from lockstep.output import doubts, folder, histories, snapshots, steering, versions
+from lockstep.output import doubts, folder, histories, ownership, snapshots, versions
 from lockstep.output.folder import LocalShape, NamedGap, Provenance
 from lockstep.output.meter import Meter
 from lockstep.output.output import Output
@@ -96,7 +96,8 @@ class Collector:
         extended = joins is not None and (chain is None or joins.previous == chain.hex())
         histories.note_fork(output, self.status.record, extended)
         self._note_doubts()
-        self._note_steering()
+        with suppress(Stopped):
+            self._note_steering()
 
     @property
     def phase(self) -> Phase:
@@ -171,7 +172,7 @@ class Collector:
             return
         status = self.leader.ask(Inspect(self.status.record.id))
         search, remaining = Search(self.leader.access.credential, status), output.gaps_before(first)
-        beyond = [gap for gap in output.gaps if gap.first > output.last.step]
+        beyond = [gap for gap in output.gaps if gap.first > max(output.last.step, first - 1)]
 
         def found() -> Iterator[tuple[Result, bytes]]:
             for hole in holes:
@@ -256,7 +257,7 @@ class Collector:
     def _note_steering(self) -> None:
         if self._steering != (found := self.status.record.spec.steering):
             self._steering = found
-            steering.write(self._output.path, found)
+            steering.note(self.leader, self.status.record, self._output.path)
 
     def _wait(self, trouble: str) -> None:
         if not self._go_on(trouble):
@@ -339,7 +340,7 @@ def _hash_at(leader: Leader, status: RunStatus, step: int) -> bytes:
 
 
 def _programs(record: RunRecord) -> object:
-    return record.programs, record.spec.bundle, record.spec.steps
+    return record.programs, record.spec.bundle, record.spec.steps, record.spec.steering
 
 
 def describe(
@@ -384,7 +385,14 @@ def describe(
         identity=spec.identity,
         versions=versions.updated(written, next_step, record, manifest_of),
         local=local,
+        steering=spec.steering,
     )
+
+
+def require_no_member(out: Path) -> None:
+    """Before another run gets a folder: only that folder leads a sweep to the saved steps."""
+    if ownership.is_member(out):
+        raise LockstepError(f"{out} belongs to a sweep: choose another output folder")
 
 
 def adopt(leader: Leader, output: Output, status: RunStatus, start: int | None = None) -> None:
@@ -395,6 +403,8 @@ def adopt(leader: Leader, output: Output, status: RunStatus, start: int | None =
         raise LockstepError(f"{output.path} belongs to `lockstep run`: choose another folder")
     if before and before.run == record.id:
         histories.reconcile(output, record, hash_at)
+    elif before and output.last is None:
+        require_no_member(output.path)
     if before is None or output.last is None:
         if start is None:
             same = before and before.run == record.id

@@ -14,7 +14,7 @@ from msgspec import structs
 
 from lockstep.board import Job, WorkerHandle
 from lockstep.board import pack as pack_graph
-from lockstep.bundle import leftovers, loading, reloading, sealing
+from lockstep.bundle import leftovers, loading, reloading, sealing, seeds
 from lockstep.bundle.factory import Factory
 from lockstep.client import rank_count, seeded
 from lockstep.client.packing import Source, factory_of, run_name, with_arguments
@@ -28,10 +28,10 @@ from lockstep.node.boards import shared_board
 from lockstep.node.core.scheduling.partition_graph import Flow, Part, waits_on
 from lockstep.node.cpus import memory_bytes
 from lockstep.output import snapshots
+from lockstep.output import steering as steering_file
 from lockstep.output.folder import INLINE_RUN, SUMMARY, Provenance, values_of
 from lockstep.output.meter import SUMMARY_FORMAT
 from lockstep.output.output import Output
-from lockstep.output.steering import write as write_steering
 from lockstep.protocol.bulk import Manifest
 from lockstep.protocol.graph import FORM_BYTES, START, Blob, Side
 from lockstep.protocol.knots import held_in_knots
@@ -105,12 +105,15 @@ def write_inline(path: Path, out: Path, steering: Steering = ()) -> Iterator[Res
                 partitions=program.partitions,
                 steps=program.steps,
                 identity=identity,
+                steering=steering,
             )
         )
         stack.enter_context(_noting_failure(output))
         program.check()
         runner = _Runner(program, True, steering)
-        write_steering(out, steering)
+        if steering_file.has_more(out, steering):
+            steering_file.set_aside(out)
+        steering_file.write(out, steering)
 
         def keep(result: Result) -> None:
             with snapshots.writing(out, result.step) as writer:
@@ -206,7 +209,10 @@ class _Runner(context.Context):
         watch: Any = contextlib.nullcontext if self._is_loaded else leftovers.Watch(self._program)
         # One thread, as in a worker: the digits of a threaded sum depend on the count.
         with threadpoolctl.threadpool_limits(1), watch(True):
-            self._program.warm_up()
+            if not self._is_loaded:
+                seeds.forget()
+            with seeds.noting():
+                self._program.warm_up()
             if self._is_loaded:
                 self._symbols = sealing.table_of(self._program)
         libraries = threadpoolctl.ThreadpoolController()

@@ -9,6 +9,7 @@ import inspect
 import os
 import pickle
 import shutil
+import stat
 import subprocess
 import sys
 import tempfile
@@ -20,6 +21,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias
 
 import msgspec
+from msgspec import structs
 
 from lockstep.bundle import variables
 from lockstep.bundle.manifest import (
@@ -45,7 +47,11 @@ if TYPE_CHECKING:
     from lockstep.model.program import Program
 
 Source: TypeAlias = "Program | Callable[..., Program] | str | os.PathLike[str]"
+Captured: TypeAlias = "Path | Factory | Packed"
+"""A program that no longer depends on the caller's thread, or on what its script does next."""
 
+_PARAMETERS_CHARS_MAX = 4096  # In a run's record. Its manifest always has them.
+_BESIDE_THE_PROGRAM = ("packages", "with_main_part", "read_by_script", "copied")  # Of a manifest.
 NAMELESS = "program"
 _REFUSED = 65
 
@@ -58,6 +64,30 @@ class Packed:
     def chunks(self) -> Iterator[bytes]:
         with Path(self.file).open("rb") as file:
             yield from iter(lambda: file.read(1 << 20), b"")
+
+    def unzip(self, folder: Path) -> None:
+        with zipfile.ZipFile(self.file) as archive:
+            paths = {name: Path(archive.extract(name, folder)) for name in archive.namelist()}
+        for name in self._executables():
+            paths[name].chmod(stat.S_IRWXU)
+
+    def file_digests(self) -> dict[str, str]:
+        """Of the user's own files, each by a name that does not depend on the others."""
+        manifest, home = self.manifest, Path(self.manifest.entry).parent
+        with zipfile.ZipFile(self.file) as archive:
+            entries = {each.filename: f"{each.CRC} {each.file_size}" for each in archive.infolist()}
+        entries |= manifest.script
+        inputs = {name: each for name, each in manifest.inputs.items() if each.path in entries}
+        others = {each.path for each in inputs.values()}
+        others |= set() if self.from_file else {manifest.entry}
+        code = (name for name in entries.keys() - others if name.startswith("files/"))
+        digests = {os.path.relpath(name, home): entries[name] for name in code}
+        return digests | {name: each.xxh3_128 for name, each in inputs.items()}
+
+    def _executables(self) -> list[str]:
+        with zipfile.ZipFile(self.file) as archive:
+            entries = archive.infolist()
+        return [each.filename for each in entries if each.external_attr >> 16 & stat.S_IXUSR]
 
     @functools.cached_property
     def digest(self) -> bytes:
@@ -89,7 +119,8 @@ class Packed:
 
     def after(self, before: "Packed") -> "Packed":
         """The bundle that takes the place of `before`, which the nodes will then delete."""
-        if self.manifest == before.manifest and self.from_file:
+        is_same = (self.manifest, self._executables()) == (before.manifest, before._executables())
+        if is_same and self.from_file:
             return before
         packed = Packed(self.name, OpenFile())
         shutil.copyfile(self.file, packed.file)
@@ -102,8 +133,11 @@ class Packed:
         if bundle == self.digest.hex() or manifest is None:
             return bundle == self.digest.hex()
         ours = self.manifest
-        if manifest.lockstep == ours.lockstep and manifest.other_files:
-            return msgspec.structs.replace(manifest, packages=ours.packages) == ours
+        if ours.with_main_part and not manifest.with_main_part:
+            ours = structs.replace(ours, other_files=ours.with_main_part)
+        elif manifest.lockstep == ours.lockstep and manifest.other_files:
+            beside = {name: getattr(ours, name) for name in _BESIDE_THE_PROGRAM}
+            return structs.replace(manifest, **beside) == ours
         if _prepared(manifest) != _prepared(ours):
             return False
         if manifest.other_files:
@@ -124,6 +158,7 @@ class Packed:
         return file_digest(Path(scratch)).hex()
 
     def spec(self, **choices: Any) -> RunSpec:
+        parameters = msgspec.json.encode(self.manifest.parameters).decode()
         return RunSpec(
             name=self.name,
             bundle=self.digest,
@@ -138,6 +173,7 @@ class Packed:
             keep_on_request=self.manifest.keep_on_request,
             keep_last=self.manifest.keep_last,
             remedies=self.manifest.remedies,
+            parameters=parameters if len(parameters) <= _PARAMETERS_CHARS_MAX else None,
             **choices,
         )
 
@@ -204,8 +240,33 @@ def differences(
 
 
 @own_errors()
+def capture(source: "Source | Captured") -> Captured:
+    """Call it once, in the user's own thread, which has the settings of their libraries."""
+    if isinstance(source, Packed):
+        return source
+    _require_not_loading()
+    if isinstance(source, str | os.PathLike):
+        if not (path := Path(source)).is_file():
+            raise ProgramError(f"{path} {'is not a file' if path.exists() else 'does not exist'}")
+        return path
+    if callable(source):
+        return factory_of(source)
+    from lockstep.bundle import factory, objects  # They import NumPy.
+    from lockstep.model import program
+
+    if isinstance(source, factory.Factory):
+        return source
+    if not isinstance(source, program.Program):
+        raise ProgramError(f"a program is a lockstep.Program, a factory or a path: {source!r}")
+    packed = Packed(_name_of(getattr(source.simulate, "main", source.simulate)), OpenFile())
+    with Path(packed.file).open("wb") as output:
+        objects.pack(source, output)
+    return packed
+
+
+@own_errors()
 def pack(
-    source: "Source | Packed",
+    source: "Source | Captured",
     earlier: Manifest | None = None,
     offer: Offer | None = None,
     parameters: Mapping[str, Any] | None = None,
@@ -216,7 +277,7 @@ def pack(
 
 @contextmanager
 def packing(
-    source: "Source | Packed",
+    source: "Source | Captured",
     earlier: Manifest | None = None,
     offer: Offer | None = None,
     parameters: Mapping[str, Any] | None = None,
@@ -226,28 +287,10 @@ def packing(
     `earlier` is the manifest of the run to continue, if that has published a step.
     A file is given a sweep's `parameters`, which by default are that run's.
     """
-    if isinstance(source, Packed):
-        yield lambda: source
+    if isinstance(path := capture(source), Packed):
+        yield lambda: path
         return
-    _require_not_loading()
-    path: Path | Factory
-    if isinstance(source, str | os.PathLike):
-        if not (path := Path(source)).is_file():
-            raise ProgramError(f"{path} {'is not a file' if path.exists() else 'does not exist'}")
-        packed = Packed(run_name(path), OpenFile())
-    elif callable(source):
-        packed = Packed((path := factory_of(source)).name, OpenFile())
-    else:
-        from lockstep.bundle import objects  # They import NumPy.
-        from lockstep.model import program  # They import NumPy.
-
-        if not isinstance(source, program.Program):
-            raise ProgramError(f"a program is a lockstep.Program, a factory or a path: {source!r}")
-        packed = Packed(_name_of(getattr(source.simulate, "main", source.simulate)), OpenFile())
-        with Path(packed.file).open("wb") as output:
-            objects.pack(source, output)
-        yield lambda: packed
-        return
+    packed = Packed(run_name(path) if isinstance(path, Path) else path.name, OpenFile())
     parameters = dict(parameters or (earlier.parameters if earlier else {}))
     command = [sys.executable, "-P", "-m", __name__, str(path)]
     with tempfile.TemporaryFile() as given, Path(packed.file).open("wb") as output:

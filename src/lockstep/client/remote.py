@@ -1,6 +1,7 @@
 """A running cluster and its runs, from Python. The command line is a thin layer over this."""
 
 import functools
+import json
 import logging
 import math
 import operator
@@ -14,25 +15,25 @@ from typing import Any
 
 from msgspec import structs
 
-from lockstep.bundle.manifest import Manifest
 from lockstep.client import access, checkpoint, collect, continuing, exports, results_first, stores
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import Collector, Incomplete, Observer
+from lockstep.client.continuing import Verdict
 from lockstep.client.feed import TICK_S, Feed, Unconfirmed
 from lockstep.client.leader import Leader, Unreachable, warn_of_wait
 from lockstep.client.logs import read_log, save_logs
-from lockstep.client.packing import Packed, Source, differences, pack, with_arguments
+from lockstep.client.packing import Packed, Source, pack, with_arguments
 from lockstep.client.rank_count import Offer
-from lockstep.client.steering import change_of, going_on, warn_of_steering
+from lockstep.client.steering import change_of, warn_of_steering
 from lockstep.client.steering import check as check_steering
+from lockstep.client.steering import note as note_steering
 from lockstep.errors import LockstepError, whole_number
 from lockstep.net.authority import read_identity
 from lockstep.net.vault_client import Unavailable
-from lockstep.output import folder
+from lockstep.output import folder, versions
 from lockstep.output.file_errors import own_errors
 from lockstep.output.output import Output
 from lockstep.output.steering import read as read_steering
-from lockstep.output.steering import write as write_steering
 from lockstep.protocol import client as ask
 from lockstep.protocol.bulk import TRACE_LOGS
 from lockstep.protocol.client import ClusterStatus, RunStatus
@@ -45,6 +46,7 @@ log = logging.getLogger(__name__)
 Place = str | os.PathLike[str]
 
 _SETTLE_S = 30.0  # Longer than the leader waits for a holder that it can do without.
+_UNDO_S = 5.0
 
 
 @own_errors()
@@ -68,7 +70,8 @@ class Cluster:
 
     def run(self, id: str) -> "Run":
         """By its id, or by its name if only one of your own runs has that."""
-        if stores.RUN_ID.fullmatch(id):
+        # A name may look like an id, as melt-20270109 does.
+        if stores.RUN_ID.fullmatch(id) and find_run(self._leader, id):
             return Run(self._leader, id)
         user = read_identity(self._leader.access.credential.path).name
         records = (each.record for each in self.status().runs)
@@ -119,12 +122,9 @@ class Cluster:
         )
         spec = structs.replace(spec, name=name or spec.name, steering=read_steering(steering))
         if origin:
-            spec = going_on(spec, origin.head.spec, origin.head.origin.step)
-            _check_continues(spec, origin.head.spec, origin.head.origin.step)
-            if not accept_changed_inputs and spec.bundle != origin.head.spec.bundle:
-                continuing.require_same_inputs(origin.program().manifest, packed.manifest)
+            spec = _going_on(origin, packed, spec, accept_changed_inputs)
         check_steering(packed, spec.steering, origin.head.origin.step + 1 if origin else 0)
-        run = self.run(stores.new_run_id(spec.name))
+        run = Run(self._leader, stores.new_run_id(spec.name))
         try:
             run.begin(packed, spec, origin, is_new=True)
         except Unreachable:
@@ -244,13 +244,13 @@ class Run:
         packed = stores.download_bundle(self._leader, self.id)
         check_steering(packed, (*spec.steering, change), step)
         order = ask.Steer(self.id, change, packed.digest, known, or_later=from_step is None)
-        steering = self._leader.ask(order).record.spec.steering
+        record = self._leader.ask(order).record
         try:
             if self._out:  # Whoever fetches may be killed first, and a later job goes by this file.
-                write_steering(self._out, steering, racing=True)
-        except OSError as error:
+                note_steering(self._leader, record, self._out, racing=True)
+        except (OSError, LockstepError) as error:
             log.warning("%s gets this change only with its next fetch: %s", self._out, error)
-        return steering[known].step
+        return record.spec.steering[known].step
 
     def pause(self, wait: bool = True) -> RunStatus:
         """Stops the run once the steps under way are published."""
@@ -294,32 +294,27 @@ class Run:
         spec = structs.replace(old, policy=Policy.parse(policy) if policy else old.policy)
         packed = None
         if program is not None:
-            before = self._program()
-            manifest = before.manifest if before and record.published >= 0 else None
-            swept = before.manifest.parameters if before else None
-            packed = pack(program, manifest, Offer(old.partitions, is_final=True), swept)
-            _check_continues(packed.spec(), old, record.published)
-            if not accept_changed_inputs:
-                self._check_inputs(record, packed, manifest)
-            check_steering(packed, old.steering, record.published + 1)
-            packed = packed.after(before) if before else packed
+            packed = self._next_program(program, record, accept_changed_inputs)
+        if packed:
             kept = ("policy", "trace", "nodes_min", "nodes_max")
             spec = packed.spec(**{name: getattr(spec, name) for name in kept})
             spec = structs.replace(spec, name=old.name)
         # Packing takes time, in which someone else may have stopped or resumed the run.
         found = self._leader.ask(ask.Inspect(self.id, to_change=True)).record
-        # Whatever the record shows, since a later one may have another program or policy.
-        halted = self._leader.ask(ask.Cancel(self.id, to_change=True)).record
-        was_stopped = found.phase.stopped and halted.obeyed.resumed == found.obeyed.resumed
-        if halted.phase is not Phase.CANCELLED or was_stopped:
-            return self.restart(packed, spec)
+        was_under_way, halted = not found.phase.stopped, None
         try:
+            # Whatever the record shows, since a later one may have another program or policy.
+            halted = self._leader.ask(ask.Cancel(self.id, to_change=True)).record
+            was_under_way |= halted.obeyed.resumed != found.obeyed.resumed
+            was_under_way &= halted.phase is Phase.CANCELLED
             return self.restart(packed, spec)
-        except LockstepError as error:
-            has_waited = isinstance(error, Unreachable)
-            leader = Leader(self._leader.access, patience_s=1) if has_waited else self._leader
-            with suppress(LockstepError):  # A refusal must not leave the run cancelled.
-                leader.ask(ask.Resume(self.id))
+        except BaseException as error:
+            is_refusal = isinstance(error, LockstepError) and not isinstance(error, Unreachable)
+            leader = self._leader if is_refusal else Leader(self._leader.access, _UNDO_S)
+            may_be_halted = halted is not None or isinstance(error, KeyboardInterrupt)
+            if was_under_way and may_be_halted:  # No refusal or Ctrl-C leaves the run cancelled.
+                with suppress(LockstepError):
+                    leader.ask(ask.Resume(self.id))
             raise
 
     def delete(self) -> None:
@@ -406,19 +401,23 @@ class Run:
             return stores.download_bundle(self._leader, self.id)
         return None
 
-    def _check_inputs(self, record: RunRecord, packed: Packed, before: Manifest | None) -> None:
-        nothing_saved = record.reach < 0 and record.phase.stopped and record.settled
-        all_free = all(each.may_change for each in packed.manifest.inputs.values())
-        if nothing_saved or all_free or packed.digest == record.spec.bundle:
-            return
-        try:
-            before = before or stores.download_bundle(self._leader, self.id).manifest
-        except Unavailable as error:
-            raise LockstepError(
-                f"{error}. So its input files cannot be compared with these: "
-                f"to go on regardless, use {continuing.HOW_TO_ACCEPT}"
-            ) from None
-        continuing.require_same_inputs(before, packed.manifest)
+    def _next_program(self, program: Source, record: RunRecord, accept: bool) -> Packed | None:
+        """The bundle to resume with. None if this very program has made all the steps."""
+        old, before = record.spec, self._program()
+        manifest = before.manifest if before and record.published >= 0 else None
+        swept = before.manifest.parameters if before else json.loads(old.parameters or "{}")
+        packed = pack(program, manifest, Offer(old.partitions, is_final=True), swept)
+        before = before or (packed if packed.digest == old.bundle else None)
+        record = self.status().record  # Packing takes time.
+        accept |= record.reach < 0 and record.phase.stopped and record.settled
+        if before is None and not accept:
+            _require_comparable(record, packed)
+        made = versions.updated((), 0, record, (before.manifests if before else {}).get)
+        earlier = continuing.in_record(record, made)
+        if continuing.verdict_on(earlier, packed, accept) is Verdict.COMPLETE:
+            return None
+        check_steering(packed, old.steering, record.published + 1)
+        return packed.after(before) if before else packed
 
     def _halt(self) -> RunRecord:
         """Pauses. A run that had been cut short may have saved steps that only its disks know."""
@@ -450,6 +449,18 @@ class Run:
             yield Path(logs)
 
 
+def find_run(leader: Leader, id: str) -> RunStatus | None:
+    """None only if there is no such run. Unlike the list, this waits for the nodes to tell."""
+    try:
+        return leader.ask(ask.Inspect(id))
+    except Unreachable:
+        raise
+    except LockstepError:
+        if any(each.record.id == id for each in leader.survey().runs):
+            raise
+        return None
+
+
 def _warn_of_doubt() -> Callable[[RunStatus], None]:
     """Says once why a run that seems to have stopped is still waited for."""
     warn = functools.cache(warn_of_wait)
@@ -472,10 +483,25 @@ def _check_start(start: int, record: RunRecord, follow: bool) -> None:
         )
 
 
-def _check_continues(spec: RunSpec, before: RunSpec, published: int) -> None:
-    if changed := differences(spec, before.partitions, before.identity, published + 1):
-        raise LockstepError(f"the program cannot continue that run: they differ in {changed}")
-    if spec.steps <= published + 1:
-        raise LockstepError(
-            f"{published + 1:,} steps are published, so a program of {spec.steps:,} has none left"
-        )
+def _going_on(origin: Checkpoint, packed: Packed, spec: RunSpec, accept: bool) -> RunSpec:
+    """For a run from a checkpoint. Steering that it is given may go beyond the checkpoint's."""
+    old, step = origin.head.spec, origin.head.origin.step
+    made = folder.Version(0, old.bundle.hex(), origin.program().manifest)
+    earlier = continuing.after_step(old, step, (made,))
+    if continuing.verdict_on(earlier, packed, accept, spec.steering) is Verdict.COMPLETE:
+        raise LockstepError(f"all {step + 1:,} steps are published, so the program has none left")
+    return structs.replace(spec.after(old), steering=max(old.steering, spec.steering, key=len))
+
+
+def _require_comparable(record: RunRecord, packed: Packed) -> None:
+    """For a run whose program no node can give: its record must tell enough."""
+    if record.spec.parameters is None:
+        unknown = "the values that a sweep may have given it are not known"
+    elif not all(each.may_change for each in packed.manifest.inputs.values()):
+        unknown = "its input files cannot be compared with these"
+    else:
+        return
+    raise LockstepError(
+        f"cannot get the program of run {record.id}. So {unknown}: try again when its nodes are "
+        f"back, or go on regardless with {continuing.HOW_TO_ACCEPT}"
+    )

@@ -18,7 +18,7 @@ from lockstep.client.feed import TICK_S
 from lockstep.client.leader import PATIENCE_S, warn_of_wait
 from lockstep.errors import LockstepError
 from lockstep.output import folder, snapshots
-from lockstep.output.output import InUse
+from lockstep.output.ownership import InUse
 from lockstep.protocol.client import RunStatus
 from lockstep.protocol.record import Phase, RunRecord
 

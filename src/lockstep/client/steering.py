@@ -6,19 +6,17 @@ import logging
 import os
 import sys
 import tempfile
-import zipfile
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
-
-from msgspec import structs
 
 from lockstep.client import seeded
 from lockstep.client.leader import Leader
 from lockstep.client.packing import Packed
 from lockstep.errors import LockstepError
-from lockstep.protocol.client import Cancel, Steer
-from lockstep.protocol.record import RunRecord, RunSpec
+from lockstep.output import steering as steering_file
+from lockstep.protocol.client import Cancel, Inspect, Steer
+from lockstep.protocol.record import RunRecord
 from lockstep.protocol.result import Result
 from lockstep.protocol.steering import Change, Steering, flaw, in_force
 
@@ -44,30 +42,32 @@ def check(packed: Packed, steering: Steering, first: int = 0) -> None:
         raise LockstepError(problem)
     if tables := tables_from(steering, first):
         with tempfile.TemporaryDirectory(prefix="lockstep-steering-") as scratch:
-            with zipfile.ZipFile(packed.file) as archive:
-                archive.extractall(scratch)
+            packed.unzip(Path(scratch))
             list(seeded.results(_ask_program, (Path(scratch), tables)))
 
 
-def going_on(spec: RunSpec, old: RunSpec, published: int) -> RunSpec:
-    """For a run from a checkpoint. Steering that it is given may go beyond the checkpoint's."""
-    is_known = old.steering[: len(spec.steering)] == spec.steering
-    steering = old.steering if is_known else spec.steering
-    past = [[each for each in one if each.step <= published] for one in (steering, old.steering)]
-    if past[0] != past[1]:
-        raise LockstepError(f"the run was steered otherwise up to step {published}")
-    return structs.replace(spec.after(old), steering=steering)
+def extend(leader: Leader, record: RunRecord, packed: Packed, wanted: Steering, out: Path) -> None:
+    """Before a run is resumed with `packed`: gives it those of the `wanted` changes it lacks.
 
-
-def extend(leader: Leader, record: RunRecord, packed: Packed, wanted: Steering) -> None:
-    """Before a run is resumed with `packed`: gives it those of the `wanted` changes it lacks."""
+    The leader takes one at a time, so `continuing.decide` must have accepted all of them.
+    """
     known = record.spec.steering
-    if wanted[: len(known)] != known[: len(wanted)]:
-        raise LockstepError("the run was steered otherwise: add to its own steering.json")
     check(packed, max(known, wanted, key=len), record.published + 1)
     for after, change in enumerate(wanted[len(known) :], len(known)):
         leader.ask(Cancel(record.id, to_change=True))
-        leader.ask(Steer(record.id, change, record.spec.bundle, after))
+        steered = leader.ask(Steer(record.id, change, record.spec.bundle, after)).record
+        if not steering_file.has_more(out, steered.spec.steering):  # It may be what `wanted` is.
+            steering_file.write(out, steered.spec.steering)
+
+
+def note(leader: Leader, record: RunRecord, out: Path, racing: bool = False) -> None:
+    """Writes a run's steering.json, and loses nothing that the file said before."""
+    steering = record.spec.steering
+    if steering_file.has_more(out, steering):  # Another command may know of a later change.
+        steering = leader.ask(Inspect(record.id)).record.spec.steering
+        if steering_file.has_more(out, steering):
+            steering_file.set_aside(out)
+    steering_file.write(out, steering, racing)
 
 
 def warn_of_steering(record: RunRecord) -> None:

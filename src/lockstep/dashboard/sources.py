@@ -18,6 +18,7 @@ from lockstep.errors import LockstepError
 from lockstep.net.credentials import Credential
 from lockstep.net.vault_client import Unavailable, VaultClient
 from lockstep.output import folder, meter
+from lockstep.output.ownership import cluster_of
 from lockstep.protocol import result
 from lockstep.protocol.client import ClusterStatus, RunStatus, StepStats
 from lockstep.protocol.result import Result
@@ -213,9 +214,8 @@ class FolderSource:
 
     def _leader(self) -> Leader:
         """Each start of the run has new addresses."""
-        made = folder.read_provenance(self._path)
-        if made and made.local:
-            return Leader(access.find(self._path / folder.CLUSTER / ACCESS_FILE), _PATIENCE_S)
+        if state := cluster_of(self._path):
+            return Leader(access.find(state / ACCESS_FILE), _PATIENCE_S)
         return Leader(access.find(self._cluster or folder.read_access(self._path)), _PATIENCE_S)
 
 

@@ -19,7 +19,7 @@ SCRIPT = ("__main__", "__mp_main__")
 
 _CODE = type, FunctionType
 _PLAIN = b"!"
-_CACHED = type(functools.cache(id))  # It pickles by its name, even where that leads nowhere.
+CACHED = type(functools.cache(id))  # It pickles by its name, even where that leads nowhere.
 _OWN = dict(cloudpickle.Pickler.dispatch_table)
 
 
@@ -80,7 +80,7 @@ class NamingPickler(cloudpickle.Pickler):  # type: ignore[misc]
         is_special = issubclass(type(value), ModuleType) and type(value) is not ModuleType
         if is_special and sys.modules.get(name := value.__name__) is value:  # As mpmath is.
             return importlib.import_module, (name,)
-        if type(value) is _CACHED and not has_name(value):
+        if type(value) is CACHED and not has_name(value):
             return _cached, (value.__wrapped__, value.cache_parameters())
         return super().reducer_override(value)
 

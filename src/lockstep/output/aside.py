@@ -18,11 +18,10 @@ import msgspec
 from msgspec import structs
 
 from lockstep import durable
-from lockstep.output import folder
+from lockstep.output import folder, steering
 from lockstep.output.folder import Provenance
 from lockstep.output.table import Table
 
-SUPERSEDED = "superseded"
 DRAFT = f"{folder.HIDDEN}/superseded"
 _STEP_OF_FILE = re.compile(r".*-(\d{6,})(\.\w+)+")
 
@@ -56,6 +55,8 @@ def begin(out: Path, provenance: Provenance, first: int) -> None:
     durable.replace_file(draft / folder.PROVENANCE, msgspec.json.format(msgspec.json.encode(own)))
     if gaps := [gap for gap in folder.read_gaps(out) if gap.first >= first]:
         durable.replace_file(draft / folder.GAPS, msgspec.json.format(msgspec.json.encode(gaps)))
+    if (steered := out / steering.NAME).is_file():
+        durable.replace_file(draft / steering.NAME, steered.read_bytes())
     durable.sync(draft.parent)
     for name in (folder.SEALS, folder.RESULTS):
         durable.replace_file(draft / name, _lines_from(out / name, first))
@@ -85,7 +86,7 @@ def finish(out: Path) -> Aside | None:
     )
     for each in (out, draft):
         Table(each).rebuild()
-    (home := out / SUPERSEDED).mkdir(exist_ok=True)
+    (home := out / folder.SUPERSEDED).mkdir(exist_ok=True)
     number = next(n for n in itertools.count(1) if not any(home.glob(f"{n}-*")))
     target = draft.rename(home / f"{number}-steps-{first}-{last}")
     for each in (home, out, draft.parent):

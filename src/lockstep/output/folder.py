@@ -18,6 +18,7 @@ from lockstep.bundle.manifest import Manifest
 from lockstep.errors import LockstepError, check_format
 from lockstep.protocol import result
 from lockstep.protocol.result import Result
+from lockstep.protocol.steering import Steering
 from lockstep.words import few, span
 
 OUTPUT_FORMAT = 1
@@ -31,6 +32,9 @@ GAPS = "gaps.json"
 SNAPSHOTS = "snapshots"
 WHOLE = "whole"
 FILE_FOLDERS = ("frames", "files", SNAPSHOTS)
+SUPERSEDED = "superseded"
+SWEEP_MEMBERS = "sweep.json"
+SWEEP_TABLE = "sweep.csv"
 
 HIDDEN = ".lockstep"
 DRAFTS = f"{HIDDEN}/drafts"
@@ -85,6 +89,7 @@ class Provenance(Struct, frozen=True, kw_only=True):
     identity: dict[str, str]
     versions: tuple[Version, ...] = ()
     local: LocalShape | None = None
+    steering: Steering | None = None  # Users edit steering.json. Before 0.8.1, only that had it.
 
 
 class Seal(Struct, frozen=True):
@@ -104,12 +109,13 @@ class Seal(Struct, frozen=True):
         return cls(sealed.step, *digests, checksum(sealed.line), files)
 
 
-class NamedGap(Struct, frozen=True):
+class NamedGap(Struct, frozen=True, omit_defaults=True):
     """Published steps that a folder lacks. It is on disk before any later step's line."""
 
     first: int
     last: int
     reason: str
+    hash: str = ""  # Of its last result, once a run has gone on from that step's checkpoint.
 
 
 class _Numbered(Struct):

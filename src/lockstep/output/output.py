@@ -5,14 +5,11 @@ only cursor: whatever lies beyond it is written again. Steps that cannot be had 
 gaps.json before any later line.
 """
 
-import fcntl
 import heapq
 import itertools
 import logging
 import os
-import shutil
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
@@ -20,41 +17,17 @@ import msgspec
 
 from lockstep import durable
 from lockstep.errors import LockstepError
-from lockstep.locks import flock, open_lock
-from lockstep.output import aside, data_link, folder, linked_files
+from lockstep.output import aside, folder, linked_files, ownership, steering
 from lockstep.output.aside import Aside
 from lockstep.output.folder import NamedGap, Provenance, Seal
 from lockstep.output.table import Table
 from lockstep.output.whole_files import WholeFiles
 from lockstep.protocol.result import Result
+from lockstep.protocol.steering import Steering
 
 log = logging.getLogger(__name__)
 
-_LOCK = "lock"
-_OURS = (
-    folder.RESULTS,
-    folder.VALUES,
-    folder.SUMMARY,
-    folder.TIMELINE,
-    folder.PROVENANCE,
-    folder.GAPS,
-)
-_OURS_HIDDEN = (
-    *(folder.SEALS, folder.TIMINGS, folder.LOGS, folder.CLUSTER, folder.DATA_LINK, folder.DRAFTS),
-    *(
-        folder.DATA_TURN,
-        folder.FORKED,
-        folder.JOINED,
-        folder.ACCESS_PATH,
-        aside.DRAFT,
-        f"{folder.HIDDEN}/{folder.VALUES}",
-    ),
-)
 _LINES = (folder.SEALS, folder.RESULTS)  # In the order in which they are written.
-
-
-class InUse(LockstepError):
-    """Another process writes to the folder."""
 
 
 class Output:
@@ -66,26 +39,16 @@ class Output:
 
     def __init__(self, path: Path) -> None:
         self.path = path
-        if folder.read_provenance(path) is None:
-            self._refuse_others_files()
-        self._hidden = path / folder.HIDDEN
         self._drafts = path / folder.DRAFTS
-        self._made = [each for each in (self._hidden, path, *path.parents) if not each.exists()]
-        self._hidden.mkdir(parents=True, exist_ok=True)
-        self._lock = open_lock(self._hidden / _LOCK)
+        self._hold = ownership.Hold(path, ownership.Owner.RUN)
         try:
-            flock(self._lock.fileno(), fcntl.LOCK_EX | fcntl.LOCK_NB, path)
             self.provenance = folder.read_provenance(path)
-            if self.provenance is None:
-                self._forget()  # `rm DIR/*` leaves the hidden folder of the run before.
             linked_files.claim(path)
             self._drafts.mkdir(exist_ok=True)
             aside.finish(path)
             self._find_cursor()
-        except BaseException as error:
-            self._lock.close()
-            if isinstance(error, BlockingIOError):
-                raise InUse(f"another Lockstep process is writing to {path}") from None
+        except BaseException:
+            self._hold.release()
             raise
         self.table = Table(path)
         self._whole = WholeFiles(path)
@@ -95,13 +58,10 @@ class Output:
         return self
 
     def __exit__(self, *_: object) -> None:
-        with self._lock, suppress(OSError):
-            began = self.provenance or self.last
-            if not began and self._is_in_place():  # So leave nothing.
-                self._forget()
-                (self._hidden / _LOCK).unlink()
-                for each in self._made:
-                    each.rmdir()
+        if self.provenance or self.last:
+            self._hold.release()
+        else:
+            self._hold.close()
 
     @property
     def next_step(self) -> int:
@@ -114,10 +74,13 @@ class Output:
     @property
     def chain(self) -> bytes | None:
         """The hash of the last result, which the next one must name."""
-        return bytes.fromhex(self.last.hash) if self.last and self._after_gap is None else None
+        if self._after_gap is not None:
+            return self.hash_at(self._after_gap - 1)
+        return bytes.fromhex(self.last.hash) if self.last else None
 
     def claim(self, provenance: Provenance) -> None:
         """What another run has left beyond the last line is moved aside first."""
+        self.require_no_other_steering(provenance.steering or ())
         another = self.provenance and self.provenance.run != provenance.run
         if another and (moved := self.move_aside(self.next_step)):
             log.warning("%s", moved)
@@ -126,15 +89,15 @@ class Output:
             durable.sync(self.path.absolute().parent)
             self.provenance = provenance
 
+    def require_no_other_steering(self, wanted: Steering) -> None:
+        """A new folder may have a steering.json only if its run is to be steered by that."""
+        if self.provenance is None and steering.has_more(self.path, wanted):
+            raise ownership.foreign(self.path / steering.NAME)
+
     def require_in_place(self) -> None:
         """Call it before any write, since writes go by path and the lock goes with the folder."""
-        if not self._is_in_place():
+        if not self._hold.is_in_place():
             raise LockstepError(f"{self.path} was moved or removed while Lockstep wrote to it")
-
-    def _is_in_place(self) -> bool:
-        with suppress(FileNotFoundError, NotADirectoryError):
-            return os.path.samestat(os.fstat(self._lock.fileno()), (self._hidden / _LOCK).stat())
-        return False
 
     def write_json(self, name: str, value: object) -> None:
         self.require_in_place()
@@ -219,8 +182,8 @@ class Output:
 
     def hash_at(self, step: int) -> bytes | None:
         """The hash of a step's result, if the folder has it."""
-        seal = self.seal_at(step)
-        return bytes.fromhex(seal.hash) if seal else None
+        known = self.seal_at(step) or next((gap for gap in self.gaps if gap.last == step), None)
+        return bytes.fromhex(known.hash) if known and known.hash else None
 
     def seal_at(self, step: int) -> Seal | None:
         if self.last and step <= self.last.step:
@@ -297,28 +260,8 @@ class Output:
                 f"the last line of {self.path / folder.RESULTS} is not one that Lockstep wrote: "
                 "remove that line, and its step is fetched again"
             )
-
-    def _forget(self) -> None:
-        data_link.remove_target(self.path)
-        for path in (
-            *(self.path / each for each in _OURS_HIDDEN),
-            *self._hidden.glob(durable.DRAFTS),
-        ):
-            if path.is_dir() and not path.is_symlink():
-                shutil.rmtree(path)
-            else:
-                path.unlink(missing_ok=True)
-
-    def _refuse_others_files(self) -> None:
-        if self.path.exists() and not self.path.is_dir():
-            raise LockstepError(f"{self.path} is not a folder")
-        for path in (self.path / name for name in (*_OURS, *folder.FILE_FOLDERS, folder.WHOLE)):
-            is_file = path.is_file() and path.stat().st_size
-            if is_file or (path.is_dir() and linked_files.has_files(path)):
-                raise LockstepError(
-                    f"{path} exists, and is not from a run that Lockstep knows: "
-                    "choose another output folder"
-                )
+        if passed := [gap.last for gap in self.gaps if gap.hash and gap.last > self.last.step]:
+            self._after_gap = max(passed) + 1
 
 
 def fence(path: Path) -> None:

@@ -1,17 +1,22 @@
 """steering.json: how a run was steered, for people and for a rerun."""
 
+import itertools
 import json
+import logging
 import os
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from lockstep.durable import replace_file
+from lockstep import durable
 from lockstep.errors import LockstepError
+from lockstep.output import folder
 from lockstep.protocol.steering import Change, Steering, flaw
 
 NAME = "steering.json"
+
+log = logging.getLogger(__name__)
 
 
 class _Entry(msgspec.Struct, forbid_unknown_fields=True):
@@ -24,17 +29,40 @@ def write(out: Path, steering: Steering, racing: bool = False) -> None:
     if steering:
         entries = [_Entry(each.step, json.loads(each.settings)) for each in steering]
         text = msgspec.json.format(msgspec.json.encode(entries)) + b"\n"
-        replace_file(out / NAME, text, racing=racing)
+        durable.replace_file(out / NAME, text, racing=racing)
     else:
         (out / NAME).unlink(missing_ok=True)
+
+
+def in_folder(out: Path) -> Steering:
+    return read(out / NAME) if (out / NAME).exists() else ()
+
+
+def has_more(out: Path, steering: Steering) -> bool:
+    """Whether to write `steering` would lose anything that the folder's file says."""
+    try:
+        written = in_folder(out)
+    except LockstepError:
+        return True
+    return steering[: len(written)] != written
+
+
+def set_aside(out: Path) -> None:
+    """For a file that `has_more` than its run: the user's own, or that of an earlier run."""
+    (home := out / folder.SUPERSEDED).mkdir(exist_ok=True)
+    names = (home / f"steering-{number}.json" for number in itertools.count(1))
+    target = next(name for name in names if not name.exists())
+    durable.replace_file(target, (out / NAME).read_bytes(), racing=True)
+    durable.sync(out)
+    log.warning("The run is not steered as %s said. That file is now %s", out / NAME, target)
 
 
 def read(path: str | os.PathLike[str] | None) -> Steering:
     if path is None:
         return ()
     try:
-        entries = msgspec.json.decode(Path(path).read_bytes(), type=list[_Entry])
-    except (OSError, msgspec.DecodeError) as error:
+        entries = msgspec.json.decode(Path(path).read_text("utf-8-sig"), type=list[_Entry])
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise LockstepError(f"{path} cannot be read as a run's {NAME}: {error}") from None
     steering = tuple(
         Change(each.from_step, json.dumps(each.settings, separators=(",", ":"))) for each in entries

@@ -5,19 +5,21 @@ import itertools
 import json
 import math
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import xxhash
 
+from lockstep.bundle.parameters import as_json, encoded
 from lockstep.durable import replace_file
 from lockstep.errors import LockstepError
-from lockstep.output import folder, table
+from lockstep.output import folder, ownership, table
 
-SWEEP_FORMAT = 1
-MEMBERS, TABLE = "sweep.json", "sweep.csv"
+SWEEP_FORMAT = 2
+"""Format 1 is the same, without the kinds of values that JSON lacks."""
+MEMBERS, TABLE = folder.SWEEP_MEMBERS, folder.SWEEP_TABLE
 MEMBERS_MAX = 10_000
 
 Parameters = dict[str, Any]
@@ -30,26 +32,38 @@ class _Stored(msgspec.Struct):
 
 
 def expand(values: Values) -> list[Parameters]:
-    """A dict gives every combination of its lists. A list has each member's parameters."""
-    try:
-        plain = json.loads(json.dumps(values, allow_nan=False, default=_plain))
-    except (TypeError, ValueError) as error:
-        raise LockstepError(f"a sweep's parameters must be plain data: {error}") from None
-    axes = {}
-    if isinstance(plain, dict):
-        axes = {key: each if isinstance(each, list) else [each] for key, each in plain.items()}
-    elif not (isinstance(plain, list) and all(isinstance(e, dict) and e for e in plain)):
+    """Each member's `encoded` parameters. A dict gives every combination of its lists."""
+    members: Iterable[Mapping[str, Any]]
+    if isinstance(values, dict) and values:
+        axes = [*map(_axis, values.values())]
+        count = math.prod(map(len, axes))
+    elif isinstance(values, list | tuple | dict) and all(isinstance(e, dict) and e for e in values):
+        axes, count, members = [], len(values), list(values)
+    else:
         raise LockstepError("a sweep's parameters are a dict of lists, or a list of dicts")
-    count = math.prod(map(len, axes.values())) if axes else len(plain)
     if count > MEMBERS_MAX or (axes and not count):
         raise LockstepError(f"a sweep has 1 to {MEMBERS_MAX:,} members, not {count:,}")
-    if not axes:
-        return list(plain)
-    return [dict(zip(axes, each, strict=True)) for each in itertools.product(*axes.values())]
+    if axes:
+        members = (dict(zip(values, each, strict=True)) for each in itertools.product(*axes))
+    try:
+        found = [{str(key): encoded(value) for key, value in each.items()} for each in members]
+        as_json(found)
+    except (TypeError, ValueError, RecursionError) as error:
+        raise LockstepError(f"a sweep's parameters must be plain data: {error}") from None
+    return found
+
+
+def by_name(members: Iterable[Parameters]) -> dict[str, Parameters]:
+    named: dict[str, Parameters] = {}
+    for each in members:
+        if named.setdefault(name := name_of(each), each) != each:
+            raise LockstepError(f"two members differ only in their types, and would share {name}")
+    return named
 
 
 def name_of(parameters: Parameters) -> str:
     """Of a member's folder. The order of its parameters does not matter."""
+    parameters = as_json(parameters)
     name = ",".join(f"{key}={value}" for key, value in sorted(parameters.items()))
     words = [*parameters, *(each for each in parameters.values() if isinstance(each, str))]
     is_plain = all(re.fullmatch(r"(?!True$|False$|None$)[A-Za-z_][\w.-]*", each) for each in words)
@@ -66,7 +80,7 @@ def read_members(out: Path) -> dict[str, Parameters]:
         stored = msgspec.json.decode(path.read_bytes(), type=_Stored)
     except msgspec.DecodeError as error:
         raise LockstepError(f"{path} is damaged: {error}") from None
-    if stored.format != SWEEP_FORMAT:
+    if stored.format > SWEEP_FORMAT:
         raise LockstepError(f"{path} has format {stored.format}, which needs a newer Lockstep")
     return {name_of(each): each for each in stored.members}
 
@@ -77,13 +91,14 @@ def add_members(out: Path, new: Mapping[str, Parameters]) -> None:
 
 
 def write_table(out: Path) -> None:
-    members = read_members(out)
+    listed = read_members(out).items()
+    members = {name: _cells(each) for name, each in listed if not ownership.is_renamed(out / name)}
     columns = dict.fromkeys(["member", *itertools.chain(*members.values()), "step"])
     taken = columns.keys() - {"step"}
 
     def rows() -> Iterator[table.Row]:
-        for name, parameters in members.items():
-            given = {"member": name} | {key: _flat(each) for key, each in parameters.items()}
+        for name, cells in members.items():
+            given = {"member": name} | cells
             for row in table.rows(out / name) if (out / name / folder.RESULTS).exists() else ():
                 yield given | {"result." * (key in taken) + key: each for key, each in row.items()}
 
@@ -96,13 +111,15 @@ def write_table(out: Path) -> None:
     draft.replace(out / TABLE)
 
 
-def _flat(value: Any) -> Any:
-    return json.dumps(value) if isinstance(value, list | dict) else value
+def _cells(parameters: Parameters) -> dict[str, Any]:
+    cells = {}
+    for key, value in as_json(parameters).items():
+        column = f"parameter.{key}" if key in ("member", "step") else key
+        cells[column] = json.dumps(value) if isinstance(value, list | dict) else value
+    return cells
 
 
-def _plain(value: Any) -> Any:
-    if hasattr(value, "tolist"):
-        return value.tolist()
-    if isinstance(value, range):
-        return list(value[: MEMBERS_MAX + 1])
-    raise TypeError(f"they hold a {type(value).__name__}")
+def _axis(values: Any) -> Sequence[Any]:
+    several: Sequence[Any] = values
+    is_array = getattr(values, "ndim", 0) > 0
+    return several if is_array or isinstance(values, list | tuple | range) else [values]

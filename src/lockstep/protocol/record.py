@@ -98,6 +98,7 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     keep_on_request: int = 0
     steering: Steering = ()
     cut_from: int = 0  # The steps that it had before its analysis asked for the end.
+    parameters: str | None = None  # What a sweep gave its file, as JSON. None if that is unknown.
 
     @property
     def keeps_any(self) -> bool:

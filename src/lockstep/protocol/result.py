@@ -1,5 +1,6 @@
 """A step's published result, as keepers store it and clients read it."""
 
+from collections.abc import Iterator
 from contextlib import suppress
 
 import msgspec
@@ -59,17 +60,26 @@ def receipt_of(packed: bytes | memoryview) -> Receipt:
 
 
 def asks_to_keep(line: bytes) -> bool:
-    return bool(_value_in(line, KEEP_SNAPSHOTS))
+    return any(_flags(_value_in(line, KEEP_SNAPSHOTS)))
 
 
 def asks_to_end(line: bytes) -> bool:
-    return bool(_value_in(line, RUN_ENDED))
+    return any(_flags(_value_in(line, RUN_ENDED)))
 
 
 def failure_in(line: bytes) -> str:
     """The text with which a line of results fails its run, if it does."""
-    text = _value_in(line, RUN_FAILED)
-    return text[:_FAILURE_CHARS_MAX] if isinstance(text, str) else ""
+    flag = next(filter(None, _flags(_value_in(line, RUN_FAILED))), "")
+    return flag[:_FAILURE_CHARS_MAX] if isinstance(flag, str) else f"a result has {RUN_FAILED} set"
+
+
+def _flags(value: object) -> Iterator[object]:
+    """An array, or what was gathered from all partitions, asks if any of its elements does."""
+    if isinstance(value, list | dict):
+        for each in value.values() if isinstance(value, dict) else value:
+            yield from _flags(each)
+    else:
+        yield value
 
 
 def _value_in(line: bytes, name: str) -> object:

@@ -15,7 +15,7 @@ import traceback
 from pathlib import Path
 
 from lockstep import linux
-from lockstep.bundle import bundle, sealing, stored
+from lockstep.bundle import bundle, sealing, seeds, stored
 from lockstep.errors import LockstepError
 from lockstep.model import symbols
 from lockstep.model.gang import Gang
@@ -69,7 +69,7 @@ def _load(folder: Path) -> Program:
     os.chdir(bundle.entry_of(folder).parent)  # Users open a file beside it by its bare name.
     sys.dont_write_bytecode = True  # No check covers it, and it would run in place of the source.
     program = bundle.load(folder)
-    with bundle.users_errors():
+    with bundle.users_errors(), seeds.noting():
         program.warm_up()
     symbols.table = sealing.table_of(program, folder.resolve())
     stored.file = bundle.entry_of(folder)

@@ -168,8 +168,7 @@ def test_a_resume_notices_a_change_in_a_module_that_the_potential_imports(tmp_pa
     for strength in (10, 20):
         (tmp_path / "inner.py").write_text(f"STRENGTH = {strength}\n")
         manifests.append(packing.pack(path).manifest)
-    with pytest.raises(lockstep.LockstepError, match=r"inner\.py is not what the saved steps"):
-        continuing.require_same_inputs(*manifests)
+    assert continuing.changed_inputs(*manifests) == ["inner.py"]
 
 
 @pytest.mark.parametrize(

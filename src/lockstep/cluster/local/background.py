@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from lockstep.client.collect import Progress
-from lockstep.client.packing import Packed, Source, pack, with_arguments
+from lockstep.client.packing import Captured, Source, capture, with_arguments
 from lockstep.cluster.local.run import Options, run_in, run_local
 from lockstep.errors import LockstepError, whole_number
 from lockstep.output import folder
@@ -71,9 +71,7 @@ class LocalRun:
         self._ended = False
         self._summary: dict[str, Any] = {}
         self._error: BaseException | None = None
-        # An object is packed in the caller's thread, which has its libraries' settings.
-        is_file = isinstance(program, str | os.PathLike)
-        source = program if is_file else pack(program, None, options.offer(out))
+        source = capture(program)
         threading.Thread(target=self._work, args=(source, options), name="lockstep").start()
         self._await_more_than(-1)
         if self._written is None:
@@ -145,7 +143,7 @@ class LocalRun:
             self._written = progress.written
             self._changed.notify_all()
 
-    def _work(self, program: "Source | Packed", options: Options) -> None:
+    def _work(self, program: Captured, options: Options) -> None:
         try:
             self._summary = run_local(program, self.out, options, self._observe, _print, self._stop)
         except BaseException as error:

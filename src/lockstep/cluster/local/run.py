@@ -3,25 +3,29 @@
 import threading
 import time
 from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
+from msgspec import structs
+
 from lockstep.client import access, collect, continuing, steering, stores
 from lockstep.client.collect import Collector, Observer, Progress
+from lockstep.client.continuing import Earlier, Verdict
 from lockstep.client.leader import Leader
 from lockstep.client.logs import save_logs
-from lockstep.client.packing import Packed, Source, differences, packing
+from lockstep.client.packing import Captured, Packed, Source, capture, packing
 from lockstep.client.rank_count import Offer
-from lockstep.client.remote import Run
+from lockstep.client.remote import Run, find_run
 from lockstep.cluster import daemon
 from lockstep.cluster.admin import ACCESS_FILE, forget_others
 from lockstep.cluster.local.local import LocalCluster
 from lockstep.cluster.local.prints import Listener, Prints
 from lockstep.errors import LockstepError
 from lockstep.node.cpus import usable_cpus
-from lockstep.output import data_link, folder, snapshots
+from lockstep.output import data_link, folder, ownership, snapshots
 from lockstep.output.file_errors import own_errors
 from lockstep.output.folder import LocalShape
 from lockstep.output.output import Output
@@ -33,6 +37,7 @@ from lockstep.protocol.steering import Steering
 
 START_S = 120.0  # Hundreds of nodes can be starting on a few cores.
 _STOP_S = 2.0
+_CANCELS_AT_ONCE = 32
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -82,7 +87,7 @@ class Options:
 
 @own_errors()
 def run_local(
-    source: "Source | Packed",
+    source: "Source | Captured",
     out: Path,
     options: Options,
     observe: Observer,
@@ -90,13 +95,14 @@ def run_local(
     stop: threading.Event,
 ) -> dict[str, Any]:
     """Returns the summary once every step is in the folder, or once `stop` has ended the run."""
-    earlier = continuing.manifest_of(out)
+    source, earlier = capture(source), continuing.manifest_of(out)
+    accept = options.accept_changed_inputs
     with packing(source, earlier, options.offer(out)) as packed, Output(out) as output:
         shape = options.shape(len(usable_cpus()), lambda: packed().manifest.partitions)
-        if output.last:  # A refusal, or a run that is complete, needs no cluster.
-            _require_local(output)
-            if summary := complete_summary(output, packed(), options.accept_changed_inputs):
-                return summary
+        _require_local(output)
+        # A refusal, or a run that is complete, needs no cluster.
+        if output.last and (done := complete_summary(output, packed(), accept, options.steering)):
+            return done
         used = output.last is not None or folder.has_had_results(out)
         with (
             data_link.using(out, options.data, resuming=used) as data,
@@ -115,12 +121,14 @@ def run_local(
             own = cluster.credential.path.read_bytes()  # So that a dashboard can find it.
             access.write(cluster.state / ACCESS_FILE, cluster.controllers, own)
             prints = Prints(cluster.folders, printed)
-            spec = packed().spec(
-                policy=options.policy,
-                trace=options.trace,
-                nodes_min=shape.nodes,
-                steering=options.steering,
-            )
+
+            def spec_of(packed: Packed) -> RunSpec:
+                return packed.spec(
+                    policy=options.policy,
+                    trace=options.trace,
+                    nodes_min=shape.nodes,
+                    steering=options.steering,
+                )
 
             def stopped() -> bool:
                 cluster.check()
@@ -131,11 +139,9 @@ def run_local(
                 prints.poll(progress.status.record.id)
 
             leader = Leader(cluster.access, START_S, cluster.check)
-            runs = await_nodes(leader, shape.nodes, stopped)
-            submitted_at = time.time()
-            status = admit(
-                leader, runs, output, packed(), spec, shape, options.accept_changed_inputs
-            )
+            await_nodes(leader, shape.nodes, stopped)
+            program, submitted_at = packed(), time.time()
+            status = admit(leader, output, source, program, spec_of, shape, accept)
             collector = Collector(leader, status, output, follow=True)
             collector.collect(observe=observe_all, stop=stopped)
             wind_up(leader, collector, out)
@@ -147,7 +153,7 @@ def run_local(
             nodes=shape.nodes,
             stand_in_machines=True,
             virtual_cores=shape.virtual,
-            labels=labels(shape, spec.sleeping),
+            labels=labels(shape, program.manifest.sleeping),
         )
         if not stop.is_set():
             collect.require_finished(collector.status.record)
@@ -157,10 +163,10 @@ def run_local(
 
 def run_in(out: Path) -> Run:
     """The run that a local cluster is computing in that folder."""
-    provenance = folder.read_provenance(out)
-    if provenance is None or daemon.holder(out / folder.CLUSTER) is None:
+    provenance, state = folder.read_provenance(out), ownership.cluster_of(out)
+    if provenance is None or state is None or daemon.holder(state) is None:
         raise LockstepError(f"no run is under way in {out}")
-    return Run(Leader(access.find(out / folder.CLUSTER / ACCESS_FILE)), provenance.run, out)
+    return Run(Leader(access.find(state / ACCESS_FILE)), provenance.run, out)
 
 
 def labels(shape: LocalShape, sleeping: bool) -> list[str]:
@@ -171,43 +177,44 @@ def labels(shape: LocalShape, sleeping: bool) -> list[str]:
 
 def _require_local(output: Output) -> None:
     before = output.provenance
-    assert before is not None
-    if before.local is None:
+    if before and before.local is None and output.last is None:
+        collect.require_no_member(output.path)
+    elif before and before.local is None:
         raise LockstepError(
             f"{output.path} holds the results of run {before.run}, which no local cluster made: "
             "choose another output folder"
         )
 
 
-def _changed_inputs(output: Output, packed: Packed) -> list[str]:
-    versions = output.provenance.versions if output.provenance else ()
-    before = versions[-1].manifest if versions else None
-    return continuing.changed_inputs(before, packed.manifest) if before else []
-
-
 def complete_summary(
-    output: Output, packed: Packed, accept_changed_inputs: bool
+    output: Output, packed: Packed, accept_changed_inputs: bool, wanted: Steering = ()
 ) -> dict[str, Any] | None:
     """`None` if the program has steps to add to the folder. One that may not is refused."""
-    if not (output.last and output.provenance):
+    if not (output.last and (earlier := continuing.in_folder(output.path))):
         return None
-    continuing.require_same_run(output.path, output.provenance, packed)
-    if not accept_changed_inputs:
-        continuing.refuse(_changed_inputs(output, packed))
+    verdict = continuing.verdict_on(earlier, packed, accept_changed_inputs, wanted)
     summary = folder.read_summary(output.path)
-    whole = output.next_step == continuing.steps_of(output.path, packed) == summary.get("steps")
-    whole = whole and not (output.gaps or snapshots.losses(output.path) or output.holes())
-    return summary if whole and summary.get("phase") == Phase.FINISHED else None
+    is_summed_up = (summary.get("phase"), summary.get("steps")) == (
+        Phase.FINISHED,
+        output.next_step,
+    )
+    if verdict is not Verdict.COMPLETE or not is_summed_up:
+        return None
+    return None if output.gaps or snapshots.losses(output.path) or output.holes() else summary
 
 
-def await_nodes(leader: Leader, nodes: int, stopped: Callable[[], bool]) -> list[RunStatus]:
-    """Returns the runs that the cluster remembers."""
+def await_nodes(leader: Leader, nodes: int, stopped: Callable[[], bool]) -> None:
+    """Also stops the runs that a killed command has left, which would go on with their old code."""
     deadline = time.monotonic() + START_S + nodes
     while not stopped():
         status = leader.survey()
         up = sum(node.state == "up" and node.cores > 0 for node in status.nodes)
         if up >= nodes:
-            return forget_others(leader, status, ()).runs
+            records = (each.record for each in forget_others(leader, status, ()).runs)
+            left = [Cancel(each.id) for each in records if not each.phase.stopped]
+            with ThreadPoolExecutor(_CANCELS_AT_ONCE) as pool:
+                list(pool.map(leader.ask, left))
+            return
         if time.monotonic() > deadline:
             raise LockstepError(f"only {up} of the {nodes} nodes started")
         time.sleep(0.02 + nodes / 1000)
@@ -216,35 +223,28 @@ def await_nodes(leader: Leader, nodes: int, stopped: Callable[[], bool]) -> list
 
 def admit(
     leader: Leader,
-    runs: list[RunStatus],
     output: Output,
+    source: Captured,
     packed: Packed,
-    spec: RunSpec,
+    spec_of: Callable[[Packed], RunSpec],
     shape: LocalShape | None,
     accept_changed_inputs: bool,
 ) -> RunStatus:
     """Begins or resumes the folder's run. `shape` is that of a cluster which the folder owns."""
-    before = output.provenance
-    ours = before.run if before and (before.local or not shape) else None
-    status = next((each for each in runs if each.record.id == ours), None)
-    if before and status and status.record.published >= 0:
-        # The folder may be behind its nodes, or have lost its lines.
+    before, verdict = output.provenance, Verdict.NEW
+    may_be_here = before and before.run != folder.INLINE_RUN and bool(before.local) == bool(shape)
+    status = find_run(leader, before.run) if before and may_be_here else None
+    if status:
         _check_own(output, status.record, packed)
-        continuing.require_same_run(output.path, before, packed, published=status.record.published)
-        if not accept_changed_inputs:
-            continuing.refuse(_changed_inputs(output, packed))
-    elif status and output.last is None:
-        old = status.record.spec
-        changed = _changed_inputs(output, packed) or differences(spec, old.partitions, old.identity)
-        if changed or status.record.saved >= spec.steps:
-            abandoned = Run(leader, status.record.id)  # It has no result to lose.
-            abandoned.cancel()
-            abandoned.delete()
-            status = None
-    if status is None and output.last:
+        earlier = _earlier(leader, output, status.record, packed)
+        packed = continuing.with_ranks_of(earlier, packed, source, accept_changed_inputs)
+        wanted = spec_of(packed).steering
+        verdict = continuing.verdict_on(earlier, packed, accept_changed_inputs, wanted)
+    elif output.last:
         raise LockstepError(
             f"the saved state of the run in {output.path} is gone, so it cannot be resumed"
         )
+    spec = spec_of(packed)
 
     def claim(record: RunRecord) -> None:
         first_step = None if output.last else 0
@@ -254,17 +254,34 @@ def admit(
             )
         )
 
-    if status is None:
+    if status is None or verdict is Verdict.NEW:
         steering.check(packed, spec.steering)
+        if status:
+            abandoned = Run(leader, status.record.id)  # It has no result to lose.
+            abandoned.cancel()
+            abandoned.delete()
         run = Run(leader, stores.new_run_id(spec.name))
         claim(RunRecord(id=run.id, user="", submitted_at=0, spec=spec, phase=Phase.UPLOADING))
         return run.begin(packed, spec)
-    if status.record.phase is not Phase.FINISHED or status.record.spec.steps < spec.steps:
-        steering.extend(leader, status.record, packed, spec.steering)
-        status = Run(leader, status.record.id).restart(packed, spec)
+    run = Run(leader, status.record.id)
+    if verdict is Verdict.CONTINUE:
+        steering.extend(leader, status.record, packed, spec.steering, output.path)
+        status = run.restart(packed, spec)
+    elif status.record.phase is not Phase.FINISHED:  # It was stopped after its last result.
+        status = run.restart(packed, structs.replace(spec, steps=status.record.published + 1))
     claim(status.record)
     data_link.accept(output.path)
     return status
+
+
+def _earlier(leader: Leader, output: Output, record: RunRecord, packed: Packed) -> Earlier:
+    """By the record, since the folder may be behind its nodes, or have lost its lines."""
+    made = collect.describe(leader, output, record, packed=packed).versions
+    earlier = continuing.in_record(record, made, output.path)
+    if not (earlier.saved or record.settled):  # Only the disks may know of its first step.
+        earlier = replace(earlier, saved=1)
+    # A ledger that was put back may be behind the folder.
+    return replace(earlier, published=max(earlier.published, output.next_step))
 
 
 def _check_own(output: Output, record: RunRecord, packed: Packed) -> None:

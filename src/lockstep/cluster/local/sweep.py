@@ -1,34 +1,32 @@
 """A sweep: one run for each set of parameters, side by side, each with its own output folder."""
 
 import contextlib
-import fcntl
 import os
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from dataclasses import dataclass
 from pathlib import Path
 
-from msgspec import structs
-
-from lockstep import locks
+from lockstep.bundle.parameters import decoded
 from lockstep.client import access, collect, continuing
 from lockstep.client.collect import Collector
 from lockstep.client.leader import Leader
-from lockstep.client.packing import Packed, Source, pack, with_arguments
+from lockstep.client.packing import Captured, Packed, Source, factory_of, pack, with_arguments
 from lockstep.client.rank_count import Offer
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.local import run as single
 from lockstep.cluster.local.local import LocalCluster
 from lockstep.errors import LockstepError
 from lockstep.node.cpus import usable_cpus
-from lockstep.output import folder
+from lockstep.output import folder, ownership
 from lockstep.output import sweep as stored
 from lockstep.output.file_errors import own_errors
 from lockstep.output.output import Output
 from lockstep.output.sweep import Parameters
-from lockstep.protocol.client import ClusterStatus
+from lockstep.protocol.record import RunSpec
+from lockstep.words import few
 
 Place = str | os.PathLike[str]
 
@@ -62,15 +60,19 @@ def sweep(
     member. Without any, all members that `out` has are resumed. `cluster` is an access file.
     """
     path = Path(out).absolute()
-    members = {stored.name_of(each): each for each in stored.expand(parameters)}
+    members = stored.by_name(stored.expand(parameters))
     if not (members := members or stored.read_members(path)):
         raise LockstepError("name the parameters to sweep, and their values")
-    sources = {name: _source_of(program, each) for name, each in members.items()}
-    with _holding(path), _leader(path, cluster, len(members), virtual_cores) as leader:
+    source_of = _captured(program, members.values())
+    with (
+        contextlib.closing(ownership.Hold(path, ownership.Owner.SWEEP)),
+        _leader(path, cluster, len(members), virtual_cores) as leader,
+    ):
+        _mark_members(path, members)
         stored.add_members(path, members)
-        runner = _Runner(leader, leader.survey(), len(members), accept_changed_inputs)
+        runner = _Runner(leader, source_of, len(members), accept_changed_inputs)
         with ThreadPoolExecutor(runner.under_way, "lockstep-sweep") as pool:
-            futures = [pool.submit(runner.run, sources[n], members[n], path / n) for n in members]
+            futures = [pool.submit(runner.run, members[n], path / n) for n in members]
             try:
                 due = 0.0
                 for future in as_completed(futures):
@@ -88,39 +90,63 @@ def sweep(
 class _Runner:
     """Takes members from their files to their folders. They get equal shares of the cores."""
 
-    def __init__(self, leader: Leader, status: ClusterStatus, members: int, accept: bool) -> None:
-        cores = [each.cores for each in status.nodes if each.state == "up" and each.cores] or [1]
+    def __init__(
+        self,
+        leader: Leader,
+        source_of: Callable[[Parameters], Captured],
+        members: int,
+        accept: bool,
+    ) -> None:
+        nodes = leader.survey().nodes
+        cores = [each.cores for each in nodes if each.state == "up" and each.cores] or [1]
         share = max(sum(cores) // members, 1)
         self.under_way = min(2 * sum(cores) // share, _UNDER_WAY_MAX)  # Half of them get ready.
         self.stop = threading.Event()
-        self._leader, self._runs, self._accept = leader, status.runs, accept
+        self._leader, self._source_of, self._accept = leader, source_of, accept
         self._offer, self._nodes_max = Offer(share), -(-share // max(cores))
         self._loading = threading.Semaphore(len(usable_cpus()))
+        self._digests: dict[str, str] = {}  # Of each file, as the first member had it.
 
-    def run(self, source: Source, parameters: Parameters, out: Path) -> SweepMember:
+    def run(self, parameters: Parameters, out: Path) -> SweepMember:
         try:
             with own_errors():
-                packed = self._pack(source, parameters, out)
+                packed = self._pack(source := self._source_of(parameters), parameters, out)
                 with Output(out) as output:
+                    if ownership.is_renamed(out):
+                        _require_own(output)
                     if not single.complete_summary(output, packed, self._accept):
-                        self._follow(packed, output)
+                        self._follow(source, packed, output)
         except LockstepError as error:
-            return SweepMember(parameters, out, str(error))
-        return SweepMember(parameters, out)
+            return SweepMember(decoded(parameters), out, str(error))
+        return SweepMember(decoded(parameters), out)
 
-    def _pack(self, source: Source, parameters: Parameters, out: Path) -> Packed:
+    def _pack(self, source: Captured, parameters: Parameters, out: Path) -> Packed:
         earlier = continuing.manifest_of(out)
         offer = Offer(earlier.partitions, is_final=True) if earlier else self._offer
         with self._loading:
             if self.stop.is_set():
                 raise LockstepError("the sweep was stopped before this member began")
-            return pack(source, earlier, offer, {} if callable(source) else parameters)
+            packed = pack(source, earlier, offer, parameters if isinstance(source, Path) else {})
+        digests = packed.file_digests().items()
+        if edited := [
+            name for name, each in digests if self._digests.setdefault(name, each) != each
+        ]:
+            raise LockstepError(
+                f"{few(edited)} changed while the sweep was under way, so this member did not "
+                "run: take the change back, and repeat the command"
+            )
+        return packed
 
-    def _follow(self, packed: Packed, output: Output) -> None:
-        leader, spec = self._leader, packed.spec(nodes_max=self._nodes_max)
-        if spec.snapshot_bytes > _SMALL_SNAPSHOT_BYTES:
-            spec = structs.replace(spec, nodes_max=0)  # It may need the memory of more nodes.
-        status = single.admit(leader, self._runs, output, packed, spec, None, self._accept)
+    def _spec_of(self, packed: Packed) -> RunSpec:
+        # A large one may need the memory of more nodes.
+        is_small = packed.manifest.snapshot_bytes <= _SMALL_SNAPSHOT_BYTES
+        return packed.spec(nodes_max=self._nodes_max if is_small else 0)
+
+    def _follow(self, source: Captured, packed: Packed, output: Output) -> None:
+        _require_own(output)
+        ownership.mark_member(output.path)
+        leader = self._leader
+        status = single.admit(leader, output, source, packed, self._spec_of, None, self._accept)
         collector = Collector(leader, status, output, follow=True)
         collector.collect(lambda progress: None, self.stop.is_set)
         single.wind_up(leader, collector, output.path)
@@ -129,27 +155,36 @@ class _Runner:
         collector.require_all()
 
 
-def _source_of(program: Source, parameters: Parameters) -> Source:
+def _captured(program: Source, members: Iterable[Parameters]) -> Callable[[Parameters], Captured]:
+    """Captures the program once, in the caller's thread. The result gives it to each member."""
     if callable(program):
-        return with_arguments(program, parameters, sweep)  # type: ignore[no-any-return]
+        for each in members:
+            with_arguments(program, each, sweep)  # Only to refuse those that it does not take.
+        return factory_of(program).with_parameters
     if not isinstance(program, str | os.PathLike):
         raise LockstepError("a sweep takes a file or a factory, which can be given parameters")
-    if not Path(program).is_file():
+    if not (path := Path(program).absolute()).is_file():
         raise LockstepError(f"{program} is not a file")
-    return program
+    return lambda parameters: path
 
 
-@contextlib.contextmanager
-def _holding(out: Path) -> Iterator[None]:
-    if folder.read_provenance(out):
-        raise LockstepError(f"{out} holds one run's results: choose another folder for a sweep")
-    (out / folder.HIDDEN).mkdir(parents=True, exist_ok=True)
-    with locks.open_lock(out / folder.HIDDEN / "sweep.lock") as lock:
-        try:
-            locks.flock(lock.fileno(), fcntl.LOCK_EX | fcntl.LOCK_NB, out)
-        except BlockingIOError:
-            raise LockstepError(f"another sweep is under way in {out}") from None
-        yield
+def _require_own(member: Output) -> None:
+    if member.provenance and member.provenance.local:
+        raise LockstepError(f"{member.path} belongs to `lockstep run`: move it out of the sweep")
+    if original := ownership.original_of(member.path):
+        raise LockstepError(
+            f"{member.path} holds the run of {original}, and cannot go on with it: "
+            "remove this folder to compute the member from its start"
+        )
+
+
+def _mark_members(out: Path, wanted: Iterable[str]) -> None:
+    """For the members of 0.8.0, among which a copy shows only by naming another's run."""
+    unmarked: dict[str, Path] = {}
+    for member in (out / name for name in dict.fromkeys([*stored.read_members(out), *wanted])):
+        with contextlib.suppress(LockstepError):  # A damaged member fails by itself.
+            if not ownership.is_marked(member) and (before := folder.read_provenance(member)):
+                ownership.mark_member(member, unmarked.setdefault(before.run, member))
 
 
 @contextlib.contextmanager

@@ -18,7 +18,8 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from lockstep.client import access, continuing, rewind
-from lockstep.client.collect import Observer, require_finished
+from lockstep.client.collect import Observer, require_finished, require_no_member
+from lockstep.client.continuing import Verdict
 from lockstep.client.leader import Leader, Unreachable
 from lockstep.client.packing import Packed, pack
 from lockstep.client.remote import Cluster
@@ -35,7 +36,7 @@ from lockstep.cluster.slurm.sentinel import Sentinels
 from lockstep.cluster.slurm.slurm import Start
 from lockstep.cluster.slurm.step import Step
 from lockstep.errors import LockstepError, RunFailed
-from lockstep.output import folder, snapshots
+from lockstep.output import folder, snapshots, steering
 from lockstep.protocol.client import ClusterStatus
 from lockstep.protocol.record import Phase, RunRecord
 from lockstep.words import count, few, span
@@ -114,9 +115,8 @@ class Job:
 
     def _go_on(self, path: Path) -> bool:
         """Returns whether the run is paused, for another job to go on with."""
-        packed = pack(self.file, continuing.manifest_of(self.out))
+        packed, unfinished = self._program()
         jobs, has_lines = path.parent, self._has_all_lines(packed)
-        unfinished = takeover.unfinished_run(self.out, packed)
         if unfinished and folder.last_step(self.out) > self.checkpoints.last_step:
             starts.note_old_release(jobs, unfinished, only_if_killed=has_lines)
         earlier = starts.of_run(jobs, unfinished)
@@ -124,7 +124,7 @@ class Job:
         # Once a run has ended well, a snapshot that is missing is one that its user has deleted.
         is_open = earlier and (earlier.note.holders or (earlier.note.owes_snapshot and lacks_last))
         if has_lines and not is_open:
-            self.say(f"{self.out} has {self._whole(packed)}.")
+            self.say(f"{self.out} has {self._whole()}.")
             return False
         state = starts.State.make(path)
         if ours := Start.this().state():
@@ -156,7 +156,7 @@ class Job:
             require_finished(record)
         elif earlier:
             earlier.change(owes_snapshot=False)
-        steps = self._whole(packed)
+        steps = self._whole()
         self.say(
             f"{steps.capitalize()} {'is' if steps.startswith('step ') else 'are'} in {self.out}"
         )
@@ -191,6 +191,7 @@ class Job:
                 state.path.parent,
                 self.accept_changed_inputs,
                 repeating=elsewhere.last_step if elsewhere else None,
+                has_all_lines=self._has_all_lines(packed),
             )
             state.change(run=run.id, holders=tuple(sorted(hosts.cluster.hosts)))
             if elsewhere:
@@ -216,27 +217,41 @@ class Job:
                 "needed. They stay until a job for this folder gets that host."
             )
 
-    def _has_all_lines(self, packed: Packed) -> bool:
-        """Refuses another program's folder before any host is started."""
-        before, written = folder.read_provenance(self.out), folder.last_step(self.out) + 1
-        if before is None or not written:
-            return False
+    def _program(self) -> tuple[Packed, str]:
+        """Also returns the run that it goes on with, if any. A refusal starts no host."""
+        packed = pack(self.file, continuing.manifest_of(self.out))
+        before, earlier = folder.read_provenance(self.out), continuing.in_folder(self.out)
+        if before is None or earlier is None:
+            rewind.check(self.out, None, steering.in_folder(self.out))
+            return packed, ""
         if before.local:
             raise LockstepError(f"{self.out} belongs to `lockstep run`: choose another folder")
-        continuing.require_same_run(self.out, before, packed, self.checkpoints.last_step >= 0)
-        return written == continuing.steps_of(self.out, packed)
+        if not earlier.published:
+            require_no_member(self.out)
+            unseen = replace(earlier, saved=1)  # Only the hosts can tell that they have no step.
+            packed = continuing.with_ranks_of(unseen, packed, self.file, self.accept_changed_inputs)
+        return packed, "" if self._verdict(packed) is Verdict.NEW else before.run
+
+    def _verdict(self, packed: Packed) -> Verdict:
+        if (earlier := continuing.in_folder(self.out)) is None:
+            return Verdict.NEW
+        any_name = self.checkpoints.last_step >= 0
+        return continuing.verdict_on(earlier, packed, self.accept_changed_inputs, any_name=any_name)
+
+    def _has_all_lines(self, packed: Packed) -> bool:
+        return self._verdict(packed) is Verdict.COMPLETE
 
     def _lacks_last_snapshot(self, packed: Packed) -> bool:
-        last = snapshots.path_of(self.out, continuing.steps_of(self.out, packed) - 1)
-        return packed.spec().keep_last and not last.exists()
+        last = snapshots.path_of(self.out, folder.last_step(self.out))
+        return packed.spec().keep_last and not (self._has_all_lines(packed) and last.exists())
 
-    def _whole(self, packed: Packed) -> str:
+    def _whole(self) -> str:
         """What the folder of a finished run has. Raises if that is less than it should."""
         if failure := folder.failure_of(self.out):
             raise RunFailed(failure)
         if lost := snapshots.all_losses(self.out):
             raise LockstepError(f"the run has ended, but {lost[0]}: see `lockstep verify`")
-        provenance, steps = folder.read_provenance(self.out), continuing.steps_of(self.out, packed)
+        provenance, steps = folder.read_provenance(self.out), folder.last_step(self.out) + 1
         if provenance and provenance.first_step:  # It began at a checkpoint from elsewhere.
             return span(range(provenance.first_step, steps))
         return f"all {count(steps, 'step')}"
@@ -245,8 +260,6 @@ class Job:
         self, id: str, packed: Packed, hosts: Allocation, state: Path, earlier: starts.State | None
     ) -> Allocation:
         """The copies stay unless they become a checkpoint. Returns the hosts that are left."""
-        if (before := continuing.manifest_of(self.out)) and not self.accept_changed_inputs:
-            continuing.require_same_inputs(before, packed.manifest)
         self.say(f"The job takes over the copies of run {id} on {few(list(hosts.holders))}.")
         cluster = hosts.on_left_data()
         step, erase = Step(state, self.ending.ask, is_jobs=True), False

@@ -11,9 +11,8 @@ from lockstep.client.packing import Packed
 from lockstep.client.remote import Cluster, Run
 from lockstep.cluster.slurm import job_lock, starts
 from lockstep.errors import LockstepError
-from lockstep.output import folder
+from lockstep.output import folder, steering
 from lockstep.output.output import Output
-from lockstep.output.steering import NAME as STEERING_FILE
 from lockstep.protocol.bulk import Damaged
 
 KEPT = 2
@@ -51,6 +50,7 @@ class Checkpoints:
         jobs: Path,
         accept_changed_inputs: bool,
         repeating: int | None,
+        has_all_lines: bool,
     ) -> tuple[Run, Checkpoint | None, dict[Path, str]]:
         """From the newest checkpoint that is sound, or from the start if none was written.
 
@@ -59,10 +59,9 @@ class Checkpoints:
         """
         unused, flaws = dict[Path, str](), list[LockstepError]()
         program = file if packed.spec().is_gang else packed  # Only now are its cores known.
-        steered = next(self.out.glob(STEERING_FILE), None)  # Perhaps since the last checkpoint.
-        last = continuing.steps_of(self.out, packed) - 1
+        steered = next(self.out.glob(steering.NAME), None)  # Perhaps since the last checkpoint.
         for path in sorted(checkpoint.saved_in(self.path), key=lambda p: _step_of(p) == repeating):
-            if _step_of(path) == last == folder.last_step(self.out):
+            if has_all_lines and _step_of(path) == folder.last_step(self.out):
                 unused[path] = "superseded"  # Only a run's last step brings its last snapshot.
                 continue
             try:
@@ -105,7 +104,7 @@ class Checkpoints:
                 f"or move {self.path} away to begin at step 0"
             )
         try:
-            rewind.check(self.out, origin)
+            rewind.check(self.out, origin, steering.in_folder(self.out))
         except LockstepError:
             with Output(self.out) as output:
                 if output.hash_at(step) in (None, origin.head.origin.chain):

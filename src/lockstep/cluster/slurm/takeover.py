@@ -19,9 +19,9 @@ from lockstep.client.access import Access
 from lockstep.client.collect import Incomplete
 from lockstep.client.feed import Feed
 from lockstep.client.gaps import Missing
-from lockstep.client.leader import Leader, Unreachable
+from lockstep.client.leader import Leader
 from lockstep.client.packing import Packed
-from lockstep.client.remote import Cluster, Run
+from lockstep.client.remote import Cluster, Run, find_run
 from lockstep.cluster import admin
 from lockstep.cluster.hosts import remote
 from lockstep.cluster.slurm import job_monitor
@@ -32,7 +32,6 @@ from lockstep.net.vault_client import Unavailable, VaultClient
 from lockstep.output import folder, snapshots
 from lockstep.output.output import Output
 from lockstep.protocol.client import Cancel, Inspect, Pause, RunStatus
-from lockstep.protocol.identity import changed_names
 from lockstep.protocol.record import Member, Phase, RunRecord
 from lockstep.protocol.result import Result
 from lockstep.words import few
@@ -46,18 +45,6 @@ log = logging.getLogger(__name__)
 
 class Lacking(LockstepError):
     """These disks do not have the steps of the output folder, whatever is done with them."""
-
-
-def unfinished_run(out: Path, packed: Packed) -> str:
-    """The run that last wrote to `out`, if this job may go on with it."""
-    before = folder.read_provenance(out)
-    if before is None or before.local:
-        return ""
-    if folder.last_step(out) < 0:  # A folder without results may go to another program.
-        same = all(packed.is_same_program(v.bundle, v.manifest) for v in before.versions[-1:])
-        if not same or changed_names(before.identity, packed.spec().identity):
-            return ""
-    return before.run
 
 
 @contextmanager
@@ -100,7 +87,9 @@ def bring_to_rest(
     """
     gone, check = _absence_check(hosts), job_monitor.progress_check()
     cluster, given_up, resumed = Cluster(Leader(operator)), set[str](), set[bool]()
-    run, last = _find(cluster, id), folder.last_step(out)
+    if find_run(leader := Leader(operator), id) is None:
+        raise Lacking("they have no record of the run")
+    run, last = Run(leader, id), folder.last_step(out)
     while True:
         record = (status := run.status()).record
         if seen and (seen.attempt > record.attempt or last > record.last_credited):
@@ -228,18 +217,6 @@ def _is_past_mending(record: RunRecord, checkpoints: Checkpoints) -> bool:
     is_whole = folder.last_step(out) == record.published
     is_behind = bool(lost) and max(lost) <= checkpoints.last_step
     return is_whole and is_behind and record.phase is not Phase.FINISHED
-
-
-def _find(cluster: Cluster, id: str) -> Run:
-    try:
-        (run := cluster.run(id)).status()  # Unlike the list, this waits for the nodes to tell.
-    except Unreachable:
-        raise
-    except LockstepError:
-        if any(each.id == id for each in cluster.runs()):
-            raise
-        raise Lacking("they have no record of the run") from None
-    return run
 
 
 def _has_program(record: RunRecord, packed: Packed, out: Path) -> bool:

@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import NoReturn, TypeVar
 
 from lockstep import linux
+from lockstep.bundle import seeds
 from lockstep.errors import ProgramError
 from lockstep.model.program import Program
 from lockstep.net.frames import Channel, Codec
@@ -211,6 +212,7 @@ class Launcher:
                 stream.adopt()
             self._close_links()
             execute.reseed()
+            seeds.restore()
             os.environ["LOCKSTEP_GANG_FOLDER"] = str(self._scratch.path)
             self._folder.mkdir(exist_ok=True)
             program = self._program()

@@ -1,0 +1,13 @@
+# A copy of a sweep's member took the original's run
+
+**Found by** an independent test of the clients.
+
+**How it showed.** `rate=2`, copied to `rate=100`, finished with steps made with a rate of 2, and the original could not go on.
+
+**Cause.** A member's run was found by the id in `run.json`, which a copy has too.
+
+**Fix.** Each member notes the path of its folder. One under another name is refused, and left out of `sweep.csv`. On a shared cluster, so is one whose original still names the run. Among the unmarked members of 0.8.0, the first that the sweep lists owns a run.
+
+Inodes were not used: a move to another disk, or a restore, would then look like a copy.
+
+**Test.** `test_a_copy_of_a_member_does_not_get_its_run` in `tests/client/test_whose_folder.py`.

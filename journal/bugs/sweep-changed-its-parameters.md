@@ -1,0 +1,13 @@
+# A sweep gave other values than it was given
+
+**Found by** an independent test of the clients.
+
+**How it showed.** Keys became texts, and arrays and tuples became lists.
+
+**Cause.** The values went through JSON.
+
+**Fix.** `bundle/parameters.py` names the kinds that JSON lacks, in `sweep.json` and in the manifest. Subclasses, such as a named tuple, are refused. Members keep the names of their folders.
+
+**Test.** `test_values_and_libraries_settings_arrive_as_they_are` in `tests/client/test_what_a_sweep_runs.py`.
+
+**Cost.** `sweep.json` has format 2.

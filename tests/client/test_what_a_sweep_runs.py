@@ -1,0 +1,63 @@
+"""All members run the one program that the sweep was given, with the values that it was given."""
+
+import csv
+
+import numpy as np
+import pytest
+
+import lockstep
+from lockstep.cluster.local import sweep as sweeps
+from tests.client import growing
+from tests.client.growing import column
+
+VALUES = {"masses": {1: 63.5}, "field": np.eye(2, dtype="f4"), "shape": (2, [3]), "step": range(2)}
+
+
+def echo(steps=1, **given):
+    def analyse(step):
+        step.publish("x", repr(sorted(given.items())))
+
+    return lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=steps)
+
+
+def longer(**given):
+    return echo(2, **given)
+
+
+def test_values_and_libraries_settings_arrive_as_they_are(tmp_path):
+    values = VALUES | {"thirds": np.ones(1) / 3}
+    with np.printoptions(precision=17):
+        [member] = lockstep.sweep(echo, [values], out=tmp_path, virtual_cores=True)
+        [resumed] = lockstep.sweep(longer, out=tmp_path, virtual_cores=True)
+        assert column(member.out) == [repr(sorted(values.items()))] * 2
+        assert repr(member.parameters) == repr(resumed.parameters) == repr(values)
+    with (tmp_path / "sweep.csv").open() as table:
+        rows = [(row["parameter.step"], row["step"]) for row in csv.DictReader(table)]
+    assert rows == [("[0, 1]", "0"), ("[0, 1]", "1")]
+
+
+def test_a_file_gets_them_too(tmp_path):
+    file = growing.write(tmp_path / "grow.py", 1, more='step.publish("y", repr(shape))')
+    file.write_text(file.read_text() + 'shape = lockstep.parameter("shape", None)')
+    [member] = lockstep.sweep(file, {"shape": [VALUES]}, out=tmp_path / "out", virtual_cores=True)
+    assert column(member.out, "y") == [repr(VALUES)]
+
+
+@pytest.mark.parametrize("edited", ["grow.py", "model.py", "table.txt"])
+def test_no_member_runs_a_file_that_was_edited_meanwhile(tmp_path, monkeypatch, edited):
+    file, pack = growing.write(tmp_path / "grow.py"), sweeps.pack
+    file.write_text(file.read_text() + 'import model\nlockstep.input_file("table.txt")\n')
+    for name in "model.py", "table.txt":
+        (tmp_path / name).touch()
+
+    def pack_and_edit(*arguments):
+        packed = pack(*arguments)
+        with (tmp_path / edited).open("a") as text:
+            text.write("GAIN = 1000\n")
+        return packed
+
+    monkeypatch.setattr(sweeps, "_UNDER_WAY_MAX", 1)
+    monkeypatch.setattr(sweeps, "pack", pack_and_edit)
+    first, second = lockstep.sweep(file, {"rate": [1, 2]}, out=tmp_path / "out", virtual_cores=True)
+    assert not first.error and f"{edited} changed while" in second.error
+    assert not second.out.exists()
