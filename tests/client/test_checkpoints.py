@@ -59,6 +59,23 @@ def test_a_slow_checkpoint_does_not_pause_the_run(cluster, tmp_path, monkeypatch
     branch.cancel()
 
 
+@pytest.mark.parametrize("lines_left", [0, 1])
+def test_a_folder_of_two_runs_is_repaired_by_fetching_both(cluster, tmp_path, lines_left):
+    run, out = cluster.submit(PROGRAM), tmp_path / "out"
+    next(run.results(3))
+    heir = cluster.submit(checkpoint=run.checkpoint(tmp_path / "saved", out))
+    next(iter(heir))
+    heir.pause()
+    heir.fetch(out)
+    whole = (out / "results.jsonl").read_text()
+    (out / "results.jsonl").write_text("".join(whole.splitlines(True)[:lines_left]))
+    with pytest.raises(lockstep.LockstepError, match="the run before it first"):
+        heir.fetch(out)
+    run.fetch(out)
+    heir.fetch(out)
+    assert (out / "results.jsonl").read_text() == whole and not lockstep.verify(out).problems
+
+
 def test_checkpoints_at_the_same_time_do_not_damage_each_other(cluster, tmp_path, monkeypatch):
     def download_and_linger(*arguments):
         download(*arguments)

@@ -1,7 +1,9 @@
 import contextlib
 import functools
 import shutil
+import sqlite3
 
+import pytest
 import xxhash
 
 from lockstep.file_system import LOCAL
@@ -78,3 +80,21 @@ def test_a_keeper_gets_over_any_damage_to_its_database(tmp_path):
             with contextlib.suppress(OSError):
                 mend(archive)
             assert mend(archive), number
+
+
+@pytest.mark.parametrize("is_table_hit", [False, True])
+def test_rows_behind_a_ruined_index_are_still_served(lab, is_table_hit):
+    node = lab.node()
+    copies = [node.write_result(step, nbytes=3000) for step in range(12)]  # A page each.
+    node.keep(11, nodes=[node])
+    node.kill()
+    [path] = node.folder.rglob("results.db")
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        [[index]] = database.execute("SELECT rootpage FROM sqlite_master WHERE name = 'by_key'")
+    data = bytearray(path.read_bytes())
+    for page in (index - 1, *[data.rindex(noise(3000, 5)) // 4096] * is_table_hit):
+        data[4096 * page] ^= 1
+    path.write_bytes(data)
+    with node.start().client() as client:
+        served = {manifest.key.step for manifest, _ in client.copies([c.key for c in copies])}
+    assert served == {*range(12)} - ({5} if is_table_hit else set())

@@ -132,6 +132,16 @@ def test_a_new_home_gets_kept_pieces_and_the_old_one_drops_them(nodes):
     assert [pieces(node) for node in (a, c, d)] == [[*range(32)], [*range(32, 64)], [*range(64)]]
 
 
+def test_a_result_that_has_turned_up_is_not_reported_while_a_kept_piece_is_gone(lab):
+    nodes = a, b, c, d = [lab.node() for _ in range(4)]
+    for step in range(1, STEPS):
+        a.write_result(step)
+    house(nodes, [(c, d)], keeping=((1, 10),))
+    until(lambda: c.disk.missing == {RUN: 0})
+    b.write_result(0)
+    until(lambda: not c.disk.missing)
+
+
 def test_a_program_travels_down_a_tree_of_workers(lab):
     keeper, *workers = nodes = [lab.node() for _ in range(6)]
     plan = Plan(members=tuple(n.member for n in nodes), crew=tuple(n.name for n in workers))

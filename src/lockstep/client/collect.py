@@ -339,6 +339,12 @@ def _hash_at(leader: Leader, status: RunStatus, step: int) -> bytes:
         return next(filter(None, source.batches(follow=False)))[0][0].previous
 
 
+def _first_result(leader: Leader, run: str) -> int:
+    with suppress(LockstepError):  # It was deleted, or is another cluster's.
+        return leader.ask(Inspect(run)).record.first_result
+    return 0
+
+
 def _programs(record: RunRecord) -> object:
     return record.programs, record.spec.bundle, record.spec.steps, record.spec.steering
 
@@ -408,9 +414,15 @@ def adopt(leader: Leader, output: Output, status: RunStatus, start: int | None =
     if before is None or output.last is None:
         if start is None:
             same = before and before.run == record.id
-            start = max(before.first_step if before and same else 0, record.first_result)
+            start = before.first_step if before and same else record.first_result
+            if start < record.first_result:
+                raise LockstepError(
+                    f"{output.path} begins at step {start}, but run {record.id} at "
+                    f"{record.first_result}: fetch the run before it first"
+                )
         return output.claim(describe(leader, output, record, first_step=start))
-    histories.require_same(output, record, hash_at)
+    is_cut = before.run != record.id and output.next_step < _first_result(leader, before.run)
+    histories.require_same(output, record, hash_at, is_cut)
     if start is not None and not before.first_step <= start <= output.next_step:
         raise LockstepError(
             f"{output.path} holds {span(range(before.first_step, output.next_step))}: "

@@ -33,8 +33,11 @@ def reconcile(output: Output, record: RunRecord, hash_at: HashAt) -> None:
     note_fork(output, record)
 
 
-def require_same(output: Output, record: RunRecord, hash_at: HashAt) -> None:
-    """Refuses a folder with steps that are not the run's, before anything in it is changed."""
+def require_same(output: Output, record: RunRecord, hash_at: HashAt, is_cut: bool = False) -> None:
+    """Refuses a folder with steps that are not the run's, before anything in it is changed.
+
+    A folder that `is_cut` back to before its own run began needs the earlier run's results again.
+    """
     before, last, first = output.provenance, output.last, record.first_result
     if before is None or last is None:
         return
@@ -42,7 +45,7 @@ def require_same(output: Output, record: RunRecord, hash_at: HashAt) -> None:
     if before.run == record.id:  # Later results are checked as they come.
         if output.hash_at(record.published) in (None, record.chain):
             return
-    elif first and not changed_names(before.identity, record.spec.identity, first):
+    elif is_cut or (first and not changed_names(before.identity, record.spec.identity, first)):
         if last.step < first - 1:
             return  # They share no step, and the caller says what the folder lacks.
         if last.step <= record.published and hash_at(last.step).hex() == last.hash:

@@ -5,6 +5,7 @@ See docs/internals/formats.md.
 
 import contextlib
 import errno
+import functools
 import itertools
 import logging
 import sqlite3
@@ -21,6 +22,11 @@ ARCHIVE_FORMAT = 2
 JOURNAL_BYTES = 8 << 20
 WHERE_KEY = "WHERE step = :step AND generation = :generation AND partition = :partition"
 
+_Row = tuple[Any, Any, Any]
+_RowNumbers = dict[tuple[Any, ...], list[int]]  # By step, generation and partition.
+
+_SELECT_ROW = "SELECT checksum, manifest, data FROM results"
+_BAD_ROWS_MAX = 30_000  # In a row. Fewer lie below one inner page of the table.
 _SHRINK_FROM_BYTES = 32 << 20  # More than a keeper frees with each stripe.
 _COPIED_BYTES_MAX = 256 << 20
 _ERRORS = (sqlite3.Error, UnicodeDecodeError)  # A message may quote a rotten byte.
@@ -78,6 +84,7 @@ class Database:
         self._on_loss = on_loss
         self._connection: sqlite3.Connection | None = None
         self._opened_before = False
+        self._scanned: dict[Path, _RowNumbers] = {}
         self._used_at = 0.0
 
     def exists(self) -> bool:
@@ -105,20 +112,26 @@ class Database:
                     raise OSError(errno.EAGAIN, f"{self.path}: {error}") from None
                 raise OSError(errno.EIO, f"{self.path}: {error}") from None
 
-    def salvage(self, key: Key) -> list[tuple[Any, Any, Any]]:
-        """A key's rows in the files that were set aside. Most of a damaged one is readable."""
-        rows = []
+    def salvage(self, key: Key) -> Iterator[_Row]:
+        """What may be a key's row in the files that were set aside, which are mostly readable."""
         for path in self._fs.glob(self.path.parent, "damaged-*.db"):
-            with (
-                self.lock,
-                contextlib.suppress(*_ERRORS),
-                contextlib.closing(self._fs.connect(path)) as connection,
-            ):
-                connection.execute("PRAGMA writable_schema = ON")  # Reads a truncated file too.
-                where = WHERE_KEY if _format(connection) > 1 else WHERE_KEY.rpartition(" AND ")[0]
-                query = f"SELECT checksum, manifest, data FROM results {where}"
-                rows += connection.execute(query, row_id(key)).fetchall()
-        return rows
+            for search in (_by_index, functools.partial(self._by_scan, path)):
+                rows: list[_Row] = []
+                with (
+                    self.lock,
+                    contextlib.suppress(*_ERRORS),
+                    contextlib.closing(self._fs.connect(path)) as connection,
+                ):
+                    connection.execute("PRAGMA writable_schema = ON")  # Reads a truncated file too.
+                    rows += search(connection, key)
+                yield from rows
+
+    def _by_scan(self, path: Path, connection: sqlite3.Connection, key: Key) -> Iterator[_Row]:
+        """The damage may lie in the index."""
+        if not self._scanned.get(path):
+            self._scanned[path] = _scan(connection)
+        for number in self._scanned[path].get((key.step, key.generation, key.partition), ()):
+            yield from connection.execute(f"{_SELECT_ROW} WHERE rowid = ?", (number,)).fetchall()
 
     def shrink(self) -> None:
         """Returns a mostly empty file's space. Commits wait while the rest is copied."""
@@ -175,3 +188,26 @@ class Database:
 def _format(connection: sqlite3.Connection) -> int:
     version: int = connection.execute("PRAGMA user_version").fetchone()[0]
     return version
+
+
+def _by_index(connection: sqlite3.Connection, key: Key) -> Iterator[_Row]:
+    where = WHERE_KEY if _format(connection) > 1 else WHERE_KEY.rpartition(" AND ")[0]
+    yield from connection.execute(f"{_SELECT_ROW} {where}", row_id(key)).fetchall()
+
+
+def _scan(connection: sqlite3.Connection) -> _RowNumbers:
+    """Row by row, so as to get past a bad page."""
+    partition = "partition" if _format(connection) > 1 else "0"
+    query = f"SELECT rowid, step, generation, {partition} FROM results NOT INDEXED WHERE rowid >= ?"
+    found: _RowNumbers = {}
+    number, errors = 1, 0
+    while errors < _BAD_ROWS_MAX:
+        try:
+            if not (row := connection.execute(f"{query} LIMIT 1", (number,)).fetchone()):
+                break
+        except _ERRORS:
+            number, errors = number + 1, errors + 1
+        else:
+            found.setdefault(row[1:], []).append(row[0])
+            number, errors = max(row[0], number) + 1, 0
+    return found

@@ -210,6 +210,8 @@ class HomeRepair(Repair):
         threads.sleep(_REST_S)
         if (step := run.shares[Kind.RESULT].filled(kept)) < kept.published:
             self.missing[run.id] = step + 1
+        else:
+            self.missing.pop(run.id, None)
         return not self._is_due(run, kept)
 
 
