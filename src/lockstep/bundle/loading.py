@@ -141,12 +141,11 @@ def earlier_identity() -> dict[str, str]:
     return dict(origin.earlier.identity) if under_way and origin.earlier else {}
 
 
-def earlier_release() -> tuple[int, int] | None:
-    """The major and minor version of the Lockstep that last submitted that run, if there is one."""
+def earlier_release(parts: int = 2) -> tuple[int, ...] | None:
+    """The first parts of the version of Lockstep that last submitted that run, if there is one."""
     if not (under_way and origin.earlier):
         return None
-    major, minor = origin.earlier.lockstep.split(".")[:2]
-    return int(major), int(minor)
+    return tuple(map(int, re.findall(r"\d+", origin.earlier.lockstep)[:parts]))
 
 
 def expanded(name: str | os.PathLike[str]) -> Path:

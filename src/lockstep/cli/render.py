@@ -1,5 +1,6 @@
 """`lockstep render`. The bundled program that kept a snapshot knows what its blocks mean."""
 
+import codecs
 import contextlib
 import importlib
 import json
@@ -62,7 +63,7 @@ def _open(
     """The file with the atoms, and a function that gives their step and its views."""
     if path.is_file():
         with path.open("rb") as file:
-            is_dump = file.read(5) == b"ITEM:"
+            is_dump = file.read(64).removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"ITEM:")
         if is_dump:
             app = importlib.import_module("lockstep.apps.dump")
             return path, lambda: app.render(path, run_file, -1 if step is None else step)

@@ -134,7 +134,9 @@ def test_own_function_colours_atoms(tmp_path):
 def test_defaults_suit_any_box(count, length, grid):
     result = analyse(system_of(length, grid), np.full((count, 3), length / 3))
     assert pixels_of(result).shape == (480, 640, 3)
-    assert (result["clusters"], result["msd"], max(result["rdf"])) == (count, 0, 0)
+    assert (result["clusters"], result["msd"]) == (count, 0)
+    has_images = count * (length < 1)  # 92 of them lie within 1.5.
+    assert (result["mean_coordination"], any(result["rdf"])) == (92 * has_images, has_images)
 
 
 def test_more_atoms_make_more_tasks():

@@ -57,6 +57,19 @@ def late(positions, step):
 def mean_energy(energies):
     return energies.mean()
 
+def mean_joules(energies):
+    return energies.mean() * 1.6e-19
+
+def far_metres(positions, lengths):
+    return far(positions, lengths) * 1e-12
+
+def volume(lengths):
+    return lengths.prod()
+
+def rounding(positions):
+    x = positions[:, 0]
+    return (x - x.mean() + x.mean()) - x
+
 def excess(energies):
     return energies - energies.mean()
 """
@@ -131,3 +144,17 @@ def test_one_atom_that_looks_too_far_is_enough(file):
     positions = np.array([[1.0, 8, 8], [2, 8, 8], [3, 8, 8], [7.5, 8, 8], [11.5, 8, 8]])
     with pytest.raises(lockstep.ProgramError, match="depends on the partitions"):
         analyse(system_of(LENGTH, (2, 1, 1)), positions, **SMALL, colour=f"{file}:nearest")
+
+
+@pytest.mark.parametrize(
+    "table", [{"total": "mean_joules"}, {"total": "volume"}, {"colour": "far_metres"}]
+)
+def test_so_does_a_mistake_in_tiny_numbers_or_a_total_of_no_atoms(file, table):
+    table = {key: f"{file}:{name}" for key, name in table.items()}
+    with pytest.raises(lockstep.ProgramError, match="depends on the partitions"):
+        analyse(system_of(LENGTH, (2, 2, 1)), liquid(LENGTH), **SMALL, **table, reach=1.4)
+
+
+def test_numbers_that_are_mere_rounding_pass(file):
+    table = {"colour": f"{file}:rounding", "reach": 1.4}
+    assert analyse(system_of(LENGTH, (2, 2, 1)), liquid(LENGTH), **SMALL, **table)["frame"]

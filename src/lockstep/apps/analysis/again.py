@@ -7,6 +7,7 @@ import msgspec
 
 import lockstep
 from lockstep.apps.analysis.analysis import Analysis
+from lockstep.apps.analysis.custom import Workshop
 from lockstep.apps.analysis.quantities import MEASURED_BY
 from lockstep.apps.analysis.settings import AnalysisSettings
 from lockstep.apps.analysis.view import Moment
@@ -29,6 +30,7 @@ def render_again(
     settings: AnalysisSettings,
     arrays: Container[str] = (),
     shells: float = 0,
+    workshop: Workshop | None = None,
 ) -> dict[str, Any]:
     """What the step would publish of its views, each of which is made whether it is due or not.
 
@@ -48,7 +50,7 @@ def render_again(
         measure=[],
         total=[],
     )
-    analysis = Analysis(first, settings, arrays=arrays, shells=shells)
+    analysis = Analysis(first, settings, arrays=arrays, shells=shells, workshop=workshop)
     for name in ("displacement", *MEASURED_BY["strain"], *MEASURED_BY["vacancies"]):
         if name in analysis.needs and name not in arrays:
             raise lockstep.ProgramError(

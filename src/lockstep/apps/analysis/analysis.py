@@ -23,7 +23,7 @@ from lockstep.apps.analysis.measures import (
     structure,
 )
 from lockstep.apps.analysis.measures.centrosymmetry import centrosymmetry_of
-from lockstep.apps.analysis.measures.shells import GAP, agree_on_gap, has_gap
+from lockstep.apps.analysis.measures.shells import GAP, agree_on_gap, gap_max, has_gap
 from lockstep.apps.analysis.quantities import MEASURED_BY, Values
 from lockstep.apps.analysis.render import bonds
 from lockstep.apps.analysis.settings import (
@@ -31,7 +31,6 @@ from lockstep.apps.analysis.settings import (
     Distances,
     in_view,
     settings_of_views,
-    widest_default,
 )
 from lockstep.apps.analysis.surroundings import Region
 from lockstep.apps.analysis.view import Moment, View
@@ -45,6 +44,11 @@ from lockstep.apps.kernels.kernel import Array
 _ALWAYS = (snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS)
 _UNWRAPPING, _AS_SAVED = (snapshot.POSITIONS, snapshot.IMAGES), "as saved: "
 _CLUSTER_ARRAYS = ("cluster", "cluster_size")
+_NEW_DISTANCES = (0, 8, 1)
+_NO_NEIGHBOURS = (
+    "the first particles are too sparse or too crowded for atoms in these units: "
+    "set analysis.neighbour_distance"
+)
 _MADE_OF = {
     "kinetic_energies": (mechanics.kinetic_energies, ("masses", snapshot.VELOCITIES)),
     "stresses": (mechanics.stresses, ("masses", snapshot.VELOCITIES, snapshot.VIRIALS)),
@@ -58,7 +62,11 @@ class Analysis:
     blocks in the snapshot, with a row for each atom. `needs` then says which of them are used.
     Centrosymmetry looks at least as far as `shells`, for a system whose cutoff is only a guess.
     `saved` names the blocks that every snapshot has, used or not, which steering can thus ask for.
+    `atoms_max` is for a system that will grow.
     """
+
+    is_foreign = False
+    """Whether other code than Lockstep's has saved the atoms."""
 
     def __init__(
         self,
@@ -70,12 +78,14 @@ class Analysis:
         shells: float = 0,
         saved: Collection[str] = (),
         workshop: Workshop | None = None,
+        atoms_max: int = 0,
     ) -> None:
         self.system = system
+        self._atoms_max = atoms = max(system.atoms, atoms_max)
         self._settings, self.has_reference = settings, settings.has_reference
         views = settings_of_views(settings)
         self._distances = distances = Distances(system, views[""])
-        distances.centrosymmetry = settings.structure_distance or max(system.cutoff, shells)
+        self._opposite = distances.centrosymmetry(max(system.cutoff, shells))
         self._rule = pairs.PairRule(distances.rdf, settings.rdf_bins, distances.neighbour)
         self._near = self._rule._replace(rdf_bins=0) if distances.rdf_is_far else self._rule
 
@@ -107,16 +117,31 @@ class Analysis:
         )
         self.needs.update(*(_MADE_OF[name][1] for name in self.needs & _MADE_OF.keys()))
         self._picture_depth = max(each.depth for each in self._views)
+        for name in sorted(self.needs & own.lacking.keys()):
+            raise ProgramError(f"[analysis] needs {name}, {own.lacking[name]}")
+        needs_neighbours = self._survey.is_wanted or not self.needs.isdisjoint(_CLUSTER_ARRAYS)
+        if needs_neighbours and not distances.neighbour:
+            raise ProgramError(_NO_NEIGHBOURS)
 
-        if self._measures and system.atoms > custom.GATHERED_ATOMS_MAX:
+        if self._measures and atoms > custom.GATHERED_ATOMS_MAX:
             raise ProgramError(
                 f"analysis.measure gathers all atoms on one core, at most "
-                f"{custom.GATHERED_ATOMS_MAX:,}, not {system.atoms:,}; use analysis.total"
+                f"{custom.GATHERED_ATOMS_MAX:,}, not {atoms:,}; use analysis.total"
             )
         if whole := [v for v in views.values() if v.dump_every and not (v.show or v.hide)]:
             frames = sum(4 * v.width * v.height for v in views.values() if v.frame_every)
             row_bytes = sum(dump.row_bytes(each.dump_columns) for each in whole)
-            dump.check_fits(replicas * system.atoms, row_bytes, replicas * frames + (4 << 20))
+            dump.check_fits(replicas * atoms, row_bytes, replicas * frames + (4 << 20))
+
+    def notes(self) -> list[str]:
+        """For the first lines of a run that goes on with other distances than it may have had."""
+        if (lockstep.earlier_release(parts=3) or _NEW_DISTANCES) >= _NEW_DISTANCES:
+            return []
+        return [
+            "Changed analysis: before 0.8.1, its default distances were chosen otherwise. From "
+            f"here on, neighbours lie within {self._distances.neighbour:g}, and g(r) ends at "
+            f"{self._distances.rdf:g}."
+        ]
 
     def check_for_tilts(self) -> None:
         """Refuses what would be wrong in a tilted box. Call it early if one is yet to come."""
@@ -131,7 +156,14 @@ class Analysis:
         """This analysis with some keys of its table changed. It serves as `check_steering`."""
         settings = steered.changed(self._settings, steering)
         own = self._workshop.closed()
-        new = type(self)(self.system, settings, self._replicas, shells=self._shells, workshop=own)
+        new = type(self)(
+            self.system,
+            settings,
+            self._replicas,
+            shells=self._shells,
+            workshop=own,
+            atoms_max=self._atoms_max,
+        )
         follows_atoms = settings.msd or "displacement" in self.needs
         steered.require_saved(new.needs - {*self.needs, *self._saved}, own.arrays, follows_atoms)
         new.needs |= self.needs & {"displacement"}  # A later change may want it back.
@@ -194,20 +226,21 @@ class Analysis:
 
         ids, positions = values[snapshot.IDS], values[snapshot.POSITIONS]
         distances, rule, near_rule = self._distances, self._rule, self._near
-        gap = None if settings.neighbour_distance else self.declare_first_gap(step, now, positions)
-        by_gap = gap is not None
-        neighbour = widest_default(self.system) if by_gap else distances.neighbour  # At most.
-        shells = distances.structure(system, neighbour) * ("structure" in self.needs)
-        opposite, searched = distances.centrosymmetry, shells
-        if by_gap:
-            near_rule, searched = up_to_gap(gap, neighbour, near_rule, distances, system)
-        reach = max(distances.halo, neighbour, shells, opposite * ("centrosymmetry" in self.needs))
+        atoms, neighbour = [ids, positions], distances.neighbour
+        is_settled = settings.neighbour_distance or not neighbour
+        gap = None if is_settled else self.declare_first_gap(step, now, atoms)
+        if gap is not None:  # Only tasks will know it, so the halo must hold any.
+            neighbour = gap_max(self.system)
+            near_rule = up_to_gap(gap, neighbour, near_rule)
+        searched = distances.structure(system)
+        reach = max(distances.halo, neighbour, searched[1] * ("structure" in self.needs))
+        reach = max(reach, self._opposite * ("centrosymmetry" in self.needs))
         reach = max(reach, distances.longest_bond * any(each.has_bonds for each in self._views))
         around = halo.Around.within(system, step.partition, reach, self._picture_depth)
         core = halo.core_of(system, step.partition, max(reach, self._picture_depth))
         border, rows = halo.find_border(positions, values[snapshot.TYPES], prism, core)
         per_atom = not self.needs.isdisjoint(_CLUSTER_ARRAYS)
-        to_label = (ids, rows) if settings.clusters or per_atom else None
+        to_label = (ids, rows) if (settings.clusters or per_atom) and distances.neighbour else None
         examine = find_neighbours.options(outputs=5 if to_label else 3)
         ghosts, counts, values["coordination"], *labelled = examine(
             positions, around.swap(step, border), around, prism, near_rule, to_label
@@ -215,7 +248,11 @@ class Analysis:
         counts, far = step.reduce(np.add, counts), None
         if self._distances.rdf_is_far:
             far = far_pairs.declare_histogram(step, system, values, rule)
-        step.publish_all(pairs.summarise_pairs(counts, box.lengths[: system.dimensions], rule, far))
+        sides = box.lengths[: system.dimensions]
+        step.publish_all(pairs.summarise_pairs(counts, sides, rule, near_rule, far))
+        if not distances.neighbour:
+            step.publish("neighbours_not_measured", _NO_NEIGHBOURS)
+            del values["coordination"]
         if settings.partial_rdf:
             partial_pairs.declare(step, system, values, rule)
         self._survey.declare(step, system, values, self.needs, near_rule, neighbour)
@@ -226,17 +263,17 @@ class Analysis:
             places = [values[_AS_SAVED * (not now.is_placed) + name] for name in _UNWRAPPING]
             are_near = now.is_placed or snapshot.STARTS not in step.names
             squares, mean = displacement.declare(
-                step, prism, [ids, *places], around if are_near else None
+                step, prism, [ids, *places], around if are_near else None, self.is_foreign
             )
             step.publish("msd", mean)
             if "displacement" in self.needs:
                 values["displacement"] = displacement.distances_of(squares)
         near = (positions, ghosts, prism)
-        if shells:
+        if "structure" in self.needs:
             values["structure"], counts = structure.declare(step, around, near, rows, searched)
             values["structures"] = structure.name_counts(step.reduce(np.add, counts))
             step.publish("structures", values["structures"])
-        values.makers["centrosymmetry"] = lambda: self._centrosymmetry(*near, opposite)
+        values.makers["centrosymmetry"] = lambda: self._centrosymmetry(*near, self._opposite)
         values.makers[bonds.FOUND] = lambda: bonds.declare_bonds(
             step, values, near, (around, rows), distances.longest_bond
         )
@@ -248,7 +285,7 @@ class Analysis:
         for view in self._views:
             view.declare(step, now, values, ghosts, (around, rows))
 
-    def declare_first_gap(self, step: lockstep.AnalysisStep, now: Moment, positions: Any) -> Any:
+    def declare_first_gap(self, step: lockstep.AnalysisStep, now: Moment, atoms: list[Any]) -> Any:
         """A block of the default neighbour distance, if that is measured while the run goes on."""
         return agree_on_gap(step, step.snapshot(GAP)) if has_gap(step) else None
 
@@ -273,7 +310,7 @@ class Analysis:
             far_pairs.count_share(found, self._rule, 0, 1)
         if "structure" in self.needs:
             with contextlib.suppress(compiling.Taken):  # The renderer need not wait for it.
-                *found, arms = structure.identify(positions, ghosts, prism, rows, 1.0)
+                *found, arms = structure.identify(positions, ghosts, prism, rows, (1.0, 1.0))
                 structure.add_diamond(*found, ghosts, [arms])
         if "centrosymmetry" in self.needs:
             self._centrosymmetry(positions, ghosts, prism, 1.0)
@@ -308,13 +345,10 @@ def find_neighbours(
     return ghosts, counts, coordination, *labelled
 
 
-@lockstep.task(outputs=2)
-def up_to_gap(
-    gap: float | None, most: float, rule: pairs.PairRule, distances: Distances, system: System
-) -> tuple[pairs.PairRule, float]:
-    """The rule for near pairs, and how far to look for a structure."""
-    neighbour = min(gap or rule.neighbour_distance, most)
-    return rule._replace(neighbour_distance=neighbour), distances.structure(system, neighbour)
+@lockstep.task
+def up_to_gap(gap: float | None, most: float, rule: pairs.PairRule) -> pairs.PairRule:
+    """As `shells.with_gap`, for the rule of near pairs."""
+    return rule._replace(neighbour_distance=gap) if gap and gap <= most else rule
 
 
 @lockstep.task

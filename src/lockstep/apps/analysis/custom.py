@@ -34,15 +34,16 @@ class Workshop:
     is_closed = False
     """The program has loaded, so no further function can be named to all its workers."""
 
-    def __init__(self, arrays: Container[str]) -> None:
-        self.arrays = arrays
+    def __init__(self, arrays: Container[str], lacking: Mapping[str, str] | None = None) -> None:
+        """`lacking` has the usual arrays that the atoms do not have, each with the reason."""
+        self.arrays, self.lacking = arrays, lacking or {}
         self.measured: set[str] = set()  # The arrays of measurements that the user has turned on.
         self.files: dict[str, dict[str, Any]] = {}
         self.tasks: dict[str, tuple[Any, ...]] = {}  # By a function's reference.
         self.functions: list[UserFunction] = []
 
     def closed(self) -> "Workshop":
-        other = Workshop(self.arrays)
+        other = Workshop(self.arrays, self.lacking)
         other.files, other.tasks, other.is_closed = self.files, self.tasks, True
         return other
 

@@ -12,6 +12,7 @@ from lockstep.apps.analysis.custom import Workshop
 from lockstep.apps.analysis.halo import Periodic
 from lockstep.apps.analysis.quantities import Column, Quantity, Values
 from lockstep.apps.atoms import snapshot
+from lockstep.apps.atoms.periodic_table import SYMBOLS
 from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Array
@@ -47,7 +48,8 @@ def check_fits(atoms: int, bytes_per_atom: int, other_bytes: int) -> None:
 class Dump:
     def __init__(self, system: System, names: list[str] | None, workshop: Workshop) -> None:
         self._elements = element_symbols(system.type_names)
-        names = names or [*_USUAL, *[_ELEMENT] * bool(self._elements)]
+        known = [e for e in _USUAL if not workshop.lacking.keys() & Quantity("", e, workshop).needs]
+        names = names or [*known, *[_ELEMENT] * bool(self._elements)]
         if _ELEMENT in names and not self._elements:
             raise lockstep.ProgramError(
                 "analysis.dump_columns has 'element', but the types' elements are not known"
@@ -113,8 +115,8 @@ def join_dump(rows: Rows, system: System, timestep: int, titles: list[str]) -> l
 
 
 def element_symbols(type_names: tuple[str, ...]) -> tuple[str, ...]:
-    """Readers take any `element` column for symbols, so "1" and "2" must not appear in one."""
-    return type_names if all(name.isalpha() for name in type_names) else ()
+    """Readers take any `element` column for symbols, so no "1", "A" or "D" may appear in one."""
+    return type_names if all(name in SYMBOLS for name in type_names) else ()
 
 
 def format_header(

@@ -37,8 +37,7 @@ class Around(NamedTuple):
     @classmethod
     def within(cls, system: System, partition: int, pairs: float, pictures: float = 0) -> "Around":
         """For those two distances. Only that of `pairs` reaches into periodic images."""
-        layers, (x, y, z) = [], system.periodic
-        periodic = (x, y, z and system.dimensions == 3)
+        layers, periodic = [], system.imaged
         for width, count, wraps in zip(
             cell_widths(system)[0], system.grid.shape, periodic, strict=True
         ):

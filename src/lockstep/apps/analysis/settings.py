@@ -4,7 +4,7 @@ import functools
 import itertools
 import math
 import re
-from typing import Annotated, Any, Literal, TypeVar
+from typing import Annotated, Any, Literal, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -13,6 +13,7 @@ from msgspec import Meta, Struct, field
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.atoms.units import ANGSTROM
 
 Length = Annotated[float, Meta(gt=0, le=1e9)]
 Number = Annotated[float, Meta(ge=-1e300, le=1e300)]
@@ -33,14 +34,39 @@ Schedule = Annotated[tuple[tuple[Step, _Value], ...], Meta(min_length=1)]
 TOUCHING = 2.2
 """A partition must see every sphere that may touch its own: those within this many radii."""
 
-CUTOFFS_MAX = 1.5
-"""No default distance is longer, so that the next partitions of `md` usually hold all of it."""
-
 FAR = 2.5
 """A g(r) that ends beyond this many neighbour distances has its own halo and tasks."""
 
 _STRUCTURE_SPACINGS, _STRUCTURE_NEIGHBOURS = 1.8, 1.6
-"""Either holds the second shell of hot diamond. The mean spacing is too long beside a vacuum."""
+"""Either holds the second shell of hot diamond."""
+_ROOM_CUTOFFS = 3
+_ATOMIC_UNITS = ("metal", "real", "electron")
+_GAS_SPACING_MAX = 1000  # In angstroms. In other units, sparser particles are no atoms.
+_CROWD_MAX = 200  # Nor are more in a cube of the neighbour distance, as with metres under `lj`.
+_RDF_SPACINGS = 2.5
+
+
+class Usual(NamedTuple):
+    """The lengths of atoms, which follow from the units."""
+
+    neighbour: float
+    radius: float
+    shell_max: float
+    """Holds the nearest 14 atoms of any solid or liquid, even of caesium."""
+
+
+def usual_lengths(system: System) -> Usual | None:
+    """`None` for grains, colloids and the like, whose size no unit tells."""
+    usual = Usual(1.5, 0.5, 3.0)
+    if angstrom := ANGSTROM.get(system.units):
+        if system.units not in _ATOMIC_UNITS and system.spacing > _GAS_SPACING_MAX * angstrom:
+            return None
+        usual = Usual(3.2 * angstrom, 1.25 * angstrom, 9 * angstrom)
+    shares = zip((usual.neighbour / side for side in system.sides), system.periodic, strict=False)
+    crowd = max(system.atoms, 1) * math.prod(
+        each if wraps else min(each, 1) for each, wraps in shares
+    )
+    return usual if crowd < _CROWD_MAX else None
 
 
 class Slice(Struct, forbid_unknown_fields=True, frozen=True):
@@ -182,30 +208,32 @@ def is_due(every: int, step: int) -> bool:
 
 
 class Distances:
-    """The settings' lengths, with defaults that suit the system's units and box."""
+    """The settings' lengths. No default of a measurement depends on the box or the partitions."""
 
     def __init__(self, system: System, settings: AnalysisSettings) -> None:
-        reduced = system.units == "lj"
-        shortest = shortest_side(system)
+        reduced, of_atoms = system.units == "lj", usual_lengths(system) or Usual(0, math.inf, 0)
+        rdf_max = math.inf if of_atoms.neighbour else _RDF_SPACINGS * system.spacing
         # Pictures and users' functions get no periodic images, so an undivided axis has all atoms.
         is_divided = [count > 1 for count in system.grid.shape]
         divided = min(itertools.compress(system.lengths, is_divided), default=math.inf)
-        widest = widest_default(system)
+        # The halo takes any number of images. This limit only catches a slip of the pen.
+        mean_side = system.volume ** (1 / system.dimensions)
+        longest = max(mean_side, _ROOM_CUTOFFS * system.cutoff, of_atoms.shell_max)
 
-        self.centrosymmetry = settings.structure_distance or system.cutoff
-        self._structure = settings.structure_distance
-        _check("structure_distance", self._structure or 0, shortest)
+        self._structure, self._shell_max = settings.structure_distance, of_atoms.shell_max
+        _check("structure_distance", self._structure or 0, longest)
 
-        self.rdf = settings.rdf_distance or widest
-        self.neighbour = settings.neighbour_distance or min(1.5 if reduced else 3.2, widest)
-        full = min(0.5 if reduced else 1.25, system.cutoff / TOUCHING / 1.01)
+        self.rdf = settings.rdf_distance or min(system.cutoff, rdf_max)
+        self.neighbour = settings.neighbour_distance or of_atoms.neighbour
+        """0 if it is not known."""
+        full = min(of_atoms.radius, system.cutoff / TOUCHING / 1.01)
         small = full * (0.6 if reduced else 0.3)  # It leaves a bond in sight.
         if not system.bonded_types and (settings.bond_radius or settings.longest_bond):
             raise ProgramError("analysis.bond_radius and longest_bond need atoms that have bonds")
         usual = 0.42 * small * bool(system.bonded_types)
         self.bond_radius = usual if settings.bond_radius is None else settings.bond_radius
         self.longest_bond = settings.longest_bond or system.cutoff
-        _check("longest_bond", settings.longest_bond or 0, shortest)
+        _check("longest_bond", settings.longest_bond or 0, longest)
         radius = settings.radius or [
             small if self.bond_radius and kind + 1 in system.bonded_types else full
             for kind in range(len(system.masses))
@@ -222,8 +250,8 @@ class Distances:
         self.rdf_is_far = settings.rdf_bins > 0 and self.rdf > FAR * self.neighbour
         is_near = settings.rdf_bins and not self.rdf_is_far
         self.halo = max(self.rdf if is_near else 0, self.neighbour)
-        _check("rdf_distance", self.rdf * bool(settings.rdf_bins), shortest)
-        _check("neighbour_distance", self.neighbour, shortest)
+        _check("rdf_distance", self.rdf * bool(settings.rdf_bins), longest)
+        _check("neighbour_distance", self.neighbour, longest)
         self.picture = max(self.occlusion, TOUCHING * max(self.radii))
         self.drawn = max(self.radii)
         """How far from an atom its ball and its sticks reach."""
@@ -239,29 +267,25 @@ class Distances:
         if self.line_radius:
             self.drawn = max(self.drawn, self.line_radius + self.line_stick / 2)
             self.picture = max(self.picture, self.occlusion + self.drawn, TOUCHING * self.drawn)
-        _check("strain_distance", settings.strain_distance or 0, shortest / 2)
+        _check("strain_distance", settings.strain_distance or 0, longest / 2)
         if settings.frame_every:
             _check("line_radius", settings.line_radius or 0, divided / TOUCHING / 1.5)
             _check("bond_radius", self.bond_radius, divided / TOUCHING)
             _check("occlusion_distance", settings.occlusion_distance or 0, divided)
             _check("radius", max(self.radii), divided / TOUCHING)
 
-    def structure(self, system: System, neighbour: float) -> float:
-        """How far to look for an atom's nearest neighbours, in the box of one step."""
-        spacing = round((system.volume / max(system.atoms, 1)) ** (1 / system.dimensions), 6)
-        usual = min(_STRUCTURE_SPACINGS * spacing, _STRUCTURE_NEIGHBOURS * neighbour)
-        usual = min(usual, CUTOFFS_MAX * system.cutoff)
-        return float(self._structure or usual)
+    def shell_max(self, neighbour: float) -> float:
+        """How far an atom's nearest 14 can lie, in any dense part of the system."""
+        return max(self._shell_max, _STRUCTURE_NEIGHBOURS * neighbour)
 
+    def structure(self, system: System) -> tuple[float, float]:
+        """How far to look for an atom's nearest neighbours in one step: at first, and at most."""
+        by_density = _STRUCTURE_SPACINGS * system.spacing  # It is too long beside a vacuum.
+        most = self._structure or max(by_density, self.shell_max(self.neighbour))
+        return min(by_density, _STRUCTURE_NEIGHBOURS * self.neighbour or most, most), most
 
-def shortest_side(system: System) -> float:
-    """Which limits all distances. An open axis has no images, so it shortens no default."""
-    sides, room = zip(system.sides, system.periodic, strict=False), 2 * CUTOFFS_MAX * system.cutoff
-    return min(side if is_periodic else max(side, room) for side, is_periodic in sides)
-
-
-def widest_default(system: System) -> float:
-    return min(system.cutoff, shortest_side(system) / 2)
+    def centrosymmetry(self, cutoff: float) -> float:
+        return self._structure or max(cutoff, _STRUCTURE_NEIGHBOURS * self.neighbour)
 
 
 @functools.lru_cache(maxsize=4)

@@ -26,6 +26,8 @@ Function = Callable[..., Any]
 Arrays = dict[str, Array]
 
 _TOLERANCE = 1e-5  # Functions may compute in single precision.
+_NOISE_MAX, _NUDGE = 1e-9, 1e-6
+_GOLDEN = (5**0.5 - 1) / 2
 
 
 class Region(NamedTuple):
@@ -93,6 +95,32 @@ class Widened(NamedTuple):
     in_overlap: Array  # For each atom and axis: whether the next cell along it has the atom too.
 
 
+class _Noise(NamedTuple):
+    """Tells tiny numbers, such as joules, from mere rounding, such as a perfect lattice's strain.
+
+    A slight nudge of the atoms changes the one slightly, and the other by far more than its size.
+    """
+
+    call: Callable[[Arrays], dict[str, Any]]
+    arrays: Arrays
+
+    def of(self, key: str) -> float:
+        nudged = {name: _nudged(name, each) for name, each in self.arrays.items()}
+        try:
+            before, after = _padded(self.call(self.arrays)[key], self.call(nudged)[key])
+            return _largest(np.ravel(after - before))
+        except Exception:  # The function may look its atoms up by their exact masses.
+            return _NOISE_MAX
+
+
+def _nudged(name: str, values: Array) -> Array:
+    if values.dtype.kind != "f":
+        return values
+    shares = np.arange(values.size).reshape(values.shape) * _GOLDEN % 1 * _NUDGE
+    middle = values.mean(axis=0) if name == snapshot.POSITIONS else 0  # They stay in the box.
+    return np.asarray(values + (middle - values) * shares)
+
+
 def declare(step: lockstep.AnalysisStep, region: Region, arrays: Mapping[str, Any]) -> Any:
     """The blocks that `per_atom` and `share_of_total` take."""
     cut, shape = region.cut_axes, region.grid.shape
@@ -115,13 +143,14 @@ def per_atom(function: Function, name: str, blocks: Any, region: Region, constan
     if not owned:
         return np.empty(0)
     values = call(arrays)
+    noise = _Noise(lambda given: {"": call(given)}, arrays)
     for axis in region.cut_axes:
         offsets = region.offsets(arrays[snapshot.POSITIONS], axis)
         offsets -= np.median(offsets[:owned])
         for beyond in (offsets, -offsets):
             kept = beyond <= region.depth
             tested = (beyond <= 0) & (np.arange(len(kept)) < owned)
-            if _differ(values[tested], call(_take(arrays, kept))[tested[kept]], values):
+            if _differ(values[tested], call(_take(arrays, kept))[tested[kept]], values, noise):
                 raise _looks_too_far(name, region)
     return values[:owned]
 
@@ -131,9 +160,9 @@ def per_atom_alone(
 ) -> Any:
     """For a function that is to look at no other atom."""
     call = functools.partial(_values, function, name, constants, count=len(ids))
-    values = call(arrays)
+    values, noise = call(arrays), _Noise(lambda given: {"": call(given)}, arrays)
     for half in _halves(arrays):
-        if _differ(values[half], call(_take(arrays, half), count=half.sum()), values):
+        if _differ(values[half], call(_take(arrays, half), count=half.sum()), values, noise):
             raise _needs_others(name, "an atom's value depends on other atoms")
     return values
 
@@ -153,13 +182,14 @@ def share_of_total(
         for count in range(len(cut) + 1)
         for axes in map(list, itertools.combinations(cut, count))
     )
+    noise = _Noise(functools.partial(_sums, function, name, constants), arrays)
     for axis in cut if len(in_overlap) else ():
         offsets = region.offsets(arrays[snapshot.POSITIONS], axis)
         offsets -= np.median(offsets)
         for overlap in (region.depth, -region.depth / 2):  # Parts that overlap, and parts apart.
             low, high = offsets < overlap, offsets >= -overlap
             both = whole if overlap > 0 else call(low | high)
-            if not _is_sum(both, [call(low), call(high), call(low & high, -1)]):
+            if not _is_sum(both, [call(low), call(high), call(low & high, -1)], noise):
                 raise _looks_too_far(name, region, ", or it is no sum over atoms")
     return functools.reduce(add_totals, overlaps, whole)
 
@@ -168,7 +198,10 @@ def total_alone(function: Function, name: str, arrays: Arrays, ids: Array, const
     """For a function whose terms are to look at no other atom."""
     call = functools.partial(_sums, function, name, constants)
     whole = call(arrays)
-    if not _is_sum(whole, [call(_take(arrays, half)) for half in _halves(arrays)]):
+    if not arrays and not _is_sum(whole, [whole, whole], _Noise(call, arrays)):
+        raise _depends(name, "it is no sum over atoms, since it asks for none", "Ask for an array")
+    halves = [call(_take(arrays, half)) for half in _halves(arrays)]
+    if not _is_sum(whole, halves, _Noise(call, arrays)):
         raise _needs_others(name, "it is no sum over single atoms")
     return whole
 
@@ -197,17 +230,17 @@ def _sums(
 def _halves(arrays: Arrays) -> list[Array]:
     count = max(map(len, arrays.values()), default=0)
     # By the golden ratio, since types come in blocks of rows, or take turns.
-    first = np.arange(count) * (5**0.5 - 1) / 2 % 1 < 0.5
+    first = np.arange(count) * _GOLDEN % 1 < 0.5
     return [first, ~first] if count > 1 else []
 
 
-def _is_sum(whole: dict[str, Any], parts: list[dict[str, Any]]) -> bool:
+def _is_sum(whole: dict[str, Any], parts: list[dict[str, Any]], noise: _Noise) -> bool:
     """Terms may cancel, so the parts say how much rounding to expect."""
     totals: dict[str, Any] = functools.reduce(add_totals, parts, {})
     for key, total in totals.items():
         terms = np.concatenate([np.ravel(part[key]) for part in parts if key in part])
         wanted, found = _padded(whole.get(key, 0), total)
-        if _differ(wanted, found, terms):
+        if _differ(wanted, found, terms, noise, key):
             return False
     return True
 
@@ -249,11 +282,19 @@ def _padded(a: Any, b: Any) -> list[Array]:
     return [a, b]
 
 
-def _differ(a: Array, b: Array, typical: Array) -> bool:
+def _differ(a: Array, b: Array, typical: Array, noise: _Noise, key: str = "") -> bool:
     if a.dtype.kind == b.dtype.kind == "i":
         return bool((a != b).any())
-    scale = np.abs(typical[np.isfinite(typical)]).max(initial=0)
-    return not np.allclose(a, b, rtol=0, atol=_TOLERANCE * scale + 1e-9, equal_nan=True)
+    rounding = _TOLERANCE * _largest(typical)
+
+    def are_within(more: float) -> bool:
+        return bool(np.allclose(a, b, rtol=0, atol=rounding + more, equal_nan=True))
+
+    return not (are_within(0) or (are_within(_NOISE_MAX) and are_within(noise.of(key))))
+
+
+def _largest(values: Array) -> float:
+    return float(np.abs(values[np.isfinite(values)]).max(initial=0))
 
 
 def _looks_too_far(name: str, region: Region, otherwise: str = "") -> ProgramError:

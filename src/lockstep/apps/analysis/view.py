@@ -108,4 +108,6 @@ class View:
 
 @lockstep.task
 def name_time(timestep: int, time: float | None, dt: float, units: str) -> str:
+    if time is None and not dt:
+        return f"timestep {timestep}"
     return legend.name_time(timestep * dt if time is None else time, units)

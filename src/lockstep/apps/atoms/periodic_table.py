@@ -21,7 +21,8 @@ T 3.016049
 """.split()  # noqa: SIM905
 
 MASSES = dict(zip(_WEIGHTS[::2], map(float, _WEIGHTS[1::2]), strict=True))
-_BY_NUMBER = dict(enumerate([*MASSES][:-2], 1))
+SYMBOLS = [*MASSES][:-2]
+_BY_NUMBER = dict(enumerate(SYMBOLS, 1))
 _TOLERANCE = 1e-3  # Old potentials have old weights. Cobalt and nickel are 4e-3 apart.
 
 

@@ -61,7 +61,6 @@ MOLECULES = "molecules"
 BONDED_TO = "bonded_to"
 STARTS = "starts"
 SUMS = "sums"
-DOMAINS = "domains"
 GROUPS = "groups"
 BOX = "box"
 VIRIAL = "virial"
@@ -103,6 +102,7 @@ class System:
     """As in LAMMPS: "lj", or "metal" (angstrom, picosecond, eV, kelvin, bar)."""
     cutoff: float
     dt: float
+    """0 for a dump that does not tell it."""
     timesteps_per_step: int
     boundary: str = "ppp"
     """LAMMPS's letter for each axis: p is periodic, and f, s and m are open."""
@@ -138,6 +138,17 @@ class System:
     @property
     def periodic(self) -> tuple[bool, bool, bool]:
         return periodic_axes(self.boundary)
+
+    @property
+    def imaged(self) -> tuple[bool, bool, bool]:
+        """The axes along which atoms have images. LAMMPS calls z periodic in two dimensions."""
+        x, y, z = self.periodic
+        return x, y, z and self.dimensions == 3
+
+    @property
+    def spacing(self) -> float:
+        """The mean distance between atoms, with so few digits that every machine has the same."""
+        return float(f"{(self.volume / max(self.atoms, 1)) ** (1 / self.dimensions):.6g}")
 
     @property
     def volume(self) -> float:

@@ -28,3 +28,7 @@ KINETIC = {
     "electron": 1.06657236,
 }
 """`kinetic` in all of LAMMPS's systems, which the analysis of a script may meet."""
+
+ANGSTROM = {"metal": 1.0, "real": 1.0, "electron": 1 / 0.52917721}
+ANGSTROM |= {"nano": 0.1, "micro": 1e-4, "cgs": 1e-8, "si": 1e-10}
+"""In each system's unit of length."""

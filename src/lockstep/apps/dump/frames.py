@@ -1,6 +1,7 @@
 """Finds the frames of a text dump, and parses any share of one's atoms with all their columns."""
 
 import io
+import itertools
 import mmap
 import re
 from collections.abc import Iterator
@@ -11,20 +12,26 @@ import numpy as np
 
 from lockstep import ProgramError
 from lockstep.apps.atoms import snapshot
+from lockstep.apps.atoms.prism import Prism, is_tilt
 from lockstep.apps.kernels.kernel import Array
 
 _HEAD = re.compile(
+    rb"(?:\xef\xbb\xbf)?\s*"
     rb"(?:ITEM: UNITS\s+(?P<units>\w+)\s+)?(?:ITEM: TIME\s+(?P<time>\S+)\s+)?"
     rb"ITEM: TIMESTEP\s+(?P<timestep>\d+)\s+ITEM: NUMBER OF ATOMS\s+(?P<atoms>\d+)\s+"
-    rb"ITEM: BOX BOUNDS(?P<tilted> xy xz yz)?(?P<sides>(?: [pfsm]{2}){3})\s+(?P<box>[^I]{1,400})"
+    rb"ITEM: BOX BOUNDS(?:(?P<tilted> xy xz yz)|(?P<general> abc origin))?"
+    rb"(?P<sides>(?: [pfsm]{2}){3})?\s+(?P<box>[^I]{1,600})"
     rb"ITEM: ATOMS (?P<columns>.*)\n"
 )
 _POSITIONS = ("{}u", "{}su", "{}", "{}s")
-_VECTORS = {snapshot.VELOCITIES: "v{}", snapshot.FORCES: "f{}", snapshot.IMAGES: "i{}"}
+_VECTORS = {snapshot.VELOCITIES: "v{}", snapshot.FORCES: "f{}"}
 _SCALARS = {"id": snapshot.IDS, "type": snapshot.TYPES, "mass": "masses"}
 _SCALARS |= {"q": snapshot.CHARGES, "mol": snapshot.MOLECULES}
 _WHOLE: dict[str, type] = {snapshot.IDS: np.int64, snapshot.MOLECULES: np.int64}
 _WHOLE |= {snapshot.TYPES: np.int32, snapshot.IMAGES: np.int32}
+_UNKNOWN, _ZERO = -2, -1  # Two columns that are added to a frame's own.
+
+Axes = tuple[tuple[float, ...], ...]
 
 
 class Frame(NamedTuple):
@@ -35,6 +42,7 @@ class Frame(NamedTuple):
     box: dict[str, Any]  # Fields of a `System`.
     columns: tuple[str, ...]
     span: range  # The bytes of its atoms' lines.
+    axes: Axes = ()  # Of that box, if the file has it turned.
 
 
 def find_frames(path: Path) -> Iterator[Frame]:
@@ -46,7 +54,7 @@ def find_frames(path: Path) -> Iterator[Frame]:
             try:
                 if not (head := _HEAD.match(text[end : end + (1 << 16)])):
                     raise ValueError
-                box, time = _box_of(head), float(head["time"]) if head["time"] else None
+                (box, axes), time = _box_of(head), float(head["time"]) if head["time"] else None
             except ValueError:
                 raise ProgramError(
                     f"{path.name} has no frame of an uncompressed LAMMPS text dump at byte {end:,}"
@@ -57,29 +65,37 @@ def find_frames(path: Path) -> Iterator[Frame]:
                 raise ProgramError(f"{path.name} is cut off within its last line")
             units, columns = (head["units"] or b"").decode(), head["columns"].decode("latin-1")
             when = int(head["timestep"]), time, units
-            yield Frame(*when, int(head["atoms"]), box, (*columns.split(),), range(start, end))
+            yield Frame(
+                *when, int(head["atoms"]), box, (*columns.split(),), range(start, end), axes
+            )
 
 
-def blocks_in(columns: tuple[str, ...]) -> dict[str, int | list[int]]:
-    """The column or columns of each block."""
-    found: dict[str, Any] = {to: columns.index(n) for n, to in _SCALARS.items() if n in columns}
-    form = _form_of_positions(columns)
-    for name, each in (_VECTORS | {snapshot.POSITIONS: form}).items():
-        if (places := _vector(columns, each)) and not (name == snapshot.IMAGES and "u" in form):
+def blocks_in(columns: tuple[str, ...], dimensions: int) -> dict[str, int | list[int]]:
+    """The column or columns of each block. A part that the dump lacks is NaN."""
+    at = {name: place for place, name in enumerate(columns)}
+    found: dict[str, Any] = {to: at[name] for name, to in _SCALARS.items() if name in at}
+    forms = _forms_of_positions(columns, dimensions)
+    found[snapshot.POSITIONS] = [at.get(name, _ZERO) for name in forms]
+    found[snapshot.IMAGES] = [_ZERO if "u" in e else at.get(f"i{e[0]}", _ZERO) for e in forms]
+    absent = {"x": _UNKNOWN, "y": _UNKNOWN, "z": _UNKNOWN if dimensions == 3 else _ZERO}
+    for name, form in _VECTORS.items():
+        if max(places := [at.get(form.format(axis), absent[axis]) for axis in "xyz"]) >= 0:
             found[name] = places
-    for at, column in enumerate(columns):
+    for column, place in at.items():
         if re.fullmatch(r"[cfvid]_\w+", column):
-            found[column] = at
-        elif re.fullmatch(r"[cf]_\w+\[1\]", column):
-            found[name := column[:-3]] = places = []
-            while (part := f"{name}[{len(places) + 1}]") in columns:
-                places.append(columns.index(part))
+            found[column] = place
+        elif (part := re.fullmatch(r"([cf]_\w+)\[([1-9]\d{0,3})\]", column)) and part[1] not in at:
+            places = found.setdefault(part[1], [])
+            places += [_UNKNOWN] * (int(part[2]) - len(places))
+            places[int(part[2]) - 1] = place
     if not {snapshot.IDS, snapshot.TYPES} <= found.keys():
         raise ProgramError("the dump needs the columns id and type")
     return found
 
 
-def read_share(path: Path, frame: Frame, share: int, shares: int) -> dict[str, Array]:
+def read_share(
+    path: Path, frame: Frame, share: int, shares: int, dimensions: int
+) -> dict[str, Array]:
     """The atoms whose lines begin in one of so many equal parts of the frame's bytes."""
     with path.open("rb") as file:
         ends = []
@@ -89,7 +105,7 @@ def read_share(path: Path, frame: Frame, share: int, shares: int) -> dict[str, A
             ends.append(file.tell())
         file.seek(ends[0])
         lines = file.read(ends[1] - ends[0])
-    places, width = blocks_in(frame.columns), len(frame.columns)
+    places, width = blocks_in(frame.columns, dimensions), len(frame.columns)
     unused: Any = dict.fromkeys({*range(width)} - {*np.hstack([*places.values()]).tolist()}, len)
     values = np.empty((0, width))
     try:
@@ -97,8 +113,8 @@ def read_share(path: Path, frame: Frame, share: int, shares: int) -> dict[str, A
             values = np.loadtxt(io.BytesIO(lines), converters=unused, ndmin=2, comments=None)
         if values.shape[1] != width:
             raise ValueError(f"it has {values.shape[1]} of the {width} columns")
+        values = np.hstack([values, np.tile([np.nan, 0], (len(values), 1))])
         blocks = {name: np.ascontiguousarray(values[:, at]) for name, at in places.items()}
-        blocks.setdefault(snapshot.IMAGES, np.zeros((len(values), 3)))
         for name in blocks.keys() & _WHOLE.keys():
             with np.errstate(invalid="ignore"):
                 given, blocks[name] = blocks[name], blocks[name].astype(_WHOLE[name])
@@ -108,42 +124,78 @@ def read_share(path: Path, frame: Frame, share: int, shares: int) -> dict[str, A
         raise ProgramError(
             f"{path.name} has a bad line at timestep {frame.timestep}: {error}"
         ) from None
-    if "s" in _form_of_positions(frame.columns):
-        (x, y, z), (xy, xz, yz) = frame.box["lengths"], frame.box["tilts"]
-        a, b, c = blocks[snapshot.POSITIONS].T
-        offsets = np.column_stack([a * x + b * xy + c * xz, b * y + c * yz, c * z])
-        blocks[snapshot.POSITIONS] = offsets + frame.box["origin"]
-    return blocks
+    is_scaled = ["s" in each for each in _forms_of_positions(frame.columns, dimensions)]
+    prism = Prism._make(frame.box[key] for key in Prism._fields)
+    given = positions = blocks[snapshot.POSITIONS]
+    if frame.axes:
+        if len({*is_scaled[:dimensions]}) > 1:
+            raise ProgramError("in a box of `abc origin`, all coordinates must be scaled, or none")
+        blocks |= {name: _along(blocks[name], frame.axes) for name in blocks.keys() & _VECTORS}
+        positions = _along(given - prism.origin, frame.axes) + prism.origin
+    if any(is_scaled):
+        scaled = given.copy()
+        for axis in (axis for axis in (2, 1) if not is_scaled[axis]):  # The tilts need these too.
+            sheared = scaled[:, 2] * prism.tilts[2] * (axis == 1)
+            scaled[:, axis] = (given[:, axis] - prism.origin[axis] - sheared) / prism.lengths[axis]
+        positions = np.where(is_scaled, prism.shifts(scaled) + prism.origin, positions)
+    if dimensions == 2 and is_scaled[2]:  # Its few digits do not lead back to z = 0 exactly.
+        positions[np.abs(positions[:, 2]) < 1e-5 * prism.lengths[2], 2] = 0
+    return blocks | {snapshot.POSITIONS: positions}
 
 
-def follows_atoms(columns: tuple[str, ...]) -> bool:
-    """Whether the dump says how often an atom has crossed the box."""
-    return "u" in _form_of_positions(columns) or bool(_vector(columns, "i{}"))
+def follows_atoms(columns: tuple[str, ...], imaged: tuple[bool, ...]) -> bool:
+    """Whether the dump says how often an atom has crossed the box along those axes."""
+    axes = itertools.compress("xyz", imaged)
+    return all({f"{axis}u", f"{axis}su", f"i{axis}"} & {*columns} for axis in axes)
 
 
-def _vector(columns: tuple[str, ...], form: str) -> list[int]:
-    names = [form.format(axis) for axis in "xyz"]
-    return [*map(columns.index, names)] if {*names} <= {*columns} else []
+def _forms_of_positions(columns: tuple[str, ...], dimensions: int) -> list[str]:
+    """The name of each axis's column. A plane needs none for z."""
+    known = (*columns, *"z" * (dimensions == 2))
+    forms = [[name for e in _POSITIONS if (name := e.format(axis)) in known] for axis in "xyz"]
+    if not all(forms):
+        hint = ". For a run in a plane, set dimensions = 2" if all(forms[:2]) else ""
+        raise ProgramError(
+            f"the dump has no positions: x y z, xs ys zs, xu yu zu or xsu ysu zsu{hint}"
+        )
+    return [each[0] for each in forms]
 
 
-def _form_of_positions(columns: tuple[str, ...]) -> str:
-    for form in _POSITIONS:
-        if _vector(columns, form):
-            return form
-    raise ProgramError("the dump has no positions: x y z, xs ys zs, xu yu zu or xsu ysu zsu")
+def _box_of(head: re.Match[bytes]) -> tuple[dict[str, Any], Axes]:
+    """With its `Frame.axes`."""
+    width = 4 if head["general"] else 3 if head["tilted"] else 2
+    rows = np.array(head["box"].split(), float).reshape(3, width)
+    prism, axes = _general_box(rows) if head["general"] else (_bounded_box(rows), ())
+    if not (np.isfinite(prism).all() and min(prism.lengths) > 0):
+        raise ValueError
+    sides = (head["sides"] or b"pp pp pp").split()
+    return prism._asdict() | {"boundary": "".join("p" if e == b"pp" else "f" for e in sides)}, axes
 
 
-def _box_of(head: re.Match[bytes]) -> dict[str, Any]:
-    """A dump gives the upright box that encloses a tilted one."""
-    rows = np.array(head["box"].split(), float).reshape(3, 3 if head["tilted"] else 2)
-    xy, xz, yz = rows[:, 2].tolist() if head["tilted"] else (0.0, 0.0, 0.0)
+def _bounded_box(rows: Array) -> Prism:
+    """The rows give the upright box that encloses a tilted one."""
+    xy, xz, yz = rows[:, 2].tolist() if rows.shape[1] > 2 else (0.0, 0.0, 0.0)
     low = rows[:, 0] - [min(0, xy, xz, xy + xz), min(0, yz), 0]
     high = rows[:, 1] - [max(0, xy, xz, xy + xz), max(0, yz), 0]
-    if not (np.isfinite(rows).all() and (high > low).all()):
-        raise ValueError
-    return {
-        "origin": tuple(low.tolist()),
-        "lengths": tuple((high - low).tolist()),
-        "tilts": (xy, xz, yz),
-        "boundary": "".join("p" if side == b"pp" else "f" for side in head["sides"].split()),
-    }
+    return Prism(tuple(low.tolist()), tuple((high - low).tolist()), (xy, xz, yz))
+
+
+def _general_box(rows: Array) -> tuple[Prism, Axes]:
+    """From edges and an origin. It is turned as within LAMMPS: a lies along x, and b in xy."""
+    edges, axes = rows[:, :3], np.empty((0, 3))
+    if is_tilt(np.triu(edges, 1), edges) or edges.diagonal().min() < 0:
+        normal = np.cross(edges[0], edges[1])
+        axes = np.array([edges[0], np.cross(normal, edges[0]), normal])
+        with np.errstate(all="ignore"):
+            axes /= np.sqrt(np.square(axes).sum(axis=1, keepdims=True))
+        edges = _along(edges, axes)
+    (x, _, _), (xy, y, _), (xz, yz, z) = edges.tolist()
+    if z < 0:
+        raise ProgramError("the dump's box is left-handed, which LAMMPS does not allow either")
+    return Prism(tuple(rows[:, 3].tolist()), (x, y, z), (xy, xz, yz)), (*map(tuple, axes.tolist()),)
+
+
+def _along(vectors: Array, axes: Any) -> Array:
+    """Without `@`, whose rounding varies."""
+    x, y, z = vectors.T
+    return np.column_stack([x * a + y * b + z * c for a, b, c in axes])

@@ -2,7 +2,7 @@
 
 import dataclasses
 import operator
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any, Literal
 
@@ -13,79 +13,131 @@ from msgspec import Struct, field
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.analysis.again import render_again
+from lockstep.apps.analysis.custom import Workshop
 from lockstep.apps.analysis.measures.shells import find_gap, with_gap
 from lockstep.apps.analysis.settings import AnalysisSettings, Length
 from lockstep.apps.analysis.view import Moment
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.formats.source import TYPES_MAX
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.atoms.units import UNITS
+from lockstep.apps.atoms.units import KINETIC, UNITS
 from lockstep.apps.dump import frames
 from lockstep.apps.kernels.kernel import Array
 from lockstep.apps.md.toolkit import CheckingAnalysis
 
 _ATOMS_OF_A_PARTITION = 50_000
 _CUTOFF_SPACINGS = 2.4
+_SEARCHED_BYTES = 100 << 20  # Of a larger dump, only evenly spaced frames are searched for types.
 _OPTIONAL = {snapshot.VELOCITIES, snapshot.FORCES, snapshot.ENERGIES, snapshot.VIRIALS, "masses"}
+_NO_IMAGES = "need the columns xu yu zu, or ix iy iz"
 
 
 class Settings(Struct, forbid_unknown_fields=True):
     input: str
-    units: Literal["lj", "metal"] | None = None
+    units: Literal["lj", "metal", "real", "si", "cgs", "electron", "micro", "nano"] | None = None
     dt: Length | None = None
     masses: list[Length] = []
     type_names: list[str] = []
     analysis: AnalysisSettings = field(default_factory=AnalysisSettings)
+    dimensions: Literal[2, 3] | None = None
 
 
 class _Dump:
-    """What all frames have in common is taken from the first, unless one is `chosen`."""
+    """What all frames have in common, for a run and for the picture of one frame alike."""
 
-    def __init__(self, path: Path, settings: Settings, chosen: int = 0) -> None:
+    def __init__(self, path: Path, settings: Settings) -> None:
         self.path, self.frames = path, list(frames.find_frames(path))
-        if not -len(self.frames) <= chosen < len(self.frames):
-            raise ProgramError(f"{path.name} has the frames 0 to {len(self.frames) - 1}")
-        frame = self.frames[chosen]
-        if not (units := settings.units or self.frames[0].units) or units not in UNITS:
-            raise ProgramError('set units in the run file: "lj", or "metal" for angstroms')
-        self.names = sorted({*frames.blocks_in(frame.columns), snapshot.IMAGES})
-        cutoff, shape = _CUTOFF_SPACINGS * UNITS[units].spacing, np.ones(3, int)
-        while shape.prod() * _ATOMS_OF_A_PARTITION < min(frame.atoms, len(frame.span)):
-            shape[np.argmax(frame.box["lengths"] / shape)] += 1
-        grid = lockstep.Grid(tuple(shape.tolist()))
-        most, positions = 1, []
-        for share in range(grid.size):
-            blocks = frames.read_share(path, frame, share, grid.size)
-            most = int(blocks[snapshot.TYPES].max(initial=most))
-            positions.append(blocks[snapshot.POSITIONS])
-        kinds = len(settings.masses or settings.type_names) or min(most, TYPES_MAX)
+        first, shape = self.frames[0], np.ones(3, int)
+        for frame in (each for each in self.frames if each.columns != first.columns):
+            raise ProgramError(f"{path.name} has other columns from timestep {frame.timestep} on")
+        while shape.prod() * _ATOMS_OF_A_PARTITION < min(first.atoms, len(first.span)):
+            shape[np.argmax(first.box["lengths"] / shape)] += 1
+        self._filled = [each for each in self.frames if each.atoms] or [first]
+        units, dimensions = self._units(settings), settings.dimensions or self._dimensions(settings)
+        kinds = len(settings.masses or settings.type_names) or self._count_types(dimensions)
         if len(settings.type_names) not in (0, kinds):
             raise ProgramError(
                 f"there are {len(settings.type_names)} type_names for {kinds} masses"
             )
-        self.system = System(
-            **frame.box,
-            grid=grid,
-            atoms=frame.atoms,
-            masses=tuple(settings.masses or [1.0] * kinds),
+        system = System(
+            **first.box,
+            grid=lockstep.Grid(tuple(shape.tolist())),
+            atoms=self._filled[0].atoms,
+            masses=tuple(settings.masses or [0.0] * kinds),
             type_names=tuple(settings.type_names or (str(kind + 1) for kind in range(kinds))),
             units=units,
-            cutoff=cutoff,
-            dt=settings.dt or UNITS[units].dt,
+            cutoff=0.0,
+            dt=settings.dt or 0.0,
             timesteps_per_step=1,
+            dimensions=dimensions,
         )
-        _require_count(sum(map(len, positions)), frame)
-        self.table = with_gap(settings.analysis, self.system, find_gap(np.vstack(positions)))
+        usual = UNITS.get("metal" if units == "real" else units, system)
+        self.system = dataclasses.replace(system, cutoff=_CUTOFF_SPACINGS * usual.spacing)
+        self.table = with_gap(settings.analysis, self.system, self._first_gap())
+
+        self.names = sorted(frames.blocks_in(first.columns, dimensions))
+        given = {*self.names, *["masses"] * bool(settings.masses)}
+        lacking = dict.fromkeys(_OPTIONAL - given, f"which {path.name} does not have")
+        self.follows_atoms = frames.follows_atoms(first.columns, system.imaged)
+        if not self.follows_atoms:
+            lacking |= dict.fromkeys((snapshot.IMAGES, "displacement"), f"so you {_NO_IMAGES}")
+        self.workshop = Workshop(self.names, lacking)
+
+    def _units(self, settings: Settings) -> str:
+        stated = sorted({each.units for each in self.frames} - {""})
+        if len(stated) > 1 or (stated and settings.units not in (None, stated[0])):
+            other = f", but the run file has {settings.units}" if settings.units else ""
+            raise ProgramError(f"{self.path.name} is in {' and '.join(stated)} units{other}")
+        if (units := settings.units or "".join(stated)) not in KINETIC:
+            raise ProgramError(
+                "set units in the run file to those of the script that wrote the dump: "
+                + ", ".join(f'"{each}"' for each in sorted(KINETIC))
+            )
+        return units
+
+    def _dimensions(self, settings: Settings) -> int:
+        """A dump does not state them. In two, LAMMPS keeps all atoms at z = 0 in a periodic box."""
+        (first, *_), table = self._filled, settings.analysis
+        low, box = first.box["origin"][2], first.box
+        holds_plane = box["boundary"][2] == "p" and low < 0 < low + box["lengths"][2]
+        needs_space = table.templates or table.grains or table.surface or table.dislocations
+        if needs_space or any(box["tilts"][1:]) or not (holds_plane and first.atoms):
+            return 3
+        shares = (e for frame in (first, self._filled[-1]) for e in self._shares(frame, 3))
+        return 3 if any(each[snapshot.POSITIONS][:, 2].any() for each in shares) else 2
+
+    def _count_types(self, dimensions: int) -> int:
+        """One may come later, as in a deposition."""
+        stride = sum(len(each.span) for each in self._filled) // _SEARCHED_BYTES + 1
+        searched = [self._filled[0], *self._filled[:0:-stride]]
+        shares = (each for frame in searched for each in self._shares(frame, dimensions))
+        return min(max(int(each[snapshot.TYPES].max(initial=1)) for each in shares), TYPES_MAX)
+
+    def _first_gap(self) -> float | None:
+        frame, names = self._filled[0], (snapshot.POSITIONS, snapshot.IDS)
+        system = dataclasses.replace(self.system, **frame.box)
+        shares = map(operator.itemgetter(*names), self._shares(frame, system.dimensions))
+        positions, ids = map(np.concatenate, zip(*shares, strict=True))
+        _require_count(len(ids), frame)
+        if not np.isfinite(positions).all():
+            raise ProgramError(f"timestep {frame.timestep} has positions that are not finite")
+        return (
+            None if system.units == "lj" else find_gap(positions, ids, system.prism, system.imaged)
+        )
+
+    def _shares(self, frame: frames.Frame, dimensions: int) -> Iterator[dict[str, Array]]:
+        count = min(frame.atoms, len(frame.span)) // _ATOMS_OF_A_PARTITION + 1
+        return (frames.read_share(self.path, frame, at, count, dimensions) for at in range(count))
 
     def moment(self, step: int) -> Moment:
         frame = self.frames[step]
         system = dataclasses.replace(self.system, **frame.box, atoms=frame.atoms)
-        time = frame.timestep * system.dt if frame.time is None else frame.time
-        return Moment(step, frame.timestep, time, system, is_placed=False)
+        return Moment(step, frame.timestep, frame.time, system, is_placed=False)
 
     def piece(self, step: int, partition: int) -> dict[str, Array]:
         frame, kinds = self.frames[step], len(self.system.masses)
-        blocks = frames.read_share(self.path, frame, partition, self.system.grid.size)
+        shares, dimensions = self.system.grid.size, self.system.dimensions
+        blocks = frames.read_share(self.path, frame, partition, shares, dimensions)
         if len(others := np.setdiff1d(blocks[snapshot.TYPES], range(1, kinds + 1))):
             raise ProgramError(
                 f"timestep {frame.timestep} has the type {others[0]}, but the types are "
@@ -97,19 +149,15 @@ class _Dump:
 def build(table: Mapping[str, Any]) -> lockstep.Program:
     settings = lockstep.read_settings(table, Settings)
     dump = _Dump(lockstep.input_file(settings.input), settings)
-    chosen, columns = dump.table, dump.frames[0].columns
-    for frame in (each for each in dump.frames if each.columns != columns):
-        raise ProgramError(f"{settings.input} has other columns from timestep {frame.timestep} on")
-    follows_atoms = frames.follows_atoms(columns)
-    if not (follows_atoms or "msd" in table.get("analysis", {})):
+    chosen, columns, system = dump.table, dump.frames[0].columns, dump.system
+    if chosen.msd and not dump.follows_atoms:
+        if "msd" in table.get("analysis", {}):
+            raise ProgramError(f"msd and displacements {_NO_IMAGES}")
         chosen = msgspec.structs.replace(chosen, msd=False)
-    analysis = CheckingAnalysis(dump.system, chosen, arrays=dump.names, saved=dump.names)
+    analysis = CheckingAnalysis(
+        system, chosen, arrays=dump.names, saved=dump.names, workshop=dump.workshop
+    )
     analysis.check_length(len(dump.frames))
-    if (chosen.msd or "displacement" in analysis.needs) and not follows_atoms:
-        raise ProgramError("msd and displacements need the columns xu yu zu, or ix iy iz")
-    given = {*dump.names, *["masses"] * bool(settings.masses)}
-    if lacking := sorted(analysis.needs & _OPTIONAL - given):
-        raise ProgramError(f"[analysis] needs {lacking[0]}, which {settings.input} does not have")
     if any(any(each.box["tilts"]) for each in dump.frames):
         analysis.check_for_tilts()
 
@@ -129,6 +177,9 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
         step.publish_all(_describe(count, dump.frames[step.number]))
         analysis.declare_anywhere(step, now.system, now.timestep, now.time)
 
+    description = (
+        f"{system.atoms:,} atoms in {system.dimensions} dimensions, in {system.units} units"
+    )
     return lockstep.Program(
         simulate=read,
         analyse=analyse,
@@ -137,18 +188,34 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
         neighbours=dump.system.grid,
         steps=len(dump.frames),
         warm_up=analysis.warm_up,
-        identity={"dump format": "1", "input": settings.input},
+        identity=_identity(settings, system),
+        description="\n".join([description, *analysis.notes()]),
         snapshot_bytes=max(each.atoms for each in dump.frames) * 8 * (len(columns) + 2),
     )
+
+
+def _identity(settings: Settings, system: System) -> dict[str, str]:
+    """A run of an earlier release goes on with the entries that it has."""
+    identity = {"dump format": "1", "input": settings.input, "units": system.units}
+    identity |= {"dimensions": str(system.dimensions), "masses": str(settings.masses)}
+    earlier = lockstep.earlier_identity()
+    known = earlier if "dump format" in earlier else identity
+    return {key: entry for key, entry in identity.items() if key in known}
 
 
 def render(path: Path, run_file: Mapping[str, Any], step: int) -> tuple[int, dict[str, Any]]:
     """A frame's number, and its views. The run file may be that of any program."""
     table = {key: each for key, each in run_file.items() if key in Settings.__struct_fields__}
-    dump = _Dump(path, lockstep.read_settings(table | {"input": ""}, Settings), step)
+    dump = _Dump(path, lockstep.read_settings(table | {"input": ""}, Settings))
+    if not -len(dump.frames) <= step < len(dump.frames):
+        raise ProgramError(f"{path.name} has the frames 0 to {len(dump.frames) - 1}")
     now = dump.moment(step := step % len(dump.frames))
     return step, render_again(
-        dump.system, now, lambda partition: dump.piece(step, partition), dump.table, dump.names
+        dump.system,
+        now,
+        lambda partition: dump.piece(step, partition),
+        dump.table,
+        workshop=dump.workshop,
     )
 
 

@@ -18,7 +18,6 @@ from lockstep.apps.analysis import Analysis, AnalysisSettings
 from lockstep.apps.analysis.materials import reference
 from lockstep.apps.analysis.measures.displacement import CHANGES, ORIGINS, carried_origins
 from lockstep.apps.analysis.measures.shells import with_gap
-from lockstep.apps.analysis.settings import Distances, shortest_side
 from lockstep.apps.atoms.snapshot import ENERGIES, STARTS, VELOCITIES, VIRIALS, System
 from lockstep.apps.lammps import (
     atoms,
@@ -156,7 +155,7 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
         keep_every=settings.keep_every,
         keep_on_request=settings.keep_on_request,
         keep_last=True,
-        description=description,
+        description="\n".join(filter(None, [description, *analyses[0].notes()])),
         remedies=remedies.FOR_ANY_RUN_FILE | dict.fromkeys(("tasks", "partitions", "wide"), wider),
         readout={
             "replica0." * (len(replicas) > 1) + name: unit
@@ -219,7 +218,7 @@ def _analyse(
             found, ids = solo.snapshot("per_atom"), solo.snapshot("ids")
             names = per_atom.among(analysis.needs)
             if any(map(math.isnan, system.masses)):
-                names += (per_atom.MASSES,) * (per_atom.MASSES in analysis.needs)
+                names += (per_atom.MASSES,)  # Steering may ask for them.
             solo.add_to_snapshot({name: per_atom.pick(found, name, ids) for name in names})
         declare = analysis.declare_in
         if solo.partitions > 1:
@@ -385,14 +384,14 @@ def _analysis_of(survey: Survey, settings: Settings, replicas: int) -> Analysis:
     system, chosen = analysed_as(
         survey.sample, survey.sampled_atoms, settings.timesteps_per_step, settings.analysis
     )
-    largest = dataclasses.replace(system, atoms=survey.atoms)
     analysis = Analysis(
-        largest,
+        system,
         chosen,
         replicas,
         arrays=per_atom.AnyName(),
         shells=survey.sample.outer_shells,
         saved=(VELOCITIES, ENERGIES),
+        atoms_max=survey.atoms,
     )
     if VIRIALS in analysis.needs:
         raise ProgramError(
@@ -425,19 +424,7 @@ def analysed_as(
         dt=sample.dt,
         timesteps_per_step=timesteps_per_step,
     )
-    return system, _with_neighbours(settings, system, sample.gap)
-
-
-def _with_neighbours(
-    settings: AnalysisSettings, system: System, gap: float | None
-) -> AnalysisSettings:
-    """A script may yet enlarge its box, so half of that must not cut through the first shell."""
-    shortest = shortest_side(system)
-    roomy = dataclasses.replace(system, lengths=(2 * shortest, 2 * shortest, 2 * shortest))
-    wanted = Distances(roomy, with_gap(AnalysisSettings(), roomy, gap)).neighbour
-    if settings.neighbour_distance or wanted <= shortest / 2:
-        return with_gap(settings, system, gap)
-    return msgspec.structs.replace(settings, neighbour_distance=wanted)
+    return system, with_gap(settings, system, sample.gap)
 
 
 def _identity_of_files(replicas: list[Replica]) -> dict[str, str]:

@@ -362,7 +362,9 @@ class _Rehearsal(Interpreter):
             masses += first.masses[len(masses) :]
             first, survey.density = None, 0
         if first is None:
-            gap = find_gap(atoms.read(lammps, "x")) if is_analysed and units != "lj" else None
+            imaged = (*box.periodic[:2], box.periodic[2] and box.dimensions == 3)
+            around = atoms.read(lammps, "x"), atoms.read(lammps, "id"), box.prism, imaged
+            gap = find_gap(*around) if is_analysed and units != "lj" else None
             first = survey.sample = Sample(
                 box, masses, units, dt, gap, atoms.read_bonded_types(lammps)
             )

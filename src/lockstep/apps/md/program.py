@@ -152,6 +152,7 @@ def assemble(
             "\nThe snapshot does not say where its atoms began, so msd and displacement count from "
             f"timestep {source.timestep:,}"
         )
+    notes = [*upgrade.notes(schedule, choice.corrected), *analysis.notes() * analyses]
     more_bytes = 4 * bool(schedule[-1].groups) + 32 * bool(has_starts and keeps)
     more_bytes += 48 * (potential.tally_width > layout.TALLY)
     return lockstep.Program(
@@ -170,7 +171,7 @@ def assemble(
         neighbours=system.grid,
         warm_up=lambda: compiling.warm_up(*warming),
         identity=_identity(settings, system, source, choice, schedule) | first_shell.note(gap),
-        description="\n".join([description, *upgrade.notes(schedule, choice.corrected)]),
+        description="\n".join([description, *notes]),
         snapshot_bytes=system.atoms * (snapshot.BYTES_PER_ATOM + more_bytes),
     )
 
@@ -199,6 +200,11 @@ def _source(settings: Settings) -> Source:
     else:
         assert settings.input is not None
         source = read_configuration(settings.input, settings.frame, settings.atom_style, boundary)
+    if source.has_fixed_atoms and all(each.freeze is None for each in settings.all_stages):
+        raise ProgramError(
+            f"{settings.input} marks some atoms as fixed, but only the run file can hold atoms: "
+            'put them in a group, and set freeze = ["NAME"]. To let them move, set freeze = []'
+        )
     if not settings.keep_counting:
         source.timestep, source.time, source.starts_at = 0, 0.0, None
     elif not source.is_snapshot:

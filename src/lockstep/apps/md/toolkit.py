@@ -192,6 +192,8 @@ def _by_type(name: str, values: Sequence[Value] | Mapping[int, Value]) -> list[V
 class CheckingAnalysis(Analysis):
     """Does what `save_atoms` would have done, for atoms that were saved without it."""
 
+    is_foreign = True
+
     def declare_anywhere(
         self, step: lockstep.AnalysisStep, system: System, timestep: int, time: float | None = None
     ) -> None:
@@ -203,10 +205,10 @@ class CheckingAnalysis(Analysis):
         step.publish_all(step.reduce(operator.or_, check_unique(met)))
         super().declare_anywhere(step, system, timestep, time)
 
-    def declare_first_gap(self, step: lockstep.AnalysisStep, now: Moment, positions: Any) -> Any:
-        if has_gap(step) or now.is_placed or now.system.units == "lj":
-            return super().declare_first_gap(step, now, positions)
-        return carry_gap(step, now.system, positions)
+    def declare_first_gap(self, step: lockstep.AnalysisStep, now: Moment, atoms: list[Any]) -> Any:
+        if has_gap(step) or now.is_placed or now.system.units != "metal":
+            return super().declare_first_gap(step, now, atoms)
+        return carry_gap(step, now.system, *atoms)
 
 
 @lockstep.task
@@ -260,8 +262,8 @@ def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> 
         step.save(name, block)
     # An earlier release's run goes on as it began: without it, or with it among the names.
     if system.units != "lj" and (has_gap(step) or not before or step.when(lambda n: n == 0)):
-        gap = declare_gap(step, system, blocks[names.index(snapshot.POSITIONS)])
-        step.save(GAP, gap, listed=GAP in step.names)
+        atoms = (blocks[names.index(name)] for name in (snapshot.IDS, snapshot.POSITIONS))
+        step.save(GAP, declare_gap(step, system, *atoms), listed=GAP in step.names)
 
 
 @lockstep.task

@@ -41,12 +41,12 @@ def declare(
     step: lockstep.AnalysisStep, system: System, values: Values, wanted: int | None, depth: float
 ) -> Reference:
     before, atoms = [*map(step.carried, _CARRIED)], [values[IDS], values[POSITIONS]]
-    clock, box = (values["step"], values["timestep"]), (system.true_box, system.periodic)
+    clock, box = (values["step"], values["timestep"]), (system.true_box, system.imaged)
     *kept, box_now, published = choose_reference(before, atoms, *box, clock, wanted)
     for name, block in zip(_CARRIED, kept, strict=True):
         step.carry(name, block)
     step.publish_all(step.reduce(operator.or_, published))
-    tiling = tile_reference(kept[3], system.periodic, system.grid.shape, depth)
+    tiling = tile_reference(kept[3], system.imaged, system.grid.shape, depth)
     arrays = dict(zip((IDS, POSITIONS, PRESENT_IDS), kept, strict=False))
     parcels = routing.route(step, tiles.address(arrays, tiling, step.partition, step.partitions))
     return Reference(tiling, tiles.assemble(parcels, tiling, step.partition), box_now)

@@ -95,7 +95,8 @@ def claim_sites(settled: Arrays, strays: Arrays, partition: int) -> Parcel:
 def count_occupants(tile: Tile, parcels: list[Parcel]) -> tuple[Parcel, Array]:
     claims, sites = routing.join(parcels).arrays, tile.arrays[IDS][tile.is_own]
     rows = sites.searchsorted(claims["site"])
-    occupants = np.bincount(rows, minlength=len(sites))
+    # In a reference without atoms, all come to the first tile, and occupy nothing.
+    occupants = np.bincount(rows, minlength=len(sites)) * bool(len(sites))
     counts = np.array([len(sites), len(rows)]) - np.count_nonzero(occupants)
     return Parcel(claims[SENDER], {IDS: claims[IDS], "occupancy": occupants[rows]}), counts
 

@@ -23,6 +23,7 @@ from lockstep.apps.kernels.kernel import Array, Kernel, frozen
 
 BLANKS = dict.fromkeys(("shear_strain", "volumetric_strain", "d2min"), np.array(np.nan))
 BLANKS["strains"] = np.full(6, np.nan)
+_FLAT = 2e-3  # The determinant over the cubed trace, for neighbours within 5 degrees of a plane.
 
 
 def declare(
@@ -89,7 +90,9 @@ def measure_strain(
     fitted = sum(dot(columns[axis], w[:, :, axis]) for axis in range(3))
     chosen = there[is_own][valid]
     found = {"shear_strain": np.sqrt(shear), "volumetric_strain": (xx + yy + zz) / dimensions}
-    totals = np.array([*map(exact_sums.as_fraction, found.values()), len(valid)], object)
+    is_flat = volume[valid] < _FLAT * size[valid] ** 3
+    counts = len(valid), int(is_flat.sum()), len(volume)
+    totals = np.array([*map(exact_sums.as_fraction, found.values()), *counts], object)
     found |= {"d2min": (sums[valid, 18] - fitted).clip(0), "strains": np.column_stack(strains)}
     return Parcel(present[SENDER][chosen], found | {IDS: present[IDS][chosen]}), totals
 
@@ -151,6 +154,13 @@ def _sum(
 
 
 @lockstep.task
-def summarise_strain(sums: Array) -> dict[str, float]:
-    shear, volumetric = (float(each / sums[2]) if sums[2] else np.nan for each in sums[:2])
-    return {"mean_shear_strain": shear, "mean_volumetric_strain": volumetric}
+def summarise_strain(sums: Array) -> dict[str, Any]:
+    *totals, measured, flat, atoms = sums
+    has_means = measured > 2 * flat
+    shear, volumetric = (float(each / measured) if has_means else np.nan for each in totals)
+    values: dict[str, Any] = {"mean_shear_strain": shear, "mean_volumetric_strain": volumetric}
+    if not has_means:
+        values["strain_not_measured"] = (
+            "the neighbours within strain_distance are too few, or lie flat as in a single sheet"
+        )
+    return values | {"atoms_without_strain": atoms - measured}

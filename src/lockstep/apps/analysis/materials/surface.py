@@ -15,10 +15,12 @@ from lockstep.apps.analysis.materials.rotations import dot
 from lockstep.apps.analysis.materials.tiles import Tile
 from lockstep.apps.kernels.kernel import Array
 
+_THINNEST = 0.02  # Volume over area, in probe radii. A lone tetrahedron of atoms has 0.06.
+
 
 def declare(step: lockstep.AnalysisStep, mine: dict[int, Any], radius: float, box: float) -> None:
     shares = [measure_surface(tile, radius) for tile in mine.values()]
-    step.publish_all(summarise_surface(step.gather(shares), box))
+    step.publish_all(summarise_surface(step.gather(shares), box, radius))
 
 
 @lockstep.task
@@ -70,7 +72,14 @@ def _beyond(triangles: Array, axis: int, plane: float, way: int) -> Array:
 
 
 @lockstep.task
-def summarise_surface(shares: list[list[tuple[float, float]]], box: float) -> dict[str, float]:
+def summarise_surface(
+    shares: list[list[tuple[float, float]]], box: float, radius: float
+) -> dict[str, Any]:
     area, volume = map(math.fsum, zip(*(each for some in shares for each in some), strict=True))
+    if volume < _THINNEST * radius * area:
+        unknown = dict.fromkeys(("surface_area", "solid_volume", "porosity"), math.nan)
+        return unknown | {
+            "surface_not_measured": "the atoms lie in single sheets, which hold no volume"
+        }
     porosity = max(round(1 - volume / box, 10), 0.0) + 0.0
     return {"surface_area": area, "solid_volume": volume, "porosity": porosity}

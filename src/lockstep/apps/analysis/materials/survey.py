@@ -37,12 +37,13 @@ _SPARSEST = 3  # Templates have no scale, so they also fit a gas that begins as 
 
 class Survey:
     def __init__(self, system: System, settings: AnalysisSettings, distances: Distances) -> None:
-        self._settings = settings
+        self._settings, self._shell_max = settings, distances.shell_max(distances.neighbour)
         chosen = settings.templates or settings.grains
         usual = ("fcc", "hcp", "bcc") * bool(chosen)
         self._templates = usual if isinstance(chosen, bool) else tuple(dict.fromkeys(chosen))
         keys = ("templates", "grains", "surface", "dislocations")
         self._by_library = [key for key in keys if getattr(settings, key)]
+        self.is_wanted = bool(self._by_library or settings.has_reference)
         self._check(system)
         usually = AnalysisSettings()
         for key, switches in {
@@ -95,7 +96,8 @@ class Survey:
         settings, ids = self._settings, values[IDS]
         atoms, volume = {IDS: ids, POSITIONS: values[POSITIONS]}, math.prod(system.true_box.lengths)
         mean = float(f"{(volume / max(system.atoms, 1)) ** (1 / 3):.3g}")
-        spacing = min(mean, _spacing_max(system, neighbour_max))
+        is_measured = isinstance(rule, lockstep.Block)
+        spacing = min(mean, _spacing_max(system, system.cutoff if is_measured else neighbour_max))
         count = system.atoms / np.clip(system.atoms / _TILES, *TILE_ATOMS)
         count *= (room := min(round((mean / spacing) ** 3, 1), 8))  # Some will be empty.
 
@@ -104,7 +106,7 @@ class Survey:
                 values.update(tiles.declare_return(step, parcels, ids, wanted))
 
         if self._templates:
-            depth = _TEMPLATE_DEPTH * min(mean, _SPARSEST * spacing)
+            depth = max(_TEMPLATE_DEPTH * min(mean, _SPARSEST * spacing), self._shell_max)
             mine = tiles.declare(step, Tiling.of(system, count, depth, 2 * depth), atoms)
             matching = templates.Rule(self._templates, settings.rmsd_max, settings.grains)
             matches, pairs, counts = templates.declare(step, mine, matching)

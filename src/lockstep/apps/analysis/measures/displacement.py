@@ -4,6 +4,8 @@ Each partition carries its own atoms' starting points from step to step. When an
 starting point is offered to the neighbours. The few that none of them claims, because the atom
 crossed a whole partition between two snapshots, go to all partitions. Those that come from
 pieces without cells meet the requests for them at a partition that their id names.
+In a dump or a simulation of the user's own, an atom may be missing from some steps. Its starting
+point then waits for it at that meeting place.
 
 They are carried as a block that stays the same for many steps, and so is not sent to the partner
 again, and as the changes since. A step that does not measure drops them. They are then taken from
@@ -25,6 +27,7 @@ from lockstep.apps.kernels.kernel import Array, Kernel, frozen, inlined, signed,
 
 ORIGINS = "msd origins"
 CHANGES = "msd changes"
+_ABSENT = "msd origins of absent atoms"
 _CHANGED_SHARE_MAX = 0.25
 _ORIGIN = np.dtype([("id", np.int64), ("position", np.float64, 3)])
 _DROPPED = np.empty(0, _ORIGIN), np.empty(0, np.int32), np.empty(0, _ORIGIN)
@@ -39,27 +42,36 @@ def carried_origins(step: lockstep.AnalysisStep) -> Any:
     return origins_of(*_sources(step))
 
 
-def _sources(step: lockstep.AnalysisStep) -> tuple[Any, Any, Any, bool]:
-    starts = step.snapshot(snapshot.STARTS) if snapshot.STARTS in step.names else None
+def _sources(step: lockstep.AnalysisStep, reads_starts: bool = True) -> tuple[Any, Any, Any, bool]:
+    has_starts = reads_starts and snapshot.STARTS in step.names
+    starts = step.snapshot(snapshot.STARTS) if has_starts else None
     return step.carried(ORIGINS), step.carried(CHANGES), starts, not step.when(bool)
 
 
 def declare(
-    step: lockstep.AnalysisStep, prism: Prism, atoms: list[Any], around: Around | None
+    step: lockstep.AnalysisStep,
+    prism: Prism,
+    atoms: list[Any],
+    around: Around | None,
+    is_foreign: bool,
 ) -> tuple[Any, Any]:
     """From a cell's ids, positions and images: their squared displacements, and the mean of all.
 
-    Without `around`, their origins may be on any partition.
+    Without `around`, their origins may be on any partition. A snapshot that `is_foreign` has no
+    `starts` of ours, and its atoms may come back.
     """
-    sources = _sources(step)
+    sources = _sources(step, not is_foreign)
     rows, newcomers, leavers = match_origins(sources, atoms[0])
-    if around:
+    if around and not is_foreign:
         arrivals, claimed = claim_origins(around.swap(step, leavers), newcomers)
         strays = find_strays(leavers, around.swap(step, claimed))
         found = [arrivals, step.allreduce(join_records, strays)]
     else:
         met = routing.route(step, to_meeting(leavers, newcomers, step.partition, step.partitions))
-        found = [origins_in(routing.route(step, from_meeting(met)))]
+        answers, absent = from_meeting(met, step.carried(_ABSENT) if is_foreign else None)
+        found = [origins_in(routing.route(step, answers))]
+        if is_foreign:
+            step.carry(_ABSENT, absent)
     squares, total, base, changes = measure_displacement(sources, rows, found, *atoms, prism)
     step.carry(ORIGINS, base)
     step.carry(CHANGES, changes)
@@ -187,12 +199,14 @@ def to_meeting(leavers: Array, newcomers: Array, partition: int, partitions: int
     return Parcel(origins["id"] % partitions, {"origins": origins, "askers": askers})
 
 
-@lockstep.task
-def from_meeting(parcels: list[Parcel]) -> Parcel:
+@lockstep.task(outputs=2)
+def from_meeting(parcels: list[Parcel], absent: Array | None) -> tuple[Parcel, Array]:
+    """The answers, and the origins that nobody has asked for."""
     origins, askers = routing.join(parcels).arrays.values()
     asks, offers = askers >= 0, origins[askers < 0]
+    offers = offers if absent is None else join_records(absent, offers)
     here, there = common(origins["id"][asks], offers["id"])
-    return Parcel(askers[asks][here], {"origins": offers.take(there)})
+    return Parcel(askers[asks][here], {"origins": offers.take(there)}), np.delete(offers, there)
 
 
 @lockstep.task

@@ -76,11 +76,17 @@ def _cells_of(
 
 @lockstep.task
 def summarise_pairs(
-    counts: Array, sides: tuple[float, ...], rule: PairRule, histogram: Array | None = None
+    counts: Array, sides: tuple[float, ...], rule: PairRule, near: PairRule, histogram: Array | None
 ) -> dict[str, Any]:
-    """The box has a side for each dimension. `histogram` stands in for the one in `counts`."""
+    """The box has a side for each dimension.
+
+    `counts` were made by the `near` rule. A far g(r) has a `histogram` of its own.
+    """
     atoms = int(counts[_ATOMS])
-    values: dict[str, Any] = {"mean_coordination": int(counts[_BONDS]) / max(atoms, 1)}
+    values: dict[str, Any] = {}
+    if near.neighbour_distance:
+        values["mean_coordination"] = int(counts[_BONDS]) / max(atoms, 1)
+        values["neighbour_distance"] = near.neighbour_distance
     if rule.rdf_bins:
         histogram = counts[_BINS:] if histogram is None else histogram
         edges = np.arange(rule.rdf_bins + 1) * (rule.rdf_distance / rule.rdf_bins)

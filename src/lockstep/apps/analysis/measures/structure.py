@@ -36,32 +36,41 @@ _BOND = F((1 + math.sqrt(2)) / 2)  # Halfway from the first shell of fcc to the 
 _BCC_BOND = F(1.207)  # OVITO rounds it so, which decides one shaken atom in 1,500.
 _FIRST_TO_SECOND = F(2 / math.sqrt(3))  # In bcc.
 _PLACES = np.arange(simd.FLOATS, dtype=F)
+_UNSEEN, _FARTHER = -1, 1.4
+
+Reaches = tuple[float, float]
+"""How far all atoms look for their nearest, and how far one looks that has found too few."""
 
 
 def declare(
-    step: lockstep.AnalysisStep, around: Around, near: tuple[Any, ...], rows: Any, reach: float
+    step: lockstep.AnalysisStep, around: Around, near: tuple[Any, ...], rows: Any, reaches: Reaches
 ) -> tuple[Any, Any]:
-    """Each atom's structure, and how many atoms have each. Neighbours lie within `reach`.
+    """Each atom's structure, and how many atoms have each.
 
     `near` are the positions, the halo and the box. `rows` are those of the border.
     """
-    structures, arms, ends, on_border = identify(*near, rows, reach)
+    structures, arms, ends, on_border = identify(*near, rows, reaches)
     structures, counts = add_diamond(structures, arms, ends, near[1], around.swap(step, on_border))
     return structures, counts
 
 
 @lockstep.task(outputs=4)
 def identify(
-    positions: Array, halo: Halo, prism: Prism, rows: Array, reach: float
+    positions: Array, halo: Halo, prism: Prism, rows: Array, reaches: Reaches
 ) -> tuple[Array, ...]:
     """All structures but diamond, and each atom's *arms*: the vectors to its nearest four.
 
     The atoms at their ends follow, counted on into the halo, and then the border's arms.
     """
-    structures, count = np.empty(len(positions), np.int32), len(positions)
+    structures, count = np.full(len(positions), _UNSEEN, np.int32), len(positions)
     arms, ends = np.full((count, 4, 3), np.nan, F), np.zeros((count, 4), np.int32)
-    search = prepare_search(positions, halo, prism, reach)
-    _identify(search, np.empty(simd.FLOATS, np.int64), structures, arms, ends)
+    reach, most = reaches
+    while True:
+        search = prepare_search(positions, halo, prism, min(reach, most))
+        _identify(search, np.empty(simd.FLOATS, np.int64), reach >= most, structures, arms, ends)
+        if structures.min(initial=OTHER) != _UNSEEN:
+            break
+        reach *= _FARTHER
     return structures, arms, ends, arms.take(rows, axis=0)
 
 
@@ -83,13 +92,18 @@ def name_counts(counts: Array) -> dict[str, int]:
 
 
 @Kernel
-def _identify(search: Search, bonds: Array, structures: Array, arms: Array, ends: Array) -> None:
+def _identify(
+    search: Search, bonds: Array, is_last: bool, structures: Array, arms: Array, ends: Array
+) -> None:
+    """Unless this search `is_last`, an atom with too few neighbours is left for a wider one."""
     nearest = search.nearest
     for point in range(len(search.points)):
         atom = search.cells.order[point]
-        if atom >= search.owned:
+        if atom >= search.owned or structures[atom] != _UNSEEN:
             continue
         count, found = rank_neighbours(search, point), OTHER
+        if count < 14 and not is_last:
+            continue
         if count >= 12:
             found = _close_packed(nearest, bonds)
         if found == OTHER and count >= 14 and _is_bcc(nearest, bonds):

@@ -44,6 +44,7 @@ class Summary(Struct, kw_only=True):
     type_names: dict[int, str] = field(default_factory=dict)
     numbered: bool = True
     pair_style: str | None = None
+    has_fixed_atoms: bool = False
     pairs: list[tuple[tuple[int, int], list[float]]] = field(default_factory=list)
 
     @property
@@ -75,9 +76,12 @@ class Configuration(Source):
 
     def name_types(self, names: Sequence[str]) -> None:
         if not self.numbered:
-            if missing := sorted({*self.type_names.values()} - {*names}):
+            given, known = {*self.type_names.values()}, [*names]
+            if given.isdisjoint(names):  # OVITO writes the numbers of types in place of names.
+                known = [str(kind + 1) for kind in range(len(names))]
+            if missing := sorted(given - {*known}):
                 raise InputError(f"the input has {missing[0]}, which is not in type_names")
-            new = {old: names.index(name) + 1 for old, name in self.type_names.items()}
+            new = {old: known.index(name) + 1 for old, name in self.type_names.items()}
             self._numbers[[*new]] = [*new.values()]
             self.masses = {new[old]: mass for old, mass in self.masses.items()}
         super().name_types(names)

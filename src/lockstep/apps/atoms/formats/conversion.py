@@ -54,6 +54,7 @@ class _Parsed(NamedTuple):
     has_images: bool = False
     kinds: dict[int, _Kind] = {}  # noqa: RUF012
     names: dict[str, int] = {}  # noqa: RUF012
+    has_fixed_atoms: bool = False
 
 
 def convert(frame: Frame, target: Path) -> Summary:
@@ -144,7 +145,8 @@ class _Conversion:
             atoms["velocity"], moving = columns["velocity"], bool(columns["velocity"].any())
         run = self._atoms.scatter(atoms, self._group_of(atoms["id"]), first)
         kinds = _kinds(rows, atoms["type"], columns)
-        return _Parsed(run, moving, bool(images.any()), kinds, dict(columns.get("names", {})))
+        names, is_fixed = dict(columns.get("names", {})), bool(np.any(columns.get("fixed", False)))
+        return _Parsed(run, moving, bool(images.any()), kinds, names, is_fixed)
 
     def _parse_speeds(self, batch: Batch, first: int) -> _Parsed:
         rows, columns = batch.load()
@@ -184,6 +186,7 @@ class _Conversion:
             count=self._count,
             has_velocities=any(each.moving for each in parsed),
             has_images=any(each.has_images for each in parsed),
+            has_fixed_atoms=any(each.has_fixed_atoms for each in parsed),
             **known,
         )
         return summary, codes

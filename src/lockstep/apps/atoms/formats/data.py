@@ -5,7 +5,14 @@ from typing import Any
 
 import numpy as np
 
-from lockstep.apps.atoms.formats.frame import Batch, Columns, Frame, batches, refuse_tilt
+from lockstep.apps.atoms.formats.frame import (
+    Batch,
+    Columns,
+    Frame,
+    batches,
+    refuse_tilt,
+    upright_box,
+)
 from lockstep.apps.atoms.formats.source import TYPES_MAX
 from lockstep.apps.atoms.formats.table import Rows, Table
 from lockstep.apps.atoms.formats.text import Text
@@ -22,6 +29,7 @@ _OTHER_STYLES = re.compile(
     r"|smd|sph|sphere|spin|template|tri|wavepacket"
 )
 _AXES = {"xlo xhi": 0, "ylo yhi": 1, "zlo zhi": 2}
+_VECTORS = ("avec", "bvec", "cvec", "abc origin")
 _EXTRAS = (
     "bonds",
     "angles",
@@ -64,6 +72,8 @@ class _Reader:
         self._sections: dict[str, tuple[Table, str]] = {}
         self._labels: dict[str, int] = {}
         self._tilts = [0.0], 0  # With their line.
+        self._vectors = np.vstack([np.eye(3), np.zeros(3)])  # LAMMPS's defaults.
+        self._vectors_line = 0
 
     def read(self) -> Frame:
         title = self._text.raw()
@@ -108,8 +118,9 @@ class _Reader:
             self._box[:, _AXES[keyword]] = text.numbers(values, 2)
         elif keyword == "xy xz yz":
             self._tilts = text.numbers(values, 3), text.line
-        elif keyword in ("avec", "bvec", "cvec", "abc origin"):
-            refuse_tilt(text, True)
+        elif keyword in _VECTORS:
+            self._vectors[_VECTORS.index(keyword)] = text.numbers(values, 3)
+            self._vectors_line = self._vectors_line or text.line
         elif keyword in ("atoms", "atom types"):
             self._counts[keyword] = count = text.count(" ".join(values))
             if count == 0 or (keyword == "atom types" and count > TYPES_MAX):
@@ -126,6 +137,8 @@ class _Reader:
             raise text.error(f"{name[:80]!r} is no supported section of a LAMMPS data file")
         if name in self._sections:
             raise text.error(f"this is the second {name} section")
+        if self._vectors_line:
+            self._box = upright_box(text, self._vectors[:3], self._vectors[3], self._vectors_line)
         missing = [key for key in ("atoms", "atom types") if key not in self._counts]
         missing += [key for key, axis in _AXES.items() if np.isnan(self._box[0, axis])]
         if missing:

@@ -6,7 +6,14 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from lockstep.apps.atoms.formats.frame import Columns, Frame, Names, batches, refuse_tilt
+from lockstep.apps.atoms.formats.frame import (
+    Columns,
+    Frame,
+    Names,
+    batches,
+    refuse_tilt,
+    upright_box,
+)
 from lockstep.apps.atoms.formats.table import Rows, Table
 from lockstep.apps.atoms.formats.text import Text
 from lockstep.apps.atoms.prism import is_tilt
@@ -27,6 +34,8 @@ class _Frame(NamedTuple):
 
 def read_dump(text: Text, frame: int) -> Frame:
     box, boundary, units, names, line, table = text.pick(_frames(text), frame)
+    if not table.spans:
+        raise text.error("this frame has no atoms", line)
     label = next((names.index(key) for key in ("element", "typelabel") if key in names), None)
     first = dict(zip(names, table.head().words(0), strict=False))
     if label is None and first.get("type", "1")[0].isalpha():  # From `dump_modify types labels`.
@@ -84,7 +93,7 @@ def _frames(text: Text) -> Iterator[_Frame]:
             case ["ITEM:", "BOX", "BOUNDS", *flags]:
                 box = _box(text, flags)
             case ["ITEM:", "ATOMS", *names]:
-                if not count or box is None:
+                if count is None or box is None:
                     raise text.error("this frame has no atoms, or no box")
                 at = text.line
                 table = text.table(count, "atoms", lambda line: line.startswith("ITEM:"))
@@ -97,13 +106,17 @@ def _frames(text: Text) -> Iterator[_Frame]:
 
 
 def _box(text: Text, flags: list[str]) -> tuple[Reals, str]:
-    refuse_tilt(text, "abc" in flags)
-    sides = [flag for flag in flags if flag not in ("xy", "xz", "yz")] or ["pp"] * 3
+    sides = [flag for flag in flags if flag not in ("xy", "xz", "yz", "abc", "origin")] or [
+        "pp"
+    ] * 3
     if len(sides) != 3 or not all(re.fullmatch("pp|[fsm]{2}", each) for each in sides):
         raise text.error(
             f"the box needs three boundaries such as pp or fs, not {' '.join(sides)!r}"
         )
-    line, width = text.line, 3 if "xy" in flags else 2
+    line, width = text.line, 4 if "abc" in flags else 3 if "xy" in flags else 2
     bounds = np.array([text.numbers(text.expect("the box").split(), width) for _ in range(3)])
+    boundary = "".join(low if low == high else "m" for low, high in map(list, sides))
+    if "abc" in flags:
+        return upright_box(text, bounds[:, :3], bounds[:, 3], line), boundary
     refuse_tilt(text, is_tilt(bounds[:, 2:], np.diff(bounds[:, :2])), line)
-    return bounds[:, :2].T, "".join(low if low == high else "m" for low, high in map(list, sides))
+    return bounds[:, :2].T, boundary

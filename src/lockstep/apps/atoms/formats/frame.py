@@ -6,12 +6,17 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from lockstep.apps.atoms.formats.table import Places, Rows, Table
 from lockstep.apps.atoms.formats.text import Text
+from lockstep.apps.atoms.prism import is_tilt
 from lockstep.apps.kernels.kernel import Reals
 
 Columns = dict[str, Any]
 """By name: `position`, and any of `id`, `type`, `velocity`, `image`, `mass` and `charge`.
+
+`fixed` is true for an atom that may not move.
 
 `names` is what `Names` saw, and `name` has its codes.
 """
@@ -47,6 +52,13 @@ class Names(dict[str, int]):
     def __missing__(self, word: str) -> int:
         self[word] = zlib.crc32(word.encode()) >> 1
         return self[word]
+
+
+def upright_box(text: Text, edges: Any, origin: Any, line: int | None = None) -> Reals:
+    """The corners of a box that is given by the vectors of its edges."""
+    lengths = np.diagonal(edges)
+    refuse_tilt(text, is_tilt(edges - np.diag(lengths), lengths), line)
+    return np.array([origin, origin + lengths])
 
 
 def refuse_tilt(text: Text, is_tilted: bool, line: int | None = None) -> None:

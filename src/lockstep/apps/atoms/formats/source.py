@@ -50,6 +50,8 @@ class Source:
     has_velocities: bool = False
     lacks_velocities: bool = False
     """Its writer always ends with them, so it has been cut off or edited."""
+    has_fixed_atoms: bool = False
+    """The file marks some, as ASE's `move_mask` does."""
     momenta: bool = False
     """The velocities are still to be divided by the masses, which the input may not know."""
     velocity_units_vary: bool = False

@@ -7,11 +7,10 @@ from typing import Any
 
 import numpy as np
 
-from lockstep.apps.atoms.formats.frame import Columns, Frame, Names, batches, refuse_tilt
+from lockstep.apps.atoms.formats.frame import Columns, Frame, Names, batches, upright_box
 from lockstep.apps.atoms.formats.table import Rows, Table, is_number
 from lockstep.apps.atoms.formats.text import Text
 from lockstep.apps.atoms.periodic_table import by_number
-from lockstep.apps.atoms.prism import is_tilt
 from lockstep.apps.atoms.units import UNITS
 
 _ENTRY = re.compile(
@@ -19,6 +18,7 @@ _ENTRY = re.compile(
 )
 _KEYS = ("Lattice", "Origin", "Properties", "pbc")
 _PERIODIC = dict.fromkeys(("t", "true", "1"), "p") | dict.fromkeys(("f", "false", "0"), "f")
+_MASKS = ("move_mask", "selective_dynamics")  # False where an atom, or one of its axes, is fixed.
 _MEANINGS = {
     "position": (3, "pos", "position", "positions"),
     "velocity": (3, "velo", "vel", "velocity", "velocities"),
@@ -34,6 +34,8 @@ _MEANINGS = {
 
 def read_xyz(text: Text, frame: int) -> Frame:
     comment, line, table = text.pick(_frames(text), frame)
+    if not table.spans:
+        raise text.error("this frame has no atoms", line - 1)
     found = {key: "".join(value) for key, *value in _ENTRY.findall(comment)}
     # ASE writes the user's own keys here too, such as lattice=fcc beside Lattice="...".
     entries = {key.lower(): found[key] for key in [*found, *_KEYS] if key in found}
@@ -46,13 +48,14 @@ def read_xyz(text: Text, frame: int) -> Frame:
     if has_numbers := bool(numbers) and "name" not in places:
         places["name"] = numbers
     used = {at for place in places.values() for at in place}
-    if width - 1 in used:
+    if width - 1 in used - {*places.get("fixed", ())}:
         table.require_ending(always_ends_lines=False)
     momenta = "momentum" in places and "velocity" not in places
 
     def parse(rows: Rows) -> Columns:
         names = Names()
         readers: dict[int, Any] = {at: len for at in range(width) if at not in used}
+        readers |= dict.fromkeys(places.get("fixed", ()), _is_false)
         code = (lambda word: names[_symbol(word)]) if has_numbers else names.__getitem__
         values = rows.table(width, readers | dict.fromkeys(places.get("name", ()), code))
         columns = {key: values[:, at if len(at) > 1 else at[0]] for key, at in places.items()}
@@ -67,6 +70,10 @@ def read_xyz(text: Text, frame: int) -> Frame:
     return Frame(text.name, box, batches(table, parse), known=known)
 
 
+def _is_false(word: str) -> bool:
+    return _PERIODIC.get(word.lower()) == "f"
+
+
 def _symbol(number: str) -> str:
     """Of an atomic number. One that no element has is a name by itself."""
     return (number.isdecimal() and by_number(int(number))) or number
@@ -74,8 +81,7 @@ def _symbol(number: str) -> str:
 
 def _frames(text: Text) -> Iterator[tuple[str, int, Table]]:
     for line in text:
-        if not (count := text.count(line)):
-            raise text.error("this frame has no atoms")
+        count = text.count(line)
         yield text.raw(), text.line, text.table(count, "atoms")
 
 
@@ -91,12 +97,10 @@ def _box(text: Text, entries: dict[str, str]) -> Any:
     if len(words("lattice")) != 9 or not all(map(is_number, words("lattice"))):
         raise text.error(f"Lattice must be nine numbers, not {entries['lattice'][:80]!r}")
     cell = np.reshape(text.numbers(words("lattice")), (3, 3))
-    lengths = cell.diagonal()
-    refuse_tilt(text, is_tilt(cell - np.diag(lengths), lengths))
     # Any other origin is a remark, such as where the structure came from.
     is_point = len(words("origin")) == 3 and all(map(is_number, words("origin")))
     origin = np.array(text.numbers(words("origin"))) if is_point else np.zeros(3)
-    return np.array([origin, origin + lengths]), boundary
+    return upright_box(text, cell, origin), boundary
 
 
 def _places(text: Text, properties: str) -> tuple[dict[str, list[int]], int]:
@@ -111,6 +115,8 @@ def _places(text: Text, properties: str) -> tuple[dict[str, list[int]], int]:
                     raise text.error(f"the property {name} needs {columns} columns, not {size}")
                 named = meaning == "type" and kind == "S"
                 places["name" if named else meaning] = list(range(width, width + size))
+        if name.lower() in _MASKS and size:
+            places.setdefault("fixed", []).extend(range(width, width + size))
         width += size
     if "position" not in places:
         raise text.error("Properties has no pos")
