@@ -27,12 +27,12 @@ The fresh process costs 0.2 s with NumPy, 0.5 s with Numba and 4.7 s with all of
 ## What is left
 
 The six listed settings stay: stored bundles name them, and most lie in compiled code, where a comparison could only refuse what the manual promises.
-The rule is wide, but no proof. It cannot see state in compiled code without a getter, nor a private variable that has none of the marks above, since `_ready = True` and `_exact = True` look alike. The standard library is not compared.
+The rule is wide, but no proof. It cannot see state in compiled code without a getter, nor a private variable that has none of the marks above, since `_ready = True` and `_exact = True` look alike.
 
 ## The standard library
 
-It is left out of the comparison, since nearly all that scripts set there describes their own process: logging, start methods, signal handlers.
-Three of its settings change a result without an error: the `decimal` context, the locale and the first weekday. Those are listed by name.
+Only its modules for numbers and text are compared, since nearly all that scripts set there describes their own process: logging, start methods, signal handlers.
+Five other settings change a result without an error: the `decimal` context, the locale, the time zone, the first weekday and `csv`'s dialects. Those are listed by name.
 The locale counts only if the user's code names `setlocale`, because window toolkits set it too, and a plot would otherwise make the program another version.
 
-What stays open is a value that a library keeps in a private variable, and writes in a function with an ordinary name. From outside, that is a cache.
+A value that a library keeps in a private variable is [found by the function that keeps it](bugs/hidden-library-settings-were-lost.md). What stays open is state in compiled code without a getter, and a private variable that only a method, or a function with a result, writes.

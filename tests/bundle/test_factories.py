@@ -113,7 +113,7 @@ def test_its_arguments_tell_runs_apart(folder):
             print(*(each["found"][0] for each in run(rate=rate)))
         except lockstep.LockstepError as error:
             print("another version" in str(error))
-    print(lockstep.read_snapshot("out").piece(0)["keys"] == Keys(0))
+    print(lockstep.read_snapshot("out", trusted=True).piece(0)["keys"] == Keys(0))
 """
     assert script(folder, DEFINED + GUARD + main).split() == ["5", "5", "True", "True"]
 

@@ -206,10 +206,27 @@ def test_a_factory_that_would_lose_one_of_the_standard_library_is_refused(tmp_pa
         found(tmp_path, script + "send(lambda: program(lambda _: calendar.firstweekday()))")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from a cache")
-def test_so_does_one_that_a_library_hides(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("setting", "use", "value"),
+    [
+        ("csv.register_dialect('excel', delimiter=';')", "csv.get_dialect('excel').delimiter", ";"),
+        ("os.environ['TZ'] = 'LAB-7'; time.tzset()", "time.localtime(0).tm_hour", 7),
+        ("string.Template.delimiter = '%'", "string.Template.delimiter", "%"),
+        ("math.tau = 6", "math.tau", 6),
+    ],
+)
+def test_so_do_its_other_settings_that_change_a_result(tmp_path, setting, use, value):
+    script = f"import csv, math, string, time\n{setting}\nsend(program(lambda _: {use}))"
+    assert found(tmp_path, script) == value
+
+
+LIKE_A_CACHE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a cache")
+
+
+@pytest.mark.parametrize("end", ["", pytest.param("; return x", marks=LIKE_A_CACHE)])
+def test_so_does_one_that_a_library_hides(tmp_path, monkeypatch, end):
     (installed := tmp_path / "site-packages").mkdir()
-    (installed / "other.py").write_text("_held = [1]\ndef prefer(x): _held[0] = x\n")
+    (installed / "other.py").write_text(f"_held = [1]\ndef prefer(x): _held[0] = x{end}\n")
     monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
     script = "import other; other.prefer(2)\n"
     assert found(tmp_path, script + "send(program(lambda _: other._held[0]))") == 2

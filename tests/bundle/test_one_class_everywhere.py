@@ -199,7 +199,7 @@ program = lockstep.Program(
 for RATE in 1, 10:
     print(*next(lockstep.run_inline(program))["rates"])
 lockstep.run(program, out="out", nodes=2, cores=1, virtual_cores=True).wait()
-state, RATE = lockstep.read_snapshot("out").piece(0)["state"], 100
+state, RATE = lockstep.read_snapshot("out", trusted=True).piece(0)["state"], 100
 print(type(state) is State, State().rate())
 """
 

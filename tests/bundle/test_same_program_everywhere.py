@@ -75,7 +75,8 @@ def test_a_resumed_program_object_gives_its_state_the_mended_class(tmp_path):
         python(tmp_path, "walk.py")
     lines = (tmp_path / "out/results.jsonl").read_text().splitlines()
     assert [json.loads(line)["x"] for line in lines] == [1, 2, 102, 202]
-    read = "import lockstep; print(lockstep.read_snapshot('out').piece(0)['state'].advanced().x)"
+    state = "lockstep.read_snapshot('out', trusted=True).piece(0)['state']"
+    read = f"import lockstep; print({state}.advanced().x)"
     assert python(tmp_path, "-c", read) == "302\n"
 
 
@@ -117,7 +118,7 @@ def test_a_class_that_a_task_makes_is_refused(tmp_path):
 def test_a_kept_block_of_the_programs_own_class_is_read(tmp_path):
     write_walk(tmp_path, "1", "2")
     python(tmp_path, "-m", "lockstep", "run", "walk.py", "--inline", "--out", "out")
-    read = "lockstep.read_snapshot('out').piece(0)['state']"
+    read = "lockstep.read_snapshot('out', trusted=True).piece(0)['state']"
     assert (
         python(tmp_path, "-c", f"import lockstep, walk; print({read} == walk.State(2))") == "True\n"
     )

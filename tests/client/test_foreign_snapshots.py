@@ -50,7 +50,9 @@ def test_export_and_render_run_no_code_from_a_snapshot(cli, tmp_path, app):
         (tmp_path / "branch.toml").write_text(branch)
         assert "could run code" in cli("run", tmp_path / "branch.toml", "--inline", code=1)
     assert not mark.exists()
-    lockstep.read_snapshot(out).piece(0)["header"]  # A researcher's own objects still open.
+    with pytest.raises(lockstep.LockstepError, match="trusted=True"):
+        lockstep.read_snapshot(out).piece(0)["header"]
+    lockstep.read_snapshot(out, trusted=True).piece(0)["header"]
     assert mark.exists()
 
 

@@ -1,14 +1,16 @@
 """Saved steps and confirmed changes go to the program that they belong to, and to no other."""
 
 import json
+import math
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from msgspec import structs
 
 import lockstep
-from lockstep.client import stores
+from lockstep.client import checkpoint, stores
 from lockstep.client.packing import Packed
 from lockstep.net.vault_client import Unavailable
 from lockstep.output import folder
@@ -178,6 +180,72 @@ def test_a_checkpoint_continues_a_folder_across_a_gap(cluster, tmp_path, file, c
         assert column(out) == [1, 2, 6, 7, 8]
         assert [(gap.first, gap.last) for gap in folder.read_gaps(out)] == [(2, 4)]
         assert len(lockstep.verify(out).problems) == 1
+
+
+def test_a_checkpoint_has_no_end_that_a_later_step_asked_for(cluster, tmp_path, file, monkeypatch):
+    (hold := tmp_path / "hold").touch()
+    write_held, ends = checkpoint._write_held, 'step.publish("run_ended", step.number == 6)'
+    run = cluster.submit(growing.write(file, 15, more=ends))
+    eventually(lambda: run.status().record.saved >= 0, 240)
+
+    def write_late(*arguments):
+        hold.unlink()
+        run.wait()
+        return write_held(*arguments)
+
+    monkeypatch.setattr(checkpoint, "_write_held", write_late)
+    saved = run.checkpoint(tmp_path / "checkpoints", pause=False)
+    assert cluster.submit(growing.write(file, 15), checkpoint=saved).wait().record.published == 14
+
+
+def test_a_cancelled_run_stops_again_if_its_checkpoint_is_interrupted(cluster, tmp_path, file):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    (hold := tmp_path / "hold").touch()
+    run = cluster.submit(growing.write(file, 20))
+    eventually(lambda: run.status().record.saved >= 0, 240)
+    run.cancel()
+    run._until = interrupt
+    with pytest.raises(KeyboardInterrupt):
+        run.checkpoint(tmp_path / "checkpoints")
+    hold.unlink()
+    eventually(lambda: run.status().record.phase.stopped, 240)
+    assert run.status().record.phase == "paused"
+
+
+def test_a_resume_that_waits_for_a_pause_undoes_no_cancel(cluster, tmp_path, file, caplog):
+    (tmp_path / "hold").touch()
+    run = cluster.submit(growing.write(file, 20))
+    eventually(lambda: run.status().record.saved >= 0, 240)
+    run.pause(wait=False)
+    with ThreadPoolExecutor() as pool:
+        resumed = pool.submit(run.resume)
+        eventually(lambda: "about to stop" in caplog.text)
+        run.cancel()
+    assert "was not resumed" in str(resumed.exception())
+    assert run.status().record.phase == "cancelled"
+
+
+def test_a_change_may_be_infinite_but_resets_only_what_was_steered(cluster, tmp_path, file):
+    (hold := tmp_path / "hold").touch()
+    run = cluster.submit(growing.write(file, 9, more='step.publish("y", repr(step.steering))'))
+    run.steer({"a": {"b": [-math.inf, "Infinity"]}}, 7)
+    with pytest.raises(lockstep.LockstepError, match=r"a\.c has never been steered"):
+        run.steer({"a": {"c": None}})
+    run.steer({"a": {"b": None}}, 8)
+    hold.unlink()
+    run.fetch(out := tmp_path / "out", follow=True)
+    again = cluster.submit(file, steering=out / "steering.json")
+    assert [each["y"] for each in again][7:] == ["{'a': {'b': [-inf, 'Infinity']}}", "{}"]
+
+
+def test_a_cluster_outlasts_a_change_of_the_working_directory(cluster, tmp_path, file, monkeypatch):
+    run = cluster.submit(growing.write(file))
+    monkeypatch.chdir(tmp_path)
+    relative = lockstep.connect("state/access.pem")
+    monkeypatch.chdir("state")
+    assert relative.run("grow").id == run.id
 
 
 def test_a_name_that_looks_like_an_id_is_found(cluster, file):

@@ -1,6 +1,6 @@
 """Steering as users do it: of a program of their own, of md and of scripts."""
 
-import json
+import math
 
 import pytest
 
@@ -9,7 +9,7 @@ from lockstep.client.inline import inline_results
 from lockstep.client.steering import change_of
 from lockstep.output.folder import last_step, values_of
 from lockstep.output.steering import read as read_steering
-from lockstep.protocol.steering import in_force
+from lockstep.protocol.steering import in_force, settings_of
 from tests.client.test_shared_cluster import running
 from tests.waiting import eventually
 
@@ -145,9 +145,37 @@ def test_what_md_cannot_honour_is_refused(tmp_path, change, reason):
         results(tmp_path, MD, "", (4, change))
 
 
+VIEWS = "views.top.colour_range = [-7, -6]\nviews.side = {}\ncolour = 'energy'"
+
+
+@pytest.mark.parametrize(
+    ("table", "changes", "later"),
+    [
+        ("", [{"show": {"y": [0, 2]}}, {"show": {"x": [2, math.inf]}}], "show.x = [2, inf]"),
+        ("", [{"show": {"x": [0, 2], "y": [0, 2]}}, {"show": {"y": None}}], "show.x = [0, 2]"),
+        ("", [{"colour_range": [8, 9]}, {"colour": "speed"}], "colour = 'speed'"),
+        (
+            "show.x = [2, inf]",
+            [{"camera": {"zoom": 2}}, {"camera": {"azimuth": 70}}],
+            "show.x = [2, inf]\ncamera = {zoom = 2, azimuth = 70}",
+        ),
+        (
+            VIEWS,
+            [{"views": {}}, {"views": {"new": {"width": 32}}}],
+            "colour = 'energy'\nviews.new.width = 32",
+        ),
+        (VIEWS, [{"colour": "speed"}], "colour = 'speed'\nviews = {top = {}, side = {}}"),
+    ],
+)
+def test_so_is_one_after_several_changes(tmp_path, table, changes, later):
+    assert results(tmp_path, MD, table, *((0, each) for each in changes)) == results(
+        tmp_path, MD, later
+    )
+
+
 def test_changes_add_up_in_the_order_of_their_steps():
     changes = [(9, {"a": {"x": None}}), (3, {"a": {"x": 1}, "b": 1}), (3, {"a": {"y": 2}, "b": 2})]
     steering = tuple(change_of(*each) for each in changes)
     assert in_force(steering, 2) == ""
-    assert json.loads(in_force(steering, 8)) == {"a": {"x": 1, "y": 2}, "b": 2}
-    assert json.loads(in_force(steering, 9)) == {"a": {"y": 2}, "b": 2}
+    assert settings_of(in_force(steering, 8)) == {"a": {"x": 1, "y": 2}, "b": 2}
+    assert settings_of(in_force(steering, 9)) == {"a": {"y": 2}, "b": 2}

@@ -10,7 +10,12 @@ from lockstep.cluster.local import sweep as sweeps
 from tests.client import growing
 from tests.client.growing import column
 
-VALUES = {"masses": {1: 63.5}, "field": np.eye(2, dtype="f4"), "shape": (2, [3]), "step": range(2)}
+VALUES = {
+    "masses": {1: 63.5, 2: -np.inf},
+    "field": np.eye(2, dtype="f4"),
+    "shape": (2, [3]),
+    "step": range(2),
+}
 
 
 def echo(steps=1, **given):
@@ -41,6 +46,14 @@ def test_a_file_gets_them_too(tmp_path):
     file.write_text(file.read_text() + 'shape = lockstep.parameter("shape", None)')
     [member] = lockstep.sweep(file, {"shape": [VALUES]}, out=tmp_path / "out", virtual_cores=True)
     assert column(member.out, "y") == [repr(VALUES)]
+
+
+def test_further_values_need_the_same_program(tmp_path):
+    file, options = tmp_path / "grow.py", {"out": tmp_path / "out", "virtual_cores": True}
+    lockstep.sweep(growing.write(file), {"rate": 1}, **options)
+    with pytest.raises(lockstep.LockstepError, match="has another program"):
+        lockstep.sweep(growing.write(file, gain=100), {"rate": 2}, **options)
+    assert column(lockstep.sweep(growing.write(file), {"rate": 2}, **options)[0].out) == [2, 4, 6]
 
 
 @pytest.mark.parametrize("edited", ["grow.py", "model.py", "table.txt"])

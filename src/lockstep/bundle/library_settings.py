@@ -7,6 +7,7 @@ library. Those that it cannot read or copy are listed here.
 import importlib
 import json
 import linecache
+import os
 import re
 import sys
 from collections.abc import Callable, Collection, Container, Mapping
@@ -17,12 +18,19 @@ from lockstep.bundle.imports import own_modules
 
 FOUND = "*"  # The key of those that `library_state` has found.
 _DRAWING = frozenset({"matplotlib", "pylab", "seaborn"})
+_COMPUTING = ("cmath", "fractions", "math", "statistics", "string", "textwrap")
+"""Of the standard library. What scripts set in its other modules describes their own process."""
+_OF_A_DIALECT = (
+    *("delimiter", "doublequote", "escapechar", "lineterminator"),
+    *("quotechar", "quoting", "skipinitialspace"),
+)
 
 
 class _Setting(NamedTuple):
     read: Callable[[Any], Any]
     write: Callable[[Any, Any], object]
     default: Any
+    setter: str = ""  # If given, the user's code must name it. Toolkits make their own settings.
 
 
 def _read_decimal(decimal: Any) -> list[Any]:
@@ -56,8 +64,30 @@ def _write_locale(locale: Any, names: dict[str, str]) -> None:
         locale.setlocale(getattr(locale, kind), name)
 
 
+def _read_dialects(csv: Any) -> dict[str, dict[str, Any]]:
+    """Those that the script has registered."""
+
+    def fields(dialect: Any) -> dict[str, Any]:
+        return {name: getattr(dialect, name, None) for name in _OF_A_DIALECT}
+
+    own = {"excel": csv.excel, "excel-tab": csv.excel_tab, "unix": csv.unix_dialect}
+    now = {name: fields(csv.get_dialect(name)) for name in sorted(csv.list_dialects())}
+    return {name: each for name, each in now.items() if each != fields(own.get(name))}
+
+
+def _write_dialects(csv: Any, dialects: dict[str, dict[str, Any]]) -> None:
+    for name, fields in dialects.items():
+        csv.register_dialect(name, **fields)
+
+
+def _write_zone(time: Any, zone: str) -> None:
+    os.environ["TZ"] = zone
+    time.tzset()
+
+
 _SETTINGS = {
     "calendar": _Setting(lambda c: int(c.firstweekday()), lambda c, day: c.setfirstweekday(day), 0),
+    "csv": _Setting(_read_dialects, _write_dialects, {}, "register_dialect"),
     "decimal": _Setting(
         _read_decimal,
         _write_decimal,
@@ -74,7 +104,7 @@ _SETTINGS = {
         lambda jax, value: jax.config.update("jax_enable_x64", bool(value)),
         False,
     ),
-    "locale": _Setting(_read_locale, _write_locale, {}),
+    "locale": _Setting(_read_locale, _write_locale, {}, "setlocale"),
     "matplotlib": _Setting(_read_matplotlib, lambda m, keys: m.rcParams.update(keys), {}),
     "mpmath": _Setting(
         lambda mpmath: int(mpmath.mp.prec),
@@ -86,6 +116,7 @@ _SETTINGS = {
         lambda numpy, kinds: numpy.seterr(**dict.fromkeys(kinds, "raise")),
         [],
     ),
+    "time": _Setting(lambda _: os.environ.get("TZ"), _write_zone, None, "tzset"),
     "torch": _Setting(
         lambda torch: str(torch.get_default_dtype()).removeprefix("torch."),
         lambda torch, name: torch.set_default_dtype(getattr(torch, name)),
@@ -99,8 +130,8 @@ def changed(imported: Collection[str] = _DRAWING) -> dict[str, Any]:
     loaded = {name: each for name, each in _SETTINGS.items() if sys.modules.get(name)}
     if _DRAWING.isdisjoint(imported):
         loaded.pop("matplotlib", None)  # Most scripts style only their own plots.
-    if "setlocale" not in users_code():
-        loaded.pop("locale", None)  # Toolkits set it for their windows.
+    code = users_code()
+    loaded = {name: each for name, each in loaded.items() if each.setter in code}
     found = {name: each.read(sys.modules[name]) for name, each in loaded.items()}
     return {name: value for name, value in found.items() if value != loaded[name].default}
 
@@ -110,6 +141,7 @@ def found(imported: Collection[str]) -> tuple[dict[str, Any], library_state.Valu
     code = users_code()
     others = {"lockstep", "mpmath", *_DRAWING, *sys.stdlib_module_names}
     used = library_state.used_by({"numpy", *imported} - others) - others
+    used.update(_COMPUTING)
     values = library_state.changed(used.intersection({*re.findall(r"\w+", code), *imported}), code)
     values = {at: values[at] for at in values if at != '["numpy", "geterr"]'}  # Listed.
     plain = {at: value for at, value in values.items() if not library_state.is_opaque(value)}

@@ -6,9 +6,11 @@ user's code assigns it. See journal/library-settings.md.
 """
 
 import contextlib
+import dis
 import functools
 import importlib
 import inspect
+import itertools
 import json
 import math
 import re
@@ -21,7 +23,7 @@ from contextvars import ContextVar
 from enum import Enum
 from numbers import Number
 from pathlib import PurePath
-from types import FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from lockstep.errors import ProgramError
@@ -33,6 +35,8 @@ _HOLDER = re.compile(r"(?i)config|option|setting|params|(\b|_)(conf|rc|prefs)(\b
 _SETTER = re.compile(r"(set|use|enable|disable|configure)(_|[A-Z]|$)")
 _OF_A_PROCESS = re.compile(r"(?i)cache|threads|device")
 _OF_A_THREAD = ContextVar, threading.local
+_STORES = ("STORE_GLOBAL", "STORE_SUBSCR", "STORE_ATTR")
+_ADDERS = ("update", "append", "extend")
 _DEPTH_MAX = 7
 _CHILD = (
     "import sys, json, os; out = os.fdopen(os.dup(1), 'w'); os.dup2(2, 1); "
@@ -46,7 +50,8 @@ def changed(packages: Collection[str], code: str) -> Values:
     assigned = {*re.findall(r"\.(\w+)(?=(?:\.\w+|\[[^]\n]*\])*(?: *[-+*/|]?=[^=]|\.update))", code)}
     getters = {f"get{rest}" for rest in re.findall(r"\b(?:s|g(?=et_config))et(\w+)\(", code)}
     spaces, roots = dict(_modules(packages)), list[tuple[str, str]]()
-    written = {name: _written_by_setters(space) for name, space in spaces.items()}
+    called = {*re.findall(r"(\w+)\(", code)}
+    written = {name: _written_by_setters(space, called) for name, space in spaces.items()}
     named = assigned.union(*written.values())
     for name, space in spaces.items():
         for key, value in space.items():
@@ -150,9 +155,34 @@ def _modules(packages: Collection[str]) -> Iterator[tuple[str, dict[str, Any]]]:
             yield name, dict(vars(module))
 
 
-def _written_by_setters(space: dict[str, Any]) -> set[str]:
-    setters = (v for k, v in space.items() if type(v) is FunctionType and _SETTER.match(k))
-    return {name for each in setters for name in each.__code__.co_names}
+def _written_by_setters(space: dict[str, Any], called: Collection[str]) -> set[str]:
+    """A setter is named so, or is `called` by the user's code only to keep its arguments."""
+    names: set[str] = set()
+    for key, each in space.items():
+        if type(each) is FunctionType and _SETTER.match(key):
+            names.update(each.__code__.co_names)
+        elif type(each) is FunctionType and key in called:
+            names.update(_keeping_arguments(each.__code__))
+    return names
+
+
+@functools.cache
+def _keeping_arguments(code: CodeType) -> set[str]:
+    """The variables in which a function puts an argument, if it returns nothing, unlike a cache."""
+    steps = [*dis.get_instructions(code)]
+    for before, step in itertools.pairwise(steps):
+        result = {"RETURN_VALUE": before, "RETURN_CONST": step}.get(step.opname)
+        if result and not (result.opname.endswith("_CONST") and result.argval is None):
+            return set()
+    arguments = inspect.getargs(code)
+    given, names = {*arguments.args, arguments.varargs, arguments.varkw}, set[str]()
+    for _, of_line in itertools.groupby(steps, lambda s: s.positions and s.positions.lineno):
+        line = [*of_line]
+        read = [each.argval for each in line if each.opname.startswith("LOAD_FAST")]
+        has_argument = any(given.intersection(e if type(e) is tuple else [e]) for e in read)
+        if has_argument and any(e.opname in _STORES or e.argval in _ADDERS for e in line):
+            names.update(each.argval for each in line if each.opname.endswith("_GLOBAL"))
+    return names
 
 
 def _properties(at: tuple[str, ...], holder: Any) -> Iterator[tuple[str, str]]:

@@ -1,6 +1,7 @@
 """The values that a sweep gives to the program of one of its members."""
 
 import json
+import math
 from collections.abc import Mapping
 from typing import Any
 
@@ -51,8 +52,15 @@ def encoded(value: Any) -> Any:
         and getattr(getattr(value, "dtype", None), "kind", "?") in "biufU"
     ):
         if kind.__name__ == "ndarray":
-            return {_KIND: "array", "parts": [value.tolist(), value.dtype.str, [*value.shape]]}
+            return {
+                _KIND: "array",
+                "parts": [encoded(value.tolist()), value.dtype.str, [*value.shape]],
+            }
         value = value if value.shape else value.item()
+    if type(value) is float and math.isnan(value):
+        raise TypeError("they hold NaN")
+    if type(value) is float and math.isinf(value):
+        return {_KIND: "float", "parts": [str(value)]}
     if value is None or type(value) in (bool, int, float, str):
         return value
     raise TypeError(f"they hold a {kind.__name__}")
@@ -69,6 +77,8 @@ def decoded(value: Any) -> Any:
             return dict(pairs)
         case "tuple", list(items):
             return tuple(items)
+        case "float", [text]:
+            return float(text)
         case "range", list(bounds):
             return range(*bounds)
         case "array", [items, dtype, shape]:
@@ -89,7 +99,7 @@ def plain(value: Any) -> Any:
 
 def as_json(value: Any) -> Any:
     """What is left of an `encoded` value in plain JSON, by which members are told apart."""
-    return json.loads(json.dumps(plain(decoded(value)), allow_nan=False))
+    return json.loads(json.dumps(plain(decoded(value))))
 
 
 def changed(before: Mapping[str, Any], after: Mapping[str, Any]) -> list[str]:

@@ -53,5 +53,5 @@ def find(path: str | os.PathLike[str] | None = None) -> Access:
         case ["lockstep-access", version, *_] if version != str(ACCESS_FORMAT):
             raise LockstepError(f"{file} has format {version}, which needs a newer Lockstep")
         case ["lockstep-access", _, "controllers", *addresses] if addresses:
-            return Access(tuple(map(parse_address, addresses)), Credential(file))
+            return Access(tuple(map(parse_address, addresses)), Credential(file.absolute()))
     raise LockstepError(f"{file} is not a Lockstep access file")

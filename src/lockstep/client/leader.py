@@ -3,11 +3,13 @@
 import copy
 import logging
 import queue
+import socket
 import ssl
+import struct
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import TypeVar
 
 import msgspec
@@ -35,6 +37,7 @@ PATIENCE_S = 20.0
 _ANSWER_S = 10.0
 _SILENCE_S = 1.0  # A leader sends a watcher several statuses in this time.
 _RETRY_S = (0.02, 0.25)
+_NO_LINGER = struct.pack("ii", 1, 0)
 
 _REPLIES: Codec[Reply] = Codec(Reply)
 
@@ -139,6 +142,8 @@ class _Race:
         self._troubles = dict.fromkeys(access.controllers, "no answer")
         self._put_off = ""  # Why the leader itself has asked to wait.
         self._strangers: set[tls.Address] = set()
+        self._unanswered: set[socket.socket] = set()
+        self._ending = threading.Lock()  # Of those links.
 
     def run(
         self, patience_s: float, check: Callable[[], None]
@@ -164,6 +169,10 @@ class _Race:
                 return channel, reply
         finally:
             self._over.set()
+            with self._ending:
+                for link in self._unanswered:  # That wakes its thread, which resets it.
+                    with suppress(OSError):
+                        socket.socket.shutdown(link, socket.SHUT_RD)
         if why := self._put_off:
             raise Unreachable(f"the leader cannot take the request: {why}")
         troubles = (f"{tls.format_address(*at)}: {why}" for at, why in self._troubles.items())
@@ -186,9 +195,7 @@ class _Race:
         link = tls.connect(self._access.credential, *address, Role.CONTROLLER, _ANSWER_S)
         channel, won = Channel(link, _REPLIES), False
         try:
-            if not self._over.is_set():  # A late copy could undo the next request.
-                channel.send(self._request)
-                reply = channel.receive()
+            if (reply := self._exchange(channel)) is not None:
                 if isinstance(reply, NotNow):
                     self._troubles[address] = reply.reason
                     self._put_off = reply.reason if reply.leads else self._put_off
@@ -198,3 +205,20 @@ class _Race:
         finally:
             if not won:
                 channel.close()
+
+    def _exchange(self, channel: Channel[Reply]) -> Reply | None:
+        """A late copy could undo the next request. The kernel would send one even after `close`."""
+        link, reply = channel.socket, None
+        with self._ending:
+            if self._over.is_set():
+                return None
+            self._unanswered.add(link)
+        try:
+            channel.send(self._request)
+            reply = channel.receive()
+        finally:
+            with self._ending:
+                self._unanswered.remove(link)
+            if reply is None:
+                link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
+        return reply

@@ -24,7 +24,7 @@ from lockstep.client.leader import Leader, Unreachable, warn_of_wait
 from lockstep.client.logs import read_log, save_logs
 from lockstep.client.packing import Packed, Source, pack, with_arguments
 from lockstep.client.rank_count import Offer
-from lockstep.client.steering import change_of, warn_of_steering
+from lockstep.client.steering import change_of, require_known_resets, warn_of_steering
 from lockstep.client.steering import check as check_steering
 from lockstep.client.steering import note as note_steering
 from lockstep.errors import LockstepError, whole_number
@@ -38,7 +38,7 @@ from lockstep.protocol import client as ask
 from lockstep.protocol.bulk import TRACE_LOGS
 from lockstep.protocol.client import ClusterStatus, RunStatus
 from lockstep.protocol.policy import Policy
-from lockstep.protocol.record import Phase, RunRecord, RunSpec
+from lockstep.protocol.record import Phase, RunRecord, RunSpec, steps_if_ended_by
 from lockstep.words import count, few, span
 
 log = logging.getLogger(__name__)
@@ -241,6 +241,8 @@ class Run:
         spec, first = record.spec, record.first_steerable
         step = first if from_step is None else whole_number("from_step", from_step)
         change, known = change_of(step, settings), len(spec.steering)
+        if from_step is None:  # A later reset may be meant for a change that is yet to be made.
+            require_known_resets(change, spec.steering)
         packed = stores.download_bundle(self._leader, self.id)
         check_steering(packed, (*spec.steering, change), step)
         order = ask.Steer(self.id, change, packed.digest, known, or_later=from_step is None)
@@ -286,9 +288,8 @@ class Run:
         if program is None or record.first_result:
             self._require_uploaded(record)
         if not changes:
-            if record.phase.active and record.stop_after is not None:  # It would stop regardless.
-                log.warning("Run %s is about to stop, and is resumed once it has.", self.id)
-                self._until(lambda now: now.record.stop_after is None or now.record.phase.stopped)
+            if not record.phase.stopped and record.stop_after is not None:
+                self._await_stop(record)  # It would stop regardless.
             return self._leader.ask(ask.Resume(self.id))
         old = record.spec
         spec = structs.replace(old, policy=Policy.parse(policy) if policy else old.policy)
@@ -351,12 +352,19 @@ class Run:
             results_first.complete, results, self.fetch, self.status
         )
         complete_results(-1)  # Refuses a wrong folder while the run still runs.
-        if not pause and not (record := self.status().record).phase.stopped:
+        record = seen = self.status().record
+        if not pause and not record.phase.stopped:
             written = checkpoint.write_running(self._leader, self.id, Path(path), complete_results)
             return checkpoint.require_nothing_left(written, results, record.first_result)
         record = self._halt()
         while record.reach > record.published and record.phase is not Phase.FAILED:
-            self.resume()  # A saved step is never simulated again, so it is published first.
+            if record.obeyed.cancelled > seen.obeyed.cancelled:
+                raise LockstepError(
+                    f"run {self.id} was cancelled meanwhile, so it has no checkpoint"
+                )
+            # A saved step is never simulated again, so it is published first.
+            log.warning("Run %s goes on until its saved steps are published.", self.id)
+            self._leader.ask(ask.Resume(self.id, to_publish=True))
             self._until(lambda now: now.record.phase is Phase.RUNNING or now.record.phase.stopped)
             record = self._halt()
             if record.degraded and record.saved == record.published:
@@ -387,6 +395,13 @@ class Run:
             warn_of_steering(record)
             stores.upload(self._leader, self._leader.ask(ask.Prepare(self.id)), packed)
         return self._leader.ask(ask.Resume(self.id, spec, packed.topology if packed else None))
+
+    def _await_stop(self, seen: RunRecord) -> None:
+        """For a resume, which must undo no cancel or failure that its user has not seen."""
+        log.warning("Run %s is about to stop, and is resumed once it has.", self.id)
+        now = self._until(lambda it: it.record.stop_after is None or it.record.phase.stopped).record
+        if now.phase is Phase.CANCELLED or now.error not in ("", seen.error):
+            raise LockstepError(f"run {self.id} is {now.phase} now, so it was not resumed")
 
     def _require_uploaded(self, record: RunRecord) -> None:
         never_began = record.phase is Phase.CANCELLED and not record.attempt
@@ -486,6 +501,8 @@ def _check_start(start: int, record: RunRecord, follow: bool) -> None:
 def _going_on(origin: Checkpoint, packed: Packed, spec: RunSpec, accept: bool) -> RunSpec:
     """For a run from a checkpoint. Steering that it is given may go beyond the checkpoint's."""
     old, step = origin.head.spec, origin.head.origin.step
+    if old.cut_from and old.steps > steps_if_ended_by(step):  # A later result has asked for that.
+        old = structs.replace(old, steps=old.cut_from, cut_from=0)
     made = folder.Version(0, old.bundle.hex(), origin.program().manifest)
     earlier = continuing.after_step(old, step, (made,))
     if continuing.verdict_on(earlier, packed, accept, spec.steering) is Verdict.COMPLETE:

@@ -6,7 +6,7 @@ import logging
 import os
 import sys
 import tempfile
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +18,7 @@ from lockstep.output import steering as steering_file
 from lockstep.protocol.client import Cancel, Inspect, Steer
 from lockstep.protocol.record import RunRecord
 from lockstep.protocol.result import Result
-from lockstep.protocol.steering import Change, Steering, flaw, in_force
+from lockstep.protocol.steering import Change, Steering, flaw, in_force, settings_of
 
 log = logging.getLogger(__name__)
 
@@ -27,10 +27,19 @@ def change_of(step: int, settings: Mapping[str, Any]) -> Change:
     if not (isinstance(settings, Mapping) and settings):
         raise LockstepError("name at least one setting to change, in a dict")
     try:
-        text = json.dumps(dict(settings), allow_nan=False, separators=(",", ":"), default=_plain)
+        text = json.dumps(dict(settings), separators=(",", ":"), default=_plain)
+        steering_file.parse(text)
     except (TypeError, ValueError) as error:
         raise LockstepError(f"a setting cannot be recorded: {error}") from None
     return Change(step, text)
+
+
+def require_known_resets(change: Change, earlier: Steering) -> None:
+    """No program can check a reset, since it only sees what is left."""
+    known = {path for each in earlier for path, _ in _entries(json.loads(each.settings))}
+    for path, value in _entries(json.loads(change.settings)):
+        if value is None and path not in known:
+            raise LockstepError(f"{'.'.join(path)} has never been steered, so it cannot be reset")
 
 
 def check(packed: Packed, steering: Steering, first: int = 0) -> None:
@@ -71,7 +80,8 @@ def note(leader: Leader, record: RunRecord, out: Path, racing: bool = False) -> 
 
 
 def warn_of_steering(record: RunRecord) -> None:
-    if table := in_force(record.spec.steering, record.published + 1):
+    if settings := settings_of(in_force(record.spec.steering, record.published + 1)):
+        table = json.dumps(settings)
         log.warning("The run was steered, so these settings override its program's: %s", table)
 
 
@@ -90,6 +100,16 @@ def _ask_program(question: tuple[Path, list[str]]) -> Iterable[Result]:
         with bundle.users_errors():
             program.require_steerable(tables)
     return ()
+
+
+def _entries(
+    table: Mapping[str, Any], outer: tuple[str, ...] = ()
+) -> Iterator[tuple[tuple[str, ...], Any]]:
+    """With those of the tables within it, each by its keys."""
+    for key, value in table.items():
+        yield (*outer, key), value
+        if isinstance(value, dict):
+            yield from _entries(value, (*outer, key))
 
 
 def _plain(value: Any) -> Any:

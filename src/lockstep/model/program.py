@@ -1,7 +1,6 @@
 """A coupled program, and the usual ways in which its partitions neighbour each other."""
 
 import itertools
-import json
 import math
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -15,6 +14,7 @@ from lockstep.model.task import Task
 from lockstep.protocol import remedies
 from lockstep.protocol.gang import RANKS
 from lockstep.protocol.record import PARTITIONS_MAX
+from lockstep.protocol.steering import settings_of
 
 Neighbours = Callable[[int, int], Sequence[int]]
 """Given a partition and the number of partitions, that partition's neighbours."""
@@ -138,11 +138,11 @@ class Program:
         return int(self.simulate.ranks_max or 0) if isinstance(self.simulate, Gang) else 0
 
     def require_steerable(self, tables: Sequence[str]) -> None:
-        """Each is a JSON object."""
-        for table in tables:
+        """Each is what `in_force` gives."""
+        for settings in filter(None, map(settings_of, tables)):
             if self.check_steering is None:
                 raise ProgramError("the program cannot be steered: it has no `check_steering`")
-            self.check_steering(json.loads(table))
+            self.check_steering(settings)
 
     def neighbours_of(self, partition: int) -> list[int]:
         try:

@@ -14,6 +14,7 @@ from lockstep.model import loop
 from lockstep.model.builder import COUNT, ELSEWHERE, Block, Builder, Turn
 from lockstep.protocol.gang import HIDDEN
 from lockstep.protocol.graph import COUNTER, DIGEST, REUSES_MAX, UNLISTED, Validity, rows_at_most
+from lockstep.protocol.steering import Settings
 
 FAN_IN = 8
 """Children of a node in a reduction tree. It fixes the order of sums, so it never changes."""
@@ -337,7 +338,7 @@ class SimulationStep(Step):
 class AnalysisStep(Step):
     def __init__(self, *args: Any) -> None:
         super().__init__(*args)
-        self.steering: dict[str, Any] = {}
+        self.steering = Settings()
         """The settings that `lockstep steer` has changed, as they hold for this step."""
         self._published: list[tuple[str | None, Block]] = []
         self._to_compare: list[tuple[str | None, bytes, Block]] = []  # See `tally`.

@@ -1,6 +1,5 @@
 """Calls a program's function for one step and partition, and returns the graph it declared."""
 
-import json
 from typing import Any
 
 from lockstep.errors import ProgramError
@@ -11,6 +10,7 @@ from lockstep.model.publishing import pack_result
 from lockstep.model.step import AnalysisStep, Piece, SimulationStep, Step
 from lockstep.protocol.graph import COUNTER, DIGEST, START, Graph, Side
 from lockstep.protocol.result import Receipt
+from lockstep.protocol.steering import settings_of
 from lockstep.words import few
 
 _CHAIN = "lockstep receipt"
@@ -38,7 +38,7 @@ def unfold(
             simulation._hand_on_unlisted()
         else:
             declared = analysis = AnalysisStep(*arguments)
-            analysis.steering = json.loads(steering or "{}")
+            analysis.steering = settings_of(steering)
             program.analyse(analysis)
             _add_name_check(recorder, analysis)
             _add_result(recorder, analysis, program.keep_on_request > 0)

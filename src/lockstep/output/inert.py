@@ -72,7 +72,10 @@ def _empty(*_: object) -> Any:
 
 
 def _refusal(what: str) -> LockstepError:
-    return LockstepError(f"the snapshot holds {what}, which is not read, as it could run code")
+    return LockstepError(
+        f"the snapshot holds {what}, which is not read, as it could run code. "
+        "In Python, give read_snapshot trusted=True for a snapshot of your own"
+    )
 
 
 _MAKERS: dict[tuple[str, str], Any] = {

@@ -76,7 +76,7 @@ def files_of(out: Path) -> dict[int, list[Path]]:
 
 
 @own_errors()
-def read_snapshot(path: Place, step: int | None = None, *, trusted: bool = True) -> "Snapshot":
+def read_snapshot(path: Place, step: int | None = None, *, trusted: bool = False) -> "Snapshot":
     """Takes an output folder and a step, by default its last, or a snapshot's own file.
 
     Unless it is `trusted`, a block that could run code is refused when it is looked up.
@@ -102,7 +102,7 @@ def read_snapshot(path: Place, step: int | None = None, *, trusted: bool = True)
 class Snapshot:
     """Iterating yields each partition's piece. It holds no open file, and can be pickled."""
 
-    def __init__(self, path: Path, trusted: bool = True) -> None:
+    def __init__(self, path: Path, trusted: bool = False) -> None:
         if not path.is_file():
             raise LockstepError(f"{path} does not exist")
         self.path = path.absolute()

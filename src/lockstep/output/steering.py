@@ -4,6 +4,7 @@ import itertools
 import json
 import logging
 import os
+import re
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +16,9 @@ from lockstep.output import folder
 from lockstep.protocol.steering import Change, Steering, flaw
 
 NAME = "steering.json"
+_INFINITY = re.compile(
+    r'("(?:\\.|[^"\\])*")|Infinity'
+)  # Outside of texts. JSON has no word for it.
 
 log = logging.getLogger(__name__)
 
@@ -27,11 +31,23 @@ class _Entry(msgspec.Struct, forbid_unknown_fields=True):
 def write(out: Path, steering: Steering, racing: bool = False) -> None:
     """One who does not hold the folder is `racing` with the one who does."""
     if steering:
-        entries = [_Entry(each.step, json.loads(each.settings)) for each in steering]
-        text = msgspec.json.format(msgspec.json.encode(entries)) + b"\n"
+        entries = [{"from_step": each.step, "settings": parse(each.settings)} for each in steering]
+        written = json.dumps(entries, indent=2, ensure_ascii=False)
+        text = _INFINITY.sub(lambda found: found[1] or "1e999", written).encode() + b"\n"
         durable.replace_file(out / NAME, text, racing=racing)
     else:
         (out / NAME).unlink(missing_ok=True)
+
+
+def parse(text: str) -> Any:
+    """Infinity leaves a range open, but NaN is no setting."""
+
+    def constant(name: str) -> float:
+        if name == "NaN":
+            raise ValueError("it holds NaN")
+        return float(name)
+
+    return json.loads(text, parse_constant=constant)
 
 
 def in_folder(out: Path) -> Steering:
@@ -61,8 +77,8 @@ def read(path: str | os.PathLike[str] | None) -> Steering:
     if path is None:
         return ()
     try:
-        entries = msgspec.json.decode(Path(path).read_text("utf-8-sig"), type=list[_Entry])
-    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+        entries = msgspec.convert(parse(Path(path).read_text("utf-8-sig")), list[_Entry])
+    except (OSError, ValueError, RecursionError, msgspec.ValidationError) as error:
         raise LockstepError(f"{path} cannot be read as a run's {NAME}: {error}") from None
     steering = tuple(
         Change(each.from_step, json.dumps(each.settings, separators=(",", ":"))) for each in entries

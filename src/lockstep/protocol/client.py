@@ -46,6 +46,7 @@ class Resume(Message, frozen=True):
     spec: RunSpec | None = None
     topology: Topology | None = None  # It comes with every program.
     first: bool = False  # It ends a submission, and so undoes no `Cancel` that came meanwhile.
+    to_publish: bool = False  # The run pauses again once it has published what it has saved.
 
 
 class Pause(Message, frozen=True):

@@ -2,6 +2,7 @@
 
 import functools
 import json
+from collections.abc import Sequence
 from typing import Any
 
 from msgspec import Struct
@@ -20,9 +21,21 @@ Steering = tuple[Change, ...]
 """In the order in which they were made. Of two for one step, the later wins."""
 
 
+class Settings(dict[str, Any]):
+    """What changes add up to, key by key. A program with other rules goes by the `changes`."""
+
+    def __init__(self, changes: Sequence[dict[str, Any]] = ()) -> None:
+        super().__init__(functools.reduce(merged, changes, dict[str, Any]()))
+        self.changes = changes
+
+
 def in_force(steering: Steering, step: int) -> str:
-    """The steered settings of a step, as a JSON object, or empty if there are none."""
-    return _sum(tuple(each for each in steering if each.step <= step)) if steering else ""
+    """The changes that hold for a step, as a JSON list in their order, or empty if none does."""
+    return _listed(tuple(each for each in steering if each.step <= step)) if steering else ""
+
+
+def settings_of(in_force: str) -> Settings:
+    return Settings(json.loads(in_force) if in_force else ())
 
 
 def merged(table: dict[str, Any], patch: dict[str, Any]) -> dict[str, Any]:
@@ -48,7 +61,6 @@ def flaw(steering: Steering) -> str:
 
 
 @functools.lru_cache(maxsize=256)
-def _sum(steering: Steering) -> str:
-    patches = (json.loads(each.settings) for each in sorted(steering, key=lambda each: each.step))
-    table: dict[str, Any] = functools.reduce(merged, patches, {})
-    return json.dumps(table) if table else ""
+def _listed(steering: Steering) -> str:
+    texts = [each.settings for each in sorted(steering, key=lambda each: each.step)]
+    return f"[{','.join(texts)}]" if texts else ""

@@ -196,7 +196,8 @@ class Analysis:
         self.declare_at(step, Moment(step.number, timestep, time, system, is_placed=False))
 
     def declare_at(self, step: lockstep.AnalysisStep, now: Moment) -> None:
-        chosen = _steered(self, json.dumps(step.steering)) if step.steering else self
+        steering = steered.summed(step.steering)
+        chosen = _steered(self, json.dumps(steering)) if steering else self
         chosen._declare(step, now)
 
     def _declare(self, step: lockstep.AnalysisStep, now: Moment) -> None:

@@ -13,20 +13,43 @@ from lockstep.apps.atoms import snapshot
 _OF_SNAPSHOTS = (snapshot.VELOCITIES, snapshot.ENERGIES, snapshot.FORCES, snapshot.VIRIALS)
 _SINCE_THE_START = ("msd", "strain", "vacancies", "reference")
 """These hand a state on from step to step, so they cannot begin later or have a break."""
+_ONLY_THESE_VIEWS = "only these views"
+"""In a sum: a change has removed the views of the run file."""
+
+
+def summed(steering: Mapping[str, Any]) -> dict[str, Any]:
+    """Adds up `step.steering` by the rules by which one change applies to the run file."""
+    if (changes := getattr(steering, "changes", None)) is None:
+        return dict(steering)
+    table: dict[str, Any] = {}
+    for change in changes:
+        views, before = change.get("views"), table.get("views")
+        table = _added(table, change)
+        if isinstance(views, dict) and views:
+            table["views"] = _added_views(before if isinstance(before, dict) else {}, views) or None
+        elif "views" in change:
+            table[_ONLY_THESE_VIEWS] = views == {} or None
+        table = _without_resets(table)
+    return table
 
 
 def changed(settings: AnalysisSettings, steering: Mapping[str, Any]) -> AnalysisSettings:
-    table = _in_view(msgspec.json.decode(msgspec.json.encode(settings)), steering)
+    steering, kept = summed(steering), settings.views
+    if "colour" in steering:  # A view without a colour of its own takes this one.
+        kept = {name: _without_range(each) for name, each in kept.items()}
+    if is_cleared := steering.pop(_ONLY_THESE_VIEWS, False):
+        steering.setdefault("views", {})
+    table = _in_view(msgspec.to_builtins(settings) | {"views": kept}, steering)
     if isinstance(views := steering.get("views"), dict) and views:
-        table["views"] = settings.views | {
-            name: _in_view(settings.views.get(name, {}), each) if isinstance(each, dict) else each
+        table["views"] = ({} if is_cleared else kept) | {
+            name: _in_view(kept.get(name, {}), each) if isinstance(each, dict) else each
             for name, each in views.items()
         }
     try:
         given = lockstep.read_settings(table, AnalysisSettings)
     except ProgramError as error:
         raise ProgramError(str(error).replace("the run file", "the change", 1)) from None
-    keys = {*steering, "colour_range"}
+    keys = {*steering, "colour_range", "views"}
     new = msgspec.structs.replace(settings, **{key: getattr(given, key) for key in keys})
     for key in _SINCE_THE_START:
         if getattr(new, key) != getattr(settings, key):
@@ -43,6 +66,46 @@ def require_saved(added: Set[str], arrays: Container[str], follows_atoms: bool) 
                 f"the run's snapshots may have no {name}, since its analysis did not use that from "
                 "the start: stop the run, and resume it with the setting in its file"
             )
+
+
+def _added(table: Mapping[str, Any], change: Mapping[str, Any]) -> dict[str, Any]:
+    """The sum of a view's changes, with one more."""
+    new = {**table, **({"colour_range": None} if "colour" in change else {})}
+    for key, value in change.items():
+        new[key] = value
+        if isinstance(value, dict) and value:
+            is_by_key = key == "camera" or not _without_resets(value)
+            new[key] = (
+                _without_resets(_by_key(table.get(key), value) if is_by_key else value) or None
+            )
+    return _without_resets(new)
+
+
+def _added_views(views: Mapping[str, Any], change: Mapping[str, Any]) -> dict[str, Any]:
+    new = dict(views)
+    for name, each in change.items():
+        before = views[name] if isinstance(views.get(name), dict) else {}
+        new[name] = (_added(before, each) or None) if isinstance(each, dict) and each else each
+    return _without_resets(new)
+
+
+def _by_key(table: Any, change: Any) -> Any:
+    if not (isinstance(table, dict) and isinstance(change, dict)):
+        return change
+    return table | {key: _by_key(table.get(key), value) for key, value in change.items()}
+
+
+def _without_resets(table: Mapping[str, Any]) -> dict[str, Any]:
+    """Drops each `None`, and each table that has nothing else."""
+    kept = {
+        key: (_without_resets(value) or None) if isinstance(value, dict) and value else value
+        for key, value in table.items()
+    }
+    return {key: value for key, value in kept.items() if value is not None}
+
+
+def _without_range(view: dict[str, Any]) -> dict[str, Any]:
+    return view if "colour" in view else {k: v for k, v in view.items() if k != "colour_range"}
 
 
 def _in_view(table: Mapping[str, Any], steering: Mapping[str, Any]) -> dict[str, Any]:

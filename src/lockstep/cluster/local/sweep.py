@@ -69,8 +69,9 @@ def sweep(
         _leader(path, cluster, len(members), virtual_cores) as leader,
     ):
         _mark_members(path, members)
-        stored.add_members(path, members)
         runner = _Runner(leader, source_of, len(members), accept_changed_inputs)
+        runner.require_same_program(path, members)
+        stored.add_members(path, members)
         with ThreadPoolExecutor(runner.under_way, "lockstep-sweep") as pool:
             futures = [pool.submit(runner.run, members[n], path / n) for n in members]
             try:
@@ -106,6 +107,21 @@ class _Runner:
         self._offer, self._nodes_max = Offer(share), -(-share // max(cores))
         self._loading = threading.Semaphore(len(usable_cpus()))
         self._digests: dict[str, str] = {}  # Of each file, as the first member had it.
+
+    def require_same_program(self, out: Path, wanted: Iterable[str]) -> None:
+        """A command that only adds members needs a program that fits the one which ran last."""
+        listed = stored.read_members(out)
+        begun = [name for name in listed if folder.last_step(out / name) >= 0]
+        begun = [name for name in begun if not ownership.is_renamed(out / name)]
+        if not begun or any(ownership.is_marked(out / name) for name in wanted):
+            return
+        name = max(begun, key=lambda each: (out / each / folder.RESULTS).stat().st_mtime)
+        try:
+            packed = self._pack(self._source_of(listed[name]), listed[name], out / name)
+            if earlier := continuing.in_folder(out / name):
+                continuing.verdict_on(earlier, packed, self._accept)
+        except LockstepError as error:
+            raise LockstepError(f"the sweep in {out} has another program: {error}") from None
 
     def run(self, parameters: Parameters, out: Path) -> SweepMember:
         try:

@@ -76,7 +76,11 @@ def apply(request: client.Request, record: RunRecord) -> RunRecord | str:
     match request:
         case client.Resume():
             resumed = _resume(record, (request.spec or record.spec).after(record.spec))
-            if isinstance(resumed, str) or resumed is record or request.topology is None:
+            if isinstance(resumed, str) or resumed is record:
+                return resumed
+            if request.to_publish:  # The recovery adds the steps that only the disks know of.
+                resumed = structs.replace(resumed, stop_after=resumed.reach)
+            if request.topology is None:
                 return resumed
             return _with_topology(resumed, request.topology)
         case client.Steer():
