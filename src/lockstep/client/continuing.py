@@ -74,7 +74,6 @@ class Request:
     manifest: Manifest
     is_version: Callable[[Version], bool]
     accept_changed_inputs: bool = False
-    any_name: bool = False
 
 
 def decide(earlier: Earlier, request: Request) -> Verdict | Refusal:
@@ -124,7 +123,7 @@ def _may_be_renamed(earlier: Earlier, request: Request) -> bool:
     is_mended = earlier.has_failed and earlier.published > 0
     # Until 0.4.0, all `Program` objects had one name.
     had_no_name = earlier.name == NAMELESS and earlier.manifest and not earlier.manifest.other_files
-    return bool(request.any_name or not earlier.out or has_identity or is_mended or had_no_name)
+    return bool(not earlier.out or has_identity or is_mended or had_no_name)
 
 
 def _has_steps_left(earlier: Earlier, request: Request) -> bool:
@@ -182,7 +181,6 @@ def verdict_on(
     packed: Packed,
     accept_changed_inputs: bool,
     steering: Steering = (),
-    any_name: bool = False,
 ) -> Verdict:
     """Asks `decide` about a packed program, and raises its refusal."""
 
@@ -190,7 +188,7 @@ def verdict_on(
         return _is_same(earlier.out, version, packed)
 
     spec = packed.spec(steering=steering)
-    request = Request(spec, packed.manifest, is_version, accept_changed_inputs, any_name)
+    request = Request(spec, packed.manifest, is_version, accept_changed_inputs)
     if isinstance(verdict := decide(earlier, request), Refusal):
         raise LockstepError(str(verdict))
     return verdict

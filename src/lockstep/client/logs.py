@@ -61,6 +61,11 @@ class LogReader:
             time.sleep(_POLL_S)
         yield from ((name, rest + b"\n") for name, rest in self._rests.items() if rest)
 
+    def read_whole_lines(self) -> Iterator[tuple[str, bytes]]:
+        """What is new since the last call. A line that is not finished waits for a later one."""
+        for node in self._leader.survey().nodes:
+            yield from self._read_node(node.member)
+
     def save(self, folder: Path) -> None:
         """Writes a file for each node, for `saved_logs`."""
         (folder / self._log).mkdir(parents=True, exist_ok=True)

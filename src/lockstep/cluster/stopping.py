@@ -41,7 +41,7 @@ def stop(
     """
     if (launch := recall(state)) is None:
         was_running = _stop_unlaunched(state, erase, warn)
-        if erase and file:
+        if erase and (file or (state / "hosts").is_dir()):
             raise LockstepError(
                 f"nothing is erased, as {state} has no record of a start: start the cluster "
                 "first, or run `lockstep cluster host erase DATA/NAME/share.json` on each host"

@@ -27,7 +27,7 @@ from lockstep.cluster import launch
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.hosts import remote
 from lockstep.cluster.hosts.left_data import LeftData
-from lockstep.cluster.slurm import job_lock, origins, starts, takeover
+from lockstep.cluster.slurm import job_lock, origins, prints, spare_snapshots, starts, takeover
 from lockstep.cluster.slurm.absent_hosts import Elsewhere
 from lockstep.cluster.slurm.allocation import Allocation
 from lockstep.cluster.slurm.ending import Ending
@@ -127,6 +127,17 @@ class Job:
             self.say(f"{self.out} has {self._whole()}.")
             return False
         state = starts.State.make(path)
+        try:
+            return self._advance(packed, unfinished, state)
+        except RunFailed:
+            if folder.failure_of(self.out):
+                state.change(failed_at=folder.last_step(self.out))
+            raise
+
+    def _advance(self, packed: Packed, unfinished: str, state: starts.State) -> bool:
+        path, jobs = state.path, state.path.parent
+        has_lines, lacks_last = self._has_all_lines(packed), self._lacks_last_snapshot(packed)
+        self._report_failure(packed, jobs)
         if ours := Start.this().state():
             state.change(needs=ours.needs)
         earlier = starts.of_run(jobs, unfinished)  # Its folder may have had this start's name.
@@ -139,6 +150,7 @@ class Job:
             return False
         if hosts.holders and (has_lines or not (elsewhere and elsewhere.may_have_gone_on_unseen)):
             hosts = self._take_over(unfinished, packed, hosts, path / starts.TAKEOVER, earlier)
+            self._report_failure(packed, jobs)
         lacks_results = earlier and earlier.note.holders and folder.read_gaps(self.out)
         if not self._has_all_lines(packed) or self._lacks_last_snapshot(packed) or lacks_results:
             unsearched = set(earlier.note.holders) - hosts.searched if earlier else set()
@@ -161,6 +173,16 @@ class Job:
             f"{steps.capitalize()} {'is' if steps.startswith('step ') else 'are'} in {self.out}"
         )
         return False
+
+    def _report_failure(self, packed: Packed, jobs: Path) -> None:
+        """No requeue gets past a result that fails the run. One job must end with that error."""
+        failure, before = folder.failure_of(self.out), folder.read_provenance(self.out)
+        if not (failure and before and before.versions):
+            return
+        is_same = packed.is_same_program(before.versions[-1].bundle, before.versions[-1].manifest)
+        reported = {each.note.failed_at for each in starts.earlier(jobs)}
+        if is_same and folder.last_step(self.out) not in reported:
+            raise RunFailed(failure)
 
     def _elsewhere(self, earlier: starts.State | None, hosts: Allocation) -> Elsewhere | None:
         unsearched = set(earlier.note.holders) - hosts.searched if earlier else set()
@@ -202,7 +224,9 @@ class Job:
                 origins.set_aside(path, why)
             erase = False  # Until the last checkpoint, only the hosts have the last steps.
             monitor = JobMonitor(run, state, self.checkpoints, self.ending, self.say)
-            record = monitor.accompany(self.observe, self.checkpoint_every_s, on_claim)
+            with prints.relayed(leader, run.id, self.say):
+                record = monitor.accompany(self.observe, self.checkpoint_every_s, on_claim)
+            spare_snapshots.hand_on(leader, record, self.checkpoints)
             erase = record.reach == record.published  # A lone machine may have further steps.
             return record
         finally:
@@ -235,8 +259,7 @@ class Job:
     def _verdict(self, packed: Packed) -> Verdict:
         if (earlier := continuing.in_folder(self.out)) is None:
             return Verdict.NEW
-        any_name = self.checkpoints.last_step >= 0
-        return continuing.verdict_on(earlier, packed, self.accept_changed_inputs, any_name=any_name)
+        return continuing.verdict_on(earlier, packed, self.accept_changed_inputs)
 
     def _has_all_lines(self, packed: Packed) -> bool:
         return self._verdict(packed) is Verdict.COMPLETE
@@ -302,6 +325,8 @@ class Job:
                 hold(holders | moved_to.intersection(cluster.hosts))
             else:
                 record = run.status().record
+                spare_snapshots.hand_on(Leader(operator), record, self.checkpoints)
+                prints.relay(Leader(operator), id, self.say)
                 if erase := record.reach == record.published:  # Or a lone machine has more.
                     hold(())
                     self._name_stale(holders - hosts.searched)

@@ -31,7 +31,7 @@ class Checkpoints:
 
     @property
     def last_step(self) -> int:
-        return max(map(_step_of, checkpoint.saved_in(self.path)), default=-1)
+        return max(map(step_of, checkpoint.saved_in(self.path)), default=-1)
 
     def write(self, run: Run, pause: bool = True) -> Path:
         self._set_damaged_aside()
@@ -60,8 +60,8 @@ class Checkpoints:
         unused, flaws = dict[Path, str](), list[LockstepError]()
         program = file if packed.spec().is_gang else packed  # Only now are its cores known.
         steered = next(self.out.glob(steering.NAME), None)  # Perhaps since the last checkpoint.
-        for path in sorted(checkpoint.saved_in(self.path), key=lambda p: _step_of(p) == repeating):
-            if has_all_lines and _step_of(path) == folder.last_step(self.out):
+        for path in sorted(checkpoint.saved_in(self.path), key=lambda p: step_of(p) == repeating):
+            if has_all_lines and step_of(path) == folder.last_step(self.out):
                 unused[path] = "superseded"  # Only a run's last step brings its last snapshot.
                 continue
             try:
@@ -129,7 +129,7 @@ def set_aside(path: Path, why: str = "damaged") -> Path:
     return path.rename(next(name for name in names if not name.exists()))
 
 
-def _step_of(path: Path) -> int:
+def step_of(path: Path) -> int:
     return int(path.name.removeprefix("step-"))
 
 
@@ -137,7 +137,7 @@ def _load(path: Path) -> Checkpoint:
     """Raises `Damaged` for any flaw that shows without reading the pieces' contents."""
     try:
         origin = Checkpoint.find(path)
-        if origin.head.origin.step != _step_of(path):
+        if origin.head.origin.step != step_of(path):
             raise Damaged(f"{path} holds step {origin.head.origin.step}")
         spec, manifest = origin.head.spec, origin.program().manifest
         if (spec.partitions, spec.identity) != (manifest.partitions, manifest.identity):

@@ -34,6 +34,7 @@ class Note(Struct, frozen=True, kw_only=True):
     needs: str = ""  # What the job asked of each host, which those therefore have.
     asked_for: str = ""  # The job for which Slurm was asked for those hosts.
     owes_snapshot: bool = False  # The folder had every line, but not the run's last snapshot.
+    failed_at: int = -1  # The step whose result failed the run, if this start has reported that.
 
 
 class Seen(Struct, frozen=True, kw_only=True):

@@ -33,7 +33,7 @@ from lockstep.output import folder, snapshots
 from lockstep.output.output import Output
 from lockstep.protocol.client import Cancel, Inspect, Pause, RunStatus
 from lockstep.protocol.record import Member, Phase, RunRecord
-from lockstep.protocol.result import Result
+from lockstep.protocol.result import Result, failure_in
 from lockstep.words import few
 
 _OUT_OF_DATE = "the copies are out of date"
@@ -101,6 +101,8 @@ def bring_to_rest(
         for name in sorted(gone({*record.plan.member, *record.plan.away} - present - given_up)):
             admin.give_up(operator, name)
             given_up.add(name)
+        if record.phase is Phase.FAILED and _has_program(record, packed, out):
+            _report_new_failure(leader, run, status, out)
         is_outdated = record.phase is Phase.RUNNING and not _has_program(record, packed, out)
         is_cancelled = record.phase is Phase.CANCELLED  # For a change of program, by some job.
         # Also without a mistake in the program: an earlier takeover may have had other hosts.
@@ -176,6 +178,17 @@ def alone_with_copies(record: RunRecord, others: set[str]) -> set[str]:
     pairs = [pair for layout in record.plan.layouts for pair in layout.partner_of.items()]
     groups = (*pairs, *record.plan.homes.pairs, record.keepers)
     return {name for group in groups if others.isdisjoint(group) for name in group}
+
+
+def _report_new_failure(leader: Leader, run: Run, status: RunStatus, out: Path) -> None:
+    """Raises if a result that the folder lacks has failed the run, and brings that result."""
+    record, failure = status.record, ""
+    if record.published > max(folder.last_step(out), record.first_result - 1) and not record.rivals:
+        with suppress(Missing):
+            failure = failure_in(_result(leader, status, record.published).line)
+    if failure and _follows(leader, status, out):
+        run.fetch(out)
+        raise RunFailed(failure)
 
 
 def _insist(fetch: Callable[[], str], leader: Leader, hosts: set[str]) -> str:

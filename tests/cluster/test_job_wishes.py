@@ -1,0 +1,81 @@
+"""What a program prints, and what its results ask for, outlasts the change from job to job."""
+
+import json
+import signal
+
+import pytest
+
+from lockstep import connect, kept_steps, verify
+from lockstep.protocol.record import Phase
+from tests.cluster.batch import Batch
+from tests.cluster.rig import lockstep, refusal
+from tests.cluster.test_batch_job import pytestmark, site
+from tests.cluster.test_job_takeovers import job
+from tests.waiting import eventually
+
+__all__ = ["pytestmark", "site"]
+
+PROGRAM = """
+import os, time
+import lockstep
+
+@lockstep.task
+def advance(x, number):
+    while number == 5 and not os.path.exists("{site}/gate"):
+        time.sleep(0.05)
+    print("computed", number)
+    return x + 1
+
+def analyse(step):
+    step.publish("x", step.reduce(max, step.snapshot("x")))
+    if step.number == {asks_at}:
+        step.publish({name!r}, "so it asks")
+
+program = lockstep.Program(
+    start=lambda step: step.save("x", 0),
+    simulate=lambda step: step.save("x", advance(step.previous("x"), step.number)),
+    analyse=analyse, partitions=1, steps=16, keep_on_request=12,
+)
+"""
+
+
+def command(batch, name="other", asks_at=0, file="asking.py"):
+    site = batch.out.parent
+    (site / file).write_text(PROGRAM.format(site=site, name=name, asks_at=asks_at))
+    return ["cluster", "job", site / file, batch.out, "--data", batch.data, "--stand-in"]
+
+
+@pytest.mark.parametrize("fails_in", ["takeover", "killed job"])
+def test_no_requeue_gets_past_a_result_that_fails_the_run(site, fails_in):
+    words = command(batch := Batch(site), "run_failed", 5)
+    with job(site, *words) as process:
+        eventually(batch.lines, 240)
+        if fails_in == "killed job":
+            process.send_signal(signal.SIGSTOP)
+            (site / "gate").touch()
+            [run] = connect(next(site.glob("my out.jobs/*/access.pem"))).runs()
+            eventually(lambda: run.status().record.phase is Phase.FAILED)
+    (site / "gate").touch()
+    failed = lockstep(*words, check=False)
+    assert failed.returncode == 1 and "so it asks" in failed.stderr, failed.stdout
+    assert json.loads(batch.lines()[-1])["step"] == 5
+    lockstep(*words)
+    assert len(batch.lines()) == 16
+
+
+def test_a_job_keeps_prints_and_earlier_jobs_snapshots_and_refuses_another_program(site):
+    words = command(batch := Batch(site), "keep_snapshots", 13)
+    with job(site, *words):
+        eventually(batch.lines, 240)
+    (site / "gate").touch()
+    said = lockstep(*words).stdout
+    assert kept_steps(batch.out) == [*range(2, 14)] and not verify(batch.out).problems
+    assert all(f": computed {step}\n" in said for step in range(16)), said
+    assert "asking" in refusal(*command(batch, "keep_snapshots", 13, "another.py"))
+
+
+def test_an_erase_after_a_plain_stop_does_not_claim_success(site):
+    state = ["--slurm", "--state", site / "state"]
+    lockstep("cluster", "start", *state, "--data", site / "data", "--stand-in")
+    lockstep("cluster", "stop", *state)
+    assert "nothing is erased" in refusal("cluster", "stop", *state, "--erase")
