@@ -151,7 +151,8 @@ def test_a_former_keeper_does_not_stand_in_for_the_present_ones(tmp_path, monkey
     )
     run = SimpleNamespace(status=lambda: SimpleNamespace(record=record))
     monkeypatch.setattr(takeover, "Leader", lambda _: None)
-    monkeypatch.setattr(takeover, "_find", lambda *_: run)
+    monkeypatch.setattr(takeover, "find_run", lambda *_: record)
+    monkeypatch.setattr(takeover, "Run", lambda *_: run)
     monkeypatch.setattr(takeover.folder, "last_step", lambda _: 5)
     with pytest.raises(takeover.Lacking, match="only n1, n3 can have result 5"):
         takeover.bring_to_rest(None, "run", None, tmp_path, {"n2", "n4"}, starts.Seen(), print)
