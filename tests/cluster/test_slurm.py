@@ -31,11 +31,13 @@ def lost_to_slurm(slurm, job):
     return slurm("env", f"SLURM_JOB_ID={job}", sys.executable, "-c", script)
 
 
-def test_the_racks_are_the_leaf_switches(slurm):
+@pytest.mark.parametrize("users_variables", [[], ["SLURM_EXACT=1", "SLURM_LABELIO=1"]], ids=len)
+def test_the_racks_are_the_leaf_switches(slurm, users_variables):
     script = "from lockstep.cluster.slurm.allocation import describe; "
     script += f"found = describe('{slurm.disk}', False, None, len); "
     script += "print(found.cluster.racks, found.without(['n2']).cluster.racks)"
-    found = slurm("salloc", "--quiet", "--nodes=3", sys.executable, "-c", script)
+    python = ["env", *users_variables, sys.executable]
+    found = slurm("salloc", "--quiet", "--nodes=3", *python, "-c", script)
     assert found == "{'spine.odd': ['n1', 'n3'], 'spine.even': ['n2']} {}"
 
 

@@ -18,6 +18,13 @@ from lockstep.errors import LockstepError
 from lockstep.words import few
 
 _AT_ONCE = 32
+_FOR_USERS_STEPS = (
+    *("SLURM_EXACT", "SLURM_EXCLUSIVE", "SLURM_NTASKS_PER_GPU", "SLURM_NTASKS_PER_TRES"),
+    *("SRUN_CPUS_PER_TASK", "SLURM_LABELIO", "SLURM_UNBUFFEREDIO"),
+    *("SLURM_STDINMODE", "SLURM_STDOUTMODE", "SLURM_STDERRMODE"),
+)
+"""Variables that `srun` reads, which conflict with our options or spoil what a host answers."""
+
 _ACTION_S = 90.0
 
 Outcome = tuple[bool, str]
@@ -128,6 +135,8 @@ def lost_to_slurm(names: set[str]) -> set[str]:
 
 def _srun(names: list[str]) -> list[str]:
     return [
+        "env",
+        *(f"--unset={name}" for name in _FOR_USERS_STEPS),
         "srun",
         f"--nodelist={','.join(names)}",
         f"--nodes={len(names)}",
