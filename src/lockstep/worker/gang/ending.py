@@ -13,7 +13,7 @@ import threading
 import weakref
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 
 _STREAM = io.IOBase.__mro__[1]  # The true base of all file objects. `IOBase` is only abstract.
 _ARCHIVES = {("zipfile", "ZipFile"), ("tarfile", "TarFile")}
@@ -22,10 +22,24 @@ _HDF5 = ("h5py", "File")
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
+class _KeepAlive:
+    """`atexit` lists no handlers, but `unregister` compares each with its argument."""
+
+    handlers: ClassVar[list[object]] = []
+
+    def __call__(self) -> None: ...
+
+    def __eq__(self, handler: object) -> bool:
+        self.handlers.append(handler)
+        return False
+
+
 class ExitHandlers:
     """Those that are registered from now on. Earlier ones belong to the process that forked."""
 
     def __init__(self) -> None:
+        # Freeing a handler can wait for threads that the fork has lost, as OVITO's does.
+        atexit.unregister(_KeepAlive())
         atexit._clear()
         self._inherited = multiprocessing.active_children()
 
