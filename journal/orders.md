@@ -69,6 +69,11 @@ These rules were thought through, and not built:
 | An order that needed a give-up outranks others, by an era or a leap of the epoch | It swaps one fault for its mirror image: give up, order, restore, and order again on the machines that were given up. After four failovers that ends right today. |
 | The leader repeats its ledger's orders when a given-up node returns | A backup from the time of the give-up would then repeat old orders over new ones. |
 
+### Orders that knew nothing of each other
+
+The clock no longer decides for runs, and the digest of the spec is gone. The register keeps each leader's last change of a run, and its last stop or resume with whether a later one knew of it.
+See [the lost steer](bugs/steer-hidden-by-a-later-one.md), [the run that asked for nodes that were up](bugs/steered-run-failed-when-machines-returned.md) and [the wrong clock](bugs/wrong-clock-chose-an-order.md).
+
 ## Tests
 
 `python -m tests.simulation --ordering` gives orders while random sets of machines are off, and restores any earlier ledger, also of an abandoned history.

@@ -118,7 +118,8 @@ def main():
         print("\n".join([*world.story, *(problems or ["All promises held."])]))
         return bool(problems)
     began, failures, totals = time.monotonic(), 0, Counter()
-    with multiprocessing.Pool(options.jobs) as pool:
+    # Each seed has a process of its own, so that it plays as it does alone.
+    with multiprocessing.get_context("fork").Pool(options.jobs, maxtasksperchild=1) as pool:
         work = functools.partial(_outcome, options)
         for seed, problems, counts in pool.imap_unordered(work, options.seeds):
             totals += counts

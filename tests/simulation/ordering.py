@@ -6,6 +6,7 @@ from collections import defaultdict
 
 from msgspec import structs
 
+from lockstep.controller.core.runs.orders import LOST_CHANGE, UNRANKED
 from lockstep.protocol import client
 from lockstep.protocol.layout import Topology
 from lockstep.protocol.record import LAG_STEPS_MAX, Phase
@@ -96,8 +97,11 @@ class _Operator:
         [record] = (run.record for run in status.runs)
         states = dict.fromkeys(self._allowed, False) | dict.fromkeys(status.revoked, True)
         states |= {each.member.name: each.state.startswith("drain") for each in status.nodes}
+        return states | self._of_run(record)
+
+    def _of_run(self, record):
         assert record.phase is not Phase.FAILED, record.error
-        return states | {"stopped": record.phase.stopped, "steps": record.spec.steps}
+        return {"stopped": record.phase.stopped, "steps": record.spec.steps}
 
     def _judge(self, states):
         return [
@@ -178,13 +182,39 @@ class _HastyOperator(_Operator):
 
     _nodes_min = 99
 
+    def __init__(self, world):
+        super().__init__(world)
+        self._given = []  # The states that each order asked for, and the orders that it knew of.
+        self._heard = defaultdict(set)  # By host: the numbers of the orders that it surely knows.
+
+    def _of_run(self, record):
+        """A run may stop and ask only if two of its orders clash that knew not of each other."""
+        states = {"stopped": record.phase.stopped, "steps": record.spec.steps}
+        for line in record.error.splitlines():
+            assert line.startswith((UNRANKED, LOST_CHANGE)), record.error
+            subject = "stopped" if line == UNRANKED else "steps"
+            assert len(self._standing(subject)) > 1, record.error
+            states = {key: each for key, each in states.items() if key not in (subject, "stopped")}
+        return states
+
+    def _standing(self, subject):
+        """What the orders for a subject asked for, of which no later such order knew."""
+        given = {at: each for at, each in enumerate(self._given) if subject in each[0]}
+        overruled = set().union(*(known for _, known in given.values()))
+        return {states[subject] for at, (states, _) in given.items() if at not in overruled}
+
     def _order(self, request, **states):
         self._world.wait(8)
         for name in [host.name for host in self._world.hosts if not host.agent]:
             status = call(self._world, client.Drain(name, give_up=True))
             is_confirmed = isinstance(status, client.ClusterStatus) and not status.absent_voters
             self._allowed[name] = {True} | (set() if is_confirmed else self._allowed[name])
-        return super()._order(request, **states)
+        on = [host.name for host in self._world.hosts if host.agent]
+        known = set().union(*(self._heard[name] for name in on))
+        if reply := super()._order(request, **states):
+            self._heard |= dict.fromkeys(on, known | {len(self._given)})
+            self._given.append((states, known))
+        return reply
 
     def _empty_disk(self):
         """That machine may be the only one with an order."""

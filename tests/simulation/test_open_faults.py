@@ -6,7 +6,6 @@ import pytest
 
 from tests.promises.checkers import RESUME_S, p5_cut_off
 from tests.simulation import faults
-from tests.simulation.ordering import give_orders_apart
 from tests.simulation.scenario import gangs, heal
 from tests.simulation.stories import Story
 from tests.simulation.test_draining_after_losses import ask, cancelled_with_a_silent_pair, status_of
@@ -47,16 +46,6 @@ def test_all_simulate_again_when_more_nodes_return_than_a_gang_has_ranks(ranks_m
         story.wait(7)
     story.wait(RESUME_S + 1)
     assert list(p5_cut_off(story.history)) == []
-
-
-@open_fault(reason="the other group's record got further, and lacks the changed program")
-def test_a_run_that_was_changed_while_machines_were_given_up_does_not_fail_when_they_return():
-    assert give_orders_apart(88)[1] == []
-
-
-@open_fault(reason="the other group's later resume wins, with the program that it knew")
-def test_such_a_change_outlasts_a_plain_resume_among_the_machines_that_were_given_up():
-    assert give_orders_apart(900904)[1] == []
 
 
 @open_fault(reason="the next result comes too late")

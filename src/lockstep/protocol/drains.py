@@ -17,6 +17,11 @@ class Decision(Struct, frozen=True, array_like=True, order=True):
     ballot: int
     count: int
     service: Service
+    is_back: bool = False  # It was given up, and has been heard since. That outranks no order.
+
+    @property
+    def in_force(self) -> Service:
+        return Service.DRAINING if self.is_back else self.service
 
 
 Drains = dict[str, Decision]

@@ -35,25 +35,57 @@ class Ballot(Struct, frozen=True, array_like=True, order=True):
         return self.number << 32 | count
 
 
+class Stance(Struct, frozen=True, array_like=True, order=True, gc=False):
+    """One leader's last pause, cancel or resume of a run."""
+
+    version: int
+    is_overruled: bool  # A leader that knew of it has taken another such order.
+    stops: bool
+    is_apart: bool  # Machines had been given up, so its quorum need not meet every other.
+
+
 class RunOrders(Struct, frozen=True, array_like=True, gc=False):
     """The version of a run's latest order of each kind, or 0."""
 
     resumed: int = 0
-    spec: int = 0  # The digest of the spec that it was resumed with.
+    unused: int = 0  # It keeps the place of a digest that 0.8.0 stored.
     paused: int = 0
     cancelled: int = 0
     steered: int = 0  # Or resumed with another spec, which no later resume may hide.
+    # Both are by `Term.holder`, so that no order hides one that its leader did not know.
+    changes: dict[str, int] = {}  # As `steered`.
+    stances: dict[str, Stance] = {}  # Only the register has them.
 
     @property
     def latest(self) -> int:
         return max(self.resumed, self.paused, self.cancelled, self.steered)
 
+    @property
+    def only_changes(self) -> "RunOrders":
+        return RunOrders(steered=self.steered, changes=self.changes)
+
+    @property
+    def standing(self) -> dict[str, Stance]:
+        return {holder: each for holder, each in self.stances.items() if not each.is_overruled}
+
+    @property
+    def cannot_be_ranked(self) -> bool:
+        """Whether only the controllers' dates could say if the run is to stop or to go on."""
+        standing = self.standing.values()
+        return len({each.stops for each in standing}) > 1 and any(e.is_apart for e in standing)
+
+    def has_change_beyond(self, other: "RunOrders") -> bool:
+        unknown = (at > other.changes.get(holder, 0) for holder, at in self.changes.items())
+        return self.steered > other.steered or any(unknown)
+
     def __or__(self, other: "RunOrders") -> "RunOrders":
         return RunOrders(
-            *max((self.resumed, self.spec), (other.resumed, other.spec)),
-            max(self.paused, other.paused),
-            max(self.cancelled, other.cancelled),
-            max(self.steered, other.steered),
+            resumed=max(self.resumed, other.resumed),
+            paused=max(self.paused, other.paused),
+            cancelled=max(self.cancelled, other.cancelled),
+            steered=max(self.steered, other.steered),
+            changes=_merged(self.changes, other.changes, max),
+            stances=_merged(self.stances, other.stances, max),
         )
 
 
@@ -70,6 +102,7 @@ class OrderRegister(Struct, frozen=True):
     revoked: frozenset[str] = frozenset()
     voters: Voters = Voters()
     ballot: Ballot = Ballot()  # The highest that a leader has claimed.
+    has_struck_off: bool = False  # Some machine was once given up or unlisted.
 
     def __or__(self, other: "OrderRegister") -> "OrderRegister":
         return OrderRegister(
@@ -78,6 +111,7 @@ class OrderRegister(Struct, frozen=True):
             self.revoked | other.revoked,
             max(self.voters, other.voters),
             max(self.ballot, other.ballot),
+            self.has_struck_off or other.has_struck_off,
         )
 
     def since(self, old: "OrderRegister") -> "OrderRegister":
@@ -88,6 +122,7 @@ class OrderRegister(Struct, frozen=True):
             self.revoked - old.revoked,
             self.voters,
             self.ballot,
+            self.has_struck_off,
         )
 
     def without(self, deleted: Deletions) -> "OrderRegister":

@@ -379,6 +379,8 @@ class Node:
         if record.mark < run.record.mark or lineage.contradictions(record, run.record):
             self._tell_leader(control.Recalled(run.record))
             return
+        if run.record.obeyed.has_change_beyond(record.obeyed):  # It may be known only here.
+            self._tell_leader(control.Recalled(run.record))
         if record.phase is not run.record.phase:
             run.logs.flush()
         old = run.record

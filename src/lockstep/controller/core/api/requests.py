@@ -166,18 +166,21 @@ class ClientApi:
             if isinstance(steered := edits.apply(order, record), str):
                 return steered
             known = run.orders | record.obeyed
-            again = orders.entered(order, known.latest, steered.spec)
+            again = orders.entered(order, known.latest)
             is_repeat = steered == record and known | again == known
             # To stop a run loses nothing, so that need not wait for a version.
             if not (unheard or (is_repeat and registrar.is_own(known.latest))):
-                new = orders.entered(order, registrar.next_version(), steered.spec)
+                new = orders.entered(order, version := registrar.next_version())
                 if orders.is_change(order, run.orders, record, steered):
-                    new = structs.replace(new, steered=new.resumed)
+                    changes = known.changes | {self._context.term.holder: version}
+                    new = structs.replace(new, steered=version, changes=changes)
                 steered = structs.replace(steered, obeyed=record.obeyed | new)
             return committed if steered == committed else steered
 
         def enter() -> None:
             registrar.enter(OrderRegister(runs={run.record.serial: run.record.obeyed}))
+            if not (unheard or isinstance(order, client.Steer)):
+                registrar.take_stance(run.record.serial, not isinstance(order, client.Resume))
             matter = functools.partial(orders.could_go_on, run.record) if _stops(order) else bool
             registrar.confirm(confirmed, _must_know(order, run.record), matter)
 
@@ -240,7 +243,7 @@ class ClientApi:
             case client.Resume() if record.phase not in (Phase.UPLOADING, Phase.DELETED):
                 return record  # The reply to the same request was lost.
             case client.Resume():
-                first = orders.entered(request, SUBMITTED, request.spec or record.spec)
+                first = orders.entered(request, SUBMITTED)
                 record = structs.replace(record, obeyed=record.obeyed | first)
         return edits.apply(request, record)
 

@@ -21,10 +21,10 @@ from lockstep.protocol.client import Drain
 from lockstep.protocol.control import Hello, KeepOrders, KeptOrders, Revoked
 from lockstep.protocol.deletions import Deletions, Serial
 from lockstep.protocol.drains import Decision, Service
-from lockstep.protocol.orders import Ballot, OrderRegister, RunOrders, Voters
+from lockstep.protocol.orders import Ballot, OrderRegister, RunOrders, Stance, Voters
 
 SETTINGS_KEY = "settings"
-SETTINGS_FORMAT = 3
+SETTINGS_FORMAT = 4
 _CHOOSE_EVERY_S = 1.0
 
 Confirmed = Callable[[list[str], float], None]
@@ -118,8 +118,19 @@ class Registrar:
         if (known := self._known | news) != self._known:
             self._known, self._is_due = known, True
 
+    def take_stance(self, run: Serial, stops: bool) -> None:
+        """Enters that a run was last told to stop, or to go on, whatever else is known of it."""
+        holder, standing = self._term.holder, self.runs.get(run, RunOrders()).standing
+        if {name: each.stops for name, each in standing.items()} == {holder: stops}:
+            return
+        stances = {n: structs.replace(each, is_overruled=True) for n, each in standing.items()}
+        is_apart = self._known.has_struck_off or bool(self._gone())
+        stances[holder] = Stance(self.next_version(), False, stops, is_apart)
+        self.enter(OrderRegister(runs={run: RunOrders(stances=stances)}))
+
     def drain(self, request: Drain) -> None:
         gone = request.give_up and not self._membership.is_linked(request.node)
+        self.enter(OrderRegister(has_struck_off=gone))
         drained = Service.GIVEN_UP if gone else Service.DRAINING
         service = drained if request.draining else Service.IN_SERVICE
         if self._numbers_from is None:  # To give voters up may be the only way to a quorum.
@@ -130,6 +141,7 @@ class Registrar:
 
     def forget(self, nodes: Iterable[str]) -> None:
         self._forgotten, self._is_due = self._forgotten.union(nodes), True
+        self.enter(OrderRegister(has_struck_off=True))
 
     def confirm(
         self,
@@ -165,7 +177,8 @@ class Registrar:
             return
         for name in filter(self._membership.is_linked, sorted(self._membership.given_up)):
             if self._numbers_from is not None:
-                self._decide(name, Service.DRAINING)  # It was not gone after all.
+                back = structs.replace(self._known.drains[name], is_back=True)
+                self.enter(OrderRegister(drains={name: back}))
             elif name in self._provisional:
                 self._propose(name, Service.DRAINING)
         if self._numbers_from is not None and now >= self._choose_at:
@@ -263,7 +276,7 @@ class Registrar:
         assert self._ballot.number
         self._provisional.pop(node, None)
         count, last = next(self._counts), self._known.drains.get(node)
-        if last is None or (last.ballot, last.service) != (self._ballot.number, service):
+        if last is None or (last.ballot, last.in_force) != (self._ballot.number, service):
             self.enter(OrderRegister(drains={node: Decision(self._ballot.number, count, service)}))
 
     def _change_voters(self, now: float) -> None:
@@ -293,7 +306,7 @@ class Registrar:
         self._entry.write(structs.asdict(head) | structs.asdict(stored), landed)
 
     def _apply_drains(self) -> None:
-        services = {name: each.service for name, each in self._stored.drains.items()}
+        services = {name: each.in_force for name, each in self._stored.drains.items()}
         services |= {name: service for name, (service, _) in self._head.provisional.items()}
         draining = {name for name, each in services.items() if each is not Service.IN_SERVICE}
         given_up = {name for name, each in services.items() if each is Service.GIVEN_UP}

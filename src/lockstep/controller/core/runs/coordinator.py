@@ -24,7 +24,15 @@ from lockstep.controller.core.recovery.round import InventoryRound, describe
 from lockstep.controller.core.recovery.suspension import Suspension
 from lockstep.controller.core.repair import checkpoints, retention
 from lockstep.controller.core.repair.stopped_runs import Repairer
-from lockstep.controller.core.runs import crews, doubts, edits, engines, invariants, orders
+from lockstep.controller.core.runs import (
+    crews,
+    doubts,
+    edits,
+    engines,
+    invariants,
+    missed_changes,
+    orders,
+)
 from lockstep.controller.core.runs.broadcast import Broadcaster
 from lockstep.controller.core.runs.failures import Failures
 from lockstep.controller.core.runs.retrials import Retrials
@@ -48,6 +56,8 @@ from lockstep.protocol.graph import Side
 from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.record import RECORD_FORMAT, Mark, Phase, RunRecord
 from lockstep.words import few
+
+_OVER = (Phase.FINISHED, Phase.DELETED)
 
 Edit = Callable[[RunRecord], RunRecord | str]
 """A change that a user or a node asks for. It returns the new record, or why not."""
@@ -270,11 +280,9 @@ class Coordinator:
     def _recall(self, node: str, theirs: RunRecord, ours: RunRecord) -> RunRecord:
         """An edit: takes in a record that a node will not exchange for the ledger's."""
         if theirs.mark <= ours.mark and self.exists:
-            return (
-                split_brain.stop(node, theirs, ours)
-                if lineage.contradictions(ours, theirs)
-                else ours
-            )
+            if lineage.contradictions(ours, theirs):
+                ours = split_brain.stop(node, theirs, ours)
+            return missed_changes.carried_over(self.orders, theirs, ours)
         self._context.out.append(Note(f"run {ours.id} is rebuilt from a node's record"))
         record, self.mender = split_brain.recalled(theirs, ours), None
         self.accounts = Accounts(record.totals, self._context.unix_offset_s, record.open_core_s)
@@ -282,7 +290,7 @@ class Coordinator:
             record = search.with_restarts(theirs, self._recovering(record))
         if lineage.contradictions(theirs, ours):  # The nodes that could say so may be gone.
             record = split_brain.stop(ours.keepers[0], ours, record)
-        return orders.obey(self.orders, record)
+        return orders.obey(self.orders, missed_changes.carried_over(self.orders, ours, record))
 
     def _recast(self, news: control.Recast, record: RunRecord) -> RunRecord:
         """An edit. No attempt changes its kind of simulation, so another begins."""
@@ -340,13 +348,16 @@ class Coordinator:
                 membership.blame_link(node, peer, now)
 
     def _next(self, now: float) -> RunRecord:
+        is_unranked = self.orders.cannot_be_ranked and self.record.phase not in _OVER
+        if is_unranked and orders.UNRANKED not in self.record.error:
+            return orders.halted(orders.UNRANKED, self.record)
         if (obeying := orders.obey(self.orders, self.record)) is not self.record:
             return obeying
         if orders.lacks_change(self.orders, self.record):
             if self.may_be_old() or self._membership.is_gathering(now):
                 return self.record
-            if (failed := orders.without_change(self.record)) is not self.record:
-                return failed
+            if orders.LOST_CHANGE not in self.record.error:
+                return orders.halted(orders.LOST_CHANGE, self.record)
         match self.record.phase:
             case Phase.QUEUED:
                 return self._admit(self.record, now)

@@ -2,45 +2,45 @@
 
 from collections.abc import Set
 
-import msgspec
-import xxhash
 from msgspec import structs
 
 from lockstep.controller.core.recovery.freshness import side_with_arbiter
 from lockstep.controller.core.runs import edits
 from lockstep.protocol.client import Cancel, Pause, Resume, Steer
 from lockstep.protocol.orders import RunOrders
-from lockstep.protocol.record import Phase, RunRecord, RunSpec
+from lockstep.protocol.record import Phase, RunRecord
 
 Order = Pause | Cancel | Resume | Steer
 
 LOST_CHANGE = (
     "the run was steered, or resumed with another program or policy, which the ledger has lost: "
-    "start the nodes that have it, or resume the run with its file again"
+    "start any nodes that are off, or resume the run with its file again to go on without that"
+)
+UNRANKED = (
+    "the run was both stopped and resumed, among machines that knew nothing of each other, and "
+    "nothing shows which came later: resume it if it is to go on"
 )
 
 
-def entered(order: Order, version: int, spec: RunSpec) -> RunOrders:
-    """What the register gets for an order. `spec` is the run's from then on."""
+def entered(order: Order, version: int) -> RunOrders:
+    """What the register gets for an order."""
     if isinstance(order, Resume):
-        return RunOrders(resumed=version, spec=_digest(spec))
+        return RunOrders(resumed=version)
     if isinstance(order, Steer):
         return RunOrders(steered=version)
     return RunOrders(paused=version) if isinstance(order, Pause) else RunOrders(cancelled=version)
 
 
 def is_change(order: Order, orders: RunOrders, before: RunRecord, after: RunRecord) -> bool:
-    """Whether a resume gives the run another spec, or one in place of a change that is lost."""
-    return isinstance(order, Resume) and (after.spec != before.spec or lacks_change(orders, before))
+    """Whether an order gives the run another spec, or one in place of a change that is lost."""
+    if isinstance(order, Resume):
+        return after.spec != before.spec or lacks_change(orders, before)
+    return isinstance(order, Steer)
 
 
 def lacks_change(orders: RunOrders, record: RunRecord) -> bool:
-    """Whether the record is a backup from before the run got its present spec."""
-    if record.phase is Phase.DELETED:
-        return False
-    if orders.steered > record.obeyed.steered:
-        return True
-    return orders.resumed > record.obeyed.resumed and orders.spec != _digest(record.spec)
+    """Whether the record is a backup, or has gone on from one, that missed a change of its spec."""
+    return record.phase is not Phase.DELETED and orders.has_change_beyond(record.obeyed)
 
 
 def voters(record: RunRecord) -> frozenset[str]:
@@ -63,6 +63,8 @@ def obey(orders: RunOrders, record: RunRecord) -> RunRecord:
     """Brings a record from a backup into the state that was last ordered, as far as it can be."""
     if record.phase is Phase.DELETED:
         return record
+    if record.error:
+        record = _without_past_halts(orders, record)
     if orders.resumed > record.obeyed.resumed:
         record = _resumed(orders, record)
     obeyed, resumed = record.obeyed, max(orders.resumed, record.obeyed.resumed)
@@ -76,12 +78,33 @@ def obey(orders: RunOrders, record: RunRecord) -> RunRecord:
     return record
 
 
-def without_change(record: RunRecord) -> RunRecord:
-    """No node has the run's present spec, and it must not go on with the one before."""
-    if LOST_CHANGE in record.error:
+def stopped(record: RunRecord) -> RunRecord:
+    phase = Phase.FAILED if record.error else Phase.CANCELLED
+    return structs.replace(record, phase=phase, quiescent=record.at_rest)
+
+
+def halted(why: str, record: RunRecord) -> RunRecord:
+    """Fails a run whose orders are not clear. `why` is `UNRANKED` or begins with `LOST_CHANGE`."""
+    if why in record.error:
         return record
-    error = "\n".join(filter(None, (LOST_CHANGE, record.error)))
-    return structs.replace(record, phase=Phase.FAILED, error=error, quiescent=record.at_rest)
+    others = (line for line in record.error.splitlines() if not (line and why.startswith(line)))
+    return stopped(structs.replace(record, error="\n".join((why, *others))))
+
+
+def obey_anew(orders: RunOrders, record: RunRecord) -> RunRecord:
+    """Repeats the last resume, pause or cancel, for a run that was stopped without an order."""
+    unordered = structs.replace(stopped(record), obeyed=record.obeyed.only_changes)
+    ordered = obey(orders | record.obeyed, unordered)
+    return structs.replace(ordered, obeyed=ordered.obeyed | record.obeyed)
+
+
+def _without_past_halts(orders: RunOrders, record: RunRecord) -> RunRecord:
+    holds = {LOST_CHANGE: lacks_change(orders, record), UNRANKED: orders.cannot_be_ranked}
+    past = tuple(why for why, still in holds.items() if not still and why in record.error)
+    if not past:
+        return record
+    error = "\n".join(line for line in record.error.splitlines() if not line.startswith(past))
+    return obey_anew(orders, structs.replace(record, error=error))
 
 
 def _resumed(orders: RunOrders, record: RunRecord) -> RunRecord:
@@ -89,7 +112,7 @@ def _resumed(orders: RunOrders, record: RunRecord) -> RunRecord:
     # To resume a run that has failed can give up results, which takes a user who has seen why.
     if pausing or record.error or lacks_change(orders, record):
         return record
-    unstopped = structs.replace(record, obeyed=RunOrders(steered=record.obeyed.steered))
+    unstopped = structs.replace(record, obeyed=record.obeyed.only_changes)
     resumed = _with_order(Resume(record.id), orders.resumed, unstopped)
     return record if resumed is unstopped else resumed
 
@@ -97,12 +120,4 @@ def _resumed(orders: RunOrders, record: RunRecord) -> RunRecord:
 def _with_order(order: Order, version: int, record: RunRecord) -> RunRecord:
     if isinstance(steered := edits.apply(order, record), str):
         return record
-    return structs.replace(steered, obeyed=record.obeyed | entered(order, version, steered.spec))
-
-
-def _digest(spec: RunSpec) -> int:
-    """Defaults are left out, so that a release can add fields."""
-    spec = structs.replace(spec, ranks_max=0)  # It follows from the bundle and the release.
-    plain = RunSpec(name="", bundle=b"", partitions=0, steps=0)
-    fields = {k: each for k, each in structs.asdict(spec).items() if each != getattr(plain, k)}
-    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(fields, order="deterministic"))
+    return structs.replace(steered, obeyed=record.obeyed | entered(order, version))
