@@ -61,7 +61,7 @@ class Audit:
             self._elected(before.get(key) and _TERM.decode(before[key]), _TERM.decode(after[key]))
         elif key == SETTINGS_KEY:
             drains = msgspec.msgpack.decode(after[key])["drains"].values()
-            self.given_up |= any(service == Service.GIVEN_UP for *_, service in drains)
+            self.given_up |= any(service == Service.GIVEN_UP for _, _, service, *_ in drains)
         elif key.startswith(RUNS_PREFIX):
             record = read_record(after, key.removeprefix(RUNS_PREFIX))
             if key in before:

@@ -4,13 +4,12 @@ import functools
 
 import pytest
 
-from tests.promises.checkers import RESUME_S, p5_cut_off
+from tests.promises.checkers import p5_cut_off
 from tests.simulation import faults
-from tests.simulation.scenario import gangs, heal
 from tests.simulation.stories import Story
 from tests.simulation.test_draining_after_losses import ask, cancelled_with_a_silent_pair, status_of
 from tests.simulation.test_forks import forked
-from tests.simulation.test_gangs import GangStory
+from tests.simulation.test_returning_in_time import returning_to_one_rank
 
 open_fault = functools.partial(pytest.mark.xfail, strict=True, raises=AssertionError)
 
@@ -37,17 +36,6 @@ def test_a_restarted_node_can_be_drained_under_a_new_leader_while_its_partner_is
     assert is_drained(story, leaving)
 
 
-@open_fault(reason="one recovery settles what all are owed, though only one of them gets the rank")
-@pytest.mark.parametrize("ranks_max", [0, 99], ids=["fixed", "elastic"])
-def test_all_simulate_again_when_more_nodes_return_than_a_gang_has_ranks(ranks_max):
-    story = GangStory(6, 1, (8, 0.3), 999, state_bytes=1000, ranks_max=ranks_max).reach(2)
-    for lasts_s in (14, 7):
-        story.begin(faults.cut_from_all, lasts_s, story.host(*story.loads))
-        story.wait(7)
-    story.wait(RESUME_S + 1)
-    assert list(p5_cut_off(story.history)) == []
-
-
-@open_fault(reason="the next result comes too late")
-def test_a_gang_goes_on_in_time_after_a_burst_of_faults():
-    assert gangs(903905, like=heal)[1] == []
+@open_fault(reason="they take turns, and three steps of 15 s do not fit into 30 s")
+def test_all_simulate_in_time_when_three_nodes_return_to_a_gang_of_one_rank_with_long_steps():
+    assert list(p5_cut_off(returning_to_one_rank(3, 15).history)) == []

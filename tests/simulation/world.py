@@ -99,7 +99,7 @@ class World:
     def host(self, name):
         return next(host for host in self.hosts if host.name == name)
 
-    def submit(self, run, program, policy="auto", nodes_min=1, size=0):
+    def submit(self, run, program, policy="auto", nodes_min=1, size=0, nodes_max=0):
         size = size or program.piece_bytes * program.partitions
         spec = RunSpec(
             name=run,
@@ -109,6 +109,7 @@ class World:
             policy=Policy.parse(policy),
             snapshot_bytes=size,
             nodes_min=nodes_min,
+            nodes_max=nodes_max,
             identity=program.identity,
             ranks_max=getattr(program, "ranks_max", 0),
         )

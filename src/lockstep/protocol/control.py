@@ -101,6 +101,7 @@ class Meter(Struct, frozen=True, array_like=True):
     inspected: list[int] = []  # The steps of each `Inspect` that has found its files good.
     compared: int = 0  # It was found to compute like its peers, after all steps before this.
     peak_bytes: int = 0  # The most that this attempt's blocks took, and its processes' own memory.
+    unrepeatable: list[str] = []  # Those that it has found, and that its record lacks.
 
 
 class Search(Struct, frozen=True, array_like=True):

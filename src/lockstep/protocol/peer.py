@@ -75,7 +75,10 @@ class Steal(Message):
 
 
 class Volunteer(Message):
-    """From a node without partitions: asks for the next ready task of each of these programs."""
+    """From a node without partitions: asks for the next ready task of each of these programs.
+
+    It takes back what the node has asked for before.
+    """
 
     sides: list[Side]
 
@@ -96,6 +99,7 @@ class Shipment(Message):
     tasks: list[Shipped]
     offer: Pace | None  # If it has more.
     forget: bool = False  # No later shipment refers to the inputs of earlier ones.
+    for_volunteer: bool = False
 
 
 class Returned(Message):

@@ -351,6 +351,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     archives: tuple[str, ...] = ()  # Every node that ever did.
     compared: int = 0  # All owners were found to compute alike, after all steps before this.
     doubts: tuple[Doubt, ...] = ()
+    unrepeatable: tuple[str, ...] = ()  # Long tasks whose outputs differ from run to run.
     engine: str = ""  # `releases.engine_of` its nodes, since it last started or resumed.
     peak_bytes: int = 0  # The most memory that it has used on one node, or 0 before that is known.
     needs_bytes: int = 0  # It was refused so much, and now gets nodes that have it, to itself.

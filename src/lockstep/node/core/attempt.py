@@ -22,8 +22,15 @@ from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.migration import Handovers
 from lockstep.node.core.replication.vouching import Vouching
 from lockstep.node.core.scheduling.chores import Chores
+from lockstep.node.core.scheduling.costs import Predictor
 from lockstep.node.core.scheduling.partition_graph import Part
-from lockstep.node.core.scheduling.priority import Backfill, Deadline, arrange, is_overdue
+from lockstep.node.core.scheduling.priority import (
+    Backfill,
+    Deadline,
+    arrange,
+    is_overdue,
+    would_delay_result,
+)
 from lockstep.node.core.scheduling.ready_queue import (
     GangTurn,
     Item,
@@ -69,6 +76,7 @@ class Attempt:
         record: RunRecord,
         ring: Ring,
         sampling: Sampling,
+        predictors: Sequence[Predictor],
         lookahead: MemoryWindow,
         checks: FileChecks,
         held: dict[Key, Copy],
@@ -79,7 +87,9 @@ class Attempt:
         cores = len(hardware.cpus)
         self.board = board
         self.lanes: list[ReadyQueue] = []
-        self.lanes += [ReadyQueue(record, side, board, self.lanes) for side in Side]
+        self.lanes += [
+            ReadyQueue(record, side, board, self.lanes, predictors[side]) for side in Side
+        ]
         # Timers hold the rows of sleeping tasks on virtual cores, and only the agent has those.
         shifts = not (hardware.virtual and record.spec.sleeping)
         first = START if record.saved < 0 and not record.spec.is_gang else record.saved + 1
@@ -181,6 +191,8 @@ class Attempt:
             if self.gang
             else arrange(self.lanes, self.record.spec.policy, behind, owned, *circumstances)
         )
+        if not self.gang and would_delay_result(self.simulation.lane, self.record):
+            is_open = (False, True)
         for lane, sign in zip(self.lanes, (1, -1), strict=True):
             lane.steer(is_open[lane.side], sign * loan, lane.side in self.homecoming.volunteers)
 
@@ -216,7 +228,6 @@ class Attempt:
             case peer.Volunteer():
                 self.homecoming.on_volunteer(node, message.sides, now)
             case peer.Shipment():
-                self.homecoming.on_shipment(message)
                 self.shipping.on_shipment(node, message)
             case peer.Repeat() | peer.Repeated():
                 self.reruns.on_peer(node, message)
@@ -265,8 +276,6 @@ class Attempt:
             self._out.append(SettleAgain())
         for lane in self.lanes:
             lane.short.look()
-        if self.homecoming.volunteers:
-            self.homecoming.serve(now)
 
     def note_waste(self, free: int, now: float) -> None:
         """`free` cores have found nothing to run."""

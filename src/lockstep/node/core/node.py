@@ -432,6 +432,8 @@ class Node:
         self.table.note_overdue(Counter(seen.run for seen in overdue for _ in seen.row.rows))
         for seen in overdue:
             self.runs[seen.run].on_overdue(seen)
+        for seen in self._long_tasks.far_from_done(self.table):
+            self.runs[seen.run].on_far_from_done(seen)
         for run in self._live:
             if run.attempt and (news := shut_out(run.attempt.simulation.lane, self.table, overdue)):
                 self._tell_leader(control.Straggler(run.record.id, run.record.generation, news))
@@ -476,7 +478,14 @@ class Node:
         waits = None if stuck is None else run.waits()
         figures = (*head, simulated, gauges, counters, in_flight, stuck, record.revision, processor)
         peak_bytes = attempt.board.peak + self._measured.private_bytes.get(record.id, 0)
-        more = (held, waits, inspected, run.sampling.compared, peak_bytes)
+        more = (
+            held,
+            waits,
+            inspected,
+            run.sampling.compared,
+            peak_bytes,
+            run.sampling.untold(record),
+        )
         return Meter(*figures, self._spent(run, now), *more)
 
     def _spent(self, run: Run, now: float) -> Spent:

@@ -27,6 +27,7 @@ from lockstep.node.core.metrics.story import Story
 from lockstep.node.core.replication.file_checks import FileChecks
 from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.repair import Duplication, Rebuild
+from lockstep.node.core.scheduling.costs import Predictor
 from lockstep.node.core.scheduling.memo import Memo
 from lockstep.node.core.scheduling.partition_graph import waits_on
 from lockstep.node.core.scheduling.ready_queue import (
@@ -103,6 +104,8 @@ class Run:
         self._tell_leader = tell_leader
         self._ordered = False  # A record from the disk counts only once a leader confirms it.
         self._ring = Ring()
+        # They outlast a recovery, or a long task that is shipped after it would seem overdue.
+        self._predictors = [Predictor() for _ in Side]
         self._bundle = b""
         self._returning = False  # The run went on without this node, and will take it back.
         self._checks = FileChecks(out)
@@ -131,7 +134,10 @@ class Run:
         old, self.record = self.record, record
         fresh = not self._ordered or record.generation != old.generation
         self._ordered = True
-        self._returning = self._me.name in record.plan.away and (fresh or self._returning)
+        name, plan = self._me.name, record.plan
+        # A node that is drained is away too, but first finishes its work.
+        was_evicted = fresh or not (name in plan.workers or name in old.plan.away)
+        self._returning = name in plan.away and (was_evicted or self._returning)
         self.story.follow(record, now)
         self._out.append(AskVault(vault.KeepRecord(record)))
         if fresh or not record.phase.active:
@@ -148,8 +154,9 @@ class Run:
             self.memo = Memo(self._hardware.memory_bytes)
         if not record.phase.active or record.spec.bundle != old.spec.bundle:
             self._checks.request = None
+            self._predictors = [Predictor() for _ in Side]
         self.memo.follow(record)
-        self.sampling.follow(old, record, self.active and self._me.name in record.plan.workers)
+        self.sampling.follow(old, record, self.active and (name in plan.workers or self._returning))
         self._recorded_s = self.busy_s
         if fresh:
             self._duplication = None
@@ -184,6 +191,8 @@ class Run:
             self.attempt.collect(now)
             if self.memo.finish_some(self.attempt.pipelines):
                 self._out.append(SettleAgain())
+            if self.attempt.homecoming.volunteers:  # Only now, or they would repeat such tasks.
+                self.attempt.homecoming.serve(now)
             self._checks.ask()
             while self.attempt.comparisons.found:
                 self._announce(self.attempt.comparisons.found.pop())
@@ -398,6 +407,18 @@ class Run:
         elif self.attempt and isinstance(task, OwnTask | StolenTask):
             self.attempt.overdue.on_overdue(task, seen.ran_s)
 
+    def on_far_from_done(self, seen: Sighting) -> None:
+        """Frees the core of a task from before a recovery, if nothing can use its outputs."""
+        record, task = self.record, seen.item
+        has_worker = not (self._hardware.virtual and record.spec.sleeping)
+        if self.attempt is None or task.lane in self.attempt.lanes or not has_worker:
+            return
+        if isinstance(task, OwnTask) and not task.is_obsolete(record):
+            owner = record.plan.placement(task.step).owner(task.part.partition)
+            if owner == self._me.name:  # The memo will hand them to this attempt.
+                return
+        self._out.append(EndTask(record.id, seen.row.index))
+
     def _is_in_the_way(self, task: Item) -> bool:
         """Whether a spare run of a later step's task may keep the next result from a core."""
         is_spare = isinstance(task, Rerun) or not self.is_current(task)
@@ -605,6 +626,7 @@ class Run:
                 start,
                 self._ring,
                 self.sampling,
+                self._predictors,
                 self.lookahead,
                 self._checks,
                 self._held,

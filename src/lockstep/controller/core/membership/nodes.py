@@ -37,6 +37,7 @@ class NodeState:
     report: Report
     greeted_at: float = 0.0
     usable_at: float = 0.0  # When it was last heard while it was not set aside.
+    back_at: float = 0.0  # Since when it has been up.
     reported_at: float | None = None
     late_s: float = 0.0  # The recent mean, beyond the time between two reports.
     silent: bool = False
@@ -349,7 +350,11 @@ class Membership:
             self._stale = False
             self.changes += 1
             names = sorted(self.nodes, key=lambda name: (len(name), name))
-            self.up = {name: self.nodes[name] for name in names if not self.trouble(name)}
+            up = {name: self.nodes[name] for name in names if not self.trouble(name)}
+            for name, node in up.items():
+                if self.up.get(name) is not node:
+                    node.back_at = self._ticked_at
+            self.up = up
             self._choose_aside()
             self._health_changes = self.health.changes
 

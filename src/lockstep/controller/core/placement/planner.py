@@ -118,11 +118,15 @@ class Planner:
         return record
 
     def afresh(
-        self, record: RunRecord, crew: Sequence[str], restores: tuple[Restore, ...]
+        self,
+        record: RunRecord,
+        crew: Sequence[str],
+        ready: Sequence[str],
+        restores: tuple[Restore, ...],
     ) -> RunRecord:
         """One layout for all of a new generation. Survivors keep what they were computing."""
         self.costs.on_recovery()
-        balancer, (costs, rates) = self.balancer_of(record), self._measure(record, crew)
+        balancer, (costs, rates) = self.balancer_of(record), self._measure(record, ready)
         reach = max((each.step for each in restores), default=-1)
         old = record.plan.placement(reach + 1) if record.plan.layouts else None
         before = _owners(old, record) if old else []
@@ -135,9 +139,10 @@ class Planner:
         # A node that got nothing has its share once the run is under way.
         self._fitted, self._changes_seen = frozenset(owners), -1
         layout = self._layout(record, START, owners, partners, rates)
-        record = self._having_served(record, rates)
+        if self._fitted.isdisjoint(record.plan.owed):  # No further recovery would give them ranks.
+            record = self._having_served(record, rates)
         record = self.with_keepers(record, layout.holders(0))
-        placed = reach + _PLACED_AHEAD if self._places_late(record, crew) else None
+        placed = reach + _PLACED_AHEAD if self._places_late(record, ready) else None
         record = structs.replace(record, keeping=home_pairs.keeping(record), placed=placed)
         return self.with_homes(self._with_layout(record, layout, crew, restores))
 
@@ -165,6 +170,8 @@ class Planner:
 
         `old` is the committed record, and `ready` the crew that has loaded the program.
         """
+        if record.reach > old.reach:
+            record = self._having_served(record, record.plan.placement(record.reach).nodes)
         plan, published = record.plan, record.published
         layouts = plan.layouts[plan.layouts.index(plan.layout(published)) :]
         restores = tuple(
@@ -182,7 +189,6 @@ class Planner:
             layouts += self._next_layout(record, step, old.last_credited + 1, ready)
         if layouts != plan.layouts or restores != plan.restores:
             record = self.amend(record, layouts=layouts, restores=restores)
-        record = self._having_served(record, record.plan.placement(record.reach + 1).nodes)
         return self.end_filling(self.with_homes(record)) if ready else record
 
     def end_filling(self, record: RunRecord) -> RunRecord:
@@ -263,9 +269,10 @@ class Planner:
             name in self._membership.up and name not in ready for name in record.plan.crew
         )
         leaving = set(record.plan.layouts[-1].nodes).difference(ready)
-        return loading and bool(leaving) and not self._fits(record, ready)
+        return loading and bool(leaving) and not self.fits(record, ready)
 
-    def _fits(self, record: RunRecord, nodes: Iterable[str]) -> bool:
+    def fits(self, record: RunRecord, nodes: Iterable[str]) -> bool:
+        """Whether their memory holds the run."""
         nbytes = max(self.costs.measured_bytes or 0, record.spec.snapshot_bytes)
         room = sum(self._membership.up[name].hello.memory_bytes for name in nodes)
         return nbytes * SNAPSHOTS_IN_MEMORY <= room
@@ -335,7 +342,7 @@ class Planner:
         """The slow nodes, if the others are known to hold the run without them."""
         if self.costs.measured_bytes is None and not record.spec.snapshot_bytes:
             return slow - record.plan.owners if record.phase is Phase.RUNNING else frozenset()
-        return slow if self._fits(record, set(crew) - slow) else frozenset()
+        return slow if self.fits(record, set(crew) - slow) else frozenset()
 
     def _layout(
         self,

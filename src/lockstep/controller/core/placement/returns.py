@@ -1,54 +1,96 @@
 """Says when a gang takes back a node that was away. See journal/gang-health.md.
 
 No rank can be shipped, and a move takes some steps. So that takes a recovery, which loses least
-just after a step was saved. The node must end a step within 30 s of its return.
+just after a step was saved. The node must end a step within 30 s of its return. If more nodes
+return than there are ranks, they take turns, of one step each.
 """
 
 import math
+from collections import Counter
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.protocol.record import RunRecord
 
 _PROBATION_S = 12.0
 _WAIT_S_MAX = 15.0  # A replay may follow.
-_WAIT_AND_STEP_S_MAX = 22.0  # The rest is for the recovery, the launch and the analysis.
+_WAIT_AND_STEPS_S_MAX = 22.0  # The rest is for the recovery, the launch and the analysis.
+_TRIES_MAX = 2  # Returns in a row without a whole step. More would keep the gang from any.
+
+
+@dataclass
+class _Return:
+    since: float
+    has_recovered: bool = False  # The gang has, for this node's sake.
+    is_late: bool = False  # It loaded for so long that no step is given up for it.
 
 
 class Returns:
     def __init__(self, membership: Membership) -> None:
         self._membership = membership
-        self._back_at: dict[str, float] = {}
+        self._back: dict[str, _Return] = {}  # Until a step that the node had a part in is saved.
+        self._tries = Counter[str]()
         self._now = 0.0
         self._progress = (-1, -1)  # A generation and its last saved step.
         self._saved_at, self._step_s = 0.0, math.inf
 
-    def trouble(self, record: RunRecord, has_loaded: Callable[[str], bool], now: float) -> str:
+    def trouble(self, record: RunRecord, can_work: Callable[[str], bool], now: float) -> str:
         """Why a running gang should recover now, if so."""
+        is_fresh = self._follow(record, now)
+        if not self._back:
+            return ""
+        serving = self._back.keys() & record.plan.placement(record.reach + 1).nodes
+        if len(serving) >= _seats(record):
+            return ""
+        next_at = max(now, self._saved_at + self._step_s)
+        for name, back in self._back.items():
+            if name in serving or (serving and back.has_recovered):
+                continue
+            if not can_work(name):
+                back.is_late = now - back.since > _WAIT_S_MAX
+                continue
+            is_urgent = next_at > back.since + self._spare_s(record) and not back.is_late
+            if (is_fresh or is_urgent) and not self.keeps_out(record, name):
+                back.has_recovered = True
+                return f"{name} is back"
+        return ""
+
+    def keeps_out(self, record: RunRecord, name: str) -> bool:
+        """Whether a probation does. A gang cuts that short, and skips one that is dear."""
+        if name in record.plan.owed and self._membership.is_quiet(name, self._now):
+            return True
+        case = self._membership.aside.get(name)
+        if case is None or case.is_grave or not record.spec.is_gang:
+            return case is not None
+        has_room = any(each.cores >= record.spec.ranks for each in record.plan.layouts[-1:])
+        is_worthwhile = case.is_relapse or has_room or record.spec.ranks_max > 0
+        has_time = self._spare_s(record) >= _PROBATION_S
+        flaps = self._tries[name] >= _TRIES_MAX
+        is_held = flaps or (is_worthwhile and has_time)
+        return is_held and case.term_s - case.left_s < _PROBATION_S
+
+    def _follow(self, record: RunRecord, now: float) -> bool:
+        """Returns whether a step has only just begun."""
         self._now = now
         before, self._progress = self._progress, (record.generation, record.reach)
         if is_fresh := before != self._progress:
             if before[0] == record.generation:
                 self._step_s = now - self._saved_at
             self._saved_at = now
-        back = (name for name in record.plan.owed if name in record.plan.crew)
-        self._back_at = {name: self._back_at.get(name, now) for name in back}
-        wait_s = min(_WAIT_S_MAX, _WAIT_AND_STEP_S_MAX - self._step_s)
-        next_at = max(now, self._saved_at + self._step_s)
-        for name, since in self._back_at.items():
-            is_time = is_fresh or next_at > since + wait_s
-            if is_time and has_loaded(name) and not self.keeps_out(record, name):
-                return f"{name} is back"
-        return ""
+        owed = record.plan.owed
+        back = {n: self._back.get(n) or _Return(now) for n in owed if n in record.plan.crew}
+        self._tries.update(self._back.keys() - back.keys())
+        self._tries = Counter({name: n for name, n in self._tries.items() if name in owed})
+        self._back = back
+        return is_fresh
 
-    def keeps_out(self, record: RunRecord, name: str) -> bool:
-        """Whether a probation does. A gang cuts that short, and skips a first one that is dear."""
-        if name in record.plan.owed and self._membership.is_quiet(name, self._now):
-            return True
-        case = self._membership.aside.get(name)
-        if case and record.spec.is_gang and not case.is_grave:
-            has_time = _PROBATION_S + self._step_s <= _WAIT_AND_STEP_S_MAX
-            has_room = any(each.cores >= record.spec.ranks for each in record.plan.layouts[-1:])
-            is_cheap = has_time and (has_room or record.spec.ranks_max > 0)
-            return (case.is_relapse or is_cheap) and case.term_s - case.left_s < _PROBATION_S
-        return case is not None
+    def _spare_s(self, record: RunRecord) -> float:
+        """For how long the nodes that are back can wait for their ranks."""
+        turns = max(1, math.ceil(len(self._back) / _seats(record)))
+        return min(_WAIT_S_MAX, _WAIT_AND_STEPS_S_MAX - turns * self._step_s)
+
+
+def _seats(record: RunRecord) -> int:
+    """How many nodes can have ranks at once."""
+    return min(record.spec.ranks, record.spec.partitions)

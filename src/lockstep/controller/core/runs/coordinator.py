@@ -35,6 +35,7 @@ from lockstep.controller.core.runs import (
 )
 from lockstep.controller.core.runs.broadcast import Broadcaster
 from lockstep.controller.core.runs.failures import Failures
+from lockstep.controller.core.runs.readiness import Muster, can_work
 from lockstep.controller.core.runs.retrials import Retrials
 from lockstep.controller.core.runs.setbacks import Setbacks
 from lockstep.controller.core.runs.stalls import StallWatch
@@ -68,6 +69,7 @@ class _Generation:
     """What the leader knows of one generation, and forgets with it."""
 
     inquiry: InventoryRound
+    muster: Muster
     steps: Steps = field(default_factory=Steps)
     failures: Failures = field(default_factory=Failures)
     inherited: Mark | None = None  # How the ledger had it, if another leader began it.
@@ -303,7 +305,8 @@ class Coordinator:
         return split.cores if (split := self.accounts.splits.get(node)) else None
 
     def _new_generation(self, now: float) -> _Generation:
-        return _Generation(InventoryRound(self._membership, self._context.term, now))
+        inquiry = InventoryRound(self._membership, self._context.term, now)
+        return _Generation(inquiry, Muster(self._membership, self.planner))
 
     def _is_ahead(self, theirs: Mark) -> bool:
         """Whether an earlier leader gave a node a record that the ledger has since lost."""
@@ -436,7 +439,8 @@ class Coordinator:
             return inquiry.fail(record, found) if inquiry.hopeless else record
         self.mender = None
         lack = memory.awaited(record, crew, membership.up, self.open_records())
-        self.waiting = lack or crews.unready(crew, self.accounts)
+        muster = self._generation.muster
+        self.waiting = lack or muster.awaited(record, crew, not self.accounts.admitted, now)
         if self.waiting or (engine := engines.of_crew(record, crew, membership)) is None:
             return record
         record = structs.replace(record, engine=engine)
@@ -445,7 +449,7 @@ class Coordinator:
         if found.lost:
             error = describe(record, found.lost)
             record = edits.fail(Fatal(record.id, record.generation, found.lost.step, error), record)
-        record = found.applied(self.planner.afresh(record, crew, found.restores))
+        record = found.applied(self.planner.afresh(record, crew, muster.ready, found.restores))
         record = doubts.closed(record.with_program_noted())
         if record.stop_after is not None and not record.error:  # A pause publishes all it saved.
             saved = record.saved if record.degraded else record.reach
@@ -462,8 +466,8 @@ class Coordinator:
             self._generation.trouble = self._generation.trouble or self._loss(record, now)
             self._checked = -1 if self._membership.warming_up(now) else self._membership.changes
             self._generation.followed = None
-        has_loaded = functools.partial(crews.has_loaded, accounts=self.accounts)
-        trouble = self._generation.trouble or self.planner.returns.trouble(record, has_loaded, now)
+        is_ready = functools.partial(can_work, run=record.id, membership=self._membership)
+        trouble = self._generation.trouble or self.planner.returns.trouble(record, is_ready, now)
         if trouble := trouble or self.suspension.trouble(record, now):
             if error := self.setbacks.add(record, trouble, self._generation.own_trouble, now):
                 return edits.give_up(error, record)
@@ -532,7 +536,7 @@ class Coordinator:
         ready = [
             n
             for n in plan.crew
-            if n in up and (crews.has_loaded(n, self.accounts) or n in plan.owners)
+            if (n in plan.owners and n in up) or can_work(n, record.id, self._membership)
         ]
         # A new leader plans only once it has heard from every holder.
         placed = self.planner.after_progress(

@@ -6,19 +6,35 @@ from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.metrics.totals import Accounts
 from lockstep.controller.core.placement.planner import Planner
 from lockstep.protocol.record import Phase, RunRecord
-from lockstep.words import few
+
+_HEALED_S = 40.0  # The 30 s in which such a node must work, and some slack.
 
 
 def present(wanted: Sequence[str], membership: Membership) -> tuple[str, ...]:
     return tuple(name for name in wanted if name in membership.up)
 
 
-def with_guests(record: RunRecord, crew: Sequence[str], aside: Set[str]) -> Sequence[str]:
-    """A node on probation stays with its runs, for shipped tasks. Its loss costs no recovery."""
-    plan = record.plan
+def with_guests(
+    record: RunRecord, crew: Sequence[str], aside: Set[str], membership: Membership, now: float
+) -> Sequence[str]:
+    """A node on probation stays with its runs, for shipped tasks. Its loss costs no recovery.
+
+    One that has just come back must work soon, so another node makes way if the crew is full.
+    """
+    plan, most = record.plan, record.spec.nodes_max
     guests = sorted(aside & {*plan.crew, *plan.away}) if aside and record.phase.active else []
-    room = max(0, record.spec.nodes_max - len(crew)) if record.spec.nodes_max else None
-    return [*crew, *guests[:room]] if crew else crew
+    if not (crew and guests):
+        return crew
+    if not most or len(crew) + len(guests) <= most:
+        return [*crew, *guests]
+    healed = [
+        name
+        for name in guests
+        if now - membership.up[name].back_at < _HEALED_S and not membership.aside[name].is_grave
+    ]
+    staying = sorted(crew, key=lambda name: (name not in plan.crew, name not in plan.owners))
+    chosen = {*[*dict.fromkeys((*healed, *staying, *guests))][:most]}
+    return [name for name in (*crew, *guests) if name in chosen]
 
 
 def follow(
@@ -38,18 +54,6 @@ def changes(
     draining = membership.draining if plan.layouts else ()
     lost = (name for name in plan.crew if name not in membership.up or name in draining)
     return {"crew": crew, "away": tuple(sorted({*plan.away, *lost}.difference(crew)))}
-
-
-def unready(crew: Sequence[str], accounts: Accounts) -> str:
-    """Why an attempt cannot begin on these nodes yet, if so."""
-    if not crew:
-        return "waiting for a node with cores"
-    loading = [] if accounts.admitted else [n for n in crew if not has_loaded(n, accounts)]
-    return f"loading the program on {few(loading)}" if loading else ""
-
-
-def has_loaded(node: str, accounts: Accounts) -> bool:
-    return node in accounts.meters and accounts.meters[node].loaded
 
 
 def let_finish(

@@ -10,6 +10,7 @@ from lockstep.protocol.control import Disagreement, Meter
 from lockstep.protocol.doubts import Doubt
 from lockstep.protocol.record import RunRecord
 
+_UNREPEATABLE_MAX = 32  # They travel with each record.
 _TERM_S = 24 * 3600.0  # Such a fault does not heal, and each new try puts steps in doubt.
 
 
@@ -40,4 +41,7 @@ def closed(record: RunRecord) -> RunRecord:
 
 def with_compared(record: RunRecord, meters: Mapping[str, Meter]) -> RunRecord:
     steps = (meters[name].compared if name in meters else 0 for name in record.plan.owners)
-    return structs.replace(record, compared=max(record.compared, min(steps)))
+    found = {name for meter in meters.values() for name in meter.unrepeatable}
+    random = (*record.unrepeatable, *sorted(found.difference(record.unrepeatable)))
+    compared = max(record.compared, min(steps))
+    return structs.replace(record, compared=compared, unrepeatable=random[:_UNREPEATABLE_MAX])

@@ -154,6 +154,8 @@ def _resume(record: RunRecord, spec: RunSpec) -> RunRecord | str:
     record = structs.replace(
         lineage.without_rivals(_without_pledges(record)), quiescent=record.settled, holds={}
     )
+    if spec.bundle != old.bundle:
+        record = structs.replace(record, unrepeatable=())
     return structs.replace(record, spec=spec, phase=phase, error="", stop_after=None)
 
 

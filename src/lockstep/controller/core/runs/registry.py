@@ -204,7 +204,7 @@ class RunRegistry:
         for run_id, run in runs.items():
             rationed = too_large.get(run_id) or self.queue.rationed.get(run_id, "")
             aside = membership.aside.keys() - barred[run_id] - membership.draining
-            crew = crews.with_guests(run.record, chosen.get(run_id, ()), aside)
+            crew = crews.with_guests(run.record, chosen.get(run_id, ()), aside, membership, now)
             run.assign(crew, STRANDED if engines.strand(run.record) else rationed)
             self.touch(run)
 

@@ -22,6 +22,7 @@ from lockstep.protocol.gang import IN_DOUBT
 from lockstep.protocol.work import Straggling
 
 _UNSEEN_S_MAX = 1.0  # In a longer gap between two looks, the whole machine may have stood still.
+_FAR_S = 2.0
 
 
 @dataclass
@@ -93,6 +94,14 @@ class LongTaskWatch:
                 if seen.ran_s * speed > item.lane.predictor.overdue_s(_kind(seen)):
                     yield seen
             elif isinstance(item, Rerun) and seen.age_s >= LONG_TASK_S:
+                yield seen
+
+    def far_from_done(self, table: CoreTable) -> Iterator[Sighting]:
+        """As of the last look: the tasks that will hold a core for some seconds more."""
+        for seen in self._seen.values():
+            item = seen.item
+            runs_on = isinstance(item, OwnTask | StolenTask) and not table.has_suspended(seen.run)
+            if runs_on and not item.wide and item.predicted_s - seen.ran_s > _FAR_S:
                 yield seen
 
 

@@ -234,7 +234,12 @@ class ReadyQueue:
     """Short tasks wait on the board, in `short`. Everything else waits in `heap`."""
 
     def __init__(
-        self, record: RunRecord, side: Side, board: Board, siblings: list["ReadyQueue"]
+        self,
+        record: RunRecord,
+        side: Side,
+        board: Board,
+        siblings: list["ReadyQueue"],
+        predictor: Predictor,
     ) -> None:
         self.side = side
         self.siblings = siblings  # Both of the run's, by side.
@@ -251,7 +256,7 @@ class ReadyQueue:
         self.width = 0  # Of a gang: the rows that its next turn takes.
         self.keeps_rows = False  # That turn is about to be queued.
         self.ticket: int | None = None  # Of that turn, until it has them.
-        self.predictor = Predictor()
+        self.predictor = predictor
         self.board = board
         self.short = Queue(board, side)
         self.heap: list[tuple[Priority, int, Item]] = []

@@ -178,7 +178,7 @@ class Comparisons:
                 self._give_up(trial)
 
     def _give_up(self, trial: _Trial) -> None:
-        self._sampling.leave_out(trial.task.lane.side, trial.name)
+        self._sampling.leave_out(trial.task.lane.side, trial.name, trial.cost_s > _ALWAYS_S)
         self._close(trial)
 
     def _close(self, trial: _Trial) -> None:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from lockstep.node.core.scheduling.ready_queue import OwnTask, ReadyQueue
 from lockstep.node.core.stealing.shipping import Shipping
 from lockstep.protocol.graph import Side
-from lockstep.protocol.peer import PeerMessage, Shipment, Volunteer
+from lockstep.protocol.peer import PeerMessage, Volunteer
 from lockstep.protocol.record import RunRecord
 
 _ASK_EVERY_S = 2.0
@@ -34,8 +34,8 @@ class Rejoin:
         self._crew: Sequence[str] = ()
         self._homeless = self._gives_wide = False
         self._owed_wide: set[str] = set()  # Nodes that have been away since their last wide task.
-        self._renew_at = 0.0
-        self._lacking: list[Side] = []
+        self._due_at = dict.fromkeys(Side, 0.0)  # For its next task. 0 until it has run one.
+        self._offered: dict[Side, set[str]] = {}  # The owners that may yet send it one.
         self._asks = 0
         self._ask_at = 0.0
 
@@ -47,29 +47,37 @@ class Rejoin:
         self._gives_wide = record.spec.partitions >= len(plan.crew)
         self._homeless = self._here in plan.crew and self._here not in plan.layouts[0].partitions_of
         if is_new or not self._homeless:
-            self._lacking = list(Side) * self._homeless
+            self._due_at = dict.fromkeys(Side, 0.0)
 
     def tick(self, record: RunRecord, speed: float, now: float) -> None:
-        """Asks one owner after another. The program must be loaded."""
-        is_fit = speed >= _FIT_SPEED and not self._shipping.faster  # Or it holds up a round.
-        if self._homeless and now >= self._renew_at and is_fit:
-            self._lacking, self._renew_at = list(Side), now + _RENEW_EVERY_S
-        # Each owner gives its most urgent task, and would wait for all that is queued here.
-        self._lacking = [side for side in self._lacking if not self._lanes[side].heap]
-        if self._lacking and now >= self._ask_at:
+        """Asks one owner after another, for one task at a time. The program must be loaded."""
+        while self._shipping.finished:
+            self._due_at[self._shipping.finished.pop()] = now + _RENEW_EVERY_S
+        wanted = [side for side in Side if self._homeless and self._wants(side, speed, now)]
+        told = [n for side in Side if side not in wanted for n in self._offered.pop(side, ())]
+        if wanted and now >= self._ask_at:
             owners = record.plan.layouts[0].nodes
-            owner = owners[(record.plan.crew.index(self._here) + self._asks) % len(owners)]
+            told.append(owners[(record.plan.crew.index(self._here) + self._asks) % len(owners)])
             self._ask_at, self._asks = now + _ASK_EVERY_S, self._asks + 1
-            self._send(owner, Volunteer(record.id, record.generation, [], list(self._lacking)))
+        for owner in sorted(record.plan.workers.intersection(told)):
+            for side in wanted:
+                self._offered.setdefault(side, set()).add(owner)
+            self._send(owner, Volunteer(record.id, record.generation, [], wanted))
 
-    def on_shipment(self, shipment: Shipment) -> None:
-        sides = {task.side for task in shipment.tasks}
-        self._lacking = [side for side in self._lacking if side not in sides]
+    def _wants(self, side: Side, speed: float, now: float) -> bool:
+        # Each owner gives its most urgent task, and would wait for all that is here before it.
+        if self._lanes[side].heap or self._shipping.guests_of[side]:
+            return False
+        is_fit = speed >= _FIT_SPEED and not self._shipping.faster  # Or it holds up a round.
+        return not self._due_at[side] or (is_fit and now >= self._due_at[side])
 
     def on_volunteer(self, node: str, sides: Sequence[Side], now: float) -> None:
-        for side in sides:
-            if node not in self.volunteers.setdefault(side, []):
-                self.volunteers[side].append(node)
+        for side in Side:
+            nodes = self.volunteers.setdefault(side, [])
+            if side in sides and node not in nodes:
+                nodes.append(node)
+            elif side not in sides and node in nodes:
+                nodes.remove(node)
         self.serve(now)
 
     def serve(self, now: float) -> None:
@@ -86,6 +94,6 @@ class Rejoin:
                 nodes.remove(node)
                 if item.wide:
                     self._owed_wide.discard(node)
-                self._shipping.ship(node, [item], now)
+                self._shipping.ship(node, [item], now, for_volunteer=True)
             if not nodes:
                 del self.volunteers[side]

@@ -39,6 +39,7 @@ class Sampling:
         self.signature = Signature(processor)
         self.samples: dict[Side, Sample] = {}  # The latest.
         self._unrepeatable: set[str] = set()  # The tasks whose outputs differ from run to run.
+        self._dear: set[str] = set()  # Those of them that no other node should have to find.
         self.outvoted = defaultdict[tuple[Side, str], Counter[frozenset[str]]](Counter)
         self._vouched: dict[Side, int] = {}
 
@@ -55,9 +56,14 @@ class Sampling:
         if not works or (old.doubts, old.spec.bundle) != (record.doubts, record.spec.bundle):
             for table in (self.samples, self._unrepeatable, self.outvoted, self._vouched):
                 table.clear()
+            self._dear.clear()
+        self._unrepeatable.update(record.unrepeatable)
         for side, sample in self.samples.items():
             if sample.is_whole and max(sample.step, 0) <= record.published:
                 self._vouched[side] = sample.vouches_before
+
+    def untold(self, record: RunRecord) -> list[str]:
+        return sorted(self._dear.difference(record.unrepeatable))
 
     def note_work(self, step: int) -> None:
         """Other nodes may now use what this one has computed for a step."""
@@ -89,11 +95,13 @@ class Sampling:
                 sample.awaited_in[name] = step
                 part.await_next(name)
 
-    def leave_out(self, side: Side, name: str) -> None:
+    def leave_out(self, side: Side, name: str, is_dear: bool = False) -> None:
         """The task is random, or depends on where it runs."""
         if len(self._unrepeatable) > _NAMES_MAX**2:
             self._unrepeatable.clear()
         self._unrepeatable.add(name)
+        if is_dear and len(self._dear) < _NAMES_MAX:
+            self._dear.add(name)
         self.outvoted.pop((side, name), None)
 
     def retake(self) -> None:

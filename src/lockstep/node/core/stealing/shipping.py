@@ -91,7 +91,9 @@ class Shipping:
         send: Callable[[str, PeerMessage], None],
     ) -> None:
         self.away: dict[int, _Away] = {}
-        self.guests = 0  # Tasks of other nodes that wait or run here.
+        self.guests_of = [0, 0]  # By side: the tasks of other nodes that wait or run here.
+        self.finished: set[Side] = set()  # Those of which it has run one, for `Rejoin` to take.
+        self._served: set[Side] = set()  # The same, since it joined the crew.
         self.tasks_shipped = 0
         self.bytes_moved = 0
         self.pace = Pace()
@@ -121,6 +123,10 @@ class Shipping:
         self._ahead = 1.0  # Falls towards 0 as tasks get longer than a round trip.
         self.update(record)
 
+    @property
+    def guests(self) -> int:
+        return sum(self.guests_of)
+
     def update(self, record: RunRecord) -> None:
         plan, self._saved = record.plan, record.saved
         for kept in (self._sent, self._received):
@@ -137,6 +143,8 @@ class Shipping:
             peers -= set(plan.layouts[0].nodes)
         self._steals, self._works = self._here in plan.crew, self._here in plan.workers
         self._owns = self._here in plan.layouts[0].partitions_of
+        if not self._steals:
+            self._served.clear()
         self._refuse_if_left()
         # Telling all again also reaches a peer that has restarted.
         self._peers, self._untold, self._told = peers, dict.fromkeys(sorted(peers), 0.0), {}
@@ -180,6 +188,8 @@ class Shipping:
         can_wait = self._lanes[Side.ANALYSIS].waiting and self._simulation_first
         if can_wait and busiest_s > self.pace.load_s * _UNEVEN and not self.faster:
             sides = [Side.SIMULATION]  # All will wait for that node's, and need analysis then.
+        if not self._owns and self._served == {Side.SIMULATION}:
+            sides = [Side.ANALYSIS]  # A node that has come back must soon work for both.
         # Asking a little early hides the round trip, but a long task would only wait here.
         ready = sum(self._lanes[side].waiting for side in sides)
         asked = sum(cores for cores, _ in self._asked.values())
@@ -225,7 +235,14 @@ class Shipping:
             self._untold[node] = now if items else now + _REST_S / min(1, self._speed(node)) ** 2
         self.ship(node, items, now, offer)
 
-    def ship(self, node: str, items: list[OwnTask], now: float, offer: Pace | None = None) -> None:
+    def ship(
+        self,
+        node: str,
+        items: list[OwnTask],
+        now: float,
+        offer: Pace | None = None,
+        for_volunteer: bool = False,
+    ) -> None:
         _, kept = self._sent.get(node, (0, {}))
         # No number is used twice, so a thief can lack an input, but cannot take a wrong one.
         numbers = {identity(blob): number for number, blob in kept.items()}
@@ -246,7 +263,8 @@ class Shipping:
             self.away[task.id] = _Away(item, node, due)
         self.tasks_shipped += len(tasks)
         self.bytes_moved += nbytes
-        self._send(node, Shipment(*self._head, [*new.values()], [*new], tasks, offer))
+        load = ([*new.values()], [*new], tasks)
+        self._send(node, Shipment(*self._head, *load, offer, for_volunteer=for_volunteer))
 
     def pass_on(self, item: Item, nodes: Sequence[str], now: float) -> bool:
         """Ships a task unasked, to each of these nodes in turn. False if it must stay."""
@@ -259,7 +277,6 @@ class Shipping:
     def on_shipment(self, node: str, shipment: Shipment) -> None:
         self._asked.pop(node, None)
         self.on_offer(node, shipment.offer)
-        self.guests += len(shipment.tasks)
         if shipment.forget:
             self._received.pop(node, None)
         _, kept = self._received.get(node, (0, {}))
@@ -269,10 +286,14 @@ class Shipping:
             self._received[node] = (task.step, read)
             inputs = [read[number] for number in task.inputs if number in read]
             guest = StolenTask(self._lanes[task.side], node, task, inputs)
-            if len(inputs) == len(task.inputs):
-                guest.lane.push(guest)
-            else:  # A link has broken, or this node heard first that their step is published.
+            # Several owners can serve a volunteer at once, and all but one would wait for it.
+            is_surplus = shipment.for_volunteer and self.guests_of[task.side] > 0
+            self.guests_of[task.side] += 1
+            # Inputs lack if a link broke, or this node heard first that their step is published.
+            if is_surplus or len(inputs) < len(task.inputs):
                 self.give_back(guest, [], None)
+            else:
+                guest.lane.push(guest)
         self._refuse_if_left()
 
     def let_go(self) -> bool:
@@ -282,7 +303,10 @@ class Shipping:
         return had
 
     def give_back(self, guest: StolenTask, outputs: list[Blob], usage: Usage | None) -> None:
-        self.guests -= 1
+        self.guests_of[guest.lane.side] -= 1
+        if usage:
+            self.finished.add(guest.lane.side)
+            self._served.add(guest.lane.side)
         self.bytes_moved += sum(blob.nbytes for blob in outputs)
         returned = Returned(*self._head, outputs, guest.id, usage, self.pace, guest.crashes)
         self._send(guest.owner, returned)

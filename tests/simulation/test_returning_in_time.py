@@ -1,0 +1,118 @@
+"""P5 beside loading, probation, a full crew, long tasks and gangs of few ranks."""
+
+import pytest
+
+from tests.promises.checkers import RESUME_S, first_results, p5_cut_off, resumptions
+from tests.promises.history import Healed
+from tests.simulation import faults
+from tests.simulation.gangs import GangProgram
+from tests.simulation.program import Program
+from tests.simulation.scenario import gangs, heal
+from tests.simulation.stories import RUN
+from tests.simulation.test_gangs import GangStory
+from tests.simulation.world import World
+
+KINDS = ["tasks", "fixed", "elastic"]
+
+
+def running(kind, nodes, partitions, costs_s, **limits):
+    world = World(0, [1] * nodes, controllers=1)
+    about = (partitions, 10_000, lambda side, *_: costs_s[side], 1)
+    gang = GangProgram(*about, state_bytes=1000, ranks_max=99 * (kind == "elastic"))
+    world.submit(RUN, Program(*about) if kind == "tasks" else gang, nodes_min=partitions, **limits)
+    world.run_until(lambda: world.audit.published[RUN] >= 2, limit_s=300, every_s=0.1)
+    return world
+
+
+def plan_of(world):
+    return world.audit.records[RUN].plan
+
+
+def cut(world, host, lasts_s=4):
+    world.spawn(faults.cut_from_all(world, lasts_s, host, "both"))
+    world.clock.run_for(lasts_s + 0.01)
+    world.note(Healed, host.name, [RUN])
+    host.reported.clear()
+
+
+def longest_wait_s(world):
+    """From the last heal, which was just now, to work of both programs there and a new result."""
+    healed_at = world.clock.now
+    world.clock.run_for(RESUME_S + 1)
+    waits_s = [each[-1] for each in resumptions(world.history) if each[0].at == healed_at]
+    waits_s += [each[-1] for each in first_results(world.history) if each[0] == healed_at]
+    assert len(waits_s) == 3
+    return max(waits_s)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("is_spare", [False, True], ids=["restarted", "spare"])
+def test_a_recovery_does_without_a_node_that_still_loads(kind, is_spare):
+    world = running(kind, 4, 4 - is_spare, (1, 0.3), nodes_max=4 - is_spare)
+    first, *_, last = map(world.host, plan_of(world).layouts[-1].nodes)
+    for host in world.hosts:
+        host.load_s = 1000
+    if not is_spare:
+        world.spawn(faults.kill_node(world, 4, first))
+        world.clock.run_for(20)
+        assert first.name in plan_of(world).crew
+    world.spawn(faults.lose_power(world, 1000, last))
+    published = world.audit.published[RUN]
+    world.run_until(lambda: world.audit.published[RUN] > published + 4, limit_s=25)
+
+
+def test_a_node_whose_loss_costs_no_recovery_keeps_its_program():
+    world = running("tasks", 6, 6, (1, 0.3))
+    host = world.hosts[-1]
+    host.load_s = 1000
+    cut(world, host)
+    world.clock.run_for(3)
+    generation = world.audit.records[RUN].generation
+    cut(world, host)
+    assert world.audit.records[RUN].generation == generation
+    assert longest_wait_s(world) < 15
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_full_crew_makes_way_for_a_healed_node_on_probation(kind):
+    world = running(kind, 16, 3, (3, 0.5), nodes_max=3)
+    host = world.host(plan_of(world).layouts[-1].nodes[-1])
+    cut(world, host, 6)
+    assert longest_wait_s(world) < 25
+    assert len(plan_of(world).crew) == 3
+
+
+@pytest.mark.parametrize("phase_s", [1, 5, 9])
+def test_a_healed_node_does_not_collect_the_long_tasks_of_all_others(phase_s):
+    world = running("tasks", 4, 4, (13, 1.5))
+    world.clock.run_for(phase_s)
+    cut(world, world.hosts[-1])
+    assert longest_wait_s(world) < RESUME_S
+
+
+@pytest.mark.parametrize("kind", KINDS[1:])
+def test_a_second_probation_leaves_a_gang_with_steps_of_15_s_some_slack(kind):
+    world = running(kind, 4, 4, (14.5, 0.5))
+    for _ in range(2):
+        cut(world, world.hosts[-1])
+        assert longest_wait_s(world) < 25
+        world.clock.run_for(15)
+
+
+def returning_to_one_rank(count, step_s, ranks_max=0):
+    story = GangStory(6, 1, (step_s, 0.3), 999, state_bytes=1000, ranks_max=ranks_max).reach(2)
+    for left in range(count, 0, -1):
+        story.begin(faults.cut_from_all, 7 * left, story.host(*story.loads))
+        story.wait(7)
+    story.wait(RESUME_S + 1)
+    return story
+
+
+@pytest.mark.parametrize("ranks_max", [0, 99], ids=["fixed", "elastic"])
+@pytest.mark.parametrize(("count", "step_s"), [(2, 8), (2, 13), (3, 8), (3, 1)])
+def test_all_simulate_again_when_more_nodes_return_than_a_gang_has_ranks(count, step_s, ranks_max):
+    assert list(p5_cut_off(returning_to_one_rank(count, step_s, ranks_max).history)) == []
+
+
+def test_a_gang_goes_on_in_time_after_a_burst_of_faults():
+    assert gangs(903905, like=heal)[1] == []
