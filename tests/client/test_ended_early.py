@@ -7,16 +7,14 @@ from tests.client.programs import xs
 
 PROGRAM = """
 import lockstep
-from lockstep.errors import Ended
 
-@lockstep.task
-def advance(number):
-    if number == 2:
-        raise Ended
-    return number
+def ranks(rank):
+    for step in rank.steps():
+        if step.number == 2:
+            return
+        step.save("x", b"%d" % step.number)
 
-def simulate(step):
-    step.save("x", advance(step.number))
+simulate = lockstep.Gang(ranks, mpi=False)
 
 def analyse(step):
     step.publish("x", {scale} * step.number)

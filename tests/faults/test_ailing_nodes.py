@@ -32,7 +32,7 @@ def wrong_steps(folder, program, ailment, steps, *options):
     (folder / "ailment").write_text(ailment)
     shape = ("--nodes", 3, "--cores", 2, "--virtual-cores", *options)
     done = lockstep(folder, "run", PROGRAMS / program, *shape, "--out", "out", steps=steps)
-    assert done.returncode == 0, done.stderr
+    assert done.returncode == (folder / "out/steps-in-doubt.json").exists(), done.stderr
     results, xs, wrong = published(folder), range(6), []
     assert len(results) == steps
     for step, found in enumerate(results):

@@ -1,5 +1,7 @@
 """Nodes that neither work nor die. They are not in `FAULTS`, so that its seeds stay as they are."""
 
+import re
+
 from tests.simulation.faults.script import changed, cut_links, everyone_in, links_between
 from tests.simulation.scenario import build
 from tests.simulation.verdict import judge
@@ -47,9 +49,17 @@ def sicken(seed, nodes=None, faults=None):
     world.spawn(_counted(world, script, random.choice([0, random.uniform(0, 10)])))
     world.clock.run_for(0.001)
     problems = judge(world)
-    if ailment is miscompute:  # A short run may end before its next sample.
-        problems = [each for each in problems if "differs from a run without faults" not in each]
+    if ailment is miscompute:
+        problems = [each for each in problems if not _is_named_or_unseen(world, each)]
     return world, problems
+
+
+def _is_named_or_unseen(world, problem):
+    """A node may err only between two samples. If it is found out, no wrong step goes unnamed."""
+    if not (wrong := re.search(r"step (\d+) of (\S+) differs from a run without faults", problem)):
+        return False
+    doubts = world.audit.records[wrong[2]].doubts
+    return not doubts or any(each.first <= int(wrong[1]) for each in doubts)
 
 
 def _counted(world, script, delay_s):

@@ -59,6 +59,8 @@ def test_the_same_holds_for_the_first_step_after_a_move_to_that_pair(monkeypatch
     story.run_until(lambda: set(story.holders(3)) == set(pair))
     first = story.record.plan.layouts[-1].first_step
     story.reach(first - 2)
+    runs = [host.agent.node.runs[RUN] for host in story.hosts]  # They need that credit.
+    story.run_until(lambda: all(run.record.published >= first - 2 for run in runs), every_s=0.001)
     assert story.record.saved == first - 1 or story.record.saved == first - 2
     ahead_of_the_ledger(story)
     story.begin(faults.lose_power, 100, pair[0])

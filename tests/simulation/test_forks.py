@@ -312,3 +312,11 @@ def test_a_run_stops_when_its_old_keepers_bring_a_longer_history(has_finished, o
     story.wait(20)
     assert run().record.published >= 19
     assert run().record.error.startswith("the run has two histories")
+
+
+def test_a_run_with_two_histories_says_why_nobody_can_learn_how_far_it_got():
+    story, _, _ = forked(3, failover=False)
+    story.run_until(lambda: story.record.rivals)
+    story.wait(1)
+    assert not story.record.settled
+    assert "two histories" in story.leader.core.leader.registry.runs[RUN].unsettled

@@ -5,7 +5,9 @@ import pytest
 from lockstep.node.core.scheduling import memo
 from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import Pace, Steal
+from tests.simulation.ordering import call
 from tests.simulation.stories import RUN, Story
+from tests.simulation.test_steering import steer
 
 SHORT_TASKS = 110  # In a step. Workers then take them without the agent.
 
@@ -68,3 +70,15 @@ def test_a_recovery_does_not_undo_the_move_of_the_step_that_it_interrupts():
     lost.stop()
     story.recover()
     assert {a for a, b in zip(before, computing(), strict=True) if a != b} == {lost.name}
+
+
+def test_a_steer_leaves_no_notes_behind_that_nothing_drops():
+    story = Story(2, (0.04, 0.04), steps=200, tasks=4).reach(5)
+    run = story.hosts[0].agent.node.runs[RUN]
+    notes, most = run.memo._notes, 0
+    for step in range(6, 20):
+        story.reach(step)
+        most = max(most, notes.nbytes)
+    assert call(story, steer(story.record.spec, 1)).record
+    story.reach(100)
+    assert notes.nbytes < 3 * most

@@ -3,9 +3,12 @@
 from collections import Counter
 
 import pytest
+from msgspec import structs
 
+from lockstep.controller.core.repair import shortage
 from lockstep.protocol import client
 from tests.simulation import faults, resting, storage
+from tests.simulation.ordering import call
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
 from tests.simulation.world import World
@@ -94,3 +97,24 @@ def test_small_runs_depend_on_all_nodes_alike():
     records = world.audit.records.values()
     needed = Counter(name for each in records for name in each.plan.holders.union(each.keepers))
     assert max(needed.values()) <= 6  # A run needs an owner, a partner, an arbiter, two keepers.
+
+
+def test_the_status_is_not_clean_while_new_names_put_both_copies_in_one_rack():
+    story = Story(nodes=6, costs_s=(0.05, 0.05), racks=unnamed, steps=5).reach(4)
+    story.wait(5)
+    record, leader = story.record, story.leader
+    membership = leader.core.leader.membership
+    assert not shortage.describe(record, membership, leader.now)
+    for number, node in enumerate(membership.up.values()):
+        node.hello = structs.replace(node.hello, rack=striped(number))
+    membership.changes += 1
+    assert "are in one rack" in shortage.describe(record, membership, leader.now)
+
+
+def test_a_keeper_that_turns_the_program_down_is_replaced():
+    story = Story(nodes=4, nodes_min=5)
+    story.wait(8)
+    full, other = story.record.keepers
+    keepers = call(story, client.Prepare(RUN, refusing=(full,))).record.keepers
+    assert len(keepers) == 2 and other in keepers and full not in keepers
+    assert call(story, client.Prepare(RUN)).record.keepers == keepers

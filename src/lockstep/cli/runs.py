@@ -27,7 +27,7 @@ from lockstep.cluster import daemon
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.slurm import job_lock
 from lockstep.errors import LockstepError
-from lockstep.output import ownership, snapshots, steering
+from lockstep.output import doubts, ownership, snapshots, steering
 from lockstep.output.folder import (
     INLINE_RUN,
     Provenance,
@@ -86,6 +86,7 @@ def submit(
         click.echo(run.id, err=as_json)
     if out:
         _fetch(run, out, follow=True, as_json=as_json)
+        doubts.require_none(out)
 
 
 @click.command("list")

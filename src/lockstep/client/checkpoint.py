@@ -5,6 +5,7 @@ A step's folder appears whole or not at all, and one that it takes the place of 
 
 import errno
 import fcntl
+import logging
 import os
 import secrets
 import shutil
@@ -18,7 +19,6 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
 import xxhash
 from msgspec import structs
 
@@ -27,7 +27,7 @@ from lockstep.client import gaps, stores
 from lockstep.client.feed import TICK_S, Feed
 from lockstep.client.leader import PATIENCE_S, Leader
 from lockstep.client.packing import Packed
-from lockstep.errors import LockstepError, check_format
+from lockstep.errors import LockstepError
 from lockstep.locks import flock, open_lock
 from lockstep.net import checkpoint_files as files
 from lockstep.net.checked_files import read_chunks, read_manifest
@@ -37,6 +37,7 @@ from lockstep.net.vault_client import Unavailable
 from lockstep.output import snapshots
 from lockstep.protocol.bulk import Damaged
 from lockstep.protocol.client import Hold, Inspect, Origin, RunStatus
+from lockstep.protocol.doubts import Doubt, through
 from lockstep.protocol.identity import changed_names
 from lockstep.protocol.record import Key, Member, RunRecord, SavedStep
 from lockstep.scratch import OpenFile
@@ -44,6 +45,8 @@ from lockstep.scratch import OpenFile
 _LOCK = ".lock"
 _STREAMS = 8
 _LOCAL_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EIO)
+
+log = logging.getLogger(__name__)
 
 
 class _Gone(LockstepError):
@@ -70,18 +73,7 @@ class Checkpoint:
             raise Damaged(
                 f"{path} lacks {files.HEAD}" if is_one else f"{folder} holds no checkpoint"
             )
-        try:
-            fields = msgspec.json.decode(
-                text := (path / files.HEAD).read_bytes(), type=dict[str, object]
-            )
-            head = msgspec.json.decode(text, type=Head)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise Damaged(f"{path / files.HEAD} is damaged: {error}") from None
-        checksum = fields.pop(files.CHECKSUM, None)  # It came with 0.4.0.
-        if checksum not in (None, files.checksum(fields)):
-            raise Damaged(f"{path / files.HEAD} is damaged: it does not match its checksum")
-        check_format(head.format, files.CHECKPOINT_FORMAT, path)
-        return cls(path, head)
+        return cls(path, files.read_head(path))
 
     def program(self) -> Packed:
         if not (self.path / files.BUNDLE).is_file():
@@ -90,6 +82,15 @@ class Checkpoint:
         if packed.digest != self.head.spec.bundle:
             raise Damaged(f"{self.path / files.BUNDLE} is damaged")
         return packed
+
+    def doubts(self, leader: Leader) -> tuple[Doubt, ...]:
+        """With those that came after it was written, if its run is still on this cluster."""
+        runs = (each.record for each in leader.survey().runs if each.record.id == self.head.run)
+        later = (doubt for record in runs for doubt in record.doubts)
+        found = through((*self.head.doubts, *later), self.head.origin.step)
+        for doubt in found:
+            log.warning("%s descends from steps that are %s", self.path, doubt)
+        return found
 
     def copies(self) -> list[Path]:
         return files.checked_parts(self.path, self.head)
@@ -104,9 +105,9 @@ class Checkpoint:
                     pass
 
 
-def keep_newest(folder: Path, number: int) -> None:
+def keep_newest(folder: Path, number: int, record: RunRecord) -> None:
     with _writing(folder):
-        for path in saved_in(folder)[number:]:
+        for path in {*saved_in(folder)[number:]} - {files.last_sound(folder, record)}:
             shutil.rmtree(path.rename(folder / f"{files.DRAFT}{path.name}"))
 
 
@@ -178,7 +179,9 @@ def _write(
     leader: Leader, record: RunRecord, origin: Origin, folder: Path, ready: Ready
 ) -> Checkpoint:
     """The caller holds the folder's lock."""
-    head = Head(run=record.id, spec=record.spec, origin=origin)
+    doubts = through(record.doubts, origin.step)
+    head = Head(run=record.id, spec=record.spec, origin=origin, doubts=doubts)
+    files.note_doubts(folder, record)
     if existing := _existing(leader, folder, head):
         ready(existing.head.origin.step)
         return existing

@@ -25,6 +25,7 @@ from lockstep.output.folder import LocalShape, NamedGap, Provenance
 from lockstep.output.meter import Meter
 from lockstep.output.output import Output
 from lockstep.protocol.client import Inspect, RunStatus
+from lockstep.protocol.doubts import spoilt
 from lockstep.protocol.record import Phase, RunRecord
 from lockstep.protocol.result import Result, asks_to_keep, hash_of
 from lockstep.words import span
@@ -329,6 +330,8 @@ def require_finished(record: RunRecord) -> None:
             f"run {record.id} is {record.phase}, with {record.published + 1:,} "
             f"of {record.spec.steps:,} steps published"
         )
+    if error := spoilt(record.steps_in_doubt):
+        raise RunFailed(error)
 
 
 def _hash_at(leader: Leader, status: RunStatus, step: int) -> bytes:

@@ -6,6 +6,7 @@ import socket
 import tempfile
 import threading
 import time
+from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from multiprocessing.pool import ThreadPool
@@ -20,6 +21,7 @@ from lockstep.protocol.record import Member
 from lockstep.scratch import OpenFile
 
 RUN_ID = re.compile("[a-z0-9-]+-[0-9a-f]{8}")
+_REFUSALS_MAX = 3  # A keeper may be about to make room.
 _RETRY_S = 0.05
 _LOOK_EVERY_S = 2.0
 
@@ -73,6 +75,7 @@ def upload(
     """Returns once two keepers have everything. A keeper that fails is replaced."""
     run = status.record.id
     served: set[Member] = set()
+    refusals = Counter[str]()
     deadline = None
 
     def serve(keeper: Member) -> str | None:
@@ -83,6 +86,7 @@ def upload(
                 for path in copies:
                     vault.upload_copy(run, path)
         except (OSError, Unavailable) as error:
+            refusals[keeper.name] += isinstance(error, Unavailable)
             return f"node {keeper.name}: {error}"
         served.add(keeper)
         return None
@@ -101,7 +105,8 @@ def upload(
         if time.monotonic() > deadline:
             raise LockstepError(f"the program could not be stored on two machines ({trouble})")
         time.sleep(_RETRY_S)
-        status = leader.ask(Prepare(run, is_new))
+        refusing = tuple(name for name, times in refusals.items() if times >= _REFUSALS_MAX)
+        status = leader.ask(Prepare(run, is_new, refusing))
 
 
 def download_bundle(leader: Leader, run: str) -> Packed:

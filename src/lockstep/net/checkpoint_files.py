@@ -3,21 +3,25 @@
 DIR/step-000041/checkpoint.json, bundle.zip, piece-00000 ..., carry-00000 ...
 """
 
+import contextlib
 import re
 from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
 import xxhash
-from msgspec import Struct
+from msgspec import Struct, structs
 
+from lockstep import durable
+from lockstep.errors import check_format
 from lockstep.net.checked_files import read_manifest
 from lockstep.protocol.bulk import Damaged
 from lockstep.protocol.client import Origin
+from lockstep.protocol.doubts import Doubt, through
 from lockstep.protocol.graph import add_digests
-from lockstep.protocol.record import Kind, RunSpec
+from lockstep.protocol.record import Kind, RunRecord, RunSpec
 
-CHECKPOINT_FORMAT = 1
+CHECKPOINT_FORMAT = 2
 HEAD = "checkpoint.json"
 CHECKSUM = "checksum"
 BUNDLE = "bundle.zip"
@@ -30,6 +34,7 @@ class Head(Struct, frozen=True, kw_only=True):
     run: str
     spec: RunSpec
     origin: Origin
+    doubts: tuple[Doubt, ...] = ()  # About the steps that led to it. They came with format 2.
 
 
 def text_of(head: Head) -> bytes:
@@ -41,6 +46,18 @@ def checksum(fields: dict[str, object]) -> str:
     return xxhash.xxh3_128_hexdigest(msgspec.json.encode(fields, order="sorted"))
 
 
+def read_head(path: Path) -> Head:
+    try:
+        fields = msgspec.json.decode(text := (path / HEAD).read_bytes(), type=dict[str, object])
+        head = msgspec.json.decode(text, type=Head)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise Damaged(f"{path / HEAD} is damaged: {error}") from None
+    if fields.pop(CHECKSUM, None) not in (None, checksum(fields)):  # It came with 0.4.0.
+        raise Damaged(f"{path / HEAD} is damaged: it does not match its checksum")
+    check_format(head.format, CHECKPOINT_FORMAT, path)
+    return head
+
+
 def step_name(step: int) -> str:
     return f"step-{step:06d}"
 
@@ -49,6 +66,29 @@ def saved_in(folder: Path) -> list[Path]:
     """Its checkpoints, newest first."""
     names = filter(None, (STEP.fullmatch(each.name) for each in folder.glob("step-*")))
     return [folder / name[0] for name in sorted(names, key=lambda name: -int(name[1]))]
+
+
+def note_doubts(folder: Path, record: RunRecord) -> None:
+    """A wrong node may be found out only after some of a run's checkpoints were written."""
+    for path, head in _heads_in(folder) if record.doubts else ():
+        doubts = through(record.doubts, head.origin.step)
+        if head.run == record.id and not {*doubts} <= {*head.doubts}:
+            noted = structs.replace(head, format=CHECKPOINT_FORMAT, doubts=doubts)
+            durable.replace_file(path / HEAD, text_of(noted), racing=True)
+
+
+def last_sound(folder: Path, record: RunRecord) -> Path | None:
+    """The newest whose steps were all compared, and are not in doubt. It gives way to no other."""
+    end = min(
+        [max(record.compared, record.first_result), *(each.first for each in record.steps_in_doubt)]
+    )
+    return next((path for path, head in _heads_in(folder) if head.origin.step < end), None)
+
+
+def _heads_in(folder: Path) -> Iterable[tuple[Path, Head]]:
+    for path in saved_in(folder):
+        with contextlib.suppress(Damaged, FileNotFoundError):
+            yield path, read_head(path)
 
 
 def parts(spec: RunSpec) -> Iterable[tuple[Kind, int]]:

@@ -18,7 +18,7 @@ import msgspec
 from msgspec import structs
 
 from lockstep import durable
-from lockstep.output import folder, steering
+from lockstep.output import doubts, folder, steering
 from lockstep.output.folder import Provenance
 from lockstep.output.table import Table
 
@@ -44,6 +44,7 @@ def has_traces(out: Path, first: int) -> bool:
     """Whether anything but a line tells of the steps from `first` on."""
     counted = folder.read_summary(out).get("steps", 0) > first
     named = any(gap.first >= first for gap in folder.read_gaps(out))
+    named |= any(doubt.first >= first for doubt in doubts.read(out))
     return counted or named or any(_files_from(out, each, first) for each in folder.FILE_FOLDERS)
 
 
@@ -78,6 +79,7 @@ def finish(out: Path) -> Aside | None:
         _cut(out / name, first)
     for name in folder.FILE_FOLDERS:
         _move(list(_files_from(out, name, first)), draft / name)
+    doubts.move(out, draft, first)
     moved = (_files_from(draft, name, first).values() for name in folder.FILE_FOLDERS)
     last = (
         folder.last_step(draft)

@@ -6,8 +6,8 @@ from pathlib import Path
 import msgspec
 
 from lockstep import durable
-from lockstep.errors import LockstepError
-from lockstep.protocol.doubts import Doubt
+from lockstep.errors import LockstepError, RunFailed
+from lockstep.protocol.doubts import Doubt, spoilt, through
 from lockstep.protocol.record import RunRecord
 
 DOUBTS = "steps-in-doubt.json"
@@ -16,7 +16,12 @@ log = logging.getLogger(__name__)
 
 
 def read(out: Path) -> list[Doubt]:
-    return [doubt for each in _by_run(out).values() for doubt in each]
+    return [*dict.fromkeys(doubt for each in _by_run(out).values() for doubt in each)]
+
+
+def require_none(out: Path) -> None:
+    if error := spoilt(read(out)):
+        raise RunFailed(error)
 
 
 def note(out: Path, record: RunRecord) -> None:
@@ -25,8 +30,22 @@ def note(out: Path, record: RunRecord) -> None:
     if doubts and (known := by_run.get(record.id, [])) != doubts:
         for doubt in (each for each in doubts if each not in known):
             log.warning("%s", doubt)
-        text = msgspec.json.format(msgspec.json.encode(by_run | {record.id: doubts}))
-        durable.replace_file(out / DOUBTS, text + b"\n")
+        _write(out, by_run | {record.id: doubts})
+
+
+def move(out: Path, target: Path, first: int) -> None:
+    """For when the steps from `first` on go to another folder. It may be repeated."""
+    by_run = _by_run(out)
+    if not (target / DOUBTS).exists():
+        _write(target, by_run)
+    _write(out, {run: left for run, its in by_run.items() if (left := [*through(its, first - 1)])})
+
+
+def _write(out: Path, by_run: dict[str, list[Doubt]]) -> None:
+    if by_run:
+        durable.replace_file(out / DOUBTS, msgspec.json.format(msgspec.json.encode(by_run)) + b"\n")
+    else:
+        (out / DOUBTS).unlink(missing_ok=True)
 
 
 def _by_run(out: Path) -> dict[str, list[Doubt]]:

@@ -6,6 +6,7 @@ Every request can be repeated safely after a lost reply.
 
 from msgspec import Struct
 
+from lockstep.protocol.doubts import Doubt
 from lockstep.protocol.layout import Topology
 from lockstep.protocol.record import Member, RunRecord, RunSpec
 from lockstep.protocol.steering import Change
@@ -30,6 +31,7 @@ class Submit(Message, frozen=True):
     spec: RunSpec
     origin: Origin | None = None
     is_new: bool = False  # The client has made up the id, and has sent no `Resume` for it.
+    doubts: tuple[Doubt, ...] = ()  # About the steps that led to the origin.
 
 
 class Prepare(Message, frozen=True):
@@ -37,6 +39,7 @@ class Prepare(Message, frozen=True):
 
     run: str
     is_new: bool = False  # As in `Submit`.
+    refusing: tuple[str, ...] = ()  # Keepers that have turned the upload down, as for lack of room.
 
 
 class Resume(Message, frozen=True):

@@ -72,6 +72,7 @@ class Gauge(Struct, frozen=True, array_like=True):
     position: float = 0.0  # Steps done, with the finished part of open ones.
     ready: int = 0
     running: int = 0
+    wide: int = 0  # The tasks among both that can use a whole node.
 
 
 class Counters(Struct, frozen=True, array_like=True):
@@ -278,6 +279,7 @@ class Disagreement(Message, frozen=True):
     worked_from: int  # The first step that any of them has had a part in.
     outvoted: bool  # Otherwise they differ from each other, and no side has a majority.
     is_steady: bool  # They never agreed in between.
+    agreed_before: int | None = None  # The least of their `Signature.agreed_before`, for a task.
 
 
 class Thrift(IntEnum):

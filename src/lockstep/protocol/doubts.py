@@ -1,6 +1,8 @@
 """The steps of a run in which a node that computes wrong numbers may have had a part."""
 
-from msgspec import Struct
+from collections.abc import Iterable
+
+from msgspec import Struct, structs
 
 from lockstep.words import few, span
 
@@ -20,3 +22,19 @@ class Doubt(Struct, frozen=True):
             return f"in doubt: {steps}, and what follows from that, since {what}"
         what = f"{few(self.nodes)} differ on task {self.task}, and no further machine can judge"
         return f"in doubt: {steps}, since {what} (harmless if the task depends on its machine)"
+
+
+def through(doubts: Iterable[Doubt], step: int) -> tuple[Doubt, ...]:
+    """Those that the state after a step inherits, as far as they concern the steps up to it."""
+    cut = (
+        structs.replace(each, last=step if each.last is None else min(each.last, step))
+        for each in doubts
+        if each.first <= step and (each.last is None or each.first <= each.last)
+    )
+    return tuple(dict.fromkeys(cut))
+
+
+def spoilt(doubts: Iterable[Doubt]) -> str:
+    """Why results with these doubts are no success, if so."""
+    found = next((each for each in doubts if each.outvoted), None)
+    return f"{found}: compute those steps again, from an earlier snapshot" if found else ""

@@ -52,6 +52,7 @@ class Blob(Struct, array_like=True, omit_defaults=True):
 
 FORM_NONE = b"n"
 FORM_BYTES = b"b"
+FORM_PICKLE = b"p"  # The sizes of the pickle and of its buffers follow in the form.
 FORM_INTEGER, FORM_LITERAL = b"i", b"l"  # The value follows in the form. They are never stored.
 NOTHING = Blob(FORM_NONE, -1, 0, 0)
 

@@ -128,6 +128,7 @@ class Signature(Struct, array_like=True):
 
     processor: str
     worked_from: int | None = None  # The first step of the run in which it has had a part.
+    agreed_before: int = 0  # It computed the task in question like its peers, after those steps.
 
 
 class Repeated(Message):

@@ -18,6 +18,7 @@ from lockstep.net.checked_files import copy_head
 from lockstep.protocol.bulk import Chunk, Damaged
 from lockstep.protocol.checkpoints import Outcome, Wanted
 from lockstep.protocol.client import Origin
+from lockstep.protocol.doubts import Doubt, through
 from lockstep.protocol.record import Key, Kind, RunRecord
 from lockstep.vault.store.run import Run
 from lockstep.vault.util import threads
@@ -36,6 +37,7 @@ class Exporter:
         self._node = node
         self._begun: dict[str, Wanted] = {}
         self._busy: set[str] = set()
+        self._noted: dict[str, tuple[Doubt, ...]] = {}
 
     def tick(self, runs: Iterable[Run]) -> bool:
         """Returns whether it is at work."""
@@ -47,7 +49,17 @@ class Exporter:
                 self._begun[run.id] = wanted
                 self._busy.add(run.id)
                 threads.spawn(self._write, run, record, wanted)
+            is_idle_keeper = record and self._node in record.keepers and run.id not in self._busy
+            if record and is_idle_keeper and record.doubts != self._noted.get(run.id, ()):
+                self._noted[run.id] = record.doubts
+                self._busy.add(run.id)
+                threads.spawn(self._note_doubts, record)
         return bool(self._busy)
+
+    def _note_doubts(self, record: RunRecord) -> None:
+        with contextlib.suppress(OSError, LockstepError):  # The next checkpoint tries again.
+            files.note_doubts(self._folder / record.id, record)
+        self._busy.remove(record.id)
 
     def _write(self, run: Run, record: RunRecord, wanted: Wanted) -> None:
         export = _Export(self._folder / run.id, self._node, run, record, wanted)
@@ -66,7 +78,8 @@ class _Export:
     ) -> None:
         self._node, self._run, self._record, self._wanted = node, run, record, wanted
         origin = Origin(wanted.step, wanted.digest, wanted.chain)
-        self._head = files.Head(run=run.id, spec=record.spec, origin=origin)
+        doubts = through(record.doubts, wanted.step)
+        self._head = files.Head(run=run.id, spec=record.spec, origin=origin, doubts=doubts)
         self._target = folder / files.step_name(wanted.step)
         self._draft = folder / f"{files.DRAFT}{wanted.step:015d}-{wanted.chain.hex()}"
         made = {Kind.PIECE: wanted.generation, Kind.CARRY: record.era(wanted.step) or 0}
@@ -165,7 +178,9 @@ class _Export:
         durable.sync(folder.parent)
         saved = files.saved_in(folder)
         older = saved[saved.index(target) + 2 :] if target in saved else []
-        for path in older:
+        record = self._run.latest or self._record
+        files.note_doubts(folder, record)
+        for path in sorted({*older} - {files.last_sound(folder, record)}):
             _discard(path)
         self._discard_earlier_drafts()
         return target

@@ -16,10 +16,10 @@ from lockstep.bundle import stored
 from lockstep.errors import ProgramError
 from lockstep.model import pickling
 from lockstep.protocol.arena import aligned
-from lockstep.protocol.graph import FORM_BYTES, FORM_INTEGER, FORM_LITERAL, FORM_NONE
+from lockstep.protocol.graph import FORM_BYTES, FORM_INTEGER, FORM_LITERAL, FORM_NONE, FORM_PICKLE
 from lockstep.worker import padding
 
-_ARRAY, _PICKLE, _SPLIT = b"a", b"p", b"/"
+_ARRAY, _SPLIT = b"a", b"/"
 _NO_FORM = (None, False)
 
 
@@ -42,11 +42,11 @@ def parts_of(value: Any) -> tuple[bytes, list[memoryview]]:
         return FORM_BYTES, [memoryview(value)]
     if type(value) in (float, int):  # Making a pickler costs far more than these do.
         data = pickle.dumps(value, protocol=5)
-        return _PICKLE + b"%d" % len(data), [memoryview(data)]
+        return FORM_PICKLE + b"%d" % len(data), [memoryview(data)]
     stream, buffers = io.BytesIO(), list[pickle.PickleBuffer]()
     _Pickler(stream, protocol=5, buffer_callback=buffers.append).dump(value)
     parts = [stream.getbuffer(), *(buffer.raw() for buffer in buffers)]
-    return _PICKLE + b" ".join(b"%d" % part.nbytes for part in parts), parts
+    return FORM_PICKLE + b" ".join(b"%d" % part.nbytes for part in parts), parts
 
 
 def read(form: bytes, rows: int, data: Any) -> Any:

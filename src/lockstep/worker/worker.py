@@ -10,7 +10,6 @@ from typing import Any
 from numpy.typing import DTypeLike, NDArray
 
 from lockstep.board import Attachment, WorkerHandle, pack
-from lockstep.errors import Ended
 from lockstep.model import context
 from lockstep.model.program import Program
 from lockstep.protocol import work
@@ -54,9 +53,11 @@ class Worker(context.Context):
             try:
                 reply = self._handle(request)
             except BaseException as error:  # sys.exit() in a task is its failure, too.
-                kinds = isinstance(error, MemoryError), isinstance(error, Ended)
+                lacks_memory = isinstance(error, MemoryError)
                 may_be_local = execute.may_be_local(error)
-                reply = work.Raised(execute.describe(error), *kinds, may_be_local=may_be_local)
+                reply = work.Raised(
+                    execute.describe(error), lacks_memory, may_be_local=may_be_local
+                )
             prints.flush()
             if has_threads:
                 threads.wait_for_others()  # The reply gives up the core.

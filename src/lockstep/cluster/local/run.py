@@ -25,7 +25,7 @@ from lockstep.cluster.local.local import LocalCluster
 from lockstep.cluster.local.prints import Listener, Prints
 from lockstep.errors import LockstepError
 from lockstep.node.cpus import usable_cpus
-from lockstep.output import data_link, folder, ownership, snapshots
+from lockstep.output import data_link, doubts, folder, ownership, snapshots
 from lockstep.output.file_errors import own_errors
 from lockstep.output.folder import LocalShape
 from lockstep.output.output import Output
@@ -200,6 +200,7 @@ def complete_summary(
     )
     if verdict is not Verdict.COMPLETE or not is_summed_up:
         return None
+    doubts.require_none(output.path)
     return None if output.gaps or snapshots.losses(output.path) or output.holes() else summary
 
 

@@ -36,7 +36,7 @@ from lockstep.cluster.slurm.sentinel import Sentinels
 from lockstep.cluster.slurm.slurm import Start
 from lockstep.cluster.slurm.step import Step
 from lockstep.errors import LockstepError, RunFailed
-from lockstep.output import folder, snapshots, steering
+from lockstep.output import doubts, folder, snapshots, steering
 from lockstep.protocol.client import ClusterStatus
 from lockstep.protocol.record import Phase, RunRecord
 from lockstep.words import count, few, span
@@ -272,6 +272,7 @@ class Job:
         """What the folder of a finished run has. Raises if that is less than it should."""
         if failure := folder.failure_of(self.out):
             raise RunFailed(failure)
+        doubts.require_none(self.out)
         if lost := snapshots.all_losses(self.out):
             raise LockstepError(f"the run has ended, but {lost[0]}: see `lockstep verify`")
         provenance, steps = folder.read_provenance(self.out), folder.last_step(self.out) + 1

@@ -39,7 +39,7 @@ class Checkpoints:
             path = run.checkpoint(self.path, self.out, pause=pause)
         except checkpoint.LeftBehind as error:  # The job's own fetch reports that.
             path = error.path
-        checkpoint.keep_newest(self.path, KEPT)
+        checkpoint.keep_newest(self.path, KEPT, run.status().record)
         return path
 
     def submit(

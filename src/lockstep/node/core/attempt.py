@@ -103,7 +103,9 @@ class Attempt:
             here, cores, hardware.memory_bytes, record, ring, self.lanes, self._send
         )
         self.homecoming = Rejoin(here, self.lanes, self.shipping, self._send)
-        self.reruns = Reruns(here, record, self.lanes, sampling.signature, self._send, checks.after)
+        self.reruns = Reruns(
+            here, record, self.lanes, sampling.signature_for, self._send, checks.after
+        )
         self.overdue = Overdue(self.reruns, self.lanes, self._finish_task)
         self.comparisons = Comparisons(sampling, self.reruns, hardware.memory_bytes, checks.hold)
         self.gang: Gang | None = None

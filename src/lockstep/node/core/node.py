@@ -40,6 +40,7 @@ from lockstep.protocol.uses import Amounts, Spent, Use
 from lockstep.protocol.work import Call, Called, Marked, Raised, Reply, Served, Turn, Turned
 
 TICK_S = 0.1
+_WELL_FROM = 0.9
 _UNLED_S = 5.0  # Longer than a change of leader takes.
 
 
@@ -259,7 +260,7 @@ class Node:
 
     def _on_finished(self, run: Run, row: int, reply: Reply, now: float) -> None:
         item, held_s = self.table.release(run.record.id, row, now)
-        self._long_tasks.forget(row)
+        self._long_tasks.forget(item)
         run.count(busy_s=held_s)
         if isinstance(reply, Called | Turned):
             self.speedometer.add(reply.usage)
@@ -273,7 +274,7 @@ class Node:
         if ended is item:
             run.attempt.waits.finished(item, reply, held_s)
         if isinstance(reply, Raised):
-            kinds = (reply.out_of_memory, reply.is_end, reply.tries, reply.may_be_local)
+            kinds = (reply.out_of_memory, reply.tries, reply.may_be_local)
             run.on_raised(ended, reply.error, *kinds)
         else:
             assert not isinstance(reply, Served)
@@ -281,7 +282,7 @@ class Node:
 
     def _on_crashed(self, run: Run, row: int, cause: str | None, now: float) -> None:
         item, _ = self.table.release(run.record.id, row, now)
-        self._long_tasks.forget(row)
+        self._long_tasks.forget(item)
         ended = run.on_ended(item.end(row) if isinstance(item, WorkerLease) else item)
         if ended is not None and run.is_current(ended):
             run.story.note(ended.step, f"the worker of {ended.name} {cause or 'ended'}", now)
@@ -441,7 +442,9 @@ class Node:
 
     def _probe_speed(self) -> None:
         """A long probe needs a free core, and would take a program that loads for a stranger."""
-        ready = self._live and all(run.program == "loaded" for run in self._live)
+        # No run comes to a node that seems slow, so that must find out by itself when it is well.
+        matters = self._live or self.speedometer.share < _WELL_FROM
+        ready = matters and all(run.program == "loaded" for run in self._live)
         long = ready and self.speedometer.is_idle and self.table.free
         sleeping = all(run.record.spec.sleeping for run in self._live)
         self._out.append(ProbeSpeed(IDLE_PROBE_S if long else 0.0, sleeping))
@@ -461,6 +464,11 @@ class Node:
         gauges = (
             attempt.simulation.gauge(running[Side.SIMULATION], speed, suspended[Side.SIMULATION]),
             attempt.analysis.gauge(running[Side.ANALYSIS], speed, suspended[Side.ANALYSIS]),
+        )
+        wide = [self.table.wide_tasks(lane) for lane in attempt.lanes]
+        gauges = (
+            structs.replace(gauges[0], wide=wide[0]),
+            structs.replace(gauges[1], wide=wide[1]),
         )
         counters = Counters(
             run.busy_s + run.memo.spared_s,

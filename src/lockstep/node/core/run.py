@@ -133,8 +133,12 @@ class Run:
     def order(self, record: RunRecord, now: float) -> None:
         old, self.record = self.record, record
         fresh = not self._ordered or record.generation != old.generation
-        self._ordered = True
         name, plan = self._me.name, record.plan
+        if not self._ordered and record.saved >= 0:
+            before = (*plan.owners, *plan.away, *(old.plan.crew if old is not record else ()))
+            if name in before:
+                self.sampling.inherit(min(old.compared, record.compared))
+        self._ordered = True
         # A node that is drained is away too, but first finishes its work.
         was_evicted = fresh or not (name in plan.workers or name in old.plan.away)
         self._returning = name in plan.away and (was_evicted or self._returning)
@@ -150,7 +154,10 @@ class Run:
             self._altered_in, self._tells_waits = None, False
             self._gang_failures = Failures(self._me.name)
             self.lookahead = MemoryWindow(self._hardware.memory_bytes)
-        if not record.phase.active or (record.spec, record.doubts) != (old.spec, old.doubts):
+        # Within an attempt a spec changes only for steps that have not begun, as by a steer.
+        is_outdated = record.doubts != old.doubts or (fresh and record.spec != old.spec)
+        if is_outdated or not record.phase.active:
+            self.memo.give_up()  # Or its board would go on taking notes, which nobody drops.
             self.memo = Memo(self._hardware.memory_bytes)
         if not record.phase.active or record.spec.bundle != old.spec.bundle:
             self._checks.request = None
@@ -452,7 +459,6 @@ class Run:
         item: Item,
         error: str,
         out_of_memory: bool = False,
-        is_end: bool = False,
         tries: int = 1,
         may_be_local: bool = False,
     ) -> None:
@@ -485,11 +491,8 @@ class Run:
             what, partition = f"{item.lane.side} task {item.name}", item.part.partition
         when = "at the start" if item.step == START else f"in step {item.step}"
         where = f"{when}, partition {partition}, on {self._me.name}"
-        is_end = is_end and item.lane.side is Side.SIMULATION and item.step > 0
         retry = f"{what} of partition {partition}" * may_be_local
-        self.fail(
-            item.step, f"{what} failed {where}:\n{error}", is_end, has_inputs=True, retry=retry
-        )
+        self.fail(item.step, f"{what} failed {where}:\n{error}", has_inputs=True, retry=retry)
 
     def fail(
         self, step: int, error: str, is_end: bool = False, has_inputs: bool = False, retry: str = ""

@@ -216,11 +216,13 @@ class ClientApi:
             return False  # A program with one copy could be lost after it was confirmed.
         return all(name in up for name in record.keepers) or not self._membership.warming_up(now)
 
-    def _with_live_keepers(self, run: Coordinator, record: RunRecord) -> RunRecord:
+    def _with_live_keepers(
+        self, run: Coordinator, record: RunRecord, refusing: tuple[str, ...] = ()
+    ) -> RunRecord:
         records = [each.record for each in self._registry.runs.values()]
         kept = [name for each in records if not each.phase.stopped for name in each.keepers]
         return run.planner.amend(
-            run.planner.with_keepers(record, sorted(self._membership.up, key=kept.count))
+            run.planner.with_keepers(record, sorted(self._membership.up, key=kept.count), refusing)
         )
 
     def _change(
@@ -237,7 +239,10 @@ class ClientApi:
                     and record.confirmed_in != epoch
                 ):
                     record = structs.replace(record, confirmed_in=epoch)  # It cannot have run.
-                return record if record.phase.active else self._with_live_keepers(run, record)
+                if record.phase.active:
+                    return record
+                refusing = request.refusing if isinstance(request, client.Prepare) else ()
+                return self._with_live_keepers(run, record, refusing)
             case client.Resume() if record.phase is Phase.CANCELLED:
                 return f"run {record.id} was cancelled while it was submitted"
             case client.Resume() if record.phase not in (Phase.UPLOADING, Phase.DELETED):

@@ -1,7 +1,7 @@
 """Which nodes the leader can count on, and why not the others."""
 
 import statistics
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 
 from lockstep.controller.core.consensus.fenced_key import LeaderContext
@@ -142,9 +142,11 @@ class Membership:
         """Where each node's second copies go, among the `stores`."""
         state = (self.changes, len(self.places), stores := self.stores())
         if self._racks is None or self._racks[0] != state:
-            places = self.places | {name: node.place for name, node in self.up.items()}
-            self._racks = (state, Racks(places, stores))
+            self._racks = (state, self.racks_of(stores))
         return self._racks[1]
+
+    def racks_of(self, stores: Collection[str]) -> Racks:
+        return Racks(self.places | {name: node.place for name, node in self.up.items()}, stores)
 
     def workers(self) -> dict[str, NodeState]:
         """The nodes that may be given partitions. Draining ones serve only as a last resort."""

@@ -78,8 +78,12 @@ class Planner:
             record, plan=structs.replace(plan, serial=record.revision + 1, members=members)
         )
 
-    def with_keepers(self, record: RunRecord, preferred: Sequence[str] = ()) -> RunRecord:
+    def with_keepers(
+        self, record: RunRecord, preferred: Sequence[str] = (), refusing: Collection[str] = ()
+    ) -> RunRecord:
         racks, holding = self._membership.racks(), (*record.keepers, *record.archives)
+        if refusing and racks.machines(others := {*racks.stores}.difference(refusing)) > 1:
+            racks = self._membership.racks_of(sorted(others))
         keepers = choose_keepers(holding, racks, preferred) or record.keepers
         archives = tuple(dict.fromkeys((*keepers, *record.archives)))
         replaced = record.plan.homes.pairs and set(keepers) != set(record.keepers)

@@ -52,6 +52,7 @@ def describe(record: RunRecord, membership: Membership, now: float) -> str:
         findings += [
             record.degraded and "only one machine has its last snapshot",
             away and f"it has copies on {few(away)}, out of reach",
+            (near := _in_one_rack(record, membership)) and f"{few(near)} are in one rack",
             behind and f"part of its last snapshot is missing on {few(behind)}",
         ]
     if found := ", and ".join(each for each in findings if each):
@@ -87,6 +88,17 @@ def lost_result(record: RunRecord, membership: Membership) -> str:
         if {missing[name] for name in holders if name in missing} == {step}:
             return f"result {step} has no good copy on any node that is up"
     return ""
+
+
+def _in_one_rack(record: RunRecord, membership: Membership) -> list[str]:
+    """Two stores of the same copies, if the leader is about to move those further apart."""
+    plan, racks = record.plan, membership.racks()
+    of_pieces = (pair for layout in plan.layouts for pair in layout.partner_of.items())
+    for pair in (record.keepers, *plan.homes.pairs, *of_pieces):
+        are_stores = len(pair) == 2 and all(name in racks.stores for name in pair)
+        if are_stores and not racks.may_pair(*pair):
+            return sorted(pair)
+    return []
 
 
 def _is_unsure(record: RunRecord, node: NodeState, now: float) -> bool:

@@ -58,6 +58,7 @@ from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.record import RECORD_FORMAT, Mark, Phase, RunRecord
 from lockstep.words import few
 
+_TWO_HISTORIES = "the run has two histories, and only a resume chooses one"
 _OVER = (Phase.FINISHED, Phase.DELETED)
 
 Edit = Callable[[RunRecord], RunRecord | str]
@@ -121,7 +122,9 @@ class Coordinator:
     @property
     def unsettled(self) -> str:
         """What keeps the leader from learning how far a stopped run got."""
-        return "" if self.record.settled else self.unmended
+        if self.record.settled:
+            return ""
+        return _TWO_HISTORIES if self.record.rivals else self.unmended
 
     @property
     def unmended(self) -> str:

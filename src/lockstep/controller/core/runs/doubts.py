@@ -25,7 +25,9 @@ def noted(found: Disagreement, record: RunRecord) -> RunRecord:
     """A fault that comes and goes may have passed every earlier comparison."""
     if any(each.nodes == found.nodes and each.last is None for each in record.doubts):
         return record
-    first = max(found.worked_from, record.first_result, record.compared * found.is_steady)
+    compared = record.compared if found.agreed_before is None else found.agreed_before
+    vouched = min(compared, record.compared) * found.is_steady
+    first = max(found.worked_from, record.first_result, vouched)
     doubt = Doubt(found.nodes, found.task[:200], found.outvoted, first)
     return structs.replace(record, doubts=(*record.doubts, doubt))
 

@@ -8,6 +8,7 @@ from lockstep.controller.core.commit import has_failed_at_end
 from lockstep.controller.core.runs.steering import with_change
 from lockstep.protocol import client, lineage, remedies, steering
 from lockstep.protocol.control import Fatal
+from lockstep.protocol.doubts import through
 from lockstep.protocol.identity import changed_names
 from lockstep.protocol.layout import Topology, unpack_indices
 from lockstep.protocol.record import (
@@ -47,6 +48,7 @@ def new_record(request: client.Submit, user: str, submitted_at: float) -> RunRec
         chain=origin.chain,
         eras=((origin.step, 0),),
         first_result=origin.step + 1,
+        doubts=through(request.doubts, origin.step),
     )
 
 

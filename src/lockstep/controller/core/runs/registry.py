@@ -178,9 +178,7 @@ class RunRegistry:
         ):
             return  # The runs keep their nodes until those have had time to say hello.
         memory = {run_id: _memory_bytes(run) for run_id, run in runs.items()}
-        least = (r.record.spec.nodes_min for r in runs.values() if r.record.phase is Phase.QUEUED)
-        nodes_min = max((each for each in least if each <= len(membership.up)), default=0)
-        membership.require(nodes_min, max(memory.values(), default=0))
+        self._require(memory)
         membership.settle()
         engines = Engines(membership)
         barred = {
@@ -207,6 +205,19 @@ class RunRegistry:
             crew = crews.with_guests(run.record, chosen.get(run_id, ()), aside, membership, now)
             run.assign(crew, STRANDED if engines.strand(run.record) else rationed)
             self.touch(run)
+
+    def _require(self, memory: Mapping[str, int]) -> None:
+        """Keeps sick nodes in service for the runs that need them, if they would then suffice."""
+        membership, needs = self._membership, [(0, 0)]
+        there = [node for name, node in membership.up.items() if name not in membership.draining]
+        room = sum(node.hello.memory_bytes for node in there if node.cores)
+        for run_id, run in self.open.items():
+            nodes_min, nbytes = run.record.spec.nodes_min, memory[run_id]
+            if run.record.phase.active:
+                needs.append((0, nbytes))
+            elif nodes_min <= len(there) and nbytes <= room:
+                needs.append((nodes_min, nbytes))
+        membership.require(max(each[0] for each in needs), max(each[1] for each in needs))
 
     def _too_large_for_now(self) -> dict[str, str]:
         """Why each queued run waits that does not fit on the nodes here, while others may come."""

@@ -93,5 +93,9 @@ class Retrials:
         return sum(each.step == last.step for each in self._deaths.values()) < last.tries
 
     def _acquit(self, record: RunRecord) -> None:
+        """The program is to blame for a failure. That excuses no wrong numbers."""
+        health = self._membership.health
         while self._barred:
-            self._membership.health.pardon(self._barred.popitem()[0], record.id)
+            case = health.cases.get((self._barred.popitem()[0], record.id))
+            if case and not case.is_grave:
+                health.pardon(case.node, record.id)

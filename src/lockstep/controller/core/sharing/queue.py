@@ -220,7 +220,12 @@ class Queue:
             appetite.sampled_at = now
             return appetite
         meters = filter(None, map(accounts.meters.get, record.plan.workers))
-        tasks = sum(g.running + _READY_WEIGHT * g.ready for meter in meters for g in meter.gauges)
+        tasks = sum(
+            # A wide task holds only the cores that it was granted, and so shows no want of more.
+            max(gauge.running + _READY_WEIGHT * gauge.ready, gauge.wide * room.node_cores)
+            for meter in meters
+            for gauge in meter.gauges
+        )
         appetite.sample(tasks, accounts.step_s(), now)
         return appetite
 

@@ -82,9 +82,9 @@ class LongTaskWatch:
             for tasks in by_run.values()
         ]
 
-    def forget(self, row: int) -> None:
-        """Its task has ended. Until the next look, a sighting would keep its inputs in memory."""
-        self._seen = {key: seen for key, seen in self._seen.items() if seen.row.index != row}
+    def forget(self, item: Item) -> None:
+        """The item has ended. Until the next look, a sighting would keep its inputs in memory."""
+        self._seen = {key: seen for key, seen in self._seen.items() if seen.item is not item}
 
     def overdue(self, table: CoreTable, speed: float) -> Iterator[Sighting]:
         """As of the last look. A rerun has no usual time."""

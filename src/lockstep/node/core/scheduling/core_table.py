@@ -36,6 +36,7 @@ LONG_GUEST_S = 0.25
 _GUEST_TASKS_MAX = 2
 """Another run may have it for as long as so many of its owner's tasks take, if that is more."""
 
+_LOOKED_AT_MAX = 256
 _CHARGED_MAX_S = 30.0  # Beside longer tasks, the runs take turns.
 
 
@@ -168,6 +169,12 @@ class CoreTable:
         first = max((self._width(lane) if lane.head().wide else 1 for lane in ready), default=0)
         tasks = sum(lane.waiting + self.running[lane.tenant] for lane in ready)
         return max(first, min(tasks, sum(self.owned[lane.tenant] for lane in lanes)) // 2)
+
+    def wide_tasks(self, lane: ReadyQueue) -> int:
+        """One program's that run, or are among the next to. A gang's turn is none."""
+        running = (row.item for row in self.taken() if row.item and row.item.lane is lane)
+        waiting = (entry[2] for entry in lane.heap[:_LOOKED_AT_MAX])
+        return 0 if lane.width else sum(item.wide for item in (*running, *waiting))
 
     def has_suspended(self, run: str) -> bool:
         return any(name == run for name, _ in self._suspended)

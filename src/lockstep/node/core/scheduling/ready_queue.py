@@ -178,12 +178,13 @@ class Rerun(Item):
     It passes for brief, so that it gets the next core of either program.
     """
 
-    __slots__ = ("asker", "call", "id", "is_check", "side")
+    __slots__ = ("asker", "call", "id", "is_check", "of", "side")
 
     def __init__(self, lane: "ReadyQueue", asker: str, order: Repeat) -> None:
         assert order.call is not None
         name = f"rerun of {order.name} (for {asker})"
         super().__init__(lane, name, 0.0, (-1, -1))
+        self.of = order.name
         self.side = order.side
         self.step = order.step
         self.asker = asker

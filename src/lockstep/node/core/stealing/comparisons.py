@@ -12,7 +12,8 @@ from dataclasses import dataclass, field
 from lockstep.node.core.scheduling.costs import SHIP_BYTE_S
 from lockstep.node.core.scheduling.partition_graph import Part
 from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask
-from lockstep.node.core.stealing.reruns import Reruns, digest_of
+from lockstep.node.core.stealing.digests import digest_of
+from lockstep.node.core.stealing.reruns import Reruns
 from lockstep.node.core.stealing.sampling import Sample, Sampling
 from lockstep.protocol.control import Disagreement
 from lockstep.protocol.graph import START, Side
@@ -41,6 +42,7 @@ class _Trial:
     digests: dict[str, bytes]  # Of this vote, by node.
     before: dict[str, bytes] = field(default_factory=dict)  # Of the vote before.
     worked_from: dict[str, int] = field(default_factory=dict)
+    agreed_before: dict[str, int] = field(default_factory=dict)
     asked: dict[str, int] = field(default_factory=dict)
     votes: int = 0
     due: float = 0.0
@@ -94,7 +96,7 @@ class Comparisons:
             if task.step < min(trial.releases):  # Stolen tasks come in any order of steps.
                 trial.releases[task.step] = self._hold(side, task.step)
             return
-        if not (sampling.wants(sample, name) and self._is_possible()):
+        if not (sampling.wants(sample, name, task.step) and self._is_possible()):
             return
         call = task.message()
         nbytes = sum(blob.nbytes for blob in (*call.inputs, *reply.outputs))
@@ -103,7 +105,7 @@ class Comparisons:
         is_dear = nbytes > self._bytes_max or cost_s > max(_ALWAYS_S, _RUN_SHARE * run_s)
         # The digits of a wide task may depend on its cores.
         if is_dear or task.wide or (isinstance(task, OwnTask) and task.job.builtin):
-            sample.taken.add(name)
+            sample.take(name, task.step)
             sample.cost_s += _HANDLING_S
             return
         peers = self._reruns.peers()
@@ -123,7 +125,7 @@ class Comparisons:
         trial.asked |= dict.fromkeys(nodes, -1)  # This node may answer at once.
         for node in nodes:
             answer = functools.partial(self._on_answer, trial, node)
-            number = self._reruns.ask(node, trial.task, trial.call, answer, None)
+            number = self._reruns.ask(node, trial.task, trial.call, answer, None, trial.name)
             if node in trial.asked:
                 trial.asked[node] = number
 
@@ -132,6 +134,7 @@ class Comparisons:
         # Libraries choose their code by the processor, and the last digits follow.
         if answer.signature and answer.signature.processor == self._sampling.signature.processor:
             trial.digests[node] = answer.digest
+            trial.agreed_before[node] = answer.signature.agreed_before
             first = answer.signature.worked_from
             trial.worked_from[node] = self._reruns.record.spec.steps if first is None else first
         if not trial.asked:
@@ -147,7 +150,10 @@ class Comparisons:
         elif len(tally) == 1 and trial.before and tally.keys().isdisjoint(trial.before.values()):
             self._give_up(trial)  # All have changed their minds.
         elif len(tally) < 2:
-            trial.sample.is_whole &= len(trial.digests) > 1 and not trial.votes
+            if len(trial.digests) > 1 and not trial.votes:
+                self._sampling.agreed(trial.task.lane.side, trial.name, trial.sample)
+            else:
+                trial.sample.is_whole = False
             self._close(trial)
         else:
             self._judge(trial, *tally.most_common(1)[0])
@@ -172,7 +178,8 @@ class Comparisons:
         else:
             record, is_steady = self._reruns.record, trial.votes == outvoted[odd]
             since = min(trial.worked_from.get(node, 0) for node in odd)
-            about = (tuple(sorted(odd)), trial.name, since, has_majority, is_steady)
+            agreed = min(trial.agreed_before.get(node, 0) for node in odd)
+            about = (tuple(sorted(odd)), trial.name, since, has_majority, is_steady, agreed)
             self.found.append(Disagreement(record.id, record.generation, *about))
             if not has_majority:  # Otherwise the step is held until the recovery.
                 self._give_up(trial)
@@ -183,6 +190,6 @@ class Comparisons:
 
     def _close(self, trial: _Trial) -> None:
         del self._trials[trial.task.lane.side, trial.name]
-        trial.sample.taken.add(trial.name)
+        trial.sample.take(trial.name, trial.task.step)
         for release in trial.releases.values():
             release()

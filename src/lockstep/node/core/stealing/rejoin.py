@@ -34,7 +34,8 @@ class Rejoin:
         self._crew: Sequence[str] = ()
         self._homeless = self._gives_wide = False
         self._owed_wide: set[str] = set()  # Nodes that have been away since their last wide task.
-        self._due_at = dict.fromkeys(Side, 0.0)  # For its next task. 0 until it has run one.
+        self._due_at = dict.fromkeys(Side, 0.0)  # For its next task.
+        self._unserved: set[Side] = set()  # Since it came to the crew. However slow, it gets those.
         self._offered: dict[Side, set[str]] = {}  # The owners that may yet send it one.
         self._asks = 0
         self._ask_at = 0.0
@@ -48,9 +49,11 @@ class Rejoin:
         self._homeless = self._here in plan.crew and self._here not in plan.layouts[0].partitions_of
         if is_new or not self._homeless:
             self._due_at = dict.fromkeys(Side, 0.0)
+            self._unserved = {*Side} if self._homeless else set()
 
     def tick(self, record: RunRecord, speed: float, now: float) -> None:
         """Asks one owner after another, for one task at a time. The program must be loaded."""
+        self._unserved -= self._shipping.finished
         while self._shipping.finished:
             self._due_at[self._shipping.finished.pop()] = now + _RENEW_EVERY_S
         wanted = [side for side in Side if self._homeless and self._wants(side, speed, now)]
@@ -69,7 +72,7 @@ class Rejoin:
         if self._lanes[side].heap or self._shipping.guests_of[side]:
             return False
         is_fit = speed >= _FIT_SPEED and not self._shipping.faster  # Or it holds up a round.
-        return not self._due_at[side] or (is_fit and now >= self._due_at[side])
+        return side in self._unserved or (is_fit and now >= self._due_at[side])
 
     def on_volunteer(self, node: str, sides: Sequence[Side], now: float) -> None:
         for side in Side:

@@ -4,22 +4,17 @@ import functools
 import itertools
 from collections.abc import Callable, Iterable, Sequence
 
-import xxhash
 from msgspec import structs
 
-from lockstep.node.core.scheduling.memo import hash_blobs
 from lockstep.node.core.scheduling.ready_queue import Item, ReadyQueue, Rerun
+from lockstep.node.core.stealing.digests import digest_of
 from lockstep.node.core.stealing.shipping import peers_of
-from lockstep.protocol.graph import Blob
+from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import PeerMessage, Repeat, Repeated, Signature
 from lockstep.protocol.record import RunRecord
 from lockstep.protocol.work import Call, Called
 
 Answer = Callable[[Repeated], None]
-
-
-def digest_of(outputs: Iterable[Blob]) -> bytes:
-    return hash_blobs(xxhash.xxh3_128(), outputs)
 
 
 class Reruns:
@@ -30,7 +25,7 @@ class Reruns:
         here: str,
         record: RunRecord,
         lanes: Sequence[ReadyQueue],
-        signature: Signature,
+        signature: Callable[[Side, str], Signature],
         send: Callable[[str, PeerMessage], None],
         when_checked: Callable[[Callable[[], None]], None],
     ) -> None:
@@ -66,10 +61,12 @@ class Reruns:
             self._peers = plan.serial, [*by_machine.values()]
         return self._peers[1]
 
-    def ask(self, node: str, task: Item, call: Call, answer: Answer, age_s: float | None) -> int:
+    def ask(
+        self, node: str, task: Item, call: Call, answer: Answer, age_s: float | None, name: str = ""
+    ) -> int:
         """`age_s` is that of a task which still runs. The answer may never come."""
         number, bare = next(self._ids), structs.replace(call, inputs=[], is_quiet=age_s is None)
-        about = (task.lane.side, task.step, task.name)
+        about = (task.lane.side, task.step, name or task.name)
         order = Repeat(self.record.id, self.record.generation, [], number, *about, None, age_s)
         self._asked[number] = node, order, answer
         self._post(node, structs.replace(order, blobs=call.inputs, call=bare))
@@ -122,7 +119,7 @@ class Reruns:
     def _answer(self, guest: Rerun, reply: Called | None) -> None:
         answer = Repeated(*self._head, [], guest.id)
         if reply and not guest.lane.board.broken:
-            answer.usage, answer.signature = reply.usage, self._signature
+            answer.usage, answer.signature = reply.usage, self._signature(guest.side, guest.of)
             if guest.is_check:
                 answer.digest = digest_of(reply.outputs)
             else:

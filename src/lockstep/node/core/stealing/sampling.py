@@ -9,6 +9,8 @@ import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
+from msgspec import structs
+
 from lockstep.node.core.scheduling.partition_graph import Part
 from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import Signature
@@ -16,7 +18,8 @@ from lockstep.protocol.record import RunRecord
 
 _SHARE = 0.004  # Of the wall time, for each of the two programs, if all cores wait for a sample.
 _SLIGHT_S = 0.1  # Any run can afford a last sample of this length.
-_NAMES_MAX = 32  # In one sample. Names that hold a step's number never repeat.
+_NAMES_MAX = 32  # After a sample's first step. Names that hold a step's number never repeat.
+_REMEMBERED_MAX = 1 << 16
 
 
 @dataclass
@@ -30,6 +33,15 @@ class Sample:
     is_whole: bool = True  # Each of its comparisons had an outcome.
     taken: set[str] = field(default_factory=set)  # This and the next are by task name.
     awaited_in: dict[str, int] = field(default_factory=dict)
+    own_step: int | None = None  # The first with partitions. A newcomer begins as a guest.
+    late_names: int = 0
+
+    def is_late(self, step: int) -> bool:
+        return step not in (self.step, self.own_step, 0)
+
+    def take(self, name: str, step: int) -> None:
+        self.taken.add(name)
+        self.late_names += self.is_late(step)
 
 
 class Sampling:
@@ -42,12 +54,28 @@ class Sampling:
         self._dear: set[str] = set()  # Those of them that no other node should have to find.
         self.outvoted = defaultdict[tuple[Side, str], Counter[frozenset[str]]](Counter)
         self._vouched: dict[Side, int] = {}
+        self._agreed: dict[tuple[Side, str], int] = {}  # As `compared`, for each task by itself.
+        self._inherited = 0  # For the tasks that only an earlier process can have compared.
 
     @property
     def compared(self) -> int:
         """The node computed like its peers after it had done its part of all steps before this."""
         sides = (*self.samples, *self._vouched)
         return min((self._vouched.get(side, 0) for side in sides), default=0)
+
+    def signature_for(self, side: Side, name: str) -> Signature:
+        before = self._agreed.get((side, name), self._inherited)
+        return structs.replace(self.signature, agreed_before=before)
+
+    def agreed(self, side: Side, name: str, sample: Sample) -> None:
+        """A sample says nothing of a rare task that it has not met."""
+        if len(self._agreed) > _REMEMBERED_MAX:
+            self._agreed.clear()
+        self._agreed[side, name] = sample.vouches_before
+
+    def inherit(self, compared: int) -> None:
+        """An earlier process of this node has worked for the run, from a step that nobody knows."""
+        self.signature.worked_from, self._inherited = 0, compared
 
     def vouch_for_ranks(self, before: int) -> None:
         self._vouched[Side.SIMULATION] = max(before, self._vouched.get(Side.SIMULATION, 0))
@@ -78,26 +106,28 @@ class Sampling:
             self.samples[side] = Sample(step, now, record.published + 1, *series)
         return self.samples[side]
 
-    def wants(self, sample: Sample, name: str) -> bool:
+    def wants(self, sample: Sample, name: str, step: int) -> bool:
         is_known = name in sample.taken or name in self._unrepeatable
-        return not is_known and len(sample.taken) < _NAMES_MAX
+        return not is_known and not (sample.is_late(step) and sample.late_names >= _NAMES_MAX)
 
     def choose(self, sample: Sample, part: Part, partitions: list[int]) -> None:
         """Has the wanted tasks come to the agent. Partitions take turns, as some may be empty."""
         step = part.flow.step
+        if sample.own_step is None:
+            sample.own_step = step
         has_turn = (
             part.partition == partitions[(sample.number + step - sample.step) % len(partitions)]
         )
         for name in part.counts:
             last = sample.awaited_in.get(name)
             is_first = last is None and not sample.number
-            if (has_turn or is_first) and last != step and self.wants(sample, name):
+            if (has_turn or is_first) and last != step and self.wants(sample, name, step):
                 sample.awaited_in[name] = step
                 part.await_next(name)
 
     def leave_out(self, side: Side, name: str, is_dear: bool = False) -> None:
         """The task is random, or depends on where it runs."""
-        if len(self._unrepeatable) > _NAMES_MAX**2:
+        if len(self._unrepeatable) > _REMEMBERED_MAX:
             self._unrepeatable.clear()
         self._unrepeatable.add(name)
         if is_dear and len(self._dear) < _NAMES_MAX:

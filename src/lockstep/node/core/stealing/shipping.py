@@ -263,8 +263,9 @@ class Shipping:
             self.away[task.id] = _Away(item, node, due)
         self.tasks_shipped += len(tasks)
         self.bytes_moved += nbytes
-        load = ([*new.values()], [*new], tasks)
-        self._send(node, Shipment(*self._head, *load, offer, for_volunteer=for_volunteer))
+        shipment = Shipment(*self._head, [*new.values()], [*new], tasks, offer)
+        shipment.for_volunteer = for_volunteer
+        self._send(node, shipment)
 
     def pass_on(self, item: Item, nodes: Sequence[str], now: float) -> bool:
         """Ships a task unasked, to each of these nodes in turn. False if it must stay."""

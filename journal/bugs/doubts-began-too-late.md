@@ -1,0 +1,11 @@
+# The steps in doubt could begin after the first spoilt one
+
+**Found by** a review of the code, and the simulation.
+
+**How it showed.** A node went wrong in step 5, restarted in step 15 and was then found out. Only the steps since its restart were in doubt. A rare task was likewise vouched for by samples that never met it.
+
+**Cause.** A process knew only its own first step, and `compared` was one number for all tasks.
+
+**Fix.** A node that has worked for the run in an earlier process says so. Each answer also says when that node last agreed on that very task.
+
+**Test.** The second and third test of `tests/simulation/test_doubts.py`. `--sick` now demands that no wrong step lies before the first in doubt.

@@ -1,0 +1,74 @@
+"""Doubts follow the steps: into checkpoints, and out of a folder that computes them again."""
+
+import pytest
+from msgspec import structs
+
+import lockstep
+from lockstep.client import checkpoint
+from lockstep.net import checkpoint_files as files
+from lockstep.output import doubts
+from lockstep.output.output import Output
+from lockstep.output.verify import verify
+from lockstep.protocol.client import Origin
+from lockstep.protocol.doubts import Doubt
+from lockstep.protocol.record import Phase, RunRecord, RunSpec
+
+SPEC = RunSpec(name="run", bundle=b"", partitions=1, steps=100)
+DOUBT = Doubt(("node",), "task", True, 3, 5)
+RECORD = RunRecord(id="run", user="ann", submitted_at=0, spec=SPEC, phase=Phase.RUNNING)
+PROGRAM = """
+import lockstep
+
+program = lockstep.Program(
+    simulate=lambda step: step.save("x", step.number),
+    analyse=lambda step: step.publish("x", step.number),
+    partitions=1,
+    steps=8,
+)
+"""
+
+
+def with_checkpoints(folder, steps):
+    for step in steps:
+        (path := folder / files.step_name(step)).mkdir()
+        head = files.Head(run="run", spec=SPEC, origin=Origin(step, b"", b""))
+        (path / files.HEAD).write_bytes(files.text_of(head))
+
+
+def heads(folder):
+    return [files.read_head(path) for path in files.saved_in(folder)]
+
+
+def test_checkpoints_from_before_a_node_was_found_out_get_its_doubt(tmp_path):
+    with_checkpoints(tmp_path, (2, 4, 9))
+    files.note_doubts(tmp_path, structs.replace(RECORD, doubts=(DOUBT,)))
+    assert [h.doubts for h in heads(tmp_path)] == [(DOUBT,), (structs.replace(DOUBT, last=4),), ()]
+
+
+@pytest.mark.parametrize(
+    ("known", "kept"),
+    [
+        ({"compared": 3}, [9, 7, 2]),
+        ({"compared": 10, "doubts": (DOUBT,)}, [9, 7, 2]),
+        ({"compared": 10}, [9, 7]),
+    ],
+    ids=["not yet compared", "spoilt", "sound"],
+)
+def test_the_last_sound_checkpoint_gives_way_to_no_other(tmp_path, known, kept):
+    with_checkpoints(tmp_path, (1, 2, 4, 7, 9))
+    checkpoint.keep_newest(tmp_path, 2, structs.replace(RECORD, **known))
+    assert [head.origin.step for head in heads(tmp_path)] == kept
+
+
+@pytest.mark.parametrize(("first", "left"), [(3, []), (4, [structs.replace(DOUBT, last=3)])])
+def test_doubts_go_aside_with_their_steps(tmp_path, first, left):
+    (path := tmp_path / "sim.py").write_text(PROGRAM)
+    out = tmp_path / "out"
+    lockstep.run(path, out=out, nodes=2, cores=1, virtual_cores=True).wait()
+    doubts.note(out, structs.replace(RECORD, doubts=(DOUBT,)))
+    with pytest.raises(lockstep.RunFailed, match="in doubt: steps 3 to 5"):
+        lockstep.run(path, out=out, nodes=2, cores=1, virtual_cores=True).wait()
+    with Output(out) as output:
+        aside = output.move_aside(first)
+    assert doubts.read(out) == left and bool(verify(out).problems) == bool(left)
+    assert doubts.read(aside.path) == [DOUBT]
