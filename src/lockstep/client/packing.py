@@ -157,8 +157,9 @@ class Packed:
                         shutil.copyfileobj(old, new)
         return file_digest(Path(scratch)).hex()
 
-    def spec(self, **choices: Any) -> RunSpec:
-        parameters = msgspec.json.encode(self.manifest.parameters).decode()
+    def spec(self, swept: Mapping[str, Any] | None = None, **choices: Any) -> RunSpec:
+        """A factory's manifest lacks the values that it is `swept` with."""
+        parameters = msgspec.json.encode(self.manifest.parameters or swept or {}).decode()
         return RunSpec(
             name=self.name,
             bundle=self.digest,

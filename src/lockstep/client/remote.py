@@ -423,6 +423,8 @@ class Run:
         old, before = record.spec, self._program()
         manifest = before.manifest if before and record.published >= 0 else None
         swept = before.manifest.parameters if before else json.loads(old.parameters or "{}")
+        if callable(program) and not before:
+            swept = {}  # A factory brings its own.
         packed = pack(program, manifest, Offer(old.partitions, is_final=True), swept)
         before = before or (packed if packed.digest == old.bundle else None)
         record = self.status().record  # Packing takes time.

@@ -1,8 +1,10 @@
 """What the page is sent. Each document is made and compressed once, for all viewers."""
 
 import gzip
+import json
 import time
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -48,6 +50,7 @@ def cluster_view(
                 "speed": round(node.speed, 2),
                 "lag": round(node.lag, 1),
                 "runs": node.runs,
+                "virtual": node.is_virtual,
             }
             for node in status.nodes
         ],
@@ -115,14 +118,24 @@ def _stopped_at(status: RunStatus) -> float:
     return max(record.submitted_at, record.totals.admitted_at + record.totals.wall_s)
 
 
+def _parameters(text: str | None) -> dict[str, Any]:
+    """Of a sweep's member. Any user's client may have written the text."""
+    with suppress(ValueError, TypeError, RecursionError):
+        return dict(json.loads(text or "{}"))
+    return {}
+
+
 def _summary(status: RunStatus) -> dict[str, Any]:
     record = status.record
     phase = status.phase if isinstance(status, Offline) else record.phase
     if phase == Phase.RECOVERING and not record.attempt:  # It has nothing to recover yet.
         phase = "loading"
+    swept = _parameters(record.spec.parameters)
     return outline(status) | {
         "phase": phase,
         "policy": status.policy if isinstance(status, Offline) else str(record.spec.policy),
         "cores": status.cores,
+        "name": " ".join([record.spec.name, *(f"{key}={each}" for key, each in swept.items())]),
+        "virtual": isinstance(status, Offline) and status.is_virtual,
         "submitted": record.submitted_at,
     }

@@ -32,18 +32,20 @@ class Plot(Struct):
     xs: list[int]
     ys: list[float | None]
     nulls: int
+    is_sparse: bool  # Some steps between its points have no such value.
 
 
 class _Series:
     def __init__(self, first: int) -> None:
         self._first = first
-        self.nulls = 0
+        self.nulls = self._count = 0
         self._width = 1
         self._ends: list[Point] = []
         self._stretches: dict[int, list[Point]] = {}
 
     def add(self, point: Point) -> None:
         self.nulls += point[1] is None
+        self._count += 1
         self._ends = [min([point, *self._ends]), max([point, *self._ends])]
         if (width := 2 * stride(point[0] + 1 - self._first)) > self._width:
             self._width, kept, self._stretches = width, self._stretches, {}
@@ -51,12 +53,14 @@ class _Series:
                 self._merge(points)
         self._merge([point])
 
-    def plot(self, name: str) -> Plot:
+    def plot(self, name: str, added: bytearray) -> Plot:
+        """`added` says of each step whether it has been read."""
         points = dict(self._ends)
         for stretch in self._stretches.values():
             points.update(stretch)
         steps = sorted(points)
-        return Plot(name, steps, [points[step] for step in steps], self.nulls)
+        read = added.count(True, steps[0] - self._first, steps[-1] + 1 - self._first)
+        return Plot(name, steps, [points[step] for step in steps], self.nulls, read > self._count)
 
     def _merge(self, points: list[Point]) -> None:
         """Keeps a stretch's lowest and highest number, and its first and last null."""
@@ -160,10 +164,17 @@ class History:
                 self._names[name].series.add((step, value if fits else None))
 
     def plots(self) -> list[Plot]:
-        return [self._names[name].series.plot(name) for name in self.plotted()[:SERIES_MAX]]
+        return [
+            self._names[name].series.plot(name, self._steps) for name in self.plotted()[:SERIES_MAX]
+        ]
 
     def plotted(self) -> list[str]:
-        return [name for name, each in self._names.items() if each.is_plotted]
+        return [n for n, each in self._names.items() if each.is_plotted and not self._is_absence(n)]
+
+    def _is_absence(self, name: str) -> bool:
+        """Whether its nulls only stand for steps without a dictionary or vector of that name."""
+        parts = (each for each in self._names if each.startswith((f"{name}.", f"{name}[")))
+        return not self._names[name].has_numbers and any(parts)
 
     def earlier(self, step: int) -> list[int]:
         """For each value that a step lacks, the nearest earlier step with it. Nearest first."""

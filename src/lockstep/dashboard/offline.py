@@ -1,5 +1,6 @@
 """What an output folder says of its run while no controller answers for it."""
 
+import json
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -8,7 +9,7 @@ from msgspec import structs
 
 from lockstep.cluster import daemon
 from lockstep.errors import LockstepError
-from lockstep.output import folder
+from lockstep.output import folder, ownership
 from lockstep.output.folder import Provenance
 from lockstep.protocol.client import RunStatus
 from lockstep.protocol.record import Phase, RunRecord, RunSpec, Totals
@@ -24,6 +25,7 @@ class Summed(RunStatus, frozen=True):
 
 class Offline(Summed, frozen=True):
     policy: str = ""  # Only a summary names it.
+    is_virtual: bool = False
     phase: str = ""  # In place of the record's, which has no word for not knowing.
 
     @property
@@ -33,6 +35,8 @@ class Offline(Summed, frozen=True):
 
 
 def read_status(path: Path) -> Offline:
+    if ownership.owner_of(path) is ownership.Owner.SWEEP:
+        raise LockstepError(f"{path} is the folder of a sweep: name one of the folders within it")
     if (made := folder.read_provenance(path)) is None:
         raise LockstepError(f"{path} is not a Lockstep output folder")
     summary, last = folder.read_summary(path), folder.last_step(path)
@@ -40,11 +44,19 @@ def read_status(path: Path) -> Offline:
     if (summary.get("run"), summary.get("steps")) != (made.run, max(last + 1, made.first_step)):
         summary = {}  # The run has gone on since.
     phase, reason = _phase(path, made, summary, last)
+    manifest = made.versions[-1].manifest if made.versions else None
     record = RunRecord(
         id=made.run,
         user="",
         submitted_at=0.0,
-        spec=RunSpec(name=made.name, bundle=b"", partitions=made.partitions, steps=made.steps),
+        spec=RunSpec(
+            name=made.name,
+            bundle=b"",
+            partitions=made.partitions,
+            steps=made.steps,
+            steering=made.steering or (),
+            parameters=json.dumps(manifest.parameters) if manifest else None,
+        ),
         phase=Phase.PAUSED,
         error=summary.get("error", "") if phase == Phase.FAILED else "",
         saved=last,
@@ -54,6 +66,7 @@ def read_status(path: Path) -> Offline:
     )
     diagnosis = folder.what_it_lacks(path) or summary.get("diagnosis", "")
     summed: dict[str, Any] = {"diagnosis": diagnosis, "efficiency": summary.get("efficiency")}
+    summed["is_virtual"] = bool(made.local and made.local.virtual)
     return Offline(record, last, 0, (0, 0), reason, [], policy=policy, phase=phase, **summed)
 
 
@@ -80,9 +93,9 @@ def _phase(path: Path, made: Provenance, summary: dict[str, Any], last: int) -> 
         return Phase.FAILED, failure
     if last + 1 == made.steps:
         return Phase.FINISHED, ""
-    if made.local:
+    if state := ownership.cluster_of(path):
         with suppress(LockstepError):  # It runs on another host.
-            if daemon.holder(path / folder.CLUSTER) is None:
+            if daemon.holder(state) is None:
                 return ended or "stopped", ""
         return "unknown", "its cluster has been started, but no controller answers"
     if made.run == folder.INLINE_RUN:

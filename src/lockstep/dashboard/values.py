@@ -6,12 +6,15 @@ import msgspec
 
 _ENTRIES_MAX = 16
 _COMPONENTS_MAX = 4  # A longer list is a curve.
+_OF_FILES = ("whole_files", "continued", "heads", "taken_back")  # How to join a script's files.
 
 
 def named_values(line: bytes) -> dict[str, Any]:
     """Of a line of results. What was published by itself comes first, and keeps its name."""
     values: dict[str, Any] = {}
-    waiting = [*msgspec.json.decode(line, type=dict[str, Any]).items()]
+    published = msgspec.json.decode(line, type=dict[str, Any])
+    notes = _OF_FILES if isinstance(published.get("continued"), list) else ()
+    waiting = [(name, value) for name, value in published.items() if name not in notes]
     for name, value in waiting:
         if parts := _parts(name, value):
             waiting += parts

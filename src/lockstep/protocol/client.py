@@ -193,6 +193,7 @@ class NodeStatus(Struct, frozen=True):
     at_risk: list[str] = []  # While it is silent: the runs and steps that giving it up may cost.
     forgotten: bool = False  # It is listed only because a run waits for it.
     aside: list[str] = []  # For each probation: from what, why, and when it is tried again.
+    is_virtual: bool = False  # Its cores are.
 
 
 class ClusterStatus(Message, frozen=True):

@@ -51,6 +51,7 @@ class Hello(Message, frozen=True):
     deletions: Deletions = Deletions()  # And revives no run.
     rack: str = ""  # Empty unless the cluster names its racks.
     checkpoints: SharedFolder | None = None
+    is_virtual: bool = False  # Its cores are.
 
 
 class Outranked(Message, frozen=True):

@@ -1,6 +1,7 @@
 """A sweep: one run for each set of parameters, side by side, each with its own output folder."""
 
 import contextlib
+import functools
 import os
 import threading
 import time
@@ -131,7 +132,7 @@ class _Runner:
                     if ownership.is_renamed(out):
                         _require_own(output)
                     if not single.complete_summary(output, packed, self._accept):
-                        self._follow(source, packed, output)
+                        self._follow(source, packed, parameters, output)
         except LockstepError as error:
             return SweepMember(decoded(parameters), out, str(error))
         return SweepMember(decoded(parameters), out)
@@ -153,16 +154,18 @@ class _Runner:
             )
         return packed
 
-    def _spec_of(self, packed: Packed) -> RunSpec:
+    def _spec_of(self, parameters: Parameters, packed: Packed) -> RunSpec:
         # A large one may need the memory of more nodes.
         is_small = packed.manifest.snapshot_bytes <= _SMALL_SNAPSHOT_BYTES
-        return packed.spec(nodes_max=self._nodes_max if is_small else 0)
+        return packed.spec(parameters, nodes_max=self._nodes_max if is_small else 0)
 
-    def _follow(self, source: Captured, packed: Packed, output: Output) -> None:
+    def _follow(
+        self, source: Captured, packed: Packed, parameters: Parameters, output: Output
+    ) -> None:
         _require_own(output)
         ownership.mark_member(output.path)
-        leader = self._leader
-        status = single.admit(leader, output, source, packed, self._spec_of, None, self._accept)
+        leader, spec_of = self._leader, functools.partial(self._spec_of, parameters)
+        status = single.admit(leader, output, source, packed, spec_of, None, self._accept)
         collector = Collector(leader, status, output, follow=True)
         collector.collect(lambda progress: None, self.stop.is_set)
         single.wind_up(leader, collector, output.path)

@@ -32,6 +32,7 @@ function explain(box, layers, place, label) {
 }
 
 // Each layer is {ys, kind}, and may have a `name`, its own `xs`, or an `area` down to the axis.
+// A line that `is_sparse` passes steps without a value, so its points are marked.
 // A null, which is how NaN and infinity are published, breaks the line and is marked.
 // A value that is undefined, because nobody knows it, only breaks the line.
 export function draw(box, common, given, { cursor, floor, label = number } = {}) {
@@ -49,7 +50,7 @@ export function draw(box, common, given, { cursor, floor, label = number } = {})
     svg("line", { class: "grid", x1: left, x2: width, y1: y(level), y2: y(level) }),
     svg("text", { x: left - 6, y: y(level), dy: 3, "text-anchor": "end" }, names[index]),
   ]);
-  for (const { xs, ys, kind, area } of layers) {
+  for (const { xs, ys, kind, area, is_sparse } of layers) {
     for (const nulls of stretches(ys, (value) => value === null)) {
       const [from, to] = [x(xs[nulls[0]]), x(xs[nulls.at(-1)])];
       const band = { x: from - NULL_WIDTH_MIN / 2, width: to - from + NULL_WIDTH_MIN, y: TOP, height: base - TOP };
@@ -57,7 +58,7 @@ export function draw(box, common, given, { cursor, floor, label = number } = {})
     }
     const lines = stretches(ys, Number.isFinite).map((line) => line.map((i) => `${x(xs[i])},${y(ys[i])}`));
     const path = (some) => some.map((line) => `M${line.join("L")}${area ? `V${base}H${parseFloat(line[0])}Z` : "h0"}`).join("");
-    const lone = lines.filter((line) => line.length === 1);
+    const lone = is_sparse ? lines.flat().map((point) => [point]) : lines.filter((line) => line.length === 1);
     if (lines.length) parts.push(svg("path", { class: kind, d: path(lines) }));
     if (lone.length && kind.startsWith("line")) parts.push(svg("path", { class: kind.replace("line", "dots"), d: path(lone) }));
   }
@@ -85,6 +86,6 @@ export function drawAll(parent, plots) {
     const [caption, box] = parent.children[index].children;
     const warning = plot.warning ? html("em", {}, plot.warning) : "";
     show(caption, html("span", { title: plot.name }, plot.name), warning, html("b", {}, plot.value));
-    draw(box, plot.xs, [...(plot.others ?? []), { name: plot.legend ?? plot.name, ys: plot.ys, kind: "line" }], plot);
+    draw(box, plot.xs, [...(plot.others ?? []), { name: plot.legend ?? plot.name, ys: plot.ys, kind: "line", is_sparse: plot.is_sparse }], plot);
   });
 }

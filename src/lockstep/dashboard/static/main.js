@@ -33,8 +33,9 @@ function showCluster({ leader, nodes, runs, unlisted }, shown) {
   const up = nodes.filter((node) => node.state === "up");
   const cores = up.reduce((sum, node) => sum + node.cores, 0);
   const busy = up.reduce((sum, node) => sum + node.cores * node.busy, 0) / (cores || 1);
-  const summary = `${number(up.length)} of ${count(nodes.length, "node")} up · ${count(cores, "core")} · ${percent(busy)} busy`;
-  show($("cluster"), leader ? `${summary} · ${leader} leads` : "from the output folder");
+  const virtual = shown?.virtual || nodes.some((node) => node.virtual);
+  const summary = `${number(up.length)} of ${count(nodes.length, "node")} up · ${count(cores, virtual ? "virtual core" : "core")} · ${percent(busy)} busy`;
+  show($("cluster"), leader ? `${summary} · ${leader} leads` : `from the output folder${virtual ? " · virtual cores" : ""}`);
   $("runs").hidden = !leader;
   showQueue(runs, unlisted, shown, user);
   showNodes(nodes, shown?.id ?? null);

@@ -46,7 +46,7 @@ function showProgress(run) {
     [run.efficiency !== null ? percent(Math.min(1, run.efficiency)) : "–", "mean efficiency"],
     [pace ? duration(pace) : "–", "a step"],
     moving ? [duration(pace * (run.steps - run.published - 1)), "left"] : [totals.wall_s ? duration(totals.wall_s) : "–", "taken"],
-    [number(totals.recoveries), "recoveries"],
+    [number(totals.recoveries), totals.recoveries === 1 ? "recovery" : "recoveries"],
   ];
   show($("figures"), ...figures.map(([value, name]) => html("div", {}, html("b", {}, value), html("span", {}, name))));
 }
@@ -81,9 +81,11 @@ function showPlots(run) {
     { kind: "cost", ys: costs.map((share, index) => share * held[index]) },
   ];
   draw($("cores"), steps, layers, { ...byStep, floor: 0 });
+  const shown = Math.max(0, steps.findLastIndex((step) => step <= (viewer.step ?? Infinity)));
+  const age = stats.length && steps[shown] !== viewer.step ? ` (step ${number(steps[shown])})` : "";
   const delay = (name, field) => {
     const ys = stats.map((each) => each[field] ?? undefined);
-    return { ...byStep, name, value: number(ys.at(-1), 2), xs: steps, ys, floor: 0 };
+    return { ...byStep, name, value: number(ys[shown], 2) + age, xs: steps, ys, floor: 0 };
   };
   drawAll($("delays"), [delay("lag, in steps", "lag"), delay("computed to published, s", "latency_s")]);
 
@@ -91,12 +93,12 @@ function showPlots(run) {
   const compared = run.others.map((other, index) => ({ name: title(other), kind: `line other-${index}`, series: other.series }));
   const legend = compared.length ? [{ name: title(run), kind: "line" }, ...compared] : [];
   show($("compared"), ...legend.map(({ name, kind }) => html("span", {}, html("i", { class: kind }), name)));
-  const plots = run.series.map(({ name, xs, ys, nulls }) => {
+  const plots = run.series.map(({ name, xs, ys, nulls, is_sparse }) => {
     const warning = nulls && `NaN in ${count(nulls, "step")}`, value = viewer.values.get(name);
     const numbers = ys.filter(Number.isFinite), digits = digitsFor(Math.min(...numbers), Math.max(...numbers));
     const others = compared.flatMap((other) => other.series.filter((each) => each.name === name).map((each) => ({ ...each, ...other })));
     const shown = (value === null ? "NaN" : number(value, digits)) + viewer.age(name);
-    return { ...byStep, name, warning, value: shown, xs, ys, others, legend: others.length ? title(run) : name };
+    return { ...byStep, name, warning, value: shown, xs, ys, is_sparse, others, legend: others.length ? title(run) : name };
   });
   const lists = curves([...viewer.values].filter(([, value]) => isCurve(value)));
   plots.push(...lists.slice(0, CURVES_MAX).map(plotCurve));

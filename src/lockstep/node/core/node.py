@@ -319,6 +319,7 @@ class Node:
             marks,
             rack=hardware.rack,
             checkpoints=hardware.checkpoints,
+            is_virtual=hardware.virtual,
         )
         orders = self._orders | OrderRegister(revoked=frozenset(self._revoked))
         self._tell_leader(structs.replace(hello, orders=orders, deletions=self._deletions))

@@ -117,6 +117,7 @@ def _of_node(
         [run.record.id for run in here],
         reason,
         aside=probation.of_node(name, membership),
+        is_virtual=node.hello.is_virtual,
     )
 
 

@@ -1,0 +1,65 @@
+"""In a real browser: the page is true to runs that are steered, swept, or publish now and then."""
+
+import json
+
+import pytest
+
+import lockstep
+from lockstep.client.inline import write_inline
+from lockstep.client.steering import change_of
+from lockstep.dashboard import offline
+from tests.client import growing
+from tests.client.test_shared_cluster import running
+from tests.dashboard.test_plots_and_images import PROGRAM, expect, plot, publish
+
+
+def test_only_what_was_measured_is_plotted(page, start_dashboard, tmp_path):
+    values = "{'v': None if n % 3 else [1, 2], 'continued': []} | ({'x': n} if n % 8 < 2 else {})"
+    page.goto(start_dashboard(publish(tmp_path, values, 10))[1])
+    expect(page.locator("#step")).to_have_text("step 9")
+    expect(page.locator("#partial")).to_be_hidden()
+    expect(page.locator("#plots figcaption span")).to_have_text(["x", "v[0]", "v[1]"])
+    assert plot(page, "x").locator(".dots").get_attribute("d").count("M") == 4
+    expect(page.locator("#values")).to_have_text("")
+
+
+def test_a_view_that_is_steered_away_leaves_the_page(page, start_dashboard, tmp_path):
+    values = "{'top': picture(8)} | ({'side': picture(9)} if n < 2 else {})"
+    (file := tmp_path / "views.py").write_text(
+        PROGRAM.format(values=values, steps="4, check_steering=len")
+    )
+    list(write_inline(file, tmp_path / "out", (change_of(2, {"views": {}}),)))
+    page.goto(start_dashboard(tmp_path / "out")[1])
+    expect(page.locator("#step")).to_have_text("step 3")
+    expect(page.locator("#frames figcaption")).to_have_text(["top"])
+
+
+def test_members_show_their_values_and_the_delays_of_a_step(page, start_dashboard, tmp_path):
+    file, access = growing.write(tmp_path / "grow.py"), tmp_path / "state/access.pem"
+
+    def with_known_lags(route):
+        run = route.fetch().json()
+        for each in run["stats"]:
+            each["lag"] = 10 + each["step"]
+        route.fulfill(json=run)
+
+    with running(tmp_path / "state", 2):
+        lockstep.sweep(file, {"rate": 2}, out=tmp_path / "out", cluster=access)
+        page.route(f"**/runs/{lockstep.connect().runs()[0].id}", with_known_lags)
+        page.goto(start_dashboard()[1])
+        expect(page.locator("#name")).to_have_text("grow rate=2")
+        expect(page.locator("#cluster")).to_contain_text("4 virtual cores")
+        expect(page.locator("#step")).to_have_text("step 2")
+        page.locator("#slider").fill("0")
+        expect(page.locator("#delays figcaption b").first).to_have_text("10")
+        page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_member_of_an_ended_sweep_is_not_in_doubt(tmp_path):
+    file = growing.write(tmp_path / "grow.py", more='step.publish("y", lockstep.task(int)("hot"))')
+    [member] = lockstep.sweep(file, {"rate": 2}, out=tmp_path / "out", virtual_cores=True)
+    status = offline.read_status(member.out)
+    assert (status.phase, status.is_doubtful) == ("failed", False)
+    assert json.loads(status.record.spec.parameters) == {"rate": 2}
+    with pytest.raises(lockstep.LockstepError, match="one of the folders within it"):
+        offline.read_status(tmp_path / "out")
