@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the clients.
 
-**How it showed.** A new `show` kept the earlier conditions, and a new `colour` the earlier range, also in views. A change of one view after `views={}` brought all back. A run file with `inf` in a selection could not be steered.
+**How it showed.** A new `show` kept the earlier conditions, and a new `colour` the earlier range, also in views. A change of one view after `views={}` brought all back.
 
 **Cause.** Changes were summed key by key at any depth, before the analysis applied its own rules.
 

@@ -40,6 +40,13 @@ def test_a_run_leaves_a_sweeps_folder_alone(tmp_path, file, cli):
     assert column(out / "rate=2") == [2, 4, 6, 8]
 
 
+def test_a_sweep_takes_further_values_without_its_hidden_folder(tmp_path, file):
+    out = tmp_path / "out"
+    assert not sweep(file, 2, out)
+    shutil.rmtree(out / ".lockstep")
+    assert not sweep(file, 3, out) and "rate=2" in (out / "sweep.csv").read_text()
+
+
 def test_an_emptied_sweep_gives_up_its_runs(tmp_path, file):
     out = tmp_path / "out"
     assert not sweep(file, 2, out)

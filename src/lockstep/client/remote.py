@@ -433,7 +433,8 @@ class Run:
             _require_comparable(record, packed)
         made = versions.updated((), 0, record, (before.manifests if before else {}).get)
         earlier = continuing.in_record(record, made)
-        if continuing.verdict_on(earlier, packed, accept) is Verdict.COMPLETE:
+        verdict = continuing.verdict_on(earlier, packed, accept)
+        if verdict is Verdict.COMPLETE and earlier.published == old.steps:  # Or it cuts the run.
             return None
         check_steering(packed, old.steering, record.published + 1)
         return packed.after(before) if before else packed

@@ -22,7 +22,7 @@ _MEMBER = f"{folder.HIDDEN}/member"  # The path at which a sweep last ran this m
 
 
 class Owner(Enum):
-    """The files that it writes. The first one marks the folder as its own."""
+    """The files that it writes."""
 
     RUN = (
         *(folder.PROVENANCE, folder.RESULTS, folder.VALUES, folder.SUMMARY, folder.TIMELINE),
@@ -118,14 +118,13 @@ def foreign(path: Path) -> LockstepError:
 
 
 def owner_of(path: Path) -> Owner | None:
-    """A folder stays a sweep's for as long as one of its members is in it."""
-    if not (path / folder.HIDDEN).is_dir():
-        return None
-    for owner in Owner:
-        if (path / owner.value[0]).is_file():
-            return owner
-    has_members = (path / _OF_A_SWEEP).exists() and any(path.glob(f"*/{folder.PROVENANCE}"))
-    return Owner.SWEEP if has_members else None
+    """Any two of its three signs show a sweep's folder, so a user may have deleted one."""
+    if (path / folder.HIDDEN).is_dir() and (path / folder.PROVENANCE).is_file():
+        return Owner.RUN
+    signs = sum((path / name).is_file() for name in (folder.SWEEP_MEMBERS, _OF_A_SWEEP))
+    if signs == 1:
+        signs += any(path.glob(f"*=*/{folder.PROVENANCE}"))
+    return Owner.SWEEP if signs == 2 else None
 
 
 def is_member(out: Path) -> bool:
