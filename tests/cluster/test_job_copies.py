@@ -103,7 +103,9 @@ def test_an_error_in_the_analysis_costs_no_saved_step(site):
 def test_saved_steps_are_dropped_for_another_program_or_by_an_order(site):
     """The first, only while the folder has no result."""
     batch = Batch(site)
-    assert run_chain(batch, fails_at=0).returncode == 1
+    other = write_chain(site, fails_at=0).rename(site / "other.py")
+    command = ["cluster", "job", other, batch.out, "--data", batch.data, "--stand-in"]
+    assert lockstep(*command, check=False).returncode == 1
     assert "takes over" not in run_chain(batch, fails_at=3).stdout
     assert "add --give-up-copies" in run_chain(batch, fails_at=3).stderr
     assert "begins at step 0" in run_chain(batch, "--give-up-copies", fails_at=3).stdout
