@@ -47,3 +47,14 @@ def test_atoms_that_a_file_fixes_are_not_set_free_in_silence(tmp_path, constrain
     with pytest.raises(ProgramError, match="set freeze"):
         load(tmp_path, **keys)
     assert load(tmp_path, **keys, freeze=[]).steps == 1
+
+
+@pytest.mark.parametrize(("name", "old"), [("velo", np.ones((4, 3))), ("mass", np.ones(4))])
+def test_a_column_that_ase_has_carried_along_does_not_win_over_its_own(tmp_path, name, old):
+    atoms = bulk("Cu", cubic=True)
+    atoms.set_masses([65] * 4)
+    atoms.set_momenta(np.eye(4, 3))
+    atoms.new_array(name, old)
+    atoms.write(tmp_path / "a.xyz")
+    with pytest.raises(ProgramError, match=r"both velocities|they differ"):
+        read_configuration(tmp_path / "a.xyz")

@@ -26,6 +26,9 @@ Some systems also have `masses`, `charges` (float64) and `molecules` (int64), on
 `starts` never changes. It is in step 0 if displacements are measured, and in every step if the run
 also has `keep_every`, so that a branch can go on with them.
 
+If strain or vacancies are measured, the step with the first timesteps also has the state before
+them: a `first_box`, and `first atoms` with the columns of `starts`, unless those serve.
+
 Pieces of earlier releases have a block `plan`, `domain` or `domains`, and perhaps a fifth sum.
 Those are not read.
 
@@ -60,6 +63,8 @@ CHARGES = "charges"
 MOLECULES = "molecules"
 BONDED_TO = "bonded_to"
 STARTS = "starts"
+FIRST_ATOMS = "first atoms"
+FIRST_BOX = "first box"
 SUMS = "sums"
 GROUPS = "groups"
 BOX = "box"
@@ -78,6 +83,10 @@ Dividers = tuple[tuple[float, ...], ...]
 def periodic_axes(boundary: str) -> tuple[bool, bool, bool]:
     x, y, z = (letter == "p" for letter in boundary)
     return x, y, z
+
+
+def first_box(prism: Prism, timestep: int) -> NDArray[np.float64]:
+    return np.array([*prism, (0, timestep, 0)], float)
 
 
 class Sum(IntEnum):

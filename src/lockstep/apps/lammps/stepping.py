@@ -12,7 +12,7 @@ import numpy as np
 from msgspec import Struct, msgpack, structs
 
 from lockstep import ProgramError
-from lockstep.apps.atoms.snapshot import STARTS
+from lockstep.apps.atoms.snapshot import FIRST_BOX, STARTS, first_box
 from lockstep.apps.lammps import (
     atoms,
     edits,
@@ -100,6 +100,7 @@ class _Live(Interpreter):
     follows_atoms = False
     wanted: tuple[str, ...] = ()
     starts: Any = None  # Where the atoms were when the first run began, if it has just done so.
+    first_box: Any = None  # Theirs.
     cuts_minimize = remembers = False
     may_be_kept = True  # This step's snapshot. So may the one with which a run ends.
     features: Collection[str] = ()
@@ -173,7 +174,7 @@ class _Live(Interpreter):
         self.run(most if self.can_pause else run.last - begin)
         self.look()
         if self.cursor.is_preparing:  # No atom counts as displaced yet.
-            self.starts = atoms.read_starts(self.lammps)
+            self.starts, self.first_box = atoms.read_starts(self.lammps), None
         return self.instance.timestep - begin
 
     @property
@@ -330,7 +331,7 @@ class Stepper:
         is_last = step >= replica.last_step
         while is_last and not replica.may_stop_early and live.advance():
             _run_one_step(live, replica, None)  # Its length depends on its results.
-        starts, seen = live.starts, live.seen
+        starts, box, seen = live.starts, live.first_box, live.seen
         pieces += instance.files.take_pieces()
         _drop_published(live, replica)
         _look_at_halt(live, replica)
@@ -343,7 +344,7 @@ class Stepper:
             if may_end:
                 bookmark.leave()
             if may_end and _finishes(live, replica, is_last):  # As after `write_data`.
-                seen, starts = live.seen, live.starts
+                starts, box, seen = live.starts, live.first_box, live.seen
                 pieces += instance.files.take_pieces()
                 bookmark = _Bookmark(live, replica)
             else:
@@ -352,6 +353,7 @@ class Stepper:
             pieces += _close_files(live, replica)
         self._cursor = bookmark.cursor()
         blocks = {PIECES: pieces, STARTS: starts, **dict(zip(_LOOKED_AT, seen, strict=True))}
+        blocks[FIRST_BOX] = None if starts is None else box
         if wants_state:
             blocks |= bookmark.blocks(self._ahead)
         blocks["report"].values.update({QUIT: live.status} if live.status else {})
@@ -535,6 +537,7 @@ def _run_one_step(live: _Live, replica: Replica, ahead: list[float] | None) -> N
             break
         if live.cursor.is_preparing:
             live.starts, live.follows_atoms = atoms.read_starts(live.lammps), True
+            live.first_box = first_box(atoms.read_box(live.lammps).prism, live.instance.timestep)
             live.cursor.is_preparing = False
             # Starts replace an earlier system's origins. Without any, those must be dropped.
             live.changes = Changes(np.empty((2, 0), np.int64) if live.starts is None else None)

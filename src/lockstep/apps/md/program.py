@@ -116,6 +116,7 @@ def assemble(
         temperature=temperature,
         has_starts=has_starts,
         keeps_starts=keeps,
+        has_reference=analysis.has_reference,
     )
     longest = max(stage.timesteps_per_step for stage in schedule)
     probe, cores = probe_of(potential, system), sizing.cores_max(system, cost_s, longest, settings)

@@ -71,8 +71,24 @@ def test_the_system_after_clear_has_its_own_reference(table, tmp_path):
     other = SOLID.replace("0 4", "0 5")
     script = f"{SOLID}; run 20; clear; {other}; reset_timestep 50; run 10; {STRETCH}; run 10"
     last = [*lockstep.run_inline(run_file(tmp_path, script, table))][-1]
-    assert (last["reference_timestep"], last["vacancies"]) == (60, 0)
+    assert (last["reference_timestep"], last["vacancies"]) == (60 if table else 50, 0)
     assert last["mean_volumetric_strain"] == pytest.approx(STRETCHED)
+
+
+@pytest.mark.parametrize("engine", ["md", "lammps", "script on md"])
+def test_the_reference_is_the_state_before_the_first_timestep(engine, tmp_path):
+    moving = SOLID.replace("zero", "lj/cut") + " 1 1; velocity all create 1e-12 1; fix 1 all nve"
+    pull = "reset_timestep 40; fix 2 all deform 1 x scale 1.02 y scale 1.02 z scale 1.02; run 10"
+    shift = "displace_atoms all move .1 .1 .1; neigh_modify every 1 delay 0 check no"
+    path = run_file(tmp_path, f"{SOLID if engine == 'lammps' else moving}; {shift}; {pull}")
+    if engine == "md":
+        stretch = ", ".join(f"{axis}.scale = 1.02" for axis in "xyz")
+        keys = f"steps = 1\ndeform = {{ {stretch} }}"
+        path.write_text(EVERYTHING.replace("steps = 3", keys).replace("= 0.05", "= 0"))
+    assert ("md format" in loading.load(path).identity) == (engine != "lammps")
+    last = [each for each in lockstep.run_inline(path) if "vacancies" in each][-1]
+    assert last["mean_volumetric_strain"] == pytest.approx(STRETCHED)
+    assert (last["reference_timestep"], last["vacancies"]) == (40 * (engine != "md"), 0)
 
 
 def test_a_script_that_only_minimises_needs_a_run_to_count_from(tmp_path):

@@ -16,7 +16,7 @@ from lockstep.apps.analysis.materials import tiles
 from lockstep.apps.analysis.materials.tiles import Tiling
 from lockstep.apps.analysis.quantities import Values
 from lockstep.apps.atoms.prism import Prism
-from lockstep.apps.atoms.snapshot import IDS, POSITIONS, System
+from lockstep.apps.atoms.snapshot import FIRST_ATOMS, FIRST_BOX, IDS, POSITIONS, STARTS, System
 from lockstep.apps.kernels.kernel import Array
 
 PRESENT_IDS = "reference's present ids"
@@ -42,7 +42,8 @@ def declare(
 ) -> Reference:
     before, atoms = [*map(step.carried, _CARRIED)], [values[IDS], values[POSITIONS]]
     clock, box = (values["step"], values["timestep"]), (system.true_box, system.imaged)
-    *kept, box_now, published = choose_reference(before, atoms, *box, clock, wanted)
+    first = [values.get(FIRST_ATOMS, values.get(STARTS)), values.get(FIRST_BOX)]
+    *kept, box_now, published = choose_reference(before, atoms, first, *box, clock, wanted)
     for name, block in zip(_CARRIED, kept, strict=True):
         step.carry(name, block)
     step.publish_all(step.reduce(operator.or_, published))
@@ -68,6 +69,7 @@ def _or_renewed(box: Any) -> Any:
 def choose_reference(
     before: list[Any],
     atoms: list[Array],
+    first: list[Any],
     prism: Prism,
     periodic: tuple[bool, ...],
     clock: tuple[int, int],
@@ -76,6 +78,7 @@ def choose_reference(
     """A box's rows are its origin, lengths and tilts.
 
     The reference's has a fourth, with its step and timestep, and whether it only stands in.
+    Unless a step is `wanted`, it takes the `first` atoms and box, if the snapshot has them.
     """
     (number, timestep), (*sites, box, latest) = clock, before
     is_renewed = box is not None and (not len(box) or box[3, 2])
@@ -88,8 +91,11 @@ def choose_reference(
                 )
             number = wanted
         ids, positions = atoms
-        sites = [ids.astype(np.int64), positions.copy(), ids.astype(np.int64)]
-        latest = box = np.array([*prism, (number, timestep, number < (wanted or 0))], float)
+        box = np.array([*prism, (number, timestep, number < (wanted or 0))], float)
+        if wanted is None and first[1] is not None:
+            ids, positions, box = first[0][:, 0], first[0][:, 1:], first[1].copy()
+            box[3, 0] = -1  # No step's snapshot.
+        sites, latest = [ids.astype(np.int64), positions.copy(), ids.astype(np.int64)], box
     now = unflipped(prism, _prism_of(latest), periodic)
     return *sites, box, np.array(now, float), now, {"reference_timestep": int(box[3, 1])}
 

@@ -19,6 +19,7 @@ _ENTRY = re.compile(
 _KEYS = ("Lattice", "Origin", "Properties", "pbc")
 _PERIODIC = dict.fromkeys(("t", "true", "1"), "p") | dict.fromkeys(("f", "false", "0"), "f")
 _MASKS = ("move_mask", "selective_dynamics")  # False where an atom, or one of its axes, is fixed.
+_AGREEING, _OTHER = ("position", "velocity", "mass", "charge"), "other "  # If a file has two.
 _MEANINGS = {
     "position": (3, "pos", "position", "positions"),
     "velocity": (3, "velo", "vel", "velocity", "velocities"),
@@ -50,7 +51,12 @@ def read_xyz(text: Text, frame: int) -> Frame:
     used = {at for place in places.values() for at in place}
     if width - 1 in used - {*places.get("fixed", ())}:
         table.require_ending(always_ends_lines=False)
-    momenta = "momentum" in places and "velocity" not in places
+    if (momenta := "momentum" in places) and "velocity" in places:
+        raise text.error(
+            "the file has both velocities and ASE's momenta, of which one may be out of date: "
+            "remove that one, or rename it in Properties",
+            line,
+        )
 
     def parse(rows: Rows) -> Columns:
         names = Names()
@@ -59,6 +65,9 @@ def read_xyz(text: Text, frame: int) -> Frame:
         code = (lambda word: names[_symbol(word)]) if has_numbers else names.__getitem__
         values = rows.table(width, readers | dict.fromkeys(places.get("name", ()), code))
         columns = {key: values[:, at if len(at) > 1 else at[0]] for key, at in places.items()}
+        for key in (each for each in _AGREEING if _OTHER + each in columns):
+            are_equal = (columns[key] == columns[_OTHER + key]).reshape(len(values), -1).all(axis=1)
+            rows.require(are_equal, f"two properties give this atom's {key}, and they differ")
         if momenta:
             # ASE's unit of time makes an atomic mass unit times a squared velocity an electronvolt.
             columns["velocity"] = columns["momentum"] / math.sqrt(UNITS["metal"].kinetic)
@@ -113,6 +122,8 @@ def _places(text: Text, properties: str) -> tuple[dict[str, list[int]], int]:
             if name.lower() in spellings and (meaning != "number" or (kind, size) == ("I", 1)):
                 if size != columns:
                     raise text.error(f"the property {name} needs {columns} columns, not {size}")
+                if meaning in _AGREEING and meaning in places:
+                    places[_OTHER + meaning] = places[meaning]
                 named = meaning == "type" and kind == "S"
                 places["name" if named else meaning] = list(range(width, width + size))
         if name.lower() in _MASKS and size:

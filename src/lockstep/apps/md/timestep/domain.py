@@ -24,14 +24,19 @@ from lockstep.apps.md.timestep.post import Post, check
 from lockstep.apps.md.timestep.rounds import Rounds, Sweep
 
 _ROWS_MIN, _ROWS_MAX = 1 << 20, 1 << 25
+_MANY_COPIES, _ROUTES_MAX = 500, 1 << 30  # In a tiny box, each image has a route to every other.
 _STRIPE_ROWS = 512  # Their forces fill one TLS record.
 _SIDE, _HELD, _WITH_ARRIVALS = range(3)  # The census. Its last entry is there for each side.
 
 
+def _copies_max(system: System, looks_around: bool) -> int:
+    margins = 2 * system.cutoff * (1 + looks_around)
+    return math.prod(math.ceil(1 + margins / length) for length in system.periods)
+
+
 def _rows_for(system: System, looks_around: bool, domains: int, seats: int) -> int:
     """An atom can have many copies in every domain, each of which shares its totals with all."""
-    margins = 2 * system.cutoff * (1 + looks_around)
-    copies = math.prod(math.ceil(1 + margins / length) for length in system.periods)
+    copies = _copies_max(system, looks_around)
     rows = min(max(copies**2 * domains * system.atoms, _ROWS_MIN), _ROWS_MAX)
     # An odd number of blocks keeps the workers' arrays out of each other's cache sets.
     return (min(rows // BLOCK + 1000, ulimits.rows_allowed(seats) // BLOCK - 1) | 1) * BLOCK
@@ -52,10 +57,14 @@ class Domain:
         self.points[-WIDTH:, :3] = FAR
         self._table = crew.array("table", (3, rows))
         self.mail = Mail(crew, post, rows)
-        self._keys, self._routes = crew.array("keys", (2, rows), np.int32)
+        routes, copies = rows, _copies_max(system, rounds.looks_around)
+        if len(post.seated) == 1 and copies > _MANY_COPIES:  # Only routes to others need rows.
+            routes = max(rows, min(copies**2 * system.atoms, _ROUTES_MAX))
+        self._keys = crew.array("keys", (rows,), np.int32)
+        self._routes = crew.array("routes", (routes,), np.int32)
         self._starts = crew.array("starts", (32 * rows,), np.int32)
         self._columns = crew.array("columns", (seats, len(self._starts)), np.int32)
-        self._shared, self._overlaps = crew.array("overlaps", (2, seats, rows), np.int32)
+        self._shared, self._overlaps = crew.array("overlaps", (2, seats, routes), np.int32)
         self._marks = crew.array("marks", (rows // BLOCK,), np.int64)
         self._all_lists = self._lists = Lists(
             crew.array("queues", (seats, QUEUE), np.int64),

@@ -32,6 +32,7 @@ class Job(NamedTuple):
     has_starts: bool
     keeps_starts: bool
     """Whether steps after the first have that block too."""
+    has_reference: bool
 
     def first_piece(self, partition: int) -> Piece:
         system, source = self.system, self.source
@@ -43,6 +44,8 @@ class Job(NamedTuple):
             if (starts := source.starts_of(atoms.ids)) is None:
                 starts = atoms.positions + atoms.images * system.lengths
             piece[snapshot.STARTS] = np.column_stack([atoms.ids, starts])
+        if self.has_reference:
+            piece[snapshot.FIRST_ATOMS] = np.column_stack([atoms.ids, atoms.positions])
         return piece
 
     def is_first_of_installation(self) -> bool:

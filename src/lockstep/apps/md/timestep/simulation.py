@@ -10,7 +10,17 @@ import lockstep
 from lockstep.apps.atoms import box
 from lockstep.apps.atoms.box import Box
 from lockstep.apps.atoms.formats import kept
-from lockstep.apps.atoms.snapshot import BOX, FORCES, STARTS, SUMS, VARIABLES, VIRIAL
+from lockstep.apps.atoms.snapshot import (
+    BOX,
+    FIRST_ATOMS,
+    FIRST_BOX,
+    FORCES,
+    STARTS,
+    SUMS,
+    VARIABLES,
+    VIRIAL,
+    first_box,
+)
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import Indices, Reals
@@ -89,8 +99,11 @@ class Simulation:
             piece = rank.pieces[partition] if rank.first_step else job.first_piece(partition)
             atoms.append(pieces.atoms_of(piece))
             shared = (*map(piece.get, (BOX, VARIABLES, FAILURE)), FORCES in piece, True)
-            if STARTS in piece:  # Any worker on the node may come to save the partition.
-                np.save(rank.scratch / f"{STARTS} {partition}", piece[STARTS])
+            for name in piece.keys() & {
+                STARTS,
+                FIRST_ATOMS,
+            }:  # Any worker here may come to save it.
+                np.save(rank.scratch / f"{name} {partition}", piece[name])
             if job.observer and not partition:
                 self._notes = copy.deepcopy(
                     {name: piece.get(name) for name in job.observer.recalls}
@@ -108,24 +121,38 @@ class Simulation:
         peers = Peers(self._placement, step.number, self._cells.first_domain)
         if is_new := step.number == stage.first_step:
             before = self._open_stage(peers, before)
-        saved = (shared.variables, before, is_new)
-        worker.begin(staging, before.frame(system), shared.is_loose, *saved)
+        self._enter(before, shared.variables, shared.is_loose, is_new)
         if is_new or worker.is_done or not shared.has_forces:
             worker.set_up()
         first, last, failure = stage.timestep(step.number - 1), stage.timestep(step.number), None
         if job.observer:
             state, failure = self._observe(job.observer, step, peers, before)
         else:
-            worker.run(first, last)
+            self._advance(before, first, last)
             state = self._state(before, last)
         with self._placement.saving():
             self._save(step, state, failure)
         following = job.stagings[stages.place_of(self._schedule, step.number + 1)]
         if is_loose := bool(stage.keys.changing_axes) or following is not staging:
-            state.atoms[:, ANCHOR:] = state.tallies[:, :FORCE]
-            self._placement.domain.fill(state.atoms)
+            self._loosen(state)
         block = state.box.block() if staging.reports else None
         return _Shared(block, state.variables, failure, True, is_loose)
+
+    def _enter(self, frame: Box, variables: Reals | None, is_loose: bool, is_new: bool) -> None:
+        self._frame = frame.frame(self._system)
+        self._worker.begin(self._staging, self._frame, is_loose, variables, frame, is_new)
+
+    def _loosen(self, state: _State) -> None:
+        state.atoms[:, ANCHOR:] = state.tallies[:, :FORCE]
+        self._placement.domain.fill(state.atoms)
+
+    def _advance(self, before: Box, first: int, last: int) -> None:
+        """Whenever the box has shrunk by much, it becomes the frame, as it does between steps."""
+        while first < last:
+            if self._worker.needs_frame:
+                self._loosen(state := self._state(before, first))
+                self._enter(state.box, state.variables, is_loose=True, is_new=False)
+            first = self._worker.run(first, last)
 
     def _open_stage(self, peers: Peers, before: Box) -> Box:
         job, system, placement, stage = (
@@ -158,7 +185,7 @@ class Simulation:
         for timestep in (*pauses, stage.timestep(step.number)):
             accident = None
             try:
-                self._worker.run(state.timestep, timestep)
+                self._advance(before, state.timestep, timestep)
                 state = self._state(before, timestep)
             except BlowUp as error:
                 if not observer.survives:
@@ -182,12 +209,12 @@ class Simulation:
         return self._placement.reduce(box.extent(atoms[:, :3]), np.maximum)
 
     def _state(self, before: Box, timestep: int) -> _State:
-        """This worker's atoms, taken from the step's frame to the box that they have reached."""
+        """This worker's atoms, taken from the frame to the box that they have reached."""
         (atoms, tallies, virial, variables), keys = self._worker.outcome(), self._staging.stage.keys
         changing = variables if keys.changing_axes or keys.adaptive_dt else None
         now = before.after(changing, self._extent(atoms))
         if keys.changing_axes:
-            box.stretch(atoms, before.frame(self._system), now.frame(self._system))
+            box.stretch(atoms, self._frame, now.frame(self._system))
         return _State(atoms, tallies, virial, variables, now, timestep)
 
     def _piece(self, state: _State, partition: int, order: Indices | None = None) -> Piece:
@@ -219,6 +246,12 @@ class Simulation:
             starts = self._rank.scratch / f"{STARTS} {partition}.npy"
             if (self._job.keeps_starts or not step.number) and starts.exists():
                 piece[STARTS] = np.load(starts)
+            if self._job.has_reference and not step.number:
+                piece[FIRST_ATOMS] = np.load(self._rank.scratch / f"{FIRST_ATOMS} {partition}.npy")
+                end = observer.clock(0)[0] if observer else stage.timestep(0)
+                piece[FIRST_BOX] = first_box(
+                    system.prism, end - stage.timestep(0) + stage.timestep(-1)
+                )
             if observer:
                 piece |= observer.per_atom(step.number, system, stage, piece)
                 piece[FAILURE] = failure and tuple(failure)

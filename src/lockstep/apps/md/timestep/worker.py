@@ -31,6 +31,7 @@ _COARSER = 64.0
 _LIMB_BOUNDS = (0.5, 2.0**18)  # Of the grids whose virials `exact_sums` can take as they are.
 _NO_VIRIAL, _NO_ROWS = np.empty((0, len(TENSOR))), np.empty(0, np.int32)
 _CUTOFF_STEPS = 512  # In the frame it grows by such shares, since each new one costs a `Layout`.
+_SCALE_MIN = 0.5  # Of the box in its frame, where the lists reach so much farther along all axes.
 
 
 class Outcome(NamedTuple):
@@ -79,10 +80,13 @@ class Worker:
         self._evaluate(tally=True, is_level=True)
         self.integrator.set_up(self._sums)
 
-    def run(self, first: int, last: int) -> None:
-        """From one timestep to another. If it raises a `BlowUp`, all workers raise the same."""
+    def run(self, first: int, last: int) -> int:
+        """From one timestep to another. If it raises a `BlowUp`, all workers raise the same.
+
+        Returns where it has stopped, which is earlier if the box has shrunk and `needs_frame`.
+        """
         if first == last or self.is_done:
-            return
+            return last
         integrator, domain, placement = self.integrator, self._domain, self._placement
         atoms = placement.loose_atoms() if self._is_loose else domain.atoms
         self._move(integrator.start, atoms, first)
@@ -90,12 +94,21 @@ class Worker:
             if not timestep % _KEY_TIMESTEPS:
                 placement.renew_keys()
             self._age += 1
-            self._evaluate(tally=timestep == last)
-            move = integrator.finish if timestep == last else integrator.advance
+            stops = timestep == last or self.needs_frame
+            self._evaluate(tally=stops)
+            move = integrator.finish if stops else integrator.advance
             self._move(move, domain.atoms, timestep, self._sums)
+            if stops:
+                break
         if placement.reduce(np.array([float(bool(self._blow_up))]))[0]:
             raise self._first_blow_up()
         integrator.check_sums()
+        return timestep
+
+    @property
+    def needs_frame(self) -> bool:
+        scales = self.integrator.scales()
+        return scales is not None and min(scales.tolist()) < _SCALE_MIN
 
     def outcome(self) -> Outcome:
         """Until `set_up` or `run`, only the forces among its tallies are known."""
