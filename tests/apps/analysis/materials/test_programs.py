@@ -85,7 +85,8 @@ def test_the_reference_is_the_state_before_the_first_timestep(engine, tmp_path):
         stretch = ", ".join(f"{axis}.scale = 1.02" for axis in "xyz")
         keys = f"steps = 1\ndeform = {{ {stretch} }}"
         path.write_text(EVERYTHING.replace("steps = 3", keys).replace("= 0.05", "= 0"))
-    assert ("md format" in loading.load(path).identity) == (engine != "lammps")
+    program = loading.load(path)
+    assert ("lammps format" in program.identity) == (engine == "lammps"), program.description
     last = [each for each in lockstep.run_inline(path) if "vacancies" in each][-1]
     assert last["mean_volumetric_strain"] == pytest.approx(STRETCHED)
     assert (last["reference_timestep"], last["vacancies"]) == (40 * (engine != "md"), 0)

@@ -114,7 +114,8 @@ def _box(text: Text, entries: dict[str, str]) -> Any:
 
 def _places(text: Text, properties: str) -> tuple[dict[str, list[int]], int]:
     """The columns of each quantity that is used, and how many columns there are."""
-    parts, places, width = properties.split(":"), {}, 0
+    parts, width = properties.split(":"), 0
+    places: dict[str, list[int]] = {}
     if len(parts) % 3:
         raise text.error("Properties must consist of name:kind:columns entries")
     for name, kind, size in zip(parts[::3], parts[1::3], map(text.count, parts[2::3]), strict=True):

@@ -17,7 +17,13 @@ from lockstep.apps.kernels.kernel import Reals, load_all
 from lockstep.apps.md.config import conditions
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.integrate import nose_hoover
-from lockstep.apps.md.integrate.integrator import BlowUp, freedoms, remaining, stochastic_scale
+from lockstep.apps.md.integrate.integrator import (
+    LONE_ATOM,
+    BlowUp,
+    freedoms,
+    remaining,
+    stochastic_scale,
+)
 from lockstep.apps.md.integrate.nose_hoover import (
     BAROSTAT,
     BEGIN,
@@ -88,6 +94,10 @@ class _Bath:
 
     def heat(self, timestep: int) -> float:
         return self._boltzmann * self._stage.temperature(self.keys, timestep)
+
+    def count(self, moment: Moment) -> float:
+        """Of its atoms."""
+        return float(moment.rows[2 * self._row : 2 * self._row + 2, -1].sum())
 
     def rescale(self, moment: Moment, timestep: int, seed: int) -> None:
         own = slice(2 * self._row, 2 * self._row + 2)
@@ -183,6 +193,8 @@ class Couplings:
         return Moment(variables, self._sums_at)
 
     def set_up(self, moment: Moment) -> None:
+        if self._system.atoms > 1 and any(each.count(moment) == 1 for each in self._baths):
+            raise ProgramError(LONE_ATOM)
         self._act(SET_UP, moment, self._stage.first_timestep)
 
     def begin(self, moment: Moment, timestep: int) -> None:

@@ -36,6 +36,10 @@ from lockstep.apps.md.timestep.layout import ANCHOR, ID, POINT, TYPE, VELOCITY
 MOVE_MAX = 0.49
 """The longest move in one timestep, in cutoffs."""
 NOT_FINITE = "feels a force that is not finite"
+LONE_ATOM = (
+    "a group of one atom has no temperature, which counts 3N - 3 degrees of freedom: "
+    "set its velocity, or give it a Langevin thermostat"
+)
 
 _OVERLOADED = "feels forces or densities that cancel, but are too large to add up exactly"
 _AHEAD = 48  # So many moves outlast a cache miss.

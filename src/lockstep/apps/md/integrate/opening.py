@@ -13,7 +13,7 @@ from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.config.conditions import ALL, Axes, Velocity
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.integrate import groups
-from lockstep.apps.md.integrate.integrator import freedoms
+from lockstep.apps.md.integrate.integrator import LONE_ATOM, freedoms
 from lockstep.apps.md.timestep.layout import GROUPS, ID, TYPE, VELOCITY
 
 _MASS, _TWICE, _ATOMS = 3, 4, 5  # After the momentum.
@@ -59,6 +59,8 @@ class Opening:
         x, y, z = (masses * drawn * drawn).T
         terms = np.column_stack([masses * drawn, masses, x + y + z, np.ones(len(drawn))])
         moments = exact_sums.total(self._reduce(exact_sums.of_columns(np.ascontiguousarray(terms))))
+        if moments[_ATOMS] == 1 < self._system.atoms and temperature:
+            raise lockstep.ProgramError(LONE_ATOM)
         drift = moments[:3] / moments[_MASS] if seed is not None and moments[_MASS] else 0.0
         has = (moments[_TWICE] - (moments[:3] * drift).sum()) * units.kinetic
         wants = freedoms(moments[_ATOMS]) * units.boltzmann * temperature
