@@ -353,7 +353,7 @@ class Stepper:
             pieces += _close_files(live, replica)
         self._cursor = bookmark.cursor()
         blocks = {PIECES: pieces, STARTS: starts, **dict(zip(_LOOKED_AT, seen, strict=True))}
-        blocks[FIRST_BOX] = None if starts is None else box
+        blocks |= {} if starts is None else {FIRST_BOX: box}
         if wants_state:
             blocks |= bookmark.blocks(self._ahead)
         blocks["report"].values.update({QUIT: live.status} if live.status else {})

@@ -78,6 +78,7 @@ def test_the_system_after_clear_has_its_own_reference(table, tmp_path):
 @pytest.mark.parametrize("engine", ["md", "lammps", "script on md"])
 def test_the_reference_is_the_state_before_the_first_timestep(engine, tmp_path):
     moving = SOLID.replace("zero", "lj/cut") + " 1 1; velocity all create 1e-12 1; fix 1 all nve"
+    moving = moving.replace("0 4", "0 14")
     pull = "reset_timestep 40; fix 2 all deform 1 x scale 1.02 y scale 1.02 z scale 1.02; run 10"
     shift = "displace_atoms all move .1 .1 .1; neigh_modify every 1 delay 0 check no"
     path = run_file(tmp_path, f"{SOLID if engine == 'lammps' else moving}; {shift}; {pull}")
