@@ -56,6 +56,10 @@ class Batch:
         """The next job gets the same disks, so it should compute no step again."""
         self.note_the_end(origin=len(self.lines()) - 1)
 
+    def superseded_lines(self):
+        """A kill can also leave a step's files without its line, and those go aside by right."""
+        return [line for aside in self.out.glob("superseded/*") for line in lines_in(aside)]
+
     def check_that_it_went_on(self):
         """Returns the lines that were moved aside."""
         first, lines = self._origin + 1, self.lines()

@@ -186,7 +186,7 @@ def test_a_job_takes_over_the_copies_on_its_hosts(site, monkeypatch, hosts):
     eventually(lambda: "goes on from" in batch.said() or process.poll() is not None, 240)
     process.send_signal(signal.SIGUSR1)
     assert process.wait(240) == 0, batch.said()
-    assert batch.check_that_it_went_on() == [] and not (batch.out / "superseded").exists()
+    assert batch.check_that_it_went_on() == [] and not batch.superseded_lines()
     assert [path.name for path in batch.data.glob("*/*")] == ([] if "n1" in hosts else ["n1"])
 
 

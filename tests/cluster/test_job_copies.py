@@ -247,7 +247,7 @@ def test_no_result_is_replaced_while_another_host_may_have_its_step(site, monkey
     describe_job(site, Restarts=3, PreemptTime="2030-01-01T00:00:00")
     end_after(batch, process, "")
     assert (site / "requests").read_text().endswith(f"update JobId={id} ReqNodeList=\n")
-    assert batch.check_that_it_went_on() == [] and not (batch.out / "superseded").exists()
+    assert batch.check_that_it_went_on() == [] and not batch.superseded_lines()
 
 
 @pytest.mark.parametrize("is_exact", [True, False])
@@ -258,7 +258,7 @@ def test_other_hosts_go_on_with_the_same_results_or_by_an_order(site, monkeypatc
     monkeypatch.setenv("SLURM_JOB_NODELIST", "n3,n4")
     order = [] if is_exact else ["--give-up-copies"]
     assert begin(batch, len(batch.lines()) + 5, *order, restarts=1).wait(240) == 0, batch.said()
-    assert bool(batch.check_that_it_went_on()) == (batch.out / "superseded").exists() != is_exact
+    assert bool(batch.check_that_it_went_on()) == bool(batch.superseded_lines()) != is_exact
     assert "left on n1, n2 are no longer needed" in batch.said()
 
 

@@ -118,7 +118,7 @@ def test_a_job_asks_for_the_hosts_that_have_the_copies(slurm, tmp_path):
     eventually(batch.said, 240, lambda said: "goes on from" in said or "Error" in said)
     slurm("scancel", "--batch", "--signal=USR1", job)
     eventually(lambda: not slurm("squeue", "-h"), 240)
-    assert batch.check_that_it_went_on() == [] and not (batch.out / "superseded").exists()
+    assert batch.check_that_it_went_on() == [] and not batch.superseded_lines()
 
 
 @pytest.mark.parametrize("is_cut_off", [True, False])
@@ -141,5 +141,5 @@ def test_a_job_that_loses_its_first_host_goes_on_from_the_copies_on_the_others(
     eventually(lambda: not slurm("squeue", "-h"), 240)
     fields = slurm("scontrol", "show", "job", job).split()
     assert {"JobState=COMPLETED", "Restarts=1", "NodeList=n[2-3]"} <= set(fields), batch.said()
-    assert batch.check_that_it_went_on() == [] and not (batch.out / "superseded").exists()
+    assert batch.check_that_it_went_on() == [] and not batch.superseded_lines()
     assert "is now told to exit" in batch.said() or not is_cut_off
