@@ -15,7 +15,7 @@ from lockstep.net.authority import Authority
 from lockstep.net.credentials import Role
 from lockstep.worker.gang import baton
 from lockstep.worker.gang.stream import Stream
-from lockstep.worker.gang.switchboard import Switchboard
+from lockstep.worker.gang.switchboard import Address, Switchboard
 from lockstep.worker.gang.tls_link import Context, TlsLink
 
 
@@ -33,7 +33,7 @@ def shake_hands(*links):
 class Rank:
     def __init__(self, number, key=b"a"):
         listener = socket.create_server(("127.0.0.1", 0))
-        self.address = listener.getsockname()
+        self.address = Address(*listener.getsockname())
         self.switchboard = Switchboard(number, listener, key * 32)
 
     def reset(self):

@@ -5,6 +5,7 @@ import mmap
 import os
 import resource
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
@@ -16,7 +17,7 @@ from typing import Literal
 
 import msgspec
 
-from lockstep import linux
+from lockstep import linux, memory_folder
 from lockstep.client.access import Access
 from lockstep.client.leader import Leader
 from lockstep.cluster.etcd_program import find_etcd
@@ -29,6 +30,7 @@ from lockstep.ledger.interface import Unavailable
 from lockstep.ledger.opening import open_ledger
 from lockstep.net import tls
 from lockstep.net.credentials import Credential, Role
+from lockstep.protocol.gang import MPI_PORTS
 from lockstep.words import count
 
 _MB = 1_000_000
@@ -53,7 +55,14 @@ class Finding(msgspec.Struct, frozen=True):
 
 
 def examine_machine(data: Path) -> list[Finding]:
-    return [_cores(), _shared_memory(), *_limits(), *_disk(data), _etcd(None, needed=False)]
+    return [
+        _cores(),
+        _shared_memory(),
+        _ranks_memory(),
+        *_limits(),
+        *_disk(data),
+        _etcd(None, needed=False),
+    ]
 
 
 def examine_share(share: Share) -> list[Finding]:
@@ -61,6 +70,7 @@ def examine_share(share: Share) -> list[Finding]:
         Finding("machine", "ok", machine_name()),
         _cores(),
         _shared_memory(),
+        _ranks_memory(),
         *_limits(),
         *_disk(folder_of(share)),
     ]
@@ -70,7 +80,8 @@ def examine_share(share: Share) -> list[Finding]:
         findings.append(asyncio.run(_ledger(share.ledger, folder_of(share) / "controller.pem")))
     if (folder_of(share) / "node.pem").exists():
         node = Credential(folder_of(share) / "node.pem")
-        findings += _reach(node, Role.CONTROLLER, list(map(tls.parse_address, share.controllers)))
+        controllers = list(map(tls.parse_address, share.controllers))
+        findings += [*_reach(node, Role.CONTROLLER, controllers), *_ports_for_mpi(controllers)]
     return findings
 
 
@@ -140,6 +151,33 @@ def _shared_memory() -> Finding:
     if available < 1000 * _MB:
         return Finding("shared memory", "warning", found, "Close other programs")
     return Finding("shared memory", "ok", found)
+
+
+def _ranks_memory() -> Finding:
+    root, usual = memory_folder.root(), memory_folder.SHARED_MEMORY
+    found = f"{usual} has {memory_folder.size_of(usual) / _MB:,.0f} MB"
+    if root == usual and memory_folder.size_of(root) >= 1000 * _MB:
+        return Finding("ranks' memory", "ok", found)
+    found += f", so ranks share their arrays in {root}, which is slower" * (root != usual)
+    return Finding("ranks' memory", "warning", found, "Enlarge it, as with Docker's --shm-size")
+
+
+def _ports_for_mpi(controllers: list[tls.Address]) -> Iterator[Finding]:
+    """An open port without a listener refuses a call, and a firewall mostly swallows it."""
+    unused = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[1])
+    for host, port in controllers:
+        if _gets_through(host, port) and not _gets_through(host, unused):
+            found = f"only Lockstep's own ports are open on {host}"
+            yield Finding("ports for MPI", "warning", found, MPI_PORTS)
+            return
+
+
+def _gets_through(host: str, port: int) -> bool:
+    try:
+        socket.create_connection((host, port), _REACH_S).close()
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError)
+    return True
 
 
 def _limits() -> Iterator[Finding]:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import functools
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from lockstep.errors import LockstepError
@@ -21,6 +21,8 @@ _ACCEPT_AGAIN_S = 0.1
 
 SIDE_DOOR = b"H"
 """Sent before the handshake, which begins with another byte, by a link that wants a thread."""
+
+Door = Callable[[socket.socket], object]
 
 
 async def dial(
@@ -75,7 +77,7 @@ async def listen(
 
 
 class SharedPort:
-    """Listens like `listen`, but gives each link that begins with `SIDE_DOOR` to `divert`."""
+    """Listens like `listen`, but a connection whose first byte names one of `doors` goes there."""
 
     def __init__(
         self,
@@ -83,11 +85,11 @@ class SharedPort:
         address: Address,
         new_link: Callable[[], Link[Any]],
         admit: Callable[[Link[Any], Identity], None],
-        divert: Callable[[socket.socket], None],
+        doors: Mapping[bytes, Door],
     ) -> None:
         self._context = credential.server_context()
         self._accepted = functools.partial(_accepted, new_link, admit)
-        self._divert = divert
+        self._doors = doors
         family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
         try:
             self._listener = socket.create_server(address, family=family, backlog=_BACKLOG)
@@ -110,12 +112,13 @@ class SharedPort:
         try:
             async with asyncio.timeout(HANDSHAKE_S):
                 await _readable(connection)
-            diverted = connection.recv(1, socket.MSG_PEEK) == SIDE_DOOR and connection.recv(1)
+            if door := self._doors.get(connection.recv(1, socket.MSG_PEEK)):
+                connection.recv(1)
         except OSError:
             connection.close()
             return
-        if diverted:
-            self._divert(connection)
+        if door:
+            door(connection)
             return
         with contextlib.suppress(OSError):
             await asyncio.get_running_loop().connect_accepted_socket(

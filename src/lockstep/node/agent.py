@@ -8,6 +8,7 @@ import logging
 import os
 import random
 import secrets
+import socket
 import time
 from collections.abc import Collection
 
@@ -33,6 +34,7 @@ from lockstep.node.vault_link import VaultLink
 from lockstep.node.virtual_pool import virtual_pool
 from lockstep.protocol import control, vault
 from lockstep.protocol.confinement import NO_LANDLOCK
+from lockstep.protocol.gang import KNOCK
 from lockstep.protocol.record import Member
 from lockstep.protocol.releases import work_together
 from lockstep.release import release
@@ -93,7 +95,11 @@ class Agent:
         config = self._config
         async with self._tasks as tasks:
             tasks.create_task(self._vault.watch())
-            port = self._peers.listen((config.bind, config.port), self._halos.accept)
+            port = self._peers.listen(
+                (config.bind, config.port),
+                self._halos.accept,
+                lambda connection: tasks.create_task(self._usher(connection)),
+            )
             self._node = await self._vault.open(functools.partial(self._make_node, port))
             self._peers.node = self._halos.node = self._node
             log.info("%s is up with %d cores", config.name, len(self._rows))
@@ -127,6 +133,21 @@ class Agent:
             *parts, self._boards.make, cpus.processor_type(), config.rack, config.checkpoints
         )
         return Node(me, hardware, opened)
+
+    async def _usher(self, connection: socket.socket) -> None:
+        """Passes a call on to a rank, which checks that the caller has its gang's key."""
+        with connection, contextlib.suppress(OSError):
+            connection.setblocking(False)
+            knock = b""
+            async with asyncio.timeout(dial.HANDSHAKE_S):
+                while len(knock) < KNOCK.size:
+                    if not (
+                        more := await self._loop.sock_recv(connection, KNOCK.size - len(knock))
+                    ):
+                        return
+                    knock += more
+                for pool in [*self._pools.values()]:
+                    await pool.usher(knock, connection)
 
     def _services_cpu_s(self) -> tuple[float, float, float]:
         agent_s = time.thread_time()

@@ -10,11 +10,11 @@ from pathlib import Path
 import msgspec
 from msgspec import structs
 
-from lockstep import locks
+from lockstep import locks, memory_folder
 from lockstep.folders import resolved
 from lockstep.node.config import NodeConfig
 from lockstep.node.core.effects import StartProgram
-from lockstep.protocol.confinement import MEMORY_ROOT, Confinement
+from lockstep.protocol.confinement import Confinement
 
 _MEMORY_PREFIX = f"lockstep-run-{os.getuid()}-"
 _ACCOUNTS_KEYS = (
@@ -43,7 +43,7 @@ def wrapper(config: NodeConfig, start: StartProgram) -> list[str]:
         program=str(Path(start.files.folder).absolute()),
         home=str(data / "homes" / f"user-{urllib.parse.quote(start.user, safe='')}"),
         scratch=str(data / "scratch" / start.run),
-        memory=f"{MEMORY_ROOT}/{_MEMORY_PREFIX}{start.run}",
+        memory=f"{memory_folder.root()}/{_MEMORY_PREFIX}{start.run}",
     )
     module = [sys.executable, "-P", "-m", "lockstep.worker.confine"]
     return [*module, msgspec.json.encode(confinement).decode()]
@@ -53,4 +53,4 @@ def sweep(config: NodeConfig) -> None:
     """Removes the folders of the runs that have no process on this host any more."""
     with contextlib.suppress(OSError):  # The vault reports a failing disk.
         locks.remove_unheld((config.data / "scratch").glob("*"))
-    locks.remove_unheld(Path(MEMORY_ROOT).glob(f"{_MEMORY_PREFIX}*"))
+    locks.remove_unheld(memory_folder.root().glob(f"{_MEMORY_PREFIX}*"))

@@ -16,6 +16,7 @@ from lockstep.net.tls import Address
 from lockstep.node.children import Tasks
 from lockstep.node.core import events
 from lockstep.node.core.node import Node
+from lockstep.protocol.gang import RANK_DOOR
 from lockstep.protocol.peer import Parcel, ParcelReceipt, PeerMessage
 from lockstep.protocol.record import Member
 
@@ -49,9 +50,12 @@ class Peers:
         self._used_at: dict[Member, float] = {}
         self._outbox: defaultdict[Member, list[PeerMessage]] = defaultdict(list)
 
-    def listen(self, address: Address, divert: Callable[[socket.socket], None]) -> int:
-        """Returns the port. Halo links share it, and go to `divert`."""
-        port = dial.SharedPort(self._credential, address, lambda: Link(_CODEC), self._admit, divert)
+    def listen(
+        self, address: Address, halos: dial.Door, ranks: dial.Door = socket.socket.close
+    ) -> int:
+        """Returns the port. The links of `halos` and of `ranks` share it."""
+        doors = {dial.SIDE_DOOR: halos, RANK_DOOR: ranks}
+        port = dial.SharedPort(self._credential, address, lambda: Link(_CODEC), self._admit, doors)
         self._tasks.create_task(port.serve())
         return port.port
 

@@ -36,6 +36,7 @@ from lockstep.node.core.scheduling.ready_queue import (
 from lockstep.protocol import work
 from lockstep.protocol.arena import Source
 from lockstep.protocol.environment import OF_TASKS
+from lockstep.protocol.gang import KNOCK
 from lockstep.protocol.graph import COUNTER, DIGEST, Blob
 
 _FROM_WORKER: Codec[work.FromWorker] = Codec(work.FromWorker)
@@ -163,6 +164,17 @@ class Pool:
     def tell_launcher(self, effect: TellLauncher) -> None:
         if worker := self._placed.get(effect.launcher):
             self._outbox[worker].append(effect.message)
+
+    async def usher(self, knock: bytes, connection: socket.socket) -> None:
+        """Gives a connection to the launcher that its caller has named, if that is one of these."""
+        name = KNOCK.unpack(knock)[0].decode(errors="replace")
+        while launcher := self._placed.get(name):
+            try:
+                socket.send_fds(launcher.memory, [knock], [connection.fileno()])
+            except BlockingIOError:
+                await asyncio.sleep(10 * TIMER_STEP_S)
+            else:
+                return
 
     def end_task(self, row: int) -> None:
         for worker in [each for each in self._workers.values() if [*each.rows] == [row]]:

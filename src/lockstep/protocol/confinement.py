@@ -5,8 +5,6 @@ from msgspec import Struct, json
 MEMORY_VARIABLE = "LOCKSTEP_SHM_FOLDER"
 """In a confined process, it names the folder that takes the place of /dev/shm."""
 
-MEMORY_ROOT = "/dev/shm"
-
 NO_LANDLOCK = (
     "the kernel cannot confine tasks, which takes Linux 5.13 or later with Landlock turned on. "
     "If every user may read and change all that this account can, add `confine = false` to the "

@@ -1,5 +1,6 @@
 """Gangs: simulations whose partitions are long-lived ranks. See journal/gangs.md."""
 
+import struct
 from collections.abc import Iterable, Sequence
 from typing import Annotated, TypeVar
 
@@ -18,6 +19,16 @@ RANKS_MAX = 1 << 40
 
 WRITTEN_VARIABLE = "LOCKSTEP_WRITTEN_FOLDER"
 """For the nodes of a local run: where the files from the ranks' working folders are kept."""
+
+RANK_DOOR = b"R"
+"""Begins a connection to a node's port that is meant for a rank. A `KNOCK` follows."""
+KNOCK = struct.Struct("!32pI")
+"""The launcher's name, and the rank."""
+
+MPI_PORTS = (
+    "MPI, which scripts and users' gangs may use, listens on ports of the kernel's choice. "
+    "Open net.ipv4.ip_local_port_range between the hosts, or submit such runs with --nodes-max 1"
+)
 
 STATE = HIDDEN + "state "
 TRAIL = HIDDEN + "trail 1"  # The number is its format.
@@ -105,6 +116,7 @@ class Launch(Struct, array_like=True):
     first_step: int
     states: list[Piece]  # Of this node's partitions, in order.
     partitions: bytes  # Like `owners`, for each partition.
+    ports: list[int] = []  # Each node's own.
 
 
 class Probed(Struct, frozen=True, array_like=True):

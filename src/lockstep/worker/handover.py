@@ -11,14 +11,14 @@ from lockstep.protocol.arena import Source
 
 class Handover:
     def __init__(self, line: socket.socket) -> None:
-        self._line = line
+        self.line = line
         self._fds: list[int] = []
 
     def take(self, attach: work.Attach) -> work.Attach:
         """The message, with the descriptors that were sent ahead of it. Earlier ones are closed."""
         while self._fds:
             os.close(self._fds.pop())
-        _, self._fds, _, _ = socket.recv_fds(self._line, 1, 2)
+        _, self._fds, _, _ = socket.recv_fds(self.line, 1, 2)
         if not self._fds:
             raise ConnectionResetError("the agent has closed the line")
         for fd in self._fds:

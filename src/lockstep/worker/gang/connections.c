@@ -6,6 +6,8 @@
 #include <errno.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <poll.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -67,4 +69,34 @@ int getsockopt(int fd, int level, int option, void *value, socklen_t *size) {
     if (!result && level == SOL_SOCKET && option == SO_ERROR && *size == sizeof(int))
         on_error(fd, *(int *)value, __builtin_return_address(0));
     return result;
+}
+
+// In MPI_Finalize, MPICH closes its UCX endpoints and then sleeps in its launcher's barrier. Over
+// TCP, a later rank's closing needs an answer, so UCX must go on working during that sleep.
+static __thread struct {
+    void *worker;
+    unsigned (*progress)(void *worker);
+} closing __attribute__((tls_model("initial-exec")));
+
+void *ucp_disconnect_nb(void *endpoint) {
+    Dl_info caller = {.dli_fname = ""};
+    dladdr(__builtin_return_address(0), &caller);
+    void *library = dlopen(caller.dli_fname, RTLD_LAZY | RTLD_NOLOAD);  // Its UCX may be private.
+    void *found = dlsym(library, "ucp_disconnect_nb");
+    if (!found || found == ucp_disconnect_nb) library = RTLD_NEXT;
+    if (!strcmp(getenv("UCX_TLS") ?: "", "self,sm,tcp") && strstr(caller.dli_fname, "/libmpi")) {
+        closing.worker = *(void **)endpoint;  // An endpoint begins with its worker.
+        closing.progress = dlsym(library, "ucp_worker_progress");
+    }
+    return ((void *(*)(void *))dlsym(library, "ucp_disconnect_nb"))(endpoint);
+}
+
+ssize_t read(int fd, void *data, size_t count) {
+    static ssize_t (*_Atomic next)(int, void *, size_t);
+    if (!next) next = dlsym(RTLD_NEXT, "read");
+    if (closing.worker && fd == atoi(getenv("PMI_FD") ?: "-1")) {
+        while (poll(&(struct pollfd){fd, POLLIN}, 1, 1) <= 0) closing.progress(closing.worker);
+        closing.worker = NULL;
+    }
+    return next(fd, data, count);
 }

@@ -14,7 +14,7 @@ import traceback
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import NoReturn, TypeVar
+from typing import NamedTuple, NoReturn, TypeVar
 
 from lockstep import linux
 from lockstep.bundle import seeds
@@ -25,8 +25,9 @@ from lockstep.protocol import work
 from lockstep.protocol.gang import RankReport, rings
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, orphans
-from lockstep.worker.gang import baton
+from lockstep.worker.gang import baton, mpi, reach
 from lockstep.worker.gang.departures import Departures
+from lockstep.worker.gang.door import Door, Doorway
 from lockstep.worker.gang.ending import OpenFiles
 from lockstep.worker.gang.pmi import Aborted, Pmi
 from lockstep.worker.gang.pmix import Pmix
@@ -59,6 +60,14 @@ _UNKNOWN_MPI = (
 )
 
 
+class Agent(NamedTuple):
+    """What a launcher has of its node."""
+
+    tell: Callable[[work.Fenced | work.Straggling], None]
+    calls: socket.socket  # Connections for the ranks come over it.
+    program_folder: Path
+
+
 class _Failed(Exception):
     def __init__(self, reply: work.Raised, seats: slice = slice(0)) -> None:
         """If one of these `seats` has lost a connection, that may be the cause."""
@@ -86,16 +95,15 @@ class Launcher:
         attach: work.Attach,
         first: work.Turn,
         fence: Callable[[bytes], bytes],
-        tell: Callable[[work.Fenced | work.Straggling], None] | None = None,
-        program_folder: Path | None = None,
+        agent: Agent | None = None,
     ) -> None:
         """`fence` gives some bytes to all nodes, and returns those of all.
 
-        `tell` reaches the agent. An inline run has none, and keeps the user's process and folder.
+        An inline run has no `agent`, and keeps the user's own process and working folder.
         """
         assert first.launch is not None
         self.selector = selectors.PollSelector()  # Each key's data is the function to call.
-        self._tell = tell or (lambda news: None)
+        self._tell = agent.tell if agent else lambda news: None
         self.departures = Departures(self._tell)
         self._program, self._attach, self._launch = program, attach, first.launch
         addresses, owners = first.launch.hosts, unpack_indices(first.launch.owners)
@@ -107,25 +115,28 @@ class Launcher:
         self._turn = first
         self._queued: list[int] = []  # Seats that wait for a row, the next one last.
         self._is_linked = True  # Until the ranks say otherwise.
-        self._pmi = Pmi(first.launcher, hosts, self.selector, fence)
+        self._pmi = Pmi(first.launcher, hosts, self.selector, self._fence)
         self._pmix: Pmix | None = None
-        self._name, self._fence = first.launcher, fence
+        self._name, self._plain_fence, self._agent = first.launcher, fence, agent
+        self._door, self._has_fenced = Door(), False
         self._batons = baton.Batons(len(self._ranks))
         self._scratch = Scratch(first.launcher)
         self._files = OpenFiles(self._scratch.path)
         self._folder = self._scratch.path / f"node-{first.launch.node}"
         self._children: list[_Child] = []
-        self._orphans = orphans.Orphans() if tell else None
+        self._orphans = orphans.Orphans() if agent else None
         self._working: WorkingFolder | None = None
-        if program_folder:
+        if agent:
             spare = self._scratch.path / f"working-{first.launch.node}"
-            self._working = WorkingFolder(program_folder, first.launcher, first.step, spare)
+            self._working = WorkingFolder(agent.program_folder, first.launcher, first.step, spare)
 
     def turn(self, turn: work.Turn) -> work.Turned | work.Raised:
         began = time.monotonic()
         try:
             for rank in self._ranks[len(self._children) :]:
                 self._fork(rank)
+            if turn.launch and self._agent and not self._is_on_one_host:
+                self._door.open(self._agent.calls)
             self._wake(turn)
             reports = self._await_reports(turn.launch is not None)
             if all(each.has_left for each in reports):
@@ -180,16 +191,27 @@ class Launcher:
             child.output.close()
             child.errors.close()
         self._pmi.close()
+        self._door.close()
+
+    def _fence(self, data: bytes) -> bytes:
+        """MPI's first one comes before its connections, on which it would hang at a firewall."""
+        launch, is_first, self._has_fenced = self._launch, not self._has_fenced, True
+        starts_mpi = is_first and (self._pmi.serves_mpi or self._pmix)
+        if starts_mpi and not self._is_on_one_host:
+            complaint = reach.closed_path(launch, self._plain_fence, mpi.takes_any_port())
+            if complaint:
+                raise _Failed(work.Raised(complaint, tries=2))
+        return self._plain_fence(data)
 
     def _fork(self, rank: int) -> None:
         (ours, theirs), streams = socket.socketpair(), (Printed(1), Printed(2))
         wire, variables = self._pmi.connect(rank)
-        parent = os.getpid()
+        parent, doorway = os.getpid(), self._door.way_to(rank)
         if not (pid := os.fork()):
             ours.close()
-            self._become_rank(parent, theirs, streams, variables)
-        theirs.close()
-        wire.close()
+            self._become_rank(parent, theirs, streams, doorway, variables)
+        for each in (theirs, wire, doorway):
+            each.close()
         self._children.append(child := _Child(rank, pid, Channel(ours, Codec(FromRank)), *streams))
         for stream in streams:
             stream.watch(self.selector)
@@ -201,6 +223,7 @@ class Launcher:
         parent: int,
         link: socket.socket,
         streams: Iterable[Printed],
+        doorway: Doorway,
         variables: dict[str, str],
     ) -> NoReturn:
         try:
@@ -219,7 +242,14 @@ class Launcher:
             if self._working:
                 self._working.enter()
             process = RankProcess(
-                link, self._attach, self._launch, seat, self._batons.fd, self._folder, self._files
+                link,
+                self._attach,
+                self._launch,
+                seat,
+                self._batons.fd,
+                self._folder,
+                self._files,
+                doorway,
             )
             process.run(program, variables)
         except BaseException:
@@ -425,7 +455,7 @@ class Launcher:
         self._fail_with(child, _death_of(child.rank, code))
 
     def _fail_with(self, child: _Child, end: work.Raised) -> NoReturn:
-        end.error += child.errors.last_words()
+        end.error += self._scratch.shortage() + child.errors.last_words()
         raise _Failed(end, slice(seat := self._children.index(child), seat + 1))
 
 

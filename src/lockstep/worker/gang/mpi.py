@@ -2,22 +2,21 @@
 
 import contextlib
 import ctypes
-import fcntl
-import ipaddress
+import functools
+import mmap
 import os
 import re
-import socket
-import struct
 import subprocess
 import sys
 from pathlib import Path
 
 from lockstep.protocol.confinement import MEMORY_VARIABLE
+from lockstep.worker.gang import reach
 from lockstep.worker.gang.baton import native
 
 _OTHER_LAUNCHERS = re.compile(r"PMI_|PMIX_(?!MCA_)|SLURM_STEP_?ID$")
 _OF_LONE_RANKS = ("MPIR_CVAR_CH4_NETMOD", "UCX_TLS")
-_SIOCGIFADDR = 0x8915
+_PORT_RANGES = {"FI_TCP_PORT_LOW_RANGE", "OMPI_MCA_btl_tcp_port_min_v4", "UCX_TCP_PORT_RANGE"}
 
 _ALWAYS = {
     # Sums whose order does not depend on which ranks share a host.
@@ -29,10 +28,22 @@ _ALWAYS = {
     "MPIR_CVAR_SCAN_INTRA_ALGORITHM": "recursive_doubling",
     "MPIR_CVAR_ISCAN_INTRA_ALGORITHM": "sched_recursive_doubling",
     "OMPI_MCA_coll": "^han,sm,hcoll,ucc,adapt",
+    "I_MPI_CBWR": "1",
+    "MV2_USE_SHMEM_COLL": "0",  # MVAPICH 2, and 3.
+    "MVP_USE_SHMEM_COLL": "0",
+    "MPICH_ALLREDUCE_NO_SMP": "1",  # Cray's.
+    "MPICH_REDUCE_NO_SMP": "1",
+    "MPICH_SHARED_MEM_COLL_OPT": "0",
     # A waiting rank calls sched_yield, which passes the baton.
     "MPIR_CVAR_CH4_PROGRESS_THROTTLE": "1",
     "MPIR_CVAR_CH4_PROGRESS_THROTTLE_NO_PROGRESS_COUNT": "512",
     "OMPI_MCA_mpi_yield_when_idle": "1",
+}
+
+_OF_MPICH_3_3 = {  # It stops reading its settings at a value that it does not know.
+    name: value.replace("none", "0").removeprefix("sched_")
+    for name, value in _ALWAYS.items()
+    if name.startswith("MPIR_CVAR_")
 }
 
 _NO_SINGLE_COPY = {
@@ -50,16 +61,29 @@ if _of_node.get("UCX_TLS") == "self":  # For a lone rank, in the process that st
 
 def settings(hosts: list[str], own: str) -> dict[str, str]:
     """MPI's traffic has no TLS, so it gets only the interface that has this node's address."""
-    interface = "lo" if len(set(hosts)) == 1 else _interface_of(own)
+    interface = "lo" if len(set(hosts)) == 1 else reach.interface_of(own, hosts)
+    if not (interface := interface or _of_node.get("FI_TCP_IFACE")):
+        raise OSError(f"no network interface has this node's address, {own}: set FI_TCP_IFACE")
     chosen = dict.fromkeys(("FI_TCP_IFACE", "OMPI_MCA_btl_tcp_if_include"), interface)
-    if interface == "lo" or not any(Path("/sys/class/infiniband").glob("*")):
+    if interface == "lo" or not _has_infiniband():
         chosen |= {"FI_PROVIDER": "tcp", "UCX_TLS": "self,sm"}
         chosen |= {"OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "self,sm,tcp"}
         if len(set(hosts)) > 1:
             chosen["MPIR_CVAR_CH4_NETMOD"] = "ofi"  # UCX refuses some routes, such as loopback's.
+        if interface != "lo":  # For a build that has only UCX, as Debian's.
+            chosen |= {"UCX_TLS": "self,sm,tcp", "UCX_NET_DEVICES": interface}
     if MEMORY_VARIABLE in _of_node and len(set(hosts)) < len(hosts):
         chosen |= _NO_SINGLE_COPY  # A confined rank cannot read the memory of another node's.
     return {name: _of_node.get(name, value) for name, value in (_ALWAYS | chosen).items()}
+
+
+def takes_any_port() -> bool:
+    """Whether MPI reaches other hosts by TCP, with no range of ports from the site."""
+    return not (_has_infiniband() or _PORT_RANGES & _of_node.keys())
+
+
+def _has_infiniband() -> bool:
+    return any(Path("/sys/class/infiniband").glob("*"))
 
 
 def set_up(variables: dict[str, str]) -> None:
@@ -94,9 +118,25 @@ def pmix_for(program: str | None = None) -> str | None:
         program = next((each for each in named if _is_open_mpi(Path(each))), None)
     if program is None:
         return None
-    needed = subprocess.run(["ldd", program], capture_output=True, errors="replace").stdout
+    needed = _libraries_of(program)
     found = re.search(r"libpmix\.so\S* => (/.*) \(", needed)
     return found[1] if found and "libopen-pal" in needed else None
+
+
+def adapt_to(program: str) -> None:
+    """Spells the settings as a compiled program's MPICH knows them."""
+    if found := re.search(r"libmpi(?:ch)?\.so\S* => (/.*) \(", _libraries_of(program)):
+        with (
+            Path(found[1]).open("rb") as file,
+            mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as code,
+        ):
+            if code.find(b"MPIR_CVAR_DEVICE_COLLECTIVES") >= 0 and code.find(b"percoll") < 0:
+                os.environ.update({n: v for n, v in _OF_MPICH_3_3.items() if n not in _of_node})
+
+
+@functools.cache
+def _libraries_of(program: str) -> str:
+    return subprocess.run(["ldd", program], capture_output=True, errors="replace").stdout
 
 
 def _is_open_mpi(library: Path) -> bool:
@@ -107,24 +147,3 @@ def loaded(pattern: str) -> set[str]:
     """The paths of this process's libraries with such a name."""
     maps = Path("/proc/self/maps").read_text(errors="replace")
     return set(re.findall(rf"(?m) (/.*/{pattern}\.so[.\d]*)$", maps))
-
-
-def _interface_of(host: str) -> str:
-    found = socket.getaddrinfo(host, None)
-    addresses = {ipaddress.ip_address(each[4][0]) for each in found}
-    if all(each.is_loopback for each in addresses):
-        return "lo"
-    packed = {each.packed for each in addresses if not each.is_loopback}
-    with socket.socket() as probe:
-        for _, name in socket.if_nameindex():
-            with contextlib.suppress(OSError):  # It has no such address.
-                reply = fcntl.ioctl(probe, _SIOCGIFADDR, struct.pack("40s", name.encode()))
-                if reply[20:24] in packed:
-                    return name
-    with contextlib.suppress(OSError):
-        for line in Path("/proc/net/if_inet6").read_text().splitlines():
-            if bytes.fromhex(line[:32]) in packed:
-                return line.split()[-1]
-    if named := _of_node.get("FI_TCP_IFACE"):
-        return named
-    raise OSError(f"no network interface has this node's address, {host}: set FI_TCP_IFACE")

@@ -6,7 +6,15 @@ import selectors
 import socket
 from collections.abc import Callable, Sequence
 
+from lockstep.errors import ProgramError
+
+NO_OTHER_JOBS = (
+    "a gang's ranks cannot meet other jobs, so they cannot call MPI_Comm_spawn, MPI_Publish_name "
+    "or MPI_Lookup_name, nor Open MPI's MPI_Comm_connect and MPI_Comm_accept"
+)
+
 _VALUE_CHARS_MIN = 1024
+_OF_OTHER_JOBS = (b"spawn", b"publish_name", b"unpublish_name", b"lookup_name")
 
 
 class Aborted(Exception):
@@ -26,6 +34,7 @@ class Pmi:
         """`hosts` has a number for each rank of the gang. Ranks with the same share memory."""
         self.joined: set[int] = set()
         self.finalized: set[int] = set()
+        self.serves_mpi = False  # And not `rank.connect`.
         self._size = len(hosts)
         self._selector = selector
         self._fence = fence
@@ -67,13 +76,16 @@ class Pmi:
             *lines, inbox[:] = bytes(inbox + data).split(b"\n")
             for line in lines:
                 self._answer(rank, dict(each.partition(b"=")[::2] for each in line.split()))
-        except (ConnectionError, KeyError):  # For a request such as spawn, MPI then says so.
+        except (ConnectionError, KeyError):  # MPI then says that its request has failed.
             self._selector.unregister(link)
             link.close()
 
     def _answer(self, rank: int, request: dict[bytes, bytes]) -> None:
         self.joined.add(rank)
-        command = request[b"cmd"]
+        command = request.get(b"mcmd") or request[b"cmd"]
+        if command in _OF_OTHER_JOBS:
+            raise ProgramError(NO_OTHER_JOBS)
+        self.serves_mpi |= command == b"init"
         if command == b"abort":
             raise Aborted(rank, int(request.get(b"exitcode", 1)))
         if command == b"finalize":

@@ -5,29 +5,47 @@ import functools
 import os
 import queue
 import selectors
+from collections import Counter
 from collections.abc import Callable, Sequence
 from ctypes import byref, c_char_p, c_int, c_size_t, c_uint32, c_void_p
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
-from lockstep.errors import LockstepError
+import xxhash
 
-_STRING, _UINT32, _REGEX = 3, 14, 49
+from lockstep.errors import LockstepError, ProgramError
+from lockstep.worker.gang.pmi import NO_OTHER_JOBS
+
+_STRING, _SIZE, _UINT32, _PROCESS, _ARRAY, _REGEX = 3, 4, 14, 22, 39, 49
 _INFO_BYTES = 552
 _DONE_AT_ONCE = -157
 _CONNECTED_UPCALL, _FINALIZED_UPCALL, _FENCE_UPCALL, _UPCALLS = 0, 1, 3, 64
+_GROUP_UPCALL, _CONSTRUCT = 25, 0
+_UPCALLS_OF_OTHER_JOBS = (5, 6, 8, 9)  # publish, lookup, spawn, connect
 
 _Answer = ctypes.CFUNCTYPE(None, c_int, c_char_p, c_size_t, c_void_p, c_void_p, c_void_p)
 _Fence = ctypes.CFUNCTYPE(c_int, *[c_void_p] * 5, c_size_t, _Answer, c_void_p)
+_InfoAnswer = ctypes.CFUNCTYPE(None, c_int, c_void_p, c_size_t, c_void_p, c_void_p, c_void_p)
+_Group = ctypes.CFUNCTYPE(
+    c_int, ctypes.c_uint8, c_char_p, c_void_p, c_size_t, c_void_p, c_size_t, _InfoAnswer, c_void_p
+)
 
 
 class _Process(ctypes.Structure):
     _fields_ = (("job", ctypes.c_char * 256), ("rank", c_uint32))
 
 
+class _Array(ctypes.Structure):
+    _fields_ = (("kind", ctypes.c_uint16), ("count", c_size_t), ("address", c_void_p))
+
+
 def _note(ranks: set[int], process: Any) -> int:
     ranks.add(process[0].rank)
     return _DONE_AT_ONCE
+
+
+def _refuse() -> NoReturn:
+    raise ProgramError(NO_OTHER_JOBS)
 
 
 class Pmix:
@@ -53,16 +71,21 @@ class Pmix:
         self._library = ctypes.CDLL(library, ctypes.RTLD_GLOBAL)
         self._job = gang.encode()
         self._fence = fence
-        self._entered: queue.SimpleQueue[tuple[bytes, Any, int]] = queue.SimpleQueue()
+        self._requests = queue.SimpleQueue[Callable[[], None]]()
+        self._groups = Counter[bytes]()  # How often each was made.
+        self._answers: list[object] = []  # The library reads them later.
         self._total = b""  # The library reads it later, from its own thread.
         self._bell = os.eventfd(0, os.EFD_CLOEXEC | os.EFD_SEMAPHORE)
-        selector.register(self._bell, selectors.EVENT_READ, self._pass_fence)
+        selector.register(self._bell, selectors.EVENT_READ, self._serve)
         of_process = ctypes.CFUNCTYPE(c_int, ctypes.POINTER(_Process))
         self._handlers = {
             _CONNECTED_UPCALL: of_process(functools.partial(_note, self.joined)),
             _FINALIZED_UPCALL: of_process(functools.partial(_note, self.finalized)),
             _FENCE_UPCALL: _Fence(self._on_fence),
+            _GROUP_UPCALL: _Group(self._on_group),
         }
+        refuse = ctypes.CFUNCTYPE(c_int)(lambda: self._defer(_refuse))
+        self._handlers |= dict.fromkeys(_UPCALLS_OF_OTHER_JOBS, refuse)
         self._upcalls = (c_void_p * _UPCALLS)()
         for at, handler in self._handlers.items():
             self._upcalls[at] = ctypes.cast(handler, c_void_p)
@@ -107,12 +130,37 @@ class Pmix:
 
     def _on_fence(self, *arguments: Any) -> int:
         *_, data, nbytes, answer, context = arguments
-        self._entered.put((ctypes.string_at(data, nbytes), answer, context))
+        ours = ctypes.string_at(data, nbytes)
+
+        def pass_on() -> None:
+            self._total = self._fence(ours)
+            answer(0, self._total, len(self._total), context, None, None)
+
+        return self._defer(pass_on)
+
+    def _on_group(self, operation: int, name: bytes, members: int, count: int, *rest: Any) -> int:
+        """A new group needs a number of its own. Each of its nodes derives the same."""
+        *_, answer, context = rest
+        infos: tuple[object, object] = (None, 0)
+        if operation == _CONSTRUCT:
+            ranks = sorted(each.rank for each in (_Process * count).from_address(members))
+            self._groups[group := b"%s %a" % (name, ranks)] += 1
+            number = xxhash.xxh3_64_intdigest(group, seed=self._groups[group]) >> 1
+            infos = self._infos(
+                {
+                    b"pmix.grp.ctxid": (byref(c_size_t(number)), _SIZE),
+                    b"pmix.grp.mbrs": (byref(_Array(_PROCESS, count, members)), _ARRAY),
+                }
+            )
+            self._answers.append(infos)
+        return self._defer(lambda: answer(0, *infos, context, None, None))
+
+    def _defer(self, request: Callable[[], None]) -> int:
+        """From the library's thread to the launcher's own."""
+        self._requests.put(request)
         os.eventfd_write(self._bell, 1)
         return 0
 
-    def _pass_fence(self) -> None:
+    def _serve(self) -> None:
         os.eventfd_read(self._bell)
-        ours, answer, context = self._entered.get()
-        self._total = self._fence(ours)
-        answer(0, self._total, len(self._total), context, None, None)
+        self._requests.get()()

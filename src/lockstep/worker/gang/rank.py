@@ -23,8 +23,10 @@ from lockstep.protocol.gang import HIDDEN, IDLE, Launch, Piece, RankReport, deal
 from lockstep.protocol.graph import digest_of
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, prints
-from lockstep.worker.gang import baton, executable, mesh, mpi, probe
+from lockstep.worker.gang import baton, executable, mpi, probe
+from lockstep.worker.gang.door import Doorway
 from lockstep.worker.gang.ending import ExitHandlers, OpenFiles
+from lockstep.worker.gang.mesh import Mesh
 from lockstep.worker.values import Heap
 
 
@@ -108,6 +110,7 @@ class RankProcess(Rank):
         batons: int,
         scratch: Path,
         files: OpenFiles,
+        doorway: Doorway,
     ) -> None:
         self._files, self._exit_handlers = files, ExitHandlers()
         owners = unpack_indices(launch.owners)
@@ -138,7 +141,9 @@ class RankProcess(Rank):
         self._report = RankReport()
         self._times = self._child_times = (0.0, 0.0)
         self._checks_mpi = self._may_replay = self._is_elastic = self._is_steady = False
-        self._is_independent = self._has_links = False
+        self._is_independent = False
+        self._launch, self._doorway = launch, doorway
+        self._mesh: Mesh | None = None
         self._probe_due: int | None = launch.first_step  # Its number, if this turn ends with one.
         self._probe: Callable[[int], Any] | None = None
 
@@ -229,9 +234,8 @@ class RankProcess(Rank):
             each for each in peers if each == self.number or each not in range(self.count)
         ]:
             raise ProgramError(f"rank {self.number} cannot connect to {strangers[0]!r}")
-        hosts = [self._hosts[node] for node in self._owners]
-        self._has_links = True
-        return mesh.connect(self._pmi, self.number, hosts, {*peers})
+        self._mesh = self._mesh or Mesh(self._pmi, self.number, self._launch, self._doorway)
+        return self._mesh.connect(peers)
 
     def execute(self, command: Sequence[str | os.PathLike[str]]) -> None:
         if self._is_elastic:
@@ -241,6 +245,7 @@ class RankProcess(Rank):
         if (program := shutil.which(command[0])) is None:
             raise ProgramError(f"there is no executable file {command[0]} on this node")
         self._join_pmix(mpi.pmix_for(str(program)))
+        mpi.adapt_to(str(program))
         self._has_executed = True
         executable.execute(self, [*map(str, command)], self._baton, self._on_child)
 
@@ -279,7 +284,7 @@ class RankProcess(Rank):
         (cpu_s, delay_s), self._times = self._times, self._read_times()
         report.cpu_s, report.delay_s = self._times[0] - cpu_s, self._times[1] - delay_s
         uses_mpi = self._checks_mpi and (self._child_uses_mpi or bool(self._mpi))
-        is_linked = uses_mpi or self._has_links
+        is_linked = uses_mpi or self._mesh is not None
         kind = (self._may_replay, self._is_steady, self._is_independent, is_linked)
         message = frame(failure or Parked(report, uses_mpi, *kind))
         baton.park()

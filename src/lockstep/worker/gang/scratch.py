@@ -7,10 +7,11 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from lockstep import locks
-from lockstep.protocol.confinement import MEMORY_ROOT, MEMORY_VARIABLE
+from lockstep import locks, memory_folder
+from lockstep.protocol.confinement import MEMORY_VARIABLE
 
-_ROOT, _PREFIX = Path(os.environ.get(MEMORY_VARIABLE, MEMORY_ROOT)), "lockstep-gang-"
+_ROOT, _PREFIX = Path(os.environ.get(MEMORY_VARIABLE) or memory_folder.root()), "lockstep-gang-"
+_FULL_BYTES = 16 << 20
 
 
 class Scratch:
@@ -32,6 +33,11 @@ class Scratch:
         )
         self._lock = locks.hold_folder(self.path)
 
+    def shortage(self) -> str:
+        """A remark for a crash. A page that a mapped file cannot get is a bus error."""
+        is_full = shutil.disk_usage(_ROOT).free < _FULL_BYTES
+        return f"\nThe file system of {_ROOT}, with the ranks' shared memory, is full" * is_full
+
     def remove(self) -> None:
         assert self._janitor.stdin is not None
         shutil.rmtree(self.path, ignore_errors=True)
@@ -45,5 +51,5 @@ def remove_segments(pid: int) -> None:
     """Those of a process's MPICH, if it lacks the library that puts them in the gang's folder."""
     with contextlib.suppress(OSError):
         maps = Path(f"/proc/{pid}/maps").read_text(errors="replace")
-        for name in re.findall(rf"(?m){_ROOT}/mpich_\w+$", maps):
+        for name in re.findall(rf"(?m){memory_folder.SHARED_MEMORY}/mpich_\w+$", maps):
             Path(name).unlink(missing_ok=True)

@@ -10,7 +10,7 @@ from lockstep.model.program import Program
 from lockstep.net.frames import Codec, frame
 from lockstep.protocol import work
 from lockstep.worker import execute
-from lockstep.worker.gang.launcher import Launcher, receive
+from lockstep.worker.gang.launcher import Agent, Launcher, receive
 from lockstep.worker.handover import Handover
 
 
@@ -50,9 +50,8 @@ class Service:
             return work.Raised("the process that starts its ranks was killed", tries=work.KILLS_MAX)
         try:
             if self._launcher is None:
-                self._launcher = Launcher(
-                    self._program, attach, turn, self._fence, self._tell, self._folder
-                )
+                agent = Agent(self._tell, self._memory.line, self._folder)
+                self._launcher = Launcher(self._program, attach, turn, self._fence, agent)
                 self._launcher.selector.register(self._link, selectors.EVENT_READ, self._next)
             return self._launcher.turn(turn)
         except Exception as error:

@@ -1,6 +1,9 @@
 // Named shared memory and semaphores go into the gang's folder, which goes with the gang,
 // or else into that of a confined run, which may not use /dev/shm.
 #define _GNU_SOURCE
+#undef _FORTIFY_SOURCE    // It would define open.
+#undef _FILE_OFFSET_BITS  // It would rename open.
+#include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
@@ -8,6 +11,7 @@
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -59,3 +63,48 @@ sem_t *sem_open(const char *name, int flags, ...) {
 int sem_close(sem_t *semaphore) { return munmap(semaphore, sizeof(sem_t)); }
 
 int sem_unlink(const char *name) { return unlink(PATH_OF("sem.", name)); }
+
+static int starts_with(const char *volatile path, const char *start) {  // It may be null.
+    return path && !strncmp(path, start, strlen(start));
+}
+
+// MPICH and Intel MPI make some of their files by their paths, and not with shm_open.
+static const char *moved(char *room, const char *path) {
+    if (!starts_with(path, "/dev/shm/mpich_") && !starts_with(path, "/dev/shm/Intel_MPI_")) return path;
+    return shared_path(room, "", path + strlen("/dev/shm/"));
+}
+
+#define NEXT(name) \
+    static __typeof__(name) *_Atomic next; \
+    if (!next) next = dlsym(RTLD_NEXT, #name); \
+    char room[PATH_MAX]
+
+#define MOVE_OPEN(name)                                                                   \
+    int name(const char *path, int flags, ...) {                                          \
+        NEXT(name);                                                                       \
+        va_list more;                                                                     \
+        va_start(more, flags);                                                            \
+        int creates = flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE;                \
+        mode_t mode = creates ? va_arg(more, mode_t) : 0;                                 \
+        va_end(more);                                                                     \
+        return next(moved(room, path), flags, mode);                                      \
+    }
+
+#define MOVE_MKSTEMP(name)                                                                \
+    int name(char *pattern) {                                                             \
+        NEXT(name);                                                                       \
+        if (moved(room, pattern) == pattern) return next(pattern);                        \
+        int fd = next(room);                                                              \
+        strcpy(strrchr(pattern, '/'), strrchr(room, '/'));                                \
+        return fd;                                                                        \
+    }
+
+MOVE_OPEN(open)
+MOVE_OPEN(open64)
+MOVE_MKSTEMP(mkstemp)
+MOVE_MKSTEMP(mkstemp64)
+
+int unlink(const char *path) {
+    NEXT(unlink);
+    return next(moved(room, path));
+}

@@ -5,6 +5,7 @@ computation when another needs its last message again.
 """
 
 import contextlib
+import errno
 import hmac
 import os
 import select
@@ -18,6 +19,7 @@ from typing import NamedTuple
 
 from lockstep.net import tls
 from lockstep.net.resending import OVERDUE_S, Patience, is_final
+from lockstep.worker.gang import baton
 from lockstep.worker.gang.stream import Counts, Stream
 from lockstep.worker.gang.tls_link import Context, TlsLink
 
@@ -29,7 +31,11 @@ _SIGNATURE_BYTES = 32
 _INQUIRY = 0
 """A call that leaves its line as it is, and is answered with the bytes that were sent on it."""
 
-Address = tuple[str, int]
+
+class Address(NamedTuple):
+    host: str
+    port: int
+    knock: bytes = b""  # Sent first, where the port is shared.
 
 
 class _Greeting(NamedTuple):
@@ -91,7 +97,11 @@ class Switchboard:
             line, calls = self._line(peer, self._links[peer]), peer < self._rank
             self._links[peer] += 1
             if calls:
-                self._call(line)
+                try:
+                    self._call(line)
+                except OSError as error:  # The network's fault, and not the program's.
+                    baton.native.lockstep_note_broken(error.errno or errno.ECONNRESET)
+                    raise
             links[peer] = TlsLink(line.stream, self._context, calls)
         waiting = [*links.values()]
         while waiting := [link for link in waiting if not link.shake_hands()]:
@@ -122,7 +132,9 @@ class Switchboard:
 
     def _inquire(self, line: _Line) -> None:
         """Ends a connection that has swallowed bytes. The other rank may just be late."""
-        with socket.create_connection(self._addresses[line.peer], _SILENCE_S) as connection:
+        host, port, knock = self._addresses[line.peer]
+        with socket.create_connection((host, port), _SILENCE_S) as connection:
+            connection.sendall(knock)
             self._greet(connection, line, _INQUIRY, 0)
             sent = self._hear(connection).received
         received = line.stream.counts().received
@@ -142,8 +154,10 @@ class Switchboard:
 
     def _dial(self, line: _Line) -> None:
         received, line.calls = line.hang_up(), line.calls + 1
-        with socket.create_connection(self._addresses[line.peer]) as connection:
+        host, port, knock = self._addresses[line.peer]
+        with socket.create_connection((host, port)) as connection:
             _tune(connection)
+            connection.sendall(knock)
             self._greet(connection, line, line.calls, received)
             theirs = self._hear(connection)
             if (theirs.sender, theirs.line, theirs.call) != (line.peer, line.number, line.calls):

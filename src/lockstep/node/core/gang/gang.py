@@ -367,12 +367,13 @@ class Gang:
     def _launch(self, stint: _Stint, order: Order) -> Launch:
         assert stint.replay is not None
         layout = stint.layout
-        hosts = [self.record.plan.member[node].host for node in layout.nodes]
+        members = [self.record.plan.member[node] for node in layout.nodes]
+        hosts, ports = [each.host for each in members], [each.port for each in members]
         here = layout.nodes.index(self._here)
         owners = layout.owners
         if stint.sizing:
             owners = b"".join(pack_indices([at]) * n for at, n in enumerate(stint.sizing.counts))
-        return Launch(owners, hosts, here, order.step, stint.replay.states, layout.owners)
+        return Launch(owners, hosts, here, order.step, stint.replay.states, layout.owners, ports)
 
     def _compare(
         self, stint: _Stint, order: Order, reports: list[RankReport], left: list[int]
