@@ -8,6 +8,7 @@ import subprocess
 from pathlib import Path
 
 from lockstep import locks, memory_folder
+from lockstep.folders import remove_tree
 from lockstep.protocol.confinement import MEMORY_VARIABLE
 
 _ROOT, _PREFIX = Path(os.environ.get(MEMORY_VARIABLE) or memory_folder.root()), "lockstep-gang-"
@@ -40,7 +41,7 @@ class Scratch:
 
     def remove(self) -> None:
         assert self._janitor.stdin is not None
-        shutil.rmtree(self.path, ignore_errors=True)
+        remove_tree(self.path, ignore_errors=True)
         os.close(self._lock)
         self._janitor.kill()
         self._janitor.stdin.close()

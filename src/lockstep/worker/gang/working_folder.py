@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from lockstep.errors import ProgramError
+from lockstep.folders import remove_tree
 from lockstep.protocol.confinement import MEMORY_VARIABLE
 from lockstep.protocol.gang import WRITTEN_VARIABLE
 
@@ -75,7 +76,7 @@ class WorkingFolder:
                 self._update(name, self._kept / name)
 
     def remove(self) -> None:
-        shutil.rmtree(self._path, ignore_errors=True)
+        remove_tree(self._path, ignore_errors=True)
 
     def _link_program(self) -> None:
         self._path.mkdir(exist_ok=True)
