@@ -140,3 +140,10 @@ def test_ase_reads_a_dump_whatever_the_types_are_called(tmp_path, names):
     (tmp_path / "c.dump").write_bytes(result["dump"])
     assert len(ase.io.read(tmp_path / "c.dump", format="lammps-dump-text")) == 108
     assert (b"element" in result["dump"]) == ("Ni" in names)
+
+
+@pytest.mark.xfail(strict=True, reason="Only some frames of a large dump are searched for types.")
+def test_a_type_may_be_in_one_frame_of_a_large_dump(tmp_path, monkeypatch):
+    monkeypatch.setattr(dump.program, "_SEARCHED_BYTES", 1)
+    text = "".join(frame_of(np.eye(3), [9] * 3, types=kind) for kind in (1, 2, 1))
+    assert len(of_dump(tmp_path, text, units="lj")) == 3

@@ -148,3 +148,17 @@ def test_own_code_gets_distances_that_suit_its_atoms():
     last = [*lockstep.run_inline(program)][-1]
     assert (last["porosity"], last["grain_sizes"]) == (0, [500])
     assert last["mean_shear_strain"] == pytest.approx(0, abs=1e-12)
+
+
+@pytest.mark.xfail(strict=True, reason="The analysis does not see what `start` has saved.")
+def test_own_code_counts_vacancies_from_its_start():
+    sites = crystal(3)
+    system = toolkit.make_system(lengths=(4.8,) * 3, atoms=108, grid=(1, 1, 1), cutoff=2)
+
+    def save(step):
+        ids = np.arange(step.number + 1, len(sites))
+        toolkit.save_atoms(step, system, ids=ids, positions=sites[ids])
+
+    analyse = toolkit.make_analysis(system, **QUIET, vacancies=True).declare
+    program = lockstep.Program(start=save, simulate=save, analyse=analyse, partitions=1, steps=1)
+    assert [each["vacancies"] for each in lockstep.run_inline(program)] == [1]
