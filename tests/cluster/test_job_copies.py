@@ -7,7 +7,6 @@ import signal
 import subprocess
 from types import SimpleNamespace
 
-import psutil
 import pytest
 
 from lockstep import connect
@@ -353,7 +352,8 @@ def test_a_host_that_once_failed_gives_the_run_no_second_history(site, monkeypat
     [run] = connect(next(site.glob("my out.jobs/*/access.pem"))).runs()
     failed = run.status().record.plan.layouts[-1].holders(0)[0]
     if is_first_host:
-        kill([psutil.Process(process.pid)])
+        process.kill()  # Its hosts go on.
+        process.wait()
         state = starts.of_run(site / "my out.jobs", run.id)
         with monkeypatch.context() as first:
             first.setenv("SLURMD_NODENAME", failed)
@@ -382,7 +382,8 @@ def test_a_host_that_failed_when_no_job_watched_is_known_to_be_behind(site, monk
     eventually(lambda: batch.lines() or process.poll() is not None, 240)
     [run] = connect(next(site.glob("my out.jobs/*/access.pem"))).runs()
     failed = run.status().record.plan.layouts[-1].holders(0)[0]
-    kill([psutil.Process(process.pid)])
+    process.kill()  # Its hosts go on.
+    process.wait()
     kill_host(site, failed, slurm_knows=False)
     published = run.status().record.published
     eventually(lambda: run.status().record.published > published + 8, 240)
