@@ -27,3 +27,8 @@ A wrong guess: that a second stop could replay an edit's steps from the state be
 ## Next steps
 
 - A script that `md` runs cannot be edited, nor can the values in `[variables]`, nor a run whose length is a variable.
+
+## Edits that change how LAMMPS was started
+
+An edit that adds `compute reaxff/atom` meets a state without ReaxFF's lists. That does no harm, since LAMMPS evaluates a new compute only after a set-up, which fills them.
+An edit that adds the first `/omp` style fails its step with LAMMPS's own error, since that package must precede the box, and can be corrected. Both were judged from the code.

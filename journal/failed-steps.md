@@ -31,7 +31,5 @@ These were judged from the code, and not built.
 
 ## What is left
 
-- A segmentation fault in LAMMPS kills the worker. Its files are lost, and the run stops with all its replicas. A child process for each step would mend both, at the cost of a fork.
-- In a gang, an error of one rank alone leaves the others in MPI, and is raised.
+- Crashes, errors of one rank, and corrections have since been dealt with: see correcting-failed-scripts.md.
 - `md` stops at a move of half a cutoff. LAMMPS may write a few more frames before it loses that atom.
-- A failed replica cannot be corrected within its run.

@@ -132,7 +132,7 @@ class Packed:
         """Digests alone cannot tell: a bundle names its release, and may lack prepared inputs."""
         if bundle == self.digest.hex() or manifest is None:
             return bundle == self.digest.hex()
-        ours = self.manifest
+        ours = self._placed_as(manifest)
         if ours.with_main_part and not manifest.with_main_part:
             ours = structs.replace(ours, other_files=ours.with_main_part)
         elif manifest.lockstep == ours.lockstep and manifest.other_files:
@@ -144,6 +144,24 @@ class Packed:
             is_alike = manifest.meaning in ("", ours.meaning)  # It came with 0.6.0.
             return is_alike and manifest.other_files == ours.other_files
         return any(self._digest_with(manifest, topology) == bundle for topology in (True, False))
+
+    def _placed_as(self, other: Manifest) -> Manifest:
+        """Its manifest, if its run file still lay where it did for the `other`.
+
+        Beside an input from another folder, a file's place in the bundle is most of its path.
+        """
+        ours = self.manifest
+        is_run_file = not (ours.modules or ours.entry.endswith((".py", ".pickle")))
+        if ours.entry == other.entry or not is_run_file or {*ours.inputs} != {*other.inputs}:
+            return ours
+        from lockstep.bundle.bundle import other_files  # It imports NumPy.
+
+        inputs = {k: structs.replace(v, path=other.inputs[k].path) for k, v in ours.inputs.items()}
+        digests = {each.path: each.xxh3_128 for each in inputs.values() if not each.prepared}
+        digests.pop(other.entry, None)
+        with zipfile.ZipFile(self.file) as archive:
+            digest = other_files(archive.read(ours.entry), dict(sorted(digests.items())))
+        return structs.replace(ours, entry=other.entry, inputs=inputs, other_files=digest)
 
     def _digest_with(self, manifest: Manifest, topology: bool) -> str:
         """The digest that the release which wrote `manifest` would have given these files."""

@@ -60,6 +60,15 @@ def test_a_finished_run_grows_longer_but_what_has_run_stays(run):
     assert "timestep = 37" in (run.out / "whole/end.data").read_text()
 
 
+def test_a_finished_run_grows_in_an_included_file(run):
+    for length in (10, 20, 25):
+        stage = f"run {length} post no; write_data stage.data"
+        timesteps = run(f"{START}; include stage.in; write_data end.data", stage)
+    assert timesteps == [10, 20, 25]
+    for name in ("stage", "end"):
+        assert "timestep = 25" in (run.out / f"whole/{name}.data").read_text()
+
+
 @pytest.mark.parametrize("keys", [{"threads": 1}, {"ranks": 2}])
 def test_an_edit_cannot_read_a_file_that_the_run_has_not_kept(keys, run):
     script = f"{START}; write_restart kept; write_restart gone; run 20"
@@ -129,3 +138,12 @@ def test_a_run_under_a_ramp_cannot_grow_longer(run):
 )
 def test_only_fixes_with_equal_targets_count_as_steady(fix, is_steady):
     assert ramps.is_steady(fix.split()[0], fix.split()[1:]) == is_steady
+
+
+def test_a_finished_script_with_an_input_from_elsewhere_can_be_moved(tmp_path):
+    (home := tmp_path / "home").mkdir()
+    (tmp_path / "stage.in").write_text("run 10")
+    (home / "in.test").write_text(f"{NVE}; include {tmp_path}/stage.in".replace("; ", "\n"))
+    summary = lockstep.run(home / "in.test", out=tmp_path / "out", **CLUSTER).wait()
+    moved = home.rename(tmp_path / "moved")
+    assert lockstep.run(moved / "in.test", out=tmp_path / "out", **CLUSTER).wait() == summary

@@ -1,5 +1,6 @@
 """Plain LAMMPS reads an exported state, and finds the energies that the run published."""
 
+import ctypes
 import dataclasses
 import gzip
 import shutil
@@ -43,6 +44,12 @@ SYSTEMS = {
         "atom_style charge; pair_style lj/cut/coul/long 2.5",
         f"{SALT.format(IONS)}; {MOVE}",
         "kspace_style ewald 1e-5",
+        "",
+    ),
+    "long-range dispersion": (
+        "atom_style charge; pair_style lj/long/coul/long long long 2.5",
+        f"{SALT.format(IONS)}; {MOVE}",
+        "kspace_style ewald/disp 1e-5",
         "",
     ),
     "faces that lag": (
@@ -125,6 +132,16 @@ def test_a_state_within_a_run_is_exported_whole(name, tmp_path):
     assert f"ATOMS\n{state.result['atoms']}\n".encode() in state.export("end.dump")
     del found["Step"]
     assert found == pytest.approx({key: state.result[key] for key in found}, rel=1e-7)
+
+
+def test_mixed_coefficients_are_exported_whatever_new_memory_holds(tmp_path):
+    script = f"atom_style charge; pair_style lj/cut 2.5; {SALT.format(IONS)}; run 10"
+    state, libc, m_perturb = saved(tmp_path, script), ctypes.CDLL(None), -6
+    libc.mallopt(m_perturb, 1)
+    try:
+        assert b"\n1 2 0.5 1 2.5\n" in state.export("end.data")
+    finally:
+        libc.mallopt(m_perturb, 0)
 
 
 def test_bonds_that_shake_holds_are_exported_and_a_dump_has_charges_and_molecules(tmp_path):

@@ -121,6 +121,13 @@ def test_an_error_of_the_machine_ends_no_replica_for_good(words, tmp_path):
         next(lockstep.run_inline(program))
 
 
+def test_an_array_that_no_machine_could_hold_is_the_scripts_error(tmp_path):
+    values = " c_thermo_temp" * 200
+    fix = f"fix c all ave/correlate 1 $(1+2e9*(ke>0)) 2000000001{values} type full"
+    script = f"{GAS.format(3)}; fix 1 all nve; fix 2 all gravity 1 vector 1 0 0; run 20; {fix}"
+    until_failure(comparing.load(tmp_path, script), "Failed to allocate")
+
+
 def test_a_finished_script_that_needs_no_lammps_on_nodes_is_the_same_again(tmp_path):
     comparing.load(tmp_path, f"{GAS.format(13)}; fix 1 all nve; run 10")
     for _ in range(2):

@@ -211,3 +211,10 @@ def test_a_gang_on_two_nodes_resumes_exports_and_joins_its_files(tmp_path):
         for each in ((tmp_path / "last.data").read_bytes(), expected["end.data"])
     )
     assert sorted(exported.tolist()) == sorted(written.tolist())
+
+
+@pytest.mark.xfail(strict=True, reason="a rank cannot read the files of another")
+def test_a_dump_in_parts_is_read_by_other_ranks_than_wrote_it(run):
+    script = f"{SLAB}; dump 1 all atom 5 d.%; dump_modify 1 fileper 3; run 5; undump 1"
+    results = run(f"{script}; read_dump d.% 5 x y z nfile 2; run 5", 4, restarts=0)
+    assert "failed" not in results[-1]

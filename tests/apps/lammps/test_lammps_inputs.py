@@ -223,7 +223,12 @@ def test_files_whose_published_names_would_be_equal_are_all_kept(script):
         ("shell echo hello > a.txt\nrun 5", {}, "`shell` is not supported"),
         ("run five", {}, "whole numbers"),
         ("jump SELF nowhere", {}, "no label nowhere"),
-        ("print hello", {}, "computes nothing"),
+        (
+            "run 5\nfix a all ave/time 1 1 4 c_thermo_temp\n"
+            "thermo_style custom f_a\nthermo 3\nrun 5",
+            {},
+            "compatible",
+        ),
         ('run 5\nif "$(temp) > 1" then "runn 5"', {}, "line 13 .*has no `runn`"),
         ("run 5\nvariable t equal cpu\nrun $t", {}, "line 13 .*`cpu` is not supported.*Remove it"),
         ("timer timeout 0:10\nrun 5", {}, "line 12 .*`timeout` is not supported"),

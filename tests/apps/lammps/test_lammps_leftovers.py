@@ -9,9 +9,10 @@ pytest.importorskip("lammps")
 SHARED = Path("/dev/shm")
 WORKER = """
 import os
-from lockstep.apps.lammps import library
+from lockstep.apps.lammps import image, interpreter
 input()
-with library.instance({}, 1):
+with image.session({}) as instance:
+    interpreter.start(instance, {}, has_omp=False)
     print(open("/proc/self/maps").read(), flush=True)
 os._exit(0)
 """

@@ -7,6 +7,7 @@ import pytest
 import lockstep
 from benchmarks.lammps import differential
 from lockstep.apps.lammps.spread import translator
+from lockstep.bundle import parameters
 from tests.apps.lammps import comparing
 from tests.apps.lammps.styles import NVE
 
@@ -90,3 +91,11 @@ def test_a_renamed_column_replaces_no_other_value(heading, least_atoms, tmp_path
     _, last = lockstep.run_inline(program)
     holders = [name for name, value in last.items() if value == 77]
     assert holders == [heading if heading == "vacancies" else "v_own"] and "Temp" in last
+
+
+@pytest.mark.parametrize("name", ["temp", "t", "heat"])
+def test_a_sweep_cannot_set_a_word_that_is_no_variable(name, tmp_path, monkeypatch):
+    comparing.load(tmp_path, f"{NVE}; fix heat all nvt temp 1 1 1; print a file t.txt; run 1")
+    monkeypatch.setattr(parameters, "given", {name: 2})
+    with pytest.raises(lockstep.ProgramError, match=f"sets {name}, which the script never names"):
+        next(lockstep.run_inline(tmp_path / "in.test"))

@@ -7,9 +7,10 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import stepping
+from lockstep.apps.lammps import build, stepping
+from lockstep.apps.lammps.spread import translator
 from tests.apps.lammps import comparing
-from tests.apps.lammps.styles import NVE
+from tests.apps.lammps.styles import FLUID, NVE
 from tests.apps.lammps.test_lammps_on_one_node import CLUSTER
 
 pytest.importorskip("lammps")
@@ -55,3 +56,34 @@ def test_the_analysis_follows_the_atoms_into_an_extended_script(tmp_path):
     found = json.loads((tmp_path / "out/results.jsonl").read_text().splitlines()[-1])
     *_, expected = lockstep.run_inline(program)
     assert found["timestep"] == 50 and found["msd"] == pytest.approx(expected["msd"], rel=1e-12)
+
+
+def test_an_analysed_variable_draws_none_of_the_scripts_random_numbers(tmp_path):
+    script = f"{NVE}; compute c all chunk/atom bin/1d x lower 1 ids once; "
+    script += "variable r atom random(0,1,7); variable shown atom 2*v_r; "
+    comparing.load(tmp_path, f"{script}dump 1 all custom 10 a.dump id v_r; run 30")
+    table = {"input": str(tmp_path / "in.test"), "timesteps_per_step": 10}
+    table["analysis"] = {"colour": "v_shown", "width": 16, "height": 16}
+    found = differential.joined([*lockstep.run_inline(build(table))])
+    assert found.files["a.dump"] == differential.unbroken(tmp_path / "in.test").files["a.dump"]
+
+
+def test_a_box_that_changes_under_a_barostat_is_left_to_lammps(tmp_path, monkeypatch):
+    monkeypatch.setattr(translator, "ATOMS_MIN", 0)
+    script = f"{FLUID}; fix 1 all npt temp 1 1 0.5 iso 1 1 2; change_box all x delta 0 1e-6 remap"
+    assert "old centre" in comparing.load(tmp_path, f"{script}; run 20").description
+
+
+def crystal(lattice):
+    return (
+        f"units metal; lattice {lattice}; region box block 0 4 0 4 0 4; create_box 1 box; "
+        "create_atoms 1 box; mass 1 50; pair_style zero 5; pair_coeff * *; fix 1 all nve; run 10"
+    )
+
+
+def test_each_system_of_a_script_has_its_own_distances(tmp_path):
+    script = "; clear; ".join(map(crystal, ("fcc 3.6", "fcc 5.3", "diamond 3.57")))
+    comparing.load(tmp_path, script, ranks=2)
+    lockstep.run(tmp_path / "run.toml", out=tmp_path / "out", **CLUSTER).wait()
+    lines = (tmp_path / "out/results.jsonl").read_text().splitlines()
+    assert [json.loads(each)["mean_coordination"] for each in lines] == [12, 12, 4]

@@ -12,6 +12,7 @@ from lockstep.apps.lammps import outputs
 from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.image.files import Files
 from lockstep.apps.lammps.spread import translator
+from lockstep.bundle import loading
 from tests.apps.lammps import comparing
 from tests.apps.lammps.styles import NVE
 from tests.apps.lammps.test_lammps_on_one_node import CLUSTER
@@ -19,7 +20,7 @@ from tests.apps.lammps.test_lammps_on_one_node import CLUSTER
 pytest.importorskip("lammps")
 
 INPUTS = {
-    "old.txt": "earlier\n",
+    "old.txt": "Loop time of 7\n",
     "cell.in": "variable a equal 7\n",
     "times.txt": "".join(f"{each}\n" for each in range(7, 50, 7)),
 }
@@ -77,7 +78,9 @@ def test_results_are_kept_without_a_log_and_appended_files_whole(tmp_path, eithe
     script = "log none; fix p all print 10 'at $(step)' append old.txt; run 20; print E=$(pe)"
     files = whole_files(load(tmp_path, script))
     assert b"\nat 10\n" in files["screen.log"] and b"\nE=-" in files["screen.log"]
-    assert files["old.txt"].startswith(b"earlier\n#") and files["old.txt"].endswith(b"at 20\n")
+    assert files["old.txt"].startswith(b"Loop time of 7\n#") and files["old.txt"].endswith(
+        b"at 20\n"
+    )
 
 
 def test_an_average_in_yaml_is_yaml(tmp_path, either_engine):
@@ -91,6 +94,13 @@ def test_paths_outside_the_folder_stay_apart(tmp_path, either_engine):
     assert {b"t\n0\n", b"t\n1\n", b"t\n2\n"} < {*found}
 
 
+def test_a_file_may_have_the_name_of_a_views_dump(tmp_path, either_engine):
+    load(tmp_path, "dump 1 all atom 5 a.dump; run 10")
+    path = tmp_path / "run.toml"
+    path.write_text(f"{path.read_text()}\nviews.a = {{ dump_every = 1, frame_every = 0 }}")
+    assert whole_files(loading.load(path))["a.dump"].count(b"TIMESTEP") == 3
+
+
 def test_what_cannot_arrive_whole_is_refused(tmp_path):
     with pytest.raises(lockstep.ProgramError, match=r"a\.lzma .* cannot be continued"):
         load(tmp_path, "dump 1 all atom 5 a.lzma; run 20")
@@ -98,6 +108,17 @@ def test_what_cannot_arrive_whole_is_refused(tmp_path):
         file.truncate(outputs.bytes_per_step(1) + 1)
     with pytest.raises(lockstep.ProgramError, match=r"appends to large\.txt"):
         load(tmp_path, "run 5; print a append large.txt")
+
+
+def test_a_file_that_is_read_by_another_path_is_refused(tmp_path):
+    with pytest.raises(lockstep.ProgramError, match=r"reads it as cell\.in"):
+        load(tmp_path, f"print 'variable a equal 8' file {tmp_path}/cell.in; {SHOW}; run 5")
+
+
+def test_a_folder_is_moved_with_the_files_of_earlier_steps(tmp_path):
+    script = "variable i loop 2; label a; shell mkdir w; print $i file w/a.txt; run 25; "
+    files = whole_files(load(tmp_path, f"{script}shell mv w r$i; next i; jump SELF a"))
+    assert (files["r1/a.txt"], files["r2/a.txt"]) == (b"1\n", b"2\n")
 
 
 def test_a_file_that_was_not_kept_is_never_taken_for_missing(tmp_path):

@@ -149,10 +149,11 @@ def _read_bonds(lammps: Any) -> NDArray[np.int64]:
     return np.where((np.arange(width) < listed) & (types != 0), partners, -1).astype(np.int64)
 
 
-def ask_for_energies(lammps: Any, timestep: int) -> None:
+def ask_for_energies(lammps: Any, timestep: int, of_atoms: bool = True) -> None:
     """LAMMPS tallies energies and stresses only on timesteps for which it was told to."""
     if lammps.extract_setting("box_exist"):
-        if (is_wanted := _can_tally(lammps)) != lammps.has_id("compute", _ENERGY_COMPUTE):
+        is_wanted = of_atoms and _can_tally(lammps)
+        if is_wanted != lammps.has_id("compute", _ENERGY_COMPUTE):
             define = f"compute {_ENERGY_COMPUTE} all pe/atom"
             lammps.command(define if is_wanted else f"uncompute {_ENERGY_COMPUTE}")
         lammps.addstep_compute_all(timestep)

@@ -54,6 +54,7 @@ _REFUSED = {
 _TIMINGS = re.compile(r"\b(cpu|tpcpu|spcpu|cpuuse|cpuremain|timeremain)\b")
 _NOT_A_KEYWORD = re.compile(r"\bis_\w+\([^)]*\)|\$\{\w+\}|\b(count|mass|charge|.cm|ke)\(\w+")
 _VARIABLE = re.compile(r"\$\{(\w+)\}|\$(\w)|\bv_(\w+)")
+_DRAWS = re.compile(r"\b(random|normal|next)\s*\(")
 _COMPOSED_NAME = re.compile(r"(\bv_|\$\{)\w*\$")
 _CLOCK_WORDS = {
     **dict.fromkeys(("variable equal", "variable vector", "variable atom"), _TIMINGS),
@@ -95,6 +96,16 @@ def only_printed(lines: Iterable[Line]) -> set[str]:
     while more := {name for each in used for name in defined.get(each, ())} - used:
         used |= more
     return {f"v_{name}" for name in defined.keys() - used}
+
+
+def drawing(lines: Iterable[Line]) -> set[str]:
+    """The variables whose evaluation uses up random numbers or lines of a file, as `v_name`."""
+    commands = (each for line in lines for each in commands_in(line.code))
+    formulas = [(f"v_{w[1]}", " ".join(w[3:])) for w in commands if w[0] == "variable" and w[3:]]
+    found = {name for name, text in formulas if _DRAWS.search(text)}
+    while more := {name for name, text in formulas if found & {*re.findall(r"\w+", text)}} - found:
+        found |= more
+    return found
 
 
 def check(words: list[str], lammps: Any, allowed: Collection[str]) -> None:

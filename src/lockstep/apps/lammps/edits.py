@@ -21,7 +21,7 @@ Scripts = Mapping[str, list[Line]]
 
 _SET_UP = "script before its first run"
 _REST = f"script from step {2**40}"  # An entry of that form may change. `take_on` judges it.
-_RUN = re.compile(r"run\s+(\d+)(\s+upto)?")
+_RUN = re.compile(r"run\s+(\d+)(\s+upto)?(?:\s+(?:pre|post)\s+\w+)*")
 _ANY_RUN = re.compile(rf"{_RUN.pattern}(?:\s+start\s+(\d+)\s+stop\s+(\d+))?")
 _ONLY_WRITES = re.compile(r"(write_\w+|print)\b(?!.*\bappend\b).*", re.DOTALL)
 _OF_THE_RUN = re.compile(r"\b(ramp\s*\(|elapsed\b)")
@@ -56,12 +56,40 @@ def identity_of(scripts: Scripts, set_up: Iterable[Line], number: int) -> dict[s
 def take_on(cursor: Cursor, scripts: Scripts) -> bool:
     """Puts the scripts as they are now into a saved cursor. Returns whether it had others."""
     past = cursor.past
+    edited = {
+        name: [line._replace(file=name) for line in scripts.get(plain_name(name), old)]
+        for name, old in past.scripts.items()
+    }
+    if past.run and (run := past.run[0]).file not in past.files and _grows(past, run, edited):
+        _reenter(cursor, run.file)
     for name, old in past.scripts.items():
-        new = [line._replace(file=name) for line in scripts.get(plain_name(name), old)]
-        if new != old:
-            _replace(cursor, past, name, old, new)
+        if edited[name] != old:
+            _replace(cursor, past, name, old, edited[name])
     before, past.edition = past.edition, dict(scripts)
     return bool(before) and before != past.edition
+
+
+def _grows(past: Past, run: Line, edited: Scripts) -> bool:
+    pairs = zip(past.scripts[run.file], edited[run.file], strict=False)
+    return any(was == run and _growth(was, now) for was, now in pairs)
+
+
+def _reenter(cursor: Cursor, name: str) -> None:
+    """Goes back to the end of an included file, if all that has followed it only wrote files."""
+    past, pending = cursor.past, list[list[Line]]()
+    outer = [file for file, _ in past.includes]
+    if not outer or past.files != outer[: len(past.files)]:
+        return
+    for file, number in past.includes:
+        include, *rest = (line for line in past.scripts[file] if line.number >= number)
+        done = (line for line in rest if line.number <= past.furthest[file])
+        is_plain = include.code.startswith("include")
+        if not (is_plain and all(_ONLY_WRITES.fullmatch(line.code) for line in done)):
+            return
+        pending.append(rest[::-1])
+    cursor.pending[:], past.files = [*pending, []], [*outer, name]
+    past.furthest |= dict(past.includes)
+    past.left = [file for file in past.left if file not in past.files]
 
 
 def _replace(cursor: Cursor, past: Past, name: str, old: list[Line], new: list[Line]) -> None:
@@ -90,6 +118,10 @@ def _replace(cursor: Cursor, past: Past, name: str, old: list[Line], new: list[L
             lines[:] = [*reversed(rest), *begun]
     if past.run and past.run[0].file == name:
         past.run = moved[past.run[0].number], past.run[1]
+    past.includes = [
+        (file, moved[number].number if file == name and number in moved else number)
+        for file, number in past.includes
+    ]
     past.scripts[name], past.furthest[name] = new, new[reached - 1].number if reached else 0
 
 
@@ -133,14 +165,20 @@ def _sequel(past: Past, since: list[Line], now: Line) -> Line | None:
     """
     if not (past.run and since[:1] == [past.run[0]] and past.files[-1:] == [now.file]):
         return None
-    before, after = _RUN.fullmatch(since[0].text), _RUN.fullmatch(now.text)
-    if not (before and after and all(_ONLY_WRITES.fullmatch(each.text) for each in since[1:])):
-        return None
-    if (more := int(after[1]) - int(before[1])) <= 0 or bool(after[2]) != bool(before[2]):
+    more = _growth(since[0], now)
+    if not (more and all(_ONLY_WRITES.fullmatch(each.code) for each in since[1:])):
         return None
     if ramps := _ramps(past):
         raise InDoubt(f"{now}: this is longer, and {ramps[0]} may depend on its length. {_ADVICE}")
     return now._replace(text=f"run {more} start {past.run[1]}")
+
+
+def _growth(was: Line, now: Line) -> int:
+    """The timesteps that an edit adds to a run."""
+    before, after = _RUN.fullmatch(was.code), _RUN.fullmatch(now.code)
+    if not (before and after) or words_of(was.code)[2:] != words_of(now.code)[2:]:
+        return 0
+    return max(0, int(after[1]) - int(before[1]))
 
 
 def _digest(lines: Iterable[Line]) -> str:

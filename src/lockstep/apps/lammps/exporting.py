@@ -5,6 +5,7 @@ import os
 import re
 import tempfile
 from collections.abc import Iterator, Mapping
+from concurrent.futures.process import BrokenProcessPool
 from pathlib import Path
 from typing import Any, cast
 
@@ -87,8 +88,11 @@ def why_no_atoms(report: Report) -> str:
 
 def _written_by_lammps(whole: dict[str, Any], name: str) -> Iterator[bytes]:
     with tempfile.TemporaryDirectory(prefix="lockstep-export-") as folder:
-        with children.child() as child:
-            child.submit(whole_state.write_data, whole, path := Path(folder, "data")).result()
+        try:
+            with children.child() as child:
+                child.submit(whole_state.write_data, whole, path := Path(folder, "data")).result()
+        except BrokenProcessPool:
+            raise LockstepError(f"LAMMPS crashed while it wrote {name}. Export a dump") from None
 
         def read(offset: int) -> bytes:
             with path.open("rb") as file:

@@ -26,7 +26,8 @@ Outlook = tuple[bool, list[str]]
 
 _NAMED_MAX = 8
 _OF_THE_MACHINE = re.compile(
-    r"(Failed|Unable) to (re)?allocate|bad_alloc|[Oo]ut of memory|I/O error|Error (while )?writing|"
+    r"(Failed|Unable) to (re)?allocate(?! -| \d{15})|"  # No machine has room for such a number.
+    r"bad_alloc|[Oo]ut of memory|I/O error|Error (while )?writing|"
     + "|".join(map(os.strerror, SHORTAGES))
 )
 

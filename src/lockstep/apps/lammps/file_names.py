@@ -18,8 +18,14 @@ from lockstep.apps.lammps.image import plain_name
 from lockstep.apps.lammps.script import Line, commands_in, is_label
 
 # No script has these characters.
-_NUMBER, _ANY, _NEWEST, _PART = "\1", "\2", "\3", "\4"
-_WILDCARDS = {_NUMBER: r"[-+. \de]+", _ANY: ".*", _NEWEST: r"(\d+)", _PART: r"(?:base|\d+)"}
+_NUMBER, _ANY, _NEWEST, _PART, _WITHIN = "\1", "\2", "\3", "\4", "\5"
+_WILDCARDS = {
+    _NUMBER: r"[-+. \de]+",
+    _ANY: ".*",
+    _NEWEST: r"(\d+)",
+    _PART: r"(?:base|\d+)",
+    _WITHIN: ".+",
+}
 _SPELLINGS_MAX = 4096  # Of a word. Beyond that, its variables stand for any text.
 _NESTED = r"[^()]*"
 for _ in range(8):
@@ -37,7 +43,7 @@ class Patterns(frozenset[str]):
         return bool(_regex_of(self).fullmatch(plain_name(str(name))))
 
     def examples(self) -> list[str]:
-        return sorted(re.sub("[\1-\4]", "0", each) for each in self)
+        return sorted(re.sub("[\1-\5]", "0", each) for each in self)
 
     def overlaps(self, other: "Patterns") -> bool:
         pairs = (self, other), (other, self)
@@ -46,7 +52,7 @@ class Patterns(frozenset[str]):
     def globs(self) -> list[str]:
         """They match all that the patterns do, and more."""
         escaped = (re.sub(r"([*?[])", r"[\1]", each) for each in self)
-        return sorted({re.sub("[\1-\4]+", "*", each) for each in escaped})
+        return sorted({re.sub("[\1-\5]+", "*", each) for each in escaped})
 
     def choose(self, names: Iterable[str]) -> set[str]:
         """Those that may be read. `read_restart state.*` reads only the newest."""
@@ -165,7 +171,8 @@ class FileNames(Struct):
         texts.update([part for text in texts for part in text.split()])
         texts = {text for text in texts if PurePath(text).name.strip(_ANY)}
         if any(_ENTERS.search(line.code) for line in self._all()):  # A name may be in any folder.
-            texts |= {f"{at}{PurePath(text).name}" for text in texts for at in ("", f"{_ANY}/")}
+            ends = {"/".join(PurePath(e).parts[-2 if e.endswith(_WITHIN) else -1 :]) for e in texts}
+            texts |= {at + end for end in ends for at in ("", f"{_ANY}/")}
         return Patterns(form(text) for text in texts for form in (plain_name, os.path.normpath))
 
     def _spellings(self, word: str, outer: Collection[str]) -> list[str]:
@@ -203,7 +210,9 @@ def _read_by(words: list[str]) -> list[str]:
             return ["tmp.lammps.variable"]
         case ["read_dump", name, *_]:
             return [name.replace("%", _PART)]
-        case ["shell", "mv" | "cp", *names]:  # The second, since it may be a folder.
+        case ["shell", "mv", *_, old, new]:  # Either may be a folder.
+            return [old, f"{old}/{_WITHIN}", new]
+        case ["shell", "cp", *names]:
             return names
         case ["variable", _, "file" | "atomfile", name]:
             return [name]

@@ -45,6 +45,13 @@ def _lab_folders() -> list[PurePath]:
     return [each for each in folders if each != library.potentials_folder()]
 
 
+def _names_variable(code: str, name: str) -> bool:
+    """A keyword or an id may be spelt alike."""
+    word = re.escape(name)
+    before = r"\$\{|\bv_|\bvariable[\s,]+|\bformat\s+|\bnext\b[\s(]+(\w+\s+)*"
+    return bool(re.search(rf"({before}){word}\b" + rf"|\${word}" * (len(name) == 1), code))
+
+
 class Inputs(Mapping[str, Path]):
     """By the script's names for them. It takes on a file that only another file names."""
 
@@ -61,6 +68,8 @@ class Inputs(Mapping[str, Path]):
             if name not in self.given and "/" in name:
                 self.get(in_lab(name))
         self._refuse_folders(PurePath(script).name)
+        if not lockstep.earlier_identity():
+            self._refuse_aliases(self[PurePath(script).name].parent)
         for name in files:
             self.given[plain_name(name)] = str(self._folders[0] / name)
         self.appended = set[str]() if has_earlier_inputs() else self._find_appended()
@@ -120,13 +129,10 @@ class Inputs(Mapping[str, Path]):
     def _refuse_unused(self, variables: Iterable[str]) -> None:
         """A sweep over a misspelt variable would give one run under many labels."""
         for name in variables:
-            if any(
-                lockstep.parameter(key, None) is not None for key in (name, f"variables.{name}")
-            ):
-                text = "\n".join(line.text for line in self._lines)
-                word = re.escape(name)
-                if not re.search(rf"(\b|v_){word}\b" + rf"|\${word}" * (len(name) == 1), text):
-                    raise ProgramError(f"the sweep sets {name}, which the script never names")
+            keys = (name, f"variables.{name}")
+            is_swept = any(lockstep.parameter(key, None) is not None for key in keys)
+            if is_swept and not any(_names_variable(line.code, name) for line in self._lines):
+                raise ProgramError(f"the sweep sets {name}, which the script never names")
 
     def _refuse_folders(self, script: str) -> None:
         """Only files travel. Where the script makes the folder if it is missing, that is enough."""
@@ -145,6 +151,19 @@ class Inputs(Mapping[str, Path]):
                         f"`shell` puts a file into the folder {name}, and folders do not travel "
                         "with a run. End its name with a slash"
                     )
+
+    def _refuse_aliases(self, home: Path) -> None:
+        """Nodes do not know the script's folder, so they would take these for two files."""
+        paths: dict[str, str] = {}
+        for name in map(os.path.normpath, self.names.written().examples()):
+            paths[os.path.normpath(home / name)] = name
+        written = self.names.written()
+        for name in map(os.path.normpath, self.names.read().examples()):
+            other = paths.get(os.path.normpath(home / name))
+            if other and name not in written:
+                raise ProgramError(
+                    f"the script writes {other}, and reads it as {name}. Name it in one way"
+                )
 
     def _find(self, patterns: Patterns) -> set[str]:
         found = set()

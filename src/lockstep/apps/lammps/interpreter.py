@@ -17,6 +17,7 @@ from lockstep.apps.lammps import atoms, commands, shell
 from lockstep.apps.lammps.columns import Columns
 from lockstep.apps.lammps.image import Instance, Span, ascii_name, gist, plain_name, ranks
 from lockstep.apps.lammps.past import Past
+from lockstep.apps.lammps.sample import Succession
 from lockstep.apps.lammps.script import (
     Line,
     is_label,
@@ -28,7 +29,7 @@ from lockstep.apps.lammps.script import (
 )
 
 COMMANDS_MAX = 1_000_000
-"""Between two runs. More is taken for a loop that never ends."""
+"""Without a `run`, `minimize` or `next`. More is taken for a loop that never ends."""
 _OPTIONS = {"start": r"\+?\d+", "stop": r"\+?\d+", "pre": r"\w+", "post": r"\w+"}
 LEAPFROG = "fire leapfrog"
 """It sets all velocities whenever it is entered, and then iterates as `eulerimplicit` does."""
@@ -80,6 +81,7 @@ class Cursor(Struct):
     min_style: str = "cg"
     has_suffix: bool = False  # The script's own, such as `opt`.
     past: Past = field(default_factory=Past)
+    systems: Succession = field(default_factory=Succession)
     closing: dict[str, int] = {}  # So many bytes of each file are there only for the script's end.
     unseen: bytes = b""  # The `Changes` to the atoms since the analysis last saw them.
 
@@ -101,6 +103,7 @@ def start(instance: Instance, variables: dict[str, str], has_omp: bool) -> None:
 class Interpreter:
     status = 0  # With which the script has quit.
     has_quit = False
+    has_atom_energies = True  # Some styles refuse to tally them.
     _code = ""  # Of the line that is being executed.
 
     def __init__(self, instance: Instance, cursor: Cursor, allowed: Collection[str]) -> None:
@@ -121,8 +124,8 @@ class Interpreter:
 
     def advance(self) -> Run | None:
         """Executes commands up to a `run` that has timesteps to do; `None` at the script's end."""
-        pending = self.cursor.pending
-        for count in itertools.count():
+        pending, self._idle_commands = self.cursor.pending, 0
+        while True:
             while pending[1:] and not pending[-1] and not self.cursor.run:
                 pending.pop()
                 self.cursor.past.leave()
@@ -131,8 +134,11 @@ class Interpreter:
             line = pending[-1].pop()
             is_ours = line.text in (_NEXT_TURN, _AFTER_RUN)
             with blamed_on(self.cursor.loops[-1].line if is_ours else line):
-                if count > COMMANDS_MAX:
-                    raise ProgramError(f"{COMMANDS_MAX:,} commands went by without a run")
+                self._idle_commands += 1
+                if self._idle_commands > COMMANDS_MAX:
+                    raise ProgramError(
+                        f"{COMMANDS_MAX:,} commands went by without a `run`, `minimize` or `next`"
+                    )
                 if is_ours:
                     self._go_on_with_loop(line)
                 else:
@@ -150,7 +156,7 @@ class Interpreter:
         options = {k: v for k, v in run.options.items() if k != "pre" or now == run.first}
         command = run.minimize or " ".join(_words_of(run, options))
         with blamed_on(run.line):
-            atoms.ask_for_energies(self.lammps, now + timesteps)
+            self.ask_for_energies(now + timesteps)
             span, style = range(run.first, now if is_cut else run.last), self.cursor.min_style
             is_cg = bool(run.minimize) and style == "cg"
             if goes_on_leaping := run.minimize and now > run.first and style == LEAPFROG:
@@ -163,6 +169,9 @@ class Interpreter:
                 self._integrate_by("leapfrog")
         if self.cursor.run and self.instance.timestep == run.cut_at:
             self.run(0)
+
+    def ask_for_energies(self, timestep: int) -> None:
+        atoms.ask_for_energies(self.lammps, timestep, self.has_atom_energies)
 
     def _integrate_by(self, name: str) -> None:
         with self.instance.files.unwritten():  # Its echo would lie within the log's table.
@@ -185,7 +194,8 @@ class Interpreter:
             case ["include", file]:
                 self.include(self.instance.expand(file, self._amid))
             case ["log", "none", *_]:
-                self.execute(["log", SCREEN, "append"])
+                with self.instance.files.at_home():
+                    self.execute(["log", SCREEN, "append"])
             case ["jump", file, *label]:
                 if not cursor.skip_jump:
                     self._jump(line, file, label)
@@ -226,9 +236,11 @@ class Interpreter:
 
     def execute(self, words: list[str]) -> None:
         if words[0] == "minimize" and len(words) > 3 and words[3].isdecimal():
-            atoms.ask_for_energies(self.lammps, self.instance.timestep + int(words[3]))
+            self.ask_for_energies(self.instance.timestep + int(words[3]))
         elif words[0] == "run":
-            atoms.ask_for_energies(self.lammps, self.instance.timestep)
+            self.ask_for_energies(self.instance.timestep)
+        if words[0] in ("run", "minimize", "next"):
+            self._idle_commands = 0
         if words[0] in ("minimize", "clear"):
             self._leave_runs()
         amid = None if words[0] == "run" else self._amid

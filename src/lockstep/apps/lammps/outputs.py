@@ -2,7 +2,7 @@
 
 import itertools
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import PurePath
 from typing import Any
 
@@ -14,6 +14,7 @@ from lockstep.apps.lammps.image import Piece, local_name
 
 CONTINUED, HEADS, TAKEN_BACK, WHOLE_FILES = "continued", "heads", "taken_back", "whole_files"
 """The values by which an output folder joins the parts of each file."""
+_OF_A_VIEW = ("frame", "dump", "shown", "colour_range")
 
 
 def bytes_per_step(replicas: int) -> int:
@@ -26,14 +27,23 @@ def paths_in(names: FileNames) -> list[str]:
     return [local_name(each) for each in names.written().examples() if re.search("[./]", each)]
 
 
-def take(backlog: list[Piece], size: int, others: list[str]) -> tuple[dict[str, Any], list[Piece]]:
+def names_of_views(views: Iterable[str], steering: Mapping[str, Any]) -> list[str]:
+    """The values of the analysis that have a dot in their names, as files do."""
+    return [
+        f"{view}.{each}" for view in (*views, *(steering.get("views") or ())) for each in _OF_A_VIEW
+    ]
+
+
+def take(
+    backlog: list[Piece], size: int, others: list[str], reserved: Iterable[str] = ()
+) -> tuple[dict[str, Any], list[Piece]]:
     """The values that publish the first `size` bytes, and the pieces that must wait.
 
     With the `others` that the script may write, most files have the same name in every step.
     Only `whole_files` tells for sure which file a name stands for.
     """
     queue = _merged(backlog)
-    names = published_names(sorted({*queue, *others}))
+    names = published_names(sorted({*queue, *others}), reserved)
     values: dict[str, Any] = {CONTINUED: []}
     waiting = []
     for piece in sorted(queue.values(), key=lambda each: len(each.data)):
@@ -91,8 +101,8 @@ def _joined(earlier: Piece, later: Piece) -> Piece:
     return Piece(earlier.name, data, earlier.continues or is_void, head, void)
 
 
-def published_names(paths: list[str]) -> dict[str, tuple[str, str]]:
-    names, taken = {}, set()
+def published_names(paths: list[str], reserved: Iterable[str] = ()) -> dict[str, tuple[str, str]]:
+    names, taken = {}, {*reserved}
     for path in paths:
         suffix = PurePath(path).suffix
         suffix = suffix if re.fullmatch(r"\.\w{1,16}", suffix) else ".txt"

@@ -16,6 +16,7 @@ class Past(Struct):
     run: tuple[Line, int] | None = None
     """The latest, with its first timestep, if the script has not gone back since."""
     has_gone_back: bool = False  # To the present line.
+    includes: list[tuple[str, int]] = []  # The files and lines that led to that run's file.
 
     def note(self, line: Line, words: list[str]) -> None:
         self.has_gone_back = line.number <= self.furthest.get(line.file, 0)
@@ -38,6 +39,7 @@ class Past(Struct):
     def note_run(self, line: Line, first: int) -> None:
         if not self.has_gone_back:
             self.run = line, first
+            self.includes = [(name, self.furthest.get(name, 0)) for name in self.files[:-1]]
 
     def _is_sequel(self, line: Line) -> bool:
         """The further run by which `edits` makes the latest one longer."""

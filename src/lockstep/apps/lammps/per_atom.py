@@ -42,20 +42,28 @@ def defined_in(lammps: Any) -> set[str]:
 
 
 def read(
-    instance: Instance, names: Collection[str], span: Span, remembers: bool
+    instance: Instance, names: Collection[str], span: Span, remembered: Collection[str]
 ) -> dict[str, NDArray[Any]]:
     """As a dump of the run over `span` would have them, without those that have no values now.
 
     LAMMPS forgets the evaluation, which may draw the script's random numbers or renew its cached
-    values, unless a compute `remembers` its first one.
+    values. That of the `remembered` names stays, for a compute that keeps its first result.
     """
     lammps = instance.lammps
     found = {MASSES: atoms.read(lammps, "rmass")} if lammps.extract_setting("rmass_flag") else {}
     if snapshot.FORCES in names:
         found[snapshot.FORCES] = atoms.read(lammps, "f")
     own = [e for e in names if _NAME.fullmatch(e) and lammps.has_id(_KINDS[e[0]], e[2:])]
-    if not own:
-        return found
+    for remembers in (True, False):
+        if chosen := [name for name in own if (name in remembered) == remembers]:
+            found |= _evaluate(instance, chosen, span, remembers)
+    return found
+
+
+def _evaluate(
+    instance: Instance, own: list[str], span: Span, remembers: bool
+) -> dict[str, NDArray[Any]]:
+    found = {}
     undo = instance.undoer()
     with instance.files.unwritten():
         for name in own:

@@ -15,6 +15,7 @@ from msgspec import Meta, Struct, field
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.analysis import Analysis, AnalysisSettings
+from lockstep.apps.analysis.custom import Workshop
 from lockstep.apps.analysis.materials import reference
 from lockstep.apps.analysis.measures.displacement import CHANGES, ORIGINS, carried_origins
 from lockstep.apps.analysis.measures.shells import with_gap
@@ -36,7 +37,8 @@ from lockstep.apps.lammps import (
 )
 from lockstep.apps.lammps.gang import program as gang
 from lockstep.apps.lammps.gang.pieces import GRID, IS_IDLE, WAS_SKIPPED
-from lockstep.apps.lammps.rehearsal import Request, Sample, Survey, survey_all
+from lockstep.apps.lammps.rehearsal import Request, Survey, survey_all
+from lockstep.apps.lammps.sample import Counted, Sample
 from lockstep.apps.lammps.script import read_lines
 from lockstep.apps.lammps.single_partition import Solo
 from lockstep.apps.lammps.stepping import Replica, Report
@@ -129,7 +131,10 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
         )
     if obstacle := next(filter(None, (each.obstacle for each in surveys)), None):
         description += f"\n{obstacle}, so they get no frames or measurements"
-    analyses = [_analysis_of(survey, settings, len(surveys)) for survey in surveys]
+    if suspicion := next(filter(None, (each.suspicion for each in surveys)), None):
+        description += f"\nWithout the dynamics this fails, and it may in the run: {suspicion}"
+    of_systems = [_Analyses(survey, settings, len(surveys)) for survey in surveys]
+    analyses = [each.first for each in of_systems]
     analyses[0].check_length(replicas[0].steps)
     wanted = per_atom.among(analyses[0].needs)
     follows = settings.analysis.msd or "displacement" in analyses[0].needs
@@ -138,13 +143,16 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
         if each.has_all_groups_at and newcomers.may_come(each.features):
             raise ProgramError(f"{each.has_all_groups_at}: {newcomers.NO_ROOM}")
     replicas = [
-        msgspec.structs.replace(e, per_atom=wanted, follows_atoms=follows) for e in replicas
+        msgspec.structs.replace(
+            e, per_atom=wanted, remembered=e.survey.remembered(wanted), follows_atoms=follows
+        )
+        for e in replicas
     ]
 
     wider = _MORE_REPLICAS if len(replicas) > 1 else _MORE_RANKS
 
     def analyse(step: lockstep.AnalysisStep, solo: Solo, replica: int) -> None:
-        _analyse(step, solo, analyses[replica], replicas, replica)
+        _analyse(step, solo, of_systems[replica], replicas, replica)
 
     return lockstep.Program(
         simulate=gang.simulation(replicas, ranks),
@@ -180,7 +188,7 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
 def _analyse(
     step: lockstep.AnalysisStep,
     solo: Solo,
-    analysis: Analysis,
+    analyses: "_Analyses",
     replicas: list[Replica],
     number: int,
 ) -> None:
@@ -188,6 +196,11 @@ def _analyse(
     files, follows_atoms = solo.snapshot("outputs"), replicas[number].follows_atoms
     if failures.FAILED in report.values:  # Its atoms are of an earlier timestep.
         report, files = report.idle(), failures.mark(files)
+    try:
+        analysis = analyses.of(report.sample)
+    except ProgramError as error:  # Its settings suit only an earlier system.
+        values = report.values | {"not_analysed": str(error)}
+        analysis, report = analyses.first, msgspec.structs.replace(report, box=None, values=values)
     failure = stepping.failure_of(replicas, number, report)
     is_last = step.number == replicas[number].steps - 1
     solo.outlook = not (is_last or (IS_IDLE in step.names and step.snapshot(IS_IDLE).value)), []
@@ -296,6 +309,7 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
             steps=max(*lengths, publishing * is_whole),
             output_bytes=output_bytes,
             minimised_per_step=_MINIMISED_PER_STEP if pace else None,
+            views=tuple(settings.analysis.views),
             scripts=scripts,
             edit=edit,
         )
@@ -379,7 +393,35 @@ def _variables_of_replicas(settings: Settings) -> list[dict[str, str]]:
     ]
 
 
-def _analysis_of(survey: Survey, settings: Settings, replicas: int) -> Analysis:
+class _Analyses:
+    """Those of a replica's systems. Each that follows a `clear` has distances of its own."""
+
+    def __init__(self, survey: Survey, settings: Settings, replicas: int) -> None:
+        self._settings, self._replicas = settings, replicas
+        self._workshop = Workshop(per_atom.AnyName())
+        self.first = _analysis_of(survey, settings, replicas, self._workshop)
+        self._latest = repr(None), self.first
+
+    def of(self, later: Counted | None) -> Analysis:
+        if later is None:
+            return self.first
+        if self._latest[0] != repr(later):  # Masses may be NaN.
+            self._latest = repr(later), self._made_for(*later)
+        return self._latest[1]
+
+    def _made_for(self, sample: Sample, count: int) -> Analysis:
+        masses = sample.masses + self.first.system.masses[len(sample.masses) :]
+        sample, settings = msgspec.structs.replace(sample, masses=masses), self._settings
+        return Analysis(
+            *analysed_as(sample, count, settings.timesteps_per_step, settings.analysis),
+            self._replicas,
+            shells=sample.outer_shells,
+            saved=(VELOCITIES, ENERGIES),
+            workshop=self._workshop.closed(),
+        )
+
+
+def _analysis_of(survey: Survey, settings: Settings, replicas: int, own: Workshop) -> Analysis:
     assert survey.sample is not None
     system, chosen = analysed_as(
         survey.sample, survey.sampled_atoms, settings.timesteps_per_step, settings.analysis
@@ -388,7 +430,7 @@ def _analysis_of(survey: Survey, settings: Settings, replicas: int) -> Analysis:
         system,
         chosen,
         replicas,
-        arrays=per_atom.AnyName(),
+        workshop=own,
         shells=survey.sample.outer_shells,
         saved=(VELOCITIES, ENERGIES),
         atoms_max=survey.atoms,
@@ -397,6 +439,11 @@ def _analysis_of(survey: Survey, settings: Settings, replicas: int) -> Analysis:
         raise ProgramError(
             f"{settings.input} runs on LAMMPS, where [analysis] has no stresses of its own. "
             "Define a `compute stress/atom`, and name its columns, such as c_stress[1]"
+        )
+    if ENERGIES in analysis.needs and survey.lacks_atom_energies_at:
+        raise ProgramError(
+            f"{survey.lacks_atom_energies_at}: its styles give no energies of single atoms, "
+            "which [analysis] needs"
         )
     if survey.may_tilt:
         analysis.check_for_tilts()

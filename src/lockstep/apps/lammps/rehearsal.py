@@ -1,4 +1,7 @@
-"""Rehearses a script without its dynamics: checks it, and finds its files, system and length."""
+"""Rehearses a script without its dynamics: checks it, and finds its files, system and length.
+
+From the first skipped run on it only estimates, and refuses only what no result could make valid.
+"""
 
 import functools
 import itertools
@@ -6,54 +9,48 @@ import math
 import mmap
 import re
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures.process import BrokenProcessPool
 from pathlib import PurePath
 
-from msgspec import Struct, field
+from msgspec import Struct, field, structs
 
 from lockstep import ProgramError
-from lockstep.apps.analysis.measures.shells import find_gap
 from lockstep.apps.lammps import (
     atoms,
     children,
     commands,
     image,
     interpreter,
+    mistakes,
     newcomers,
     outputs,
     per_atom,
+    sizes,
 )
 from lockstep.apps.lammps.file_names import FileNames
+from lockstep.apps.lammps.image import gist
 from lockstep.apps.lammps.inputs import Inputs, has_earlier_inputs
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
 from lockstep.apps.lammps.result_dependence import Foresight
+from lockstep.apps.lammps.sample import Sample
 from lockstep.apps.lammps.script import Line, commands_in, unquoted, words_of
 
-RUNS_MAX = 100_000
+RUNS_MAX, COMMANDS_MAX = 100_000, 100_000
+"""After so many runs, or so many commands since the last, it leaves the script's length open."""
 _TURNS_MAX = 20
 """Of a loop that only a result can end. It is then taken to end there."""
 _REBOXING = ("change_box", "read_data", "replicate")
 _MINIMISED_MAX = 2_000_000
 """Atoms times iterations, where the length of a later `run ... upto` depends on them."""
-_BYTES_PER_NUMBER = 10  # In a dump.
 _GROWTH = 4  # Of a written file, once its numbers are no longer those of a lattice at rest.
 _RESTARTS_MAX = 100  # Of those that one run would write, the rehearsal writes the last so many.
 _IN_RESTARTS = ("atom", "pair", "bond", "angle", "dihedral", "improper")  # Styles.
-_NO_FILE = "Cannot open|[Ff]ile .* does not exist|no restart file"
-_WRONG_NAME = "Unknown|Unrecognized|Could not find|not exist"
-_MISTAKE = (
-    f"{_WRONG_NAME}|Illegal|Expected|Incorrect|Invalid|Cannot use|[Mm]ust |requires|"
-    "not set|missing argument|syntax|"
-    "compatible(?! ways)"  # A fix that has skipped samples still holds its lock on the chunks.
-)
-"""In LAMMPS's messages: the script is wrong whatever its results, or wherever its atoms are."""
 _TILTING = re.compile(r"(?<! couple) (xy|xz|yz|tri) ")
-_SHORT_RANGE = {"lj": 2.5, "metal": 5.0, "real": 5.0}
-_SPACINGS = 2.3  # The same range in other units, in mean distances between atoms.
 _REMEMBERING = {"voronoi/atom": "occupation", "chunk/atom": "once"}  # By their keywords.
 _FLOW = ("if", "jump", "include")
 _STATELESS = ("variable", "print", "next", *_FLOW)
+_COUNTED = ("index", "loop", "file", "uloop", "universe")  # The variables that `next` takes.
 _latest_line = mmap.mmap(-1, 300)  # It outlives a crash of the child process.
 
 
@@ -66,26 +63,7 @@ class Request(Struct, frozen=True):
     files: list[str] = []
 
 
-class Sample(Struct, frozen=True):
-    """The system as it first runs."""
-
-    box: atoms.Box
-    masses: tuple[float, ...]
-    units: str
-    dt: float
-    gap: float | None  # Behind the first shell of neighbours.
-    bonded_types: tuple[int, ...] = ()
-
-    @property
-    def outer_shells(self) -> float:
-        """An atom at a defect or a surface finds its nearest twelve within this, if it is known."""
-        return 2 * (self.gap or 0)
-
-    def short_range(self, count: int, neighbour_distance: float | None = None) -> float:
-        """What the analysis takes for the cutoff, with so many atoms in the box."""
-        spacing = self.box.spacing(count)
-        scaled = 5 / 3 * neighbour_distance if neighbour_distance else _SPACINGS * spacing
-        return float(_SHORT_RANGE.get(self.units) or scaled)
+_NO_SYSTEM = Sample(atoms.Box((0, 0, 0), (9, 9, 9), (True,) * 3), (1.0,), "lj", 1.0, None)
 
 
 class Survey(Struct):
@@ -93,7 +71,9 @@ class Survey(Struct):
     has_ended: bool = False  # Within them.
     iterations: int = 0  # The most, of all minimisations.
     open_at: Line | None = None  # The first line at which a result may make it longer.
-    unpublished_bytes: int = 0  # Of written files, after those steps.
+    unpublished_bytes: int = 0  # Of written files, after those steps. It errs on the high side.
+    suspicion: str | None = None  # The first error that the true dynamics may avoid, or may not.
+    lacks_atom_energies_at: Line | None = None  # The first run whose styles cannot tally them.
     files: dict[str, str] = {}  # From the script's name for a file to the name for `input_file`.
     appended: set[str] = set()  # Those of them that it only adds to.
     names: FileNames = field(default_factory=FileNames)
@@ -123,6 +103,11 @@ class Survey(Struct):
     def only_printed(self) -> set[str]:
         return commands.only_printed(itertools.chain(*self.names.scripts.values()))
 
+    def remembered(self, names: Iterable[str]) -> tuple[str, ...]:
+        """Those of the script's values for each atom whose evaluation LAMMPS must not forget."""
+        drawing = commands.drawing(itertools.chain(*self.names.scripts.values()))
+        return tuple(name for name in names if self.remembers and name not in drawing)
+
     @property
     def needs_scratch(self) -> bool:
         """ReaxFF's lists: this compute reads them at any time, and `omp` keeps pointers there."""
@@ -150,24 +135,25 @@ def _survey(request: Request, variables: dict[str, str]) -> Survey:
     inputs = Inputs(request.script, variables, request.files)
     survey = Survey(names=inputs.names, paths=outputs.paths_in(inputs.names))
     with image.session(inputs) as instance:
-        lammps_has_omp = instance.has_package("OPENMP")
-        rehearsal = _Rehearsal(instance, request, survey)
-        try:
-            rehearsal.perform(variables, has_omp=False)
-        except _NeedsOmp:
-            survey.names_omp, survey.set_up = True, []
-            survey.steps = survey.unpublished_bytes = survey.iterations = 0
-            _Rehearsal(instance, request, survey).perform(variables, has_omp=lammps_has_omp)
+        while True:
+            try:
+                has_omp = survey.names_omp and instance.has_package("OPENMP")
+                _Rehearsal(instance, request, survey).perform(variables, has_omp)
+                break
+            except _BeginAgain:
+                survey.set_up = []
+                survey.steps = survey.unpublished_bytes = survey.iterations = 0
     survey.files, survey.appended = inputs.given, inputs.appended
+    if not survey.set_up:
+        raise ProgramError(f"{request.script} has no commands")
     if survey.sample is None:
-        raise ProgramError(
-            f"{request.script} has no `run` and no `minimize`, so it computes nothing"
-        )
+        survey.obstacle = f"{request.script} has no `run` and no `minimize` for its atoms"
+        survey.sample = _NO_SYSTEM
     return survey
 
 
-class _NeedsOmp(BaseException):
-    """The script names an `omp` style, whose package must be set up before the box."""
+class _BeginAgain(BaseException):
+    """The rehearsal has learnt something that counts from the script's first line on."""
 
 
 class _Rehearsal(Interpreter):
@@ -179,7 +165,8 @@ class _Rehearsal(Interpreter):
         self._restarts: dict[int, tuple[int, list[str]]] = {}  # By the number of their names.
         self._read = survey.names.read()
         self._line = Line(request.script, 1, "")
-        self._dumps: dict[str, tuple[Line, float]] = {}  # Bytes for each timestep.
+        self._rates, self._commands = sizes.Rates(), 0
+        self.has_atom_energies = survey.lacks_atom_energies_at is None
         self._turns: Counter[Line] = Counter()
         self._has_skipped = False  # Dynamics, so that its results are not the true ones.
         self._has_moved = False  # The present system has had timesteps.
@@ -187,6 +174,7 @@ class _Rehearsal(Interpreter):
         self._has_failed = False  # A command, which later ones may need.
         self._rehearsed: set[tuple[Line, int]] = set()  # Runs, with their numbers of atoms.
         self._has_branched = False  # On such a result.
+        self._has_given_up = False
         self._doubt, self._may_have_branched = Foresight(False), False
 
     def perform(self, variables: dict[str, str], has_omp: bool) -> None:
@@ -202,10 +190,9 @@ class _Rehearsal(Interpreter):
                 break
             self._skip(run)
         else:
-            raise ProgramError(
-                f"{request.script} has over {RUNS_MAX:,} runs; set `steps` to end it"
-            )
+            self._give_up()
         survey.has_ended = run is None and survey.steps <= (request.steps or math.inf)
+        survey.has_ended &= not self._has_given_up
         if self._has_branched or self._may_have_branched or not survey.has_ended:
             self._check_all_lines()
 
@@ -229,6 +216,9 @@ class _Rehearsal(Interpreter):
         if not self._has_skipped:
             self._survey.set_up += [line] * (words[0] != "run")
             return super().interpret(line)
+        self._commands += 1
+        if self._commands > COMMANDS_MAX:
+            return self._give_up()
         self._may_have_branched |= is_doubtful and words[0] in _FLOW
         depends |= words[0] == "run" and "upto" in words and self._is_clock_unsure()
         if self._may_lengthen(words, depends or is_doubtful):
@@ -240,14 +230,34 @@ class _Rehearsal(Interpreter):
                 return self.quit()
         act, changes = functools.partial(super().interpret, line), words[0] not in _STATELESS
         if not self._attempt(act, depends, undo=depends and changes):
-            self._has_failed |= changes and words[0] != "run"
-            self._survey.steps += words[0] == "run"
-            self._survey.has_timesteps |= words[0] == "run" and words[1:2] != ["0"]
-            if changes or words[0] in _FLOW:
-                self._survey.open_at = self._survey.open_at or line
-            if words[0] == "variable" and not self.lammps.has_id("variable", words[1]):
-                self.lammps.command(f"variable {words[1]} equal 1")
+            self._go_on_without(words)
         return None
+
+    def _go_on_without(self, words: list[str]) -> None:
+        """For a command that has failed here, and may work with the true results."""
+        survey = self._survey
+        match words:
+            case ["variable", name, style, *_]:
+                stand_in = f"variable {name} {'index' if style in _COUNTED else 'equal'} 1"
+                if not self.lammps.has_id("variable", name):
+                    self._attempt(lambda: self.lammps.command(stand_in), depends=True, undo=False)
+                return
+            case ["print", _, *options] if {"file", "append"}.isdisjoint(options):
+                return
+            case ["print", *_]:
+                self._has_failed = True
+                return
+            case ["run", *arguments]:
+                survey.steps += 1
+                survey.has_timesteps |= arguments[:1] != ["0"]
+            case _:
+                self._has_failed = True
+                self.cursor.skip_jump |= words[0] == "next"
+        survey.open_at = survey.open_at or self._line
+
+    def _give_up(self) -> None:
+        self._survey.open_at, self._has_given_up = self._survey.open_at or self._line, True
+        self.quit()
 
     def quit(self, status: int = 0) -> None:
         super().quit(status)
@@ -260,7 +270,8 @@ class _Rehearsal(Interpreter):
         if words[:1] == ["fix"] and self.lammps.extract_setting("triclinic"):
             self._survey.may_tilt |= bool(_TILTING.search(" ".join(words[3:])))
         if any(word.endswith("/omp") for word in words) and not self._survey.names_omp:
-            raise _NeedsOmp
+            self._survey.names_omp = True  # Its package must be set up before the box.
+            raise _BeginAgain
 
     def execute(self, words: list[str]) -> None:
         match words:
@@ -296,7 +307,7 @@ class _Rehearsal(Interpreter):
 
     def _skip(self, run: Run) -> None:
         request, survey = self._request, self._survey
-        survey.reboxed = self._reboxed
+        survey.reboxed, self._commands = self._reboxed, 0
         if run.last > run.first:
             survey.has_timesteps = self._has_moved = True
         options = [f"{key} {run.options[key]}" for key in ("start", "stop") if key in run.options]
@@ -318,27 +329,36 @@ class _Rehearsal(Interpreter):
                 self._attempt(again, depends=True, undo=True)
         self._written()
         timesteps = min(request.timesteps_per_step, run.last - run.first)
-        dumped = int(timesteps * sum(size for _, size in self._dumps.values()))
+        dumped = int(timesteps * sum(each.usual for each in self._rates.values()))
         if dumped > request.output_bytes:
             raise ProgramError(
-                f"{max(self._dumps.values(), key=lambda each: each[1])[0]}: dumps would write "
+                f"{max(self._rates.values(), key=lambda each: each.usual).line}: dumps would write "
                 f"about {dumped:,} bytes in a step, and a step publishes {request.output_bytes:,}. "
                 "Lower timesteps_per_step, or dump less often"
             )
         steps = math.ceil((run.last - run.first) / request.timesteps_per_step)
         survey.steps += steps
-        spare = steps * (request.output_bytes - dumped)
-        survey.unpublished_bytes = max(
-            -(request.output_bytes - dumped), survey.unpublished_bytes - spare
-        )
+        most = int(timesteps * sum(each.most for each in self._rates.values()))
+        spare = request.output_bytes - most  # In each step.
+        survey.unpublished_bytes = max(-spare, survey.unpublished_bytes - steps * spare)
 
     def _set_up(self, words: list[str]) -> None:
-        survey, lammps, execute = self._survey, self.lammps, super().execute
+        survey, execute = self._survey, super().execute
+
+        def set_up() -> None:
+            try:
+                execute(words)
+            except Exception as error:
+                if self.has_atom_energies and mistakes.NO_ATOM_ENERGIES.search(gist(str(error))):
+                    survey.lacks_atom_energies_at = self._line
+                    raise _BeginAgain from None
+                raise
+
         if self._has_skipped:
-            self._attempt(lambda: execute(words), depends=False, undo=True)
-            lammps = self.lammps
+            self._attempt(set_up, depends=False, undo=True)
         else:
-            execute(words)
+            set_up()
+        lammps = self.lammps
         if (obstacle := atoms.obstacle_to_analysis(lammps)) and lammps.get_natoms():
             survey.obstacle = survey.obstacle or f"{self._line}: {obstacle}"
         self._note_sample(is_analysed=not obstacle)
@@ -355,21 +375,17 @@ class _Rehearsal(Interpreter):
     def _note_sample(self, is_analysed: bool) -> None:
         """A unit cell that is relaxed and then replicated must not set the analysis's distances."""
         survey, lammps, first = self._survey, self.lammps, self._survey.sample
-        units, dt = lammps.extract_global("units"), lammps.extract_global("dt")
+        units = lammps.extract_global("units")
         box, masses, count = atoms.read_box(lammps), atoms.read_masses(lammps), lammps.get_natoms()
         # Only up to the first run, since `steps` decides how much further a rehearsal sees.
         if first and is_analysed and count > survey.atoms and not survey.steps:
             masses += first.masses[len(masses) :]
             first, survey.density = None, 0
         if first is None:
-            imaged = (*box.periodic[:2], box.periodic[2] and box.dimensions == 3)
-            around = atoms.read(lammps, "x"), atoms.read(lammps, "id"), box.prism, imaged
-            gap = find_gap(*around) if is_analysed and units != "lj" else None
-            first = survey.sample = Sample(
-                box, masses, units, dt, gap, atoms.read_bonded_types(lammps)
-            )
+            first = structs.replace(Sample.read(lammps, is_analysed), masses=masses)
+            survey.sample = first
         if len(masses) > len(first.masses):  # After a `clear`.
-            survey.sample = Sample(first.box, masses, units, dt, first.gap, first.bonded_types)
+            survey.sample = structs.replace(first, masses=masses)
         if units == first.units and count:
             survey.density = max(survey.density, count / math.prod(box.lengths))
 
@@ -379,20 +395,30 @@ class _Rehearsal(Interpreter):
         try:
             act()
         except Exception as error:
-            may_work = re.search(_NO_FILE, str(error)) or (depends and "`run`" in str(error))
-            if not interpreter.is_from_lammps(error) and not may_work:
+            if self._is_mistake(error, depends):
                 raise
-            message = str(error).partition("Last input line")[0]
-            if re.search(_NO_FILE, message):
-                is_wrong = not (depends or self._has_branched or self._may_have_written(str(error)))
-            else:
-                is_wrong = bool(re.search(_WRONG_NAME if depends else _MISTAKE, message))
-            if is_wrong and not self._has_failed:
-                raise
+            said = gist(str(error))
+            if not (depends or self._has_failed) and mistakes.LIKELY.search(said):
+                self._survey.suspicion = self._survey.suspicion or f"{self._line}: {said}"
             if saved:
                 self.instance.load(saved)
             return False
         return True
+
+    def _is_mistake(self, error: Exception, depends: bool) -> bool:
+        """Whether the true run would meet this error too, whatever its results."""
+        message = gist(str(error))
+        is_sure = not (self._has_failed or self._has_branched)  # That the same commands precede it.
+        if mistakes.NO_FILE.search(message):
+            return is_sure and not (depends or self._may_have_written(str(error)))
+        if not interpreter.is_from_lammps(error):
+            return not (depends and "`run`" in message)
+        if mistakes.OFF_PERIOD.search(message):
+            is_foreseen = self._survey.open_at is None and "minimize" not in self._survey.features
+            return is_foreseen and not (depends or self._is_clock_unsure())
+        has_wrong_words = not depends and mistakes.WRONG_WORDS.search(message)
+        is_wrong = bool(has_wrong_words or mistakes.WRONG_NAME.search(message))
+        return is_wrong and is_sure and not self._may_have_branched
 
     def _may_lengthen(self, words: list[str], is_doubtful: bool) -> bool:
         match words:
@@ -429,15 +455,8 @@ class _Rehearsal(Interpreter):
         return sum(len(each.data) for each in self.instance.files.take_pieces())
 
     def _note_outputs(self, words: list[str]) -> None:
+        self._rates.note(self._line, words, self.lammps)
         match words:
-            case ["dump", name, group, style, every, _, *columns] if every.isdecimal() and int(
-                every
-            ):
-                numbers = {"image": 0, "xtc": 1}.get(style, len(columns) or 5)
-                frame = self.lammps.eval(f"count({group})") * numbers * _BYTES_PER_NUMBER
-                self._dumps[name] = (self._line, frame / int(every))
-            case ["undump", name]:
-                self._dumps.pop(name, None)
             case ["restart", "0"]:
                 self._restarts.clear()
             case ["restart", every, *names]:
@@ -446,7 +465,6 @@ class _Rehearsal(Interpreter):
                 is_plain = len(names) == 1 and "*" not in names[0]
                 self._restarts[len(names)] = period, [f"{names[0]}.*"] if is_plain else names
             case ["clear"]:
-                self._dumps.clear()
                 self._restarts.clear()
 
     def _note_features(self, words: list[str]) -> None:

@@ -13,7 +13,7 @@ from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.exporting import why_no_atoms
 from lockstep.apps.lammps.gang import pieces
 from lockstep.apps.lammps.program import analysed_as, as_reported
-from lockstep.apps.lammps.rehearsal import Sample
+from lockstep.apps.lammps.sample import Sample
 from lockstep.apps.lammps.stepping import Report
 
 _NOT_RENDERED = "not_rendered"
@@ -36,7 +36,7 @@ def _render(step: int, piece: Mapping[str, Any], run_file: Mapping[str, Any]) ->
     report: Report = piece.get("last report") or piece["report"]
     if not (box := report.box) or "sample" not in piece:
         return {_NOT_RENDERED: why_no_atoms(report)}
-    sample, count = msgspec.convert(piece["sample"], tuple[Sample, int])
+    sample, count = report.sample or msgspec.convert(piece["sample"], tuple[Sample, int])
     first, settings = analysed_as(sample, count, 1, read_table(run_file))
     grid = lockstep.Grid(piece.get(pieces.GRID, (1, 1, 1)))  # It decides the order of a dump.
     system = dataclasses.replace(as_reported(first, box, report), grid=grid)

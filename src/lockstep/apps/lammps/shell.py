@@ -32,9 +32,20 @@ def perform(words: list[str], files: Files) -> None:
         case ["mv" | "cp" as verb, old, new]:
             if new.endswith(("/", "/.")) or files.is_folder(new):
                 new = str(PurePath(new, PurePath(old).name))
-            if files.copy(old, new) and verb == "mv":
-                files.forget(old)
+            if not files.is_folder(old):
+                if files.copy(old, new) and verb == "mv":
+                    files.forget(old)
+            elif verb == "mv":
+                _move_folder(old, new, files)
     files.share_names()
+
+
+def _move_folder(old: str, new: str, files: Files) -> None:
+    files.make_folders([new])
+    for name in files.paths_in(old):
+        if files.copy(f"{old}/{name}", f"{new}/{name}"):
+            files.forget(f"{old}/{name}")
+    files.remove_folder(old)
 
 
 def _without_options(words: list[str]) -> list[str]:

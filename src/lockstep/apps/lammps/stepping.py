@@ -33,6 +33,7 @@ from lockstep.apps.lammps.failures import FAILED, QUIT
 from lockstep.apps.lammps.image import Image, Instance, Piece, Span, ranks
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run
 from lockstep.apps.lammps.rehearsal import Survey
+from lockstep.apps.lammps.sample import Counted
 from lockstep.apps.lammps.script import Line, unquoted
 
 FORMAT = 7
@@ -65,6 +66,8 @@ class Replica(Struct, frozen=True):
     output_bytes: int
     minimised_per_step: int | None  # Atoms times iterations, if minimisations are cut.
     per_atom: tuple[str, ...] = ()  # The script's own values that the analysis uses.
+    remembered: tuple[str, ...] = ()  # Those whose evaluation LAMMPS keeps.
+    views: tuple[str, ...] = ()  # Of the analysis.
     follows_atoms: bool = False  # The analysis does.
     scripts: edits.Scripts = {}  # Those that a resume may bring edited.
     edit: int = 0  # How often it has.
@@ -77,6 +80,7 @@ class Report(Struct, frozen=True):
     time: float | None = None
     kinds: atoms.Kinds | None = None
     original_names: dict[str, str] = {}  # Of the columns that the script has renamed.
+    sample: Counted | None = None  # If a `clear` has ended the first system.
 
     def idle(self) -> "Report":
         """For a later step in which the script computes nothing, and so has no thermo line."""
@@ -101,7 +105,8 @@ class _Live(Interpreter):
     wanted: tuple[str, ...] = ()
     starts: Any = None  # Where the atoms were when the first run began, if it has just done so.
     first_box: Any = None  # Theirs.
-    cuts_minimize = remembers = False
+    cuts_minimize = False
+    remembered: tuple[str, ...] = ()  # Of the `wanted` values.
     may_be_kept = True  # This step's snapshot. So may the one with which a run ends.
     features: Collection[str] = ()
     halted_run: Run | None = None  # If `fix halt` has ended one in this step.
@@ -114,14 +119,19 @@ class _Live(Interpreter):
 
     def begin(self, run: Run) -> None:
         self._latest = run
+        self._note_system()
         super().begin(run)
+
+    def _note_system(self) -> None:
+        if self.lammps.extract_setting("box_exist"):
+            self.cursor.systems.note_run(self.lammps, self.cursor.is_preparing)
 
     def run(self, timesteps: int, prints_thermo: bool = False) -> None:
         run, now = self.cursor.run, self.instance.timestep
         self._latest = run
         may_halt = run is not None and not run.minimize and "fix halt" in self.features
         for timestep in range(now + timesteps, now, -1) if may_halt else ():
-            atoms.ask_for_energies(self.lammps, timestep)  # Any of them may be its last.
+            self.ask_for_energies(timestep)  # Any of them may be its last.
         super().run(timesteps, prints_thermo)
         if may_halt and self.instance.timestep > now:
             has_ended_early = self.cursor.run is None and run and self.instance.timestep < run.last
@@ -150,6 +160,7 @@ class _Live(Interpreter):
             self._follow(Changes(renumbering.between(before, after)))
         else:
             super().execute(words)
+        self.cursor.systems.note_command(words[0], self.lammps)
         if words[0] == "clear":  # The next system counts from its own first run.
             self.cursor.is_preparing, self.follows_atoms = True, False
         if words[0] == "minimize":
@@ -185,6 +196,7 @@ class _Live(Interpreter):
         return style in _PAUSING and kind not in _WITH_FURTHER_FREEDOMS
 
     def look(self) -> None:
+        self._note_system()
         lammps, timestep = self.lammps, self.instance.timestep
         values = {"timestep": timestep, "atoms": lammps.get_natoms(), **self.thermo()}
         values["threads"], self.cursor.unseen = 1, b""
@@ -202,10 +214,10 @@ class _Live(Interpreter):
             time, kinds = atoms.read_time(lammps), atoms.read_kinds(lammps)
             self.seen = [
                 self.changes.renumbered,
-                Report(box, timestep, values, time, kinds, renamed),
+                Report(box, timestep, values, time, kinds, renamed, self.cursor.systems.latest),
                 *atoms.read_atoms(lammps, box),
                 atoms.read_more(lammps)
-                | per_atom.read(self.instance, self.wanted, span, self.remembers),
+                | per_atom.read(self.instance, self.wanted, span, self.remembered),
                 whole,
                 self.changes.jumps,
             ]
@@ -462,9 +474,9 @@ def failure_of(replicas: Sequence[Replica], number: int, report: Report) -> str 
     return failures.describe(replicas[0].script, report.values, which * (len(replicas) > 1))
 
 
-def publish(replica: Replica, step: int, pieces: list[Piece]) -> list[Any]:
+def publish(replica: Replica, step: int, pieces: list[Piece], reserved: list[str]) -> list[Any]:
     """The blocks `backlog` and `outputs`."""
-    values, backlog = outputs.take(pieces, replica.output_bytes, replica.survey.paths)
+    values, backlog = outputs.take(pieces, replica.output_bytes, replica.survey.paths, reserved)
     if backlog and step == replica.steps - 1:
         more = math.ceil(sum(len(each.data) for each in backlog) / replica.output_bytes)
         raise ProgramError(
@@ -521,7 +533,8 @@ def _start(instance: Instance, replica: Replica) -> _Live:
 def _live(instance: Instance, cursor: Cursor, replica: Replica) -> _Live:
     live = _Live(instance, cursor, replica.allowed)
     live.cuts_minimize = replica.minimised_per_step is not None
-    live.features, live.remembers = replica.survey.features, replica.survey.remembers
+    live.features, live.remembered = replica.survey.features, replica.remembered
+    live.has_atom_energies = replica.survey.lacks_atom_energies_at is None
     return live
 
 

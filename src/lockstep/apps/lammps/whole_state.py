@@ -4,13 +4,15 @@ A memory image will not do for `lockstep export`: it is code, fits one build, an
 script. See journal/exporting-whole-states.md.
 """
 
-import contextlib
+import re
+import shutil
+import tempfile
 from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
 from lockstep import LockstepError
-from lockstep.apps.lammps import atoms, interpreter, library
+from lockstep.apps.lammps import atoms, image, interpreter
 from lockstep.apps.lammps.image import Instance
 
 BLOCK = "whole state"
@@ -20,6 +22,8 @@ _NAME = "lockstep-whole-state"
 _DATA, _FAILURE = "data", "failure"
 _WITH_SECTIONS = ("fix property/atom", "fix cmap", "atom_style template")
 """Their values come out of a restart file only for the script that has defined them."""
+_SET_BY_INIT = re.compile("(lj|buck)/long/")
+"""Pair styles that restore their coefficients into other arrays than they write."""
 
 
 def read(instance: Instance, features: Collection[str]) -> dict[str, Any] | None:
@@ -28,7 +32,8 @@ def read(instance: Instance, features: Collection[str]) -> dict[str, Any] | None
     is_plain = lammps.extract_global("atom_style") == "atomic" and not has_sections
     if not lammps.get_natoms() or (is_plain and not atoms.obstacle_to_analysis(lammps)):
         return None
-    write = f"write_data {_NAME}.{_DATA} pair ij" if has_sections else f"write_restart {_NAME}.%"
+    as_data = has_sections or _SET_BY_INIT.match(lammps.extract_global("pair_style"))
+    write = f"write_data {_NAME}.{_DATA} pair ij" if as_data else f"write_restart {_NAME}.%"
     undo = instance.undoer()
     try:
         with instance.files.unwritten(), instance.files.passing():
@@ -51,13 +56,20 @@ def write_data(block: dict[str, Any], path: Path) -> None:
     if _DATA in block:
         path.write_bytes(block[_DATA])
         return
-    with library.instance({}, 1) as lammps, contextlib.chdir(path.parent):
+    tempfile.tempdir = str(path.parent)
+    # Under `noinit`, styles mix their coefficients by fields that nothing has set. In an image's
+    # heap those are zero, as a set-up would have made them.
+    with image.session({}) as instance:
+        interpreter.start(instance, {}, instance.has_package("OPENMP"))
         for suffix in filter(str.isalnum, block):
             Path(f"{_NAME}.{suffix}").write_bytes(block[suffix])
         try:
+            instance.command(f"read_restart {_NAME}.%")
+            if _SET_BY_INIT.match(instance.lammps.extract_global("pair_style")):  # As 0.8.0 saved.
+                instance.command("pair_style none")
             # Without `noinit` it would ask for what only the script has, such as a kspace style.
-            lammps.commands_list(
-                ["suffix off", f"read_restart {_NAME}.%", f"write_data {path.name} pair ij noinit"]
-            )
+            instance.command(f"write_data {_DATA} pair ij noinit")
         except Exception as error:  # LAMMPS raises no narrower one.
             raise LockstepError(f"this LAMMPS cannot convert the saved state: {error}") from None
+        instance.files.flush()
+        shutil.move(_DATA, path)

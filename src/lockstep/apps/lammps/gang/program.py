@@ -9,7 +9,7 @@ from lockstep.apps.lammps import failures, stepping
 from lockstep.apps.lammps.gang import rank, teams
 from lockstep.apps.lammps.gang.pieces import GOES_BACK
 from lockstep.apps.lammps.image import Piece
-from lockstep.apps.lammps.outputs import of_ranks, taking_back
+from lockstep.apps.lammps.outputs import names_of_views, of_ranks, taking_back
 from lockstep.apps.lammps.single_partition import Solo
 from lockstep.apps.lammps.stepping import PIECES, Replica
 
@@ -33,8 +33,11 @@ def analysis(
 ) -> Callable[[lockstep.AnalysisStep], None]:
     # A replay writes other timings, so what is left to publish cannot be the ranks' own state.
     @lockstep.task(outputs=2)
-    def publish_files(replica: int, step: int, backlog: Any, new: list[list[Piece]]) -> list[Any]:
-        return stepping.publish(replicas[replica], step, [*(backlog or ()), *of_ranks(new)])
+    def publish_files(
+        replica: int, step: int, backlog: Any, new: list[list[Piece]], reserved: list[str]
+    ) -> list[Any]:
+        pieces = [*(backlog or ()), *of_ranks(new)]
+        return stepping.publish(replicas[replica], step, pieces, reserved)
 
     def analyse(step: lockstep.AnalysisStep) -> None:
         members = rank.members_of(step.partition, step.partitions, len(replicas))
@@ -45,7 +48,8 @@ def analysis(
             backlog: Any = step.carried("backlog")
             if not team.partition:
                 backlog = _follow_failures(step, backlog, files)
-                backlog, outputs = publish_files(number, step.number, backlog, files)
+                reserved = names_of_views(replicas[number].views, step.steering)
+                backlog, outputs = publish_files(number, step.number, backlog, files, reserved)
             step.carry("backlog", backlog)
             team.add_to_snapshot({"outputs": outputs, "backlog": backlog})
         analyse_replica(step, team, number)

@@ -95,6 +95,7 @@ class Files:
         self._elsewhere: set[str] = set()  # Those that they have told.
         self._has_news = False
         self._publishes_appended = True
+        self.inherited: dict[str, int] = {}  # So many bytes of an appended file are the input's.
         self._passing: set[str] | None = None  # What has been opened within `passing`.
         self._failure: str | None = None  # Of the first write that has failed.
         self._misread: str | None = None  # Another rank's file that this one has tried to read.
@@ -135,6 +136,7 @@ class Files:
             Path(local).touch()
             if local not in self._dropped and (earlier := self._travelling(name)):
                 shutil.copyfile(earlier, local)
+                self.inherited[local] = earlier.stat().st_size
             self._taken[local] = 0 if self._publishes_appended else Path(local).stat().st_size
 
     def _travelling(self, name: str) -> Path | None:
@@ -211,13 +213,23 @@ class Files:
         return ctypes.addressof(self._entry)
 
     def names_in(self, folder: str) -> list[str]:
-        inputs = map(self._places.of, self._inputs)
+        return [name for name in self.paths_in(folder) if "/" not in name]
+
+    def paths_in(self, folder: str) -> list[str]:
+        """Of the files at any depth, from that folder on."""
+        inputs = {*map(self._places.of, self._inputs)} - self._forgotten
         paths = map(PurePath, [*inputs, *self.names(), *self._elsewhere])
         local = PurePath(self._local(folder))
-        return sorted({path.name for path in paths if path.parent == local})
+        return sorted({str(path.relative_to(local)) for path in paths if local in path.parents})
 
     def is_folder(self, name: str) -> bool:
         return Path(self._local(name)).is_dir() or bool(self.names_in(name))
+
+    def remove_folder(self, name: str) -> None:
+        """Unless it has files."""
+        for folder, _, _ in os.walk(self._local(name), topdown=False):
+            with contextlib.suppress(OSError):
+                Path(folder).rmdir()
 
     def close(self, address: int) -> int:
         stream, handle = self._streams.pop(address, None), ctypes.c_void_p(address)
@@ -303,7 +315,7 @@ class Files:
 
     def take_pieces(self) -> list[Piece]:
         """What has been written since the last call."""
-        self._flush()
+        self.flush()
         pieces = []
         for name in self.names():
             with Path(name).open("rb") as file:
@@ -318,7 +330,7 @@ class Files:
 
     def save(self, read_later: ReadLater) -> SavedFiles:
         """Of what is only written, little need be kept: the rest is in pieces."""
-        self._flush()
+        self.flush()
         contents, names = {}, self.names()
         whole = self._chosen(read_later, names)
         kept: dict[str, int] = dict.fromkeys(whole, -1)  # So many bytes of each.
@@ -425,20 +437,26 @@ class Files:
 
     @contextlib.contextmanager
     def passing(self) -> Iterator[None]:
-        """Closes and removes the files that are opened meanwhile, so that none is published.
+        """Closes and removes the files that are opened meanwhile, so that none is published."""
+        streams, self._passing = {*self._streams}, (opened := set[str]())
+        with self.at_home():
+            try:
+                yield
+            finally:
+                for address in self._streams.keys() - streams:
+                    self.close(address)
+                for name in opened:
+                    self.remove(name)
+                self._passing = None
 
-        Their names start at the working directory, whichever folder the script has entered.
-        """
-        streams, entered = {*self._streams}, self._entered
-        self._entered, self._passing = "", (opened := set[str]())
+    @contextlib.contextmanager
+    def at_home(self) -> Iterator[None]:
+        """Meanwhile names start at the script's own folder, whichever it has entered."""
+        entered, self._entered = self._entered, ""
         try:
             yield
         finally:
-            for address in self._streams.keys() - streams:
-                self.close(address)
-            for name in opened:
-                self.remove(name)
-            self._entered, self._passing = entered, None
+            self._entered = entered
 
     def close_all(self) -> None:
         for address in list(self._streams):
@@ -449,7 +467,7 @@ class Files:
         if is_foreign and not stream.writes and libc.ferror(ctypes.c_void_p(address)):
             self._misread = stream.name
 
-    def _flush(self) -> None:
+    def flush(self) -> None:
         """Raises if any write has failed. LAMMPS itself checks only a few of them."""
         for address, stream in list(self._streams.items()):
             if stream.program and stream.writes:  # Compressed files can be joined.

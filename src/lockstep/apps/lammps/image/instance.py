@@ -233,6 +233,8 @@ class Instance:
 
     def expand(self, text: str, amid: running.Span | None = None) -> str:
         """Substitutes variables, as if the run `amid` were still going on."""
+        if not any(sign in text for sign in "$'\""):  # LAMMPS also checks the quotes.
+            return text
         with self.as_if_running(amid):
             expanded = self.lammps.expand(text) or ""
         self._check_reading()

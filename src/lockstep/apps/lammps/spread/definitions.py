@@ -16,6 +16,7 @@ from lockstep.apps.lammps.spread.vocabulary import Defined, Vocabulary
 _LISTS = dict.fromkeys(("every", "delay", "check", "one", "page", "binsize", "once"), 1)
 _PLACING = ("displace_atoms", "minimize", "change_box", "read_dump", "create_atoms", "replicate")
 _WARMING = ("velocity", "set", "mass", "create_atoms", "delete_atoms", "read_dump", "minimize")
+_REBOXING = ("change_box", "replicate", "read_dump", "read_data")
 _CONSTANT = ("index", "loop", "string", "delete")
 
 
@@ -150,6 +151,8 @@ class Definitions:
                 is_placing or changes_group or words[0] == "reset_timestep"
             ):
                 raise Unfit("`fix move` would put its atoms back, and md does not")
+            if fix.style in ("npt", "nph") and words[0] in _REBOXING:
+                raise Unfit(f"`fix {fix.style}` keeps the box's old centre, and md does not")
             is_waiting = fix.style == "nph" and fix.is_set_up and fix.began is None
             if is_waiting and (words[0] in _WARMING or changes_group):
                 raise Unfit("`fix nph` keeps the temperature of the `run 0`, and md does not")

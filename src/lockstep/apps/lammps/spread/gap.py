@@ -26,6 +26,7 @@ from lockstep.apps.lammps.spread.plan import Data, Frame, Kept, Text
 from lockstep.apps.lammps.spread.reports import Dump
 
 CHANGING, WRITING = ("velocity", "group"), ("write_data", "write_dump")
+_INHERITED_BYTES_MAX = 1 << 20  # They become part of the plan.
 
 
 class Gap:
@@ -160,11 +161,14 @@ class Gap:
         self._runs[-1].after += self.written
 
     def _take_pieces(self) -> None:
+        files = self._player.instance.files
+        if sum(files.inherited.values()) > _INHERITED_BYTES_MAX:
+            raise plan.Obstacle("md appends only to small files after a run")
         # LAMMPS has counted these groups where the atoms were before the first run.
         counts = re.compile(
             rf"(?m)^\d+ atoms in group ({'|'.join(self._defined.vocabulary.late)})\n".encode()
         )
         self.written += [
             Text(each.name, counts.sub(b"", each.data), each.continues)
-            for each in timings.zeroed(self._player.instance.files.take_pieces())
+            for each in timings.zeroed(files)
         ]

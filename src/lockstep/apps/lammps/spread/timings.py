@@ -2,15 +2,20 @@
 
 import re
 
-from lockstep.apps.lammps.image.files import Piece
+from lockstep.apps.lammps.image.files import Files, Piece
 
 _SECONDS = re.compile(rb"(?m)^( *\w[\w ]* CPU = |Loop time of )[\d.e+-]+")
 _SUMMARY = re.compile(rb"(?m)^(Performance: |[\d.]+% CPU use with |[A-Z][a-z]+ +\| \S* +\|).*\n")
 
 
-def zeroed(pieces: list[Piece]) -> list[Piece]:
-    def without(data: bytes) -> bytes:
-        has_times = b" CPU " in data or b"Loop time of " in data
-        return _SUMMARY.sub(b"", _SECONDS.sub(rb"\g<1>0", data)) if has_times else data
+def zeroed(files: Files) -> list[Piece]:
+    """Takes their pieces. What an appended file held before the run stays as it is."""
 
-    return [Piece(each.name, without(each.data), each.continues) for each in pieces]
+    def without(piece: Piece) -> bytes:
+        start = files.inherited.pop(piece.name, 0) * piece.continues
+        data = piece.data[start:]
+        if b" CPU " not in data and b"Loop time of " not in data:
+            return piece.data
+        return piece.data[:start] + _SUMMARY.sub(b"", _SECONDS.sub(rb"\g<1>0", data))
+
+    return [Piece(each.name, without(each), each.continues) for each in files.take_pieces()]

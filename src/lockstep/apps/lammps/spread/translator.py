@@ -232,7 +232,7 @@ class Translator(Interpreter):
 
     def _begin_dynamics(self) -> None:
         lammps, line = self.lammps, self._line
-        self.first_line, self.pieces = line, timings.zeroed(self.instance.files.take_pieces())
+        self.first_line, self.pieces = line, timings.zeroed(self.instance.files)
         with blamed_on(line):
             obstacle = atoms.obstacle_to_analysis(lammps)
         if not obstacle and lammps.extract_setting("dimension") != 3:

@@ -56,6 +56,8 @@ MARK = re.compile(reports.MARK.format(r"(\d+)").encode())
 class Writer(Observer):
     """md counts timesteps on from the first run, whatever `reset_timestep` does to the script's."""
 
+    views: tuple[str, ...] = ()  # Of the analysis.
+
     def __init__(
         self, plan: Plan, timesteps_per_step: int, written: Callable[[], list[Piece]]
     ) -> None:
@@ -189,8 +191,9 @@ class Writer(Observer):
             entries.append((now, [*files]))
         written: Any = step.snapshot(_WRITTEN) if step.number == step.partition == 0 else []
         names = (ENDS, _AVERAGES, _WARNED)
+        reserved = outputs.names_of_views(self.views, step.steering)
         result, *carried = self._compose(
-            number, written, entries, failure, *map(step.carried, names)
+            number, written, entries, failure, reserved, *map(step.carried, names)
         )
         step.publish_all(result)
         for name, block in zip(names, carried, strict=True):
@@ -248,6 +251,7 @@ class Writer(Observer):
         written: list[Piece],
         entries: list[tuple[Values, list[Piece | list[Piece] | Text | Dense | Average | Kept]]],
         failure: Failure | None,
+        reserved: list[str],
         ends: dict[int, Values] | None,
         sums: averages.Sums | None,
         warned: int | None,
@@ -277,7 +281,7 @@ class Writer(Observer):
         if failure:
             return self._of_failure(number, failure, pieces), known, sums, warned
         columns = {name: formulas.evaluate(each, last, known) for name, each in run.columns.items()}
-        files, _ = outputs.take(pieces, lockstep.RESULT_BYTES_MAX, self._plan.paths)
+        files, _ = outputs.take(pieces, lockstep.RESULT_BYTES_MAX, self._plan.paths, reserved)
         clock = {name: last[name] for name in ("timestep", "time", "atoms")}
         return clock | columns | files, known, sums, warned
 

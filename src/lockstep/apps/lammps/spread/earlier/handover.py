@@ -48,7 +48,7 @@ def write(
     """What the commands write."""
     with image.session(files) as instance:
         _perform(instance, handover, pieces, values, fill, given, held)
-        written = timings.zeroed(instance.files.take_pieces())
+        written = timings.zeroed(instance.files)
     if handover.appends and values["timestep"] != handover.opens_at:
         return [Piece(each.name, each.data, True) for each in written]
     return written
