@@ -15,7 +15,7 @@ import psutil
 import pytest
 
 import lockstep
-from tests.gang.programs import OPEN_MPI
+from tests.gang.programs import OPEN_MPI, gang, values
 from tests.gang.rings import expected, ring
 from tests.waiting import eventually
 
@@ -197,3 +197,30 @@ program = lockstep.Program(simulate=gang, analyse=analyse, partitions=9, steps=3
     lines = [*cluster.submit(path).results()]
     assert [line["own"] for line in lines] == [[[r, n] for r in range(9)] for n in range(3)]
     assert max(line["at once"] for line in lines) <= 2
+
+
+@pytest.mark.parametrize("ranks_max", [None, 9], ids=["fixed", "elastic"])
+def test_a_program_may_compute_with_the_rank_count(cluster, tmp_path, ranks_max):
+    code = """
+    COUNTS = [lockstep.rank_count(), lockstep.rank_count(3)]
+    def main(rank):
+        for step in rank.steps():
+            for partition in rank.partitions:
+                step.save("x", COUNTS, partition=partition)
+    """
+    options = {"ranks": "2 * COUNTS[0] - 1", "mpi": False, "ranks_max": ranks_max}
+    (run := cluster.submit(gang(tmp_path, code, steps=1, **options), nodes_max=2)).wait()
+    run.resume(gang(tmp_path, code, steps=2, **options))
+    assert values(run) == [[[4, 3]] * 7] * 2
+
+
+@pytest.mark.skipif(not OPEN_MPI, reason="LOCKSTEP_TEST_OPEN_MPI names no installation")
+def test_fortran_cannot_get_an_array_without_its_room(cluster, tmp_path):
+    text = "use lockstep\nreal(8) x(3)\nn = lockstep_get('x', x)\nend\n"
+    (tmp_path / "code.f90").write_text(text)
+    command = ["mpifort", lockstep.include_folder() / "lockstep.f90", "code.f90", "-o", "code"]
+    variables = os.environ | {"PATH": f"{OPEN_MPI}/bin:{os.environ['PATH']}"}
+    subprocess.run(command, cwd=tmp_path, env=variables, check=True)
+    code = "CODE = lockstep.input_file('code')\ndef main(rank): rank.execute([CODE])"
+    with pytest.raises(lockstep.RunFailed, match="give the room"):
+        cluster.submit(gang(tmp_path, code)).wait()

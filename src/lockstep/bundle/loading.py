@@ -10,7 +10,7 @@ import sys
 import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
@@ -25,6 +25,7 @@ from lockstep.errors import ProgramError
 from lockstep.model import builder, context
 from lockstep.model.program import Program
 from lockstep.model.settings import read_toml
+from lockstep.protocol.gang import RANK_COUNT, RANKS
 from lockstep.scratch import OpenFile
 
 USE_A_FACTORY = (
@@ -44,6 +45,7 @@ class _Origin:
     earlier: Manifest | None = None
     prepared: dict[str, tuple[Input, OpenFile | None]] = field(default_factory=dict)
     has_travelled: bool = False
+    rank_counts: set[int] = field(default_factory=set)  # The answers of `rank_count`.
     functions: list[FunctionType] = field(default_factory=list)  # A script's, from its pickle.
     named_in: Path = field(default_factory=Path)  # Not `folder` if the program's file is a link.
 
@@ -203,7 +205,18 @@ def load(
     parameters.require_read()
     if program.description and inputs is None:
         print(program.description, file=sys.stderr, flush=True)
-    return program
+    is_users_own = make or path.suffix.lower() in (".py", ".pickle")
+    return _with_rank_count(program) if is_users_own else program
+
+
+def _with_rank_count(program: Program) -> Program:
+    """Records the count for the nodes and for resumes, unless the ranks themselves say it."""
+    if origin.earlier:
+        count = origin.earlier.identity.get(RANK_COUNT)
+    else:
+        is_implied = origin.rank_counts <= {int(program.identity.get(RANKS, 0))}
+        count = None if is_implied else str(max(origin.rank_counts))
+    return replace(program, identity={**program.identity, RANK_COUNT: count}) if count else program
 
 
 def place_of(path: Path) -> Path:

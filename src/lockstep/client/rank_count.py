@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from lockstep.errors import ProgramError, whole_number
 from lockstep.node.cpus import usable_cpus
 from lockstep.protocol.client import ClusterStatus
-from lockstep.protocol.gang import RANKS, spares_among
+from lockstep.protocol.gang import RANK_COUNT, RANKS, spares_among
 from lockstep.protocol.policy import Policy
 
 if TYPE_CHECKING:
@@ -50,11 +50,15 @@ def rank_count(at_most: int | None = None, *, inline: int | None = None) -> int:
     The count is recorded, so the nodes get the same, and so does a resume on other cores.
     It is `inline`, or else this machine's cores, where no cluster is known, as in an inline run.
     """
-    from lockstep.bundle.loading import earlier_identity  # It imports NumPy.
+    from lockstep.bundle import loading  # It imports NumPy.
 
     if at_most is not None and whole_number("at_most", at_most) < 1:
         raise ProgramError(f"a gang needs at least one rank, not {at_most}")
-    if recorded := earlier_identity().get(RANKS):
-        return int(recorded)
-    ranks = offer.ranks or inline or len(usable_cpus())
-    return ranks if offer.is_final else min(ranks, int(at_most or ranks))
+    earlier = loading.earlier_identity()
+    if RANKS in earlier and RANK_COUNT not in earlier:
+        return int(earlier[RANKS])
+    ranks = int(earlier.get(RANK_COUNT, 0)) or offer.ranks or inline or len(usable_cpus())
+    if RANK_COUNT in earlier or not offer.is_final:
+        ranks = min(ranks, int(at_most or ranks))
+    loading.origin.rank_counts.add(ranks)
+    return ranks

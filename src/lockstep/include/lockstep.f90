@@ -98,7 +98,8 @@ contains
     lockstep_get = -1
     if (.not. finds("get", address)) return
     call c_f_procpointer(address, found)
-    if (present(into) .and. present(room)) then
+    if (present(into)) then
+      if (.not. present(room)) error stop "lockstep_get: give the room of `into`, in bytes"
       lockstep_get = found(trim(name) // c_null_char, c_loc(into), room)
     else
       lockstep_get = found(trim(name) // c_null_char, c_null_ptr, 0_c_int64_t)

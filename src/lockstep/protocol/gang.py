@@ -15,6 +15,9 @@ from lockstep.protocol.graph import HIDDEN as HIDDEN
 RANKS = "gang ranks"
 """The entry of a program's identity that marks it as a gang whose rank count is fixed."""
 
+RANK_COUNT = "rank count"
+"""Another: what `rank_count` has answered, where that is not simply the number of ranks."""
+
 RANKS_MAX = 1 << 40
 
 WRITTEN_VARIABLE = "LOCKSTEP_WRITTEN_FOLDER"
