@@ -23,7 +23,7 @@ return MPI_Finalize();"""
 def test_a_forked_child_ends_with_its_gang(cluster, tmp_path, victim):
     code = f"""
     def main(rank):
-        if not (HERE / "child").exists():
+        if not (rank.number or (HERE / "child").exists()):
             if not (child := os.fork()):
                 time.sleep(999)
             (HERE / "child").write_text(str(child))
@@ -31,7 +31,7 @@ def test_a_forked_child_ends_with_its_gang(cluster, tmp_path, victim):
         for step in rank.steps():
             step.save("x", 0)
     """
-    run = cluster.submit(gang(tmp_path, code, ranks=1, steps=10**6, mpi=False))
+    run = cluster.submit(gang(tmp_path, code, ranks=4, steps=10**6, mpi=False))
     try:
         eventually(lambda: run.status().record.published >= 0)
         eventually(lambda: not psutil.pid_exists(int((tmp_path / "child").read_text())))
@@ -92,3 +92,14 @@ def test_on_several_hosts_the_rank_that_exits_is_blamed(hosts, tmp_path, mpi, co
     with pytest.raises(lockstep.RunFailed, match=r"(?s)rank 1 .*bad"):
         run.wait()
     assert not any("keep breaking" in each.reason for each in hosts.status().nodes)
+
+
+def test_a_manager_of_multiprocessing_ends_with_its_rank(cluster, tmp_path):
+    code = """
+    import multiprocessing.managers
+    def main(rank):
+        rank.manager = multiprocessing.Manager()
+        for step in rank.steps():
+            step.save("x", 0)
+    """
+    assert values(cluster.submit(gang(tmp_path, code, steps=1, mpi=False))) == [[0, 0]]

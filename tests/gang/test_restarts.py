@@ -23,12 +23,6 @@ def main(rank):
         step.save_state("ballast", ballast)
 """
 CHECKED = "step.save('seen', x)"
-LOCK = """import fcntl; lock = open(HERE / str(rank.number), "a")
-    try: fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except OSError:
-        if not (HERE / "tried").exists():
-            (HERE / "tried").touch()
-            raise"""
 
 
 def walk(cluster, folder, before="", stride="1", more=CHECKED, **options):
@@ -52,7 +46,7 @@ def test_by_default_every_step_has_a_state(cluster, tmp_path):
         {"before": "rank.replay_may_differ = True", "stride": "random.normal()"},
         {"more": "step.save('number', step.number)", "stride": "random.normal()"},
         {"more": "", "stride": "(random.normal() if step.number > 9 else 1)"},
-        {"before": LOCK},
+        {"more": f"{CHECKED}; assert not step.is_replay"},
     ],
     ids=["a waiver", "only the state differs", "nothing is checked", "the trial fails"],
 )

@@ -120,6 +120,7 @@ class Launch(Struct, array_like=True):
     states: list[Piece]  # Of this node's partitions, in order.
     partitions: bytes  # Like `owners`, for each partition.
     ports: list[int] = []  # Each node's own.
+    is_trial: bool = False
 
 
 class Probed(Struct, frozen=True, array_like=True):
@@ -158,9 +159,12 @@ def joined(reports: Iterable[RankReport], partitions: Iterable[int]) -> dict[int
     return pieces
 
 
-def add_marks(pieces: dict[int, Piece], reports: Sequence[RankReport], steps: int) -> None:
+def add_marks(
+    pieces: dict[int, Piece], reports: Sequence[RankReport], step: int, steps: int
+) -> None:
     """Notes what later steps depend on. A rank without a piece counts for all of its node's."""
-    idle, left = {*pieces}, {*pieces}
+    have_steps_run_out = step == steps - 1
+    idle, left = {*pieces}, set() if have_steps_run_out else {*pieces}
     for report in reports:
         if not report.is_idle:
             idle.difference_update(report.pieces or pieces)

@@ -139,8 +139,7 @@ class _Server:
             if request.is_launcher:
                 from lockstep.worker.gang.service import Service  # It loads a library.
 
-                folder = bundle.entry_of(self._folder).parent
-                Service(link, Handover(memory), self._loaded, folder).run()
+                Service(link, Handover(memory), self._loaded, self._folder).run()
             else:
                 Worker(link, Handover(memory), self._loaded(), request.cpu, self._timers).run()
         except ConnectionError:

@@ -6,7 +6,8 @@ import ctypes
 import fcntl
 import gc
 import io
-import multiprocessing
+import logging
+import multiprocessing.util
 import os
 import stat
 import threading
@@ -14,6 +15,8 @@ import weakref
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, ClassVar
+
+from lockstep.worker.gang import compressed, mpi
 
 _STREAM = io.IOBase.__mro__[1]  # The true base of all file objects. `IOBase` is only abstract.
 _ARCHIVES = {("zipfile", "ZipFile"), ("tarfile", "TarFile")}
@@ -46,10 +49,14 @@ class ExitHandlers:
     def run(self) -> None:
         threading._shutdown()  # type: ignore[attr-defined]
         atexit._run_exitfuncs()
+        finalize = multiprocessing.util._run_finalizers  # type: ignore[attr-defined]
+        finalize(0)  # Managers and pools, which would never end by themselves.
         for child in {*multiprocessing.active_children()}.difference(self._inherited):
             if child.daemon:
                 child.terminate()
             child.join()
+        finalize()
+        logging.shutdown()
 
 
 class OpenFiles:
@@ -61,6 +68,7 @@ class OpenFiles:
         self._descriptors: dict[int, str] = {}
         self._files: list[weakref.ref[Any]] = []
         self._inherited: list[weakref.ref[Any]] = []
+        self._fortran: list[ctypes.CDLL] = []
         was_frozen = gc.get_freeze_count()
         gc.unfreeze()  # The program may have opened some while it loaded.
         self._search()
@@ -70,15 +78,27 @@ class OpenFiles:
         with contextlib.suppress(OSError):
             self.flush()  # Or each rank would write those bytes again.
 
+    @property
+    def paths(self) -> set[Path]:
+        return {*map(Path, self._descriptors.values())}
+
     def flush(self) -> None:
         """Before a step is saved, which no rank will compute again."""
         have_closed = not all(_is_open(each()) for each in self._files)
         if have_closed or self._written() != self._descriptors:
             self._search()
-        for file in _open_among(self._inherited + self._files):
-            with contextlib.suppress(BrokenPipeError):
+        files = [*_open_among(self._inherited + self._files)]
+        if threading.active_count() > 1:  # Another thread may be writing.
+            files = [*filter(_is_plain, files)]
+        own = {id(each()) for each in self._files}
+        for file in sorted(files, key=_depth):
+            with contextlib.suppress(BrokenPipeError, ValueError):  # A thread has just closed it.
                 if hasattr(file, "flush"):
                     file.flush()
+                if id(file) in own:
+                    compressed.end_stream(file)
+        for library in self._fortran:
+            library._gfortran_flush_i4(None)
         if _libc.fflush(None):
             raise OSError(error := ctypes.get_errno(), os.strerror(error))
 
@@ -91,6 +111,8 @@ class OpenFiles:
 
     def _search(self) -> None:
         self._descriptors = self._written()
+        paths = mpi.loaded(r"libgfortran(?:-[-\w]+)?") if self._descriptors else ()
+        self._fortran = [ctypes.CDLL(path, os.RTLD_NOLOAD) for path in paths]
         objects = gc.get_objects() if self._descriptors else []
         kinds = {*filter(_is_file_type, {*map(type, objects)})}
         inherited = {id(each()) for each in self._inherited}
@@ -136,6 +158,13 @@ def _is_open(file: Any) -> bool:
 
 def _open_among(references: list[weakref.ref[Any]]) -> Iterator[Any]:
     return filter(_is_open, (each() for each in references))
+
+
+def _is_plain(file: Any) -> bool:
+    """Whether any thread may flush it."""
+    for wrapped in ("buffer", "raw"):
+        file = getattr(file, wrapped, file)
+    return isinstance(file, io.FileIO) or _name_of(type(file)) == _HDF5
 
 
 def _depth(file: Any) -> int:

@@ -65,7 +65,7 @@ class Agent(NamedTuple):
 
     tell: Callable[[work.Fenced | work.Straggling], None]
     calls: socket.socket  # Connections for the ranks come over it.
-    program_folder: Path
+    bundle: Path
 
 
 class _Failed(Exception):
@@ -128,7 +128,9 @@ class Launcher:
         self._working: WorkingFolder | None = None
         if agent:
             spare = self._scratch.path / f"working-{first.launch.node}"
-            self._working = WorkingFolder(agent.program_folder, first.launcher, first.step, spare)
+            self._working = WorkingFolder(
+                agent.bundle, first.launcher, first.launch, spare, self._files.paths
+            )
 
     def turn(self, turn: work.Turn) -> work.Turned | work.Raised:
         began = time.monotonic()
@@ -142,7 +144,7 @@ class Launcher:
             if all(each.has_left for each in reports):
                 await_helpers(self._helpers, self._serve_for)
             if self._working:
-                self._working.keep()
+                self._working.keep(self._pids())
         except _Failed as failure:
             reply = self._judge(failure)
             # Killed, they would close their links, and ranks elsewhere would fail with that.

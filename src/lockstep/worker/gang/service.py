@@ -22,7 +22,7 @@ class Service:
     def __init__(
         self, link: socket.socket, memory: Handover, program: Callable[[], Program], folder: Path
     ) -> None:
-        """`folder` is the one with the program's own file."""
+        """`folder` has the unpacked bundle."""
         self._folder = folder
         self._link = link
         self._memory = memory

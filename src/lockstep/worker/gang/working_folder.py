@@ -10,20 +10,25 @@ import itertools
 import os
 import shutil
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from lockstep import linux
+from lockstep.bundle.bundle import entry_of
 from lockstep.errors import ProgramError
 from lockstep.folders import remove_tree
 from lockstep.protocol.confinement import MEMORY_VARIABLE
-from lockstep.protocol.gang import WRITTEN_VARIABLE
+from lockstep.protocol.gang import WRITTEN_VARIABLE, Launch
+from lockstep.worker.gang import compressed
 
 _ADVICE = (
     "Let main() change to a folder that all nodes share, with os.chdir(), or to rank.scratch for "
     "files that may go. Or hand the contents over with step.save(), and publish them"
 )
 _CHUNK_BYTES = 1 << 20
+_TOP = ".ranks-"
+_SKIPPED = (_TOP, "__pycache__")
 
 
 class _Version(NamedTuple):
@@ -33,25 +38,33 @@ class _Version(NamedTuple):
 
 
 class WorkingFolder:
-    """It has links to the files in the `program`'s folder, and copies of earlier ranks' files."""
+    """It has links to the program's files, and copies of earlier ranks' files."""
 
-    def __init__(self, program: Path, gang: str, first_step: int, scratch: Path) -> None:
-        self._program, self._first_step = program.resolve(), first_step
+    def __init__(
+        self, bundle: Path, gang: str, launch: Launch, scratch: Path, open_files: set[Path]
+    ) -> None:
+        """`open_files` are those that the program has opened for writing while it loaded."""
+        self._bundle, self._launch = bundle.resolve(), launch
+        self._program = entry_of(self._bundle).parent
         self._kept = Path(name) if (name := os.environ.get(WRITTEN_VARIABLE)) else None
         self._earlier = _versions(self._kept) if self._kept else {}  # Of other launches.
         self._own: dict[str, int] = {}  # The inodes of the kept files that this node has written.
+        self._kept_as: dict[str, str] = {}  # For those whose own name another node has taken.
+        self._mapped: set[str] = set()
+        self._logs = {os.path.relpath(each, self._program) for each in open_files}
         is_confined = MEMORY_VARIABLE in os.environ
-        parent = Path(os.environ["TMPDIR"]) if is_confined else self._program.parent
-        self._path = parent / f".ranks-{gang}"
+        self._top = (Path(os.environ["TMPDIR"]) if is_confined else self._bundle) / (_TOP + gang)
         try:
-            self._link_program()
+            self._link_bundle(open_files)
         except OSError:  # A full disk must not stop ranks that write nothing.
             self.remove()
-            self._path = scratch
-            self._link_program()
-        if self._kept and self._earlier and first_step:
-            shutil.copytree(self._kept, self._path, dirs_exist_ok=True, copy_function=_copy_over)
-        self._seen = _versions(self._path)
+            self._top = scratch
+            self._link_bundle(set())
+        self._path = self._top / self._program.relative_to(self._bundle)
+        if self._kept and launch.first_step:
+            for name in self._earlier.keys() - self._logs:
+                _copy_over(self._kept / name, self._path / name)
+        self._seen = self._look()
 
     def enter(self) -> None:
         """In a rank."""
@@ -59,45 +72,68 @@ class WorkingFolder:
             os.chdir(self._path)
         sys.addaudithook(self._guard_program)
 
-    def keep(self) -> None:
-        """After each turn, while the ranks sleep. All ranks may open a file that one writes."""
-        before, self._seen = self._seen, _versions(self._path)
+    def keep(self, ranks: Iterable[int]) -> None:
+        """After each turn, while the processes of the `ranks` sleep."""
+        if self._launch.is_trial:
+            return
+        before, self._seen = self._seen, self._look()
         for name in sorted(before.keys() | self._seen.keys()):
             version = self._seen.get(name)
-            matters = name in self._own or (version and version.nbytes)
-            if version == before.get(name) or not matters:
+            has_changed = version != before.get(name) or name in self._mapped
+            matters = name in self._own or (version and version.nbytes)  # All may open it.
+            if not (has_changed and matters):
                 continue
-            if self._kept is None:
+            if self._kept is None or name.startswith("../"):
                 raise ProgramError(
-                    f"a rank has written {name} in its working folder, which only `lockstep run` "
-                    f"keeps. {_ADVICE}"
+                    f"a rank has written {name}, which would be lost: only `lockstep run` keeps "
+                    f"files, and only those within the working folder. {_ADVICE}"
                 )
             with _locked(self._kept):
-                self._update(name, self._kept / name)
+                self._update(name, self._kept)
+        self._mapped = self._mapped_copies(ranks)
 
     def remove(self) -> None:
-        remove_tree(self._path, ignore_errors=True)
+        remove_tree(self._top, ignore_errors=True)
 
-    def _link_program(self) -> None:
-        self._path.mkdir(exist_ok=True)
-        for name in _versions(self._program):
-            (self._path / name).parent.mkdir(parents=True, exist_ok=True)
-            (self._path / name).symlink_to(self._program / name)
+    def _look(self) -> dict[str, _Version]:
+        found = _versions(self._top).items()
+        return {os.path.relpath(self._top / name, self._path): each for name, each in found}
 
-    def _update(self, name: str, target: Path) -> None:
-        source, inode = self._path / name, target.exists() and target.stat().st_ino
+    def _link_bundle(self, open_files: set[Path]) -> None:
+        for name in _versions(self._bundle):
+            link, target = self._top / name, self._bundle / name
+            link.parent.mkdir(parents=True, exist_ok=True)
+            (link.hardlink_to if target in open_files else link.symlink_to)(target)
+
+    def _mapped_copies(self, ranks: Iterable[int]) -> set[str]:
+        """Of the files that could not be linked, those that can change without a new version."""
+        copied = [n for n, each in self._seen.items() if self._own.get(n, each.inode) != each.inode]
+        maps = b""
+        for thread in itertools.chain(*map(linux.threads_below, ranks if copied else ())):
+            with contextlib.suppress(OSError):
+                maps += Path(f"/proc/{thread}/maps").read_bytes()
+        return {name for name in copied if os.fsencode(f"/{name}\n") in maps}
+
+    def _update(self, name: str, kept: Path) -> None:
+        kept_name = self._kept_as.get(name, name)
+        source, target = self._path / name, kept / kept_name
+        inode = target.exists() and target.stat().st_ino
         is_own = inode == self._own.pop(name, None)
         if name not in self._seen:
             if is_own:
                 target.unlink()
             return
         if inode and not is_own:
-            if name not in self._earlier or self._earlier[name].inode != inode:
+            if kept_name not in self._earlier or self._earlier[kept_name].inode != inode:
                 if _starts_with(target, source):
+                    return
+                if name in self._logs and name == kept_name:
+                    self._kept_as[name] = f"{name}.from-node-{self._launch.node}"
+                    self._update(name, kept)
                     return
                 raise ProgramError(f"ranks on two nodes have each written a {name}. {_ADVICE}")
             if not _starts_with(source, target):
-                target.rename(_unused(f"{target}.before-step-{self._first_step}"))
+                target.rename(_unused(f"{target}.before-step-{self._launch.first_step}"))
         target.parent.mkdir(parents=True, exist_ok=True)
         if not (target.exists() and target.samefile(source)):
             _put(source, target)
@@ -107,9 +143,9 @@ class WorkingFolder:
         """Refuses a file beside `__file__`, which nothing would keep."""
         if event != "open" or isinstance(arguments[0], int) or not arguments[2] & os.O_CREAT:
             return
-        path = Path(os.path.abspath(os.fsdecode(arguments[0])))  # noqa: PTH100
-        is_ours = path.is_relative_to(self._path) or "__pycache__" in path.parts
-        if path.is_relative_to(self._program.parent) and not is_ours:
+        path = Path(os.path.realpath(os.fsdecode(arguments[0])))
+        is_ours = path.is_relative_to(self._top) or "__pycache__" in path.parts
+        if path.is_relative_to(self._bundle) and not is_ours:
             raise PermissionError(
                 f"{path.name} would be lost with this node's copy of the program. {_ADVICE}"
             )
@@ -124,7 +160,7 @@ def _versions(folder: Path) -> dict[str, _Version]:
                 if entry.is_file(follow_symlinks=False):
                     file = entry.stat()
                     found[entry.name] = _Version(file.st_ino, file.st_size, file.st_mtime_ns)
-                elif entry.is_dir(follow_symlinks=False) and entry.name != "__pycache__":
+                elif entry.is_dir(follow_symlinks=False) and not entry.name.startswith(_SKIPPED):
                     below = _versions(folder / entry.name).items()
                     found |= {f"{entry.name}/{name}": version for name, version in below}
     return found
@@ -150,11 +186,13 @@ def _put(source: Path, target: Path) -> None:
     draft.replace(target)
 
 
-def _copy_over(source: str, target: str) -> None:
+def _copy_over(source: Path, target: Path) -> None:
     """Not through a link to one of the program's files."""
-    Path(target).unlink(missing_ok=True)
+    target.parent.mkdir(parents=True, exist_ok=True)
+    target.unlink(missing_ok=True)
     with contextlib.suppress(FileNotFoundError):  # Another node has just moved it.
         shutil.copy(source, target)
+        compressed.drop_torn_stream(target)
 
 
 def _starts_with(path: Path, start: Path) -> bool:

@@ -373,7 +373,16 @@ class Gang:
         owners = layout.owners
         if stint.sizing:
             owners = b"".join(pack_indices([at]) * n for at, n in enumerate(stint.sizing.counts))
-        return Launch(owners, hosts, here, order.step, stint.replay.states, layout.owners, ports)
+        return Launch(
+            owners,
+            hosts,
+            here,
+            order.step,
+            stint.replay.states,
+            layout.owners,
+            ports,
+            order.is_trial,
+        )
 
     def _compare(
         self, stint: _Stint, order: Order, reports: list[RankReport], left: list[int]
@@ -409,7 +418,7 @@ class Gang:
         except ProgramError as error:
             self.fail(str(error))
             return
-        add_marks(pieces, reports, self.record.spec.steps)
+        add_marks(pieces, reports, stint.step, self.record.spec.steps)
         step, stint.step = stint.step, stint.step + 1
         stage, before = self._simulation.stages[step], self._pieces.pop(step)
         if stint.replay is not None:
