@@ -44,6 +44,23 @@ def test_a_column_without_a_value_is_left_out_and_the_others_are_current(tmp_pat
         assert found == pytest.approx([2 * each["Temp"], each["Temp"]] if has_mean else [None] * 2)
 
 
+@pytest.mark.parametrize(
+    "average",
+    [
+        "fix a all ave/atom 1 1 20 vx; compute c all reduce max f_a",
+        "fix a all ave/time 1 1 20 c_thermo_temp; variable t equal f_a; variable u atom vx>v_t; "
+        "compute c all reduce sum v_u",
+    ],
+)
+def test_so_is_a_compute_of_an_average(average, tmp_path):
+    script = f"{NVE}; variable t equal 1; {average}; thermo 20"
+    program = comparing.load(tmp_path, f"{script}; thermo_style custom v_t c_c step pe; run 20")
+    between, last = lockstep.run_inline(program)
+    [expected] = lockstep.run_inline(comparing.load(tmp_path, f"{NVE}; run 10"))
+    assert "c_c" in last and "c_c" not in between
+    assert (between["Step"], between["PotEng"]) == (10, expected["E_pair"])
+
+
 def test_the_analysis_follows_the_atoms_into_an_extended_script(tmp_path):
     script = f"{NVE}; velocity all scale 9"
     for more in (

@@ -27,6 +27,7 @@ INPUTS = {
 SHOW = "include cell.in; print $a file a.txt"
 SCRIPTS = {
     "an appended file": "run 15; print a append old.txt; run 15; print b append old.txt; run 5",
+    "a keyword from a variable": "variable m index append; run 15; print a $m old.txt",
     "an appended dump": "dump 1 all atom 5 old.txt; dump_modify 1 append yes; run 15; undump 1; "
     "run 15; write_dump all atom old.txt modify append yes",
     "an appended file that is read": "print '' append cell.in; include cell.in; run 15; "
@@ -108,6 +109,10 @@ def test_what_cannot_arrive_whole_is_refused(tmp_path):
         file.truncate(outputs.bytes_per_step(1) + 1)
     with pytest.raises(lockstep.ProgramError, match=r"appends to large\.txt"):
         load(tmp_path, "run 5; print a append large.txt")
+    with pytest.raises(lockstep.ProgramError, match=r"appends to large\.txt"):
+        load(tmp_path, "run 5; print a append large.txt; shell rm large.txt")
+    assert load(tmp_path, "shell rm large.txt; run 5; print a append large.txt").steps == 1
+    assert load(tmp_path, "dump 1 all atom 5 large.txt; dump_modify 1 append no; run 5").steps == 1
 
 
 def test_a_file_that_is_read_by_another_path_is_refused(tmp_path):

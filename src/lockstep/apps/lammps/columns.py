@@ -54,10 +54,20 @@ class Columns(Struct):
                     else:
                         self.renamed.append((rest[at + 1], rest[at + 2]))
 
+    def _by_keyword(self, names: Sequence[str]) -> dict[str, str]:
+        plain = [name for name in names if not name.startswith(_NAMED_AS_WRITTEN)]
+        keywords = dict.fromkeys(self.keywords or _KEYWORDS["one"].split())
+        return dict(zip(keywords, plain, strict=False))
+
+    def formulas(self, names: Sequence[str]) -> dict[str, str]:
+        """What gives each of the columns that the library `names` so, without the timings."""
+        found = {name: keyword for keyword, name in self._by_keyword(names).items()}
+        found |= {name: name for name in names if name.startswith(_NAMED_AS_WRITTEN)}
+        return {name: formula for name, formula in found.items() if name not in TIMINGS}
+
     def headings(self, names: Sequence[str]) -> dict[str, str]:
         """Those in the log, by the `names` that the library gives the columns."""
-        plain = [name for name in names if not name.startswith(_NAMED_AS_WRITTEN)]
-        by_key = dict(zip(self.keywords or _KEYWORDS["one"].split(), plain, strict=False))
+        by_key = self._by_keyword(names)
         for number, name in enumerate(names):
             by_key |= dict.fromkeys((name, str(number + 1), str(number - len(names))), name)
         new = {by_key.get(key): name for key, name in self.renamed}

@@ -135,18 +135,44 @@ class FileNames(Struct):
     def appended(self) -> Patterns:
         """The files whose earlier contents may stay."""
         words, commands = [], [*_commands(self._all())]
-        dumps = {each[1] for each in commands if each[0] == "dump_modify" and "append" in each}
+        dumps = self._patterns(e[1] for e in commands if e[0] == "dump_modify" and self._appends(e))
         for each in commands:
             match each:
-                case ["log", name, "append"]:
+                case ["log", name, mode] if self._may_be(mode, "append"):
                     words.append(name)
-                case ["dump", dump, _, _, _, name, *_] if dump in dumps:
+                case ["dump", dump, _, _, _, name, *_] if dumps.overlaps(self._patterns([dump])):
                     words.append(_with_wildcards(name))
-                case ["write_dump", _, _, name, *rest] if "append" in rest:
+                case ["write_dump", _, _, name, *rest] if self._appends(rest):
                     words.append(_with_wildcards(name))
                 case ["print" | "fix", _, *rest]:
-                    words += _after_keywords(rest, ["append"])
+                    words += self._after(rest, "append")
         return self._patterns(words)
+
+    def replaced(self) -> Patterns:
+        """The files that the script may remove, or begin afresh."""
+        words = []
+        for each in _commands(self._all()):
+            is_removal = each[:2] == ["shell", "rm"]
+            words += each[2:] if is_removal else self._after(each, "file")
+            words += each[3:4] * (each[0] == "write_dump" and not self._appends(each))
+        return self._patterns(words)
+
+    def _appends(self, options: list[str]) -> bool:
+        """Those of a dump."""
+        values = (self._spellings(word, ()) for word in self._after(options, "append"))
+        return bool({*itertools.chain(*values)} - {"no", "off", "false", "0"})
+
+    def _after(self, words: list[str], keyword: str) -> list[str]:
+        """The words that may follow a keyword, which a variable may hold, alone or with them."""
+        found = []
+        for word, following in itertools.pairwise([*words, ""]):
+            for text in self._spellings(word, ()) if "$" in word else [word]:
+                pairs = itertools.pairwise([*text.split(), following])
+                found += [value for key, value in pairs if key == keyword and value]
+        return found
+
+    def _may_be(self, word: str, keyword: str) -> bool:
+        return keyword in self._spellings(word, ())
 
     def _all(self) -> Iterator[Line]:
         return itertools.chain(*self.scripts.values())
@@ -226,8 +252,8 @@ def _with_wildcards(name: str) -> str:
     return name.replace("*", _NEWEST, 1).replace("%", _PART, 1)
 
 
-def _after_keywords(words: list[str], keywords: Collection[str] = ("file", "append")) -> list[str]:
-    return [word for key, word in itertools.pairwise(words) if key in keywords]
+def _after_keywords(words: list[str]) -> list[str]:
+    return [word for key, word in itertools.pairwise(words) if key in ("file", "append")]
 
 
 def _is_flow(words: list[str]) -> bool:

@@ -61,6 +61,7 @@ class Inputs(Mapping[str, Path]):
         self._folders = [PurePath(script).parent, *_lab_folders()]
         self._read = self._written = Patterns()
         self._lines: list[Line] = []
+        self._large: set[str] = set()  # Appended files that cannot travel.
         self._follow({PurePath(script).name})
         self._refuse_unused(variables)
         self._find(self.names.read())
@@ -117,14 +118,22 @@ class Inputs(Mapping[str, Path]):
             printed = [each for each in names.printed(included) if each not in known]
 
     def _find_appended(self) -> set[str]:
-        read, most = {*self.given}, outputs.bytes_per_step(1)
-        for name in sorted(found := self._find(self.names.appended()) - read):
-            if self[name].stat().st_size > most:
-                raise ProgramError(
-                    f"the script appends to {name}, and such a file can bring at most {most:,} "
-                    "bytes along. Move it aside, and join the two after the run"
-                )
-        return found
+        read = {*self.given}
+        found = self._find(self.names.appended()) - read
+        self._large = {e for e in found if self[e].stat().st_size > outputs.bytes_per_step(1)}
+        for name in self._large:
+            del self.given[name]
+        # For one that the script may replace first, the rehearsal shows whether it does.
+        self.refuse_large(name for name in self._large if name not in self.names.replaced())
+        return found - self._large
+
+    def refuse_large(self, appended: Iterable[str]) -> None:
+        if names := self._large.intersection(appended):
+            raise ProgramError(
+                f"the script appends to {min(names)}, and such a file can bring at most "
+                f"{outputs.bytes_per_step(1):,} bytes along. "
+                "Move it aside, and join the two after the run"
+            )
 
     def _refuse_unused(self, variables: Iterable[str]) -> None:
         """A sweep over a misspelt variable would give one run under many labels."""

@@ -86,6 +86,7 @@ class Survey(Struct):
     features: dict[str, Line] = {}  # With the line that first uses each.
     set_up: list[Line] = []  # What is executed before the first run or minimisation.
     names_omp: bool = False
+    names_norm: bool = False  # The keyword of `thermo_modify`.
     has_all_groups_at: Line | None = None  # The first run that leaves none of LAMMPS's free.
     may_tilt: bool = False  # Its box is tilted in some run, or a fix is there to tilt it.
     remembers: bool = False  # A compute keeps something of its first evaluation.
@@ -143,6 +144,10 @@ def _survey(request: Request, variables: dict[str, str]) -> Survey:
             except _BeginAgain:
                 survey.set_up = []
                 survey.steps = survey.unpublished_bytes = survey.iterations = 0
+    inputs.refuse_large(instance.files.continued)
+    survey.unpublished_bytes += sum(instance.files.inherited.values())
+    lines = itertools.chain(*inputs.names.scripts.values())
+    survey.names_norm = any(re.search(r"\bnorm\b", line.code) for line in lines)
     survey.files, survey.appended = inputs.given, inputs.appended
     if not survey.set_up:
         raise ProgramError(f"{request.script} has no commands")

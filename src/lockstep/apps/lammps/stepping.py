@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import math
-import re
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -35,6 +34,7 @@ from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run
 from lockstep.apps.lammps.rehearsal import Survey
 from lockstep.apps.lammps.sample import Counted
 from lockstep.apps.lammps.script import Line, unquoted
+from lockstep.apps.lammps.single_columns import SingleColumns
 
 FORMAT = 7
 _ONLY_ADDED_FIELDS = ((2, 7), (3, 7), (4, 7), (5, 7), (6, 7))
@@ -44,7 +44,6 @@ _LOOKED_AT = ("renumbered", "report", *SEEN, "jumps")
 PIECES = "pieces"
 
 _MINIMISING = "minimising"
-_VARIABLE = re.compile(r"v_(?P<name>\w+)(\[(?P<index>\d+)\])?")  # As a thermo column.
 _LASTING = ("timestep", QUIT, FAILED)
 _PAUSING = ("cg", "sd", "quickmin", "fire")  # Other minimisers keep state on the stack.
 _WITH_FURTHER_FREEDOMS = ("electron", "wavepacket")
@@ -105,7 +104,7 @@ class _Live(Interpreter):
     wanted: tuple[str, ...] = ()
     starts: Any = None  # Where the atoms were when the first run began, if it has just done so.
     first_box: Any = None  # Theirs.
-    cuts_minimize = False
+    cuts_minimize = may_normalise = False
     remembered: tuple[str, ...] = ()  # Of the `wanted` values.
     may_be_kept = True  # This step's snapshot. So may the one with which a run ends.
     features: Collection[str] = ()
@@ -222,10 +221,13 @@ class _Live(Interpreter):
                 self.changes.jumps,
             ]
 
-    def thermo(self) -> dict[str, Any]:
-        """The columns, if the latest line is that of the present timestep."""
+    def line(self) -> dict[str, Any]:
+        """The latest thermo line, if it is that of the present timestep."""
         is_current = self.lammps.last_thermo_step == self.instance.timestep
-        line = (is_current and self.lammps.last_thermo()) or {}
+        return (is_current and self.lammps.last_thermo()) or {}
+
+    def thermo(self) -> dict[str, Any]:
+        line = self.line()
         return {name: line[own] for name, own in self.cursor.columns.published([*line]).items()}
 
 
@@ -534,6 +536,7 @@ def _live(instance: Instance, cursor: Cursor, replica: Replica) -> _Live:
     live = _Live(instance, cursor, replica.allowed)
     live.cuts_minimize = replica.minimised_per_step is not None
     live.features, live.remembered = replica.survey.features, replica.remembered
+    live.may_normalise = replica.survey.names_norm
     live.has_atom_energies = replica.survey.lacks_atom_energies_at is None
     return live
 
@@ -623,35 +626,17 @@ def _look_at_halt(live: _Live, replica: Replica) -> None:
 def _compute_columns(live: _Live, run: Run) -> None:
     """It prints a line, so the instance must be thrown away afterwards."""
     live.cursor.run = run
-    with contextlib.suppress(ProgramError):
-        live.lammps.clearstep_compute()
-        lacking = _blank_variables(live.instance, run.span)
+    live.lammps.clearstep_compute()
+    columns, names = live.cursor.columns, [*(live.lammps.last_thermo() or ())]
+    singly = SingleColumns(live.instance, run.span, columns.formulas(names))
+    try:
         live.run(0, prints_thermo=True)
-        report: Report = live.seen[1]
-        for name, value in live.thermo().items():
-            if report.original_names.get(name, name) not in lacking:
-                report.values[name] = value
-
-
-def _blank_variables(instance: Instance, span: Span) -> set[str]:
-    """The columns that have no value now, as amid the period of an average.
-
-    Their variables become 0, so that LAMMPS can compute the rest of the line.
-    """
-    lammps, lacking = instance.lammps, dict[str, str]()
-    columns = [found for name in lammps.last_thermo() or () if (found := _VARIABLE.fullmatch(name))]
-    for column in columns:
-        try:
-            instance.expand(f"$({column[0]})", span)
-        except Exception as error:
-            if not interpreter.is_from_lammps(error):
-                raise
-            length = max(int(each["index"] or 0) for each in columns)
-            zeros = f"vector [{','.join('0' * length)}]" if column["index"] else "equal 0"
-            lacking[column["name"]] = zeros
-    for name, zeros in lacking.items():
-        instance.command(f"variable {name} {zeros}")
-    return {column[0] for column in columns if column["name"] in lacking}
+        line = live.line()
+    except ProgramError:
+        line = singly.values(live.may_normalise)
+    for name, original in columns.published(names).items():
+        if original in line and original not in singly.lacking:
+            live.seen[1].values[name] = line[original]
 
 
 def _read_later(live: _Live, replica: Replica) -> Callable[[list[str]], set[str]]:

@@ -96,6 +96,7 @@ class Files:
         self._has_news = False
         self._publishes_appended = True
         self.inherited: dict[str, int] = {}  # So many bytes of an appended file are the input's.
+        self.continued: set[str] = set()  # The names that were first opened to append.
         self._passing: set[str] | None = None  # What has been opened within `passing`.
         self._failure: str | None = None  # Of the first write that has failed.
         self._misread: str | None = None  # Another rank's file that this one has tried to read.
@@ -134,6 +135,7 @@ class Files:
             Path(local).write_bytes(b"")
         elif not os.path.lexists(local):
             Path(local).touch()
+            self.continued.update(_forms_of(name))
             if local not in self._dropped and (earlier := self._travelling(name)):
                 shutil.copyfile(earlier, local)
                 self.inherited[local] = earlier.stat().st_size

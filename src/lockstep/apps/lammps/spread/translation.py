@@ -57,6 +57,7 @@ def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[P
         interpreter.start(instance, job.variables, has_omp=False)
         translator = Translator(instance, minimises)
         translator.translate(PurePath(job.script).name)
+        inputs.refuse_large(instance.files.continued)
         if translator.has_minimised and not minimises:
             return None
         groups, lammps, potential = (
