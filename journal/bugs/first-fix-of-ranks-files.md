@@ -1,4 +1,4 @@
-# The first fix for ranks' files broke four sound programs, and missed three losses
+# The first fix for ranks' files broke four sound programs, and missed five losses
 
 **Found by** an independent test of [that fix](files-of-ranks-vanish.md), before any release.
 
@@ -11,6 +11,8 @@
 | A mapped file was stale in `written/`. | Across file systems it is copied, and a store changes no time. | Mapped files are copied after each turn. |
 | A log opened at the top of the file vanished. | It lay in the bundle. | It is linked into the working folder. |
 | A resume ruined .gz, .xz and .bz2 files. | A killed rank leaves a stream without an end. | Each step ends a stream, and a torn one is cut off. |
+| A failing rank's last file was dropped. | Only a good turn was looked at. | A failed one is too. |
+| A resumed rank missed an empty folder, and found a file that it had deleted. | Only this launch's files with bytes were followed. | Folders, empty files and earlier files are too. |
 
 The mark that a rank has left also made the last snapshot differ from an inline run's. The last step no longer gets it.
 

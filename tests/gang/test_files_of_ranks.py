@@ -228,3 +228,22 @@ def test_a_stream_of_cpp_is_flushed_with_its_step(cluster, tmp_path):
     subprocess.run(command, cwd=tmp_path, check=True)
     code = "def main(rank): rank.execute([HERE / 'code', HERE / 'log'])"
     assert values(cluster.submit(gang(tmp_path, code, ranks=1, mpi=False))) == [[0], [1], [2]]
+
+
+def test_folders_removals_and_a_failing_rank_s_last_file_are_kept(tmp_path):
+    code = """
+    def main(rank):
+        if not rank.first_step:
+            Path("dumps").mkdir(), Path("mark").touch(), Path("old").write_text("old")
+        for step in rank.steps():
+            if step.number == 1:
+                Path("old").unlink(missing_ok=True)
+            if step.number == 2:
+                Path("dumps/crash").write_text("atoms")
+                raise RuntimeError("it blew up")
+            step.save("x", 0)
+    """
+    written = run_locally(tmp_path, code, 1, ranks=1)
+    with pytest.raises(lockstep.RunFailed, match="it blew up"):
+        run_locally(tmp_path, code, 3, ranks=1)
+    assert {each.name for each in written.rglob("*")} == {"dumps", "crash", "mark"}

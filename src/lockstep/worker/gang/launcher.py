@@ -11,7 +11,7 @@ import signal
 import socket
 import time
 import traceback
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple, NoReturn, TypeVar
@@ -25,12 +25,11 @@ from lockstep.protocol import work
 from lockstep.protocol.gang import RankReport, rings
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, orphans
-from lockstep.worker.gang import baton, mpi, reach
+from lockstep.worker.gang import baton
 from lockstep.worker.gang.departures import Departures
 from lockstep.worker.gang.door import Door, Doorway
 from lockstep.worker.gang.ending import OpenFiles
-from lockstep.worker.gang.pmi import Aborted, Pmi
-from lockstep.worker.gang.pmix import Pmix
+from lockstep.worker.gang.pmi import Aborted
 from lockstep.worker.gang.printed import Printed
 from lockstep.worker.gang.rank import (
     Begin,
@@ -42,7 +41,8 @@ from lockstep.worker.gang.rank import (
 )
 from lockstep.worker.gang.scratch import Scratch, remove_segments
 from lockstep.worker.gang.stragglers import Stragglers, await_helpers
-from lockstep.worker.gang.working_folder import WorkingFolder
+from lockstep.worker.gang.wiring import ALL_SEATS, PathClosed, Wiring
+from lockstep.worker.gang.working_folder import Clash, WorkingFolder
 
 T = TypeVar("T")
 
@@ -52,7 +52,6 @@ _FINALIZING_S = 0.3  # From a reset in MPI_Finalize to the end of the turn.
 _CAUSE_S = 1.0  # For the news of a failure to catch up with the failures that it has caused.
 _VERDICT_S = 10.0  # For the leader to act on that first one.
 _STOPPED_LOOKS_MAX = 3
-_ALL = slice(None)  # Seats.
 
 _UNKNOWN_MPI = (
     "rank {} has initialised an MPI library that did not ask for the other ranks. "
@@ -106,20 +105,16 @@ class Launcher:
         self._tell = agent.tell if agent else lambda news: None
         self.departures = Departures(self._tell)
         self._program, self._attach, self._launch = program, attach, first.launch
-        addresses, owners = first.launch.hosts, unpack_indices(first.launch.owners)
-        numbers = {host: at for at, host in enumerate(dict.fromkeys(addresses))}
-        hosts = [numbers[addresses[node]] for node in owners]
+        owners = unpack_indices(first.launch.owners)
         self._ranks = [rank for rank, node in enumerate(owners) if node == first.launch.node]
-        self._is_on_one_host, self._count = len(numbers) == 1, len(owners)
+        self._count = len(owners)
         self._may_replay = self._is_steady = self._is_independent = False
         self._turn = first
         self._queued: list[int] = []  # Seats that wait for a row, the next one last.
         self._is_linked = True  # Until the ranks say otherwise.
-        self._pmi = Pmi(first.launcher, hosts, self.selector, self._fence)
-        self._pmix: Pmix | None = None
-        self._name, self._plain_fence, self._agent = first.launcher, fence, agent
-        self._door, self._has_fenced = Door(), False
+        self._agent, self._door = agent, Door()
         self._batons = baton.Batons(len(self._ranks))
+        self._wiring = Wiring(first.launcher, first.launch, self._batons, self.selector, fence)
         self._scratch = Scratch(first.launcher)
         self._files = OpenFiles(self._scratch.path)
         self._folder = self._scratch.path / f"node-{first.launch.node}"
@@ -137,7 +132,7 @@ class Launcher:
         try:
             for rank in self._ranks[len(self._children) :]:
                 self._fork(rank)
-            if turn.launch and self._agent and not self._is_on_one_host:
+            if turn.launch and self._agent and not self._wiring.is_on_one_host:
                 self._door.open(self._agent.calls)
             self._wake(turn)
             reports = self._await_reports(turn.launch is not None)
@@ -149,7 +144,11 @@ class Launcher:
             reply = self._judge(failure)
             # Killed, they would close their links, and ranks elsewhere would fail with that.
             orphans.signal_trees(self._pids(), signal.SIGSTOP)
+            if self._working:
+                self._working.salvage()
             return reply
+        except Clash as error:  # The other node may be a late one, of an earlier launch.
+            return work.Raised(str(error), tries=2)
         except ProgramError as error:
             return work.Raised(str(error))
         finally:
@@ -192,22 +191,12 @@ class Launcher:
             child.link.close()
             child.output.close()
             child.errors.close()
-        self._pmi.close()
+        self._wiring.pmi.close()
         self._door.close()
-
-    def _fence(self, data: bytes) -> bytes:
-        """MPI's first one comes before its connections, on which it would hang at a firewall."""
-        launch, is_first, self._has_fenced = self._launch, not self._has_fenced, True
-        starts_mpi = is_first and (self._pmi.serves_mpi or self._pmix)
-        if starts_mpi and not self._is_on_one_host:
-            complaint = reach.closed_path(launch, self._plain_fence, mpi.takes_any_port())
-            if complaint:
-                raise _Failed(work.Raised(complaint, tries=2))
-        return self._plain_fence(data)
 
     def _fork(self, rank: int) -> None:
         (ours, theirs), streams = socket.socketpair(), (Printed(1), Printed(2))
-        wire, variables = self._pmi.connect(rank)
+        wire, variables = self._wiring.pmi.connect(rank)
         parent, doorway = os.getpid(), self._door.way_to(rank)
         if not (pid := os.fork()):
             ours.close()
@@ -310,7 +299,7 @@ class Launcher:
         stragglers = Stragglers(self._waits(), self._count, self._is_steady, is_launch)
         while not all(child.report for child in self._children):
             self._serve()
-            if not self._connection_error():
+            if not self._wiring.connection_error():
                 whole_at = time.monotonic()
             elif time.monotonic() > whole_at + _FINALIZING_S:
                 self._look_for_lost_connections()
@@ -330,6 +319,8 @@ class Launcher:
                 key.data()
             except Aborted as abort:
                 self._on_abort(*abort.args)
+            except PathClosed as closed:
+                raise _Failed(work.Raised(str(closed), tries=2)) from None
 
     def _serve_for(self, seconds: float) -> None:
         until = time.monotonic() + seconds
@@ -354,31 +345,14 @@ class Launcher:
         else:
             departures.on_failed()
         reply = failure.reply
-        if self._is_on_one_host and reply.tries < work.CRASHES_MAX:
+        if self._wiring.is_on_one_host and reply.tries < work.CRASHES_MAX:
             reply.tries = 1  # No network can have caused it.
-        elif reply.tries > 1 and self._connection_error(failure.seats):
+        elif reply.tries > 1 and self._wiring.connection_error(failure.seats):
             reply.tries = work.BREAKS_MAX
         return reply
 
     def _may_be_echo(self, failure: _Failed) -> bool:
-        return failure.reply.tries > 1 and self._has_lost_a_peer(failure.seats)
-
-    def _has_lost_a_peer(self, seats: slice = _ALL) -> bool:
-        return bool(self._connection_error(seats) or self._highest(self._batons.hang_ups(), seats))
-
-    def _connection_error(self, seats: slice = _ALL) -> int:
-        return self._highest(self._batons.connection_errors(), seats)
-
-    def _highest(self, values: Sequence[int], seats: slice) -> int:
-        """Among those seats whose ranks still need their connections."""
-        pairs = [*zip(self._ranks, values, strict=True)][seats]
-        return max((value for rank, value in pairs if not self._has_finalized(rank)), default=0)
-
-    def _has_joined(self, rank: int) -> bool:
-        return any(each and rank in each.joined for each in (self._pmi, self._pmix))
-
-    def _has_finalized(self, rank: int) -> bool:
-        return any(each and rank in each.finalized for each in (self._pmi, self._pmix))
+        return failure.reply.tries > 1 and self._wiring.has_lost_a_peer(failure.seats)
 
     def _look_for_late_ranks(self, stragglers: Stragglers) -> None:
         busy = {
@@ -392,7 +366,7 @@ class Launcher:
             is_working = stragglers.is_working and any(self._batons.waits())
         else:
             is_working = stragglers.is_working or self._is_independent
-        if self.departures.is_deserted(is_working, self._has_lost_a_peer()):
+        if self.departures.is_deserted(is_working, self._wiring.has_lost_a_peer()):
             raise _Failed(work.Raised(self.departures.complaint, tries=2))
 
     def _waits(self) -> dict[int, int]:
@@ -400,9 +374,9 @@ class Launcher:
 
     def _look_for_lost_connections(self) -> None:
         """A message may have gone with one, and MPI would wait for it for ever."""
-        if (error := self._connection_error()) and not self.departures.has_quit:
+        if (error := self._wiring.connection_error()) and not self.departures.has_quit:
             text = f"a connection between two ranks was lost ({os.strerror(error)})"
-            raise _Failed(work.Raised(text, tries=work.BREAKS_MAX), _ALL)
+            raise _Failed(work.Raised(text, tries=work.BREAKS_MAX), ALL_SEATS)
 
     def _look_for_lost_ranks(self) -> None:
         """A rank that a signal has stopped holds up all. A dead one's child may keep its link."""
@@ -419,10 +393,12 @@ class Launcher:
         except OSError:
             self._mourn(child)
         if isinstance(message, NeedsPmix):
-            child.link.send(self._pmix_of(message.library).connect(child.rank))
+            child.link.send(self._wiring.pmix(message.library, self._folder).connect(child.rank))
             return
         if isinstance(message, Leaving):
-            has_quit = self._has_joined(child.rank) and not self._has_finalized(child.rank)
+            has_quit = self._wiring.has_joined(child.rank) and not self._wiring.has_finalized(
+                child.rank
+            )
             complaint = work.LEFT_ALONE.format(child.rank) + child.errors.last_words()
             self.departures.on_left(complaint, message.has_exited and has_quit)
             return
@@ -430,8 +406,8 @@ class Launcher:
             self._fail_with(child, _death_of(child.rank, message.code))
         if isinstance(message, work.Raised):
             message.error += child.errors.last_words() * (message.tries > 1)
-            raise _Failed(message, _ALL)  # An exception closes no connection of the others.
-        if message.uses_mpi and not self._has_joined(child.rank):
+            raise _Failed(message, ALL_SEATS)  # An exception closes no connection of the others.
+        if message.uses_mpi and not self._wiring.has_joined(child.rank):
             raise _Failed(work.Raised(_UNKNOWN_MPI.format(child.rank)))
         child.report, self._may_replay = message.report, message.may_replay
         self._is_steady, self._is_independent = message.is_steady, message.is_independent
@@ -439,12 +415,6 @@ class Launcher:
         child.report.row, child.cpu_s = child.row, child.report.cpu_s
         if self._queued:
             self._hand_on(child)
-
-    def _pmix_of(self, library: str) -> Pmix:
-        if self._pmix is None:
-            place = (unpack_indices(self._launch.owners), self._launch.node, self._folder)
-            self._pmix = Pmix(library, self._name, *place, self.selector, self._fence)
-        return self._pmix
 
     def _on_abort(self, rank: int, code: int) -> NoReturn:
         abort = work.Raised(f"rank {rank} called MPI_Abort with code {code}", tries=2)

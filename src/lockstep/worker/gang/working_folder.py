@@ -31,6 +31,10 @@ _TOP = ".ranks-"
 _SKIPPED = (_TOP, "__pycache__")
 
 
+class Clash(Exception):
+    """Two nodes have written one file. The argument is the message."""
+
+
 class _Version(NamedTuple):
     inode: int
     nbytes: int
@@ -64,7 +68,9 @@ class WorkingFolder:
         if self._kept and launch.first_step:
             for name in self._earlier.keys() - self._logs:
                 _copy_over(self._kept / name, self._path / name)
-        self._seen = self._look()
+            _make_folders(self._path, _folders(self._kept))
+        self._seen, self._folders = self._look(), _folders(self._path)
+        self._is_starting = True
 
     def enter(self) -> None:
         """In a rank."""
@@ -80,17 +86,24 @@ class WorkingFolder:
         for name in sorted(before.keys() | self._seen.keys()):
             version = self._seen.get(name)
             has_changed = version != before.get(name) or name in self._mapped
-            matters = name in self._own or (version and version.nbytes)  # All may open it.
-            if not (has_changed and matters):
-                continue
-            if self._kept is None or name.startswith("../"):
+            if has_changed and self._kept and not name.startswith("../"):
+                with _locked(self._kept):
+                    self._update(name, self._kept)
+            elif has_changed and version and version.nbytes:
                 raise ProgramError(
                     f"a rank has written {name}, which would be lost: only `lockstep run` keeps "
                     f"files, and only those within the working folder. {_ADVICE}"
                 )
-            with _locked(self._kept):
-                self._update(name, self._kept)
-        self._mapped = self._mapped_copies(ranks)
+        if self._kept:
+            known, self._folders = self._folders, _folders(self._path)
+            _make_folders(self._kept, self._folders - known)
+        self._mapped, self._is_starting = self._mapped_copies(ranks), False
+
+    def salvage(self) -> None:
+        """Keeps what a failed turn has written, such as a crash's dump, and removes nothing."""
+        with contextlib.suppress(OSError, ProgramError, Clash):
+            self._seen = {name: self._seen[name] for name in self._seen.keys() & self._look()}
+            self.keep(())
 
     def remove(self) -> None:
         remove_tree(self._top, ignore_errors=True)
@@ -119,25 +132,33 @@ class WorkingFolder:
         source, target = self._path / name, kept / kept_name
         inode = target.exists() and target.stat().st_ino
         is_own = inode == self._own.pop(name, None)
+        is_earlier = kept_name in self._earlier and self._earlier[kept_name].inode == inode
         if name not in self._seen:
-            if is_own:
+            if is_earlier and self._is_starting:  # The program takes this for a new run.
+                self._set_aside(target)
+            elif is_own or is_earlier or (inode and not target.stat().st_size):
                 target.unlink()
             return
-        if inode and not is_own:
-            if kept_name not in self._earlier or self._earlier[kept_name].inode != inode:
+        if inode and not (is_own or self._seen[name].nbytes):  # All may open what one writes.
+            return
+        if inode and not is_own and target.stat().st_size:
+            if not is_earlier:
                 if _starts_with(target, source):
                     return
                 if name in self._logs and name == kept_name:
                     self._kept_as[name] = f"{name}.from-node-{self._launch.node}"
                     self._update(name, kept)
                     return
-                raise ProgramError(f"ranks on two nodes have each written a {name}. {_ADVICE}")
+                raise Clash(f"ranks on two nodes have each written a {name}. {_ADVICE}")
             if not _starts_with(source, target):
-                target.rename(_unused(f"{target}.before-step-{self._launch.first_step}"))
+                self._set_aside(target)
         target.parent.mkdir(parents=True, exist_ok=True)
         if not (target.exists() and target.samefile(source)):
             _put(source, target)
         self._own[name] = target.stat().st_ino
+
+    def _set_aside(self, target: Path) -> None:
+        target.rename(_unused(f"{target}.before-step-{self._launch.first_step}"))
 
     def _guard_program(self, event: str, arguments: tuple[Any, ...]) -> None:
         """Refuses a file beside `__file__`, which nothing would keep."""
@@ -164,6 +185,16 @@ def _versions(folder: Path) -> dict[str, _Version]:
                     below = _versions(folder / entry.name).items()
                     found |= {f"{entry.name}/{name}": version for name, version in below}
     return found
+
+
+def _folders(top: Path) -> set[Path]:
+    found = (Path(parent, name) for parent, names, _ in os.walk(top) for name in names)
+    return {each.relative_to(top) for each in found if not each.name.startswith(_SKIPPED)}
+
+
+def _make_folders(top: Path, folders: set[Path]) -> None:
+    for each in folders:
+        (top / each).mkdir(parents=True, exist_ok=True)
 
 
 @contextlib.contextmanager
