@@ -90,10 +90,12 @@ def test_render_takes_its_distances_and_types_from_the_whole_dump_as_a_run_does(
 
 def test_a_column_needs_none_of_its_siblings(tmp_path):
     text = written(tmp_path, "xu ys z vx c_s[4]")
-    found = columns_of(tmp_path, text, "vx", "c_s[4]", "coordination", "vy", "c_s[2]")
+    found = columns_of(tmp_path, text, "vx", "c_s[4]", "coordination", "c_s[2]")
     np.testing.assert_array_equal(found[:2], np.loadtxt(text.splitlines()[11:]).T[-2:])
     assert (found[2] == 12).all()
-    assert np.isnan(found[3:]).all()
+    assert np.isnan(found[3]).all()
+    with pytest.raises(lockstep.ProgramError, match="needs velocities"):
+        columns_of(tmp_path, text, "speed")
 
 
 @pytest.mark.parametrize("places", ["x y z", "xs ys zs"])
@@ -108,6 +110,16 @@ def test_a_general_triclinic_dump_reads_as_the_restricted_one(tmp_path, places):
     plain, turned = (columns_of(tmp_path, e, *"xyz", "vx", "vz", "coordination") for e in texts)
     assert turned == pytest.approx(plain, abs=1e-9)
     assert (turned[-1] == 12).all()
+
+
+def test_a_tilted_dump_mixes_no_wrapped_and_unwrapped_coordinates(tmp_path):
+    script = (
+        ARGON + "change_box all triclinic xy final 2 remap units box\nset atom 1*50 image 0 1 0"
+    )
+    plain, more = (written(tmp_path, columns, script) for columns in ("x y z", "x y z xu"))
+    assert of_dump(tmp_path, more) == of_dump(tmp_path, plain)
+    with pytest.raises(lockstep.ProgramError, match="unwrapped, or none"):
+        of_dump(tmp_path, written(tmp_path, "xu y z", script))
 
 
 def test_a_byte_order_mark_other_line_ends_and_a_box_without_flags_change_nothing(tmp_path):

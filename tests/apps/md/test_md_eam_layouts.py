@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.apps.md.harness import INSTANT, error, jostled, lammps, run, write_data
+import lockstep
+from tests.apps.md.harness import INSTANT, error, jostled, lammps, load, run, write_data
 
 FILES = {"eam": "a.eam", "eam/alloy": "a.eam.alloy", "eam/fs": "a.eam.fs"}
 
@@ -53,3 +54,15 @@ def test_a_random_layout_reads_as_in_lammps(tmp_path, style, seed):
     [ours] = run(tmp_path, input="in.data", eam=FILES[style], type_names=names, dt=INSTANT)
     assert error(ours.energies, theirs.energies) < 1e-9
     assert error(ours.pressure, theirs.pressure) < 1e-9
+
+
+@pytest.mark.parametrize("release", [(0, 8, 0), (0, 8, 1)])
+@pytest.mark.parametrize("is_affected", [False, True])
+def test_an_earlier_run_is_told_of_corrected_physics(tmp_path, monkeypatch, release, is_affected):
+    monkeypatch.setattr(lockstep, "earlier_release", lambda parts=2: release[:parts])
+    rows = [["title"], *rows_of("eam", np.random.default_rng(0))]
+    lines = (" ".join(map(str, row + [0] * is_affected)) + "\n" for row in rows)
+    (tmp_path / "a.eam").write_text("".join(lines))
+    keys = {"lattice": {"cells": 4, "constant": 3.6}, "boundary": "pps" if is_affected else "ppf"}
+    said = load(tmp_path, eam="a.eam", barostat={"pressure": {"x": 0}, "damping": 1}, **keys)
+    assert said.description.count("Changed physics") == 2 * (is_affected and release < (0, 8, 1))

@@ -27,8 +27,8 @@ def test_the_mean_and_the_spread_are_canonical(tmp_path, kind, group):
     assert ratios.std() == pytest.approx(spread, rel=3.5 / np.sqrt(2 * SAMPLES))
 
 
-@pytest.mark.parametrize("release", [None, (0, 3), (0, 4)])
+@pytest.mark.parametrize("release", [None, (0, 3, 0), (0, 4, 0)])
 def test_a_run_of_an_earlier_release_is_told(tmp_path, monkeypatch, release):
     monkeypatch.setattr(lockstep, "earlier_release", lambda parts=2: release)
     program = load(tmp_path, **CRYSTAL, thermostat={"temperature": 1, "damping": 1})
-    assert ("langevin thermostat could be" in program.description) == (release == (0, 3))
+    assert ("langevin thermostat could be" in program.description) == (release == (0, 3, 0))

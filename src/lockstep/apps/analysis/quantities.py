@@ -128,7 +128,8 @@ class Quantity:
 
 def _locate(key: str, name: str, workshop: Workshop) -> tuple[str, Part]:
     if name in _BUILT_IN:
-        return _BUILT_IN[name]
+        is_by_itself = _BUILT_IN[name][0] in workshop.lacking and workshop.has(name)  # A dump's vx.
+        return (name, None) if is_by_itself else _BUILT_IN[name]
     if (match := re.fullmatch(r"(\w+)(?:\[([1-9]\d{0,5})\])?", name)) and workshop.has(match[1]):
         columns, column = _COLUMNS.get(match[1], 0), int(match[2] or 0)
         if match[1] in workshop.measured and not min(columns, 1) <= column <= columns:

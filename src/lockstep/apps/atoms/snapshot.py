@@ -28,6 +28,7 @@ also has `keep_every`, so that a branch can go on with them.
 
 If strain or vacancies are measured, the step with the first timesteps also has the state before
 them: a `first_box`, and `first atoms` with the columns of `starts`, unless those serve.
+If a script has renumbered them within that step, it also has their present ids.
 
 Pieces of earlier releases have a block `plan`, `domain` or `domains`, and perhaps a fifth sum.
 Those are not read.
@@ -65,6 +66,7 @@ BONDED_TO = "bonded_to"
 STARTS = "starts"
 FIRST_ATOMS = "first atoms"
 FIRST_BOX = "first box"
+FIRST_IDS_NOW = "first atoms' present ids"
 SUMS = "sums"
 GROUPS = "groups"
 BOX = "box"

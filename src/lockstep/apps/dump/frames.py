@@ -13,6 +13,7 @@ import numpy as np
 from lockstep import ProgramError
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.prism import Prism, is_tilt
+from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Array
 
 _HEAD = re.compile(
@@ -71,7 +72,7 @@ def find_frames(path: Path) -> Iterator[Frame]:
 
 
 def blocks_in(columns: tuple[str, ...], dimensions: int) -> dict[str, int | list[int]]:
-    """The column or columns of each block. A part that the dump lacks is NaN."""
+    """The column or columns of each block. Those that a compute's array lacks are NaN."""
     at = {name: place for place, name in enumerate(columns)}
     found: dict[str, Any] = {to: at[name] for name, to in _SCALARS.items() if name in at}
     forms = _forms_of_positions(columns, dimensions)
@@ -79,8 +80,9 @@ def blocks_in(columns: tuple[str, ...], dimensions: int) -> dict[str, int | list
     found[snapshot.IMAGES] = [_ZERO if "u" in e else at.get(f"i{e[0]}", _ZERO) for e in forms]
     absent = {"x": _UNKNOWN, "y": _UNKNOWN, "z": _UNKNOWN if dimensions == 3 else _ZERO}
     for name, form in _VECTORS.items():
-        if max(places := [at.get(form.format(axis), absent[axis]) for axis in "xyz"]) >= 0:
-            found[name] = places
+        places = [at.get(form.format(axis), absent[axis]) for axis in "xyz"]
+        by_themselves = {columns[place]: place for place in places if place >= 0}
+        found |= by_themselves if _UNKNOWN in places else {name: places}
     for column, place in at.items():
         if re.fullmatch(r"[cfvid]_\w+", column):
             found[column] = place
@@ -124,8 +126,17 @@ def read_share(
         raise ProgramError(
             f"{path.name} has a bad line at timestep {frame.timestep}: {error}"
         ) from None
-    is_scaled = ["s" in each for each in _forms_of_positions(frame.columns, dimensions)]
+    return _in_box(blocks, frame, dimensions)
+
+
+def _in_box(blocks: dict[str, Array], frame: Frame, dimensions: int) -> dict[str, Array]:
+    """With positions that are not scaled, and all vectors along the axes of `frame.box`."""
+    forms = _forms_of_positions(frame.columns, dimensions)
+    is_scaled = ["s" in each for each in forms]
     prism = Prism._make(frame.box[key] for key in Prism._fields)
+    wrapping = itertools.compress(forms[:dimensions], snapshot.periodic_axes(frame.box["boundary"]))
+    if (frame.axes or any(prism.tilts)) and len({"u" in each for each in wrapping}) > 1:
+        raise ProgramError("in a tilted box, all periodic coordinates must be unwrapped, or none")
     given = positions = blocks[snapshot.POSITIONS]
     if frame.axes:
         if len({*is_scaled[:dimensions]}) > 1:
@@ -143,16 +154,18 @@ def read_share(
     return blocks | {snapshot.POSITIONS: positions}
 
 
-def follows_atoms(columns: tuple[str, ...], imaged: tuple[bool, ...]) -> bool:
-    """Whether the dump says how often an atom has crossed the box along those axes."""
-    axes = itertools.compress("xyz", imaged)
-    return all({f"{axis}u", f"{axis}su", f"i{axis}"} & {*columns} for axis in axes)
+def follows_atoms(columns: tuple[str, ...], system: System) -> bool:
+    """Whether the dump says how often an atom has crossed the periodic faces."""
+    forms = itertools.compress(_forms_of_positions(columns, system.dimensions), system.imaged)
+    return all("u" in each or f"i{each[0]}" in columns for each in forms)
 
 
 def _forms_of_positions(columns: tuple[str, ...], dimensions: int) -> list[str]:
-    """The name of each axis's column. A plane needs none for z."""
+    """The name of each axis's column, in one form if possible. A plane needs none for z."""
+    whole = [e for e in _POSITIONS if {*map(e.format, "xyz"[:dimensions])} <= {*columns}]
+    order = [*whole, *_POSITIONS]
     known = (*columns, *"z" * (dimensions == 2))
-    forms = [[name for e in _POSITIONS if (name := e.format(axis)) in known] for axis in "xyz"]
+    forms = [[name for e in order if (name := e.format(axis)) in known] for axis in "xyz"]
     if not all(forms):
         hint = ". For a run in a plane, set dimensions = 2" if all(forms[:2]) else ""
         raise ProgramError(

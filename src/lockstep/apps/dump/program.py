@@ -78,7 +78,7 @@ class _Dump:
         self.names = sorted(frames.blocks_in(first.columns, dimensions))
         given = {*self.names, *["masses"] * bool(settings.masses)}
         lacking = dict.fromkeys(_OPTIONAL - given, f"which {path.name} does not have")
-        self.follows_atoms = frames.follows_atoms(first.columns, system.imaged)
+        self.follows_atoms = frames.follows_atoms(first.columns, system)
         if not self.follows_atoms:
             lacking |= dict.fromkeys((snapshot.IMAGES, "displacement"), f"so you {_NO_IMAGES}")
         self.workshop = Workshop(self.names, lacking)

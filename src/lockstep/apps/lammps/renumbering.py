@@ -58,8 +58,10 @@ def renumber(records: NDArray[Any] | None, pairs: Pairs) -> NDArray[Any] | None:
 
 @lockstep.task
 def present_ids(ids: NDArray[np.int64] | None, pairs: Pairs) -> NDArray[np.int64] | None:
-    if ids is None:
-        return None
+    return None if ids is None else ids_now(ids, pairs)
+
+
+def ids_now(ids: NDArray[Any], pairs: Pairs) -> NDArray[np.int64]:
     _, rows, columns = np.intersect1d(ids, pairs[0], return_indices=True)
     present = np.full(len(ids), GONE)
     present[rows] = pairs[1][columns]

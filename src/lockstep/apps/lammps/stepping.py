@@ -11,7 +11,7 @@ import numpy as np
 from msgspec import Struct, msgpack, structs
 
 from lockstep import ProgramError
-from lockstep.apps.atoms.snapshot import FIRST_BOX, STARTS, first_box
+from lockstep.apps.atoms.snapshot import FIRST_ATOMS, FIRST_BOX, FIRST_IDS_NOW, STARTS, first_box
 from lockstep.apps.lammps import (
     atoms,
     edits,
@@ -367,12 +367,14 @@ class Stepper:
             pieces += _close_files(live, replica)
         self._cursor = bookmark.cursor()
         blocks = {PIECES: pieces, STARTS: starts, **dict(zip(_LOOKED_AT, seen, strict=True))}
-        blocks |= {} if starts is None else {FIRST_BOX: box}
+        blocks |= {} if starts is None or self._cursor.is_preparing else {FIRST_BOX: box}
         if wants_state:
             blocks |= bookmark.blocks(self._ahead)
         blocks["report"].values.update({QUIT: live.status} if live.status else {})
         if starts is not None and (pairs := blocks["renumbered"]) is not None:
-            starts = renumbering.renumber_starts(starts, ranks.broadcast(pairs))
+            pairs = ranks.broadcast(pairs)
+            blocks |= {FIRST_ATOMS: starts, FIRST_IDS_NOW: renumbering.ids_now(starts[:, 0], pairs)}
+            starts = renumbering.renumber_starts(starts, pairs)
             blocks |= {STARTS: starts, "renumbered": None}
         return blocks
 

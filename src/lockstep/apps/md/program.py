@@ -153,7 +153,10 @@ def assemble(
             "\nThe snapshot does not say where its atoms began, so msd and displacement count from "
             f"timestep {source.timestep:,}"
         )
-    notes = [*upgrade.notes(schedule, choice.corrected), *analysis.notes() * analyses]
+    notes = [
+        *upgrade.notes(schedule, system.boundary, choice.corrected),
+        *analysis.notes() * analyses,
+    ]
     more_bytes = 4 * bool(schedule[-1].groups) + 32 * bool(has_starts and keeps)
     more_bytes += 48 * (potential.tally_width > layout.TALLY)
     return lockstep.Program(

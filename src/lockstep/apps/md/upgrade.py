@@ -5,19 +5,23 @@ from collections.abc import Iterable, Sequence
 import lockstep
 from lockstep.apps.md.config.stages import Stage
 
-_CORRECTED = (0, 4)
+Fault = tuple[tuple[int, int, int], str]
+"""The release that has corrected it, and what was wrong."""
 
 
-def notes(schedule: Sequence[Stage], of_potential: Iterable[str] = ()) -> list[str]:
-    """`of_potential` says what was wrong with the potential, if anything was."""
-    if (lockstep.earlier_release() or _CORRECTED) >= _CORRECTED:
+def notes(schedule: Sequence[Stage], boundary: str, of_potential: Iterable[Fault]) -> list[str]:
+    if not (release := lockstep.earlier_release(parts=3)):
         return []
     kinds = {each.kind for stage in schedule for each in stage.keys.thermostats}
     faults = [
-        f"the {kind} thermostat could be about 1% too cold"
+        ((0, 4, 0), f"the {kind} thermostat could be about 1% too cold")
         for kind in sorted(kinds & {"langevin", "csvr"})
     ]
+    if {"s", "m"} & {*boundary} and any(stage.keys.barostat for stage in schedule):
+        faults.append(((0, 8, 1), "the barostat saw an s or m face move only between steps"))
     return [
-        f"Changed physics: before 0.4.0, {fault}. The steps from here on are corrected."
-        for fault in (*faults, *of_potential)
+        f"Changed physics: before {'.'.join(map(str, since))}, {fault}. "
+        "The steps from here on are corrected."
+        for since, fault in (*faults, *of_potential)
+        if release < since
     ]

@@ -93,6 +93,17 @@ def test_the_reference_is_the_state_before_the_first_timestep(engine, tmp_path):
     assert (last["reference_timestep"], last["vacancies"]) == (40 * (engine != "md"), 0)
 
 
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize(
+    ("change", "vacancies"), [("group one id 9; delete_atoms group one", 1), (f"clear; {SOLID}", 0)]
+)
+def test_the_first_step_may_also_remove_atoms(change, vacancies, ranks, tmp_path):
+    path = run_file(tmp_path, f"{SOLID}; run 10; {change}; run 0", ranks=ranks)
+    last = [*lockstep.run_inline(path)][-1]
+    assert (last["vacancies"], last["interstitials"]) == (vacancies, 0)
+    assert last["mean_shear_strain"] < 1e-9
+
+
 def test_a_script_that_only_minimises_needs_a_run_to_count_from(tmp_path):
     relax = "minimize 0 0 5 50"
     with pytest.raises(lockstep.ProgramError, match="`run 1`"):

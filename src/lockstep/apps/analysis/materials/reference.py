@@ -16,7 +16,15 @@ from lockstep.apps.analysis.materials import tiles
 from lockstep.apps.analysis.materials.tiles import Tiling
 from lockstep.apps.analysis.quantities import Values
 from lockstep.apps.atoms.prism import Prism
-from lockstep.apps.atoms.snapshot import FIRST_ATOMS, FIRST_BOX, IDS, POSITIONS, STARTS, System
+from lockstep.apps.atoms.snapshot import (
+    FIRST_ATOMS,
+    FIRST_BOX,
+    FIRST_IDS_NOW,
+    IDS,
+    POSITIONS,
+    STARTS,
+    System,
+)
 from lockstep.apps.kernels.kernel import Array
 
 PRESENT_IDS = "reference's present ids"
@@ -42,7 +50,10 @@ def declare(
 ) -> Reference:
     before, atoms = [*map(step.carried, _CARRIED)], [values[IDS], values[POSITIONS]]
     clock, box = (values["step"], values["timestep"]), (system.true_box, system.imaged)
-    first = [values.get(FIRST_ATOMS, values.get(STARTS)), values.get(FIRST_BOX)]
+    first = [
+        values.get(FIRST_ATOMS, values.get(STARTS)),
+        *map(values.get, (FIRST_BOX, FIRST_IDS_NOW)),
+    ]
     *kept, box_now, published = choose_reference(before, atoms, first, *box, clock, wanted)
     for name, block in zip(_CARRIED, kept, strict=True):
         step.carry(name, block)
@@ -90,12 +101,14 @@ def choose_reference(
                     f"name step {number} or a later one"
                 )
             number = wanted
-        ids, positions = atoms
+        (ids, positions), (table, first_box, ids_now) = atoms, first
+        present = ids
         box = np.array([*prism, (number, timestep, number < (wanted or 0))], float)
-        if wanted is None and first[1] is not None:
-            ids, positions, box = first[0][:, 0], first[0][:, 1:], first[1].copy()
+        if wanted is None and first_box is not None:
+            ids, positions, box = table[:, 0], table[:, 1:], first_box.copy()
+            present = ids if ids_now is None else ids_now
             box[3, 0] = -1  # No step's snapshot.
-        sites, latest = [ids.astype(np.int64), positions.copy(), ids.astype(np.int64)], box
+        sites, latest = [ids.astype(np.int64), positions.copy(), present.astype(np.int64)], box
     now = unflipped(prism, _prism_of(latest), periodic)
     return *sites, box, np.array(now, float), now, {"reference_timestep": int(box[3, 1])}
 

@@ -35,7 +35,7 @@ class Choice(NamedTuple):
     description: str
     files: list[Path]
     claims: Claims
-    corrected: tuple[str, ...] = ()
+    corrected: tuple[tuple[tuple[int, int, int], str], ...] = ()
     """What `upgrade` has to say about it."""
     identity: Mapping[str, str] = {}
 
@@ -66,7 +66,8 @@ def _in_double_precision(settings: keys.Settings, source: Source, units: str) ->
         claims = Claims(by_number=users.name not in BUNDLED)
         choice = Choice(users, users.name, _file_of(users.name), claims)
         if users.name in BUNDLED:
-            choice = choice._replace(corrected=("single atoms' energies were not those of LAMMPS",))
+            fault = (0, 4, 0), "single atoms' energies were not those of LAMMPS"
+            choice = choice._replace(corrected=(fault,))
     elif settings.force is not None:
         if settings.cutoff is None:
             raise ProgramError("a force function needs a cutoff in the run file")
@@ -121,7 +122,9 @@ def _pair_style(settings: keys.Settings, source: Source, units: str) -> Choice:
     description += f" with {', '.join(given.files)}" if given.files else ""
     is_modified = "compute" in (settings.pair_modify or "").split()
     is_modified |= not {"hybrid/scaled", "shift", "threebody"}.isdisjoint(given.style)
-    corrected = ("a factor or a keyword of the pair style could be ignored",) * is_modified
+    corrected = (
+        ((0, 4, 0), "a factor or a keyword of the pair style could be ignored"),
+    ) * is_modified
     choice = Choice(potential, description, [*given.files.values()], claims, corrected)
     # Stored identities have this entry or lack it, though nothing depends on it now.
     by_pairs = _BY_PAIRS.items() <= (lockstep.earlier_identity() or _BY_PAIRS).items()
@@ -232,6 +235,10 @@ def _eam(settings: keys.Settings, source: Source) -> Choice:
         elements = [tables.elements.index(names[kind]) for kind in kinds]
         masses = {kind: tables.masses[element] for kind, element in enumerate(elements, 1)}
         claims = Claims("eam", names, masses)
-    corrected = ("the file's UNITS were ignored",) * any(part.is_converted for part in parts)
+    faults = {
+        ((0, 4, 0), "the file's UNITS were ignored"): any(e.is_converted for e in parts),
+        ((0, 8, 1), "spare values could shift the file's tables"): any(e.has_spares for e in parts),
+    }
+    corrected = tuple(fault for fault, applies in faults.items() if applies)
     description = f"EAM from {', '.join(files)}"
     return Choice(EmbeddedAtom(tables, elements), description, paths, claims, corrected)

@@ -40,6 +40,34 @@ class Tables:
     """Of a funcfl file."""
     is_converted: bool = False
     """The file is in other units."""
+    has_spares: bool = False
+    """Some table's last line has more values than it needs."""
+
+
+class _TableReader:
+    def __init__(self, text: Text) -> None:
+        self._text, self.has_spares = text, False
+
+    def by_distance(self, count: int) -> Reals:
+        """A function may diverge at r = 0, where no pair gets. The next value stands in there."""
+        words = _words(self._text, 2, "its tables do")
+        if words[0].lower().lstrip("+-") in ("inf", "infinity", "nan"):
+            words[0] = words[1]
+        return self.table(count, words)
+
+    def table(self, count: int, first: Sequence[str] = ()) -> Reals:
+        values: list[float] = []
+        while missing := count - len(values):
+            words = [*first] or _words(self._text, 1, "its tables do, each from a new line on")
+            values += self._text.numbers(words[:missing])
+            self.has_spares |= len(words) > missing
+            first = ()
+        return np.array(values)
+
+    def symmetric(self, count: int, radii: int) -> Reals:
+        table, (rows, columns) = np.empty((count, count, radii)), np.tril_indices(count)
+        table[rows, columns] = table[columns, rows] = [self.by_distance(radii) for _ in rows]
+        return table
 
 
 def read_file(path: Path, name: str) -> Tables:
@@ -91,23 +119,19 @@ def combine(files: Sequence[Tables]) -> Tables:
 def read_setfl(text: Text, is_fs: bool, more: int) -> tuple[Tables, list[Reals]]:
     """With so many `more` functions of two elements after the pair energy, as ADP has."""
     tables = _setfl(text, is_fs)
-    return tables, [_symmetric(text, *tables.pair.shape[1:]) for _ in range(more)]
-
-
-def _symmetric(text: Text, count: int, radii: int) -> Reals:
-    table, (rows, columns) = np.empty((count, count, radii)), np.tril_indices(count)
-    table[rows, columns] = table[columns, rows] = [_by_distance(text, radii) for _ in rows]
-    return table
+    return tables, [_TableReader(text).symmetric(*tables.pair.shape[1:]) for _ in range(more)]
 
 
 def _funcfl(text: Text) -> Tables:
     _skip_title(text, 1)
     number, mass = _element(text, "the mass")
     rhos, drho, radii, dr, cutoff = _sampling(text)
-    embedding = _table(text, rhos)
-    charge, density = _by_distance(text, radii), _by_distance(text, radii)
-    rho_max = (rhos - 1) * drho
-    return Tables([], [mass], cutoff, dr, drho, rho_max, embedding, density, charge, number)
+    embedding = (read := _TableReader(text)).table(rhos)
+    charge, density = read.by_distance(radii), read.by_distance(radii)
+    rho_max, functions = (rhos - 1) * drho, (embedding, density, charge)
+    return Tables(
+        [], [mass], cutoff, dr, drho, rho_max, *functions, number, has_spares=read.has_spares
+    )
 
 
 def _setfl(text: Text, is_fs: bool) -> Tables:
@@ -116,16 +140,17 @@ def _setfl(text: Text, is_fs: bool) -> Tables:
     if (count := text.count(stated)) != len(elements):
         raise text.error(f"expected the names of {count} elements")
     rhos, drho, radii, dr, cutoff = _sampling(text)
-    masses, embedding, density = [], [], []
+    read, masses, embedding, density = _TableReader(text), [], [], []
     for index, element in enumerate(elements):
         hint = _fs_hint(text, count) if index else ""
         masses.append(_element(text, f"the tables of {element}", hint)[1])
-        embedding.append(_table(text, rhos))
-        given = [_by_distance(text, radii) for _ in range(count if is_fs else 1)]
+        embedding.append(read.table(rhos))
+        given = [read.by_distance(radii) for _ in range(count if is_fs else 1)]
         density.append(np.broadcast_to(given, (count, radii)))
-    pair, rho_max = _symmetric(text, count, radii), (rhos - 1) * drho
+    functions = np.array(embedding), np.array(density), read.symmetric(count, radii)
+    rho_max = (rhos - 1) * drho
     return Tables(
-        elements, masses, cutoff, dr, drho, rho_max, np.array(embedding), np.array(density), pair
+        elements, masses, cutoff, dr, drho, rho_max, *functions, has_spares=read.has_spares
     )
 
 
@@ -162,22 +187,6 @@ def _sampling(text: Text) -> tuple[int, float, int, float, float]:
     if not are_counts or min(drho, dr, cutoff) <= 0:
         raise text.error("expected positive Nrho, drho, Nr, dr and cutoff")
     return int(rhos), drho, int(radii), dr, cutoff
-
-
-def _by_distance(text: Text, count: int) -> Reals:
-    """A function may diverge at r = 0, where no pair gets. The next value then stands in there."""
-    words = _words(text, 2, "its tables do")
-    if words[0].lower().lstrip("+-") in ("inf", "infinity", "nan"):
-        words[0] = words[1]
-    return _table(text, count, words)
-
-
-def _table(text: Text, count: int, first: Sequence[str] = ()) -> Reals:
-    values = text.numbers(list(first[:count]))
-    while missing := count - len(values):
-        words = _words(text, 1, "its tables do, each of which begins on a new line")
-        values += text.numbers(words[:missing])
-    return np.array(values)
 
 
 def _resample(values: Reals, places: Reals) -> Reals:
