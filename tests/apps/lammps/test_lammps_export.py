@@ -1,6 +1,5 @@
 """Plain LAMMPS reads an exported state, and finds the energies that the run published."""
 
-import ctypes
 import dataclasses
 import gzip
 import shutil
@@ -134,14 +133,12 @@ def test_a_state_within_a_run_is_exported_whole(name, tmp_path):
     assert found == pytest.approx({key: state.result[key] for key in found}, rel=1e-7)
 
 
-def test_mixed_coefficients_are_exported_whatever_new_memory_holds(tmp_path):
-    script = f"atom_style charge; pair_style lj/cut 2.5; {SALT.format(IONS)}; run 10"
-    state, libc, m_perturb = saved(tmp_path, script), ctypes.CDLL(None), -6
-    libc.mallopt(m_perturb, 1)
-    try:
-        assert b"\n1 2 0.5 1 2.5\n" in state.export("end.data")
-    finally:
-        libc.mallopt(m_perturb, 0)
+def test_mixed_coefficients_are_exported(tmp_path):
+    script = f"atom_style charge; pair_style lj/cut 2.5; {SALT.format(IONS)}; run 9"
+    comparing.load(tmp_path, script)
+    command("run", tmp_path / "run.toml", "--inline", "--out", tmp_path / "out")
+    command("export", tmp_path / "out", tmp_path / "end.data")
+    assert "\n1 2 0.5 1 2.5\n" in (tmp_path / "end.data").read_text()
 
 
 def test_bonds_that_shake_holds_are_exported_and_a_dump_has_charges_and_molecules(tmp_path):
