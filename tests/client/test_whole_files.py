@@ -104,3 +104,9 @@ def test_steps_whose_lines_were_removed_come_only_once(tmp_path):
         append(tmp_path, data)
     (lines := tmp_path / folder.RESULTS).write_text(lines.read_text().splitlines(True)[0])
     assert append(tmp_path, b"two").read_bytes() == b"onetwo"
+
+
+def test_a_folder_may_take_the_name_of_a_removed_file_and_the_reverse(tmp_path):
+    for path in ("x", "x/y", "x"):
+        assert append(tmp_path, path.encode(), continues=False, path=path).read_text() == path
+    assert (tmp_path / "whole/r/x.removed1/y").exists()

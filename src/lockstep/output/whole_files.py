@@ -73,7 +73,7 @@ class WholeFiles:
         for line in self._lines(before.step) if self._is_wanted() else ():
             files |= {path: file for path, file in _files_in(line) if path not in files}
         sizes = {} if was_cut else dict(before.sizes)
-        for path, file in files.items():
+        for path, file in reversed(files.items()):  # The latest come last.
             try:
                 self._join(path, file, sizes)
             except (OSError, ValueError, TypeError, AttributeError) as error:
@@ -94,7 +94,7 @@ class WholeFiles:
         return (self._out / folder.WHOLE if is_elsewhere else parts).exists()
 
     def _join(self, path: str, of: _File, sizes: dict[str, int]) -> None:
-        if PurePath(path).is_absolute() or ".." in PurePath(path).parts:
+        if PurePath(path).is_absolute() or ".." in PurePath(path).parts or path == ".":
             raise ValueError("its path leads out of the folder")
         target = self._out / folder.WHOLE / path
         parts, void = _parts_of(self._out, of, self._lines(self._progress.step))
@@ -107,6 +107,7 @@ class WholeFiles:
                 return
             parts, _ = _parts_of(self._out, of, self._unbroken_lines())
             draft = target.with_name(".partial")
+            self._make_room(path)
             target.parent.mkdir(parents=True, exist_ok=True)
             try:
                 with draft.open("wb") as file:
@@ -119,6 +120,14 @@ class WholeFiles:
         sizes.pop(path, None)
         if parts[-1].continues and target.exists():
             sizes[path] = target.stat().st_size
+
+    def _make_room(self, path: str) -> None:
+        """A script may remove a file and make a folder of that name, or the reverse."""
+        whole = self._out / folder.WHOLE
+        obstacles = [whole / each for each in PurePath(path).parents if (whole / each).is_file()]
+        for each in obstacles + [whole / path] * (whole / path).is_dir():
+            names = (each.with_name(f"{each.name}.removed{n or ''}") for n in itertools.count())
+            each.rename(next(name for name in names if not name.exists()))
 
     def _append(self, parts: list[_Part], file: BinaryIO) -> None:
         for part in parts:

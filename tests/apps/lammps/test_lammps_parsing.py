@@ -6,7 +6,8 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps.spread import translator
+from lockstep.apps.lammps import build, columns
+from lockstep.apps.lammps.spread import translator, trial
 from lockstep.bundle import parameters
 from tests.apps.lammps import comparing
 from tests.apps.lammps.styles import NVE
@@ -99,3 +100,13 @@ def test_a_sweep_cannot_set_a_word_that_is_no_variable(name, tmp_path, monkeypat
     monkeypatch.setattr(parameters, "given", {name: 2})
     with pytest.raises(lockstep.ProgramError, match=f"sets {name}, which the script never names"):
         next(lockstep.run_inline(tmp_path / "in.test"))
+
+
+def test_md_knows_every_name_that_a_column_cannot_have(tmp_path):
+    comparing.load(tmp_path, f"{NVE}; replicate 2 2 2; thermo_style custom step; run 1")
+    analysis = dict.fromkeys(("strain", "vacancies", "structures"), True)
+    analysis |= {"partial_rdf": True, "dump_every": 1, "colour": "energy", "width": 16}
+    table = {"input": str(tmp_path / "in.test"), "analysis": analysis}
+    [result] = lockstep.run_inline(build(table))
+    names = result.keys() - {"Step", "log.lammps"} - columns._TAKEN
+    assert [name for name in names if not trial._OF_THE_ANALYSIS.fullmatch(name)] == []

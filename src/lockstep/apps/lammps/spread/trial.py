@@ -43,7 +43,8 @@ _THERMO = re.compile(r"^Per MPI rank memory.*?\n(.*?)^Loop time", re.DOTALL | re
 _WARNING = re.compile(r"^WARNING: (?:.*\n)*?.*\(\S+:\d+\)\n", re.MULTILINE)
 _HEAD = re.compile(r"([^\n]*?), timestep = .*? zlo zhi\n(.*?)Atoms # atomic\n", re.DOTALL)
 _OF_THE_ANALYSIS = re.compile(
-    r"(.*\.)?(frame|dump|shown|colour_range|bonds_not_drawn)|rdf_r|partial_rdf|not_\w+|"
+    r"(.*\.)?(frame|dump|shown|colour_range|bonds_not_drawn)|rdf_r|partial_rdf|"
+    r"\w+_not_measured|neighbour_distance|reference_timestep|atoms_without_\w+|"
     r"mean_(coordination|\w+_strain)|clusters|cluster_sizes|largest_cluster|structures|templates|"
     r"grains|(grain|dislocation)_\w+|surface_area|solid_volume|porosity|vacancies|interstitials"
 )
