@@ -9,7 +9,7 @@ from lockstep.node.core.scheduling.ready_queue import OwnTask, ReadyQueue
 from lockstep.node.core.stealing.shipping import Shipping
 from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import PeerMessage, Volunteer
-from lockstep.protocol.record import RunRecord
+from lockstep.protocol.record import Plan, RunRecord
 
 _ASK_EVERY_S = 2.0
 _RENEW_EVERY_S = 10.0  # An idle node may be cut off and heal without any record showing it.
@@ -32,6 +32,7 @@ class Rejoin:
         self._shipping = shipping
         self._send = send
         self._crew: Sequence[str] = ()
+        self._revision = 0
         self._homeless = self._gives_wide = False
         self._owed_wide: set[str] = set()  # Nodes that have been away since their last wide task.
         self._due_at = dict.fromkeys(Side, 0.0)  # For its next task.
@@ -41,8 +42,9 @@ class Rejoin:
         self._ask_at = 0.0
 
     def update(self, record: RunRecord) -> None:
-        plan, is_new = record.plan, self._here not in self._crew
-        self._crew = plan.crew
+        was_out_of_reach = record.revision > self._revision + 1
+        plan, is_new = record.plan, was_out_of_reach or self._here not in self._crew
+        self._crew, self._revision = plan.crew, record.revision
         # A wide task may be dear to move, so a node that is due no partition gets only one.
         self._owed_wide.update(plan.away)
         self._gives_wide = record.spec.partitions >= len(plan.crew)
@@ -50,6 +52,8 @@ class Rejoin:
         if is_new or not self._homeless:
             self._due_at = dict.fromkeys(Side, 0.0)
             self._unserved = {*Side} if self._homeless else set()
+            self._shipping.served.clear()
+            self._asks = 0
 
     def tick(self, record: RunRecord, speed: float, now: float) -> None:
         """Asks one owner after another, for one task at a time. The program must be loaded."""
@@ -59,20 +63,28 @@ class Rejoin:
         wanted = [side for side in Side if self._homeless and self._wants(side, speed, now)]
         told = [n for side in Side if side not in wanted for n in self._offered.pop(side, ())]
         if wanted and now >= self._ask_at:
-            owners = record.plan.layouts[0].nodes
-            told.append(owners[(record.plan.crew.index(self._here) + self._asks) % len(owners)])
+            told.append(self._next_owner(record.plan))
             self._ask_at, self._asks = now + _ASK_EVERY_S, self._asks + 1
         for owner in sorted(record.plan.workers.intersection(told)):
             for side in wanted:
                 self._offered.setdefault(side, set()).add(owner)
             self._send(owner, Volunteer(record.id, record.generation, [], wanted))
 
+    def _next_owner(self, plan: Plan) -> str:
+        """First those with the most partitions, whom it relieves. Each volunteer has its own."""
+        its = plan.layouts[0].partitions_of
+        owners = sorted(its, key=lambda name: -len(its[name]))
+        place = [name for name in plan.crew if name not in its].index(self._here)
+        return owners[(place + self._asks) % len(owners)]
+
     def _wants(self, side: Side, speed: float, now: float) -> bool:
         # Each owner gives its most urgent task, and would wait for all that is here before it.
         if self._lanes[side].heap or self._shipping.guests_of[side]:
             return False
         is_fit = speed >= _FIT_SPEED and not self._shipping.faster  # Or it holds up a round.
-        return side in self._unserved or (is_fit and now >= self._due_at[side])
+        yields = side is Side.SIMULATION and self._shipping.must_analyse
+        is_due = now >= self._due_at[side] + _RENEW_EVERY_S * yields
+        return side in self._unserved or (is_fit and is_due and not self._shipping.is_full)
 
     def on_volunteer(self, node: str, sides: Sequence[Side], now: float) -> None:
         for side in Side:

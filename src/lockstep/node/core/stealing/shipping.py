@@ -41,6 +41,7 @@ Guests delay a thief's own tasks, and moves leave backlogs, so equal loads then 
 
 _KEPT_SHARE = 1 / 16  # Of the memory. Larger inputs stay only while a shipped task reads them.
 _ASK_TIMEOUT_S = 0.3
+_SLIGHT = 0.1  # Of a program's longest tasks. One that takes less is no work to speak of.
 _REST_S = 0.02
 _ROUND_TRIP_S = 0.02  # With the wake-ups of two busy agents.
 _OVERDUE_FACTOR, _OVERDUE_SLACK_S = 5, 1.0
@@ -93,7 +94,7 @@ class Shipping:
         self.away: dict[int, _Away] = {}
         self.guests_of = [0, 0]  # By side: the tasks of other nodes that wait or run here.
         self.finished: set[Side] = set()  # Those of which it has run one, for `Rejoin` to take.
-        self._served: set[Side] = set()  # The same, since it joined the crew.
+        self.served: set[Side] = set()  # The same, since it joined the crew.
         self.tasks_shipped = 0
         self.bytes_moved = 0
         self.pace = Pace()
@@ -127,6 +128,15 @@ class Shipping:
     def guests(self) -> int:
         return sum(self.guests_of)
 
+    @property
+    def is_full(self) -> bool:
+        return self.guests >= self._cores
+
+    @property
+    def must_analyse(self) -> bool:
+        """A node that has come back must soon work for both programs."""
+        return not self._owns and self.served == {Side.SIMULATION}
+
     def update(self, record: RunRecord) -> None:
         plan, self._saved = record.plan, record.saved
         for kept in (self._sent, self._received):
@@ -143,8 +153,6 @@ class Shipping:
             peers -= set(plan.layouts[0].nodes)
         self._steals, self._works = self._here in plan.crew, self._here in plan.workers
         self._owns = self._here in plan.layouts[0].partitions_of
-        if not self._steals:
-            self._served.clear()
         self._refuse_if_left()
         # Telling all again also reaches a peer that has restarted.
         self._peers, self._untold, self._told = peers, dict.fromkeys(sorted(peers), 0.0), {}
@@ -188,8 +196,8 @@ class Shipping:
         can_wait = self._lanes[Side.ANALYSIS].waiting and self._simulation_first
         if can_wait and busiest_s > self.pace.load_s * _UNEVEN and not self.faster:
             sides = [Side.SIMULATION]  # All will wait for that node's, and need analysis then.
-        if not self._owns and self._served == {Side.SIMULATION}:
-            sides = [Side.ANALYSIS]  # A node that has come back must soon work for both.
+        if self.must_analyse:
+            sides = [Side.ANALYSIS]
         # Asking a little early hides the round trip, but a long task would only wait here.
         ready = sum(self._lanes[side].waiting for side in sides)
         asked = sum(cores for cores, _ in self._asked.values())
@@ -287,8 +295,7 @@ class Shipping:
             self._received[node] = (task.step, read)
             inputs = [read[number] for number in task.inputs if number in read]
             guest = StolenTask(self._lanes[task.side], node, task, inputs)
-            # Several owners can serve a volunteer at once, and all but one would wait for it.
-            is_surplus = shipment.for_volunteer and self.guests_of[task.side] > 0
+            is_surplus = self._is_surplus(task.side, shipment.for_volunteer)
             self.guests_of[task.side] += 1
             # Inputs lack if a link broke, or this node heard first that their step is published.
             if is_surplus or len(inputs) < len(task.inputs):
@@ -296,6 +303,13 @@ class Shipping:
             else:
                 guest.lane.push(guest)
         self._refuse_if_left()
+
+    def _is_surplus(self, side: Side, for_volunteer: bool) -> bool:
+        """Several owners can serve a newcomer at once, and all but one would wait for it."""
+        if for_volunteer:
+            return self.guests_of[side] > 0 or (side in self.served and self.is_full)
+        is_newcomer = not self._owns and Side.ANALYSIS not in self.served
+        return is_newcomer and side is Side.SIMULATION and self.guests_of[side] >= self._cores
 
     def let_go(self) -> bool:
         """Drops the inputs that were kept for later shipments. Returns whether there were any."""
@@ -305,9 +319,9 @@ class Shipping:
 
     def give_back(self, guest: StolenTask, outputs: list[Blob], usage: Usage | None) -> None:
         self.guests_of[guest.lane.side] -= 1
-        if usage:
+        if usage and usage.cost_s >= _SLIGHT * guest.lane.predictor.longest_s:
             self.finished.add(guest.lane.side)
-            self._served.add(guest.lane.side)
+            self.served.add(guest.lane.side)
         self.bytes_moved += sum(blob.nbytes for blob in outputs)
         returned = Returned(*self._head, outputs, guest.id, usage, self.pace, guest.crashes)
         self._send(guest.owner, returned)
