@@ -6,8 +6,8 @@
 
 **Cause.** A member's run was found by the id in `run.json`, which a copy has too.
 
-**Fix.** Each member notes the path of its folder. One under another name is refused, and left out of `sweep.csv`. On a shared cluster, so is one whose original still names the run. Among the unmarked members of 0.8.0, the first that the sweep lists owns a run.
+**Fix.** Each member notes the inode and the path of its folder. One under another name is refused, and left out of `sweep.csv`. On a shared cluster, so is one that has neither. Among the unmarked members of 0.8.0, the first that the sweep lists owns a run.
 
-Inodes were not used: a move to another disk, or a restore, would then look like a copy.
+A first attempt asked only whether the original was still at that path, and a test renamed it. A move to another disk now looks like a copy, so the refusal says how to go on. The copy of a whole sweep of 0.8.0 on a shared cluster cannot be told from its original: whichever runs first owns the runs.
 
 **Test.** `test_a_copy_of_a_member_does_not_get_its_run` in `tests/client/test_whose_folder.py`.

@@ -12,4 +12,4 @@ A place alone is not enough. A factory that sets `model.TABLE = mine`, and that 
 
 **Test.** `test_what_it_sets_in_a_modules_objects_reaches_the_module` in `tests/bundle/test_captured_once.py`. The two after it have the other cases.
 
-**Cost.** A second pickling where the program has modules of its own.
+**Cost.** A second pickling.

@@ -6,7 +6,7 @@
 
 **Cause.** A program was compared only with the members that the command named.
 
-**Fix.** A command that only adds members loads its program for the member that ran last, and asks `continuing.decide` about that one.
+**Fix.** A command that adds members loads its program for the member that ran last, and asks `continuing.decide` about that one. A first attempt did so only if the command named no old value, which missed the usual, longer list. The code of a script's member from 0.8.0 cannot be compared, since its digest includes that list.
 
 **Test.** `test_further_values_need_the_same_program` in `tests/client/test_what_a_sweep_runs.py`.
 

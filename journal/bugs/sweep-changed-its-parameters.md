@@ -10,4 +10,4 @@
 
 **Test.** `test_values_and_libraries_settings_arrive_as_they_are` in `tests/client/test_what_a_sweep_runs.py`.
 
-**Cost.** `sweep.json` has format 2.
+**Cost.** `sweep.json` has format 2. A member that 0.8.0 has finished with such values is refused as another version: it did compute with other values. To accept its results, give the lists that it got.

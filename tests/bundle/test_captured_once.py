@@ -7,7 +7,7 @@ import pytest
 from tests.bundle.test_same_program_everywhere import on_a_node, python
 
 MODEL = """
-import dataclasses, numpy as np, lockstep
+import dataclasses, functools, numpy as np, lockstep
 
 @dataclasses.dataclass(slots=True)
 class Options:
@@ -19,8 +19,15 @@ class Defaults:
 SETTINGS, FIELD, OPTIONS = {"rate": 1, "inner": {"rate": 0}}, np.zeros(1), Options([0])
 CACHE, __per_process__ = {}, ["CACHE"]
 
+def table_for(rate):
+    CACHE["table"] = np.full(1, rate)
+    return CACHE["table"]
+
+table_for(1)
+single = functools.cache(dict)
+
 def rate():
-    tables = SETTINGS, SETTINGS["inner"], Defaults.table, CACHE
+    tables = SETTINGS, SETTINGS["inner"], Defaults.table, CACHE, single()
     return int(sum(each.get("rate", 0) for each in tables) + FIELD[0] + OPTIONS.rates[0])
 
 def make(look=rate, steps=1, **more):
@@ -76,6 +83,38 @@ def script(tmp_path):
 def test_what_it_sets_in_a_modules_objects_reaches_the_module(script, tmp_path, main):
     script(ALIASES + main)
     assert on_a_node(tmp_path / "node")["x"] == 126
+
+
+@pytest.mark.parametrize(
+    "source", ["functools.partial(build, table_for(5))", "build(table_for(5))"]
+)
+def test_a_value_from_a_modules_cache_keeps_its_contents(script, tmp_path, source):
+    script(f"build = lambda table: make(lambda: int(table[0]) * rate())\nsend({source})")
+    assert on_a_node(tmp_path / "node")["x"] == 5
+
+
+def test_what_it_sets_in_a_librarys_variable_reaches_the_library(script, tmp_path, monkeypatch):
+    (installed := tmp_path / "site-packages").mkdir()
+    (installed / "other.py").write_text("masses = [1]\ndef mass(): return masses[0]\n")
+    monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
+    script("from other import *\nsend(lambda: masses.insert(0, 2) or make(mass))")
+    assert on_a_node(tmp_path / "node")["x"] == 2
+
+
+@pytest.mark.parametrize("source", ["lambda: configure() or make()", "make(warm_up=configure)"])
+@pytest.mark.parametrize("held", ["single()", "FIELD[:1]"])
+def test_a_setting_that_could_only_go_to_a_copy_is_refused(script, held, source):
+    assert "only a copy" in script(f"held = {held}\ndef configure(): held[0] = 2\nrun({source})")
+
+
+def test_the_input_of_an_earlier_run_is_not_a_factorys(script, tmp_path):
+    text = """
+send(functools.partial(lambda path: make(), lockstep.input_file("rate.txt")))
+run(lambda: make(steps={}))
+"""
+    assert script(text.format(1)) == [1]
+    (tmp_path / "rate.txt").write_text("100")
+    assert script(text.format(2)) == [1, 1]
 
 
 def test_a_nested_factory_sets_the_variables_of_its_script(script, tmp_path):
@@ -168,13 +207,39 @@ def test_a_scripts_main_part_is_no_part_of_its_program(script):
     text = """
 def build(rate):
     return make(lambda: rate * {})
-if __name__ == "__main__":
+def main():
     members = lockstep.sweep(build, {{"rate": {}}}, out="out", virtual_cores=True)
     print(json.dumps([each.error for each in members]))
+if __name__ == "__main__":
+    main()
 """
     assert script(text.format(1, [2])) == [""]
     assert script(text.format(1, [2, 7])) == ["", ""]
     assert "another version" in script(text.format(9, [2]))[0]
+
+
+def test_a_member_with_a_long_value_resumes_with_the_mended_function(script):
+    text = """
+def force():
+    return {0}
+def build(schedule):
+    call = lockstep.task(lambda saved: saved())
+    return lockstep.Program(
+        start=lambda step: step.save("f", force),
+        simulate=lambda step: step.save("f", step.previous("f")),
+        analyse=lambda step: step.publish("x", call(step.snapshot("f"))),
+        partitions=1, steps={0},
+    )
+values = [{{"schedule": [[n] for n in range(2000)]}}]
+[member] = lockstep.sweep(build, values, out="out", virtual_cores=True)
+print((member.out / "results.jsonl").read_text().splitlines()[-1])
+"""
+    assert [script(text.format(version))["x"] for version in (1, 2)] == [1, 2]
+
+
+def test_a_factorys_task_has_the_submodules_of_its_script(script, tmp_path):
+    script("import wsgiref.util\nsend(lambda: make(lambda: wsgiref.util.guess_scheme({})))")
+    assert on_a_node(tmp_path / "node")["x"] == "http"
 
 
 def test_a_factory_may_not_draw_from_the_seed_of_its_script(script):

@@ -51,9 +51,30 @@ def test_a_file_gets_them_too(tmp_path):
 def test_further_values_need_the_same_program(tmp_path):
     file, options = tmp_path / "grow.py", {"out": tmp_path / "out", "virtual_cores": True}
     lockstep.sweep(growing.write(file), {"rate": 1}, **options)
-    with pytest.raises(lockstep.LockstepError, match="has another program"):
-        lockstep.sweep(growing.write(file, gain=100), {"rate": 2}, **options)
+    for rates in [2], [1, 2]:
+        with pytest.raises(lockstep.LockstepError, match="has another program"):
+            lockstep.sweep(growing.write(file, gain=100), {"rate": rates}, **options)
     assert column(lockstep.sweep(growing.write(file), {"rate": 2}, **options)[0].out) == [2, 4, 6]
+
+
+def test_they_do_not_need_the_inputs_of_earlier_members(tmp_path):
+    text = (file := growing.write(tmp_path / "grow.py", 1)).read_text()
+    file.write_text(f"{text}lockstep.input_file(str(rate))")
+    for rate in 1, 2:
+        (table := tmp_path / str(rate)).touch()
+        [member] = lockstep.sweep(file, {"rate": rate}, out=tmp_path / "out", virtual_cores=True)
+        assert column(member.out) == [rate]
+        table.unlink()
+
+
+def test_a_parameter_may_choose_among_modules_of_one_name(tmp_path):
+    for rate in 1, 2:
+        (tmp_path / str(rate)).mkdir()
+        (tmp_path / f"{rate}/force.py").write_text(f"GAIN = {10 * rate}")
+    text = (file := growing.write(tmp_path / "grow.py", 1, "force.GAIN")).read_text()
+    file.write_text(f"{text}import sys\nsys.path.append(f'{tmp_path}/{{rate}}')\nimport force")
+    members = lockstep.sweep(file, {"rate": [1, 2]}, out=tmp_path / "out", virtual_cores=True)
+    assert [each.error or column(each.out) for each in members] == [[10], [40]]
 
 
 @pytest.mark.parametrize("edited", ["grow.py", "model.py", "table.txt"])

@@ -76,7 +76,9 @@ def test_a_sweep_on_a_shared_cluster_may_be_moved_but_its_copy_gets_no_run(tmp_p
         shutil.copytree(first, second)
         growing.write(file, steps=4)
         assert "holds the run of" in sweep(file, 2, second, cluster=access)
-        assert not sweep(file, 2, first.rename(tmp_path / "moved"), cluster=access)
+        moved = first.rename(tmp_path / "moved")
+        assert "on another disk" in sweep(file, 2, second, cluster=access)
+        assert not sweep(file, 2, moved, cluster=access)
 
 
 def test_a_copy_of_a_local_sweep_is_a_sweep_of_its_own(tmp_path, file, cli):

@@ -62,6 +62,7 @@ class Entry:
     library_settings: dict[str, Any] = field(default_factory=dict)
     # Of a factory, as in the manifest:
     script: Path | None = None
+    reached: Collection[str] = ()  # The script's variables that the program can reach.
     read_by_script: dict[str, Input] = field(default_factory=dict)
     copied: list[str] = field(default_factory=list)
 
@@ -181,7 +182,7 @@ def _identity(program: Program) -> dict[str, str]:
     return {str(name): str(value) for name, value in sorted(program.identity.items())}
 
 
-def pack_file(path: Path, output: IO[bytes], earlier: Manifest | None) -> None:
+def pack_file(path: Path, output: IO[bytes], earlier: Manifest | None) -> Contents:
     """Runs the file in this process, which should not have loaded another program."""
     entry = Entry(place := loading.place_of(path), path.read_bytes(), Imports())
 
@@ -190,10 +191,10 @@ def pack_file(path: Path, output: IO[bytes], earlier: Manifest | None) -> None:
         entry.imports.add_file(place.name, place)
         return program
 
-    pack_loading(entry, load_it, output)
+    return pack_loading(entry, load_it, output)
 
 
-def pack_loading(entry: Entry, load_it: Callable[[], Program], output: IO[bytes]) -> None:
+def pack_loading(entry: Entry, load_it: Callable[[], Program], output: IO[bytes]) -> Contents:
     """Packs a program with what it imports and reads while it loads."""
     before = set(sys.modules)
     with users_errors(), variables.noting_reads() as read:
@@ -205,7 +206,9 @@ def pack_loading(entry: Entry, load_it: Callable[[], Program], output: IO[bytes]
         for name in set(APP_PACKAGES).intersection(sys.modules):
             entry.imports.add_module(name)
     origin = loading.origin
-    contents_of(program, entry, origin.inputs, origin.fixed, origin.prepared).write(output, read)
+    contents = contents_of(program, entry, origin.inputs, origin.fixed, origin.prepared)
+    contents.write(output, read)
+    return contents
 
 
 def other_files(meaning: bytes, digests: Mapping[str, str]) -> str:
@@ -266,7 +269,7 @@ def contents_of(
         )
     digests = {name: digest_of(path) for name, path in sorted(files.items())}
     script = {
-        name: xxhash.xxh3_128_hexdigest(without_main_part(path.read_bytes()))
+        name: xxhash.xxh3_128_hexdigest(without_main_part(path.read_bytes(), first.reached))
         for name, path in files.items()
         if path.resolve() == first.script and path not in inputs.values()
     }

@@ -6,6 +6,7 @@ import dataclasses
 import functools
 import gc
 import importlib
+import json
 import pickle
 import random
 import re
@@ -27,6 +28,7 @@ from lockstep.bundle import (
     reloading,
     seeds,
     sending,
+    sharing,
 )
 from lockstep.bundle.fingerprint import fingerprint, is_unseeded
 from lockstep.bundle.imports import MAIN_GUARD, Imports, script_name
@@ -38,6 +40,9 @@ from lockstep.model.program import Program
 
 _ADVICE = "Give a setting to the factory as an argument, or make it there"
 _SEEDS_RANDOM = re.compile(r"(?<![\w.])(random\.)?seed\(")
+
+_sent_as_paths: set[Path] = set()
+"""Inputs that a script has named for some run's tasks to read, and so not to read them itself."""
 
 
 class Factory:
@@ -54,13 +59,16 @@ class Factory:
         self._entry.script = _script_path() if script else None
         self._named = {name: path for name, path in inputs.items() if path.is_file()}
         self._may_change = {path.resolve() for path in inputs.values()} - loading.script_fixed
+        _sent_as_paths.update(sender.mentioned.values())
         self._entry.read_by_script = {
             name: Input("", path.stat().st_size, digest_of(path), unmentioned=True)
             for name, path in sorted(self._named.items())
-            if name not in sender.mentioned and path.resolve() not in self._may_change
+            if path not in _sent_as_paths and path.resolve() not in self._may_change
         }
         self._search = [str(Path(each).absolute()) for each in sys.path]
-        self._settings = library_settings.changed(sender.imports.installed)
+        self._settings = library_settings.changed(
+            sender.imports.installed | sender.imports.standard
+        )
         self._has_options, self._is_seeded = len(sys.argv) > 1, not is_unseeded()
         self._may_seed_random = bool(_SEEDS_RANDOM.search(library_settings.users_code()))
         gc.collect()  # A notebook's earlier versions of a class may linger.
@@ -69,8 +77,9 @@ class Factory:
         self._entry.library_settings, self._state.of_libraries = found
         reach = Reach(call, self._state)
         self._state.digests = {at: each for at, each in reach.digests.items() if at[1] != NAMES}
-        if self._state.modules:
-            self._entry.content = sending.Sender(call, inputs, script, reach).content
+        libraries = sender.imports.installed
+        self._entry.content = sending.Sender(call, inputs, script, reach, libraries).content
+        self._entry.reached = {name for module, name in reach.values if module == script}
 
     def with_parameters(self, encoded: Mapping[str, Any]) -> "Factory":
         """For one member of a sweep. Nothing of the caller's process is read again."""
@@ -81,8 +90,8 @@ class Factory:
     def __str__(self) -> str:
         return f"the factory of {self.name}"
 
-    def pack(self, output: IO[bytes], earlier: Manifest | None) -> None:
-        bundle.pack_loading(self._entry, lambda: self.load(earlier), output)
+    def pack(self, output: IO[bytes], earlier: Manifest | None) -> bundle.Contents:
+        return bundle.pack_loading(self._entry, lambda: self.load(earlier), output)
 
     def load(self, earlier: Manifest | None = None) -> Program:
         entry, options = self._entry, _without_options() if self._has_options else nullcontext()
@@ -131,6 +140,7 @@ class Factory:
         try:
             settings = library_settings.changed()
             program = loading.built(call)
+            sharing.require_no_lost_setting()
             state.import_reached()
         finally:
             reloading.watchers.remove(note)
@@ -151,13 +161,15 @@ def _with_keywords(pickled_call: bytes, encoded: Mapping[str, Any]) -> bytes:
     """The pickle of `_bound(call, encoded)`, made without opening that of the call."""
     function = pickle.GLOBAL + f"{__name__}\n{_bound.__name__}\n".encode()
     call = pickled_call.removesuffix(pickle.STOP) + pickle.MEMOIZE  # Its frame keeps its length.
-    keywords = pickle.dumps(encoded, 3).removesuffix(pickle.STOP)  # That protocol numbers its memo.
+    # One text without an entry in the memo, in which `load_program` finds the script's functions.
+    text = json.dumps(encoded, ensure_ascii=False).encode(errors="surrogatepass")
+    keywords = pickle.BINUNICODE8 + len(text).to_bytes(8, "little") + text
     return function + call + keywords + pickle.TUPLE2 + pickle.REDUCE + pickle.STOP
 
 
-def _bound(call: functools.partial[Any], encoded: Mapping[str, Any]) -> functools.partial[Any]:
+def _bound(call: functools.partial[Any], encoded: str) -> functools.partial[Any]:
     """Stored bundles name this function."""
-    return functools.partial(call, **parameters.decoded(encoded))
+    return functools.partial(call, **parameters.decoded(json.loads(encoded)))
 
 
 @contextmanager

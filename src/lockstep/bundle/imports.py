@@ -9,7 +9,7 @@ import importlib.util
 import site
 import sys
 import sysconfig
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import CodeType, ModuleType
@@ -31,6 +31,7 @@ class Imports:
     def __init__(self) -> None:
         self.files: dict[str, Path] = {}  # By path below a folder of `sys.path`.
         self.installed: set[str] = set()
+        self.standard: set[str] = set()  # Of the standard library.
         self.seen: set[str] = set()  # The own modules that have been named.
         libraries = [sysconfig.get_path("stdlib"), site.getusersitepackages()]
         self._libraries = [Path(each).resolve() for each in libraries + site.getsitepackages()]
@@ -58,8 +59,8 @@ class Imports:
             return
         places = _places(name)
         if top in APP_PACKAGES or not any(map(self.is_own, places or _places(top))):
-            if required and top not in sys.stdlib_module_names:
-                self.installed.add(top)
+            if required:
+                (self.standard if top in sys.stdlib_module_names else self.installed).add(top)
             return
         self.seen.add(name)
         self.add_module(name.rpartition(".")[0], required=False)
@@ -216,13 +217,22 @@ def imported_by(code: CodeType, package: str) -> Iterator[tuple[str, bool]]:
             yield from imported_by(inner, package)
 
 
-def without_main_part(source: bytes) -> bytes:
-    """What an import of a script runs."""
-    lines = source.splitlines()
-    for node in reversed(ast.parse(source).body):
+def without_main_part(source: bytes, reached: Collection[str]) -> bytes:
+    """What a node runs of a script, for a program that has `reached` some of its variables."""
+    unused, needed = dict[ast.stmt, str](), {*reached}
+    for node in (body := ast.parse(source).body):
         if isinstance(node, ast.If) and ast.unparse(node.test) == MAIN_GUARD:
-            del lines[node.lineno : node.body[-1].end_lineno]
-    return b"\n".join(lines).rstrip()
+            node.body = [ast.Pass()]
+        elif isinstance(node, ast.FunctionDef) and not node.decorator_list:
+            unused[node] = node.name
+    while True:  # A function such as `main` counts only if something that counts names it.
+        kept = [node for node in body if node not in unused]
+        needed |= {
+            each.id for node in kept for each in ast.walk(node) if isinstance(each, ast.Name)
+        }
+        if needed.isdisjoint(unused.values()):
+            return "\n".join(map(ast.unparse, kept)).encode()
+        unused = {node: name for node, name in unused.items() if name not in needed}
 
 
 class _Prune(ast.NodeTransformer):

@@ -125,11 +125,13 @@ _SETTINGS = {
 }
 
 
-def changed(imported: Collection[str] = _DRAWING) -> dict[str, Any]:
+def changed(imported: Collection[str] = (*_DRAWING, "csv")) -> dict[str, Any]:
     """By library, those that this thread has set, for a program that has `imported` packages."""
     loaded = {name: each for name, each in _SETTINGS.items() if sys.modules.get(name)}
     if _DRAWING.isdisjoint(imported):
         loaded.pop("matplotlib", None)  # Most scripts style only their own plots.
+    if {"csv", "pandas"}.isdisjoint(imported):
+        loaded.pop("csv", None)  # And most write only their own tables.
     code = users_code()
     loaded = {name: each for name, each in loaded.items() if each.setter in code}
     found = {name: each.read(sys.modules[name]) for name, each in loaded.items()}

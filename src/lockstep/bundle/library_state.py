@@ -18,7 +18,7 @@ import subprocess
 import sys
 import threading
 import warnings
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 from contextvars import ContextVar
 from enum import Enum
 from numbers import Number
@@ -49,7 +49,7 @@ def changed(packages: Collection[str], code: str) -> Values:
     """What differs from a fresh import in `packages`. `code` is all the user's source text."""
     assigned = {*re.findall(r"\.(\w+)(?=(?:\.\w+|\[[^]\n]*\])*(?: *[-+*/|]?=[^=]|\.update))", code)}
     getters = {f"get{rest}" for rest in re.findall(r"\b(?:s|g(?=et_config))et(\w+)\(", code)}
-    spaces, roots = dict(_modules(packages)), list[tuple[str, str]]()
+    spaces, roots = dict(modules_in(packages)), list[tuple[str, str]]()
     called = {*re.findall(r"(\w+)\(", code)}
     written = {name: _written_by_setters(space, called) for name, space in spaces.items()}
     named = assigned.union(*written.values())
@@ -89,7 +89,7 @@ def changed(packages: Collection[str], code: str) -> Values:
 
 def used_by(packages: Collection[str]) -> set[str]:
     """Those, and the packages that they have imported."""
-    values = (each for _, space in _modules(packages) for each in space.values())
+    values = (each for _, space in modules_in(packages) for each in space.values())
     return {*packages, *(v.__name__.partition(".")[0] for v in values if type(v) is ModuleType)}
 
 
@@ -149,7 +149,7 @@ def names(values: Values) -> list[str]:
     return [".".join(filter(None, json.loads(at))) for at in values]
 
 
-def _modules(packages: Collection[str]) -> Iterator[tuple[str, dict[str, Any]]]:
+def modules_in(packages: Container[str]) -> Iterator[tuple[str, dict[str, Any]]]:
     for name, module in [*sys.modules.items()]:
         if name.partition(".")[0] in packages and issubclass(type(module), ModuleType):
             yield name, dict(vars(module))

@@ -15,7 +15,7 @@ from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
 
-from lockstep.bundle import library_settings, parameters, reloading, seeds
+from lockstep.bundle import library_settings, parameters, reloading, seeds, sharing
 from lockstep.bundle.imports import Imports
 from lockstep.bundle.manifest import Input, Manifest, digest_of
 from lockstep.bundle.sharing import Variable
@@ -200,6 +200,7 @@ def load(
     elif str(origin.folder) not in sys.path:
         sys.path.insert(0, str(origin.folder))
     seeds.forget()
+    sharing.forget()
     with in_progress(), seeds.noting():
         program = make() if make else _load(path)
     parameters.require_read()

@@ -48,14 +48,13 @@ def pack(program: Program, output: IO[bytes]) -> None:
     # The script may have added to a registry, with its imports or with its own subclasses.
     first = [*map(sys.modules.get, state.modules), *reach.subclasses]
     settings, state.of_libraries = library_settings.found(sender.imports.installed)
-    settings |= library_settings.changed(sender.imports.installed)
+    settings |= library_settings.changed(sender.imports.installed | sender.imports.standard)
     ways = [(program, settings), (_After(first, program), settings)]
     for count in range(len(state.modules) if "jax" in settings else 0):
         ways.append((ways[1][0], settings | {"jax": [*state.modules][: count + 1]}))
     problems = []
     for sent, settings in ways:
-        if sent is not program or state.modules:
-            sender = sending.Sender(sent, inputs, reach=reach)
+        sender = sending.Sender(sent, inputs, reach=reach, libraries=sender.imports.installed)
         contents = _contents(program, sent, sender, inputs | sender.mentioned, settings)
         problem, read = "", variables.if_named(variables.of_script())
         if state.modules or sender.copied or state.of_libraries:

@@ -16,7 +16,7 @@ from pathlib import Path
 from types import FunctionType
 from typing import Any
 
-from lockstep.bundle import loading
+from lockstep.bundle import loading, sharing
 from lockstep.bundle.fingerprint import Known, Walk
 from lockstep.bundle.imports import own_modules
 from lockstep.bundle.places import Place, Places
@@ -28,6 +28,7 @@ from lockstep.model.task import Task
 
 def table_of(program: Program, bundle: Path | None = None) -> symbols.Table:
     """After `warm_up`, and before any task can fill a cache."""
+    sharing.require_no_lost_setting()
     gc.collect()  # Whether a dropped class or task still lingers differs between loads.
     own, functions, table = own_modules(), loading.origin.functions, symbols.Table()
     script = {name: each for f in functions for name, each in f.__globals__.items()}

@@ -3,6 +3,7 @@
 import importlib
 import io
 import sys
+from collections.abc import Container
 from pathlib import Path
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
@@ -10,8 +11,8 @@ from typing import Any
 import cloudpickle
 
 from lockstep.bundle import loading, places, sharing
-from lockstep.bundle.fingerprint import fingerprint
-from lockstep.bundle.imports import Imports, own_modules
+from lockstep.bundle.fingerprint import closure_of, fingerprint
+from lockstep.bundle.imports import Imports, own_modules, with_inner
 from lockstep.bundle.reach import Reach
 from lockstep.errors import ProgramError
 from lockstep.model import pickling
@@ -43,13 +44,23 @@ class _InputPickler(pickling.Pickler):
 
 class Sender(_InputPickler):
     def __init__(
-        self, value: object, inputs: dict[str, Path], script: str = "", reach: Reach | None = None
+        self,
+        value: object,
+        inputs: dict[str, Path],
+        script: str = "",
+        reach: Reach | None = None,
+        libraries: Container[str] = (),
     ) -> None:
         """With `script`, the receiver imports the script by that name.
 
-        With the `reach` of the value, it shares with the receiver's modules what it shares here.
+        With the `reach` of the value, it shares with the receiver's modules and `libraries` what it
+        shares with them here.
         """
-        self._reach, self._routes = reach, sharing.routes(reach.values) if reach else {}
+        self._reach = reach
+        self._routes = (
+            sharing.Routes(reach.values, reach.digests) if reach else sharing.Routes({}, ())
+        )
+        self._routes.add_libraries(libraries)
         self._copying: object = None
         super().__init__(file := io.BytesIO(), inputs)
         self.imports = Imports()
@@ -66,13 +77,13 @@ class Sender(_InputPickler):
 
     def persistent_id(self, value: Any) -> tuple[sharing.Route, Any] | None:
         """The copy comes along, for a variable that has other contents after an import."""
-        if id(value) not in self._routes:
+        if (route := self._routes.to(value)) is None:
             return None
         if value is self._copying:
             self._copying = None
             return None
         self._copying = value
-        return self._routes[id(value)], value
+        return route, value
 
     def reducer_override(self, value: Any) -> Any:
         name = value.__name__ if isinstance(value, ModuleType) else getattr(value, "__module__", "")
@@ -89,6 +100,9 @@ class Sender(_InputPickler):
         if isinstance(value, FunctionType) and reduced is not NotImplemented:
             self.imports.add_code(value.__code__, value.__globals__.get("__package__") or "")
             cells = [self._cells.setdefault(id(c), CellType()) for c in value.__closure__ or ()]
+            reduced[2][1]["_cloudpickle_submodules"] += _submodules(
+                value, reduced[2][1]["__globals__"]
+            )
             if self._reach and (module := self._reach.home_of(value)):
                 self.imports.add_module(module)
                 parts, state = (module, value.__code__, tuple(cells)), (reduced[5], *reduced[2])
@@ -105,6 +119,19 @@ class Sender(_InputPickler):
         roots = {name: vars(each) for name, each in own_modules(self._script).items()}
         found = places.Places(roots).of(kind)
         return min(found, key=lambda at: (at[0] != kind.__module__, len(at), at), default=None)
+
+
+def _submodules(function: FunctionType, used: dict[str, Any]) -> list[ModuleType]:
+    """Such as `ase.build`. cloudpickle misses those that only its inner functions name."""
+    names = {name for code in with_inner(function.__code__) for name in code.co_names}
+    values = *used.values(), *closure_of(function).values()
+    left = [each for each in values if type(each) is ModuleType]
+    for package in left:
+        inner = (sys.modules.get(f"{package.__name__}.{name}") for name in sorted(names))
+        left += [each for each in inner if type(each) is ModuleType and each not in left]
+    return [
+        each for each in left if "." in each.__name__ and sys.modules.get(each.__name__) is each
+    ]
 
 
 def _in_module(module: str, code: CodeType, cells: tuple[CellType, ...]) -> FunctionType:

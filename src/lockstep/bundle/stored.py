@@ -132,7 +132,7 @@ class _ProgramUnpickler(_Unpickler):
 
     def persistent_load(self, held: tuple[sharing.Route, Any]) -> Any:
         route, sent = held
-        return sharing.follow(route, sent) if self.is_shared(route[0]) else sent
+        return sharing.follow(route, sent, self.is_shared(route.variable))
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)

@@ -12,11 +12,10 @@ import shutil
 import stat
 import subprocess
 import sys
-import tempfile
 import zipfile
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias
 
@@ -60,6 +59,7 @@ _REFUSED = 65
 class Packed:
     name: str
     file: OpenFile  # It may be far larger than memory.
+    sources: dict[str, Path] = field(default_factory=dict, compare=False)  # Of what a child packed.
 
     def chunks(self) -> Iterator[bytes]:
         with Path(self.file).open("rb") as file:
@@ -72,17 +72,18 @@ class Packed:
             paths[name].chmod(stat.S_IRWXU)
 
     def file_digests(self) -> dict[str, str]:
-        """Of the user's own files, each by a name that does not depend on the others."""
-        manifest, home = self.manifest, Path(self.manifest.entry).parent
+        """Of the user's files that were packed, each by where it came from."""
+        manifest = self.manifest
         with zipfile.ZipFile(self.file) as archive:
             entries = {each.filename: f"{each.CRC} {each.file_size}" for each in archive.infolist()}
         entries |= manifest.script
-        inputs = {name: each for name, each in manifest.inputs.items() if each.path in entries}
-        others = {each.path for each in inputs.values()}
-        others |= set() if self.from_file else {manifest.entry}
-        code = (name for name in entries.keys() - others if name.startswith("files/"))
-        digests = {os.path.relpath(name, home): entries[name] for name in code}
-        return digests | {name: each.xxh3_128 for name, each in inputs.items()}
+        names = {inside: str(path) for inside, path in self.sources.items()}
+        if self.from_file:
+            names[manifest.entry] = Path(manifest.entry).name
+        for name, each in manifest.inputs.items():
+            if each.prepared and each.path in entries:  # Each member may convert it otherwise.
+                names[each.path], entries[each.path] = name, each.xxh3_128
+        return {name: entries[inside] for inside, name in names.items()}
 
     def _executables(self) -> list[str]:
         with zipfile.ZipFile(self.file) as archive:
@@ -312,7 +313,8 @@ def packing(
     packed = Packed(run_name(path) if isinstance(path, Path) else path.name, OpenFile())
     parameters = dict(parameters or (earlier.parameters if earlier else {}))
     command = [sys.executable, "-P", "-m", __name__, str(path)]
-    with tempfile.TemporaryFile() as given, Path(packed.file).open("wb") as output:
+    exchange = OpenFile()  # The child replaces what it is given by the `sources`.
+    with Path(exchange).open("w+b") as given, Path(packed.file).open("wb") as output:
         pickle.dump((path, earlier, offer or Offer(), variables.of_script(), parameters), given)
         given.seek(0)
         child = subprocess.Popen(command, stdin=given, stdout=output)
@@ -323,6 +325,7 @@ def packing(
                 raise ProgramError(Path(packed.file).read_text("utf-8", errors="replace"))
             if code != 0 or not Path(packed.file).stat().st_size:
                 raise ProgramError(f"loading {path} ended its process, with status {code}")
+            packed.sources.update(pickle.loads(Path(exchange).read_bytes()))
             return packed
 
         try:
@@ -332,23 +335,25 @@ def packing(
 
 
 def _child() -> int:
-    with os.fdopen(os.dup(1), "wb") as output:
+    with os.fdopen(os.dup(1), "wb") as output, os.fdopen(os.dup(0), "r+b") as exchange:
         os.dup2(2, 1)  # What the program prints must not mix with the bundle.
         from lockstep.bundle import parameters
         from lockstep.bundle.bundle import pack_file
 
         source, earlier, rank_count.offer, variables.of_submitter, parameters.given = pickle.load(
-            sys.stdin.buffer
+            exchange
         )
         try:
             if isinstance(source, Path):
-                pack_file(source, output, earlier)
+                contents = pack_file(source, output, earlier)
             else:
-                source.pack(output, earlier)
+                contents = source.pack(output, earlier)
         except LockstepError as error:
             output.truncate(output.seek(0))
             output.write(str(error).encode(errors="replace"))
             return _REFUSED
+        exchange.truncate(exchange.seek(0))
+        pickle.dump({name: path.absolute() for name, path in contents.files.items()}, exchange)
     return 0
 
 

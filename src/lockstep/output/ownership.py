@@ -18,7 +18,7 @@ from lockstep.output import aside, data_link, doubts, folder, linked_files
 
 _LOCK = f"{folder.HIDDEN}/lock"
 _OF_A_SWEEP = f"{folder.HIDDEN}/sweep.lock"  # An empty file, which outlasts sweep.json.
-_MEMBER = f"{folder.HIDDEN}/member"  # The path at which a sweep last ran this member.
+MEMBER = f"{folder.HIDDEN}/member"  # The inode and path with which a sweep last ran this member.
 
 
 class Owner(Enum):
@@ -35,7 +35,7 @@ _HIDDEN_FILES = (
     *(folder.SEALS, folder.TIMINGS, folder.LOGS, folder.CLUSTER, folder.DATA_LINK, folder.DRAFTS),
     *(folder.DATA_TURN, folder.FORKED, folder.JOINED, folder.ACCESS_PATH, aside.DRAFT),
     *(f"{folder.HIDDEN}/{name}" for name in (folder.VALUES, folder.SWEEP_TABLE)),
-    *(_MEMBER, _OF_A_SWEEP),
+    *(MEMBER, _OF_A_SWEEP),
 )
 
 
@@ -139,8 +139,9 @@ def is_marked(out: Path) -> bool:
 
 def mark_member(out: Path, original: Path | None = None) -> None:
     """Notes that the folder's run is its own, or else that of `original`."""
-    if _home(out) != (home := _place(original or out)):
-        durable.replace_file(out / _MEMBER, bytes(home))
+    home = _place(original or out)
+    if _mark(out) != (mark := [_inode(home), bytes(home)]):
+        durable.replace_file(out / MEMBER, b" ".join(mark))
 
 
 def is_renamed(out: Path) -> bool:
@@ -157,10 +158,7 @@ def original_of(out: Path) -> Path | None:
         return home
     if _has_local_cluster(out):  # The copy of a whole sweep has its own copy of that.
         return None
-    with suppress(OSError, LockstepError):
-        if (there := folder.read_provenance(home)) and there.run == provenance.run:
-            return home
-    return None
+    return None if _mark(out)[0] == _inode(out) else home  # A move keeps the inode.
 
 
 def cluster_of(out: Path) -> Path | None:
@@ -187,7 +185,15 @@ def _place(out: Path) -> Path:
     return out.parent.resolve() / out.name if out.is_symlink() else out.resolve()
 
 
-def _home(out: Path) -> Path | None:
+def _inode(out: Path) -> bytes:
+    return b"%d" % (out / folder.HIDDEN).stat().st_ino
+
+
+def _mark(out: Path) -> list[bytes]:
     with suppress(FileNotFoundError, NotADirectoryError):
-        return Path(os.fsdecode((out / _MEMBER).read_bytes()))
-    return None
+        return (out / MEMBER).read_bytes().split(b" ", 1)
+    return []
+
+
+def _home(out: Path) -> Path | None:
+    return Path(os.fsdecode(mark[-1])) if (mark := _mark(out)) else None

@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from lockstep.bundle.parameters import decoded
@@ -110,16 +110,21 @@ class _Runner:
         self._digests: dict[str, str] = {}  # Of each file, as the first member had it.
 
     def require_same_program(self, out: Path, wanted: Iterable[str]) -> None:
-        """A command that only adds members needs a program that fits the one which ran last."""
+        """Further values need a program that fits the member which ran last."""
         listed = stored.read_members(out)
-        begun = [name for name in listed if folder.last_step(out / name) >= 0]
-        begun = [name for name in begun if not ownership.is_renamed(out / name)]
-        if not begun or any(ownership.is_marked(out / name) for name in wanted):
+        if listed.keys() >= {*wanted}:
             return
-        name = max(begun, key=lambda each: (out / each / folder.RESULTS).stat().st_mtime)
+        begun = [name for name in listed if folder.last_step(out / name) >= 0]
+        begun.sort(key=lambda name: -(out / name / folder.RESULTS).stat().st_mtime)
+        usable = (n for n in begun if _can_be_loaded(self._source_of(listed[n]), out / n))
+        if (name := next(usable, None)) is None:
+            return
         try:
             packed = self._pack(self._source_of(listed[name]), listed[name], out / name)
             if earlier := continuing.in_folder(out / name):
+                if packed.manifest.script and earlier.manifest and not earlier.manifest.script:
+                    # In 0.8.0, a script's digest included the list of values in its main part.
+                    earlier = replace(earlier, versions=())
                 continuing.verdict_on(earlier, packed, self._accept)
         except LockstepError as error:
             raise LockstepError(f"the sweep in {out} has another program: {error}") from None
@@ -187,13 +192,23 @@ def _captured(program: Source, members: Iterable[Parameters]) -> Callable[[Param
     return lambda parameters: path
 
 
+def _can_be_loaded(source: Captured, member: Path) -> bool:
+    """Users put away the input files of members that have finished."""
+    manifest = continuing.manifest_of(member)
+    home = source.parent if isinstance(source, Path) else Path()
+    inputs = (home / os.path.expanduser(name) for name in (manifest.inputs if manifest else ()))  # noqa: PTH111
+    return all(map(Path.exists, inputs)) and not ownership.is_renamed(member)
+
+
 def _require_own(member: Output) -> None:
     if member.provenance and member.provenance.local:
         raise LockstepError(f"{member.path} belongs to `lockstep run`: move it out of the sweep")
     if original := ownership.original_of(member.path):
+        moved = f", or delete its {ownership.MEMBER} if it is that folder, on another disk"
         raise LockstepError(
             f"{member.path} holds the run of {original}, and cannot go on with it: "
             "remove this folder to compute the member from its start"
+            + ("" if ownership.is_renamed(member.path) or original.exists() else moved)
         )
 
 
