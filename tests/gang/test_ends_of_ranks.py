@@ -1,5 +1,6 @@
 """Ranks end in order, with what they have started, and the first failure is the one named."""
 
+import subprocess
 import sys
 
 import psutil
@@ -103,3 +104,20 @@ def test_a_manager_of_multiprocessing_ends_with_its_rank(cluster, tmp_path):
             step.save("x", 0)
     """
     assert values(cluster.submit(gang(tmp_path, code, steps=1, mpi=False))) == [[0, 0]]
+
+
+def test_an_inline_rank_may_work_on_after_its_loop(tmp_path):
+    code = """
+    from lockstep.protocol import work
+    work.LEAVING_S = 4
+    def main(rank):
+        from mpi4py import MPI
+        for step in rank.steps():
+            if step.number == 1:
+                break
+            step.save("x", 0)
+        time.sleep(7 * (rank.number == 0))
+    """
+    command = [sys.executable, "-m", "lockstep", "run", gang(tmp_path, code), "--inline"]
+    subprocess.run([*command, "--out", tmp_path / "out"], check=True)
+    assert len((tmp_path / "out/results.jsonl").read_text().splitlines()) == 1

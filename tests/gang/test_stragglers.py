@@ -7,7 +7,8 @@ import time
 
 import pytest
 
-from lockstep.worker.gang.stragglers import Stragglers
+from lockstep.errors import ProgramError
+from lockstep.worker.gang.stragglers import Stragglers, await_helpers
 from tests.waiting import eventually
 
 BLOCKS, SLEEPS, COMPUTES = "input()", "import time; time.sleep(999)", "while 1: pass"
@@ -55,3 +56,10 @@ def test_no_rank_is_stuck_while_one_reads_and_none_that_waits_is_a_straggler():
             reader.stdout.readline()
             assert watch.look(pids, {0: 0, 1: 0}).stuck_s == 0
         assert watch.look(pids, {0: 1, 1: 1}) is None
+
+
+def test_a_helper_that_never_rests_fails_the_run_in_the_end(monkeypatch):
+    monkeypatch.setattr("lockstep.worker.gang.stragglers._HELPERS_WORK_S", 2.0, raising=False)
+    looks = iter(range(100))
+    with rank(COMPUTES) as helper, pytest.raises(ProgramError, match="still at work"):
+        await_helpers(lambda: {helper.pid}, lambda seconds: (next(looks), time.sleep(0.05)))

@@ -33,6 +33,7 @@ from lockstep.worker.gang.pmi import Aborted
 from lockstep.worker.gang.printed import Printed
 from lockstep.worker.gang.rank import (
     Begin,
+    Closing,
     Exited,
     FromRank,
     Leaving,
@@ -85,6 +86,7 @@ class _Child:
     cpu_s: float = 0.0  # In its last turn.
     report: RankReport | None = None
     stopped_looks: int = 0
+    is_closing: bool = False
 
 
 class Launcher:
@@ -363,7 +365,8 @@ class Launcher:
         if news := stragglers.look(busy, self._waits()):
             self._tell(news)
         if self._is_linked:  # If their library never yields, a wait looks like work.
-            is_working = stragglers.is_working and any(self._batons.waits())
+            are_closing = all(child.is_closing for child in self._children)
+            is_working = stragglers.is_working and (are_closing or any(self._batons.waits()))
         else:
             is_working = stragglers.is_working or self._is_independent
         if self.departures.is_deserted(is_working, self._wiring.has_lost_a_peer()):
@@ -394,6 +397,9 @@ class Launcher:
             self._mourn(child)
         if isinstance(message, NeedsPmix):
             child.link.send(self._wiring.pmix(message.library, self._folder).connect(child.rank))
+            return
+        if isinstance(message, Closing):
+            child.is_closing = True
             return
         if isinstance(message, Leaving):
             has_quit = self._wiring.has_joined(child.rank) and not self._wiring.has_finalized(

@@ -58,6 +58,10 @@ class Leaving(Struct, tag=True, array_like=True):
     has_exited: bool  # A process that ran in its place.
 
 
+class Closing(Struct, tag=True, array_like=True):
+    """It has broken out of its loop over the steps."""
+
+
 class Exited(Struct, tag=True, array_like=True):
     """The process that ran in its place has failed."""
 
@@ -70,7 +74,7 @@ class NeedsPmix(Struct, tag=True, array_like=True):
     library: str
 
 
-FromRank = Parked | Leaving | Exited | NeedsPmix | work.Raised
+FromRank = Parked | Closing | Leaving | Exited | NeedsPmix | work.Raised
 
 _TOO_EARLY = (
     "MPI was initialised while the program loaded, so each rank would be alone. "
@@ -199,6 +203,15 @@ class RankProcess(Rank):
     def partitions_of(self, rank: int) -> tuple[int, ...]:
         ranks = self._ranks[node := self._owners[rank]]
         return tuple(dealt(self._partitions[node], len(ranks))[ranks.index(rank)])
+
+    def steps(self) -> Iterator[RankStep]:
+        pid = os.getpid()
+        try:
+            yield from super().steps()
+        except GeneratorExit:
+            if os.getpid() == pid:
+                self._launcher.send(Closing())
+            raise
 
     def begin_step(self) -> RankStep | None:
         if self._step is not None:

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from lockstep import linux
+from lockstep.errors import ProgramError
 from lockstep.protocol.gang import IN_DOUBT
 from lockstep.protocol.work import Straggling
 
@@ -14,7 +15,7 @@ _BUSY_SHARE = 0.02  # Of a core. Passing the baton takes less.
 _WAITING = 2 * _BUSY_SHARE  # So a rank that mostly waits for its core is busy too.
 _UNSEEN_S_MAX = 2.0  # In a longer gap between two looks, the whole gang may have stood still.
 _IN_LAUNCH = 1 / 4  # Libraries then wait for name servers and for cold file systems.
-_HELPERS_LOOK_S, _HELPERS_SLEEP_S = 0.25, 30.0
+_HELPERS_LOOK_S, _HELPERS_SLEEP_S, _HELPERS_WORK_S = 0.25, 30.0, 600.0
 
 
 class _Activity(NamedTuple):
@@ -71,10 +72,17 @@ def await_helpers(pids: Callable[[], set[int]], pause: Callable[[float], object]
     One that waits for input has none. One that mostly sleeps, like a monitor, gets a limited time.
     """
     before: dict[int, _Activity] = {}
-    slept_s = 0.0
+    slept_s = worked_s = 0.0
     while now := {pid: _activity(pid) for pid in pids()}:
-        used_s = sum(abs(each.cpu_s - before.get(pid, each).cpu_s) for pid, each in now.items())
-        if used_s <= _BUSY_SHARE * _HELPERS_LOOK_S and not any(map(_is_active, now)):
+        if active := [*filter(_is_active, now)]:
+            worked_s += _HELPERS_LOOK_S
+            if worked_s > _HELPERS_WORK_S:
+                name = _read(active[0], "comm").decode(errors="replace").strip()
+                raise ProgramError(
+                    f"{name}, which a rank has started, is still at work {_HELPERS_WORK_S:.0f} s "
+                    "after main() has returned. Let main() wait for it, or end it"
+                )
+        else:
             slept_s += _HELPERS_LOOK_S
             are_blocked = now == before and not any(each.sleeps for each in now.values())
             if are_blocked or slept_s > _HELPERS_SLEEP_S:
