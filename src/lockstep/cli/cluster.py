@@ -152,7 +152,10 @@ def prepare(file: Path, state: Path | None) -> None:
 @click.argument("node")
 @cluster_option
 def forget(node: str, cluster: Path | None) -> None:
-    """Stop listing NODE, which is gone for good. It is listed again if it comes back."""
+    """Stop listing NODE, which is gone for good. It is listed again if it comes back.
+
+    Orders no longer need it for their quorum. Runs still wait for it: see `drain --give-up`.
+    """
     admin.forget(access.find(cluster), node)
     click.echo(f"{node} is forgotten.")
 

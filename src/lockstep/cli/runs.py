@@ -61,7 +61,7 @@ _FOLDER = click.Path(file_okay=False, path_type=Path)
 def submit(
     file: Path | None, out: Path | None, cluster: Path | None, as_json: bool, **choices: Any
 ) -> None:
-    """Queue FILE, a .py program or a .toml run file, and print the run's id.
+    """Queue FILE, a .py program, a .toml run file or a LAMMPS script, and print the run's id.
 
     The run needs no client. With --from, FILE may be left out: the checkpoint has the program.
     """
