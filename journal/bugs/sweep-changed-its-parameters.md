@@ -6,7 +6,7 @@
 
 **Cause.** The values went through JSON.
 
-**Fix.** `bundle/parameters.py` names the kinds that JSON lacks, in `sweep.json` and in the manifest. Subclasses, such as a named tuple, are refused. Members keep the names of their folders.
+**Fix.** `bundle/parameters.py` names the kinds that JSON lacks, in `sweep.json` and in the manifest. A named tuple arrives as the equal tuple. A member of an enum is refused, since its number would fail `is` in silence. Members keep the names of their folders.
 
 **Test.** `test_values_and_libraries_settings_arrive_as_they_are` in `tests/client/test_what_a_sweep_runs.py`.
 

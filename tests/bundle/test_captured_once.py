@@ -93,6 +93,27 @@ def test_a_value_from_a_modules_cache_keeps_its_contents(script, tmp_path, sourc
     assert on_a_node(tmp_path / "node")["x"] == 5
 
 
+@pytest.mark.parametrize("source", ["functools.partial(build, SETTINGS)", "build(SETTINGS)"])
+def test_so_does_one_that_an_inline_run_has_filled(script, tmp_path, source):
+    script(f"""
+next(lockstep.run_inline(make(lambda: model.SETTINGS.update(seen=5))))
+build = lambda table: make(lambda: table.get("seen", 0) * rate())
+send({source})
+""")
+    assert on_a_node(tmp_path / "node")["x"] == 5
+
+
+def test_a_factory_that_needs_a_variable_of_the_main_part_is_told_so(script):
+    said = script("""
+def build(steps):
+    return make(steps=steps)
+if __name__ == "__main__":
+    n = 2
+    run(lambda: build(n))
+""")
+    assert "only the script's main part sets n" in said
+
+
 def test_what_it_sets_in_a_librarys_variable_reaches_the_library(script, tmp_path, monkeypatch):
     (installed := tmp_path / "site-packages").mkdir()
     (installed / "other.py").write_text("masses = [1]\ndef mass(): return masses[0]\n")

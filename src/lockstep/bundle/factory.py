@@ -142,6 +142,12 @@ class Factory:
             program = loading.built(call)
             sharing.require_no_lost_setting()
             state.import_reached()
+        except NameError as error:
+            if (state.script, error.name) not in state.digests:
+                raise
+            raise ProgramError(
+                f"only the script's main part sets {error.name}. {_ADVICE}"
+            ) from None
         finally:
             reloading.watchers.remove(note)
         if lost := state.lost(program, fresh, Reach(call, state).digests):

@@ -36,7 +36,7 @@ def put_into(table: dict[str, Any]) -> dict[str, Any]:
 
 def encoded(value: Any) -> Any:
     """As JSON, in which a table names the kinds that JSON lacks. Raises `TypeError` for others."""
-    kind = type(value)
+    kind = next((each for each in (dict, tuple, list) if isinstance(value, each)), type(value))
     if kind is list:
         return [*map(encoded, value)]
     if kind is dict and all(type(key) is str and key != _KIND for key in value):

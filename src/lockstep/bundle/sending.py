@@ -13,7 +13,7 @@ import cloudpickle
 from lockstep.bundle import loading, places, sharing
 from lockstep.bundle.fingerprint import closure_of, fingerprint
 from lockstep.bundle.imports import Imports, own_modules, with_inner
-from lockstep.bundle.reach import Reach
+from lockstep.bundle.reach import Reach, left_inline
 from lockstep.errors import ProgramError
 from lockstep.model import pickling
 
@@ -57,8 +57,9 @@ class Sender(_InputPickler):
         shares with them here.
         """
         self._reach = reach
-        self._routes = (
-            sharing.Routes(reach.values, reach.digests) if reach else sharing.Routes({}, ())
+        filled = {at for at, each in left_inline.items() if not each.warm_up}
+        self._routes = sharing.Routes(
+            *((reach.values, reach.digests) if reach else ({}, {})), filled
         )
         self._routes.add_libraries(libraries)
         self._copying: object = None

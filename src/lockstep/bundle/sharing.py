@@ -48,14 +48,22 @@ _detached: dict[int, tuple[Route, Any, bytes | None]] = {}
 class Routes:
     """The shortest way to each object within some variables that code could change."""
 
-    def __init__(self, variables: Mapping[Variable, Any], compared: Container[Variable]) -> None:
+    def __init__(
+        self,
+        variables: Mapping[Variable, Any],
+        compared: Container[Variable],
+        filled: Container[Variable] = (),
+    ) -> None:
+        """An import gives the `compared` ones their contents, unless tasks have `filled` them."""
+        compared = {at for at in variables if at in compared and at not in filled}
         self._found: dict[int, Route] = {}
         script, seen = vars(sys.modules["__main__"]), set[int]()
         for at, value in sorted(
             variables.items(), key=lambda each: (each[0] not in compared, each[0])
         ):
             # One that the script has imported by its name is meant to be the module's.
-            self._add(value, Route(at, (), at in compared or script.get(at[1]) is value))
+            is_imported = script.get(at[1]) is value and at not in filled
+            self._add(value, Route(at, (), at in compared or is_imported))
         for is_compared in True, False:
             roots = sorted(at for at in variables if (at in compared) == is_compared)
             left = deque((variables[at], Route(at, (), is_compared)) for at in roots)
