@@ -2,11 +2,13 @@
 
 from types import SimpleNamespace
 
+import pytest
 from msgspec import structs
 
 from lockstep.controller.core.membership.health import Health
 from lockstep.controller.core.runs import doubts, edits
 from lockstep.controller.core.runs.retrials import Retrials
+from lockstep.node.core.gang import probes
 from lockstep.node.core.stealing.sampling import Sampling
 from lockstep.protocol import client
 from lockstep.protocol.control import Disagreement, Fatal
@@ -14,6 +16,7 @@ from lockstep.protocol.doubts import Doubt
 from lockstep.protocol.graph import START, Side
 from lockstep.protocol.record import Phase, RunRecord, RunSpec
 from tests.simulation import faults, sickness
+from tests.simulation.test_gangs import GangStory
 from tests.simulation.test_sick_nodes import FOR_EVER_S
 from tests.simulation.test_wrong_numbers import first_wrong_step, started
 
@@ -50,6 +53,17 @@ def test_a_restart_does_not_hide_the_steps_that_a_node_spoilt_before_it():
     assert not story.record.doubts
     story.run_until(lambda: story.record.doubts)
     assert story.record.doubts[0].first <= first_wrong_step(story)
+
+
+@pytest.mark.parametrize("ranks_max", [0, 99], ids=["fixed", "elastic"])
+def test_ranks_are_probed_before_they_leave_a_node(monkeypatch, ranks_max):
+    monkeypatch.setattr(probes, "_SHARE", 1e-9)  # So that no probe comes by the clock.
+    story = GangStory(ranks_max=ranks_max, state_bytes=1000).reach(4)
+    story.begin(sickness.miscompute, FOR_EVER_S, story.hosts[1])
+    story.spawn(story.request(client.Drain("node-1")))
+    story.reach(20)
+    [doubt] = story.record.steps_in_doubt
+    assert doubt.nodes == ("node-1",) and doubt.first <= first_wrong_step(story)
 
 
 def test_a_program_that_fails_everywhere_does_not_excuse_a_node_s_wrong_numbers():

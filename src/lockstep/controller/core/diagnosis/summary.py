@@ -99,7 +99,8 @@ def _bottleneck(run: Coordinator, membership: Membership, nodes: dict[str, NodeS
     rationed, crew = f"; {run.rationed}" if run.rationed else "", set(record.plan.crew)
     # Figures from nodes that it is losing, or has lost, would blame the program.
     if leaving := sorted(record.plan.owners - crew):
-        return f"handing {few(leaving)} over, within four steps{rationed}"
+        most = "five" if record.spec.is_gang else "four"
+        return f"handing {few(leaving)} over, within {most} steps{rationed}"
     if any(any(core_s) for name, core_s in window.nodes.items() if name not in crew):
         return f"measuring its steps on fewer nodes{rationed}"
     if membership.starved and window.efficiency < WELL_USED:

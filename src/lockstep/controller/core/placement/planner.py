@@ -217,7 +217,7 @@ class Planner:
         self, record: RunRecord, step: int, held_from: int, ready: Sequence[str]
     ) -> tuple[Layout, ...]:
         last = record.plan.layouts[-1]
-        if self._awaits_room(record, ready):
+        if self._awaits_room(record, ready) or step <= last.first_step - last.early_steps:
             return ()
         before = _owners(last, record)
         owners: Sequence[str] = before
@@ -242,6 +242,10 @@ class Planner:
         if owners == before and self._changes_seen == self._membership.changes:
             return ()
         self._changes_seen = self._membership.changes
+        if record.spec.is_gang and not {*last.nodes} <= {*owners}:
+            # A node's ranks are probed after their last step, so they must know it beforehand.
+            step += 1
+            held_from = max(held_from, step)
         # No step of this layout has copies yet, so every node can go back to its mate for free.
         layout = self._layout(record, held_from, owners, {}, rates)
         roles = operator.attrgetter("partner_of", "arbiter", "reserve")

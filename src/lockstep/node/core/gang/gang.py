@@ -329,6 +329,8 @@ class Gang:
         turn.all_are_idle = not (figures.trial_has_work if order.is_trial else figures.has_work)
         turn.is_retry = order.is_replay or order.step in self.failed_steps
         end = self.record.spec.steps if order.is_new else stint.step
+        if not {*stint.layout.nodes} <= {*self.record.plan.placement(stint.step + 1).nodes}:
+            end = min(end, stint.step + 1)  # No later probe would try the node that leaves.
         turn.is_probed = self._probes.is_due(order, figures.turn_s, end)
         self._lane.ticket = figures.ticket
         self._lane.push(GangTurn(self._lane, turn, stint.ranks, figures.turn_s))
