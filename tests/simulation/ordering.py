@@ -95,7 +95,8 @@ class _Operator:
     def _states(self):
         status = cluster_status(self._world)
         [record] = (run.record for run in status.runs)
-        states = dict.fromkeys(self._allowed, False) | dict.fromkeys(status.revoked, True)
+        states = dict.fromkeys(sorted(self._allowed.keys() - {"stopped", "steps"}), False)
+        states |= dict.fromkeys(status.revoked, True)
         states |= {each.member.name: each.state.startswith("drain") for each in status.nodes}
         return states | self._of_run(record)
 
