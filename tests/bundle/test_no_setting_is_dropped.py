@@ -222,7 +222,7 @@ def test_so_do_its_other_settings_that_change_a_result(tmp_path, setting, use, v
 
 def test_a_dialect_that_only_the_script_uses_is_no_setting(tmp_path):
     script = "import csv; csv.register_dialect('ours', delimiter=';')\n"
-    assert found(tmp_path, script + "send(lambda: program(lambda _: 1))") == 1
+    assert found(tmp_path, script + "send(lambda: program(lambda _: csv.QUOTE_ALL))") == 1
 
 
 LIKE_A_CACHE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a cache")

@@ -152,7 +152,8 @@ class Factory:
             reloading.watchers.remove(note)
         if lost := state.lost(program, fresh, Reach(call, state).digests):
             raise ProgramError(f"{lost} {_ADVICE}")
-        for name in self._settings.keys() & {*sys.modules, *entry.imports.installed}:
+        used = {*sys.modules, *entry.imports.installed}
+        for name in used.intersection(library_settings.silent_if_lost(self._settings)):
             if all(
                 self._settings[name] != s.get(name) for s in (settings, library_settings.changed())
             ):

@@ -138,6 +138,12 @@ def changed(imported: Collection[str] = (*_DRAWING, "csv")) -> dict[str, Any]:
     return {name: value for name, value in found.items() if value != loaded[name].default}
 
 
+def silent_if_lost(settings: dict[str, Any]) -> dict[str, Any]:
+    """Without dialects that have new names: a task that lacks one fails, and names it."""
+    is_redefined = {"excel", "excel-tab", "unix"}.intersection(settings.get("csv", ()))
+    return {name: value for name, value in settings.items() if name != "csv" or is_redefined}
+
+
 def found(imported: Collection[str]) -> tuple[dict[str, Any], library_state.Values]:
     """The other settings: those that travel, and all that a node must end up with."""
     code = users_code()
