@@ -27,4 +27,5 @@ My wrong guess was that MPI would fall back by itself between two nodes of one h
 
 ## What is left
 
-Landlock does not cover `chmod` or the network, and older kernels cover less than 7.1 does. `docs/operating/security.md` has the list. Only Landlock's version 11 was tried, and no InfiniBand or GPU.
+Landlock does not cover `chmod` or the network, and older kernels cover less than 7.1 does. `docs/operating/security.md` has the list. Only a kernel with Landlock's version 11 was tried, and no InfiniBand or GPU.
+`tests/cluster/test_gaps_in_confinement.py` asks that kernel for only the older versions' rights, and shows their gaps with tests that are expected to fail.

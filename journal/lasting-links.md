@@ -62,4 +62,4 @@ The sender repeated the same first parcels, saw no progress, and gave up. It now
 
 ## What is left
 
-A path that swallows the bytes of a TLS handshake is found only by the handshake's limit of 60 s. A vault's limit covers only its wait for a message, and not its handshake.
+A path that swallows the bytes of a TLS handshake is found only by the handshake's limit of 60 s. A vault's limit covers only its wait for a message, and not its handshake: [such a run waits for good](bugs/swallowed-handshake-holds-a-run.md).
