@@ -11,5 +11,5 @@
 - **Tried in vain.** To go by a function's name alone refused modules whose tasks reseed a generator, as a model tester of the fix showed.
   To count every cell that a notebook has run refused it for good. Cells before a `reload`, and values that the nodes assign themselves, are left out.
 - **Found later,** by a model tester of that: `self.options = ...` or a method `setup` in a class that travels hid the script's `model.options = ...` or its own `setup`. Owners and qualified names are now compared.
-- **Open.** Such state is still missed in a value that is replaced in another way, as by `setattr`.
+- **Mended later.** Such state was still missed in a value that was replaced in another way, as by `setattr`. The check now [compares all that the program can reach](../naming-code.md). Test: `test_so_does_all_of_one_that_is_replaced_in_another_way`.
 - **Test.** `test_every_kind_of_setting_counts`, and the seven after it, in `tests/bundle/test_changed_modules.py`.

@@ -7,6 +7,6 @@
   A call also says under which keys the program keeps the task, and which plain values its factory had. If digest and keys name different tasks, the call is refused.
   It costs each load one pass over what such tasks hold, and over the containers in their modules. The first fix had only the digests, and left tasks that differ inside a pointer.
 - **Second fix.** A program that picks from a list in a varying order mostly keeps a list or dict of names beside it. A call carries its task's entry in each such variable, and is refused if it would go by the order while another load has those names in another order.
-- **Open.** Workers that load for themselves still go by the order if nothing else differs: the tasks are in a list, hold and were made from handles alone, and no variable has their names.
-  A refusal would stop every such program, although nearly all make them in a fixed order. Two loads of such a program look alike whether or not their order differs, so no check can refuse only the others.
-- **Test.** `tests/model/test_numbered_tasks.py`. Its last test shows what is open.
+- **Mended later.** Workers that load for themselves still went by the order if nothing else differed: the tasks were in a list, held and were made from handles alone, and no variable had their names.
+  [A sealed table of names](../naming-code.md) has replaced these guesses. Another load now refuses such a task, and asks for `lockstep.naming`.
+- **Test.** `tests/model/test_named_tasks.py`.

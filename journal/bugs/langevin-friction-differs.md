@@ -5,5 +5,5 @@
 - **Options.** Refusing only 0 K would leave a quench to 1 K wrong. Copying LAMMPS's scheme would still be checked only by statistics.
 - **Fix.** Only fixes that the trial compares number by number are spread. LAMMPS runs scripts with `langevin` or `temp/csvr`, and their special cases left the translator and the trial. A stored translation goes on as it began, and says so.
 - **Cost.** Such scripts lose `md`'s kernels. An `md` run file still has both thermostats.
-- **Still open.** Under `neigh_modify every` or `delay`, LAMMPS can miss pairs that `md` finds.
+- **Mended later.** Under `neigh_modify every` or `delay`, LAMMPS can miss pairs that `md` finds. A script that sets either above 1 is now left to LAMMPS.
 - **Test.** `test_a_random_thermostat_gives_lammpss_own_numbers`.

@@ -6,6 +6,6 @@
 - **Fix.** Once the program has loaded, a node gives each of the user's classes its name as an id, or a digest of what it holds if several have one name. A `Program` object names a class that a module's variable holds, and no longer copies it, if a fresh import makes an equal one.
   It costs each load one pass over all classes. Stored blocks keep their format.
 - **Tried in vain.** Naming every such class dropped what the script had set on it, as a model tester of the fix showed.
-- **Open.** A class that is made after the load is still each worker's own. A script's copy still differs from a module's class that no variable of the module holds, or that has changed since the import.
-  So does one that 0.6.0 or earlier has saved: such a block does not say whether a task made the class, or which of several it is.
-- **Test.** The first five in `tests/bundle/test_one_class_everywhere.py`.
+- **Mended later,** with [a sealed table of names](../naming-code.md): a class of a module that is imported after the load, and a module's class that no variable of the module holds. One that the script has changed, or that a task makes and passes on, is refused.
+  So is a block of 0.6.0 or earlier that does not say which of several like classes it means.
+- **Test.** The first six in `tests/bundle/test_one_class_everywhere.py`.

@@ -5,6 +5,6 @@
 - **Cause.** cloudpickle's copies lose or repeat these.
 - **Fix.** The pickle keeps a closure's variables shared and an enum whole, and a node undoes what a script's hook or metaclass does to the script's own values as a class is rebuilt. A program that calls `__subclasses__()` is refused if one of the script's would not travel. It costs nothing.
 - **Tried in vain.** Running no hook at all left a module's registry empty, as a model tester of the fix showed. The same tester found that an enum's attributes made no new version, and that a subclass of an unrelated base was refused.
-- **Open.** A class is empty when its base or metaclass first sees it on a node. So the run fails for a script's `msgspec.Struct`, and for a hook that needs the class's body or arguments.
-  The refusal also stops a program that travels with a call of `__subclasses__()` which no task makes on that base. It stays, since the missing terms were worse.
+- **Mended later.** A class was empty when its base or metaclass first saw it on a node. It now has its constants, and one that cannot be copied, such as a `msgspec.Struct`, is refused at once, with the advice to use a factory.
+  A subclass now travels if the program may ask for it.
 - **Test.** `tests/bundle/test_what_a_script_defines.py`.

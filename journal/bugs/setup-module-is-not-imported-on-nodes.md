@@ -9,7 +9,6 @@
   The order of those imports, and a class that one of them adds to a dict of classes, were then refused. Both are excused.
   That excuse hid a replaced class in a dict keyed by pairs. It now holds only for a dict whose members are each compared, so an addition to any other is refused.
 - **Last fix.** A task that looped over such a dict missed the class. The pickle now names each module whose import made the dict grow, even from empty, so the nodes import it. It costs them that import, and a script that imports other such modules makes another version.
-- **Open.** Such a module is still missed if the dict is private, if the task asks for `__subclasses__()`, or if its import needs a file that does not travel.
-  A package's module that only the script uses gets the program refused if it reads the command line, or a variable that the nodes lack.
-  To leave such modules out of the check was tried, and gave wrong answers where a task reached one through a pickle. Nothing tells the two apart before the run.
-- **Test.** `test_a_module_is_checked_as_a_node_imports_it` and the one after it, in `tests/bundle/test_what_a_script_sets_up.py`.
+- **Mended later,** by [one rule for all modules](../naming-code.md). Such a module was still missed if the dict was private, or if the task asked for `__subclasses__()`. If its import needs a file that does not travel, the program is now refused.
+  A package's module that only the script uses may now read the command line. To leave such modules out of the older check was tried, and gave wrong answers where a task reached one through a pickle.
+- **Test.** `test_the_nodes_have_what_the_scripts_imports_have_set` and the three after it, in `tests/bundle/test_what_a_script_sets_up.py`.
