@@ -6,7 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import lockstep
+from lockstep.cluster.slurm import job_lock
 from lockstep.output import folder
+from lockstep.output.output import Output
 from tests.client import growing
 from tests.client.growing import SMALL, column
 from tests.client.test_shared_cluster import running
@@ -109,6 +111,15 @@ def test_a_users_file_with_one_of_our_names_is_refused(tmp_path, file, cli, name
     for options in SMALL, ["--inline"]:
         assert f"{name} exists" in cli("run", file, "--out", out, *options, code=1)
     assert [path.read_text() for path in out.iterdir()] == [text]
+
+
+def test_a_jobs_folder_is_not_taken_over_before_its_first_result(tmp_path, file, cli):
+    with Output(out := tmp_path / "out") as output:
+        output.claim(folder.Provenance(run="job", name="grow", partitions=1, steps=3, identity={}))
+    job_lock.jobs_of(out).mkdir()
+    for words in ("run", *SMALL), ("submit",):
+        assert "belongs to a batch job" in cli(*words, file, "--out", out, code=1)
+    assert folder.read_provenance(out).run == "job"
 
 
 def test_a_sweep_refuses_a_users_table(tmp_path, file):

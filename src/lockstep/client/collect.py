@@ -398,10 +398,12 @@ def describe(
     )
 
 
-def require_no_member(out: Path) -> None:
-    """Before another run gets a folder: only that folder leads a sweep to the saved steps."""
+def require_unowned(out: Path) -> None:
+    """Before another run gets a folder: only that leads a sweep or a job to its saved steps."""
     if ownership.is_member(out):
         raise LockstepError(f"{out} belongs to a sweep: choose another output folder")
+    if Path(f"{out.absolute()}.jobs").is_dir():  # A job itself comes by a link elsewhere.
+        raise LockstepError(f"{out} belongs to a batch job: choose another output folder")
 
 
 def adopt(leader: Leader, output: Output, status: RunStatus, start: int | None = None) -> None:
@@ -413,7 +415,7 @@ def adopt(leader: Leader, output: Output, status: RunStatus, start: int | None =
     if before and before.run == record.id:
         histories.reconcile(output, record, hash_at)
     elif before and output.last is None:
-        require_no_member(output.path)
+        require_unowned(output.path)
     if before is None or output.last is None:
         if start is None:
             same = before and before.run == record.id

@@ -5,7 +5,7 @@ from pathlib import Path
 from msgspec import structs
 
 from lockstep.client.checkpoint import Checkpoint
-from lockstep.client.collect import require_no_member
+from lockstep.client.collect import require_unowned
 from lockstep.errors import LockstepError
 from lockstep.output.aside import Aside
 from lockstep.output.folder import NamedGap
@@ -22,7 +22,7 @@ def check(out: Path, origin: Checkpoint | None, steering: Steering = ()) -> None
         if output.provenance.local:
             raise LockstepError(f"{out} belongs to `lockstep run`: choose another folder")
         if output.last is None:
-            require_no_member(out)
+            require_unowned(out)
             return
         if origin is None:
             raise LockstepError(

@@ -178,7 +178,7 @@ def labels(shape: LocalShape, sleeping: bool) -> list[str]:
 def _require_local(output: Output) -> None:
     before = output.provenance
     if before and before.local is None and output.last is None:
-        collect.require_no_member(output.path)
+        collect.require_unowned(output.path)
     elif before and before.local is None:
         raise LockstepError(
             f"{output.path} holds the results of run {before.run}, which no local cluster made: "

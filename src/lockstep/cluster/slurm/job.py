@@ -18,7 +18,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from lockstep.client import access, continuing, rewind
-from lockstep.client.collect import Observer, require_finished, require_no_member
+from lockstep.client.collect import Observer, require_finished, require_unowned
 from lockstep.client.continuing import Verdict
 from lockstep.client.leader import Leader, Unreachable
 from lockstep.client.packing import Packed, pack
@@ -251,7 +251,7 @@ class Job:
         if before.local:
             raise LockstepError(f"{self.out} belongs to `lockstep run`: choose another folder")
         if not earlier.published:
-            require_no_member(self.out)
+            require_unowned(self.out)
             unseen = replace(earlier, saved=1)  # Only the hosts can tell that they have no step.
             packed = continuing.with_ranks_of(unseen, packed, self.file, self.accept_changed_inputs)
         return packed, "" if self._verdict(packed) is Verdict.NEW else before.run
