@@ -6,11 +6,12 @@ from pathlib import Path
 import pytest
 
 import lockstep
+from lockstep.node.core import events
 from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from lockstep.protocol.releases import engine_of, work_together
 from lockstep.release import release
-from tests.simulation import controller, faults
+from tests.simulation import controller, faults, workers
 from tests.simulation.ordering import call
 from tests.simulation.stories import RUN, Story
 from tests.simulation.test_backups import status_of
@@ -123,3 +124,15 @@ def test_a_cluster_that_was_stopped_for_an_upgrade_goes_on_by_itself(old, monkey
     for host in old.hosts:
         old.begin(faults.kill_node, 2, host)
     assert old.reach(old.record.published + 8).record.engine == "new"
+
+
+def test_a_node_whose_installation_was_replaced_under_it_computes_nothing(monkeypatch):
+    def on_loaded(pool):
+        installed = "9.9.9+a.b.other" * (pool._agent.host.name == "node-3")
+        if not pool._stopped:
+            pool._agent.tell(events.ProgramLoaded(RUN, 0, installed))
+            pool._agent.wake()
+
+    monkeypatch.setattr(workers.Pool, "_on_loaded", on_loaded)
+    story = Story(steps=6).reach(5)
+    assert not story.host("node-3").reported

@@ -12,6 +12,7 @@ import lockstep
 from lockstep import linux
 from lockstep.net.frames import Channel, Codec
 from lockstep.protocol import work
+from lockstep.release import release
 from lockstep.worker import threads
 
 POOL = """
@@ -100,4 +101,4 @@ def test_a_server_that_starts_again_still_says_that_the_program_is_a_gang(tmp_pa
         contextlib.closing(Channel(ours, Codec(work.FromServer))) as channel,
     ):
         theirs.close()
-        assert channel.receive() == work.Loaded(3)
+        assert channel.receive() == work.Loaded(3, release())

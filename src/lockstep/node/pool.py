@@ -119,7 +119,7 @@ class Pool:
         self._unasked: deque[tuple[work.Fork, socket.socket, socket.socket]] = deque()
         self._forks_asked = self._timeouts = self._ranks_max = 0
         self._loaded = self._stopping = self._suspended = False
-        self._last_words = ""
+        self._last_words = self._release = ""
         self._server_fate: str | None = None
         self._arrivals = select.epoll()
         environment, folder, wrapper = os.environ | _ENVIRONMENT, start.files.folder, []
@@ -254,8 +254,8 @@ class Pool:
 
     def _on_server(self, message: work.FromServer) -> None:
         match message:
-            case work.Loaded(ranks_max):
-                self._ranks_max = ranks_max
+            case work.Loaded(ranks_max, release):
+                self._ranks_max, self._release = ranks_max, release
                 self._on_loaded()
             case work.Raised(error) if self._loaded:
                 self._last_words = f" after {error}"
@@ -277,7 +277,7 @@ class Pool:
 
     def _on_loaded(self) -> None:
         self._loaded = True
-        self._tell(events.ProgramLoaded(self._run, self._ranks_max))
+        self._tell(events.ProgramLoaded(self._run, self._ranks_max, self._release))
 
     def _on_server_closed(self) -> None:
         self._host.tasks.create_task(self._bury_server())

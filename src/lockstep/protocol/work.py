@@ -178,6 +178,7 @@ class Loaded(Message):
     """From the fork server, once the program is imported and compiled."""
 
     ranks_max: Annotated[int, Meta(ge=0, le=RANKS_MAX)] = 0
+    release: str = ""  # Of the code that is installed now, and so of what it has imported.
 
 
 class Forked(Message):

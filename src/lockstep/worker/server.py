@@ -23,6 +23,7 @@ from lockstep.model.program import Program
 from lockstep.net.frames import HEADER, Codec, frame
 from lockstep.protocol.confinement import MEMORY_VARIABLE
 from lockstep.protocol.work import Exited, Fork, Forked, Loaded, Raised
+from lockstep.release import release
 from lockstep.worker import execute, orphans, prints, threads
 from lockstep.worker.handover import Handover
 from lockstep.worker.worker import Worker
@@ -57,7 +58,7 @@ def serve(agent: socket.socket, folder: Path, mode: str, ranks_max: int | None) 
         for name in ("lockstep.worker.gang.service", "encodings.idna"):
             importlib.import_module(name)
     gc.freeze()  # Keeps the collector off the pages that workers share.
-    agent.sendall(frame(Loaded(ranks_max)))
+    agent.sendall(frame(Loaded(ranks_max, release())))
     try:
         _Server(agent, program, folder, mode == "timers").run()
     except Exception as error:

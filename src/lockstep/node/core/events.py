@@ -71,6 +71,7 @@ class FromVault:
 class ProgramLoaded:
     run: str
     ranks_max: int = 0
+    release: str = ""  # Of Lockstep, as the program's process has found it.
 
 
 @dataclass(slots=True)

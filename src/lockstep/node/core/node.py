@@ -111,8 +111,8 @@ class Node:
                     each.on_link_broken(event.peer, now)
             case events.HaloLinkEnded(link, whole) if link.run in self.runs:
                 self.runs[link.run].on_halo_link_ended(link, whole, now)
-            case events.ProgramLoaded(name, ranks_max) if name in self.runs:
-                self.runs[name].on_program_loaded(ranks_max)
+            case events.ProgramLoaded(name, ranks_max, release) if name in self.runs:
+                self.runs[name].on_program_loaded(ranks_max, release)
                 self._report_at = 0.0
             case events.ProgramFailed(name, error) if name in self.runs:
                 self.runs[name].on_program_failed(error)

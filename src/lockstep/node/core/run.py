@@ -357,10 +357,14 @@ class Run:
             self._distrust_files(f"found that {reply.detail}" if altered else "")
             self._reload()
 
-    def on_program_loaded(self, ranks_max: int) -> None:
+    def on_program_loaded(self, ranks_max: int, release: str) -> None:
         if self.program != "loading":  # The shell has yet to stop it.
             return
-        if ranks_max and not self.record.spec.is_gang:
+        if release and engine_of(release) != engine_of(self._hardware.version):
+            error = f"Lockstep {release} was installed after the node had started: restart its host"
+            self._stop_program()
+            self.on_program_failed(error, "cannot run", "the release")
+        elif ranks_max and not self.record.spec.is_gang:
             self._recast = ranks_max
             self._manage_program()
         else:
