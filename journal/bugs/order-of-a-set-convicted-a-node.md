@@ -6,7 +6,8 @@
 
 **Cause.** Such a hash is an address, which differs between nodes and is the same in all workers of one. The votes compared the pickles' bytes.
 
-**Fix.** A pickle that holds a set is compared by its sorted opcodes (`stealing/digests.py`). The agent never loads it. Sorting in the pickler was not possible, since the C pickler asks no hook about a set.
+**Fix.** If outputs that may hold a set differ, the nodes run the task again and pickle each set's items in sorted order (`encoding.sets_in_order`). The votes go by those bytes.
+A first fix sorted the pickle's opcodes in the agent, which could parse only 64 KiB. An independent test showed that a set then hid the wrong numbers of a longer output.
 A task that itself turns such a set into a list does depend on its process, and can still be outvoted.
 
 **Test.** `tests/worker/test_compared_sets.py`.

@@ -1,33 +1,51 @@
-"""Equal sets count as the same output in any order, and unequal ones do not."""
-
-from types import SimpleNamespace
+"""Equal sets count as the same output in any order, and hide no wrong number beside them."""
 
 import pytest
 
-from lockstep.node.core.stealing import digests
-from lockstep.worker.encoding import parts_of
+from lockstep.worker.encoding import parts_of, sets_in_order
+from tests.faults.test_ailing_nodes import lockstep, published
 
+PROGRAM = """
+from pathlib import Path
 
-@pytest.fixture
-def digest(monkeypatch):
-    def of(value):
-        form, [data] = parts_of(value)
-        return digests.digest_of([SimpleNamespace(form=form, data=bytes(data))])
+import lockstep
 
-    monkeypatch.setattr(digests, "bytes_of", lambda blob: blob.data)
-    monkeypatch.setattr(digests, "hash_blobs", lambda state, blobs: state.update(blobs[0].data))
-    return of
+@lockstep.task
+def advance(state):
+    is_odd = "node-001" in Path.cwd().parts
+    kinds = set([8, 0] if is_odd else [0, 8])  # They collide, so the first to come is the first.
+    return {{"kinds": kinds, "x": [x + 1 + {error} * is_odd for x in state["x"]]}}
+
+@lockstep.task
+def first(state):
+    return state["x"][0]
+
+program = lockstep.Program(
+    start=lambda step: step.save("state", {{"x": [0.0] * 20_000}}),
+    simulate=lambda step: step.save("state", advance(step.previous("state"))),
+    analyse=lambda step: step.publish("x", step.gather(first(step.snapshot("state")))),
+    partitions=3,
+    steps=3,
+)
+"""
 
 
 @pytest.mark.parametrize("kind", [set, frozenset])
-@pytest.mark.parametrize("ballast", [0, 50_000])
-def test_the_order_of_a_set_does_not_count(digest, kind, ballast):
-    one, other = ({"a": [kind(each)], "b": [0.5] * ballast} for each in ([0, 8], [8, 0]))
-    assert parts_of(one) != parts_of(other)  # They collide, so the first to come is the first.
-    assert digest(one) == digest(other)
+def test_only_the_order_of_a_set_does_not_count(kind):
+    one, other = ({"a": [kind(each)]} for each in ([0, 8], [8, 0]))
+    assert parts_of(one) != parts_of(other)
+    with sets_in_order(True):
+        assert parts_of(one) == parts_of(other)
+        assert parts_of(kind([1.0, None])) != parts_of(kind([1.0000001, None]))
+        assert parts_of([kind([None]), 0, 8]) != parts_of([kind([None]), 8, 0])
 
 
-def test_its_numbers_do_and_so_does_the_order_of_a_list(digest):
-    assert digest({1.0, None}) != digest({1.0000001, None})
-    assert digest([{None}, 2.0]) != digest([{None}, 2.5])
-    assert digest([0, 8]) != digest([8, 0])
+@pytest.mark.parametrize("error", [0, 0.001])
+def test_a_node_is_set_aside_for_its_numbers_and_not_for_its_order(tmp_path, error):
+    (tmp_path / "sim.py").write_text(PROGRAM.format(error=error))
+    shape = ("--nodes", 3, "--cores", 1, "--virtual-cores", "--policy", "lend")
+    done = lockstep(tmp_path, "run", "sim.py", *shape, "--out", "out")
+    assert done.returncode == 0, done.stderr
+    assert published(tmp_path) == [[1.0] * 3, [2.0] * 3, [3.0] * 3]
+    logs = "".join(path.read_text() for path in (tmp_path / "out/.lockstep").rglob("*.log"))
+    assert ("node-001 computed wrong numbers" in logs) == bool(error)

@@ -1,11 +1,13 @@
 """How a value lies in a block: its form, which says how to read the bytes, and those bytes."""
 
 import ast
+import contextlib
+import contextvars
 import functools
 import io
 import pickle
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
@@ -21,6 +23,8 @@ from lockstep.worker import padding
 
 _ARRAY, _SPLIT = b"a", b"/"
 _NO_FORM = (None, False)
+_SORTED_DEPTH_MAX = 3
+_sorts_sets = contextvars.ContextVar("sorts_sets", default=False)
 
 
 def array_form(value: Any) -> tuple[bytes | None, bool]:
@@ -44,9 +48,23 @@ def parts_of(value: Any) -> tuple[bytes, list[memoryview]]:
         data = pickle.dumps(value, protocol=5)
         return FORM_PICKLE + b"%d" % len(data), [memoryview(data)]
     stream, buffers = io.BytesIO(), list[pickle.PickleBuffer]()
-    _Pickler(stream, protocol=5, buffer_callback=buffers.append).dump(value)
+    pickler = _SortingPickler if _sorts_sets.get() else _Pickler
+    pickler(stream, protocol=5, buffer_callback=buffers.append).dump(value)
     parts = [stream.getbuffer(), *(buffer.raw() for buffer in buffers)]
     return FORM_PICKLE + b" ".join(b"%d" % part.nbytes for part in parts), parts
+
+
+@contextlib.contextmanager
+def sets_in_order(is_wanted: bool) -> Iterator[None]:
+    """Gives equal sets the same bytes, which cannot be read back.
+
+    The hash of `None`, of a class and of a function is its address, which differs between nodes.
+    """
+    token = _sorts_sets.set(is_wanted)
+    try:
+        yield
+    finally:
+        _sorts_sets.reset(token)
 
 
 def read(form: bytes, rows: int, data: Any) -> Any:
@@ -91,6 +109,23 @@ class _Pickler(pickling.NamingPickler):
             make, (dtype, _) = value.__reduce__()  # type: ignore[str-unpack]
             return make, (dtype, copy.tobytes())
         return copy.__reduce_ex__(5)
+
+
+class _SortingPickler(_Pickler):
+    depth = 0  # Of sets within sets. Items may lead back to their set, or on through a whole graph.
+
+    def persistent_id(self, value: Any) -> object:
+        if type(value) not in (set, frozenset):
+            return None
+        if self.depth >= _SORTED_DEPTH_MAX:
+            return len(value)
+        return [type(value).__name__, *sorted(self._bytes_of(item) for item in value)]
+
+    def _bytes_of(self, item: Any) -> bytes:
+        pickler = _SortingPickler(stream := io.BytesIO(), protocol=5)
+        pickler.depth = self.depth + 1
+        pickler.dump(item)
+        return stream.getvalue()
 
 
 def _is_described(dtype: np.dtype[Any]) -> bool:

@@ -16,6 +16,7 @@ from lockstep.protocol import work
 from lockstep.protocol.graph import Side
 from lockstep.worker import execute, prints, threads
 from lockstep.worker.agent_link import Line
+from lockstep.worker.encoding import sets_in_order
 from lockstep.worker.handover import Handover
 from lockstep.worker.values import Heap
 
@@ -104,7 +105,7 @@ class Worker(context.Context):
             return work.Unfolded(pack(graph))
         seat = WorkerHandle(request.seat)
         if request.is_quiet:
-            with prints.muted():
+            with prints.muted(), sets_in_order(request.sorts_sets):
                 return self._reply_to(request, seat)
         if request.cpus is None:
             return self._reply_to(request, seat)

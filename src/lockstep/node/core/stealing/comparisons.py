@@ -9,10 +9,12 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from msgspec import structs
+
 from lockstep.node.core.scheduling.costs import SHIP_BYTE_S
 from lockstep.node.core.scheduling.partition_graph import Part
 from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask
-from lockstep.node.core.stealing.digests import digest_of
+from lockstep.node.core.stealing.digests import digest_of, may_hold_set
 from lockstep.node.core.stealing.reruns import Reruns
 from lockstep.node.core.stealing.sampling import Sample, Sampling
 from lockstep.protocol.control import Disagreement
@@ -45,6 +47,7 @@ class _Trial:
     agreed_before: dict[str, int] = field(default_factory=dict)
     asked: dict[str, int] = field(default_factory=dict)
     votes: int = 0
+    may_hold_set: bool = False
     due: float = 0.0
 
 
@@ -113,6 +116,7 @@ class Comparisons:
         own = {self._reruns.here: digest_of(reply.outputs)}
         about = (task, name, call, sample, cost_s, {task.step: self._hold(side, task.step)})
         trial = self._trials[side, name] = _Trial(*about, peers[first:] + peers[:first], own)
+        trial.may_hold_set = may_hold_set(reply.outputs)
         sample.cost_s += cost_s * (task.step != START)  # No later sample has those tasks.
         self._count(trial)
 
@@ -144,13 +148,17 @@ class Comparisons:
         """Everyone who was asked has answered, or never will."""
         tally = Counter(trial.digests.values())
         lacking = (2 if len(tally) < 2 else _PANEL) - len(trial.digests)
-        if lacking > 0 and trial.spares:
+        if len(tally) > 1 and trial.may_hold_set and not trial.call.sorts_sets:
+            trial.call = structs.replace(trial.call, sorts_sets=True)
+            nodes, trial.digests = [*trial.digests], {}
+            self._ask(trial, nodes)
+        elif lacking > 0 and trial.spares:
             nodes, trial.spares = trial.spares[:lacking], trial.spares[lacking:]
             self._ask(trial, nodes)
         elif len(tally) == 1 and trial.before and tally.keys().isdisjoint(trial.before.values()):
             self._give_up(trial)  # All have changed their minds.
         elif len(tally) < 2:
-            if len(trial.digests) > 1 and not trial.votes:
+            if len(trial.digests) > 1 and not (trial.votes or trial.call.sorts_sets):
                 self._sampling.agreed(trial.task.lane.side, trial.name, trial.sample)
             else:
                 trial.sample.is_whole = False
