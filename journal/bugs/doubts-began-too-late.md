@@ -7,5 +7,6 @@
 **Cause.** A process knew only its own first step, and `compared` was one number for all tasks.
 
 **Fix.** A node that has worked for the run in an earlier process says so. Each answer also says when that node last agreed on that very task.
+An independent test then lost that knowledge by a resume. So `compared`, which the record keeps, now stays before any step whose task has not been compared since. That also keeps the checkpoint from before it.
 
 **Test.** The second and third test of `tests/simulation/test_doubts.py`. `--sick` now demands that no wrong step lies before the first in doubt.

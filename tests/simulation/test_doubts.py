@@ -46,6 +46,22 @@ def test_a_sample_does_not_vouch_for_a_rare_task_that_it_has_not_met():
         assert doubts.noted(found, record).doubts[0].first == first
 
 
+def test_nor_does_the_record_which_is_all_that_a_later_process_knows():
+    sampling, side = Sampling("processor"), Side.SIMULATION
+    for step in range(200):
+        record = structs.replace(RECORD, published=step - 1)
+        sampling.follow(record, record, works=True)
+        sample = sampling.begin(side, step, record, step)
+        sample.cost_s = 0.1
+        names = ["usual", "rare"] if step in (0, 15) else ["usual"]
+        flow = SimpleNamespace(step=step, side=side)
+        part = SimpleNamespace(flow=flow, partition=0, counts=names, await_next=lambda name: None)
+        sampling.choose(sample, part, [0])
+        for name in (each for each in names if sampling.wants(sample, each, step)):
+            sampling.take(sample, side, name, step)
+    assert sample.number > 2 and sampling.compared == 15
+
+
 def test_a_restart_does_not_hide_the_steps_that_a_node_spoilt_before_it():
     story = started(steps=1000).reach(4)
     story.begin(sickness.miscompute, FOR_EVER_S, story.hosts[1])

@@ -26,7 +26,7 @@ def noted(found: Disagreement, record: RunRecord) -> RunRecord:
     if any(each.nodes == found.nodes and each.last is None for each in record.doubts):
         return record
     compared = record.compared if found.agreed_before is None else found.agreed_before
-    vouched = min(compared, record.compared) * found.is_steady
+    vouched = compared * found.is_steady
     first = max(found.worked_from, record.first_result, vouched)
     doubt = Doubt(found.nodes, found.task[:200], found.outvoted, first)
     return structs.replace(record, doubts=(*record.doubts, doubt))

@@ -108,7 +108,7 @@ class Comparisons:
         is_dear = nbytes > self._bytes_max or cost_s > max(_ALWAYS_S, _RUN_SHARE * run_s)
         # The digits of a wide task may depend on its cores.
         if is_dear or task.wide or (isinstance(task, OwnTask) and task.job.builtin):
-            sample.take(name, task.step)
+            sampling.take(sample, side, name, task.step)
             sample.cost_s += _HANDLING_S
             return
         peers = self._reruns.peers()
@@ -198,6 +198,6 @@ class Comparisons:
 
     def _close(self, trial: _Trial) -> None:
         del self._trials[trial.task.lane.side, trial.name]
-        trial.sample.take(trial.name, trial.task.step)
+        self._sampling.take(trial.sample, trial.task.lane.side, trial.name, trial.task.step)
         for release in trial.releases.values():
             release()

@@ -7,6 +7,7 @@ and on the run's last step.
 
 import math
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from msgspec import structs
@@ -20,6 +21,7 @@ _SHARE = 0.004  # Of the wall time, for each of the two programs, if all cores w
 _SLIGHT_S = 0.1  # Any run can afford a last sample of this length.
 _NAMES_MAX = 32  # After a sample's first step. Names that hold a step's number never repeat.
 _REMEMBERED_MAX = 1 << 16
+_FOLLOWED_MAX = 4096  # Each report looks at them all.
 
 
 @dataclass
@@ -44,6 +46,28 @@ class Sample:
         self.late_names += self.is_late(step)
 
 
+class _Unchecked:
+    """For each of a program's tasks: from which step on it has run without a comparison."""
+
+    def __init__(self) -> None:
+        self.since: dict[str, int] = {}
+        self._seen_in: dict[str, int] = {}
+
+    def saw(self, names: Iterable[str], step: int) -> None:
+        if len(self._seen_in) > _FOLLOWED_MAX:
+            self.since, self._seen_in = {"": min(self.since.values(), default=step)}, {}
+        for name in names:
+            if step > self._seen_in.get(name, step - 1):
+                self._seen_in[name] = step
+                self.since.setdefault(name, step)
+
+    def checked(self, name: str, step: int) -> None:
+        if self._seen_in.get(name, step) > step:
+            self.since[name] = step + 1
+        else:
+            self.since.pop(name, None)
+
+
 class Sampling:
     """For one run on one node, across its attempts."""
 
@@ -55,13 +79,17 @@ class Sampling:
         self.outvoted = defaultdict[tuple[Side, str], Counter[frozenset[str]]](Counter)
         self._vouched: dict[Side, int] = {}
         self._agreed: dict[tuple[Side, str], int] = {}  # As `compared`, for each task by itself.
+        self._unchecked = [_Unchecked() for _ in Side]
         self._inherited = 0  # For the tasks that only an earlier process can have compared.
 
     @property
     def compared(self) -> int:
         """The node computed like its peers after it had done its part of all steps before this."""
         sides = (*self.samples, *self._vouched)
-        return min((self._vouched.get(side, 0) for side in sides), default=0)
+        vouched = min((self._vouched.get(side, 0) for side in sides), default=0)
+        unchecked = (pair for each in self._unchecked for pair in each.since.items())
+        rare = (max(step, 0) for name, step in unchecked if name not in self._unrepeatable)
+        return min([vouched, *rare])
 
     def signature_for(self, side: Side, name: str) -> Signature:
         before = self._agreed.get((side, name), self._inherited)
@@ -110,9 +138,15 @@ class Sampling:
         is_known = name in sample.taken or name in self._unrepeatable
         return not is_known and not (sample.is_late(step) and sample.late_names >= _NAMES_MAX)
 
+    def take(self, sample: Sample, side: Side, name: str, step: int) -> None:
+        """The task has been compared, or cannot be."""
+        sample.take(name, step)
+        self._unchecked[side].checked(name, step)
+
     def choose(self, sample: Sample, part: Part, partitions: list[int]) -> None:
         """Has the wanted tasks come to the agent. Partitions take turns, as some may be empty."""
         step = part.flow.step
+        self._unchecked[part.flow.side].saw(part.counts, step)
         if sample.own_step is None:
             sample.own_step = step
         has_turn = (
