@@ -54,7 +54,7 @@ def read_head(path: Path) -> Head:
         raise Damaged(f"{path / HEAD} is damaged: {error}") from None
     if fields.pop(CHECKSUM, None) not in (None, checksum(fields)):  # It came with 0.4.0.
         raise Damaged(f"{path / HEAD} is damaged: it does not match its checksum")
-    check_format(head.format, CHECKPOINT_FORMAT, path)
+    check_format(max(head.format, CHECKPOINT_FORMAT), CHECKPOINT_FORMAT, path)
     return head
 
 
