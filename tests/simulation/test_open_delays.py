@@ -26,7 +26,6 @@ class SwallowedLink(bulk_links.Link):
     abort = close
 
 
-@open_fault(reason="a vault that sends a copy has no time limit for its handshake")
 def test_one_swallowed_handshake_holds_no_run_up(monkeypatch):
     def swallow_once(link, codec):
         monkeypatch.setattr(sender, "Wire", Wire)

@@ -23,7 +23,8 @@ from lockstep.worker.values import Heap
 _DEPTH_MAX = 20
 _CONFINED = (
     "\nOn this cluster, a task can read only installed software and the run's input files, and "
-    "write only to TMPDIR and HOME. The operator can add `readable` and `writable` paths."
+    "write only to TMPDIR and HOME. The operator can add `readable` and `writable` paths. "
+    "A folder that holds the cluster's keys, data or checkpoints takes no new files."
 )
 _ERROR_CHARS_MAX = 8000
 _CONTAINERS = (tuple, list, dict)

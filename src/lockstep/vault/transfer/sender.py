@@ -225,7 +225,8 @@ class Sender:
                 if not self._pending:
                     raise ConnectionAbortedError("nothing is left to send")
                 self._busy[link] = threads.now()
-            peer = link.stream.shake_hands()
+            with link.waiting():
+                peer = link.stream.shake_hands()
             self._serial = peer.serial
             if peer.role is not Role.NODE or peer.serial in self._outlet.revoked:
                 raise WrongPeer("it has no valid credential of a node")

@@ -1,5 +1,6 @@
 """A blocking link between a vault and a peer: frames, and the raw bytes that follow them."""
 
+import contextlib
 import math
 import mmap
 from collections.abc import Iterator
@@ -44,9 +45,15 @@ class Wire(Generic[T]):
         self.stream.flush()
 
     def receive(self) -> T:
+        with self.waiting():
+            return self.codec.read(self._read)
+
+    @contextlib.contextmanager
+    def waiting(self) -> Iterator[None]:
+        """For the peer's answer, which a watcher may find overdue."""
         self.waits_since = threads.now()
         try:
-            return self.codec.read(self._read)
+            yield
         finally:
             self.waits_since = math.inf
 
