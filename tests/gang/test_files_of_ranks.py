@@ -5,6 +5,7 @@ import gzip
 import lzma
 import shutil
 import subprocess
+import tarfile
 import zipfile
 
 import numpy as np
@@ -247,3 +248,18 @@ def test_folders_removals_and_a_failing_rank_s_last_file_are_kept(tmp_path):
     with pytest.raises(lockstep.RunFailed, match="it blew up"):
         run_locally(tmp_path, code, 3, ranks=1)
     assert {each.name for each in written.rglob("*")} == {"dumps", "crash", "mark"}
+
+
+def test_an_archive_stays_one_stream_and_a_linked_rank_s_log_is_whole(cluster, tmp_path):
+    code = """
+    import gzip, tarfile
+    def main(rank):
+        os.chdir(HERE), rank.connect([])
+        with tarfile.open("a.tar.gz", "w:gz") as archive, gzip.open("log.gz", "wb") as log:
+            for step in rank.steps():
+                step.save("x", len(gzip.decompress(Path("log.gz").read_bytes())) + rank.first_step)
+                archive.addfile(tarfile.TarInfo(str(step.number))), log.write(b".")
+    """
+    assert values(cluster.submit(gang(tmp_path, code, ranks=1, mpi=False))) == [[0], [1], [2]]
+    with tarfile.open(tmp_path / "a.tar.gz", "r|gz") as archive:
+        assert archive.getnames()[-1] == "2"

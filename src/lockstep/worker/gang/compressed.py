@@ -4,6 +4,7 @@ gzip, bzip2 and xz all allow several complete streams in one file, so each step 
 Python's classes have no public call for that.
 """
 
+import fcntl
 import importlib
 import os
 import struct
@@ -14,6 +15,7 @@ from typing import Any
 
 _GZIP_HEADER = b"\x1f\x8b\x08" + bytes(6) + b"\xff"
 _CHUNK_BYTES = 1 << 16
+_GZIP, _BZIP2, _XZ = ("gzip", "GzipFile"), ("bz2", "BZ2File"), ("lzma", "LZMAFile")
 _READERS: dict[str, Callable[[], Any]] = {
     ".gz": lambda: zlib.decompressobj(16 + zlib.MAX_WBITS),
     ".bz2": lambda: _new("bz2", "BZ2Decompressor"),
@@ -40,12 +42,14 @@ class _NextGzipStream:
 def end_stream(file: Any) -> None:
     """Does nothing for any other kind of file. It must have been flushed."""
     kind = type(file).__module__, type(file).__name__
-    if kind == ("gzip", "GzipFile"):
+    if kind not in (_GZIP, _BZIP2, _XZ) or not (file.writable() and _may_be_appended_to(file)):
+        return
+    if kind == _GZIP:
         _end_gzip(file)
-    elif kind == ("bz2", "BZ2File"):
-        _end_other(file, _new("bz2", "BZ2Compressor"))
-    elif kind == ("lzma", "LZMAFile") and _path_of(file).suffix == ".xz":
-        _end_other(file, _new("lzma", "LZMACompressor"))
+    elif kind == _BZIP2:
+        _end_other(file, "bz2", "BZ2Compressor")
+    elif _path_of(file).suffix == ".xz":
+        _end_other(file, "lzma", "LZMACompressor")
 
 
 def drop_torn_stream(path: Path) -> None:
@@ -65,19 +69,24 @@ def drop_torn_stream(path: Path) -> None:
     os.truncate(path, whole_bytes)
 
 
+def _may_be_appended_to(file: Any) -> bool:
+    appends = fcntl.fcntl(file.fileno(), fcntl.F_GETFL) & os.O_APPEND
+    return bool(appends) or _path_of(file).is_relative_to(Path.cwd())
+
+
 def _end_gzip(file: Any) -> None:
-    if file.writable() and file.size:
+    if file.size:
         trailer = struct.pack("<II", file.crc, file.size % 2**32)
         file.fileobj.write(file.compress.flush() + trailer)
         file.fileobj.flush()
         file.crc, file.size, file.compress = 0, 0, _NextGzipStream()
 
 
-def _end_other(file: Any, compressor: object) -> None:
-    if file.writable():
+def _end_other(file: Any, module: str, compressor: str) -> None:
+    if file.tell() > getattr(file, "_stream_began_at", 0):
         file._fp.write(file._compressor.flush())
         file._fp.flush()
-        file._compressor = compressor
+        file._compressor, file._stream_began_at = _new(module, compressor), file.tell()
 
 
 def _new(module: str, name: str) -> Any:

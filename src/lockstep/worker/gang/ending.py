@@ -16,10 +16,10 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, ClassVar
 
-from lockstep.worker.gang import compressed, mpi
+from lockstep.worker.gang import compressed, mpi, switchboard
 
 _STREAM = io.IOBase.__mro__[1]  # The true base of all file objects. `IOBase` is only abstract.
-_ARCHIVES = {("zipfile", "ZipFile"), ("tarfile", "TarFile")}
+_ZIP, _TAR = ("zipfile", "ZipFile"), ("tarfile", "TarFile")
 _HDF5 = ("h5py", "File")
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -88,9 +88,12 @@ class OpenFiles:
         if have_closed or self._written() != self._descriptors:
             self._search()
         files = [*_open_among(self._inherited + self._files)]
-        if threading.active_count() > 1:  # Another thread may be writing.
+        threads = [each for each in threading.enumerate() if each.name != switchboard.THREAD_NAME]
+        if len(threads) > 1:  # Another thread may be writing.
             files = [*filter(_is_plain, files)]
         own = {id(each()) for each in self._files}
+        # Nobody can append to a compressed archive, and its readers may stop at a stream's end.
+        own -= {id(each.fileobj) for each in files if _name_of(type(each)) == _TAR}
         for file in sorted(files, key=_depth):
             with contextlib.suppress(BrokenPipeError, ValueError):  # A thread has just closed it.
                 if hasattr(file, "flush"):
@@ -147,7 +150,7 @@ def _name_of(kind: type) -> tuple[str, str]:
 
 
 def _is_file_type(kind: type) -> bool:
-    return issubclass(kind, _STREAM) or _name_of(kind) in (*_ARCHIVES, _HDF5)
+    return issubclass(kind, _STREAM) or _name_of(kind) in (_ZIP, _TAR, _HDF5)
 
 
 def _is_open(file: Any) -> bool:

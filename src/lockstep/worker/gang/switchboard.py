@@ -23,6 +23,8 @@ from lockstep.worker.gang import baton
 from lockstep.worker.gang.stream import Counts, Stream
 from lockstep.worker.gang.tls_link import Context, TlsLink
 
+THREAD_NAME = "lockstep switchboard"
+
 _SILENCE_S = 60.0
 _PROBE_S = 2  # So soon, a caller that only waits learns of a reset that reached just the other end.
 _PATIENCE_S = 5.0  # If a rank or a node was lost, the gang has been dismissed by then.
@@ -221,4 +223,4 @@ def _in_thread(work: Callable[..., None], *arguments: object) -> None:
         with contextlib.suppress(OSError):
             work(*arguments)
 
-    threading.Thread(target=run, daemon=True).start()
+    threading.Thread(target=run, name=THREAD_NAME, daemon=True).start()
