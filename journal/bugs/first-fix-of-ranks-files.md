@@ -15,6 +15,7 @@
 | A resumed rank missed an empty folder, and found a file that it had deleted. | Only this launch's files with bytes were followed. | Folders, empty files and earlier files are too. |
 
 Ending streams first also split `.tar.gz` files, of which a streaming reader then saw one step, and was skipped because of the links' own threads. Both are mended.
+On a cluster, a task's line in a log from the top of the file then failed the run. There, only the ranks' lines are followed now, into the node's log.
 A background process that never rests held the last step for good. It now fails the run by name after ten minutes.
 The mark that a rank has left also made the last snapshot differ from an inline run's. The last step no longer gets it.
 

@@ -263,3 +263,18 @@ def test_an_archive_stays_one_stream_and_a_linked_rank_s_log_is_whole(cluster, t
     assert values(cluster.submit(gang(tmp_path, code, ranks=1, mpi=False))) == [[0], [1], [2]]
     with tarfile.open(tmp_path / "a.tar.gz", "r|gz") as archive:
         assert archive.getnames()[-1] == "2"
+
+
+def test_a_cluster_prints_a_log_opened_while_loading(cluster, local, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    code = """
+    log = open("sim.log", "a", buffering=1)
+    def main(rank):
+        for step in rank.steps():
+            step.save("x", log.write("of a rank\\n"))
+    def analyse(step):
+        step.publish("x", log.write(f"of the analysis in step {step.number}\\n"))
+    """
+    (run := cluster.submit(gang(tmp_path, code, mpi=False))).wait()
+    outputs = local.folders.glob(f"**/{run.id}/logs/output*")
+    assert any("of a rank" in each.read_text() for each in outputs)

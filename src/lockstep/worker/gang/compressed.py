@@ -75,7 +75,8 @@ def _may_be_appended_to(file: Any) -> bool:
 
 
 def _end_gzip(file: Any) -> None:
-    if file.size:
+    has_header = file.size or not isinstance(file.compress, _NextGzipStream)
+    if has_header:
         trailer = struct.pack("<II", file.crc, file.size % 2**32)
         file.fileobj.write(file.compress.flush() + trailer)
         file.fileobj.flush()

@@ -79,8 +79,8 @@ class OpenFiles:
             self.flush()  # Or each rank would write those bytes again.
 
     @property
-    def paths(self) -> set[Path]:
-        return {*map(Path, self._descriptors.values())}
+    def paths(self) -> dict[int, Path]:
+        return {fd: Path(name) for fd, name in self._descriptors.items()}
 
     def flush(self) -> None:
         """Before a step is saved, which no rank will compute again."""

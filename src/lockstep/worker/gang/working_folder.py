@@ -45,9 +45,9 @@ class WorkingFolder:
     """It has links to the program's files, and copies of earlier ranks' files."""
 
     def __init__(
-        self, bundle: Path, gang: str, launch: Launch, scratch: Path, open_files: set[Path]
+        self, bundle: Path, gang: str, launch: Launch, scratch: Path, opened: dict[int, Path]
     ) -> None:
-        """`open_files` are those that the program has opened for writing while it loaded."""
+        """The program has `opened` those descriptors for writing while it loaded."""
         self._bundle, self._launch = bundle.resolve(), launch
         self._program = entry_of(self._bundle).parent
         self._kept = Path(name) if (name := os.environ.get(WRITTEN_VARIABLE)) else None
@@ -55,6 +55,9 @@ class WorkingFolder:
         self._own: dict[str, int] = {}  # The inodes of the kept files that this node has written.
         self._kept_as: dict[str, str] = {}  # For those whose own name another node has taken.
         self._mapped: set[str] = set()
+        # Tasks may write to a log too, so it must not fail a run that cannot keep it.
+        self._printed = [] if self._kept else [fd for fd in opened if self._is_log(fd, opened[fd])]
+        open_files = {path for fd, path in opened.items() if fd not in self._printed}
         self._logs = {os.path.relpath(each, self._program) for each in open_files}
         is_confined = MEMORY_VARIABLE in os.environ
         self._top = (Path(os.environ["TMPDIR"]) if is_confined else self._bundle) / (_TOP + gang)
@@ -76,6 +79,8 @@ class WorkingFolder:
         """In a rank."""
         if Path.cwd() == self._program:  # Or the program has chosen another while it loaded.
             os.chdir(self._path)
+        for fd in self._printed:
+            os.dup2(1, fd, inheritable=False)
         sys.addaudithook(self._guard_program)
 
     def keep(self, ranks: Iterable[int]) -> None:
@@ -107,6 +112,10 @@ class WorkingFolder:
 
     def remove(self) -> None:
         remove_tree(self._top, ignore_errors=True)
+
+    def _is_log(self, fd: int, path: Path) -> bool:
+        appends = bool(fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND)
+        return appends and path.is_relative_to(self._bundle)
 
     def _look(self) -> dict[str, _Version]:
         found = _versions(self._top).items()
