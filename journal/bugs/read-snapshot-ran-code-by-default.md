@@ -6,8 +6,8 @@
 
 **Cause.** `trusted` was true unless the caller said otherwise.
 
-**Fix.** It is false.
+**Fix.** It is false. A plain dataclass is still read if the reader has imported its module, since no code comes from the file for that.
 
 **Test.** `tests/client/test_foreign_snapshots.py`.
 
-**Cost.** Code that reads its own classes from a snapshot must add `trusted=True`. The error says so.
+**Cost.** Code that reads its other classes from a snapshot must add `trusted=True`. The error says so.

@@ -9,10 +9,12 @@ import lockstep
 from lockstep.output import inert
 from lockstep.protocol.arena import aligned
 from lockstep.worker import encoding
+from tests.bundle.test_same_program_everywhere import python
 
 PROGRAM = """
 import os
 import lockstep
+from tests.bundle.test_same_program_everywhere import python
 
 class Trap:
     def __reduce__(self):
@@ -78,3 +80,23 @@ def test_plain_values_and_arrays_are_read():
 def test_anything_else_is_refused(value):
     with pytest.raises(lockstep.LockstepError, match="could run code"):
         read(value)
+
+
+def test_a_plain_dataclass_is_read_only_if_the_reader_has_imported_it(tmp_path, cli):
+    (file := tmp_path / "heat.py").write_text("""
+import dataclasses, lockstep
+@dataclasses.dataclass(frozen=True)
+class Bath:
+    heat: int
+@dataclasses.dataclass
+class Hooked:
+    def __post_init__(self): pass
+simulate = lambda step: (step.save("plain", Bath(300)), step.save("hooked", Hooked()))
+program = lockstep.Program(simulate=simulate, analyse=id, partitions=1, steps=1, keep_every=1)
+""")
+    cli("run", file, "--inline", "--out", tmp_path / "out")
+    read = "import {}; print(lockstep.read_snapshot('out').piece(0)['{}'])"
+    assert python(tmp_path, "-c", read.format("heat, lockstep", "plain")) == "Bath(heat=300)\n"
+    for words in ("lockstep", "plain"), ("heat, lockstep", "hooked"):
+        with pytest.raises(AssertionError, match="could run code"):
+            python(tmp_path, "-c", read.format(*words))

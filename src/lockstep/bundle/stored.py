@@ -78,7 +78,7 @@ def _saved(name: str, whole: bytes, module: str = "__main__") -> Any:
     elif _namesakes(name.partition(":")[0]):
         raise _unsure(name.partition(":")[0])
     elif not table.is_sealed:
-        spaces = _program_files() if module == MODULE_NAME else [_variables(module)]
+        spaces = program_files() if module == MODULE_NAME else [_variables(module)]
         classes = {each for space in spaces for each in space.values() if isinstance(each, type)}
         if len(own := [each for each in classes if each.__name__ == name]) == 1:
             return own[0]
@@ -188,7 +188,7 @@ def _defined(name: str) -> Any:
     for space in _variables(MODULE_NAME), symbols.table.values, symbols.table.moved:
         if name in space:
             return space[name]
-    if len(found := {each[name] for each in _program_files() if name in each}) != 1:
+    if len(found := {each[name] for each in program_files() if name in each}) != 1:
         raise ProgramError(
             f"the block holds a {name} of its program's file: "
             "exactly one imported program must define that name"
@@ -200,7 +200,7 @@ def _variables(module: str) -> dict[str, Any]:
     return getattr(sys.modules.get(module), "__dict__", {})
 
 
-def _program_files() -> list[dict[str, Any]]:
+def program_files() -> list[dict[str, Any]]:
     spaces = map(_variables, [*sys.modules])
     return [each for each in spaces if isinstance(each.get("program"), Program)]
 

@@ -1,5 +1,6 @@
 """Reads a block of a snapshot that may come from anybody, without running code from it."""
 
+import dataclasses
 import importlib
 import io
 import pickle
@@ -8,6 +9,8 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from lockstep.bundle import stored
+from lockstep.bundle.imports import own_modules
 from lockstep.errors import LockstepError
 from lockstep.protocol.arena import aligned
 from lockstep.protocol.moved_modules import present_name
@@ -15,10 +18,15 @@ from lockstep.worker import encoding
 
 _PICKLE, _SPLIT = b"p", b"/"
 _APPS = "lockstep.apps."
+_HOOKS = {
+    *("__new__", "__post_init__", "__setstate__", "__getattr__", "__del__", "__call__"),
+    *("__setitem__", "append", "extend", "add"),
+}
+"""The methods that a pickle could have called."""
 
 
 def read(form: bytes, rows: int, data: bytes) -> Any:
-    """Like `encoding.read`, for arrays, plain values and the records of the bundled programs."""
+    """Like `encoding.read`, for arrays, plain values and plain records."""
     if rows >= 0:
         _numbers(encoding.parse_array_form(form)[0])
     elif form.startswith(_SPLIT):
@@ -41,7 +49,23 @@ class _Unpickler(pickle.Unpickler):
             is_record = isinstance(found, type) and issubclass(found, msgspec.Struct)
             if is_record and not hasattr(found, "__post_init__"):
                 return found
+        if found := _own_record(module, name):
+            return found
         raise _refusal(f"an object that {module}.{name} would make")
+
+
+def _own_record(module: str, name: str) -> type | None:
+    """A dataclass of a module that the reader has imported, if none of its code builds objects."""
+    spaces = {each: vars(found) for each, found in own_modules().items()}
+    homes = stored.program_files() if module == stored.MODULE_NAME else [spaces.get(module, {})]
+    kinds = {home[name] for home in homes if type(home.get(name)) is type}
+    if len(kinds) != 1 or not dataclasses.is_dataclass(kind := kinds.pop()):
+        return None
+    assert isinstance(kind, type)
+    has_hooks = any(_HOOKS.intersection(vars(base)) for base in kind.__mro__[:-1])
+    code = getattr(vars(kind).get("__init__"), "__code__", None)
+    is_generated = code is not None and code.co_filename == "<string>"
+    return kind if is_generated and not has_hooks else None
 
 
 def _numbers(dtype: Any) -> np.dtype[Any]:
