@@ -113,7 +113,8 @@ def test_one_command_goes_on_after_both_holders_of_a_piece_are_lost(lab, program
     lose_at_once(lab.data / name for name in pair)
     try:
         reason = eventually(lambda: run.status().reason, 120, lambda now: "submit --from" in now)
-        assert len(saved_in(lab.shared / run.id)) <= 3
+        # The last two, the last sound one, and one that was about to be removed.
+        assert len(saved_in(lab.shared / run.id)) <= 4
         command = shlex.split(reason.split("`")[-2])
         heir = api.connect().run(json.loads(lockstep(*command[1:], "--json").stdout)["id"])
         first = Checkpoint.find(Path(command[-1])).head.origin.step + 1

@@ -82,6 +82,22 @@ def test_a_full_crew_makes_way_for_a_healed_node_on_probation(kind):
     assert len(plan_of(world).crew) == 3
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+def test_but_not_again_and_again_for_one_that_flaps(restarts):
+    world = running("tasks", 4, 1, (2, 0.2), nodes_max=1)
+    host, records = world.host(plan_of(world).crew[0]), []
+    host.load_s = 80
+    for _ in range(9):
+        if restarts:
+            world.spawn(faults.kill_node(world, 4, host))
+        else:
+            world.spawn(faults.cut_from_all(world, 4, host, "both"))
+        world.clock.run_for(10)
+        records.append(world.audit.records[RUN])
+    assert records[-1].published > records[2].published + 20
+    assert records[-1].totals.recoveries == records[2].totals.recoveries
+
+
 @pytest.mark.parametrize("phase_s", [1, 5, 9])
 def test_a_healed_node_does_not_collect_the_long_tasks_of_all_others(phase_s):
     world = running("tasks", 4, 4, (13, 1.5))

@@ -18,6 +18,7 @@ _QUIET_S = 1.5 * REPORT_EVERY_S
 _STARVED_FROM_S = 0.15  # A well node's report waits for one tick at most.
 _STARVED_PATIENCE = 3
 _STRIKE_MEMORY_S = 30.0
+_RETURNS_KEPT = 2
 _DISK_STRIKES = 3
 _DISK_REST_S = 20.0  # A run on two machines waits for it, and has 30 s to go on after a heal.
 _PROBE_EVERY_S = 0.5
@@ -37,7 +38,7 @@ class NodeState:
     report: Report
     greeted_at: float = 0.0
     usable_at: float = 0.0  # When it was last heard while it was not set aside.
-    back_at: float = 0.0  # Since when it has been up.
+    back_at: list[float] = field(default_factory=list)  # When this process last came back.
     reported_at: float | None = None
     late_s: float = 0.0  # The recent mean, beyond the time between two reports.
     silent: bool = False
@@ -354,8 +355,8 @@ class Membership:
             names = sorted(self.nodes, key=lambda name: (len(name), name))
             up = {name: self.nodes[name] for name in names if not self.trouble(name)}
             for name, node in up.items():
-                if self.up.get(name) is not node:
-                    node.back_at = self._ticked_at
+                if name not in self.up and node.reported_at is not None:
+                    node.back_at = [*node.back_at[-_RETURNS_KEPT:], self._ticked_at]
             self.up = up
             self._choose_aside()
             self._health_changes = self.health.changes

@@ -5,9 +5,11 @@ from collections.abc import Sequence, Set
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.metrics.totals import Accounts
 from lockstep.controller.core.placement.planner import Planner
+from lockstep.controller.core.runs.readiness import can_work
 from lockstep.protocol.record import Phase, RunRecord
 
 _HEALED_S = 40.0  # The 30 s in which such a node must work, and some slack.
+_FLAPS_WITHIN_S, _STEADY_S = 60.0, 12.0
 
 
 def present(wanted: Sequence[str], membership: Membership) -> tuple[str, ...]:
@@ -27,14 +29,19 @@ def with_guests(
         return crew
     if not most or len(crew) + len(guests) <= most:
         return [*crew, *guests]
-    healed = [
-        name
-        for name in guests
-        if now - membership.up[name].back_at < _HEALED_S and not membership.aside[name].is_grave
-    ]
+    healed = [name for name in guests if _is_due(name, record, membership, now)]
     staying = sorted(crew, key=lambda name: (name not in plan.crew, name not in plan.owners))
     chosen = {*[*dict.fromkeys((*healed, *staying, *guests))][:most]}
     return [name for name in (*crew, *guests) if name in chosen]
+
+
+def _is_due(name: str, record: RunRecord, membership: Membership, now: float) -> bool:
+    """Whether a sound node should make way for it. One that flaps must first stay a while."""
+    ages_s = [now - at for at in membership.up[name].back_at]
+    if not ages_s or membership.aside[name].is_grave or not can_work(name, record.id, membership):
+        return False
+    flaps = sum(age_s < _FLAPS_WITHIN_S for age_s in ages_s) > 2
+    return _STEADY_S * flaps <= ages_s[-1] < _HEALED_S
 
 
 def follow(
