@@ -4,7 +4,7 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import interpreter, outputs, rehearsal
+from lockstep.apps.lammps import build, interpreter, outputs, rehearsal
 from tests.apps.lammps import comparing
 from tests.apps.lammps.styles import NVE
 
@@ -24,6 +24,8 @@ VALID = {
     "thermo_style custom step v_t; run 999; unfix h; run 10",
     "a box that has grown": "fix 2 all deform 1 z scale 1.3; run 20; unfix 2; "
     "region top block INF INF INF INF 5.6 EDGE units box; run 5",
+    "a name from a counted loop": f"{MOVED}; variable i loop $(1+2*(c_m[4]>0)); label a; "
+    "group g$i id $i; next i; jump SELF a; compute t g3 temp; run 5",
     "phonons": "group few id 1:3; dynamical_matrix few regular 1e-5 file a.txt",
     "no box": "clear; print hello file a.txt",
     "a long scan": SCAN,
@@ -63,6 +65,12 @@ def test_a_style_need_not_have_energies_of_single_atoms(tmp_path):
 def test_files_that_are_larger_than_usual_get_their_steps(output, tmp_path, monkeypatch):
     monkeypatch.setattr(outputs, "bytes_per_step", lambda _: 80_000)
     assert differences(tmp_path, f"{NVE}; {output}; run 20") == []
+
+
+def test_a_compute_may_be_defined_between_two_turns_of_one_run(tmp_path):
+    (tmp_path / "stage.in").write_text("run 10")
+    comparing.load(tmp_path, f"{NVE}; include stage.in; compute k all ke/atom; include stage.in")
+    assert build({"input": str(tmp_path / "in.test"), "analysis": {"colour": "c_k"}}).steps == 2
 
 
 def test_a_likely_mistake_is_named_at_the_start(tmp_path):

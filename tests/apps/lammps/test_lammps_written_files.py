@@ -126,6 +126,15 @@ def test_a_folder_is_moved_with_the_files_of_earlier_steps(tmp_path):
     assert (files["r1/a.txt"], files["r2/a.txt"]) == (b"1\n", b"2\n")
 
 
+def test_of_a_moved_input_folder_only_what_is_read_travels(tmp_path):
+    (tmp_path / "a/deep").mkdir(parents=True)
+    for name in ("a/old.dump", "a/deep/more.txt"):
+        (tmp_path / name).write_text("earlier")
+    script = "shell mv a b; variable n equal is_file(b/deep/more.txt); print $n file n.txt; run 5"
+    files = whole_files(load(tmp_path, script))
+    assert files["n.txt"] == b"1\n" and "a/old.dump" not in loading.inputs()
+
+
 def test_a_file_that_was_not_kept_is_never_taken_for_missing(tmp_path):
     ask = "variable f string is_file; variable n equal ${f}(r); print $n"
     with pytest.raises(lockstep.LockstepError, match="published r and not kept it"):

@@ -108,6 +108,15 @@ class FileNames(Struct):
         # A formula may be evaluated long after the line that gave it.
         return Patterns(self._patterns(words) | self.asked_for())
 
+    def inputs(self) -> Patterns:
+        """Like `read`. Of a folder that is moved, it has only what a line names in any folder."""
+        read = self.read()
+        folders = {each for each in read if each.endswith(_WITHIN)}
+        paths = [PurePath(each).parts for each in read - folders]
+        ends = {"/".join(parts[at:]) for parts in paths for at in range(1, len(parts))}
+        within = {each.removesuffix(_WITHIN) + end for each in folders for end in ends}
+        return Patterns(read - folders | within)
+
     def asked_for(self) -> Patterns:
         return self._patterns(name for line in self._all() for name in _IS_FILE.findall(line.code))
 

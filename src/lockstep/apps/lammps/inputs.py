@@ -64,8 +64,8 @@ class Inputs(Mapping[str, Path]):
         self._large: set[str] = set()  # Appended files that cannot travel.
         self._follow({PurePath(script).name})
         self._refuse_unused(variables)
-        self._find(self.names.read())
-        for name in self.names.read().examples():
+        self._find(named := self.names.inputs())
+        for name in named.examples():
             if name not in self.given and "/" in name:
                 self.get(in_lab(name))
         self._refuse_folders(PurePath(script).name)

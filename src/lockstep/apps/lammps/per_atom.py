@@ -36,9 +36,12 @@ def among(needs: Iterable[str]) -> tuple[str, ...]:
     return tuple(sorted(name for name in needs if name in AnyName() or name == snapshot.FORCES))
 
 
+def named_in(lammps: Any) -> set[str]:
+    return {f"{key}_{name}" for key, kind in _KINDS.items() for name in lammps.available_ids(kind)}
+
+
 def defined_in(lammps: Any) -> set[str]:
-    own = {f"{key}_{name}" for key, kind in _KINDS.items() for name in lammps.available_ids(kind)}
-    return own | atoms.read_more(lammps).keys()
+    return named_in(lammps) | atoms.read_more(lammps).keys()
 
 
 def read(

@@ -225,6 +225,9 @@ class _Rehearsal(Interpreter):
         if self._commands > COMMANDS_MAX:
             return self._give_up()
         self._may_have_branched |= is_doubtful and words[0] in _FLOW
+        if words[0] == "next":  # A result may have set the loop's number of turns.
+            counters = " ".join(f"v_{name}" for name in words[1:])
+            self._may_have_branched |= self._doubt.depends_on_results(counters)
         depends |= words[0] == "run" and "upto" in words and self._is_clock_unsure()
         if self._may_lengthen(words, depends or is_doubtful):
             self._survey.open_at = self._survey.open_at or line
@@ -321,6 +324,8 @@ class _Rehearsal(Interpreter):
         with blamed_on(run.line):
             if is_new:  # Setting up each turn of a loop would take long, and tell little.
                 self._set_up(["run", "0", *options, "post", "no"])
+            survey.defined |= per_atom.named_in(self.lammps)
+            survey.may_tilt |= any(atoms.read_box(self.lammps).tilts)
             self._write_restarts(run)
             if (names := self.instance.files.unjoinable()) and not has_earlier_inputs():
                 raise ProgramError(

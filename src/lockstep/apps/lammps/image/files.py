@@ -225,7 +225,7 @@ class Files:
         return sorted({str(path.relative_to(local)) for path in paths if local in path.parents})
 
     def is_folder(self, name: str) -> bool:
-        return Path(self._local(name)).is_dir() or bool(self.names_in(name))
+        return Path(self._local(name)).is_dir() or bool(self.paths_in(name))
 
     def remove_folder(self, name: str) -> None:
         """Unless it has files."""
