@@ -62,10 +62,10 @@ def test_nor_does_the_record_which_is_all_that_a_later_process_knows():
     assert sample.number > 2 and sampling.compared == 15
 
 
-def test_a_restart_does_not_hide_the_steps_that_a_node_spoilt_before_it():
+def test_an_emptied_disk_does_not_hide_the_steps_that_a_node_spoilt_before_it():
     story = started(steps=1000).reach(4)
     story.begin(sickness.miscompute, FOR_EVER_S, story.hosts[1])
-    story.reach(14).begin(faults.kill_node, 0, story.hosts[1])
+    story.reach(10).begin(faults.empty_disk, 1, story.hosts[1])
     assert not story.record.doubts
     story.run_until(lambda: story.record.doubts)
     assert story.record.doubts[0].first <= first_wrong_step(story)
