@@ -199,10 +199,10 @@ class Launcher:
     def _fork(self, rank: int) -> None:
         (ours, theirs), streams = socket.socketpair(), (Printed(1), Printed(2))
         wire, variables = self._wiring.pmi.connect(rank)
-        parent, doorway = os.getpid(), self._door.way_to(rank)
-        if not (pid := os.fork()):
+        doorway = self._door.way_to(rank)
+        if not (pid := self._fork_asleep()):
             ours.close()
-            self._become_rank(parent, theirs, streams, doorway, variables)
+            self._become_rank(theirs, streams, doorway, variables)
         for each in (theirs, wire, doorway):
             each.close()
         self._children.append(child := _Child(rank, pid, Channel(ours, Codec(FromRank)), *streams))
@@ -211,19 +211,35 @@ class Launcher:
         read = functools.partial(self._read_report, child)
         self.selector.register(ours, selectors.EVENT_READ, read)
 
+    def _fork_asleep(self) -> int:
+        """The child returns with its baton. Until it sleeps, it has this process's core."""
+        parent, (waiting, awake) = os.getpid(), socket.socketpair()
+        with waiting, awake:
+            if pid := os.fork():
+                awake.close()
+                waiting.settimeout(_WATCH_EVERY_S)  # A signal may have stopped the child.
+                with contextlib.suppress(TimeoutError):
+                    waiting.recv(1)
+                return pid
+            try:
+                linux.die_with_parent(parent)
+                os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+                baton.join(self._batons.fd, len(self._children))
+            except BaseException:
+                traceback.print_exc()
+                os._exit(1)
+        baton.wait()
+        return 0
+
     def _become_rank(
         self,
-        parent: int,
         link: socket.socket,
         streams: Iterable[Printed],
         doorway: Doorway,
         variables: dict[str, str],
     ) -> NoReturn:
         try:
-            linux.die_with_parent(parent)
-            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-            baton.join(self._batons.fd, seat := len(self._children))
-            baton.wait()
+            seat = len(self._children)
             for stream in streams:
                 stream.adopt()
             self._close_links()
