@@ -25,7 +25,8 @@ VALID = {
     "a box that has grown": "fix 2 all deform 1 z scale 1.3; run 20; unfix 2; "
     "region top block INF INF INF INF 5.6 EDGE units box; run 5",
     "a name from a counted loop": f"{MOVED}; variable i loop $(1+2*(c_m[4]>0)); label a; "
-    "group g$i id $i; next i; jump SELF a; compute t g3 temp; run 5",
+    "group g$i id $i; next i; jump SELF a; compute t g3 temp; "
+    "thermo_style custom step c_t; run 5",
     "phonons": "group few id 1:3; dynamical_matrix few regular 1e-5 file a.txt",
     "no box": "clear; print hello file a.txt",
     "a long scan": SCAN,

@@ -118,6 +118,7 @@ def test_what_cannot_arrive_whole_is_refused(tmp_path):
 def test_a_file_that_is_read_by_another_path_is_refused(tmp_path):
     with pytest.raises(lockstep.ProgramError, match=r"reads it as cell\.in"):
         load(tmp_path, f"print 'variable a equal 8' file {tmp_path}/cell.in; {SHOW}; run 5")
+    assert load(tmp_path, f"dump 1 all atom 5 {tmp_path}/nve; run 5").steps == 1  # As the fix.
 
 
 def test_a_folder_is_moved_with_the_files_of_earlier_steps(tmp_path):

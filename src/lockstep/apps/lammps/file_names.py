@@ -117,6 +117,13 @@ class FileNames(Struct):
         within = {each.removesuffix(_WITHIN) + end for each in folders for end in ends}
         return Patterns(read - folders | within)
 
+    def surely_files(self) -> Patterns:
+        """Those of `read` that cannot be a style, an id or a keyword."""
+        commands = (each for each in _commands(self._all()) if each[0].startswith("read_"))
+        read = self._patterns(word for each in commands for word in _read_by(each)[:1])
+        lists = (files for _, files in self.lists())
+        return Patterns(read.union(self.included(), self.asked_for(), *lists))
+
     def asked_for(self) -> Patterns:
         return self._patterns(name for line in self._all() for name in _IS_FILE.findall(line.code))
 

@@ -69,8 +69,8 @@ class Inputs(Mapping[str, Path]):
             if name not in self.given and "/" in name:
                 self.get(in_lab(name))
         self._refuse_folders(PurePath(script).name)
-        if not lockstep.earlier_identity():
-            self._refuse_aliases(self[PurePath(script).name].parent)
+        self._home = self[PurePath(script).name].parent
+        self.refuse_aliases(self.names.surely_files().examples())
         for name in files:
             self.given[plain_name(name)] = str(self._folders[0] / name)
         self.appended = set[str]() if has_earlier_inputs() else self._find_appended()
@@ -161,13 +161,15 @@ class Inputs(Mapping[str, Path]):
                         "with a run. End its name with a slash"
                     )
 
-    def _refuse_aliases(self, home: Path) -> None:
+    def refuse_aliases(self, read: Iterable[str]) -> None:
         """Nodes do not know the script's folder, so they would take these for two files."""
-        paths: dict[str, str] = {}
+        if lockstep.earlier_identity():
+            return
+        home, paths = self._home, dict[str, str]()
         for name in map(os.path.normpath, self.names.written().examples()):
             paths[os.path.normpath(home / name)] = name
         written = self.names.written()
-        for name in map(os.path.normpath, self.names.read().examples()):
+        for name in map(os.path.normpath, sorted(read)):
             other = paths.get(os.path.normpath(home / name))
             if other and name not in written:
                 raise ProgramError(

@@ -50,6 +50,7 @@ _TILTING = re.compile(r"(?<! couple) (xy|xz|yz|tri) ")
 _REMEMBERING = {"voronoi/atom": "occupation", "chunk/atom": "once"}  # By their keywords.
 _FLOW = ("if", "jump", "include")
 _STATELESS = ("variable", "print", "next", *_FLOW)
+_MAKING = re.compile(r"compute|fix|dump|\w+_style")
 _COUNTED = ("index", "loop", "file", "uloop", "universe")  # The variables that `next` takes.
 _latest_line = mmap.mmap(-1, 300)  # It outlives a crash of the child process.
 
@@ -145,6 +146,7 @@ def _survey(request: Request, variables: dict[str, str]) -> Survey:
                 survey.set_up = []
                 survey.steps = survey.unpublished_bytes = survey.iterations = 0
     inputs.refuse_large(instance.files.continued)
+    inputs.refuse_aliases(instance.files.wanted)
     survey.unpublished_bytes += sum(instance.files.inherited.values())
     lines = itertools.chain(*inputs.names.scripts.values())
     survey.names_norm = any(re.search(r"\bnorm\b", line.code) for line in lines)
@@ -180,6 +182,7 @@ class _Rehearsal(Interpreter):
         self._rehearsed: set[tuple[Line, int]] = set()  # Runs, with their numbers of atoms.
         self._has_branched = False  # On such a result.
         self._has_given_up = False
+        self._made: set[Line] = set()  # Those that have worked since the first skipped run.
         self._doubt, self._may_have_branched = Foresight(False), False
 
     def perform(self, variables: dict[str, str], has_omp: bool) -> None:
@@ -237,7 +240,11 @@ class _Rehearsal(Interpreter):
             if self._turns[line] > _TURNS_MAX and self._request.steps is None:
                 return self.quit()
         act, changes = functools.partial(super().interpret, line), words[0] not in _STATELESS
-        if not self._attempt(act, depends, undo=depends and changes):
+        # A command that fails while it makes an object leaves LAMMPS unusable.
+        is_fragile = bool(_MAKING.fullmatch(words[0])) and line not in self._made
+        self._made.add(line)
+        if not self._attempt(act, depends, undo=changes and (depends or is_fragile)):
+            self._made.discard(line)
             self._go_on_without(words)
         return None
 

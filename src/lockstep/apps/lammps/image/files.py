@@ -97,6 +97,7 @@ class Files:
         self._publishes_appended = True
         self.inherited: dict[str, int] = {}  # So many bytes of an appended file are the input's.
         self.continued: set[str] = set()  # The names that were first opened to append.
+        self.wanted: set[str] = set()  # Those that LAMMPS has tried to read.
         self._passing: set[str] | None = None  # What has been opened within `passing`.
         self._failure: str | None = None  # Of the first write that has failed.
         self._misread: str | None = None  # Another rank's file that this one has tried to read.
@@ -261,6 +262,7 @@ class Files:
 
     def to_read(self, full_name: str) -> Path | None:
         """Like `find`. If an image has left the file out, `misreading` says so from now on."""
+        self.wanted.add(full_name)
         if (local := self._places.of(full_name)) in self._dropped and not Path(local).is_dir():
             self._missed.add(local)
         return self._find(full_name)

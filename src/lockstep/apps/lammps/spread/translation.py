@@ -58,6 +58,7 @@ def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[P
         translator = Translator(instance, minimises)
         translator.translate(PurePath(job.script).name)
         inputs.refuse_large(instance.files.continued)
+        inputs.refuse_aliases(instance.files.wanted)
         if translator.has_minimised and not minimises:
             return None
         groups, lammps, potential = (
