@@ -23,3 +23,4 @@ The mark that a rank has left also made the last snapshot differ from an inline 
 
 **Still open.** A C++ `ofstream` is not flushed with its step, so a stop loses what it holds. No library lists those streams.
 The preloaded library could stand in for `basic_filebuf::open`, but would then come between every C++ library of the process and its own libstdc++. `test_a_stream_of_cpp_is_flushed_with_its_step` shows it.
+A compressed or rotating log that the program opens while it loads is incomplete too: `test_any_log_opened_while_loading_is_whole`.

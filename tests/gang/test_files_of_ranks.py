@@ -278,3 +278,26 @@ def test_a_cluster_prints_a_log_opened_while_loading(cluster, local, tmp_path, m
     (run := cluster.submit(gang(tmp_path, code, mpi=False))).wait()
     outputs = local.folders.glob(f"**/{run.id}/logs/output*")
     assert any("of a rank" in each.read_text() for each in outputs)
+
+
+@pytest.mark.xfail(strict=True, reason="files that were opened while loading are only flushed")
+@pytest.mark.parametrize(
+    ("handler", "decode"),
+    [
+        ("StreamHandler(gzip.open('log', 'wt'))", gzip.decompress),
+        ("handlers.RotatingFileHandler('log', maxBytes=5, backupCount=9)", bytes),
+    ],
+    ids=["compressed", "rotating"],
+)
+def test_any_log_opened_while_loading_is_whole(tmp_path, monkeypatch, handler, decode):
+    monkeypatch.chdir(tmp_path)
+    code = f"""
+    import gzip, logging.handlers
+    logging.getLogger("own").addHandler(logging.{handler})
+    def main(rank):
+        for step in rank.steps():
+            logging.getLogger("own").error(step.number)
+            step.save("x", 0)
+    """
+    logs = run_locally(tmp_path, code, 6, ranks=1).glob("log*")
+    assert b"5" in b"".join(decode(each.read_bytes()) for each in logs)
