@@ -1,7 +1,10 @@
 """P5 beside loading, probation, a full crew, long tasks and gangs of few ranks."""
 
 import pytest
+from msgspec import structs
 
+from lockstep.controller.core.placement.planner import Planner
+from lockstep.controller.core.runs.readiness import Muster
 from tests.promises.checkers import RESUME_S, first_results, p5_cut_off, resumptions
 from tests.promises.history import Healed
 from tests.simulation import faults
@@ -59,6 +62,19 @@ def test_a_recovery_does_without_a_node_that_still_loads(kind, is_spare):
     world.spawn(faults.lose_power(world, 1000, last))
     published = world.audit.published[RUN]
     world.run_until(lambda: world.audit.published[RUN] > published + 4, limit_s=25)
+
+
+@pytest.mark.parametrize(("used", "waits"), [(0, True), (0.6, True), (0.4, False)])
+def test_but_a_new_leader_does_so_only_if_the_others_are_known_to_hold_the_run(used, waits):
+    world = running("tasks", 4, 4, (1, 0.3))
+    membership, record = world.leader.core.leader.membership, world.audit.records[RUN]
+    for node in [*membership.up.values()][2:]:
+        node.report = structs.replace(node.report, meters=[])
+    spec = structs.replace(record.spec, snapshot_bytes=0)
+    record = structs.replace(record, spec=spec, peak_bytes=int(used * node.hello.memory_bytes))
+    muster = Muster(membership, Planner(membership, 4))
+    assert muster.awaited(record, record.plan.crew, False, 0.0)
+    assert bool(muster.awaited(record, record.plan.crew, False, 1000.0)) == waits
 
 
 def test_a_node_whose_loss_costs_no_recovery_keeps_its_program():

@@ -38,8 +38,18 @@ class Muster:
             return ""
         return f"loading the program on {few(sorted(set(crew).difference(ready)))}"
 
+    def _have_room(self, record: RunRecord) -> bool:
+        """Whether the ready nodes are known to hold the run. A new leader has only its record."""
+        if not self._planner.fits(record, self.ready):
+            return False
+        if not record.peak_bytes:
+            is_measured = self._planner.costs.measured_bytes is not None
+            return is_measured or record.spec.snapshot_bytes > 0
+        room = sum(self._membership.up[name].hello.memory_bytes for name in self.ready)
+        return record.peak_bytes * len(record.plan.owners) <= room
+
     def _suffice(self, record: RunRecord, crew: Sequence[str], now: float) -> bool:
-        if not (self.ready and self._planner.fits(record, self.ready)):
+        if not (self.ready and self._have_room(record)):
             return False
         up = self._membership.up
         cores, all_cores = (sum(up[name].cores for name in each) for each in (self.ready, crew))
