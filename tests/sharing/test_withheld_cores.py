@@ -3,7 +3,6 @@
 from lockstep.controller.core.membership.health import Symptom
 from lockstep.protocol import client
 from lockstep.protocol.record import Phase
-from tests.simulation import faults
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
 from tests.simulation.world import World
@@ -44,12 +43,18 @@ def test_a_queued_run_that_cannot_fit_keeps_no_sick_node_in_service():
     assert story.audit.records["huge"].phase is Phase.QUEUED and "node-2" in membership.aside
 
 
+def test_a_policy_that_moves_nothing_keeps_no_node_out_that_was_slow_under_another():
+    story = Story(nodes=2).reach(1)
+    planner = story.leader.core.leader.registry.runs[RUN].planner
+    planner._benched = frozenset(crew := story.record.plan.crew)
+    assert planner.afresh(story.record, crew, crew, ()).plan.owners == {*crew}
+
+
 def test_an_idle_node_finds_out_that_it_is_no_longer_slow():
     story = Story(3, (0.5, 0.1), "auto", partitions=1, nodes_min=1, steps=10_000).reach(2)
     host = story.holders()[0]
     host.speed = 0.1
     story.run_until(lambda: host.name not in story.record.plan.workers, every_s=0.5)
-    story.begin(faults.cancel_run, 100)
     story.wait(3)
     host.speed = 1.0
     story.wait(15)

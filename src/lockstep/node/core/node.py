@@ -444,8 +444,8 @@ class Node:
     def _probe_speed(self) -> None:
         """A long probe needs a free core, and would take a program that loads for a stranger."""
         # No run comes to a node that seems slow, so that must find out by itself when it is well.
-        matters = self._live or self.speedometer.share < _WELL_FROM
-        ready = matters and all(run.program == "loaded" for run in self._live)
+        programs = {run.program for run in self._live} - {"absent"}
+        ready = programs == {"loaded"} or (not programs and self.speedometer.share < _WELL_FROM)
         long = ready and self.speedometer.is_idle and self.table.free
         sleeping = all(run.record.spec.sleeping for run in self._live)
         self._out.append(ProbeSpeed(IDLE_PROBE_S if long else 0.0, sleeping))

@@ -333,6 +333,8 @@ class Planner:
         speeds = {name: node.report.speed * self._clocks[name] for name, node in nodes.items()}
         if record.spec.policy.moves:
             self._benched = self._spared(record, too_slow(speeds, self._benched), crew)
+        else:
+            self._benched = frozenset()  # The run may have had another policy before.
         benched = self._benched.difference(record.plan.owed)
         cores = {name: node.cores for name, node in nodes.items() if name not in benched}
         cores = {
