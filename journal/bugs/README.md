@@ -5,51 +5,94 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 ## Clients and the output folder
 
 - [`--allow-gaps` did not get past frozen homes](allow-gaps-stuck-behind-frozen-homes.md)
+- [No program ran with NumPy 1.26.0, which was allowed](allowed-numpy-ran-nothing.md)
+- [Another program went on from saved steps that had no result yet](another-program-inherited-saved-steps.md)
 - [After a restore of the cluster, `checkpoint` reported a step of the abandoned history](checkpoint-after-restore-writes-nothing.md)
+- [A checkpoint could not continue a folder whose last results were lost](checkpoint-could-not-continue-a-folder-with-a-gap.md)
 - [A checkpoint got the program of a resume that came meanwhile](checkpoint-gets-another-bundle.md)
+- [A checkpoint had the end that a later step had asked for](checkpoint-had-a-later-steps-end.md)
 - [`checkpoint` confirmed a damaged folder](checkpoint-says-wrote-over-damage.md)
 - [`checkpoint` skipped the results](checkpoint-skips-results.md)
 - [A checkpoint and a batch job succeeded without a kept snapshot](checkpoint-succeeds-without-kept-snapshots.md)
+- [A `Cluster` from a relative access file broke after `os.chdir`](client-broke-after-chdir.md)
 - [A client's upload never got a new session key](client-keeps-session-key.md)
 - [A copy of an output folder overwrote the original's frames](copied-folder-overwrites-linked-frames.md)
 - [Copies of a folder shared the nodes' data](copied-folder-shares-data.md)
+- [A copy of a sweep's member took the original's run](copied-member-took-the-originals-run.md)
 - [Ctrl-C while the timeline was drawn gave a traceback](ctrl-c-in-the-timeline.md)
 - [Ctrl-C during the set-up left a process that never ended](ctrl-c-leaves-process.md)
+- [Ctrl-C during `resume RUN FILE` left a running run cancelled](ctrl-c-left-a-resumed-run-cancelled.md)
 - [One damaged line hid half of the results](damaged-line.md)
+- [`submit --from --out` dropped a later change, and deleted its record](earlier-checkpoint-erased-steering.md)
+- [An emptied sweep kept its old runs for good](emptied-sweep-kept-its-runs.md)
+- [A run that had asked to end accepted changed code](ended-run-accepted-changed-code.md)
+- [`status` and `logs` failed for the members of a sweep that had ended](ended-sweep-had-no-status-or-logs.md)
 - [An existing state folder stayed readable](existing-state-folder-stays-readable.md)
 - [A command could fail without a message](exit-without-message.md)
+- [A false array under `run_ended` ended the run](false-array-ended-the-run.md)
 - [A run from a checkpoint took another run's folder](fetch-adopts-other-runs-folder.md)
 - [`fetch` gave up on a slow download](fetch-gives-up-on-a-slow-download.md)
 - [`fetch` said finished with steps missing](fetch-says-finished-but-lacks-steps.md)
+- [`run --steering` exited with 0 on a folder that was steered otherwise](finished-run-ignored-steering.md)
+- [A folder that took a removed file's name was missing from whole/](folder-in-place-of-a-file.md)
+- [The advised repair stranded a folder that two runs had filled](folder-of-two-runs-cannot-be-repaired.md)
 - [A folder's page stayed on a run that was gone](folder-stuck-on-old-run.md)
+- [`fetch --follow` crashed when its run was resumed](follower-crashed-when-its-run-was-resumed.md)
 - [An iteration ended early without an error](follower-ends-early-after-resume.md)
 - [A follower missed kept snapshots](follower-misses-kept-snapshots.md)
 - [Followers gave up without a leader](followers-give-up-without-leader.md)
 - [A process pool kept an output folder locked](forked-pool-keeps-folder-locked.md)
 - [`frames/` could not be a link to another disk](frames-on-another-disk.md)
+- [Further values of a sweep could come from another program](further-values-mixed-two-programs.md)
 - [A gap withheld the last snapshot](gap-withholds-last-snapshot.md)
+- [An interrupted order could arrive after the next one](interrupted-order-could-arrive-late.md)
+- [A killed sweep went on with its old code](killed-sweep-ran-its-old-code.md)
 - [`logs`, `trace` and `costs` ignored a folder's access file](logs-ignore-the-folders-access-file.md)
 - [`logs` was empty for a local run](logs-of-local-run-are-empty.md)
 - [`logs`, `trace` and `costs` left a silent node out, and did not say so](logs-omit-silent-nodes.md)
 - [A long file name made a run impossible to fetch](long-file-name-cannot-be-fetched.md)
 - [A long request looked like an outage](long-request-looks-like-no-leader.md)
 - [One malformed submission crashed every leader in turn](malformed-submit-crashes-every-leader.md)
+- [A misspelt `--reset` succeeded](misspelt-reset-succeeded.md)
 - [`movie` took hidden files for frames](movie-counts-hidden-files.md)
 - [`movie` lost 16-bit and transparent frames](movie-loses-16-bit-and-alpha.md)
+- [A run whose name ends in a date was not found by it](name-with-a-date-was-not-found.md)
 - [A new run kept the old run's snapshot](new-run-keeps-old-snapshot.md)
 - [`checkpoint --no-pause` lost its step](no-pause-checkpoint-loses-its-step.md)
 - [Odd file names gave tracebacks](odd-file-names-give-tracebacks.md)
 - [The follower of a moved folder wrote into another](old-follower-overwrites-new-folder.md)
+- [An old member's missing input held back further values](old-member-held-back-further-values.md)
+- [`run` deleted a user's own `steering.json`](own-steering-file-was-deleted.md)
+- [A file in whole/ had another file's contents](parts-joined-by-name.md)
 - [The Python client raised `OSError`](python-client-raises-oserror.md)
+- [A raised `keep_on_request` keeps fewer snapshots at first](raised-keep-on-request.md)
+- [`read_snapshot` ran code from a file by default](read-snapshot-ran-code-by-default.md)
+- [Steps that were computed again stayed in doubt](recomputed-steps-stayed-in-doubt.md)
+- [A refused steering file left its first changes in the run](refused-steering-stayed-in-the-run.md)
 - [A `submit` that was refused for its folder left a run going](refused-submit-leaves-a-run.md)
+- [Repairing a folder wrote steps twice into whole/](repair-doubles-whole-files.md)
 - [A resume changed steps that were already saved](resume-changes-steps-already-saved.md)
+- [A resume ignored that an input had been made executable](resume-ignored-chmod-of-an-input.md)
+- [A resumed member got the default parameters](resumed-member-got-default-parameters.md)
+- [`run` in a sweep's folder deleted the saved steps of all members](run-erased-a-sweeps-saved-steps.md)
 - [`lockstep run` called a folder with a gap complete](run-exits-0-with-a-gap.md)
 - [`run.json` credited steps to the wrong version](run-json-credits-wrong-version.md)
+- [`run` took over a Slurm job's folder that had no result yet](run-took-over-a-jobs-folder.md)
+- [A second change kept parts of the first](second-steer-kept-the-first-selection.md)
 - [`shell` and folders](shell-and-folders.md)
+- [A Slurm job dropped the steps that a gang had saved before its first result](slurm-dropped-a-gangs-first-saved-steps.md)
 - [A snapshot could run code in `export`, `render` or a branch](snapshot-runs-code.md)
 - [A status blamed a run that held no core](status-blames-a-suspended-run.md)
 - [The status of a folder did not name its gaps](status-hides-a-folders-gaps.md)
+- [A program that executes an input while it loads could not be steered](steer-could-not-run-an-executable-input.md)
+- [`steer` on a copy of a local sweep changed the original](steering-a-copied-sweep-steered-the-original.md)
+- [`submit --from --steering` dropped the checkpoint's coming changes](steering-file-dropped-a-checkpoints-changes.md)
+- [`steer` refused an open range](steering-refused-an-open-range.md)
 - [`submit` waited ten minutes for a frozen keeper](submit-hangs-when-a-keeper-goes-silent.md)
+- [A sweep gave other values than it was given](sweep-changed-its-parameters.md)
+- [A sweep whose file was edited ran two programs](sweep-mixed-an-edited-program.md)
+- [A sweep over variants of a module was taken for an edit](sweep-of-variants-was-taken-for-an-edit.md)
+- [A parameter named `step` was missing from `sweep.csv`](swept-step-had-no-column.md)
 - [Two runs whose `frames/` led to one place overwrote each other](two-folders-share-linked-frames.md)
 - [A request that could not be sent blamed the cluster](unsendable-request-blames-the-cluster.md)
 - [A script's run failed in silence](unwatched-run-fails-in-silence.md)
@@ -58,13 +101,21 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 ## Files of atoms
 
 - [A data file could lose its velocities](data-file-cut-before-velocities.md)
+- [`render` and steering gave a dump's atoms the mass 1](dump-gets-made-up-columns.md)
+- [A dump in `real` units was read as `metal`](dump-units-are-not-compared.md)
 - [`eam` ignored a file's `UNITS`](eam-ignores-the-files-units.md)
+- [A reference without atoms gave -1 vacancies](empty-reference-gives-minus-one-vacancy.md)
 - [`export` dropped the coefficients under a mixing rule](export-drops-coefficients-with-mix.md)
 - [`export` dropped a data file's pair coefficients](export-drops-pair-coefficients.md)
 - [LAMMPS could not read the export of a script with an `s` face](export-of-shrink-wrapped-script-unreadable.md)
 - [The export of a spread script lacked its molecule ids](export-of-spread-script-drops-molecules.md)
 - [An export dropped zero tilts, or came from after the script's error](export-of-zero-tilts-and-of-a-lost-atom.md)
+- [One further column `xu` moved the atoms of a tilted dump](extra-unwrapped-column-spoils-a-tilted-dump.md)
+- [An atom that was missing from a frame began its displacement again](msd-forgets-absent-atoms.md)
+- [Types named A and B were written as elements](names-of-types-are-dumped-as-elements.md)
 - [Species that are numbers were sorted as text](numeric-species-sort-as-text.md)
+- [`app = "dump"` refused ordinary dumps](ordinary-dumps-are-refused.md)
+- [`render` of a dump used another neighbour distance than its run](render-of-a-dump-has-other-distances.md)
 - [Restart and data files lost their type labels](type-labels-lost.md)
 - [`type_names` hid swapped masses](type-names-hide-swapped-masses.md)
 - [United atoms were taken for swapped masses](united-atoms-are-refused.md)
@@ -73,52 +124,98 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Gangs
 
+- [`partitions = 2 * lockstep.rank_count()` failed the run](arithmetic-on-the-rank-count.md)
+- [`system()` before `lockstep_init` hung ranks that share a core](child-takes-the-baton.md)
+- [A rank's children died too early, or never](children-of-ranks.md)
+- [`MPI_Win_allocate_shared` failed on a confined cluster](confined-shared-windows.md)
+- [Debian's MPICH could not cross hosts, and then hung in `MPI_Finalize`](debians-mpich.md)
+- [Files in a rank's working folder were hidden, and then deleted](files-of-ranks-vanish.md)
+- [The first fix for ranks' files broke four sound programs, and missed five losses](first-fix-of-ranks-files.md)
+- [Fortran's `lockstep_get(name, x)` copied nothing](fortran-get-without-room.md)
+- [Ranks that started again had forgotten that they had left, or were idle](gang-forgets-that-it-has-ended.md)
 - [A gang waited for ever, or failed, after a reset of MPI's connections](gang-waits-after-a-reset.md)
+- [An independent gang with MPI hung if it had more ranks than cores](independent-ranks-hang-in-mpi.md)
+- [A rank's exit was blamed on the network, or on other ranks](innocent-ranks-are-blamed.md)
+- [A link's `send` returned 0 after it had moved bytes](link-miscounts-sent-bytes.md)
+- [Behind a firewall with the documented ports, `md` hung in step 0](md-behind-a-firewall.md)
+- [`MPI_Comm_create_from_group` hung with Open MPI, and `MPI_Publish_name` crashed](mpi-calls-that-hung.md)
+- [Intel MPI's sums changed after a fault, and MPICH 3.3 crashed](other-mpi-libraries.md)
+- [With its own name as 127.0.1.1, a host failed `md` and hung scripts](own-name-on-loopback.md)
+- [What a rank had written to an open file was lost](ranks-files-were-never-flushed.md)
 - [Ranks on two builds of LAMMPS hung](ranks-on-two-builds.md)
 - [`render` failed for a whole sweep, and reordered a gang's dump](render-of-sweeps-and-gangs.md)
+- [A gang's saved step had no state, and the run could not go on](saved-step-without-a-state.md)
 - [The check's import of a module repeats what compiled code writes](second-import-repeats-compiled-writes.md)
+- [A seed at the top of a gang's file was dropped](seed-at-the-top-was-dropped-in-ranks.md)
+- [A finished gang failed if one rank worked on for 30 s](slow-farewell.md)
 - [A slow node that returned to a gang stopped it, or got no rank](slow-node-returns-to-a-gang.md)
+- [With a container's 64 MB of /dev/shm, `md` died of a bus error](small-dev-shm.md)
+- [A rank could not open `/dev/stderr`, and `> /dev/stdout` erased the log](standard-streams-of-ranks.md)
+- [The trial called replays exact without comparing anything, or failed a healthy run](trial-of-replays-proved-nothing.md)
 
 ## LAMMPS scripts
 
+- [An array of a petabyte counted as the machine's fault](absurd-allocation-stops-all-replicas.md)
 - [An added atom took the starting point of a lost one](added-atom-inherits-an-origin.md)
+- [An analysed `random()` shifted the script's own random numbers](analysed-variable-draws-random-numbers.md)
+- [An appended file lacked its earlier lines](appended-file-loses-its-start.md)
 - [`fix ave/time` with `start` lacked LAMMPS's first line](average-with-start.md)
+- [A spread barostat dilated about another point than LAMMPS's](barostat-keeps-the-old-centre.md)
 - [A bath heated the atoms that its group had only later](bath-on-later-group.md)
 - [Charges that were set between runs were written as zero](charge-set-between-runs.md)
 - [A valid script with `fix ave/chunk` was refused](chunk-averages-refused.md)
+- [A step published the thermo columns of an earlier timestep](columns-of-another-timestep.md)
+- [A compressed dump was now and then deleted](compressed-dump-is-deleted.md)
+- [A compute that was defined between two turns of one run was said not to exist](compute-between-two-turns.md)
 - [Under `fix deform`, what LAMMPS wrote on the way had other forces and stresses](deform-values-recomputed.md)
 - [Spread scripts knowingly differed from LAMMPS](documented-differences-of-spread-scripts.md)
 - [Under `dt/reset`, what LAMMPS wrote on the way had another timestep](dt-chosen-again-by-lammps.md)
 - [`dt/reset` began a run with the forces of later fixes](dt-reset-before-force-fix.md)
 - [`dt/reset` ignored the forces on atoms that no fix moves](dt-reset-ignores-fixed-atoms.md)
 - [A dump that LAMMPS wrote on the way forgot `thermo_modify`](dump-by-lammps-lacks-thermo-modify.md)
+- [Names of dump files pushed results out of values.csv](dump-names-fill-the-table.md)
 - [A dump of a selection can outgrow the result (open)](dump-outgrows-the-result.md)
 - [A file that a script emptied kept its old contents](emptied-file-keeps-old-contents.md)
 - [Our `compute pe/atom` crashed a hybrid with `smd/tlsph`](energies-crash-a-hybrid-of-smd.md)
+- [`export` crashed where `lj/cut` mixes its coefficients](export-crashes-on-mixed-coefficients.md)
+- [`export` wrote zeros as the coefficients of `lj/long/coul/long`](export-writes-zero-coefficients.md)
+- [A full folder cut a script's files in silence](failed-writes-cut-files.md)
+- [A script's `defects.dump` failed a run with the view `defects`](file-named-like-a-views-dump.md)
+- [Long headers, YAML averages and .lzma dumps were damaged](files-damaged-by-steps.md)
 - [A finished `lj/cut` script counted as another program](finished-script-is-refused.md)
+- [`fix print` lost lines when it took its timesteps from a file](fix-print-skips-times.md)
 - [After `minimize` and `reset_timestep`, the first frame had the atoms from before](frame-from-before-minimize.md)
 - [A frame was lost when `run 0` followed `reset_timestep`](frame-lost-at-run-0.md)
 - [Atoms that joined a held group later were held from the start](grip-on-later-group.md)
 - [A group by id or type was empty if LAMMPS had changed atoms earlier](group-emptied-by-handover.md)
 - [The step in which `fix halt` ended a run had the columns of an earlier line](halted-script-publishes-stale-columns.md)
+- [The latest run could not grow in an included file](included-run-cannot-grow.md)
 - [`kinetic_energy` failed for a script in `units real`](kinetic-energy-fails-in-real-units.md)
 - [A thermostat on moved atoms got past the trial of a large system](large-late-group-untried.md)
 - [A linked script read another folder's files](links-make-a-script-read-another-file.md)
+- [A long scan of `run 0` was taken for an endless loop](long-scan-is-taken-for-endless.md)
+- [A loop after `shell cd` was refused](loop-after-shell-cd.md)
 - [Draws in the order of the atoms differ after a spread run](loop-local-after-a-run.md)
 - [A `minimize` was never cut into steps](minimize-is-never-saved.md)
 - [`reset_timestep` under `fix move` could get past the trial](move-and-reset-timestep.md)
+- [A finished script was another program once its folder was renamed](moved-script-is-refused.md)
+- [`msd` jumped when a finished script was extended](msd-jumps-in-an-extended-script.md)
 - [A script's `msd` took a stretch for a jump, or a jump for a stretch](msd-lacks-a-remap.md)
 - [On one node, `msd` counted from the end of step 0](msd-origin-on-one-node.md)
 - [`msd` began again when it was switched on at a resume](msd-restarts-after-a-resume.md)
 - [A script's `msd` began again after `delete_atoms` in a tilted box](msd-restarts-after-a-tilt.md)
 - [`msd` jumped in a branch that opened a face](opened-branch-msd-jumps.md)
+- [What a script printed after `log none` was lost](printed-results-vanish-without-a-log.md)
 - [A dump of `fix property/atom` had only zeros](property-atom-dumped-as-zero.md)
 - [A slab at a periodic face got other atoms after a run](region-group-after-run.md)
+- [The rehearsal refused scripts that the dynamics make valid](rehearsal-guesses-are-binding.md)
+- [A renamed column replaced `time`, or failed the run](renamed-column-replaces-a-value.md)
 - [A replay that was longer than a batch job never ended](replay-begins-again.md)
 - [`temp/rescale` left out the atoms of `fix move`](rescale-with-moved-atoms.md)
 - [A spread script mixed anew the cross terms of its restart file](restart-cross-terms.md)
 - [Restart files within a `minimize` between runs were not written](restart-in-minimize-lost.md)
 - [With over 26 groups, an added atom took a lost one's starting point](reused-id-with-many-groups.md)
+- [An `&` within triple quotes joined nothing](rows-in-triple-quotes.md)
 - [An energy that was taken after `run 0` ignored `thermo_modify norm`](run-0-then-energy.md)
 - [A result that was taken after `run 0` came from before it](run-0-then-force.md)
 - [A one-node script's analysis used other masses than LAMMPS](script-analysis-uses-first-masses.md)
@@ -129,16 +226,22 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A script that gave up with `quit 3` counted as finished](script-that-quits-succeeds.md)
 - [A script's per-atom values were not those of their step](script-values-of-another-timestep.md)
 - [A script whose later box is small stopped midway](script-with-smaller-box-stops.md)
+- [A script for phonons was said to compute nothing](script-without-a-run-is-refused.md)
+- [A second correction brought back the first failed step's files](second-correction-brings-back-files.md)
 - [A second `restart` command lost the files of the first](second-restart-command-drops-first.md)
 - [`set image` after a spread run gave other unwrapped positions](set-image-after-a-run.md)
+- [`shell mv` of a folder failed](shell-mv-of-a-folder.md)
+- [A script's snapshot was checked only in the first step of a run](snapshot-is-checked-only-once.md)
 - [The analysis of a spread script had the forces without the fixes](spread-analysis-force-lacks-fixes.md)
 - [The log of a spread script lacked LAMMPS's warnings](spread-log-lacks-warnings.md)
 - [A spread script stopped at a random command between its runs](spread-random-command-lacks-definitions.md)
 - [A spread script's `v_name` was NaN in some of its runs](spread-value-is-nan-in-a-later-run.md)
 - [Between runs, a spread script printed the temperature from before `velocity`](stale-temperature-after-a-frame.md)
 - [`steps` did not stop a script with a long `minimize`](steps-ignored-with-long-minimize.md)
+- [Styles without energies of single atoms were refused](styles-without-atom-energies.md)
 - [Two more kinds of substitution hid that a script's length depends on a result](substituted-style-hides-a-result.md)
 - [Printing the force on a new group kept a script on one node, with no line named](sum-over-a-new-group.md)
+- [A sweep over a word that is no variable succeeded](sweep-of-a-keyword.md)
 - [A published text was taken for a file](text-taken-for-a-file.md)
 - [A thermostat's energy was printed as 0](thermostat-energy-printed-as-zero.md)
 - [A dump's threshold did not count among what its last frame had computed](thresh-frame-then-velocity.md)
@@ -148,34 +251,54 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [The time counted the iterations of a first `minimize`](time-counts-first-minimize.md)
 - [A step could hold two spare copies of LAMMPS's memory](two-copies-of-lammps-at-once.md)
 - [Two files of a script got one published name](two-files-get-one-name.md)
+- [A script read a stale file, or two of its files became one](two-names-for-one-file.md)
 - [A large system stopped at its second run, where two thermostats overlap](two-thermostats-stop-midway.md)
+- [Typographic quotes froze what `fix print` wrote](typographic-quotes-freeze-values.md)
 - [A branch restarted `msd` in silence](upgrade-branch-restarts-msd.md)
+- [A `#` in a variable's value cut its command](values-are-parsed-twice.md)
+- [A dump with full precision failed its run in the last step](wide-dump-lacks-steps.md)
 
 ## Molecular dynamics
 
 - [An added stage could give another run](added-stage-differs-from-the-start.md)
+- [With an `s` or `m` face, a barostat followed `timesteps_per_step`](barostat-ignores-moving-faces.md)
+- [`md` stopped if one side shrank to a seventh within a step](box-shrinks-within-a-step.md)
 - [The bundled Stillinger-Weber shared energy otherwise](bundled-sw-shares-energy-otherwise.md)
 - [Stochastic rescaling of all atoms was too cold](csvr-too-cold.md)
 - [The default cutoff left out unlike pairs](default-cutoff-ignores-pair-sigmas.md)
+- [A thin box or a short cutoff shortened the neighbour distance](default-distances-follow-the-box.md)
 - [The domains decided digits under a short timestep](domains-decide-digits-at-short-timesteps.md)
+- [An EAM table with a spare value was shifted, and valid files were refused](eam-tables-are-shifted.md)
 - [An escaped atom stopped REBO](escaped-atom-stops-rebo.md)
+- [`md`'s exact sums were shown for only a hundred million terms](exact-sums-of-many-atoms.md)
 - [A file named `meam` got the run refused](file-named-like-the-style.md)
+- [Atoms that an XYZ file fixes moved](fixed-atoms-of-an-xyz-file-move.md)
+- [After a very hard collision under EAM, a healthy node was set aside](hard-collision-accuses-a-node.md)
 - [After a very hard collision, the digits followed the cores](hard-collision-digits-follow-cores.md)
 - [One hard collision stopped `md`](hard-collision-stops-md.md)
+- [A kinetic energy beyond the exact sums went unnoticed within a step](huge-kinetic-energy-within-a-step.md)
 - [The Langevin thermostat was too cold](langevin-too-cold.md)
 - [`floor(np.log10(1000))` was 2 in users' functions](logarithms-of-powers.md)
 - [The bundled Stillinger-Weber read past its table](md-bundled-potential-read-past-its-table.md)
+- [Small runs of `md` crashed under `ulimit`](md-fails-under-ulimit.md)
+- [Listing all neighbours wrote past an array](md-neighbour-ranges-overrun.md)
 - [An overlap in a wall switched off all other forces](md-overlap-in-a-wall.md)
 - [Nodes took LAMMPS's potential file in place of the lab's](md-submit-ignores-lab-potentials.md)
 - [The minimizer swung between two states](minimizer-cycles-for-ever.md)
+- [A group of one atom was given a temperature](one-atom-gets-a-temperature.md)
+- [`md` refused the files that OVITO writes by default](ovitos-files-are-refused.md)
+- [With `adaptive_dt`, the digits of a symmetric system followed the cores](pacer-follows-the-cores.md)
 - [A potential whose path leads nowhere came from the wheel, and not from the lab](path-to-potential-skips-lab-collection.md)
+- [Frozen atoms jumped to the opposite face, or off their plane](resting-atoms-change-their-coordinates.md)
+- [A run of 0.8.0 went on with corrected physics, and was not told](resumed-run-is-not-told-of-corrected-physics.md)
 - [A short ZBL ignored its factor and `compute no`](short-zbl-escapes-the-kernel-check.md)
 - [A box that shrank stopped `md`](shrinking-box-stops-md.md)
 - [A submitted script ran with the wheel's potential in place of the lab's](submit-ignores-lab-potentials.md)
 - [Tables that a potential's file names were not found](tables-named-by-a-potential-file.md)
 - [A kernel dropped Tersoff's `shift`](tersoff-shift-escapes-the-kernel-check.md)
 - [The analysis did not follow an undivided axis that shrank](thin-box-that-shrinks.md)
-- [Listing all neighbours wrote past an array](md-neighbour-ranges-overrun.md)
+- [One cell under a long cutoff failed with "a domain shares too many atoms"](tiny-cell-runs-out-of-routes.md)
+- [An XYZ file started with stale velocities](xyz-with-two-velocities.md)
 
 ## Placement and moving cores
 
@@ -186,16 +309,27 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Programs and their inputs
 
+- [A factory's argument was replaced by a module's fresh cache](argument-was-replaced-by-a-modules-cache.md)
 - [A script's function under `functools.lru_cache` did not load on the nodes](cached-function-does-not-travel.md)
 - [Changed code got the steps that the nodes had finished](changed-code-gets-old-steps.md)
 - [More kinds of a module's setting could be changed unnoticed](changed-number-or-default-is-ignored.md)
 - [A factory's task that held a handle was taken for another, or never shipped](closure-with-a-handle-is-mistaken.md)
 - [A run that had ended early accepted a changed program, and exited with 0](ended-run-accepts-changed-program.md)
 - [An inline run printed "Error in sys.excepthook" at its exit](error-at-the-exit-of-an-inline-run.md)
+- [A factory drew from the script's `random.seed`](factory-drew-from-the-scripts-random-seed.md)
+- [A factory lost `may_change` of an input](factory-forgot-may-change.md)
+- [An input that a factory held as text neither travelled nor was refused](factory-held-an-input-as-text.md)
+- [A factory resumed with a changed input that its script had read](factory-resumed-with-a-changed-input.md)
+- [Members of a factory's sweep failed at random](factory-sweep-failed-members-at-random.md)
 - [Tasks from a factory stalled the first step](factory-tasks-stall-the-start.md)
+- [A factory was refused for the changed input of another run](factory-was-refused-for-another-runs-input.md)
+- [A factory was refused if its script had a task at its top](factory-with-a-top-level-task-was-refused.md)
+- [What a pickled factory set went to a copy](factorys-setting-went-to-a-copy.md)
 - [A resume accepted a changed table of a `force` function](force-function-data-is-not-physics.md)
 - [The check of a program's modules emptied a file of the user's](fresh-import-empties-a-file.md)
 - [What a script set on a module's function, or in a `ContextVar`, was dropped](function-settings-do-not-travel.md)
+- [A further value in a script's sweep failed its finished members](further-values-failed-a-scripts-sweep.md)
+- [Settings that a library hides, and some of the standard library, were lost](hidden-library-settings-were-lost.md)
 - [`run --inline` exited with 0 when a task called `sys.exit()`](inline-run-exits-0-with-steps-missing.md)
 - [A module that was rewritten within a second was run in its old version](inline-runs-stale-helper-bytecode.md)
 - [Under a debugger, a program got the modules of the one before](inline-shares-modules-between-programs.md)
@@ -212,10 +346,13 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A crystal that yielded under a barostat stopped the run](load-stops-midway.md)
 - [A class that no import finds was another class in each worker](local-class-differs-between-workers.md)
 - [Long lists overflowed the identity](long-lists-overflow-the-identity.md)
+- [A member with a long value resumed with a function's old code](member-with-a-long-value-resumed-with-old-code.md)
 - [A package named in `import_module` was not checked](missing-package-found-late.md)
 - [A script that used `mpmath` could not be submitted](module-of-its-own-class-cannot-travel.md)
 - [A value that a script set in its own module was ignored by the run](module-values-do-not-travel.md)
 - [Nodes ran a program with another identity than the submitted one](nodes-run-another-identity.md)
+- [A notebook factory's task lacked a submodule](notebook-factory-lost-a-submodule.md)
+- [What an object's `warm_up` set went to a copy](objects-warm-up-set-a-copy.md)
 - [A proxy object in a program with a factory of tasks failed its load](odd-value-stops-the-search-for-tasks.md)
 - [An own package was parted from the file that it names](package-input-misplaced.md)
 - [A prepared input that was named from `__file__` failed on the nodes](prepared-input-beside-file.md)
@@ -223,10 +360,13 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A program that restored its environment was refused](restored-environment-counts-as-read.md)
 - [A run that began as a `Program` object and went on as a file had each class twice](resume-by-file-splits-classes.md)
 - [A resumed `Program` object ran the old code of its state](resume-keeps-old-class.md)
+- [`lockstep.run` loaded a factory as for a new run](resumed-factory-forgot-its-run.md)
 - [A resumed `Program` object kept the old code of a function in its state](resumed-object-keeps-old-function.md)
 - [After an inline run, a script's class kept its old parameters](script-class-keeps-old-globals.md)
 - [A script's classes and closures meant something else on the nodes](script-is-rebuilt-differently-on-nodes.md)
+- [A script's own CSV dialect refused its factory](scripts-own-csv-dialect-refused-its-factory.md)
 - [The check's import of a module went otherwise than the user's own](second-import-differs-from-the-first.md)
+- [A setting in a library's variable, a cached singleton or a view still went to a copy](settings-in-libraries-caches-and-views-went-to-a-copy.md)
 - [A module that only the script imported changed a setting, and the nodes ignored it](setup-module-is-not-imported-on-nodes.md)
 - [Shipping kept dead blocks, and failed a run that fits](shipped-inputs-stay-held.md)
 - [A shipped task ran another closure](shipped-task-runs-another-closure.md)
@@ -234,6 +374,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A script's program failed on the nodes if a spawned process submitted it](spawned-script-does-not-travel.md)
 - [`status` looked for the cluster of an inline run](status-of-an-inline-folder.md)
 - [A notebook's run went on with another input file](swapped-input-within-one-process.md)
+- [A sweep dropped the script's settings of libraries](sweep-dropped-library-settings.md)
 - [A run imported the researcher's live module](sys-path-beats-the-bundled-module.md)
 - [A task of the same name in another module got the old run's results](task-of-the-same-name-gets-old-results.md)
 - [Inline runs in two threads got each other's blocks](threaded-inline-runs-swap-inputs.md)
@@ -243,12 +384,16 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Saving, recovery and sick nodes
 
+- [A failure of the program pardoned a node's wrong numbers](acquittal-pardoned-wrong-numbers.md)
 - [One bad sector in an archive kept its node down](bad-sector-in-archive-kills-node.md)
 - [A run waited for a link that broke during a repair](broken-link-during-repair.md)
+- [A checkpoint dropped the steps in doubt](checkpoint-dropped-the-steps-in-doubt.md)
+- [`checkpoint` of a run with two histories hung](checkpoint-of-two-histories-hung.md)
+- [The status was clean while both copies shared a rack](clean-status-with-copies-in-one-rack.md)
 - [Damage to a segment's newest batch reads as a torn write](damage-in-the-newest-batch.md)
-- [A reused file of a gang's state came back with two names](reused-state-file-with-two-names.md)
 - [Workers could wait for ever on a broken board's lock](dead-holder-hangs-waiters.md)
 - [A dead home was replaced only when its run finished a step](dead-home-waits-for-a-step.md)
+- [The steps in doubt could begin after the first spoilt one](doubts-began-too-late.md)
 - [A drain ended before a stopped run's program was copied](drain-loses-a-stopped-runs-program.md)
 - [`drain` called a forgotten node drained while it had the only copies](drain-of-forgotten-node.md)
 - [`drain` called silent nodes drained that had the only copies of results](drain-of-silent-home.md)
@@ -256,65 +401,102 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A drain waits for a run that only an operator can move](drain-waits-for-an-operator.md)
 - [A run waited for a node that had been called drained](drained-node-is-awaited.md)
 - [A run that had just ended was called short of copies](ended-run-seems-short-of-copies.md)
+- [Failed automatic checkpoints filled the shared folder](failed-checkpoints-pile-up.md)
 - [A run that stopped in its first step could be refused for its own copies](first-step-refused-for-its-own-disk.md)
 - [Blocks that arrived under a `ulimit` failed a run that fits](full-arena-skips-recovery.md)
+- [A run with `--nodes-max` gave a healed node no task during its probation](full-crew-kept-a-healed-node-out.md)
+- [One full disk made every submit fail](full-keeper-refused-every-submit.md)
 - [A run from the time of two machines waited for either one for ever](grown-cluster-waits-for-one-host.md)
+- [A node whose loss cost no recovery dropped its program when it healed](healed-guest-loaded-again.md)
+- [A healed node ran the long tasks of all others, one after the other](healed-node-collected-long-tasks.md)
 - [A healed node did nothing for over 30 s](healed-node-idle-with-wide-tasks.md)
 - [A healed node missed a step while it loaded the program again](healed-node-misses-step-while-loading.md)
 - [A healed node got no work from a run with one wide task](healed-node-of-one-partition-run-waits.md)
+- [A wide task that hangs once holds its run up for good](hung-wide-task-holds-a-run.md)
 - [A link was closed as idle with bytes still unsent](idle-link-drops-unsent-bytes.md)
+- [A large result on a slow disk could not be read](large-result-on-a-slow-disk.md)
 - [A crowded node ran tasks of a step that was saved](late-guests-simulate-a-saved-step.md)
+- [A run's later steps filled the disk for good](later-steps-take-the-oldest-steps-room.md)
+- [Only 32 names of tasks were compared](later-task-names-were-not-compared.md)
 - [Results that readers had seen were taken back](lone-machine-takes-results-back.md)
+- [No cluster took a checkpoint with very many blocks](long-manifest-refuses-a-checkpoint.md)
 - [A run whose program was lost waited without saying why](lost-program-hangs.md)
 - [Hundreds of stopped runs jammed the leader, and were left out of its list](many-stopped-runs-jam-the-leader.md)
+- [When more nodes returned than a gang has ranks, some never simulated](more-nodes-returned-than-ranks.md)
 - [A node whose links lost only large packets forced a recovery every few seconds](mtu-black-hole-never-set-aside.md)
 - [A new run stopped with "result 0 may have been seen"](new-run-stops-after-a-restore.md)
 - [A node behind a firewall forced a recovery every 4 s](one-way-cut-never-set-aside.md)
+- [A probation of 12 s and a step of 15 s left a gang no slack](probation-left-a-gang-no-slack.md)
+- [A long random task was run four times after every restart](random-task-was-compared-again.md)
+- [Ranks left a wrong node before any probe had tried it](ranks-left-a-node-unprobed.md)
 - [A passing read error cost a copy, even the last](read-error-drops-last-copy.md)
+- [A recovery gave partitions to a node that was still loading](recovery-waited-for-a-loading-node.md)
 - [Nodes that went in turn put off a stopped run's repair](repair-put-off-node-by-node.md)
 - [A disk's rest kept a healed node from working within 30 s](resting-disk-delays-a-heal.md)
 - [Restoring step 0 deleted the run](restoring-step-0-deletes-run.md)
 - [A recovery could publish a result that came from another node's bad file](result-from-another-nodes-bad-file.md)
 - [A run stops for a result that was never published](result-stored-before-its-state.md)
+- [Steps were saved on a block that had rotted](reused-state-block-has-rotted.md)
+- [A reused file of a gang's state came back with two names](reused-state-file-with-two-names.md)
+- [One bad bit in an archive's index lost all its results](rotten-index-hides-good-rows.md)
 - [A run that ended in its first step was never searched](run-ended-before-first-step-never-rests.md)
 - [A healthy run was called short of copies](short-of-copies-flickers.md)
 - [A link that was slow for half a minute hung the run for good](slow-link-loses-a-vouch.md)
 - [After one lost result, no snapshot was deleted again](snapshots-never-freed-after-lost-result.md)
 - [A space hid that a script's length depends on a result](space-hides-a-result.md)
 - [A folder's note named silent nodes after they were back](stale-note-of-a-lost-snapshot.md)
+- [The status called a sound result lost](status-calls-a-sound-result-lost.md)
+- [A steer leaked memory](steer-leaked-notes.md)
 - [A suspended run waited for a leader, and looked idle to one](suspended-runs-are-forgotten.md)
+- [One swallowed handshake between two vaults holds a run up for good](swallowed-handshake-holds-a-run.md)
 - [A machine that woke from a freeze was set aside for hanging tasks](thawed-machine-is-set-aside.md)
+- [Two resets during one large copy rolled the run back](two-resets-roll-a-run-back.md)
 - [A run on two machines waited for the dead one after a change of leader](two-voters-wait-for-one-machine.md)
+- [Between its upgrade and its restart, a host computed under the old release's name](upgraded-host-computed-under-the-old-name.md)
 - [The snapshots of an active run that waits were never checked](waiting-run-is-not-scrubbed.md)
 
 ## Sharing a cluster
 
 - [A run that waited for silent machines kept its cores idle](a-waiting-run-kept-its-cores.md)
+- [Confinement refused shared values, `tmpfile` and the compiled adapter](confinement-refuses-ordinary-calls.md)
 - [Cores swung between runs whose costs were constant](cores-swing-between-runs.md)
 - [Endless tasks kept all of a node's cores but one](endless-tasks-keep-all-cores-but-one.md)
 - [A run that was losing nodes blamed its program](false-cause-when-sharing.md)
 - [A run was moved to a freed node with too little memory](freed-small-node-fails-a-run.md)
+- [Full disks failed a confined run, or stalled it](full-disk-fails-a-confined-start.md)
 - [A hung task held up another user's run](hung-task-holds-another-run.md)
+- [A node that was slow once stayed slow while it was idle](idle-node-stayed-slow.md)
 - [A write for a later step made its run look starved](later-write-counted-as-starved.md)
+- [A long task was suspended only once](long-task-was-suspended-only-once.md)
 - [Another user's long tasks starved a run on nodes of one core](long-tasks-starve-on-small-nodes.md)
 - [Another user's long tasks took most of a run's fair share](long-tasks-starve-other-user.md)
 - [A new leader took nodes whose memory a run needed](new-leader-forgets-a-run-s-size.md)
 - [A new run of long tasks took every core of the cluster](new-run-of-long-tasks-takes-every-core.md)
 - [`checkpoint --no-pause` paused a queued run](no-pause-checkpoint-pauses-queued-run.md)
 - [Passing a node to another run killed its tasks](node-handover-kills-running-tasks.md)
+- [A queued run that could never fit kept every sick node in service](oversized-run-kept-sick-nodes.md)
 - [A queued run failed for good while nodes were away](queued-run-fails-while-nodes-return.md)
 - [A queued run waited for nodes that had long been replaced](queued-run-keeps-dead-voters.md)
+- [A task's read-only folder was never removed](read-only-folder-blocks-erase.md)
+- [Runs of 0.7.0 with a pair style failed on a confined cluster](restarted-fork-server-forgets-the-gang.md)
 - [Short tasks got almost no time on a node with more runs than cores](short-tasks-starved-on-crowded-nodes.md)
 - [A `Snapshot` gave another run's blocks](snapshot-object-reads-another-run.md)
 - [Runs that only stored copies on a node took a share of its memory](storing-runs-take-a-share-of-memory.md)
+- [A confined task could read its host's keys](tasks-read-the-hosts-file.md)
 - [A node kept its turns out of phase after its clock was put right](turns-keep-old-clock.md)
 - [A run never had its turn on all its nodes at once](turns-out-of-phase.md)
 - [Nodes of unequal size gave users unequal shares](unequal-nodes-gave-unequal-shares.md)
+- [A run of wide tasks got 8 of 256 cores](wide-tasks-lost-their-share.md)
 
 ## Slurm jobs
 
+- [`stop --slurm --erase` after a plain stop erased nothing, with exit status 0](erase-after-a-stop-in-slurm.md)
 - [A takeover that failed forgot the hosts to which it had moved the run](failed-takeover-forgets-hosts.md)
 - [A batch job called a folder complete that lacked the last snapshot](job-complete-without-last-snapshot.md)
+- [A job for another program went on from the folder's checkpoint](job-continues-another-program.md)
+- [After a requeue, a job kept fewer snapshots than a result asked for](job-drops-requested-snapshots.md)
+- [A job deleted all that its tasks had printed](job-erases-what-tasks-print.md)
+- [A requeued job went past a result that fails the run](job-goes-past-a-failing-result.md)
 - [A result that was lost long ago made a takeover go back to its checkpoint](old-gap-costs-a-takeover.md)
 - [A job with some of the hosts spoiled the copies for the job that got all](partial-takeover-spoils-copies.md)
 - [After an error in the analysis, the next Slurm job discarded saved steps](slurm-analysis-error-discards-saved-steps.md)
@@ -339,6 +521,8 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A takeover gave up on steps of a few minutes](slurm-takeover-gives-up-on-long-steps.md)
 - [A takeover went past missing results](slurm-takeover-leaves-gaps.md)
 - [`status` failed for the folder of a Slurm job that had ended](status-of-ended-job.md)
+- [Three tests could fail by chance](tests-race-with-processes.md)
+- [Variables for a user's own `srun` stopped a job](users-srun-variables-stop-a-job.md)
 
 ## Starting, stopping and upgrading
 
@@ -372,6 +556,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A structured array lost `align=True`](aligned-records-lose-alignment.md)
 - [`allsum` of empty lists gave `None`](allsum-of-empty-lists.md)
 - [The analysis got a widened box at an open face](analysis-gets-a-widened-box.md)
+- [Every run left a mapping in each agent](collected-board-keeps-its-mapping.md)
 - [A comparison waited for a long task beside an idle core](comparison-waits-beside-an-idle-core.md)
 - [A task's crashes on other nodes were not counted](crashes-on-peers-were-not-counted.md)
 - [A standby on crowded CPUs never took over](crowded-standby-never-leads.md)
@@ -393,6 +578,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Senders that were a step ahead took their reader's room](next-step-takes-the-readers-room.md)
 - [A NumPy integer as `outputs` killed the worker](numpy-count-of-outputs.md)
 - [NumPy's integers were not taken as counts](numpy-integers-as-counts.md)
+- [A sound node was convicted for the order of a set](order-of-a-set-convicted-a-node.md)
 - [One partition's block was published in silence](publish-of-one-partition.md)
 - [`publish` wrote what a value held at the end of `analyse`](publish-reads-value-late.md)
 - [A `np.recarray` from a neighbour failed inside NumPy](recarray-block-is-unusable.md)
@@ -415,6 +601,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 ## The dashboard
 
 - [The dashboard mixed two runs, and six smaller untruths](dashboard-mixes-two-runs.md)
+- [The dashboard showed seven things falsely](dashboard-showed-false-figures.md)
 - [Three small untruths on the dashboard](dashboard-small.md)
 - [A finished run was given the verdict on its last steps](last-verdict.md)
 - [A folder that begins late had coarse plots](late-folder-coarse-plots.md)
@@ -433,6 +620,8 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Python 3.13 refused an existing etcd with an ordinary root certificate](existing-etcd-on-python-3-13.md)
 - [A `resume FILE` that failed undid another order](failed-resume-undoes-another-order.md)
 - [A node accepted a grant of a replaced ledger's leader](grant-of-a-replaced-ledger.md)
+- [`cluster host stop` waited until the runs' rest was over](host-stop-outlasts-the-rest.md)
+- [Ctrl-C on `checkpoint` left a cancelled run running](interrupted-checkpoint-restarted-a-cancelled-run.md)
 - [After the loss of the ledger, `fetch` went past results on silent nodes](lost-ledger-forgets-silent-homes.md)
 - [A drain after a restore lost to an older order](older-drain-order-wins.md)
 - [A pause during the upload was confirmed and ignored](pause-during-upload-is-ignored.md)
@@ -447,8 +636,14 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`resume` could leave a run stopped](resume-leaves-run-stopped.md)
 - [A run was resumed without its program](resume-of-a-killed-upload.md)
 - [A node's retry wrote an old term over a newer one](retried-term-replaces-a-newer-one.md)
+- [A machine that returned brought back a drain that had been undone](returned-machine-brought-back-a-drain.md)
 - [A leader whose clock was behind reordered the queue](set-clock-reorders-the-queue.md)
+- [After a restore, a later steer hid a confirmed one](steer-hidden-by-a-later-one.md)
+- [A steered run failed when given-up machines returned, and asked for nodes that were up](steered-run-failed-when-machines-returned.md)
 - [Results that left no trace were replaced in silence](untraced-results-replaced.md)
+- [A waiting `drain` undid a later `drain --undo`](waiting-drain-overrides-its-undo.md)
+- [A resume that waited for a pause undid a later cancel](waiting-resume-undid-a-later-cancel.md)
+- [A wrong clock chose between a stop and a resume in silence](wrong-clock-chose-an-order.md)
 
 ## The toolkit and the analysis
 
@@ -456,15 +651,27 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Under `fix deform`, neighbour computes of atoms at a periodic face differ from serial LAMMPS's](centrosymmetry-at-a-face-under-tension.md)
 - [On one node, `centrosymmetry` was NaN at the defects of a wide lattice](centrosymmetry-is-nan-in-a-wide-lattice.md)
 - [A few atoms had another structure than in OVITO](diamond-differs-from-ovito.md)
+- [The new reference lacked atoms that a script removed within its first step](first-reference-loses-deleted-atoms.md)
+- [A dump of a two-dimensional run had no neighbours](flat-dump-has-no-neighbours.md)
+- [A flat sheet had false defects where tiles meet](graphene-has-defects-at-the-cuts.md)
+- [A small inclusion made most of a crystal `other`](inclusion-hides-the-crystal.md)
+- [In `si` and `nano` units a gas was one cluster, and structures were missing](lengths-ignore-the-units.md)
+- [A simulation's own array `starts` stopped the run](own-array-named-starts.md)
+- [A rank hung if its parent had used OVITO](rank-hangs-on-ovitos-exit-handler.md)
 - [g(r) used another volume in an open box](rdf-uses-another-volume-in-open-boxes.md)
 - [Reductions of positions, and thresholds on them, differed from LAMMPS's](reduce-of-wrapped-positions.md)
+- [Strain and vacancies left out the first step](reference-is-taken-after-the-first-step.md)
 - [`render` drew grey atoms for stresses that a snapshot lacked](render-draws-missing-stresses.md)
 - [`render` made nothing if a replica had ended early](render-fails-when-a-replica-ends-early.md)
 - [`render` did not find the modules beside a run file](render-misses-own-modules.md)
 - [`render` overwrote a run's frames](render-overwrites-frames.md)
 - [`save_atoms` lost atoms in a program without `neighbours`](save-atoms-drops-migrating-atoms.md)
 - [A sheet between `s` faces had no neighbours, and a slab's export had too much room](sheet-between-open-faces.md)
+- [A single sheet got numbers for its strain and its surface](sheet-gets-strain-and-surface.md)
+- [Three small differences from OVITO did not come again](small-differences-from-ovito.md)
 - [Partitions disagreed about the neighbour distance](stale-first-shell.md)
+- [Steering to `mass` gave NaN for a script's spheres](steered-masses-of-spheres-are-nan.md)
+- [In two dimensions, strain counted an atom's images along z](strain-in-a-plane-counts-images.md)
 - [An element that the input lacked shifted the types](toolkit-absent-element-shifts-types.md)
 - [The toolkit dropped atoms outside a file's box](toolkit-drops-atoms-outside-open-box.md)
 - [The toolkit forgot the images of an atom that a neighbour had](toolkit-forgets-images-across-cells.md)
@@ -480,4 +687,5 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`save_atoms` turned every own array into floats](toolkit-turns-integers-into-floats.md)
 - [A `total` lost atoms at the longest `reach`](total-drops-atoms-at-full-reach.md)
 - [Users' functions were tested too little](total-is-tested-along-one-axis.md)
+- [A `total` of tiny numbers, or of no atoms, passed for a sum](total-of-tiny-numbers-is-not-tested.md)
 - [A maximum over a solute passed for a sum](total-takes-maximum-for-a-sum.md)
