@@ -151,15 +151,16 @@ def drain(
             f"That puts {'; '.join(known.at_risk)} at risk."
         )
     _order(leader, request)
-    told, tell_at, up_since = "", time.monotonic() + _TELL_EVERY_S, 0.0
+    told, tell_at, up_since = "", time.monotonic() + _TELL_EVERY_S, time.monotonic()
     while draining and wait and present:
         nodes = {each.member.name: each for each in leader.survey().nodes}
         states = {name: each.state for name, each in nodes.items()}
         if states.get(node) == "drained":
             return
+        up_since = up_since if states.get(node) == "up" else time.monotonic()
         if states.get(node) == "up":
             # A leader with a lost ledger needs a moment to hear of the drain from the nodes.
-            if time.monotonic() - (up_since := up_since or time.monotonic()) > _LEADER_S:
+            if time.monotonic() - up_since > _LEADER_S:
                 raise LockstepError(f"{node} was taken back into service before it was drained")
         elif states.get(node) != "draining":
             raise LockstepError(f"{node} went {states.get(node, 'away')} before it was drained")
