@@ -136,6 +136,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A gang waited for ever, or failed, after a reset of MPI's connections](gang-waits-after-a-reset.md)
 - [An independent gang with MPI hung if it had more ranks than cores](independent-ranks-hang-in-mpi.md)
 - [A rank's exit was blamed on the network, or on other ranks](innocent-ranks-are-blamed.md)
+- [Two threads ran on a node with one core](launcher-runs-beside-a-new-rank.md)
 - [A link's `send` returned 0 after it had moved bytes](link-miscounts-sent-bytes.md)
 - [Behind a firewall with the documented ports, `md` hung in step 0](md-behind-a-firewall.md)
 - [`MPI_Comm_create_from_group` hung with Open MPI, and `MPI_Publish_name` crashed](mpi-calls-that-hung.md)
@@ -458,6 +459,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 ## Sharing a cluster
 
 - [A run that waited for silent machines kept its cores idle](a-waiting-run-kept-its-cores.md)
+- [A node that was once slow crashed the leader under another policy](benched-node-crashed-the-leader.md)
 - [Confinement refused shared values, `tmpfile` and the compiled adapter](confinement-refuses-ordinary-calls.md)
 - [Cores swung between runs whose costs were constant](cores-swing-between-runs.md)
 - [Endless tasks kept all of a node's cores but one](endless-tasks-keep-all-cores-but-one.md)
