@@ -14,4 +14,7 @@ No garbage collection ran in those threads, which was our first guess.
 
 **Fix.** The launcher now sleeps from the fork until the new rank sleeps.
 
-**Still open.** The other two overlaps remain, and no test shows the first for sure.
+**A fourth overlap.** In 48 further runs on crowded CPUs, each launcher named its phase, and the watch was five times as fine. None broke P4. The two near misses were both a launcher that had been dismissed, beside a worker.
+Closing took it 9 to 14 ms of CPU time: 3 ms to read its ranks' memory maps, and up to 3.5 ms to remove their shared memory. On a node it now does neither. The ranks' segments lie in the gang's folder, which the janitor removes once the launcher has ended.
+
+**Still open.** The look and the mending of links remain, and so does the removal of the working folder, at 1 to 2 ms. No test shows any of these overlaps for sure.

@@ -169,8 +169,10 @@ class Launcher:
         return work.Turned(reports, work.Usage(wall_s, cost_s, cpu_s), turn_s, self._may_replay)
 
     def close(self) -> None:
-        for pid in self._pids():
-            remove_segments(pid)
+        """On a node, it may hold no core now, so it leaves the costly work to the janitor."""
+        if not self._agent:  # Only those ranks lack the preloaded library.
+            for pid in self._pids():
+                remove_segments(pid)
         orphans.kill_children(self._pids())
         if self._orphans:
             self._orphans.kill(self._pids())
@@ -178,7 +180,8 @@ class Launcher:
             self._working.remove()
         self._close_links()
         os.close(self._batons.fd)
-        self._scratch.remove()
+        if not self._agent:
+            self._scratch.remove()
 
     def _pids(self) -> list[int]:
         return [child.pid for child in self._children if child.pid]
