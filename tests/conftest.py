@@ -1,4 +1,5 @@
 import itertools
+import locale
 import os
 
 import pytest
@@ -13,6 +14,7 @@ from lockstep.node.cpus import usable_cpus
 settings.register_profile("lockstep", deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.load_profile("lockstep")
 
+_LOCALE = locale.setlocale(locale.LC_ALL)
 _CPUS = usable_cpus()
 _LANES = [_CPUS[at : at + 4] for at in range(0, len(_CPUS) - 3, 4)] or [_CPUS]
 _LANE = pytest.StashKey[list[int]]()
@@ -37,6 +39,12 @@ def _in_its_lane(request):
     os.sched_setaffinity(0, request.node.stash.get(_LANE, allowed))
     yield
     os.sched_setaffinity(0, allowed)
+
+
+@pytest.fixture(autouse=True)
+def _in_the_first_locale():
+    """Tests that call OVITO themselves change it, and a later factory is refused for that."""
+    locale.setlocale(locale.LC_ALL, _LOCALE)
 
 
 @pytest.fixture(scope="session", autouse=True)

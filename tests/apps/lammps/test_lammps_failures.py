@@ -122,8 +122,9 @@ def test_an_error_of_the_machine_ends_no_replica_for_good(words, tmp_path):
 
 
 def test_an_array_that_no_machine_could_hold_is_the_scripts_error(tmp_path):
-    values = " c_thermo_temp" * 200
-    fix = f"fix c all ave/correlate 1 $(1+2e9*(ke>0)) 2000000001{values} type full"
+    values = " c_thermo_temp" * 10_000  # Even its first array is beyond any address space.
+    fix = f'variable values string "{values}"; '
+    fix += "fix c all ave/correlate 1 $(1+2e9*(ke>0)) 2000000001 ${values} type auto"
     script = f"{GAS.format(3)}; fix 1 all nve; fix 2 all gravity 1 vector 1 0 0; run 20; {fix}"
     until_failure(comparing.load(tmp_path, script), "Failed to allocate")
 
