@@ -42,3 +42,14 @@ In that one run, the last three turns before it took 2.73 to 2.85 s, and the 18 
 - Two steps are a sample. A code that turns irreproducible later fails at its next replay, and cannot go on. Repeating the trial at 1% of the time would find most such cases first.
 - A move replays too. The step before it could want a state.
 - The vault's threads take time from a rank in the next turn, and all ranks wait for that one.
+
+## A whole state in every step
+
+0.8.1 against 0.8.0, in turn and three times each, with `lockstep run` on 32 cores of an EPYC. The times are those of the whole command, with all of 0.8.1's other changes.
+
+| Run | 0.8.0 | 0.8.1 |
+|---|---|---|
+| `md`, 108,000 LJ atoms, 20 steps of 1,000 timesteps | 33.1, 31.0, 31.6 s | 31.4, 30.7, 32.0 s |
+| A script with PPPM, 32,000 charges, 30 steps of 100 | 26.9, 28.4, 28.0 s | 28.6, 27.9, 28.0 s |
+
+No cost shows at these sizes. Large states were not timed again.

@@ -82,8 +82,8 @@ def _run_plain(script: Path, answer: Any) -> None:
     os.environ["LAMMPS_POTENTIALS"] = str(library.shared_folder() / "potentials")
     # A few styles read memory that they have not set. In Lockstep it is zero, so it is here too.
     ctypes.CDLL(None).mallopt(_M_PERTURB, 255)
-    lammps = library.load().lammps(cmdargs=["-screen", "none", "-nocite"])
-    library.remove_mpi_segments()
+    with library.starting_mpi():
+        lammps = library.load().lammps(cmdargs=["-screen", "none", "-nocite"])
     try:
         lammps.file(script.name)
         thermo, timestep = lammps.last_thermo() or {}, lammps.extract_global("ntimestep")

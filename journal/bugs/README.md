@@ -237,6 +237,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [The log of a spread script lacked LAMMPS's warnings](spread-log-lacks-warnings.md)
 - [A spread script stopped at a random command between its runs](spread-random-command-lacks-definitions.md)
 - [A spread script's `v_name` was NaN in some of its runs](spread-value-is-nan-in-a-later-run.md)
+- [A script's start could hang for good](stale-mpi-segment-hangs-a-start.md)
 - [Between runs, a spread script printed the temperature from before `velocity`](stale-temperature-after-a-frame.md)
 - [`steps` did not stop a script with a long `minimize`](steps-ignored-with-long-minimize.md)
 - [Styles without energies of single atoms were refused](styles-without-atom-energies.md)

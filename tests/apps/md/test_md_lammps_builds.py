@@ -24,8 +24,8 @@ def test_copies_of_a_library_are_one_build_and_an_update_is_another(tmp_path):
 
 def test_each_build_gets_an_adapter_also_if_its_headers_lack_json(tmp_path, monkeypatch):
     module = library.load()
-    lammps = module.lammps(cmdargs=["-screen", "none", "-log", "none"])
-    library.remove_mpi_segments()
+    with library.starting_mpi():
+        lammps = module.lammps(cmdargs=["-screen", "none", "-log", "none"])
     lacking = shutil.ignore_patterns("json*", "nlohmann")
     shutil.copytree(
         library.shared_folder().parents[1] / "include", tmp_path / "include", ignore=lacking

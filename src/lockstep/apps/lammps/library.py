@@ -6,11 +6,11 @@ from typing import Any
 from lockstep.apps.md.forces.pair_style.library import (
     INSTALL,
     load,
-    remove_mpi_segments,
     shared_folder,
+    starting_mpi,
 )
 
-__all__ = ["INSTALL", "end_threads", "load", "remove_mpi_segments", "shared_folder"]
+__all__ = ["INSTALL", "end_threads", "load", "shared_folder", "starting_mpi"]
 
 _OMP_PAUSE_SOFT = 1
 

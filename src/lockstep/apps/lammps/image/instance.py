@@ -93,8 +93,8 @@ def session(inputs: Mapping[str, Path]) -> Iterator["Instance"]:
     with tempfile.TemporaryDirectory(prefix="lockstep-lammps-") as folder, contextlib.chdir(folder):
         os.environ["LAMMPS_POTENTIALS"] = f"{LAB}:{potentials}"
         hooked.files, hooked.refusal = Files(hooks.STREAMS_AT, inputs, potentials), None
-        hooked.lammps_mpi_init()
-        library.remove_mpi_segments()
+        with library.starting_mpi():
+            hooked.lammps_mpi_init()
         try:
             yield Instance(hooked)
         finally:

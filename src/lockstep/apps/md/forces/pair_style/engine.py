@@ -230,8 +230,8 @@ class PairStyle(ManyBody):
     @contextlib.contextmanager
     def _instance(self, side: float) -> Iterator[Any]:
         """A new LAMMPS with the style and an empty box. Its errors become `StyleFailed`."""
-        lammps = library.load().lammps(cmdargs=["-screen", "none", "-log", "none", "-nocite"])
-        library.remove_mpi_segments()
+        with library.starting_mpi():
+            lammps = library.load().lammps(cmdargs=["-screen", "none", "-log", "none", "-nocite"])
         region = f"region box block 0 {side!r} 0 {side!r} 0 {side!r}"
         box = [f"units {self._units}", region, f"create_box {self._types} box"]
         with self._commands.lines() as lines:

@@ -5,6 +5,7 @@ import ctypes
 import functools
 import importlib.metadata
 import os
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -61,7 +62,15 @@ def shared_folder() -> Path:
     return Path(load().__file__).parent / "share" / "lammps"
 
 
-def remove_mpi_segments() -> None:
+@contextlib.contextmanager
+def starting_mpi() -> Iterator[None]:
+    """MPICH waits for good if a dead process with this one's id has left its segment behind."""
+    _remove_mpi_segments()
+    yield
+    _remove_mpi_segments()
+
+
+def _remove_mpi_segments() -> None:
     """MPICH removes them only in MPI_Finalize, which a worker never reaches. They stay mapped."""
     for segment in Path("/dev/shm").glob(f"mpich_shm_{os.getpid():x}_*"):
         with contextlib.suppress(OSError):  # Another account's process once had this id.
