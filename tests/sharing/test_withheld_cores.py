@@ -27,7 +27,11 @@ def test_a_run_of_wide_tasks_gets_its_share_of_a_busy_cluster():
     costs_s = (32, 0.1)
     wide = Program(2, 10_000, lambda side, *_: costs_s[side], 1, wide=True, all_wide=True)
     world.submit(RUN, wide)
-    world.clock.run_for(150)
+    # The first run is in its step 0, and hands a node over within four further steps.
+    while world.audit.published["first"] < 4:
+        assert world.clock.now < 300
+        world.clock.run_for(1)
+    world.clock.run_for(2)  # For the next grant.
     assert sum(world.leader.core.leader.registry.runs[RUN].accounts.cores()) >= 14
 
 
