@@ -42,7 +42,7 @@ def test_a_state_outlives_its_own_step_and_goes_with_the_last_that_needs_it(lab)
         assert {*copies[2:]} <= node.restart().survey()[0]
         assert [node.load(copy) for copy in copies[2:]] == [blocks(2), blocks(3)]
         node.keep(2)
-        eventually(lambda node=node: len(files(node)) == 1)
+        eventually(lambda node=node: len([*node.folder.rglob("*.block")]) == 1)
         assert node.load(copies[3]) == blocks(3)
 
 
