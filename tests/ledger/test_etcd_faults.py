@@ -244,20 +244,6 @@ def test_upkeep_drops_history_and_namespaces_are_apart(tmp_path, etcd_program):
         using(etcd, scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="etcd compacts all keys or none")
-def test_upkeep_leaves_the_history_of_another_programs_key(tmp_path, etcd_program):
-    async def scenario(ledger):
-        old = await ledger.gateway.call("kv/put", {"key": "YQ==", "value": "MQ=="}, True)
-        await ledger.gateway.call("kv/put", {"key": "YQ==", "value": "Mg=="}, True)
-        await ledger.tidy()
-        await ledger.tidy()
-        earlier = {"key": "YQ==", "revision": old["header"]["revision"]}
-        await ledger.gateway.post(etcd.endpoints[0], "kv/range", earlier)
-
-    with Etcd(tmp_path, 1, etcd_program) as etcd:
-        using(etcd, scenario)
-
-
 @pytest.mark.parametrize("moved", [[2], [0, 1, 2]], ids=["one", "all"])
 def test_members_start_again_on_other_addresses(etcd, moved):
     using(etcd, statuses)

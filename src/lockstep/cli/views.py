@@ -28,6 +28,7 @@ def cluster_fields(status: ClusterStatus) -> dict[str, Any]:
     return {
         "leader": status.leader,
         "epoch": status.epoch,
+        "ledger": status.ledger,
         "nodes": [_node_fields(node) for node in status.nodes],
         "runs": [run_fields(run) for run in status.runs],
     }
@@ -94,6 +95,8 @@ def cluster_text(status: ClusterStatus) -> str:
     if refused := [node for node in status.nodes if node.state == "refused"]:
         lines.append(plain(f"{refused[0].member.name} is refused, since {refused[0].reason}."))
     lines += [plain(f"{n.member.name} is {each}.") for n in status.nodes for each in n.aside]
+    if status.ledger:
+        lines.append(plain(f"The ledger: {status.ledger}."))
     live = [run for run in status.runs if not run.record.phase.stopped]
     return "\n\n".join([*lines, runs_table(live) if live else "No run is queued or running."])
 

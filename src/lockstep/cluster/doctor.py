@@ -43,6 +43,7 @@ _SHARED_FILE_SYSTEMS = (
 _LOCAL_FILE_SYSTEMS = ("ext", "xfs", "btrfs", "zfs", "f2fs", "bcachefs", "jfs", "overlay")
 _OPEN_FILES_MIN = 4096
 _ULIMITS = {"-v": resource.RLIMIT_AS, "-f": resource.RLIMIT_FSIZE}
+_WANTS_A_USER = ("CommonName of client", "user name is empty")  # In etcd's refusals.
 _LOCAL_DISK = "Choose a folder on the host's own disk"
 
 
@@ -109,6 +110,8 @@ def examine_cluster(access: Access) -> list[Finding]:
         mend = "Start the cluster; if it runs, read logs/controller.log and logs/etcd.log"
         return [*findings, Finding("leader", "problem", str(error), mend)]
     findings.append(Finding("leader", "ok", f"{status.leader}, in epoch {status.epoch}"))
+    if status.ledger:
+        findings.append(Finding("ledger", "warning", status.ledger, "Read logs/controller.log"))
     lost = [node for node in status.nodes if node.state in ("silent", "cut off")]
     for node in lost:
         mend = "Run `lockstep cluster start` again, or read logs/node.log on that host"
@@ -277,6 +280,10 @@ async def _ledger(url: str, credential: Path) -> Finding:
         await ledger.swap({}, {})
     except Unavailable as error:
         mend = "Most of etcd's members must run and reach each other: read logs/etcd.log"
+        if any(each in str(error) for each in _WANTS_A_USER):
+            mend = (
+                "Lockstep cannot log in as one of etcd's users: use an etcd without `auth enable`"
+            )
         return Finding("ledger", "problem", str(error), mend)
     finally:
         await ledger.close()

@@ -13,6 +13,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from msgspec import structs
+
 from lockstep import service
 from lockstep.controller import lease
 from lockstep.controller.core import effects
@@ -33,6 +35,7 @@ _FROM_USER: Codec[Any] = Codec(client.Request, REQUEST_BYTES_MAX)
 _UNREAD_MAX = 2000
 _MAINTAIN_EVERY_S = 5.0
 _RESIGN_S = 1.0
+_FAILURE_SHOWN_S = 5.0
 _SENDING_S = 0.02
 _PATIENT_WRITES_MAX = 8  # Each needs a link, and a crowd of handshakes times them all out.
 
@@ -66,6 +69,7 @@ class _Server:
         self._unsent: deque[effects.Tell | effects.Close] = deque()
         self._ids = itertools.count()
         self._stopping = False
+        self._warning, self._failure = "", ("", 0.0)  # Of the ledger. The second has its time.
         self._patient_writes = asyncio.Semaphore(_PATIENT_WRITES_MAX)
 
     async def run(self) -> None:
@@ -100,9 +104,20 @@ class _Server:
     async def _maintain(self) -> None:
         while True:
             await asyncio.sleep(_MAINTAIN_EVERY_S)
-            if self._core.leader is not None:
+            if self._core.leader is not None or self._ledger_trouble():
                 with contextlib.suppress(Unavailable):
-                    await self._ledger.maintain()
+                    self._warning = await self._ledger.maintain()
+
+    def _ledger_trouble(self) -> str:
+        failure, at = self._failure
+        return self._warning or (failure if time.monotonic() < at + _FAILURE_SHOWN_S else "")
+
+    def _with_ledger_trouble(self, message: Any) -> Any:
+        if isinstance(message, client.ClusterStatus):
+            return structs.replace(message, ledger=self._ledger_trouble())
+        if isinstance(message, client.NotNow) and (trouble := self._ledger_trouble()):
+            return structs.replace(message, reason=f"{message.reason}. Its ledger: {trouble}")
+        return message
 
     def _admit(self, link: Link[Any], identity: Identity) -> None:
         number = next(self._ids)
@@ -153,7 +168,7 @@ class _Server:
             effect = self._unsent.popleft()
             if link := self._links.get(effect.link):
                 if isinstance(effect, effects.Tell):
-                    link.send(effect.message)
+                    link.send(self._with_ledger_trouble(effect.message))
                 if isinstance(effect, effects.Close) or link.backlog > _UNREAD_MAX:
                     link.close()
         if self._unsent:
@@ -169,5 +184,6 @@ class _Server:
                     outcome = await self._ledger.swap(effect.expect, effect.put)
         except Unavailable as error:
             log.warning("the ledger did not answer: %s", error)
+            self._failure = str(error), time.monotonic()
         effect.then(outcome, time.monotonic())
         self._wake()

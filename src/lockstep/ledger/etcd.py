@@ -7,18 +7,23 @@ import asyncio
 import base64
 import contextlib
 import logging
+import re
 import ssl
 import time
 from collections.abc import Mapping, Sequence
 
+from lockstep.ledger.etcd_history import History
 from lockstep.ledger.gateway import Gateway, Json, encode
 from lockstep.ledger.interface import Unavailable
 
 UPKEEP_EVERY_S = 30.0
-"""Also how much history is kept. Lockstep needs none; other users of the same etcd may."""
+"""Also how much history is kept. Lockstep needs none."""
 _WASTE_BYTES_MAX = 256 << 20
 _DEFRAGMENT_S = 60.0
 _PAGE_KEYS = 32
+_FULL = "is full"
+_QUOTA_BYTES = 2 << 30  # The default.
+_QUOTA = re.compile(r"^etcd_server_quota_backend_bytes (\S+)$", re.MULTILINE)
 
 log = logging.getLogger(__name__)
 
@@ -29,11 +34,14 @@ class EtcdLedger:
         endpoints: Sequence[str],
         context: ssl.SSLContext,
         namespace: str = "lockstep",
-        upkeep: bool = True,
+        upkeep: bool | None = None,
     ) -> None:
+        """By default, an etcd gets `upkeep` only if no other program uses it."""
         self._root = f"/{namespace}/".encode() if namespace else b"/"
         self.gateway = Gateway(endpoints, context, self._root)
         self._does_upkeep = upkeep
+        self._history = History(self.gateway, self._root)
+        self._warning = ""
         self._upkeep: asyncio.Task[None] | None = None
         self._upkeep_due = 0.0
         self._revision = 0  # At the last upkeep.
@@ -65,15 +73,16 @@ class EtcdLedger:
         try:
             answer = await self.gateway.call("kv/txn", transaction, repeatable=not writes)
         except Unavailable as error:
-            if "database space exceeded" in str(error):
+            if "database space exceeded" in str(error) and _FULL not in self._warning:
                 self._start_upkeep()  # Nobody can lead a full ledger, so nobody else would.
             raise
         return bool(answer.get("succeeded"))
 
-    async def maintain(self) -> None:
+    async def maintain(self) -> str:
         """Returns at once: a defragmentation must not hold up the renewal of a lease."""
         if time.monotonic() >= self._upkeep_due:
             self._start_upkeep()
+        return self._warning
 
     async def close(self) -> None:
         if self._upkeep is not None:
@@ -82,11 +91,41 @@ class EtcdLedger:
         await self.gateway.close()
 
     async def tidy(self) -> None:
+        """Makes room, or else watches how much is left."""
+        answer = await self.gateway.call("kv/range", {"key": encode(self._root)}, True)
+        now, may = int(answer["header"]["revision"]), self._does_upkeep
+        try:
+            may = await self._history.is_ours(now) if may is None else may
+        finally:  # An etcd that shows no history fills up as well.
+            self._warning = "" if may else await self._shortage()
+        if may:
+            await self._make_room(now)
+
+    async def _shortage(self) -> str:
+        status = await self.gateway.call("maintenance/status", {}, True)
+        used, quota = int(status.get("dbSizeInUse", 0)), float(_QUOTA_BYTES)
+        with contextlib.suppress(Unavailable):
+            if found := _QUOTA.search(await self.gateway.metrics(self.gateway.endpoint)):
+                quota = float(found[1])
+        if any("NOSPACE" in each for each in status.get("errors", ())):
+            state, cure = _FULL, "compact and defragment it and disarm its alarm"
+        elif 0 < quota < 2 * used:
+            state, cure = f"is {used / quota:.0%} full, and all runs stop at 100%", "compact it"
+        else:
+            return ""
+        warning = (
+            f"etcd {state}. Its history may be other programs': have its operator {cure}, "
+            "or let Lockstep do so with upkeep=on"
+        )
+        if warning != self._warning:
+            log.warning("%s", warning)
+        return warning
+
+    async def _make_room(self, now: int) -> None:
         """Drops old history, shrinks wasteful files, and lifts the alarm of a full database."""
         call = self.gateway.call
         alarms = (await call("maintenance/alarm", {"action": "GET"}, True)).get("alarms", ())
         full = [alarm for alarm in alarms if alarm.get("alarm") == "NOSPACE"]
-        now = int((await call("kv/range", {"key": encode(self._root)}, True))["header"]["revision"])
         revision, self._revision = now if full else min(self._revision, now), now
         if revision:
             with contextlib.suppress(Unavailable):  # Refused if someone else has been there.
@@ -108,7 +147,7 @@ class EtcdLedger:
             except Unavailable as error:
                 log.warning("etcd's upkeep must wait: %s", error)
 
-        if self._does_upkeep and (self._upkeep is None or self._upkeep.done()):
+        if self._upkeep is None or self._upkeep.done():
             self._upkeep_due = time.monotonic() + UPKEEP_EVERY_S
             self._upkeep = asyncio.create_task(upkeep())
 

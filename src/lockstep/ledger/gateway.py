@@ -4,7 +4,7 @@ import asyncio
 import base64
 import contextlib
 import ssl
-from collections.abc import Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from typing import Any
 
 import aiohttp
@@ -20,6 +20,7 @@ _PATIENCE_S = 0.2
 """After this long without an answer, a call asks all members whether they still serve."""
 _PROBE_S = 0.25
 _RETRY_S = 0.05
+_STREAM_S = 600.0
 
 
 class NotSent(Unavailable):
@@ -66,20 +67,24 @@ class Gateway:
         self, endpoint: str, path: str, body: Json, timeout_s: float = CALL_TIMEOUT_S
     ) -> Json:
         """One request to one member."""
-        session = await self._fresh_session()
-        url, data = f"https://{endpoint}/v3/{path}", msgspec.json.encode(body)
-        try:
-            async with asyncio.timeout(timeout_s), session.post(url, data=data) as response:
-                content = await response.read()
-            self._nbytes += len(data) + len(content)
-            if response.status != 200:
-                text = content[:200].decode(errors="replace").strip()
-                raise Unavailable(f"etcd at {endpoint} says {text}")
-            return msgspec.json.decode(content, type=Json)
-        except aiohttp.ClientConnectorError as error:
-            raise NotSent(f"etcd at {endpoint}: {error.__cause__ or error}") from None
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise Unavailable(f"etcd at {endpoint}: {str(error) or 'no answer'}") from None
+        async with self._request(endpoint, f"v3/{path}", body, timeout_s) as response:
+            return msgspec.json.decode(await response.read(), type=Json)
+
+    async def stream(self, path: str, body: Json) -> AsyncGenerator[Json]:
+        """The answers of the current member, which the caller must be the one to end."""
+        async with self._request(self.endpoint, f"v3/{path}", body, _STREAM_S) as response:
+            line = bytearray()
+            async for chunk in response.content.iter_any():
+                for part in chunk.splitlines(keepends=True):
+                    line += part
+                    if line.endswith(b"\n"):
+                        yield msgspec.json.decode(line, type=Json).get("result", {})
+                        line.clear()
+        raise Unavailable(f"etcd at {self.endpoint} has ended a {path}")
+
+    async def metrics(self, endpoint: str) -> str:
+        async with self._request(endpoint, "metrics", None, CALL_TIMEOUT_S) as response:
+            return await response.text()
 
     async def serving(self, timeout_s: float) -> dict[str, int]:
         """The members that can do a linearizable read now, with their Raft terms."""
@@ -96,6 +101,26 @@ class Gateway:
     async def close(self) -> None:
         for session in filter(None, (self._worn, self._session)):
             await session.close()
+
+    @contextlib.asynccontextmanager
+    async def _request(
+        self, endpoint: str, path: str, body: Json | None, timeout_s: float
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        session, url = await self._fresh_session(), f"https://{endpoint}/{path}"
+        method, data = ("GET", b"") if body is None else ("POST", msgspec.json.encode(body))
+        try:
+            async with asyncio.timeout(timeout_s), session.request(method, url, data=data) as reply:
+                try:
+                    if reply.status != 200:
+                        text = (await reply.read())[:200].decode(errors="replace").strip()
+                        raise Unavailable(f"etcd at {endpoint} says {text}")
+                    yield reply
+                finally:
+                    self._nbytes += len(data) + reply.content.total_bytes
+        except aiohttp.ClientConnectorError as error:
+            raise NotSent(f"etcd at {endpoint}: {error.__cause__ or error}") from None
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise Unavailable(f"etcd at {endpoint}: {str(error) or 'no answer'}") from None
 
     async def _fresh_session(self) -> aiohttp.ClientSession:
         if self._session is None or self._nbytes > tls.KEY_BYTES:

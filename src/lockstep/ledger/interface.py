@@ -23,7 +23,7 @@ class Ledger(Protocol):
         `None` stands for an absent key. With nothing to put, it only compares.
         """
 
-    async def maintain(self) -> None:
-        """Keeps the ledger's size bounded. The leader calls it every few seconds."""
+    async def maintain(self) -> str:
+        """Keeps the ledger's size bounded, or returns a warning. Call it every few seconds."""
 
     async def close(self) -> None: ...

@@ -1,6 +1,6 @@
 """Ledgers by URL.
 
-etcd://HOST:PORT,HOST:PORT,HOST:PORT[/NAMESPACE][?ca=FILE&cert=FILE&key=FILE&upkeep=off]
+etcd://HOST:PORT,HOST:PORT,HOST:PORT[/NAMESPACE][?ca=FILE&cert=FILE&key=FILE&upkeep=on|off]
 ledger://HOST:PORT      a `lockstep ledger` process
 sqlite:FILE             the file itself
 """
@@ -13,6 +13,8 @@ from lockstep.errors import LockstepError
 from lockstep.ledger.interface import Ledger
 from lockstep.net.credentials import Credential
 from lockstep.net.tls import format_address, parse_address
+
+_UPKEEP = {"on": True, "off": False, None: None}
 
 
 def open_ledger(url: str, credential: Credential) -> Ledger:
@@ -48,8 +50,8 @@ def _open_etcd(text: str, credential: Credential) -> Ledger:
     members, _, namespace = place.partition("/")
     endpoints = [format_address(*parse_address(each)) for each in members.split(",")]
     options = dict(parse_qsl(query, keep_blank_values=True))
-    upkeep = options.pop("upkeep", "on")
-    if upkeep not in ("on", "off") or set(options) not in (set(), {"ca", "cert", "key"}):
+    upkeep = options.pop("upkeep", None)
+    if upkeep not in _UPKEEP or set(options) not in (set(), {"ca", "cert", "key"}):
         raise LockstepError(
             f"an etcd ledger takes upkeep=on or off, and all or none of ca, cert and key: {query}"
         )
@@ -64,4 +66,4 @@ def _open_etcd(text: str, credential: Credential) -> Ledger:
             raise LockstepError(f"cannot load etcd's TLS files ({files}): {error}") from None
     else:
         context = credential.ledger_context()
-    return EtcdLedger(endpoints, context, namespace.strip("/") or "lockstep", upkeep == "on")
+    return EtcdLedger(endpoints, context, namespace.strip("/") or "lockstep", _UPKEEP[upkeep])

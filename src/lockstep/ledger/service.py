@@ -91,8 +91,9 @@ class ServedLedger:
     ) -> bool:
         return (await self._ask(_Swap(next(self._numbers), dict(expect), dict(put)))).swapped
 
-    async def maintain(self) -> None:
+    async def maintain(self) -> str:
         """SQLite needs no upkeep."""
+        return ""
 
     async def close(self) -> None:
         if self._link is not None:

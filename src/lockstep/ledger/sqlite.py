@@ -41,8 +41,9 @@ class SqliteLedger:
         expect, put = dict(expect), dict(put)
         return await self._call(lambda database: _swap(database, expect, put))
 
-    async def maintain(self) -> None:
+    async def maintain(self) -> str:
         """SQLite reuses freed pages, and folds its log back by itself."""
+        return ""
 
     async def close(self) -> None:
         await asyncio.get_running_loop().run_in_executor(self._thread, self._disconnect)

@@ -203,6 +203,7 @@ class ClusterStatus(Message, frozen=True):
     runs: list[RunStatus]  # Oldest first, without deleted ones.
     revoked: list[str]
     absent_voters: list[str] = []  # No order can be confirmed for lack of these nodes.
+    ledger: str = ""  # What is wrong with it, if anything.
 
 
 class Refused(Message, frozen=True):

@@ -222,7 +222,7 @@ def _services(share: Share, folder: Path) -> list[Service]:
             {
                 "name": share.name,
                 "listen": format_address(share.bind, share.port + CONTROLLER_PORT),
-                "ledger": share.ledger,
+                "ledger": share.ledger + "?upkeep=on" * bool(share.etcd_members),  # Its own etcd.
             },
         )
     if Role.NODE in share.credentials:
