@@ -8,4 +8,4 @@
 
 **Fix.** A silent node is judged by the same rule as a draining one: it puts results and kept snapshots at risk until the nodes that replace it have them all. The same holds for a queued checkpoint, and for snapshots that are still being fetched. So `drain` of a silent node fails for some seconds longer than it strictly must.
 
-**Test.** `tests/simulation/test_unstarted_runs.py`, the last two tests.
+**Test.** `tests/simulation/test_unstarted_runs.py`, the last two tests. On real processes: `tests/faults/test_older_results.py`.

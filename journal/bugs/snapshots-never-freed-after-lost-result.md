@@ -8,4 +8,4 @@
 
 **Fix.** A keeper also counts as complete once it has asked every node that is up, in vain.
 
-**Test.** `test_snapshots_are_deleted_again_although_a_result_is_lost_for_good`.
+**Test.** `test_snapshots_are_deleted_again_although_a_result_is_lost_for_good`. On real processes: `tests/faults/test_older_results.py`.
