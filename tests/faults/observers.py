@@ -102,12 +102,14 @@ class NodeWatch:
         threads = list(self._worker_threads())
         before = [_activity(thread) for thread in threads]
         time.sleep(_WINDOW_S)
-        running = sum(
-            bool(old and new and old[0] == new[0] and new[1] - old[1] >= _WORKING_NS)
-            for old, new in zip(before, map(_activity, threads), strict=True)
-        )
+        running = {
+            thread: new[1] - old[1]
+            for thread, old, new in zip(threads, before, map(_activity, threads), strict=True)
+            if old and new and old[0] == new[0] and new[1] - old[1] >= _WORKING_NS
+        }
         if running:
-            self._note(h.Running(now(), self.name, self.cores, running))
+            which = f": {_describe(running)}" if len(running) > self.cores else ""
+            self._note(h.Running(now(), self.name, self.cores, len(running), which))
 
     def workers(self):
         """Found by their folder, so orphans count too. The agent's child only forks them."""
@@ -131,6 +133,17 @@ def _activity(thread):
         if status["State"].split()[0] == "R" and "VmSize" in status:  # Else it is exiting.
             return status["voluntary_ctxt_switches"], cpu_ns
     return None
+
+
+def _describe(running):
+    """A worker's or a launcher's parent is the fork server, and a rank's is its launcher."""
+    words = []
+    for thread, cpu_ns in running.items():
+        line = [int(thread.parts[2])]
+        with contextlib.suppress(psutil.Error):
+            line += [each.pid for each in psutil.Process(line[0]).parents()]
+        words.append(f"thread {thread.name} for {cpu_ns / 1e6:.1f} ms, below the processes {line}")
+    return "; ".join(words)
 
 
 class LedgerWatch:

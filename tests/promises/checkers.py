@@ -238,7 +238,8 @@ def p4_core_cap(history):
     for event in of(history, Running, Granted, Elected):
         if isinstance(event, Running):
             if event.threads > event.cores:
-                yield f"{event.node} ran {event.threads} threads on {event.cores} cores"
+                counts = f"{event.threads} threads on {event.cores} cores"
+                yield f"{event.node} ran {counts}{event.which}"
             continue
         if isinstance(event, Granted):
             if event.granted > event.cores:

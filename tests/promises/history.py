@@ -127,6 +127,7 @@ class Running(Event, frozen=True):
     node: str
     cores: int
     threads: int
+    which: str = ""  # For the reader, if they were too many.
 
 
 class Elected(Event, frozen=True):

@@ -22,11 +22,15 @@ program = lockstep.Program(
 """
 
 
-def test_lines_that_tasks_print_at_once_stay_whole(tmp_path):
-    (tmp_path / "program.py").write_text(PROGRAM)
+def printed_by(program, folder):
+    (folder / "program.py").write_text(program)
     options = {"nodes": 2, "cores": 4, "virtual_cores": True}
-    list(lockstep.run(tmp_path / "program.py", out=tmp_path / "out", **options))
-    logs = "".join(path.read_text() for path in tmp_path.glob("out/.lockstep/logs/output/*"))
+    list(lockstep.run(folder / "program.py", out=folder / "out", **options))
+    return "".join(path.read_text() for path in folder.glob("out/.lockstep/logs/output/*"))
+
+
+def test_lines_that_tasks_print_at_once_stay_whole(tmp_path):
+    logs = printed_by(PROGRAM, tmp_path)
     assert logs.count("no end") == 1
     expected = {f"partition {p} line {line}" for p in range(16) for line in range(500)}
     assert set(re.sub("no end\n?", "", logs).splitlines()) == expected
@@ -36,3 +40,15 @@ def test_printing_on_a_full_disk_raises_nothing():
     script = "from lockstep.worker import prints; prints.take_over(); print('x' * 20_000); print(1)"
     with Path("/dev/full").open("wb") as full:
         assert subprocess.run([sys.executable, "-c", script], stdout=full).returncode == 0
+
+
+def test_lines_that_a_full_pipe_would_split_stay_whole(tmp_path):
+    program = PROGRAM.replace("500", "50").replace('"line", line', 'f"{partition:x}" * 7000')
+    lines = re.sub("no end\n?", "", printed_by(program, tmp_path)).splitlines()
+    assert {*lines} == {f"partition {p} " + f"{p:x}" * 7000 for p in range(16)}
+
+
+def test_opening_a_standard_stream_by_name_erases_no_line(tmp_path):
+    program = PROGRAM.replace("500", "3").replace("line)", 'line, file=open("/dev/stdout", "w"))')
+    lines = re.sub("no end\n?", "", printed_by(program, tmp_path)).splitlines()
+    assert {*lines} == {f"partition {p} line {line}" for p in range(16) for line in range(3)}

@@ -14,6 +14,7 @@ import pytest
 
 import lockstep
 from lockstep.node.cpus import free_cpus, usable_cpus
+from tests.gang.programs import gang
 from tests.waiting import eventually
 
 PROGRAM = """
@@ -148,3 +149,31 @@ print(spinner.is_alive(), flush=True)
 os._exit(0)
 """
     assert after_a_wide_task(script) == "True\n"
+
+
+@pytest.mark.parametrize("dawdler", ["baton.wait", "service.Service._next"])
+def test_a_task_never_finds_a_rank_or_its_launcher_at_work(tmp_path, dawdler):
+    code = f"""
+    from lockstep.worker.gang import baton, service
+    import mmap
+    is_at_work = mmap.mmap(-1, 1)  # All that this fork server starts share it.
+    def dawdle(*arguments, function={dawdler}):
+        is_at_work[0], end = True, time.thread_time() + 0.15
+        while time.thread_time() < end:
+            pass
+        is_at_work[0] = False
+        return function(*arguments)
+    if "bundles" in Path(__file__).parts:  # On a node.
+        {dawdler} = dawdle
+    def main(rank):
+        for step in rank.steps():
+            step.save("x", 0)
+    @lockstep.task
+    def look(_):
+        return bool(is_at_work[0])
+    def analyse(step):
+        step.publish("x", look(step.snapshot("x")))
+    """
+    path = gang(tmp_path, code, ranks=1, mpi=False)
+    results = lockstep.run(path, out=tmp_path / "out", nodes=2, cores=1, virtual_cores=True)
+    assert [each["x"] for each in results] == [False] * 3

@@ -13,12 +13,11 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from pathlib import Path
 
 from lockstep import linux, preload
 from lockstep.net.frames import Codec, frame
 from lockstep.net.link import Link
-from lockstep.node import children, confining, silence
+from lockstep.node import children, confining, output_log, silence
 from lockstep.node.config import NodeConfig
 from lockstep.node.core import events
 from lockstep.node.core.effects import Execute, StartProgram, TellLauncher
@@ -82,7 +81,7 @@ class Worker:
         self.memory = memory  # It carries the descriptors of each board.
         memory.setblocking(False)
         self.pid = 0
-        self.thread: linux.Thread | None = None  # Once it is forked, on a real core.
+        self.thread: linux.Thread | None = None  # Once it is forked.
         self.fate: str | None = None
         self.rows: deque[int] = deque()  # Of the tasks that it has been given, in order.
         self.hosts: list[str] = []  # Of a launcher: those of its gang's nodes.
@@ -112,6 +111,8 @@ class Pool:
     def __init__(self, host: Host, start: StartProgram) -> None:
         self._host = host
         self._run = start.run
+        # On virtual cores, only a gang's launcher takes turns with the worker of a row.
+        self._awaits_sleep = start.spec.is_gang or not host.config.virtual
         self._numbers = itertools.count()
         self._workers: dict[int, Worker] = {}
         self._placed: dict[Place, Worker] = {}
@@ -127,7 +128,7 @@ class Pool:
             folder, wrapper = "/", confining.wrapper(host.config, start)
         elif start.spec.is_gang:
             environment |= preload.environment()
-        with Path(start.files.output_log).open("ab") as log:
+        with output_log.pipe_into(start.files.output_log) as log:
             self._server, connection = children.spawn(
                 "lockstep.worker",
                 [start.files.folder, self.mode],
@@ -265,7 +266,7 @@ class Pool:
             case work.Forked(number, pid):
                 worker = self._workers[number]
                 worker.pid = pid
-                worker.thread = None if self._host.config.virtual else linux.Thread(pid)
+                worker.thread = linux.Thread(pid) if self._awaits_sleep else None
                 self._forks_asked -= 1
                 self._ask_for_forks()
             case work.Exited(number, code):
@@ -338,7 +339,7 @@ class Pool:
 
     def _on_reply(self, worker: Worker, row: int, reply: work.Reply) -> None:
         """The worker keeps its row until it sleeps, or two threads would want one core."""
-        if worker.link.closed or worker.falls_asleep():
+        if worker.link.closed or not self._awaits_sleep or worker.falls_asleep():
             self._finish(row, reply)
         else:
             asyncio.get_running_loop().call_later(TIMER_STEP_S, self._on_reply, worker, row, reply)

@@ -20,9 +20,6 @@ class UnpinnedPool(Pool):
     def _cpu_of(self, place: int) -> None:
         return None
 
-    def _on_reply(self, worker: Worker, row: int, reply: work.Reply) -> None:
-        self._finish(row, reply)
-
 
 class TimerPool(UnpinnedPool):
     """For tasks that only sleep. One worker runs those of all rows, and timers serve the sleep."""

@@ -1,8 +1,10 @@
-"""A node's workers print into one file: a line in a single write, and never with an error."""
+"""A node's workers print into one pipe: a line in a single write, and never with an error."""
 
 import contextlib
+import fcntl
 import io
 import os
+import stat
 import sys
 from collections.abc import Iterator
 from typing import Any
@@ -13,9 +15,21 @@ _streams: list[io.TextIOWrapper] = []
 class _Log(io.FileIO):
     def write(self, data: Any, /) -> int:
         try:
-            return super().write(data)
-        except OSError:  # A full disk costs the line. It must not fail the task that printed.
+            is_pipe = stat.S_ISFIFO(os.fstat(self.fileno()).st_mode)
+            with self._alone() if is_pipe else contextlib.nullcontext():
+                return super().write(data)
+        except OSError:  # It costs the line, and must not fail the task that printed.
             return memoryview(data).nbytes
+
+    @contextlib.contextmanager
+    def _alone(self) -> Iterator[None]:
+        """A full pipe would let another worker's line into the middle of a long one."""
+        os.set_blocking(self.fileno(), True)  # A program that a task starts may change that.
+        fcntl.lockf(self, fcntl.LOCK_EX)
+        try:
+            yield
+        finally:
+            fcntl.lockf(self, fcntl.LOCK_UN)
 
 
 def take_over() -> None:

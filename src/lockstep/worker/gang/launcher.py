@@ -43,7 +43,7 @@ from lockstep.worker.gang.rank import (
 from lockstep.worker.gang.scratch import Scratch, remove_segments
 from lockstep.worker.gang.stragglers import Stragglers, await_helpers
 from lockstep.worker.gang.wiring import ALL_SEATS, PathClosed, Wiring
-from lockstep.worker.gang.working_folder import Clash, WorkingFolder
+from lockstep.worker.gang.working_folder import Clash, WorkingFolder, top_of
 
 T = TypeVar("T")
 
@@ -53,6 +53,7 @@ _FINALIZING_S = 0.3  # From a reset in MPI_Finalize to the end of the turn.
 _CAUSE_S = 1.0  # For the news of a failure to catch up with the failures that it has caused.
 _VERDICT_S = 10.0  # For the leader to act on that first one.
 _STOPPED_LOOKS_MAX = 3
+_NAP_S = 50e-6
 
 _UNKNOWN_MPI = (
     "rank {} has initialised an MPI library that did not ask for the other ranks. "
@@ -87,6 +88,7 @@ class _Child:
     report: RankReport | None = None
     stopped_looks: int = 0
     is_closing: bool = False
+    waits: int = 0  # As of the last look.
 
 
 class Launcher:
@@ -117,7 +119,8 @@ class Launcher:
         self._agent, self._door = agent, Door()
         self._batons = baton.Batons(len(self._ranks))
         self._wiring = Wiring(first.launcher, first.launch, self._batons, self.selector, fence)
-        self._scratch = Scratch(first.launcher)
+        tops = [top_of(agent.bundle, first.launcher)] if agent else []
+        self._scratch = Scratch(first.launcher, *tops)
         self._files = OpenFiles(self._scratch.path)
         self._folder = self._scratch.path / f"node-{first.launch.node}"
         self._children: list[_Child] = []
@@ -140,6 +143,7 @@ class Launcher:
             reports = self._await_reports(turn.launch is not None)
             if all(each.has_left for each in reports):
                 await_helpers(self._helpers, self._serve_for)
+            self._await_sleep()
             if self._working:
                 self._working.keep(self._pids())
         except _Failed as failure:
@@ -176,8 +180,6 @@ class Launcher:
         orphans.kill_children(self._pids())
         if self._orphans:
             self._orphans.kill(self._pids())
-        if self._working:
-            self._working.remove()
         self._close_links()
         os.close(self._batons.fd)
         if not self._agent:
@@ -333,6 +335,12 @@ class Launcher:
             self._look_for_lost_connections()
         return reports
 
+    def _await_sleep(self) -> None:
+        """A rank reports before it sleeps, and this process often takes its core in between."""
+        for rank in map(linux.Thread, self._pids()):
+            while rank.is_runnable():
+                time.sleep(_NAP_S)
+
     def _serve(self) -> None:
         """Answers what has come, after a short wait for it."""
         for key, _ in self.selector.select(_GLANCE_EVERY_S):
@@ -402,8 +410,10 @@ class Launcher:
 
     def _look_for_lost_ranks(self) -> None:
         """A rank that a signal has stopped holds up all. A dead one's child may keep its link."""
-        for child in self._children:
-            stopped = any(linux.Thread(n).is_stopped() for n in linux.threads_below(child.pid))
+        for child, waits in zip(self._children, self._batons.waits(), strict=True):
+            # Reading /proc takes milliseconds of the ranks' cores, so a sign of life spares it.
+            threads = linux.threads_below(child.pid) if waits == child.waits else ()
+            stopped, child.waits = any(linux.Thread(n).is_stopped() for n in threads), waits
             child.stopped_looks = (child.stopped_looks + 1) * stopped
             has_ended = os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
             if has_ended or child.stopped_looks == _STOPPED_LOOKS_MAX:

@@ -59,12 +59,11 @@ class WorkingFolder:
         self._printed = [] if self._kept else [fd for fd in opened if self._is_log(fd, opened[fd])]
         open_files = {path for fd, path in opened.items() if fd not in self._printed}
         self._logs = {os.path.relpath(each, self._program) for each in open_files}
-        is_confined = MEMORY_VARIABLE in os.environ
-        self._top = (Path(os.environ["TMPDIR"]) if is_confined else self._bundle) / (_TOP + gang)
+        self._top = top_of(bundle, gang)
         try:
             self._link_bundle(open_files)
         except OSError:  # A full disk must not stop ranks that write nothing.
-            self.remove()
+            remove_tree(self._top, ignore_errors=True)
             self._top = scratch
             self._link_bundle(set())
         self._path = self._top / self._program.relative_to(self._bundle)
@@ -109,9 +108,6 @@ class WorkingFolder:
         with contextlib.suppress(OSError, ProgramError, Clash):
             self._seen = {name: self._seen[name] for name in self._seen.keys() & self._look()}
             self.keep(())
-
-    def remove(self) -> None:
-        remove_tree(self._top, ignore_errors=True)
 
     def _is_log(self, fd: int, path: Path) -> bool:
         appends = bool(fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND)
@@ -179,6 +175,12 @@ class WorkingFolder:
             raise PermissionError(
                 f"{path.name} would be lost with this node's copy of the program. {_ADVICE}"
             )
+
+
+def top_of(bundle: Path, gang: str) -> Path:
+    """The folder that holds the working folder."""
+    is_confined = MEMORY_VARIABLE in os.environ
+    return (Path(os.environ["TMPDIR"]) if is_confined else bundle.resolve()) / (_TOP + gang)
 
 
 def _versions(folder: Path) -> dict[str, _Version]:
