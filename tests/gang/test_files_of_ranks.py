@@ -2,6 +2,8 @@
 
 import bz2
 import gzip
+import importlib
+import itertools
 import lzma
 import shutil
 import subprocess
@@ -49,6 +51,21 @@ def test_a_local_run_keeps_the_working_folders_files_across_a_resume(tmp_path):
     assert {*words_in(*written.glob("log*"))} == {*"0123"}
     assert "0" not in words_in(written / "log")
     assert words_in(written / "ends/0", written / "ends/1") == ["done"]
+
+
+def test_later_ranks_find_the_files_times_and_links(tmp_path):
+    code = """
+    def main(rank):
+        os.symlink("sim.py", "input")
+        for step in rank.steps():
+            step.save("x", step.number and [Path("latest").read_text(), os.stat("0").st_mtime])
+            Path(name := str(step.number)).write_text(name), os.utime(name, (7, 7))
+            Path("latest").unlink(missing_ok=True), os.symlink(os.path.abspath(name), "latest")
+    """
+    for steps in (2, 3):
+        written = run_locally(tmp_path, code, steps, ranks=1)
+    assert (tmp_path / "out/results.jsonl").read_text().count("7.0]") == 2
+    assert (written / "latest").read_text() == "2"
 
 
 def test_two_nodes_cannot_write_one_file(tmp_path):
@@ -187,18 +204,32 @@ def test_the_trial_s_files_are_dropped_and_a_mapped_copy_is_renewed(tmp_path):
     assert np.load(written / "x.npy").tolist() == [*range(12)]
 
 
-def test_a_thread_s_compressed_file_is_left_to_it(cluster, tmp_path):
-    code = """
-    import gzip, threading
+@pytest.mark.parametrize("module", ["gzip", "bz2"])
+def test_a_compressed_file_that_a_thread_keeps_writing_is_whole_after_each_step(
+    cluster, tmp_path, module
+):
+    code = f"""
+    import threading, {module} as module
     def main(rank):
-        threading.Thread(target=time.sleep, args=[999], daemon=True).start()
-        with gzip.open(HERE / "frame.gz", "wb") as file:
-            for step in rank.steps():
-                file.write(b"frame")
-                step.save("x", file.fileobj.tell())
+        file, over, counts = module.open(HERE / "log", "at"), threading.Event(), [0]
+        def write():
+            while not over.is_set():
+                file.write(f"{{counts[0]:999}}\\n")
+                counts[0] += 1
+        (thread := threading.Thread(target=write)).start()
+        due = 0
+        for step in rank.steps():
+            with module.open(HERE / "log") as log:
+                step.save("x", len(log.read1(1000)) if due else 1000)
+            while counts[0] == due:
+                time.sleep(0.001)
+            due = counts[0]
+        over.set(), thread.join()
     """
-    first, *others = values(cluster.submit(gang(tmp_path, code, ranks=1, mpi=False)))
-    assert others == [first] * 2
+    assert values(cluster.submit(gang(tmp_path, code, 1, 20, mpi=False))) == [[1000]] * 20
+    with importlib.import_module(module).open(tmp_path / "log") as log:
+        numbers = [*map(int, log)]
+    assert all(b in (0, a + 1) for a, b in itertools.pairwise(numbers))  # A move begins at 0.
 
 
 def test_a_confined_rank_finds_an_input_in_a_sibling_folder(hosts, tmp_path):
@@ -214,15 +245,18 @@ def test_a_confined_rank_finds_an_input_in_a_sibling_folder(hosts, tmp_path):
 
 
 @pytest.mark.skipif(not shutil.which("c++"), reason="needs a C++ compiler")
-@pytest.mark.xfail(strict=True, reason="nothing can list a process's C++ streams")
 def test_a_stream_of_cpp_is_flushed_with_its_step(cluster, tmp_path):
     (tmp_path / "code.cpp").write_text("""#include <fstream>
+    #include <vector>
     #include <lockstep.h>
     int main(int, char **words) {
-        std::ofstream out(words[1]);
+        std::vector<std::ofstream> outs(1);
+        outs[0].open(words[1]);
         for (lockstep_init(); !(lockstep_begin_step() & LOCKSTEP_STOP); lockstep_end_step()) {
             double x = std::ifstream(words[1], std::ios::ate).tellg();
-            out << ".", lockstep_put("x", &x, "f8", 0, 0);
+            outs.resize(outs.size() * 100);  // Moves it, and frees or unmaps where it was.
+            std::ofstream("/dev/null") << "closed before the step ends";
+            outs[0] << ".", lockstep_put("x", &x, "f8", 0, 0);
         }
     }""")
     command = ["c++", f"-I{lockstep.include_folder()}", "code.cpp", "-o", "code"]
@@ -280,24 +314,26 @@ def test_a_cluster_prints_a_log_opened_while_loading(cluster, local, tmp_path, m
     assert any("of a rank" in each.read_text() for each in outputs)
 
 
-@pytest.mark.xfail(strict=True, reason="files that were opened while loading are only flushed")
 @pytest.mark.parametrize(
     ("handler", "decode"),
     [
         ("StreamHandler(gzip.open('log', 'wt'))", gzip.decompress),
+        ("StreamHandler(bz2.open('log', 'at'))", bz2.decompress),
         ("handlers.RotatingFileHandler('log', maxBytes=5, backupCount=9)", bytes),
     ],
-    ids=["compressed", "rotating"],
+    ids=["gzip", "bzip2", "rotating"],
 )
 def test_any_log_opened_while_loading_is_whole(tmp_path, monkeypatch, handler, decode):
     monkeypatch.chdir(tmp_path)
     code = f"""
-    import gzip, logging.handlers
+    import bz2, gzip, logging.handlers
     logging.getLogger("own").addHandler(logging.{handler})
+    logging.getLogger("own").error("loaded")
     def main(rank):
         for step in rank.steps():
-            logging.getLogger("own").error(step.number)
+            logging.getLogger("own").error(f"{{rank.number}}-{{step.number}}")
             step.save("x", 0)
     """
-    logs = run_locally(tmp_path, code, 6, ranks=1).glob("log*")
-    assert b"5" in b"".join(decode(each.read_bytes()) for each in logs)
+    logs = run_locally(tmp_path, code, 4, ranks=(ranks := 2 if "Rotating" in handler else 4))
+    lines = b"".join(decode(each.read_bytes()) for each in logs.glob("log*")).decode().split()
+    assert {*lines} == {"loaded", *(f"{r}-{step}" for r in range(ranks) for step in range(4))}

@@ -54,9 +54,8 @@ def serve(agent: socket.socket, folder: Path, mode: str, ranks_max: int | None) 
         if threads.prevent_forking():
             os.chdir(folder)
             os.execve(sys.executable, [*sys.orig_argv, NO_PRELOAD, str(ranks_max)], environment)
-    if program and isinstance(program.simulate, Gang):  # Or each launch would.
-        for name in ("lockstep.worker.gang.service", "encodings.idna"):
-            importlib.import_module(name)
+    if program and isinstance(program.simulate, Gang):
+        _prepare_launches()
     gc.freeze()  # Keeps the collector off the pages that workers share.
     agent.sendall(frame(Loaded(ranks_max, release())))
     try:
@@ -64,6 +63,15 @@ def serve(agent: socket.socket, folder: Path, mode: str, ranks_max: int | None) 
     except Exception as error:
         agent.sendall(frame(Raised(f"{type(error).__name__}: {error}")))
         raise
+
+
+def _prepare_launches() -> None:
+    """Does once what each launch of a gang would do again."""
+    from lockstep.worker.gang.ending import OpenFiles  # It loads a library.
+
+    for name in ("lockstep.worker.gang.service", "encodings.idna", "gzip"):
+        importlib.import_module(name)
+    OpenFiles()  # The start of a compressed file must be written only once.
 
 
 def _load(folder: Path) -> Program:

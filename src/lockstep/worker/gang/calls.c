@@ -37,6 +37,7 @@ __attribute__((constructor)) static void join(void) {
     if (sscanf(given, "%d %d %d %d %ld %ld %2047[^\n]", &link_fd, &arrays_fd, &batons_fd, &seat,
                &first_step, &restored_bytes, folder) != 7 || lockstep_baton_join(batons_fd, seat))
         return;
+    lockstep_cpp_watch();
     if (lockstep_baton_is_claimed()) return;
     if (dlsym(RTLD_DEFAULT, "PMPI_Init")) lockstep_baton_claim();
     else lockstep_baton_allow(1);
@@ -46,7 +47,7 @@ __attribute__((constructor)) static void join(void) {
 static void flush_files(void) {
     void (*flush_fortran_units)(void *) = dlsym(RTLD_DEFAULT, "_gfortran_flush_i4");
     if (flush_fortran_units) flush_fortran_units(NULL);
-    if (fflush(NULL)) refuse("fflush", "", strerror(errno));
+    if (lockstep_cpp_flush() || fflush(NULL)) refuse("fflush", "", strerror(errno));
 }
 
 // The C library's own flush at an exit keeps its errors to itself.

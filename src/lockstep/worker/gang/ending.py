@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any, ClassVar
 
 from lockstep.worker.gang import compressed, mpi, switchboard
+from lockstep.worker.gang.baton import native
 
 _STREAM = io.IOBase.__mro__[1]  # The true base of all file objects. `IOBase` is only abstract.
 _ZIP, _TAR = ("zipfile", "ZipFile"), ("tarfile", "TarFile")
@@ -62,9 +63,9 @@ class ExitHandlers:
 class OpenFiles:
     """Finds the objects that may hold bytes for a file. Ranks inherit it from their launcher."""
 
-    def __init__(self, scratch: Path) -> None:
-        """Files in `scratch` do not matter."""
-        self._scratch = str(scratch)
+    def __init__(self, *scratch: Path) -> None:
+        """Flushes those that are open already. Files in `scratch` do not matter."""
+        self._scratch, self._has_locks = tuple(map(str, scratch)), False
         self._descriptors: dict[int, str] = {}
         self._files: list[weakref.ref[Any]] = []
         self._inherited: list[weakref.ref[Any]] = []
@@ -82,27 +83,36 @@ class OpenFiles:
     def paths(self) -> dict[int, Path]:
         return {fd: Path(name) for fd, name in self._descriptors.items()}
 
+    def adopt(self) -> None:
+        """In a rank, before its `main`."""
+        native.lockstep_cpp_watch()
+        compressed.add_locks()
+        self._has_locks = True
+        for file in _open_among(self._inherited):
+            compressed.share(file)
+
     def flush(self) -> None:
         """Before a step is saved, which no rank will compute again."""
         have_closed = not all(_is_open(each()) for each in self._files)
         if have_closed or self._written() != self._descriptors:
             self._search()
         files = [*_open_among(self._inherited + self._files)]
+        # Nobody can append to a compressed archive, and its readers may stop at a stream's end.
+        archives = {id(each.fileobj) for each in files if _name_of(type(each)) == _TAR}
         threads = [each for each in threading.enumerate() if each.name != switchboard.THREAD_NAME]
         if len(threads) > 1:  # Another thread may be writing.
-            files = [*filter(_is_plain, files)]
-        own = {id(each()) for each in self._files}
-        # Nobody can append to a compressed archive, and its readers may stop at a stream's end.
-        own -= {id(each.fileobj) for each in files if _name_of(type(each)) == _TAR}
+            files = [*filter(self._is_safe_beside_threads, files)]
+        inherited = {id(each()) for each in self._inherited}
         for file in sorted(files, key=_depth):
-            with contextlib.suppress(BrokenPipeError, ValueError):  # A thread has just closed it.
+            # A thread may just have closed it.
+            with _lock_below(file), contextlib.suppress(BrokenPipeError, ValueError):
                 if hasattr(file, "flush"):
                     file.flush()
-                if id(file) in own:
-                    compressed.end_stream(file)
+                if id(file) not in archives:
+                    compressed.end_stream(file, is_shared=id(file) in inherited)
         for library in self._fortran:
             library._gfortran_flush_i4(None)
-        if _libc.fflush(None):
+        if native.lockstep_cpp_flush() or _libc.fflush(None):
             raise OSError(error := ctypes.get_errno(), os.strerror(error))
 
     def close(self) -> None:
@@ -111,6 +121,11 @@ class OpenFiles:
         for file in sorted(_open_among(self._files), key=_depth):
             with contextlib.suppress(BrokenPipeError):
                 file.close()
+
+    def _is_safe_beside_threads(self, file: Any) -> bool:
+        inner = _innermost(file)
+        is_locked = self._has_locks and compressed.is_compressed(inner)
+        return is_locked or isinstance(inner, io.FileIO) or _name_of(type(inner)) == _HDF5
 
     def _search(self) -> None:
         self._descriptors = self._written()
@@ -163,11 +178,15 @@ def _open_among(references: list[weakref.ref[Any]]) -> Iterator[Any]:
     return filter(_is_open, (each() for each in references))
 
 
-def _is_plain(file: Any) -> bool:
-    """Whether any thread may flush it."""
+def _innermost(file: Any) -> Any:
     for wrapped in ("buffer", "raw"):
         file = getattr(file, wrapped, file)
-    return isinstance(file, io.FileIO) or _name_of(type(file)) == _HDF5
+    return file
+
+
+def _lock_below(file: Any) -> contextlib.AbstractContextManager[object]:
+    is_compressed = compressed.is_compressed(inner := _innermost(file))
+    return compressed.lock_of(inner) if is_compressed else contextlib.nullcontext()
 
 
 def _depth(file: Any) -> int:

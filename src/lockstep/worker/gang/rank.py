@@ -117,6 +117,7 @@ class RankProcess(Rank):
         doorway: Doorway,
     ) -> None:
         self._files, self._exit_handlers = files, ExitHandlers()
+        files.adopt()
         owners = unpack_indices(launch.owners)
         self._ranks, self._partitions = _by_node(launch.owners), _by_node(launch.partitions)
         self.nodes, self.beside = tuple(self._ranks.values()), self._ranks[launch.node]

@@ -7,6 +7,7 @@ See journal/bugs/files-of-ranks-vanish.md.
 import contextlib
 import fcntl
 import itertools
+import logging
 import os
 import shutil
 import sys
@@ -71,8 +72,10 @@ class WorkingFolder:
             for name in self._earlier.keys() - self._logs:
                 _copy_over(self._kept / name, self._path / name)
             _make_folders(self._path, _folders(self._kept))
+            for name, text in _links(self._kept).items():
+                _put_link(self._path / name, text)
         self._seen, self._folders = self._look(), _folders(self._path)
-        self._is_starting = True
+        self._links, self._is_starting = _links(self._path), True
 
     def enter(self) -> None:
         """In a rank."""
@@ -80,6 +83,7 @@ class WorkingFolder:
             os.chdir(self._path)
         for fd in self._printed:
             os.dup2(1, fd, inheritable=False)
+        self._move_handlers()
         sys.addaudithook(self._guard_program)
 
     def keep(self, ranks: Iterable[int]) -> None:
@@ -87,6 +91,7 @@ class WorkingFolder:
         if self._launch.is_trial:
             return
         before, self._seen = self._seen, self._look()
+        new_links = self._drop_old_links(self._kept) if self._kept else {}
         for name in sorted(before.keys() | self._seen.keys()):
             version = self._seen.get(name)
             has_changed = version != before.get(name) or name in self._mapped
@@ -101,17 +106,32 @@ class WorkingFolder:
         if self._kept:
             known, self._folders = self._folders, _folders(self._path)
             _make_folders(self._kept, self._folders - known)
+            for name, text in new_links.items():
+                self._keep_link(name, text, self._kept)
         self._mapped, self._is_starting = self._mapped_copies(ranks), False
 
     def salvage(self) -> None:
         """Keeps what a failed turn has written, such as a crash's dump, and removes nothing."""
         with contextlib.suppress(OSError, ProgramError, Clash):
             self._seen = {name: self._seen[name] for name in self._seen.keys() & self._look()}
+            self._links = dict(self._links.items() & _links(self._path).items())
             self.keep(())
+
+    def _move_handlers(self) -> None:
+        """A rotating log opens its next file by the path that it had as the program loaded."""
+        for handler in (each() for each in logging._handlerList):  # type: ignore[attr-defined]
+            path = Path(getattr(handler, "baseFilename", ""))
+            if path.is_relative_to(self._bundle) and not path.is_relative_to(self._top):
+                moved = self._top / path.relative_to(self._bundle)
+                handler.baseFilename = str(moved) if self._kept else "/proc/self/fd/1"
 
     def _is_log(self, fd: int, path: Path) -> bool:
         appends = bool(fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND)
-        return appends and path.is_relative_to(self._bundle)
+        return (
+            appends
+            and path.is_relative_to(self._bundle)
+            and not compressed.has_compressed_name(path)
+        )
 
     def _look(self) -> dict[str, _Version]:
         found = _versions(self._top).items()
@@ -150,7 +170,8 @@ class WorkingFolder:
             if not is_earlier:
                 if _starts_with(target, source):
                     return
-                if name in self._logs and name == kept_name:
+                is_log = any(f"{name}.".startswith(f"{each}.") for each in self._logs)
+                if is_log and name == kept_name:
                     self._kept_as[name] = f"{name}.from-node-{self._launch.node}"
                     self._update(name, kept)
                     return
@@ -161,6 +182,26 @@ class WorkingFolder:
         if not (target.exists() and target.samefile(source)):
             _put(source, target)
         self._own[name] = target.stat().st_ino
+
+    def _drop_old_links(self, kept: Path) -> dict[str, str]:
+        """Returns the symbolic links that the last turn has made."""
+        before, self._links = self._links, _links(self._path)
+        for name in before.keys() - self._links.keys():
+            if (kept / name).is_symlink():
+                (kept / name).unlink(missing_ok=True)
+        return dict(self._links.items() - before.items())
+
+    def _keep_link(self, name: str, text: str, kept: Path) -> None:
+        folder = (self._path / name).parent
+        is_to_input = not Path(os.path.realpath(folder / text)).is_relative_to(self._top.resolve())
+        if is_to_input and self._is_starting:  # Each start of `main` makes it again.
+            return
+        if (goal := Path(os.path.normpath(folder / text))).is_relative_to(self._path):
+            text = os.path.relpath(goal, folder)
+        with _locked(kept):
+            if (kept / name).exists() and not (kept / name).is_symlink():
+                self._set_aside(kept / name)
+            _put_link(kept / name, text)
 
     def _set_aside(self, target: Path) -> None:
         target.rename(_unused(f"{target}.before-step-{self._launch.first_step}"))
@@ -203,6 +244,23 @@ def _folders(top: Path) -> set[Path]:
     return {each.relative_to(top) for each in found if not each.name.startswith(_SKIPPED)}
 
 
+def _links(top: Path) -> dict[str, str]:
+    """What each symbolic link says, by its path within the folder."""
+    found = {}
+    for parent, folders, files in os.walk(top):
+        for path in (Path(parent, name) for name in folders + files):
+            with contextlib.suppress(OSError):  # It is no link.
+                text = str(path.readlink())
+                found[str(path.relative_to(top))] = text
+    return found
+
+
+def _put_link(path: Path, text: str) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.unlink(missing_ok=True)
+    path.symlink_to(text)
+
+
 def _make_folders(top: Path, folders: set[Path]) -> None:
     for each in folders:
         (top / each).mkdir(parents=True, exist_ok=True)
@@ -224,7 +282,7 @@ def _put(source: Path, target: Path) -> None:
     try:
         draft.hardlink_to(source)
     except OSError:
-        shutil.copy(source, draft)
+        shutil.copy2(source, draft)
     draft.replace(target)
 
 
@@ -233,8 +291,9 @@ def _copy_over(source: Path, target: Path) -> None:
     target.parent.mkdir(parents=True, exist_ok=True)
     target.unlink(missing_ok=True)
     with contextlib.suppress(FileNotFoundError):  # Another node has just moved it.
-        shutil.copy(source, target)
+        shutil.copyfile(source, target)
         compressed.drop_torn_stream(target)
+        shutil.copystat(source, target)
 
 
 def _starts_with(path: Path, start: Path) -> bool:
