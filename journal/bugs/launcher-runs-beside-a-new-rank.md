@@ -1,20 +1,19 @@
 # Two threads ran on a node with one core
 
-**Found by** the fault tests, once, on a crowded machine: `test_resets_cost_no_recovery[md-all]` broke P4.
+**Found by** the fault tests, rarely, on a crowded machine: `test_resets_cost_no_recovery[md-all]` broke P4.
 
-**Cause.** Not proven. Five more runs, with a watch ten times as fine, broke nothing. They showed three short overlaps near the check's 2 ms:
+**Cause.** That failure was never repeated, in over 150 runs with finer watches and crowded CPUs. The check now names the threads that it has seen. These overlaps were found, and each could explain it:
 
-| Beside the rank | CPU time at most |
+| Two threads on one core | Fix |
 |---|---|
-| The launcher, just after its fork | 5.8 ms |
-| The launcher's look at its ranks | 2.4 ms, and next 1.3 ms |
-| A thread that mends a link | 2.0 ms in all, with sleeps between |
+| A rank that had reported and was not yet asleep, beside the next task. The launcher preempts it at just that moment. | The launcher ends a turn only once its ranks sleep. |
+| On virtual cores, a launcher or a worker that had replied, beside the other. | The agent waits for their sleep there too, if the run is a gang. |
+| The launcher just after a fork, for up to 5.8 ms. | It sleeps until the new rank does. |
+| Its look at its ranks each second, for up to 2.4 ms. | It reads `/proc` only for a rank that has not yielded since the last look. |
+| A dismissed launcher beside a worker, for 9 to 14 ms. | The janitor removes the ranks' shared memory and their working folder. |
 
 No garbage collection ran in those threads, which was our first guess.
 
-**Fix.** The launcher now sleeps from the fork until the new rank sleeps.
+**Test.** `test_a_task_never_finds_a_rank_or_its_launcher_at_work` in `tests/worker/test_runnable_threads.py`, for the first two.
 
-**A fourth overlap.** In 48 further runs on crowded CPUs, each launcher named its phase, and the watch was five times as fine. None broke P4. The two near misses were both a launcher that had been dismissed, beside a worker.
-Closing took it 9 to 14 ms of CPU time: 3 ms to read its ranks' memory maps, and up to 3.5 ms to remove their shared memory. On a node it now does neither. The ranks' segments lie in the gang's folder, which the janitor removes once the launcher has ended.
-
-**Still open.** The look and the mending of links remain, and so does the removal of the working folder, at 1 to 2 ms. No test shows any of these overlaps for sure.
+**Still open.** A launcher that looks at ranks which never yield, or kills its ranks, and a thread that mends a link, hold no core for their millisecond. Stopping a rank for that time would interrupt the user's system calls.

@@ -245,7 +245,16 @@ def test_a_confined_rank_finds_an_input_in_a_sibling_folder(hosts, tmp_path):
 
 
 @pytest.mark.skipif(not shutil.which("c++"), reason="needs a C++ compiler")
-def test_a_stream_of_cpp_is_flushed_with_its_step(cluster, tmp_path):
+@pytest.mark.parametrize(
+    "option",
+    [
+        "-O2",
+        pytest.param(
+            "-static-libstdc++", marks=pytest.mark.xfail(strict=True, reason="it has no symbols")
+        ),
+    ],
+)
+def test_a_stream_of_cpp_is_flushed_with_its_step(cluster, tmp_path, option):
     (tmp_path / "code.cpp").write_text("""#include <fstream>
     #include <vector>
     #include <lockstep.h>
@@ -259,7 +268,7 @@ def test_a_stream_of_cpp_is_flushed_with_its_step(cluster, tmp_path):
             outs[0] << ".", lockstep_put("x", &x, "f8", 0, 0);
         }
     }""")
-    command = ["c++", f"-I{lockstep.include_folder()}", "code.cpp", "-o", "code"]
+    command = ["c++", f"-I{lockstep.include_folder()}", option, "code.cpp", "-o", "code"]
     subprocess.run(command, cwd=tmp_path, check=True)
     code = "def main(rank): rank.execute([HERE / 'code', HERE / 'log'])"
     assert values(cluster.submit(gang(tmp_path, code, ranks=1, mpi=False))) == [[0], [1], [2]]

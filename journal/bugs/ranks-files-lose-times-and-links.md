@@ -1,0 +1,11 @@
+# Later ranks found their files with new times, and without their links
+
+**Found by** an independent test of gangs.
+
+**How it showed.** After a resume, a code that goes on from its newest file, or from a link `latest`, took an old file or none.
+
+**Cause.** The working folder's files were copied without their times, and only regular files were listed.
+
+**Fix.** Copies keep the time, and symbolic links are kept too. A link to an input that `main` makes before its steps is left out, because the next start would fail to make it again.
+
+**Test.** `test_later_ranks_find_the_files_times_and_links` in `tests/gang/test_files_of_ranks.py`.
