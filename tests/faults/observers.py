@@ -11,6 +11,7 @@ import msgspec
 import psutil
 import xxhash
 
+from lockstep.controller.checked_ledger import unwrap
 from lockstep.controller.core.runs.stored import RUNS_PREFIX, read_record
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.ledger.interface import Unavailable
@@ -168,9 +169,10 @@ class LedgerWatch:
             keys = self._loop.run_until_complete(self._ledger.read(""))
         except Unavailable:
             return None
+        keys = {key: unwrap(key, stored) for key, stored in keys.items()}
         if "lead/term" in keys:
             self.epoch = msgspec.msgpack.decode(keys["lead/term"], type=Term).epoch
-        if RUNS_PREFIX + self._run not in keys:
+        if not keys.get(RUNS_PREFIX + self._run):
             return None
         self.record = record = read_record(keys, self._run)
         if record.phase is not Phase.FAILED:

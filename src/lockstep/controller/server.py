@@ -17,6 +17,7 @@ from msgspec import structs
 
 from lockstep import service
 from lockstep.controller import lease
+from lockstep.controller.checked_ledger import CheckedLedger
 from lockstep.controller.core import effects
 from lockstep.controller.core.api.requests import User
 from lockstep.controller.core.controller import TICK_S, Controller
@@ -59,7 +60,6 @@ class _Server:
     def __init__(self, config: ControllerConfig) -> None:
         self._config = config
         self._credential = Credential(config.credential)
-        self._connect = functools.partial(open_ledger, config.ledger, self._credential)
         self._ledger = self._connect()
         token = functools.partial(secrets.token_hex, 8)
         self._core = Controller(config.name, release(), token, time.time() - time.monotonic())
@@ -90,6 +90,9 @@ class _Server:
                     self._stopping = True
         finally:
             await self._resign()
+
+    def _connect(self) -> CheckedLedger:
+        return CheckedLedger(open_ledger(self._config.ledger, self._credential))
 
     async def _resign(self) -> None:
         """Spares the next leader the wait for this one's lease."""

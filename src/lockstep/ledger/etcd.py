@@ -55,7 +55,7 @@ class EtcdLedger:
             page = await self.gateway.call("kv/range", {"key": encode(first), **span}, True)
             for pair in page.get("kvs", ()):
                 key, value = base64.b64decode(pair["key"]), base64.b64decode(pair.get("value", ""))
-                found[key.removeprefix(self._root).decode()] = value
+                found[key.removeprefix(self._root).decode(errors="replace")] = value
                 first = key + b"\0"
             if not page.get("more"):
                 return found
@@ -161,5 +161,6 @@ class EtcdLedger:
 
     def _write(self, key: str, value: bytes | None) -> Json:
         if value is None:
-            return {"request_delete_range": {"key": self._key(key)}}
+            end = self._root + key.encode() + (b"\xff" if key.endswith("/") else b"\0")
+            return {"request_delete_range": {"key": self._key(key), "range_end": encode(end)}}
         return {"request_put": {"key": self._key(key), "value": encode(value)}}

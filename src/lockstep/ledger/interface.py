@@ -21,6 +21,7 @@ class Ledger(Protocol):
         """Atomically and durably writes `put` if every key has its expected value.
 
         `None` stands for an absent key. With nothing to put, it only compares.
+        To remove a key that ends in "/" is to remove all that start with it.
         """
 
     async def maintain(self) -> str:

@@ -14,7 +14,8 @@ from lockstep.ledger.interface import Unavailable
 
 T = TypeVar("T")
 
-LEDGER_FORMAT = 1
+LEDGER_FORMAT = 2
+_STARTS_WITH = "key >= ?1 AND substr(key, 1, length(?1)) = ?1"
 _LOCK_WAIT_S = 1.0
 
 log = logging.getLogger(__name__)
@@ -32,7 +33,7 @@ class SqliteLedger:
         self._connection: sqlite3.Connection | None = None
 
     async def read(self, prefix: str) -> dict[str, bytes]:
-        query = "SELECT key, value FROM ledger WHERE key >= ?1 AND substr(key, 1, length(?1)) = ?1"
+        query = f"SELECT key, value FROM ledger WHERE {_STARTS_WITH}"
         return await self._call(lambda database: dict(database.execute(query, (prefix,))))
 
     async def swap(
@@ -93,13 +94,14 @@ def try_to_put(path: Path, key: str) -> None:
 
 def _connect(path: Path) -> sqlite3.Connection:
     database = sqlite3.connect(path, timeout=_LOCK_WAIT_S, isolation_level=None)
+    database.text_factory = lambda key: key.decode(errors="replace")  # A key may rot too.
     try:
         (found,) = database.execute("PRAGMA user_version").fetchone()
         if found > LEDGER_FORMAT:
             raise LockstepError(f"{path} has format {found}, which needs a newer Lockstep")
         database.execute("PRAGMA journal_mode = WAL")
         database.execute("PRAGMA synchronous = FULL")
-        if not found:
+        if found < LEDGER_FORMAT:
             database.executescript(
                 "BEGIN IMMEDIATE;"
                 "CREATE TABLE IF NOT EXISTS ledger (key TEXT PRIMARY KEY, value BLOB NOT NULL);"
@@ -124,7 +126,8 @@ def _swap(
                 return False
         for key, value in put.items():
             if value is None:
-                database.execute("DELETE FROM ledger WHERE key = ?", (key,))
+                which = _STARTS_WITH if key.endswith("/") else "key = ?1"
+                database.execute(f"DELETE FROM ledger WHERE {which}", (key,))
             else:
                 database.execute("REPLACE INTO ledger VALUES (?, ?)", (key, value))
     return True

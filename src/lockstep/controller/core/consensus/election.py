@@ -29,6 +29,7 @@ TURN_MAX_S = 6.0
 EPOCH_LEAP = 1000
 """After the loss of a ledger: beyond any epoch that only a silent node has seen."""
 
+LEAD_PREFIX = "lead/"
 TERM_KEY, _LEASE_KEY, _REACH_PREFIX = "lead/term", "lead/lease", "lead/reach/"
 VACANT_KEY = "lead/vacant"
 """Set by one who knows that no controller is alive. The next election removes it."""
@@ -107,7 +108,7 @@ class Election:
         if now >= self._poll_at and not self._reading:
             self._reading = True
             self._poll_at = now + (POLL_EVERY_S if self.term is None else 2 * POLL_EVERY_S)
-            self._out.append(Read("lead/", self._on_read))
+            self._out.append(Read(LEAD_PREFIX, self._on_read))
 
     def outranked(self, theirs: Term, now: float) -> None:
         """A node knows a later term. If the ledger does not, the ledger has lost it.

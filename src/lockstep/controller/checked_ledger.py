@@ -1,0 +1,88 @@
+"""Gives each of the ledger's values a checksum, since neither etcd nor SQLite notices rot.
+
+A damaged ledger is emptied in one transaction. It is then a lost one, which the nodes rebuild.
+"""
+
+from collections.abc import Mapping
+
+import msgspec
+import xxhash
+
+from lockstep.controller.core.api.tombstones import DELETIONS_KEY
+from lockstep.controller.core.consensus.election import LEAD_PREFIX
+from lockstep.controller.core.membership.admin import SETTINGS_KEY
+from lockstep.controller.core.membership.health_key import HEALTH_KEY
+from lockstep.controller.core.membership.known_nodes import CENSUS_KEY
+from lockstep.controller.core.runs.stored import PLANS_PREFIX, RUNS_PREFIX
+from lockstep.errors import LockstepError
+from lockstep.ledger.interface import Ledger, Unavailable
+
+VALUE_FORMAT = 2
+_MARK = b"\xc1" * 3  # No bare value begins so, even if one of these bytes rots.
+_HEAD_BYTES = len(_MARK) + 8
+_BARE = msgspec.msgpack.Decoder(dict[str, msgspec.Raw] | list[msgspec.Raw] | int)
+_PREFIXES = (LEAD_PREFIX, RUNS_PREFIX, PLANS_PREFIX)
+_KEYS = (SETTINGS_KEY, HEALTH_KEY, CENSUS_KEY, DELETIONS_KEY)
+
+
+def wrap(key: str, value: bytes) -> bytes:
+    body = bytes([VALUE_FORMAT]) + value
+    return _head(key, body) + body
+
+
+def unwrap(key: str, stored: bytes) -> bytes | None:
+    """None if it is damaged."""
+    head, body = stored[:_HEAD_BYTES], stored[_HEAD_BYTES:]
+    if head == _head(key, body):
+        if body[0] > VALUE_FORMAT:
+            raise LockstepError(f"the ledger's {key} has format {body[0]}: upgrade Lockstep")
+        return body[1:]
+    try:
+        _BARE.decode(stored)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None
+    return stored  # Format 1 is the bare value.
+
+
+def _head(key: str, body: bytes) -> bytes:
+    return _MARK + xxhash.xxh3_64_digest(body, seed=xxhash.xxh3_64_intdigest(key.encode()))
+
+
+class CheckedLedger:
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self._bare: dict[str, bytes] = {}  # The values that were last seen in format 1.
+
+    async def read(self, prefix: str) -> dict[str, bytes]:
+        found = {}
+        for key, stored in (await self._ledger.read(prefix)).items():
+            if key not in _KEYS and not key.startswith(_PREFIXES):
+                continue  # Another cluster's namespace lies within this one.
+            if (value := unwrap(key, stored)) is None:
+                # Without a condition, which a damaged member of etcd would judge otherwise.
+                await self._ledger.swap({}, dict.fromkeys(_PREFIXES + _KEYS))
+                raise Unavailable(f"its key {key} was damaged, so it is rebuilt from the nodes")
+            found[key] = value
+            self._bare.pop(key, None)
+            if value == stored:
+                self._bare[key] = value
+        return found
+
+    async def swap(
+        self, expect: Mapping[str, bytes | None], put: Mapping[str, bytes | None]
+    ) -> bool:
+        bare = {key: value for key, value in expect.items() if value == self._bare.get(key)}
+        applied = await self._ledger.swap(_wrapped(expect) | bare, _wrapped(put))
+        for key in put if applied else ():
+            self._bare.pop(key, None)
+        return applied
+
+    async def maintain(self) -> str:
+        return await self._ledger.maintain()
+
+    async def close(self) -> None:
+        await self._ledger.close()
+
+
+def _wrapped(values: Mapping[str, bytes | None]) -> dict[str, bytes | None]:
+    return {key: None if value is None else wrap(key, value) for key, value in values.items()}

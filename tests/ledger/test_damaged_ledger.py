@@ -1,0 +1,60 @@
+"""Whatever rots in a value, no controller believes it."""
+
+import msgspec
+import pytest
+
+from lockstep.controller import checked_ledger
+from lockstep.controller.checked_ledger import CheckedLedger, unwrap, wrap
+from lockstep.errors import LockstepError
+from lockstep.ledger.interface import Unavailable
+from tests.ledger.test_ledger_contract import place, using
+
+__all__ = ["place"]
+
+OLD, NEW = (msgspec.msgpack.encode({"saved": step}) for step in (15, 16))
+
+
+def test_every_changed_byte_and_every_cut_is_noticed():
+    stored = wrap("runs/a", OLD)
+    assert unwrap("runs/a", stored) == OLD and unwrap("runs/b", stored) is None
+    assert unwrap("runs/a", bytes(len(stored))) is None
+    for at, byte in enumerate(stored):
+        assert unwrap("runs/a", stored[:at]) is None
+        for other in set(range(256)) - {byte}:
+            assert unwrap("runs/a", stored[:at] + bytes([other]) + stored[at + 1 :]) is None
+
+
+def test_a_later_format_is_no_damage(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(checked_ledger, "VALUE_FORMAT", 3)
+        stored = wrap("nodes", OLD)
+    with pytest.raises(LockstepError, match="has format 3"):
+        unwrap("nodes", stored)
+
+
+def test_a_bare_value_is_read_and_replaced(place):
+    async def scenario(raw):
+        ledger = CheckedLedger(raw)
+        await raw.swap({}, {"settings": OLD})
+        assert await ledger.read("settings") == {"settings": OLD}
+        assert not await ledger.swap({"settings": NEW}, {})
+        for before, after in ((OLD, OLD), (OLD, NEW), (NEW, OLD)):
+            assert await ledger.swap({"settings": before}, {"settings": after})
+            assert await raw.read("settings") == {"settings": wrap("settings", after)}
+
+    using(place, scenario)
+
+
+def test_damage_empties_this_clusters_ledger_and_no_other(place):
+    async def scenario(raw):
+        ledger, inner = CheckedLedger(raw), {"test/runs/a": wrap("runs/a", OLD), "runs0": b"\xc1"}
+        own = dict.fromkeys(["lead/term", "lead/reach/c", "runs/é", "plans/é", "settings"], OLD)
+        await ledger.swap({}, own)
+        await raw.swap({}, inner)
+        assert await ledger.read("") == own
+        await raw.swap({}, {"runs/é": wrap("runs/é", OLD).replace(OLD, NEW)})
+        with pytest.raises(Unavailable, match="runs/é was damaged"):
+            await ledger.read("")
+        assert await raw.read("") == inner
+
+    using(place, scenario)
