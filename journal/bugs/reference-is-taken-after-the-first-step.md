@@ -7,4 +7,4 @@
 - **Test.** `test_the_reference_is_the_state_before_the_first_timestep` in `tests/apps/analysis/materials/test_programs.py`.
 - **Cost.** 32 bytes an atom in `md`'s first snapshot.
 
-Limit: the toolkit's analysis never sees what a program's `start` has saved, so it counts from step 0, as its `msd` does.
+[The toolkit](toolkit-reference-lacks-the-first-step.md) followed later.

@@ -57,6 +57,26 @@ def test_a_file_that_a_crash_or_a_user_has_changed_is_joined_again(left, tmp_pat
     assert append(tmp_path, b"three").read_bytes() == b"onetwothree"
 
 
+def test_deleted_files_come_back_without_a_further_part(tmp_path, caplog):
+    append(tmp_path, b"one")
+    grown, single = append(tmp_path, b"two"), append(tmp_path, b"all", False, "b")
+    unwanted = append(tmp_path, b"gone", False, "c")
+    for each in (grown, single, unwanted, tmp_path / "files/r.a-000003.txt"):
+        each.unlink()
+    with Output(tmp_path):
+        assert (grown.read_bytes(), single.read_bytes()) == (b"onetwo", b"all")
+    assert not unwanted.exists() and not caplog.text
+    assert append(tmp_path, b"three").read_bytes() == b"onetwothree"
+
+
+def test_files_that_were_deleted_for_room_do_not_fill_the_disk_again(tmp_path, caplog):
+    for whole in [append(tmp_path, b"large", False, path) for path in "ab"]:
+        whole.unlink()
+    full = mock.patch("shutil.copyfileobj", side_effect=[None, OSError(errno.EDQUOT, "Quota")])
+    with full, Output(tmp_path):
+        assert not [*(tmp_path / "whole/r").iterdir()] and "r/a is missing" in caplog.text
+
+
 def test_deleted_parts_never_cost_the_whole_file(tmp_path, caplog):
     append(tmp_path, b"one")
     append(tmp_path, b"two")

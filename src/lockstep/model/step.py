@@ -329,6 +329,10 @@ class SimulationStep(Step):
         if not listed:
             self._keep("save", UNLISTED + name, self._given.get(UNLISTED + name))
 
+    def _drop_unlisted(self, *names: str) -> None:
+        """For the bundled libraries: these blocks do not stay."""
+        self.unlisted = tuple(each for each in self.unlisted if each not in names)
+
     def _hand_on_unlisted(self) -> None:
         for name in self.unlisted:
             if name not in self._builder.graph.kept:

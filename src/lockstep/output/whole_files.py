@@ -3,7 +3,8 @@
 A line's `whole_files` maps the names of its parts to paths. Those in its `continued` follow the
 earlier parts, and `heads` may give such a file a new start, in hexadecimal. `taken_back` first
 voids so many bytes of the latest parts. The parts are the record: a file whose length is not the
-noted one is joined again. See journal/whole-files.md.
+noted one is joined again, and so is one that is missing when the folder is opened.
+See journal/whole-files.md.
 """
 
 import errno
@@ -59,6 +60,7 @@ class WholeFiles:
     def __init__(self, out: Path) -> None:
         self._out = out
         self._warned: set[str] = set()
+        self._has_restored = False
         try:
             self._progress = msgspec.json.decode((out / folder.JOINED).read_bytes(), type=_Progress)
         except (OSError, ValueError):
@@ -86,6 +88,38 @@ class WholeFiles:
         self._progress = _Progress(last, sizes)
         if files or was_cut or (again and (self._out / folder.JOINED).exists()):
             durable.replace_file(self._out / folder.JOINED, msgspec.json.encode(self._progress))
+        if not self._has_restored and before.step >= 0 and self._is_wanted():
+            self._restore()
+        self._has_restored = True
+
+    def _restore(self) -> None:
+        """Brings deleted files back, unless they were deleted for lack of room."""
+        restored: list[Path] = []
+        for path, file, line in self._missing():
+            try:
+                parts, _ = _parts_of(self._out, file, iter([line]))
+                if parts[0].continues:
+                    parts, _ = _parts_of(self._out, file, self._unbroken_lines())
+                restored.append(self._write(path, parts))
+            except (OSError, ValueError, TypeError, AttributeError) as error:
+                log.warning("%s/%s is missing: %s", folder.WHOLE, path, error)
+                if isinstance(error, OSError) and error.errno in _OF_THE_DISK:
+                    for each in restored:
+                        each.unlink(missing_ok=True)
+                    return
+
+    def _missing(self) -> Iterator[tuple[str, _File, dict[str, Any]]]:
+        """Each with its latest line, if that line's part is there and no file has its place."""
+        whole, seen = self._out / folder.WHOLE, {*self._warned}
+        for line in self._lines():
+            for path, file in _files_in(line):
+                if path in seen:
+                    continue
+                seen.add(path)
+                is_replaced = any(map(os.path.isfile, (whole / e for e in PurePath(path).parents)))
+                part = self._out / str(line.get(file.prefix + file.latest_name))
+                if not (os.path.lexists(whole / path) or is_replaced) and os.path.lexists(part):
+                    yield path, file, line
 
     def _is_wanted(self) -> bool:
         """Who links files/ to another disk may have no room for them here."""
@@ -94,9 +128,7 @@ class WholeFiles:
         return (self._out / folder.WHOLE if is_elsewhere else parts).exists()
 
     def _join(self, path: str, of: _File, sizes: dict[str, int]) -> None:
-        if PurePath(path).is_absolute() or ".." in PurePath(path).parts or path == ".":
-            raise ValueError("its path leads out of the folder")
-        target = self._out / folder.WHOLE / path
+        target = self._target(path)
         parts, void = _parts_of(self._out, of, self._lines(self._progress.step))
         is_whole = target.is_file() and target.stat().st_size == sizes.get(path)
         if parts[0].continues and is_whole and not void:
@@ -106,20 +138,29 @@ class WholeFiles:
             if parts[0].continues and path in self._warned:  # It would only fail again.
                 return
             parts, _ = _parts_of(self._out, of, self._unbroken_lines())
-            draft = target.with_name(".partial")
-            self._make_room(path)
-            target.parent.mkdir(parents=True, exist_ok=True)
-            try:
-                with draft.open("wb") as file:
-                    self._append(parts, file)
-                draft.replace(target)
-            finally:
-                draft.unlink(missing_ok=True)
-            if parts[0].continues and not target.stat().st_size:  # Even its start was taken back.
-                target.unlink()
+            self._write(path, parts)
         sizes.pop(path, None)
         if parts[-1].continues and target.exists():
             sizes[path] = target.stat().st_size
+
+    def _target(self, path: str) -> Path:
+        if PurePath(path).is_absolute() or ".." in PurePath(path).parts or path == ".":
+            raise ValueError("its path leads out of the folder")
+        return self._out / folder.WHOLE / path
+
+    def _write(self, path: str, parts: list[_Part]) -> Path:
+        draft = (target := self._target(path)).with_name(".partial")
+        self._make_room(path)
+        target.parent.mkdir(parents=True, exist_ok=True)
+        try:
+            with draft.open("wb") as file:
+                self._append(parts, file)
+            draft.replace(target)
+        finally:
+            draft.unlink(missing_ok=True)
+        if parts[0].continues and not target.stat().st_size:  # Even its start was taken back.
+            target.unlink()
+        return target
 
     def _make_room(self, path: str) -> None:
         """A script may remove a file and make a folder of that name, or the reverse."""

@@ -21,15 +21,20 @@ pytest.importorskip("lammps")
 
 INPUTS = {
     "old.txt": "Loop time of 7\n",
+    **{f"s.{timestep}": f"old {timestep}\n" for timestep in (0, 5, 15, 95)},
     "cell.in": "variable a equal 7\n",
     "times.txt": "".join(f"{each}\n" for each in range(7, 50, 7)),
 }
+SERIES = "dump 1 all atom 5 s.*; dump_modify 1 append yes"
 SHOW = "include cell.in; print $a file a.txt"
 SCRIPTS = {
     "an appended file": "run 15; print a append old.txt; run 15; print b append old.txt; run 5",
     "a keyword from a variable": "variable m index append; run 15; print a $m old.txt",
     "an appended dump": "dump 1 all atom 5 old.txt; dump_modify 1 append yes; run 15; undump 1; "
     "run 15; write_dump all atom old.txt modify append yes",
+    "an appended series": f"{SERIES}; run 25",
+    "a series whose clock goes back": f"reset_timestep 50; {SERIES}; run 10; undump 1; "
+    f"reset_timestep 0; {SERIES}; run 15",
     "an appended file that is read": "print '' append cell.in; include cell.in; run 15; "
     "print '# b' append cell.in; run 5",
     "times from a file": "variable f file times.txt; variable s equal next(f); "
@@ -82,6 +87,14 @@ def test_results_are_kept_without_a_log_and_appended_files_whole(tmp_path, eithe
     assert files["old.txt"].startswith(b"Loop time of 7\n#") and files["old.txt"].endswith(
         b"at 20\n"
     )
+
+
+def test_of_an_appended_series_only_files_of_past_timesteps_stay_at_home(tmp_path, either_engine):
+    with (tmp_path / "s.1").open("wb") as file:
+        file.truncate(outputs.bytes_per_step(1) + 1)
+    files = whole_files(load(tmp_path, f"reset_timestep 15; {SERIES}; run 10"))
+    assert files["s.15"].startswith(b"old 15\nITEM")
+    assert {name for name in loading.inputs() if name.startswith("s.")} == {"s.15", "s.95"}
 
 
 def test_an_average_in_yaml_is_yaml(tmp_path, either_engine):

@@ -29,6 +29,7 @@ also has `keep_every`, so that a branch can go on with them.
 If strain or vacancies are measured, the step with the first timesteps also has the state before
 them: a `first_box`, and `first atoms` with the columns of `starts`, unless those serve.
 If a script has renumbered them within that step, it also has their present ids.
+The toolkit saves those two unlisted, and its atoms are a pair of ids and positions.
 
 Pieces of earlier releases have a block `plan`, `domain` or `domains`, and perhaps a fifth sum.
 Those are not read.

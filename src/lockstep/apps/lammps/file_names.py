@@ -18,13 +18,14 @@ from lockstep.apps.lammps.image import plain_name
 from lockstep.apps.lammps.script import Line, commands_in, is_label
 
 # No script has these characters.
-_NUMBER, _ANY, _NEWEST, _PART, _WITHIN = "\1", "\2", "\3", "\4", "\5"
+_NUMBER, _ANY, _NEWEST, _PART, _WITHIN, _TIMESTEP = "\1", "\2", "\3", "\4", "\5", "\6"
 _WILDCARDS = {
     _NUMBER: r"[-+. \de]+",
     _ANY: ".*",
     _NEWEST: r"(\d+)",
     _PART: r"(?:base|\d+)",
     _WITHIN: ".+",
+    _TIMESTEP: r"\d+",
 }
 _SPELLINGS_MAX = 4096  # Of a word. Beyond that, its variables stand for any text.
 _NESTED = r"[^()]*"
@@ -35,6 +36,7 @@ _VARIABLE = re.compile(r"\$\{(\w+)\}|\$(\w)")
 _IS_FILE = re.compile(rf"\bis_file\(({_NESTED})\)")
 _ENTERS = re.compile(r"\bshell\s+cd\b")
 _WRITERS = re.compile(r"write_\w+|dump(_modify)?|restart|log")
+_SETTING_CLOCK = ("reset_timestep", "clear", "read_restart", "read_dump")
 _WITHOUT_FILES = ("if", "print", "variable", "label", "run", "shell", "thermo_style")
 
 
@@ -43,7 +45,7 @@ class Patterns(frozenset[str]):
         return bool(_regex_of(self).fullmatch(plain_name(str(name))))
 
     def examples(self) -> list[str]:
-        return sorted(re.sub("[\1-\5]", "0", each) for each in self)
+        return sorted(re.sub("[\1-\6]", "0", each) for each in self)
 
     def overlaps(self, other: "Patterns") -> bool:
         pairs = (self, other), (other, self)
@@ -52,7 +54,7 @@ class Patterns(frozenset[str]):
     def globs(self) -> list[str]:
         """They match all that the patterns do, and more."""
         escaped = (re.sub(r"([*?[])", r"[\1]", each) for each in self)
-        return sorted({re.sub("[\1-\5]+", "*", each) for each in escaped})
+        return sorted({re.sub("[\1-\6]+", "*", each) for each in escaped})
 
     def choose(self, names: Iterable[str]) -> set[str]:
         """Those that may be read. `read_restart state.*` reads only the newest."""
@@ -67,6 +69,19 @@ class Patterns(frozenset[str]):
                     chosen.add(name)
             chosen.update(name for _, name in series.values())
         return chosen
+
+    def is_before(self, name: str, timestep: int) -> bool:
+        """Whether only a `*` gives this name, and only at an earlier timestep."""
+        name = plain_name(name)
+        for pattern in (each for each in self if name in Patterns([each])):
+            if _TIMESTEP not in pattern:
+                return False
+            start, end = (_regex_of(frozenset([e])) for e in pattern.split(_TIMESTEP, 1))
+            for at, to in itertools.combinations(range(len(name) + 1), 2):
+                is_later = name[at:to].isdecimal() and int(name[at:to]) >= timestep
+                if is_later and start.fullmatch(name[:at]) and end.fullmatch(name[to:]):
+                    return False
+        return True
 
 
 class FileNames(Struct):
@@ -157,9 +172,9 @@ class FileNames(Struct):
                 case ["log", name, mode] if self._may_be(mode, "append"):
                     words.append(name)
                 case ["dump", dump, _, _, _, name, *_] if dumps.overlaps(self._patterns([dump])):
-                    words.append(_with_wildcards(name))
+                    words.append(_with_wildcards(name, _TIMESTEP))
                 case ["write_dump", _, _, name, *rest] if self._appends(rest):
-                    words.append(_with_wildcards(name))
+                    words.append(_with_wildcards(name, _TIMESTEP))
                 case ["print" | "fix", _, *rest]:
                     words += self._after(rest, "append")
         return self._patterns(words)
@@ -172,6 +187,10 @@ class FileNames(Struct):
             words += each[2:] if is_removal else self._after(each, "file")
             words += each[3:4] * (each[0] == "write_dump" and not self._appends(each))
         return self._patterns(words)
+
+    def may_set_clock(self, lines: Iterable[Line]) -> bool:
+        """Whether these lines may lead to a timestep that lies before the present one."""
+        return any(each[0] in _SETTING_CLOCK or "$" in each[0] for each in self._reach(lines))
 
     def _appends(self, options: list[str]) -> bool:
         """Those of a dump."""
@@ -264,8 +283,8 @@ def _read_by(words: list[str]) -> list[str]:
     return [word for word in words[not words[0].startswith("$") :] if word not in outputs]
 
 
-def _with_wildcards(name: str) -> str:
-    return name.replace("*", _NEWEST, 1).replace("%", _PART, 1)
+def _with_wildcards(name: str, star: str = _NEWEST) -> str:
+    return name.replace("*", star, 1).replace("%", _PART, 1)
 
 
 def _after_keywords(words: list[str]) -> list[str]:

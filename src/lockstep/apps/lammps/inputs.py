@@ -3,6 +3,7 @@
 import glob
 import os
 import re
+import sys
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path, PurePath
 
@@ -123,9 +124,24 @@ class Inputs(Mapping[str, Path]):
         self._large = {e for e in found if self[e].stat().st_size > outputs.bytes_per_step(1)}
         for name in self._large:
             del self.given[name]
-        # For one that the script may replace first, the rehearsal shows whether it does.
-        self.refuse_large(name for name in self._large if name not in self.names.replaced())
+        self._refuse_large_since(sys.maxsize)
         return found - self._large
+
+    def settle_appended(self, earliest: int) -> None:
+        """Leaves a series' files at home if they are older than the `earliest` timestep to come."""
+        self._refuse_large_since(earliest)
+        for name in self._older(self.appended, earliest):
+            del self.given[name]
+            self.appended.remove(name)
+
+    def _older(self, names: set[str], timestep: int) -> set[str]:
+        appended = self.names.appended()
+        return {name for name in names if appended.is_before(name, timestep)}
+
+    def _refuse_large_since(self, timestep: int) -> None:
+        names = self._large - self._older(self._large, timestep)
+        # For one that the script may replace first, the rehearsal shows whether it does.
+        self.refuse_large(name for name in names if name not in self.names.replaced())
 
     def refuse_large(self, appended: Iterable[str]) -> None:
         if names := self._large.intersection(appended):

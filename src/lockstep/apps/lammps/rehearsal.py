@@ -93,6 +93,7 @@ class Survey(Struct):
     remembers: bool = False  # A compute keeps something of its first evaluation.
     defined: set[str] = set()  # Computes, fixes and variables, as `c_ID`, `f_ID` and `v_name`.
     has_timesteps: bool = False
+    earliest: int | None = None  # No dump can be of a timestep before it, whatever the results.
     reboxed: tuple[Line, int] | None = None
     """The last line that gives atoms other periodic images after a run, and the steps before it."""
 
@@ -145,6 +146,7 @@ def _survey(request: Request, variables: dict[str, str]) -> Survey:
             except _BeginAgain:
                 survey.set_up = []
                 survey.steps = survey.unpublished_bytes = survey.iterations = 0
+    inputs.settle_appended(survey.earliest or 0)
     inputs.refuse_large(instance.files.continued)
     inputs.refuse_aliases(instance.files.wanted)
     survey.unpublished_bytes += sum(instance.files.inherited.values())
@@ -282,6 +284,9 @@ class _Rehearsal(Interpreter):
     def check(self, words: list[str]) -> None:
         super().check(words)
         self._note_features(words)
+        if self._survey.earliest is None and {*words[:1]} & {"run", "minimize", "write_dump"}:
+            may_go_back = self._survey.names.may_set_clock([self._line, *self.cursor.lines_left()])
+            self._survey.earliest = 0 if may_go_back else self.instance.timestep
         if words[:1] == ["fix"] and self.lammps.extract_setting("triclinic"):
             self._survey.may_tilt |= bool(_TILTING.search(" ".join(words[3:])))
         if any(word.endswith("/omp") for word in words) and not self._survey.names_omp:

@@ -260,10 +260,33 @@ def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> 
     blocks = take_in.options(outputs=len(names))(staying, offers, step.partition)
     for name, block in zip(names, blocks, strict=True):
         step.save(name, block)
+    atoms = [blocks[names.index(name)] for name in (snapshot.IDS, snapshot.POSITIONS)]
+    _save_first_state(step, system, *atoms)
     # An earlier release's run goes on as it began: without it, or with it among the names.
     if system.units != "lj" and (has_gap(step) or not before or step.when(lambda n: n == 0)):
-        atoms = (blocks[names.index(name)] for name in (snapshot.IDS, snapshot.POSITIONS))
         step.save(GAP, declare_gap(step, system, *atoms), listed=GAP in step.names)
+
+
+def _save_first_state(step: lockstep.SimulationStep, system: System, *atoms: Any) -> None:
+    """Shows the atoms of `start` to the analysis of step 0, as its reference."""
+    if step.when(lambda n: n < 0):
+        table, count = tabulate(*atoms)
+        box = box_unless_empty(system, step.allreduce(operator.add, count))
+        step.save(snapshot.FIRST_ATOMS, table, listed=False)
+        step.save(snapshot.FIRST_BOX, box, listed=False)
+    elif snapshot.FIRST_BOX in step.unlisted and step.when(bool):
+        step._drop_unlisted(snapshot.FIRST_ATOMS, snapshot.FIRST_BOX)
+
+
+@lockstep.task(outputs=2)
+def tabulate(ids: Array, positions: Array) -> tuple[tuple[Array, Array], int]:
+    """Not as one array of floats, which could round the ids."""
+    return (ids, positions), len(ids)
+
+
+@lockstep.task
+def box_unless_empty(system: System, atoms: int) -> Array | None:
+    return snapshot.first_box(system.true_box, 0) if atoms else None
 
 
 @lockstep.task

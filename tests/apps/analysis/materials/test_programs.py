@@ -161,15 +161,27 @@ def test_own_code_gets_distances_that_suit_its_atoms():
     assert last["mean_shear_strain"] == pytest.approx(0, abs=1e-12)
 
 
-@pytest.mark.xfail(strict=True, reason="The analysis does not see what `start` has saved.")
-def test_own_code_counts_vacancies_from_its_start():
+def leaking(first_ids):
+    """Two partitions lose an atom in each step, after a start with `first_ids`."""
     sites = crystal(3)
-    system = toolkit.make_system(lengths=(4.8,) * 3, atoms=108, grid=(1, 1, 1), cutoff=2)
+    system = toolkit.make_system(lengths=(4.8,) * 3, atoms=108, grid=(2, 1, 1), cutoff=2)
 
     def save(step):
-        ids = np.arange(step.number + 1, len(sites))
-        toolkit.save_atoms(step, system, ids=ids, positions=sites[ids])
+        ids = first_ids if step.number < 0 else np.arange(step.number + 1, len(sites))
+        ids = ids[step.partition :: 2]
+        assert {*step.names} <= {"ids", "types", "positions", "images"}
+        toolkit.save_atoms(step, system, ids=ids + 2**60, positions=sites[ids])
 
-    analyse = toolkit.make_analysis(system, **QUIET, vacancies=True).declare
-    program = lockstep.Program(start=save, simulate=save, analyse=analyse, partitions=1, steps=1)
-    assert [each["vacancies"] for each in lockstep.run_inline(program)] == [1]
+    analyse = toolkit.make_analysis(system, **QUIET, vacancies=True, strain=True).declare
+    shape = {"partitions": 2, "neighbours": system.grid, "steps": 3}
+    return lockstep.Program(start=save, simulate=save, analyse=analyse, **shape)
+
+
+def test_own_code_counts_vacancies_and_strain_from_its_start():
+    results = [*lockstep.run_inline(leaking(np.arange(108)))]
+    assert [(e["vacancies"], e["reference_timestep"]) for e in results] == [(1, 0), (2, 0), (3, 0)]
+    assert results[-1]["mean_shear_strain"] == pytest.approx(0, abs=1e-12)
+
+
+def test_own_code_that_starts_without_atoms_counts_from_step_0():
+    assert [e["vacancies"] for e in lockstep.run_inline(leaking(np.arange(0)))] == [0, 1, 2]

@@ -50,10 +50,8 @@ def declare(
 ) -> Reference:
     before, atoms = [*map(step.carried, _CARRIED)], [values[IDS], values[POSITIONS]]
     clock, box = (values["step"], values["timestep"]), (system.true_box, system.imaged)
-    first = [
-        values.get(FIRST_ATOMS, values.get(STARTS)),
-        *map(values.get, (FIRST_BOX, FIRST_IDS_NOW)),
-    ]
+    saved = values | {name: step.snapshot(name) for name in step.unlisted}
+    first = [saved.get(FIRST_ATOMS, saved.get(STARTS)), *map(saved.get, (FIRST_BOX, FIRST_IDS_NOW))]
     *kept, box_now, published = choose_reference(before, atoms, first, *box, clock, wanted)
     for name, block in zip(_CARRIED, kept, strict=True):
         step.carry(name, block)
@@ -105,7 +103,8 @@ def choose_reference(
         present = ids
         box = np.array([*prism, (number, timestep, number < (wanted or 0))], float)
         if wanted is None and first_box is not None:
-            ids, positions, box = table[:, 0], table[:, 1:], first_box.copy()
+            ids, positions = table if isinstance(table, tuple) else (table[:, 0], table[:, 1:])
+            box = first_box.copy()
             present = ids if ids_now is None else ids_now
             box[3, 0] = -1  # No step's snapshot.
         sites, latest = [ids.astype(np.int64), positions.copy(), present.astype(np.int64)], box
