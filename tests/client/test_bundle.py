@@ -9,6 +9,7 @@ import zipfile
 import pytest
 
 import lockstep
+from lockstep import __version__
 from lockstep.bundle.imports import Imports
 from lockstep.client.packing import pack
 
@@ -110,6 +111,7 @@ def test_a_scripts_program_object_travels_too(project, tmp_path):
         ({"packages": {"not-installed": "1.0"}}, "needs the package not-installed"),
         ({"packages": {"numpy": "0.9.1"}}, "numpy 0.9.1, but this node has"),
         ({"python": "3.3.0"}, "Python 3.3.0"),
+        ({"lockstep": f"{__version__}1"}, "upgrade the cluster"),
         ({"format": 2}, "format 2"),
     ],
 )
@@ -142,7 +144,7 @@ def test_an_earlier_releases_program_loads_if_it_still_means_the_same(project, t
     assert result["found"][0] == 1
     changed = run_elsewhere(data, tmp_path / "other", lockstep="0.2.0", identity={"seed": "1"})
     assert "has other seed" in changed
-    assert "lockstep 0.10.0, but" in run_elsewhere(data, tmp_path / "later", lockstep="0.10.0")
+    assert "Lockstep 0.10.0, but" in run_elsewhere(data, tmp_path / "later", lockstep="0.10.0")
 
 
 def test_a_sites_lammps_on_the_python_path_does_not_travel(tmp_path, monkeypatch):

@@ -45,6 +45,7 @@ from lockstep.model.program import Program
 from lockstep.model.topology import topology_of
 from lockstep.protocol.identity import changed_names
 from lockstep.protocol.layout import Topology
+from lockstep.protocol.releases import numbers_of
 from lockstep.scratch import OpenFile
 from lockstep.words import few
 
@@ -133,10 +134,12 @@ def load(folder: Path) -> Program:
             f"the program was submitted with Python {manifest.python}, "
             f"but this node has {platform.python_version()}"
         )
-    is_older = _release(manifest.lockstep) < _release(__version__)
-    own = {} if is_older else {"lockstep": manifest.lockstep}
-    for name, wanted in (own | manifest.packages).items():
-        if (found := __version__ if name == "lockstep" else installed_version(name)) is None:
+    submitted = f"the program was submitted with Lockstep {manifest.lockstep}"
+    if numbers_of(manifest.lockstep) > numbers_of(__version__):
+        raise ProgramError(f"{submitted}, but this node has {__version__}: upgrade the cluster")
+    is_older = numbers_of(manifest.lockstep) < numbers_of(__version__)
+    for name, wanted in manifest.packages.items():
+        if (found := installed_version(name)) is None:
             raise ProgramError(f"the program needs the package {name}, which this node lacks")
         if _release(found) != _release(wanted):
             raise ProgramError(
@@ -156,6 +159,9 @@ def load(folder: Path) -> Program:
         library_settings.apply(manifest.library_settings, manifest.packages)
     _require_same_meaning(program, manifest, is_older)
     variables.require_same(manifest.variables, manifest.other_files, environment)
+    if is_older:  # No command has shown what this release makes of the program.
+        news = [f"lockstep: {submitted}, and goes on under {__version__}", program.description]
+        print(*filter(None, news), sep="\n", file=sys.stderr, flush=True)
     return program
 
 

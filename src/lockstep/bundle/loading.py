@@ -26,6 +26,7 @@ from lockstep.model import builder, context
 from lockstep.model.program import Program
 from lockstep.model.settings import read_toml
 from lockstep.protocol.gang import RANK_COUNT, RANKS
+from lockstep.protocol.releases import numbers_of
 from lockstep.scratch import OpenFile
 
 USE_A_FACTORY = (
@@ -147,7 +148,7 @@ def earlier_release(parts: int = 2) -> tuple[int, ...] | None:
     """The first parts of the version of Lockstep that last submitted that run, if there is one."""
     if not (under_way and origin.earlier):
         return None
-    return tuple(map(int, re.findall(r"\d+", origin.earlier.lockstep)[:parts]))
+    return numbers_of(origin.earlier.lockstep)[:parts]
 
 
 def expanded(name: str | os.PathLike[str]) -> Path:

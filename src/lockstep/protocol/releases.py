@@ -19,3 +19,8 @@ def work_together(one: str, other: str) -> bool:
 def engine_of(release: str) -> str:
     """It is the same for two releases that differ in nothing that computes."""
     return found["engine"] if (found := _NAME.fullmatch(release)) else ""
+
+
+def numbers_of(release: str) -> tuple[int, ...]:
+    """Those of its version. A later release has higher ones."""
+    return tuple(map(int, re.findall(r"\d+", release.partition("+")[0])))

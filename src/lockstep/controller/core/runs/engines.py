@@ -1,12 +1,11 @@
 """Keeps a run on nodes that compute with the same code, while a cluster is being upgraded."""
 
-import re
 from collections import Counter
 from collections.abc import Sequence
 
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.protocol.record import RunRecord
-from lockstep.protocol.releases import engine_of
+from lockstep.protocol.releases import engine_of, numbers_of
 
 STRANDED = (
     "no node in service has the release of Lockstep that it has run on: "
@@ -23,7 +22,7 @@ class Engines:
         for node in membership.workers().values():
             cores[node.hello.version] += node.cores
         self._in_service = set(map(engine_of, cores))
-        self._newest = engine_of(max(cores, key=lambda v: (_numbers(v), cores[v]), default=""))
+        self._newest = engine_of(max(cores, key=lambda v: (numbers_of(v), cores[v]), default=""))
 
     def foreign(self, record: RunRecord) -> set[str]:
         wanted = record.bound_engine or self._newest
@@ -47,7 +46,3 @@ def was_upgraded_whole(record: RunRecord, membership: Membership, now: float) ->
         return False
     back = [record.restarts.get(name, 0) > record.attempt for name in record.plan.holders & {*up}]
     return bool(back) and all(back) and not membership.is_gathering(now)
-
-
-def _numbers(release: str) -> list[int]:
-    return [int(each) for each in re.findall(r"\d+", release.partition("+")[0])]
