@@ -10,4 +10,4 @@
 A first fix sorted the pickle's opcodes in the agent, which could parse only 64 KiB. An independent test showed that a set then hid the wrong numbers of a longer output.
 A task that itself turns such a set into a list does depend on its process, and can still be outvoted.
 
-**Test.** `tests/worker/test_compared_sets.py`.
+**Test.** `tests/worker/test_compared_sets.py`, which also has a frozenset beyond 64 KiB.

@@ -51,8 +51,9 @@ def test_checkpoints_from_before_a_node_was_found_out_get_its_doubt(tmp_path):
         ({"compared": 3}, [9, 7, 2]),
         ({"compared": 10, "doubts": (DOUBT,)}, [9, 7, 2]),
         ({"compared": 10}, [9, 7]),
+        ({"compared": 10, "doubts": (structs.replace(DOUBT, first=0),)}, [9, 7, 1]),
     ],
-    ids=["not yet compared", "spoilt", "sound"],
+    ids=["not yet compared", "spoilt", "sound", "a rare task puts all in doubt"],
 )
 def test_the_last_sound_checkpoint_gives_way_to_no_other(tmp_path, known, kept):
     with_checkpoints(tmp_path, (1, 2, 4, 7, 9))

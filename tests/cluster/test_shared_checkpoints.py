@@ -156,3 +156,16 @@ def test_checkpoints_that_fail_leave_no_drafts(lab):
     eventually(lambda: failed_tries() >= 3, 300)
     run.cancel()
     eventually(lambda: list(folder.glob(f"{DRAFT}*")), holds=lambda drafts: not drafts)
+
+
+def test_a_run_that_was_put_back_does_not_offer_a_checkpoint_of_its_abandoned_steps(lab):
+    run = lab.submit(TASKS)
+    folder = Path(next_checkpoint(run)).parent
+    run.pause()
+    abandoned = shutil.copytree(saved_in(folder)[0], folder / step_name(900_000))
+    run.resume()
+    for _ in range(2):
+        next_checkpoint(run)
+    run.cancel()
+    assert abandoned not in saved_in(folder)
+    assert len(list(folder.glob("superseded-*"))) == 1

@@ -387,3 +387,23 @@ def test_a_backup_that_is_put_back_under_its_leader_lists_no_deleted_run():
         story.wait(6)
         assert not resting.cluster_status(story).runs
     assert RUNS_PREFIX + RUN not in story.ledger.keys
+
+
+@pytest.mark.parametrize("nodes", [3, 4])
+def test_no_result_is_denied_of_which_only_a_silent_machine_has_heard(nodes):
+    story = Story(nodes, steps=999, deterministic=True).reach(3)
+    story.wait(0.05)
+    backup, (*deaf, informed) = dict(story.ledger.keys), story.hosts
+    for host in deaf:
+        story.begin(faults.cut_from_controllers, 1.5, host, "in")
+    story.wait(1.2)
+    seen = story.record.published
+    assert seen > max(host.disk.records[RUN].published for host in deaf)
+    informed.stop()
+    restore(story, backup)
+    story.run_until(lambda: story.record.published < seen)
+    while (status := status_of(story)).record.published < seen:
+        assert informed.name in status.incomplete
+        story.wait(0.1)
+    story.wait(5)
+    assert not status_of(story).incomplete

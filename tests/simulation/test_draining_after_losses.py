@@ -317,3 +317,19 @@ def test_a_former_keeper_waits_for_the_results_that_it_was_sent_and_that_are_not
         return home_pairs.last_sent(record, meters) - record.published
 
     assert [ahead(7, 0), ahead(7, 2), ahead(7, 9), ahead(6, 0)] == [0, 2, 4, 4]
+
+
+@pytest.mark.parametrize("nodes", [6, 8])
+def test_a_restarted_node_can_be_drained_under_a_new_leader_while_its_partner_is_silent(nodes):
+    story, leaving = cancelled_with_a_silent_pair(Story(nodes), unheard_s=2)
+    story.begin(faults.kill_node, 1, leaving)
+    story.begin(faults.kill_leader, 1)
+    story.wait(10)
+    drain(story, leaving)
+    for host in story.hosts:
+        if not host.agent:
+            host.restart()
+    leaving.stop()
+    story.owners[RUN].holds = 0
+    story.spawn(story.request(client.Resume(RUN, structs.replace(story.record.spec, nodes_min=1))))
+    story.finish()

@@ -5,9 +5,7 @@ import functools
 import pytest
 
 from tests.promises.checkers import p5_cut_off
-from tests.simulation import faults
-from tests.simulation.stories import Story
-from tests.simulation.test_draining_after_losses import ask, cancelled_with_a_silent_pair, status_of
+from tests.simulation.test_draining_after_losses import ask, status_of
 from tests.simulation.test_forks import forked
 from tests.simulation.test_returning_in_time import returning_to_one_rank
 
@@ -25,15 +23,6 @@ def test_a_node_of_a_run_with_two_histories_can_be_drained():
     story, late, _ = forked(3, failover=False)
     story.run_until(lambda: story.record.rivals)
     assert is_drained(story, late[0])
-
-
-@open_fault(reason="the piece is beyond the lag limit, unless the ledger is a backup")
-def test_a_restarted_node_can_be_drained_under_a_new_leader_while_its_partner_is_silent():
-    story, leaving = cancelled_with_a_silent_pair(Story(nodes=6), unheard_s=2)
-    story.begin(faults.kill_node, 1, leaving)
-    story.begin(faults.kill_leader, 1)
-    story.wait(10)
-    assert is_drained(story, leaving)
 
 
 @open_fault(reason="they take turns, and three steps of 15 s do not fit into 30 s")

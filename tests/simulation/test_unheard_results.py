@@ -2,6 +2,7 @@
 
 import pytest
 
+from lockstep.protocol import client
 from lockstep.protocol.record import Kind, Phase
 from tests.simulation import faults
 from tests.simulation.program import Program
@@ -114,3 +115,17 @@ def test_so_are_those_of_an_attempt_that_only_the_lost_keepers_knew_of():
         world.spawn(faults.empty_disk(world, 1, host))
     world.run_until(lambda: world.audit.failures[RUN], limit_s=60)
     assert f"result {heard + 1} may have been seen" in world.audit.failures[RUN][0].error
+
+
+def test_a_resume_after_another_failure_gives_up_no_result():
+    story, deaf, other = _seen_but_unheard(nodes=2)
+    _corrupt_carried_state(story, deaf)
+    story.begin(faults.empty_disk, 1, other)
+    story.begin(faults.lose_ledger, 0.5)
+    for host in story.hosts:
+        host.ailment = lambda code: "" if story.audit.failures[RUN] else "dies"
+    story.run_until(lambda: story.audit.failures[RUN])
+    assert story.record.pledged and "killed" in story.record.error
+    story.spawn(story.request(client.Resume(RUN)))
+    story.run_until(lambda: story.record.phase is Phase.FINISHED)
+    assert "comes out differently" in story.audit.failures[RUN][-1].error

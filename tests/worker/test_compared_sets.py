@@ -13,7 +13,8 @@ import lockstep
 @lockstep.task
 def advance(state):
     is_odd = "node-001" in Path.cwd().parts
-    kinds = set([8, 0] if is_odd else [0, 8])  # They collide, so the first to come is the first.
+    pair = [-1, -2] if is_odd else [-2, -1]  # They collide, so the first to come is the first.
+    kinds = {kind}([*pair, *range({size})])
     return {{"kinds": kinds, "x": [x + 1 + {error} * is_odd for x in state["x"]]}}
 
 @lockstep.task
@@ -41,8 +42,9 @@ def test_only_the_order_of_a_set_does_not_count(kind):
 
 
 @pytest.mark.parametrize("error", [0, 0.001])
-def test_a_node_is_set_aside_for_its_numbers_and_not_for_its_order(tmp_path, error):
-    (tmp_path / "sim.py").write_text(PROGRAM.format(error=error))
+@pytest.mark.parametrize(("kind", "size"), [("set", 0), ("frozenset", 30_000)])
+def test_a_node_is_set_aside_for_its_numbers_and_not_for_its_order(tmp_path, error, kind, size):
+    (tmp_path / "sim.py").write_text(PROGRAM.format(error=error, kind=kind, size=size))
     shape = ("--nodes", 3, "--cores", 1, "--virtual-cores", "--policy", "lend")
     done = lockstep(tmp_path, "run", "sim.py", *shape, "--out", "out")
     assert done.returncode == 0, done.stderr

@@ -22,6 +22,7 @@ from lockstep.scratch import OpenFile
 
 RUN_ID = re.compile("[a-z0-9-]+-[0-9a-f]{8}")
 _REFUSALS_MAX = 3  # A keeper may be about to make room.
+_REFUSED_FOR_S = 3.0  # One that cannot store the run's record takes long to refuse.
 _RETRY_S = 0.05
 _LOOK_EVERY_S = 2.0
 
@@ -80,13 +81,16 @@ def upload(
 
     def serve(keeper: Member) -> str | None:
         """Returns what went wrong."""
+        began = time.monotonic()
         try:
             with visiting(leader, keeper, ("silent", "disk failing")) as vault:
                 vault.upload_bundle(run, Path(packed.file))
                 for path in copies:
                     vault.upload_copy(run, path)
         except (OSError, Unavailable) as error:
-            refusals[keeper.name] += isinstance(error, Unavailable)
+            if isinstance(error, Unavailable):
+                is_slow = time.monotonic() - began > _REFUSED_FOR_S
+                refusals[keeper.name] += _REFUSALS_MAX if is_slow else 1
             return f"node {keeper.name}: {error}"
         served.add(keeper)
         return None

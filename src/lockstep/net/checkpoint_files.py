@@ -78,11 +78,16 @@ def note_doubts(folder: Path, record: RunRecord) -> None:
 
 
 def last_sound(folder: Path, record: RunRecord) -> Path | None:
-    """The newest whose steps were all compared, and are not in doubt. It gives way to no other."""
+    """The newest whose steps were all compared, and are not in doubt. It gives way to no other.
+
+    A rare task can put all of them in doubt. The oldest is then the likeliest to be sound.
+    """
     end = min(
         [max(record.compared, record.first_result), *(each.first for each in record.steps_in_doubt)]
     )
-    return next((path for path, head in _heads_in(folder) if head.origin.step < end), None)
+    heads = list(_heads_in(folder))
+    oldest = heads[-1][0] if heads and record.steps_in_doubt else None
+    return next((path for path, head in heads if head.origin.step < end), oldest)
 
 
 def _heads_in(folder: Path) -> Iterable[tuple[Path, Head]]:

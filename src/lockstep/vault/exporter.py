@@ -82,6 +82,7 @@ class _Export:
         self._head = files.Head(run=run.id, spec=record.spec, origin=origin, doubts=doubts)
         self._target = folder / files.step_name(wanted.step)
         self._draft = folder / f"{files.DRAFT}{wanted.step:015d}-{wanted.chain.hex()}"
+        self._ahead: list[Path] = []  # The checkpoints of later steps, when this one appeared.
         made = {Kind.PIECE: wanted.generation, Kind.CARRY: record.era(wanted.step) or 0}
         self._keys = {
             files.part_name(kind, partition): Key(run.id, wanted.step, kind, partition, made[kind])
@@ -118,6 +119,13 @@ class _Export:
         with contextlib.suppress(OSError):
             for path in list(self._draft.parent.glob(f"{self._draft.name}*")):
                 _discard(path)
+            self._supersede_later_ones()
+
+    def _supersede_later_ones(self) -> None:
+        """If the leader calls this one the latest in spite of them, the run was put back."""
+        if (record := self._run.latest) and record.checkpoints.latest == str(self._target):
+            for path in self._ahead:
+                path.rename(path.with_name(f"superseded-{path.name}-{os.urandom(4).hex()}"))
 
     def _latest(self) -> RunRecord | None:
         latest = self._run.latest
@@ -178,6 +186,7 @@ class _Export:
         durable.sync(folder.parent)
         saved = files.saved_in(folder)
         older = saved[saved.index(target) + 2 :] if target in saved else []
+        self._ahead = saved[: saved.index(target)] if target in saved else []
         record = self._run.latest or self._record
         files.note_doubts(folder, record)
         for path in sorted({*older} - {files.last_sound(folder, record)}):

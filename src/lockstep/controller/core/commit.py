@@ -10,6 +10,9 @@ from lockstep.protocol.graph import Side, add_digests
 from lockstep.protocol.record import RunRecord, SavedStep
 from lockstep.protocol.result import UNKNOWN_HASH, Receipt
 
+TO_REPLACE = "Resume the run to publish the new results in place of"
+"""Only a resume that follows these words gives up a result that readers may have seen."""
+
 
 class Mismatch(Exception):
     """A result does not follow from the saved snapshot and the result before it."""
@@ -93,13 +96,13 @@ class Steps:
             raise Mismatch(
                 f"result {step} may have been seen, and was lost with the ledger and both keepers' "
                 "disks, so nothing shows whether it comes out differently now\n"
-                "Resume the run to publish the new results in place of any that were lost."
+                f"{TO_REPLACE} any that were lost."
             )
         if record.pledged.get(step, receipt.hash) != receipt.hash:
             raise Mismatch(
                 f"result {step} was lost with the only machine that had it or the state after it, "
                 "and comes out differently when it is computed again\n"
-                "Resume the run to publish the new results in place of those that were lost. "
+                f"{TO_REPLACE} those that were lost. "
                 "An output folder that has the old ones moves them aside."
             )
         del self._receipts[step]

@@ -52,8 +52,8 @@ class Planner:
             node = record.plan.placement(work.step).owner(work.partitions[0])
             self.costs.learn(side, node, work)
 
-    def amend(self, record: RunRecord, **changes: Any) -> RunRecord:
-        """Changes the plan, and lists every node that the record then names."""
+    def amend(self, record: RunRecord, also: Collection[str] = (), **changes: Any) -> RunRecord:
+        """Changes the plan, and lists every node that the record then names, and `also` these."""
         plan = structs.replace(record.plan, **changes)
         if record.spec.is_gang:
             plan = structs.replace(plan, owed=tuple(sorted({*plan.owed, *plan.away})))
@@ -63,7 +63,7 @@ class Planner:
         stores = (*record.archives, plan.arbiter, *plan.homes.nodes, *plan.homes.former)
         # Without a layout, any node that was once chosen may know of an attempt.
         chosen = plan.crew if plan.layouts else (*plan.crew, *plan.away)
-        names = sorted(plan.voters.union(chosen, stores, plan.finishing, *silent))
+        names = sorted(plan.voters.union(chosen, stores, plan.finishing, also, *silent))
         # A holder keeps its incarnation until a recovery: its return is no reason to trust it.
         running = record.phase is Phase.RUNNING
         fixed = record.plan.holders.union(record.writes_to) if running else ()

@@ -141,15 +141,19 @@ class Inventories:
     def was_never_saved(self, key: Key, is_latest: bool) -> bool:
         """Whether a piece's step cannot have been. Any partition will do for the key.
 
-        A record that `is_latest` knows every credit. Otherwise the piece's maker has to: it
-        would have shown a later record.
+        A record that `is_latest` knows every credit. Otherwise the maker of one of the step's
+        pieces has to: it would have shown a later record.
         """
         record = self._record
         if key.step <= record.reach:
             return False
-        maker = record.plan.placement(key.step).owner(key.partition)
-        if not record.may_copy(key.step) and (is_latest or self.has_lasted(maker, key.generation)):
-            return True
+        if not record.may_copy(key.step):
+            pieces = self.keys(key.kind, key.step, key.generation)
+            owner = record.plan.placement(key.step).owner
+            made = (each for each in pieces if owner(each.partition) in self.holding.get(each, ()))
+            makers = (owner(each.partition) for each in (key, *made))
+            if is_latest or any(self.has_lasted(name, key.generation) for name in makers):
+                return True
         return self.was_single(structs.replace(key, partition=self._first_of[key.partition]))
 
     def is_witness(self, name: str, generation: int) -> bool:

@@ -21,8 +21,9 @@ from lockstep.controller.core.placement.planner import Planner
 from lockstep.controller.core.recovery import degraded, freshness, search, split_brain
 from lockstep.controller.core.recovery.freshness import Freshness
 from lockstep.controller.core.recovery.round import InventoryRound, describe
+from lockstep.controller.core.recovery.stored_results import StoredResults
 from lockstep.controller.core.recovery.suspension import Suspension
-from lockstep.controller.core.repair import checkpoints, retention
+from lockstep.controller.core.repair import checkpoints, retention, shortage
 from lockstep.controller.core.repair.stopped_runs import Repairer
 from lockstep.controller.core.runs import (
     crews,
@@ -112,6 +113,7 @@ class Coordinator:
         self._edits: deque[tuple[Edit, Callable[[str, float], None]]] = deque()
         self._stalls = StallWatch()
         self._retrials = Retrials(membership)
+        self._stored_results = StoredResults(membership, context.term)
         self._checked = -1  # The membership's changes, when the run's members were last found well.
         self._generation = self._new_generation(now)
         if record.phase.active:
@@ -145,7 +147,8 @@ class Coordinator:
     def incomplete(self) -> str:
         """Why readers may have seen results that the record does not call published, if so."""
         record = self.record
-        if nodes := freshness.may_have_published(record, self._context.term, self._membership):
+        nodes = freshness.may_have_published(record, self._context.term, self._membership)
+        if nodes := nodes or self._stored_results.may_be_known_to(record):
             why = f"{few(nodes)} may know of later results, if the ledger is a backup"
             return f"{why}: start them, or `lockstep drain --give-up` those that are gone for good"
         if record.published >= record.spec.steps - 1 or record.phase.stopped:
@@ -213,6 +216,7 @@ class Coordinator:
         match message:
             case Inventory():
                 self._generation.inquiry.add(node, message)
+                self._stored_results.add(node, message, record)
             case Duplicated() if self.mender is not None:
                 self.mender.on_duplicated(node, message, now)
             case Duplicated() if record.phase is Phase.RUNNING:
@@ -441,7 +445,13 @@ class Coordinator:
                 return self._mender().drain_meanwhile(record, inquiry, found, now)
             return inquiry.fail(record, found) if inquiry.hopeless else record
         self.mender = None
+        if shortage.lost_program(record, membership):
+            # Vaults ask only members, and a node that the run has left may still have it.
+            former = membership.up.keys() & self.audience.nodes
+            if (widened := self.planner.amend(record, also=former)) is not record:
+                return widened
         lack = memory.awaited(record, crew, membership.up, self.open_records())
+        lack = lack or self._retrials.awaited()
         muster = self._generation.muster
         self.waiting = lack or muster.awaited(record, crew, not self.accounts.admitted, now)
         if self.waiting or (engine := engines.of_crew(record, crew, membership)) is None:

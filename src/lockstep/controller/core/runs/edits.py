@@ -4,7 +4,7 @@ import math
 
 from msgspec import structs
 
-from lockstep.controller.core.commit import has_failed_at_end
+from lockstep.controller.core.commit import TO_REPLACE, has_failed_at_end
 from lockstep.controller.core.runs.steering import with_change
 from lockstep.protocol import client, lineage, remedies, steering
 from lockstep.protocol.control import Fatal
@@ -176,7 +176,7 @@ def _with_topology(record: RunRecord, topology: Topology) -> RunRecord | str:
 def _without_pledges(record: RunRecord) -> RunRecord:
     """To resume a run that could not repeat a lost result is to accept another in its place."""
     step = record.published + 1
-    if record.phase is not Phase.FAILED or step not in record.pledged:
+    if TO_REPLACE not in record.error or step not in record.pledged:
         return record
     return structs.replace(
         record,

@@ -3,7 +3,7 @@
 from msgspec import structs
 
 from lockstep.controller.core.membership.health import Symptom
-from lockstep.controller.core.membership.nodes import Membership
+from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.runs.hung_ranks import HungRanks
 from lockstep.protocol.control import Fatal, Mishap, Straggler
 from lockstep.protocol.record import RunRecord
@@ -23,11 +23,23 @@ class Retrials:
         self._barred: dict[str, int] = {}  # By node: the step in which it failed.
         self._deaths: dict[int, Mishap] = {}  # Of ranks, by generation.
         self._hung = HungRanks()
+        self._untried: Fatal | None = None  # It came while no other machine was up.
+
+    def awaited(self) -> str:
+        """Why no attempt should begin yet, if so. One machine could save nothing anyway."""
+        if self._untried is None or not self._is_alone():
+            self._untried = None
+            return ""
+        what = self._untried.error.partition("\n")[0].rstrip(":")
+        return f"waiting for a second machine to try again, since {what}"
 
     def judge(self, node: str, failure: Fatal, record: RunRecord) -> Fatal | None:
         """Returns the failure if it counts. Otherwise the run must recover without the machine."""
         if not (failure.retry and record.phase.active) or failure.step > record.last_step:
             return failure
+        if self._is_alone():
+            self._untried = failure
+            return None
         membership, machine = self._membership, self._membership.nodes[node].member.machine
         self._failures.setdefault((failure.generation, machine), failure)
         in_step = {at: each for at, each in self._failures.items() if each.step == failure.step}
@@ -78,6 +90,8 @@ class Retrials:
             self._acquit(record)
             self._failures.clear()
             self._deaths.clear()
+        if not record.phase.active:
+            self._untried = None
         for name in [name for name, step in self._barred.items() if step <= record.published]:
             del self._barred[name]
             self._membership.health.confirm(name, record.id, record.user)
@@ -85,6 +99,9 @@ class Retrials:
             at: each for at, each in self._failures.items() if max(each.step, 0) > record.published
         }
         self._deaths = {at: e for at, e in self._deaths.items() if e.step > record.published}
+
+    def _is_alone(self) -> bool:
+        return machines(node.member for node in self._membership.up.values()) < 2
 
     def _gang_has_tries(self, generation: int) -> bool:
         """Ranks that die together on many machines have had only one."""
