@@ -1,8 +1,6 @@
 """A task that finds its node's disk full waits for room, as Lockstep's own writes do."""
 
 import contextlib
-import shutil
-import subprocess
 import threading
 import time
 
@@ -83,7 +81,7 @@ def test_a_keeper_with_no_room_for_the_record_does_not_refuse_a_submit(tmp_path)
     sandbox.mount_small_disk(disk := data / "node-000", 64 << 20)
     with LocalCluster(tmp_path / "state", 3, 1, virtual=True, data=data.parent) as local:
         cluster = lockstep.Cluster(Leader(local.access, 120))
-        (disk / "ballast").unlink(missing_ok=True)
+        (disk / "taken").hardlink_to(eventually(lambda: next(disk.rglob("ballast"), None)))
         with kept_full(disk):
             run = cluster.submit(synthetic(tmp_path / "job.toml", 3))
             assert "node-000" not in run.status().record.keepers
@@ -92,19 +90,15 @@ def test_a_keeper_with_no_room_for_the_record_does_not_refuse_a_submit(tmp_path)
 
 @contextlib.contextmanager
 def kept_full(disk):
-    """Of names, since a folder of tmpfs takes no bytes."""
-
     def fill():
-        for number in range(200):
-            with contextlib.suppress(OSError):
-                (disk / "filler" / str(number)).touch()
+        with contextlib.suppress(OSError), (disk / "filler").open("ab", 0) as file:
+            while file.write(bytes(1 << 20)):
+                pass
 
     def keep_filling():
         while not over.wait(0.01):
             fill()
 
-    subprocess.run(["mount", "-o", "remount,nr_inodes=200", disk], check=True)
-    (disk / "filler").mkdir()
     fill()
     over = threading.Event()
     (thread := threading.Thread(target=keep_filling)).start()
@@ -113,4 +107,4 @@ def kept_full(disk):
     finally:
         over.set()
         thread.join()
-        shutil.rmtree(disk / "filler")
+        (disk / "filler").unlink()
