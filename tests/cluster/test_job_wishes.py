@@ -1,6 +1,7 @@
 """What a program prints, and what its results ask for, outlasts the change from job to job."""
 
 import json
+import shutil
 import signal
 
 import pytest
@@ -72,6 +73,38 @@ def test_a_job_keeps_prints_and_earlier_jobs_snapshots_and_refuses_another_progr
     assert kept_steps(batch.out) == [*range(2, 14)] and not verify(batch.out).problems
     assert all(f": computed {step}\n" in said for step in range(16)), said
     assert "asking" in refusal(*command(batch, "keep_snapshots", 13, "another.py"))
+
+
+def ungated(batch, asks_at, steps=100_000):
+    (batch.out.parent / "gate").touch()
+    words = command(batch, "keep_snapshots", asks_at)
+    ends = "steps=16, keep_on_request=12", f"steps={steps}, keep_on_request=4"
+    words[2].write_text(words[2].read_text().replace(*ends))
+    return words
+
+
+def kill_after_a_checkpoint(batch, words, step):
+    """Then its hosts' disks are cleared. Returns the next job's first step."""
+    with job(batch.out.parent, *words, "--checkpoint-every", "0.01"):
+        eventually(lambda: max(batch.checkpointed(), default=-1) >= step, 240)
+    shutil.rmtree(batch.data)
+    return max(batch.checkpointed()) + 1
+
+
+def test_a_later_result_keeps_the_snapshots_of_killed_jobs_whose_disks_are_cleared(site):
+    first = kill_after_a_checkpoint(batch := Batch(site), ungated(batch, -1), 4)
+    kill_after_a_checkpoint(batch, ungated(batch, first), first)
+    lockstep(*ungated(batch, first, len(batch.lines()) + 1))
+    assert kept_steps(batch.out) == [*range(first - 3, first + 1)]
+    assert not verify(batch.out).problems
+
+
+def test_a_job_fails_if_a_snapshot_that_was_asked_for_is_gone(site):
+    first = kill_after_a_checkpoint(batch := Batch(site), ungated(batch, -1), 4)
+    shutil.rmtree(batch.checkpoints / "spare", ignore_errors=True)
+    ended = lockstep(*ungated(batch, first, steps := len(batch.lines()) + 1), check=False)
+    assert ended.returncode == 1 and f"result {first} asks to keep" in ended.stderr
+    assert len(batch.lines()) == steps and len(verify(batch.out).problems) == 3
 
 
 def test_an_erase_after_a_plain_stop_does_not_claim_success(site):

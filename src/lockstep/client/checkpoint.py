@@ -36,7 +36,7 @@ from lockstep.net.checkpoint_files import saved_in as saved_in
 from lockstep.net.vault_client import Unavailable
 from lockstep.output import snapshots
 from lockstep.protocol.bulk import Damaged
-from lockstep.protocol.client import Hold, Inspect, Origin, RunStatus
+from lockstep.protocol.client import WITH_SPARES, Hold, Inspect, Origin, RunStatus
 from lockstep.protocol.doubts import Doubt, through
 from lockstep.protocol.identity import changed_names
 from lockstep.protocol.record import Key, Member, RunRecord, SavedStep
@@ -128,10 +128,13 @@ def write(leader: Leader, record: RunRecord, folder: Path, ready: Ready) -> Chec
         return _write(leader, record, Origin(step, digest, record.chain), folder, ready)
 
 
-def write_running(leader: Leader, run: str, folder: Path, ready: Ready) -> Checkpoint:
+def write_running(
+    leader: Leader, run: str, folder: Path, ready: Ready, with_spares: bool = False
+) -> Checkpoint:
     """Copies the last saved step, which the nodes hold while the run goes on."""
     # The same for each writer of this folder, so that it replaces the hold of one who was killed.
     name = xxhash.xxh3_64_hexdigest(socket.gethostname().encode() + os.fsencode(folder.resolve()))
+    name += WITH_SPARES * with_spares
     with _writing(folder):
         try:
             while True:

@@ -348,13 +348,28 @@ class Run:
         If silent nodes may have something that those lack, it writes the state and then raises.
         """
         results = Path(path) / "results" if out is None else Path(out)
-        complete_results = functools.partial(
-            results_first.complete, results, self.fetch, self.status
-        )
+        return self.write_checkpoint(Path(path), results, pause)
+
+    def write_checkpoint(
+        self,
+        path: Path,
+        results: Path,
+        pause: bool,
+        save_spares: Callable[[Leader, RunRecord, int], None] | None = None,
+    ) -> Path:
+        """`save_spares` is given the step, while the nodes hold what its successor may ask for."""
+
+        def complete_results(step: int) -> None:
+            results_first.complete(results, self.fetch, self.status, step)
+            if save_spares and step >= 0:
+                save_spares(self._leader, self.status().record, step)
+
         complete_results(-1)  # Refuses a wrong folder while the run still runs.
         record = seen = self.status().record
         if not pause and not record.phase.stopped:
-            written = checkpoint.write_running(self._leader, self.id, Path(path), complete_results)
+            written = checkpoint.write_running(
+                self._leader, self.id, path, complete_results, with_spares=bool(save_spares)
+            )
             return checkpoint.require_nothing_left(written, results, record.first_result)
         record = self._halt()
         while record.reach > record.published and record.phase is not Phase.FAILED:
@@ -375,7 +390,7 @@ class Run:
         if record.published < 0:
             raise LockstepError(f"run {self.id} is stopped, but has saved no step to go on from")
 
-        written = checkpoint.write(self._leader, record, Path(path), complete_results)
+        written = checkpoint.write(self._leader, record, path, complete_results)
         return checkpoint.require_nothing_left(written, results, record.first_result)
 
     def begin(

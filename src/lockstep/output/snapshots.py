@@ -275,7 +275,7 @@ def writing(out: Path, step: int, stopped: bool = False) -> Iterator[Writer]:
             durable.sync(out)
         if writer.loss and not path.exists():
             rest = "" if writer.is_empty else f". The pieces that survive are in {incomplete.name}"
-            durable.replace_file(note, f"{writer.loss}{rest}\n".encode())
+            note_loss(path, f"{writer.loss}{rest}")
             if not writer.is_empty:
                 draft.replace(incomplete)
         else:
@@ -297,6 +297,10 @@ def is_sound(path: Path, digest: bytes) -> bool:
             snapshot.check()
             return True
     return False
+
+
+def note_loss(path: Path, why: str) -> None:
+    durable.replace_file(path.with_suffix(_LOST), f"{why}\n".encode())
 
 
 def losses(out: Path) -> dict[int, str]:

@@ -11,6 +11,9 @@ from lockstep.protocol.layout import Topology
 from lockstep.protocol.record import Member, RunRecord, RunSpec
 from lockstep.protocol.steering import Change
 
+WITH_SPARES = "+spares"
+"""Ends the name of a `Hold` that includes the snapshots for which the next result may ask."""
+
 
 class Message(Struct, tag=True, frozen=True):
     pass

@@ -27,7 +27,7 @@ from lockstep.cluster import launch
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.hosts import remote
 from lockstep.cluster.hosts.left_data import LeftData
-from lockstep.cluster.slurm import job_lock, origins, prints, spare_snapshots, starts, takeover
+from lockstep.cluster.slurm import job_lock, origins, prints, starts, takeover
 from lockstep.cluster.slurm.absent_hosts import Elsewhere
 from lockstep.cluster.slurm.allocation import Allocation
 from lockstep.cluster.slurm.ending import Ending
@@ -226,7 +226,6 @@ class Job:
             monitor = JobMonitor(run, state, self.checkpoints, self.ending, self.say)
             with prints.relayed(leader, run.id, self.say):
                 record = monitor.accompany(self.observe, self.checkpoint_every_s, on_claim)
-            spare_snapshots.hand_on(leader, record, self.checkpoints)
             erase = record.reach == record.published  # A lone machine may have further steps.
             return record
         finally:
@@ -326,7 +325,6 @@ class Job:
                 hold(holders | moved_to.intersection(cluster.hosts))
             else:
                 record = run.status().record
-                spare_snapshots.hand_on(Leader(operator), record, self.checkpoints)
                 prints.relay(Leader(operator), id, self.say)
                 if erase := record.reach == record.published:  # Or a lone machine has more.
                     hold(())

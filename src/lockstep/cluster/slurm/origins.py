@@ -7,13 +7,16 @@ from pathlib import Path
 
 from lockstep.client import checkpoint, continuing, rewind
 from lockstep.client.checkpoint import Checkpoint
+from lockstep.client.leader import Leader
 from lockstep.client.packing import Packed
 from lockstep.client.remote import Cluster, Run
 from lockstep.cluster.slurm import job_lock, starts
+from lockstep.cluster.slurm.spare_snapshots import Spares
 from lockstep.errors import LockstepError
 from lockstep.output import folder, steering
 from lockstep.output.output import Output
 from lockstep.protocol.bulk import Damaged
+from lockstep.protocol.record import RunRecord
 
 KEPT = 2
 
@@ -36,7 +39,7 @@ class Checkpoints:
     def write(self, run: Run, pause: bool = True) -> Path:
         self._set_damaged_aside()
         try:
-            path = run.checkpoint(self.path, self.out, pause=pause)
+            path = run.write_checkpoint(self.path, self.out, pause, self._hand_on_spares)
         except checkpoint.LeftBehind as error:  # The job's own fetch reports that.
             path = error.path
         checkpoint.keep_newest(self.path, KEPT, run.status().record)
@@ -90,6 +93,10 @@ class Checkpoints:
         )
         self.say(f"Run {run.id} begins at step 0, as there is no checkpoint.")
         return run, None, unused
+
+    def _hand_on_spares(self, leader: Leader, record: RunRecord, step: int) -> None:
+        earlier = [each for each in map(step_of, checkpoint.saved_in(self.path)) if each < step]
+        Spares(self.path / "spare", self.out).hand_on(leader, record, step, earlier)
 
     def _require_leads_to(self, origin: Checkpoint, jobs: Path) -> None:
         before, step = folder.read_provenance(self.out), origin.head.origin.step

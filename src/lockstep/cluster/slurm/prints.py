@@ -1,11 +1,11 @@
 """Copies what a run's tasks print into the job's log, since the hosts' logs end with the job."""
 
-import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 
 from lockstep.client.leader import Leader
 from lockstep.client.logs import LogReader
+from lockstep.cluster.slurm.meanwhile import repeating
 from lockstep.errors import LockstepError
 
 _EVERY_S = 10.0
@@ -21,18 +21,11 @@ def relay(leader: Leader, run: str, say: Say) -> None:
 @contextmanager
 def relayed(leader: Leader, run: str, say: Say) -> Iterator[None]:
     """From time to time, and in the end."""
-    reader, over = _reader(leader, run), threading.Event()
-
-    def attend() -> None:
-        while not over.wait(_EVERY_S):
-            _say_all(reader.read_whole_lines(), say)
-
-    (thread := threading.Thread(target=attend, daemon=True)).start()
+    reader = _reader(leader, run)
     try:
-        yield
+        with repeating(lambda: _say_all(reader.read_whole_lines(), say), _EVERY_S):
+            yield
     finally:
-        over.set()
-        thread.join()
         _say_all(reader.read(), say)
 
 

@@ -7,7 +7,6 @@ a run that has ended, and can never give the current one a second history.
 
 import itertools
 import logging
-import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -25,6 +24,7 @@ from lockstep.client.remote import Cluster, Run, find_run
 from lockstep.cluster import admin
 from lockstep.cluster.hosts import remote
 from lockstep.cluster.slurm import job_monitor
+from lockstep.cluster.slurm.meanwhile import repeating
 from lockstep.cluster.slurm.origins import Checkpoints
 from lockstep.cluster.slurm.starts import Seen
 from lockstep.errors import LockstepError, RunFailed
@@ -50,25 +50,19 @@ class Lacking(LockstepError):
 @contextmanager
 def reining_in(access_file: Path, id: str, packed: Packed, out: Path) -> Iterator[None]:
     """For the start. The run recovers once its holders are up, and others may be minutes late."""
-    over = threading.Event()
 
-    def attend() -> None:
-        while not over.wait(_REIN_EVERY_S):
-            with suppress(LockstepError, OSError):
-                leader = Leader(access.find(access_file), patience_s=1)
-                if (record := leader.ask(Inspect(id)).record).phase is not Phase.RUNNING:
-                    continue
-                if not _has_program(record, packed, out):
-                    leader.ask(Cancel(id))
-                elif record.stop_after is None:
-                    leader.ask(Pause(id))
+    def rein_in() -> None:
+        with suppress(LockstepError, OSError):
+            leader = Leader(access.find(access_file), patience_s=1)
+            if (record := leader.ask(Inspect(id)).record).phase is not Phase.RUNNING:
+                return
+            if not _has_program(record, packed, out):
+                leader.ask(Cancel(id))
+            elif record.stop_after is None:
+                leader.ask(Pause(id))
 
-    (thread := threading.Thread(target=attend, daemon=True)).start()
-    try:
+    with repeating(rein_in, _REIN_EVERY_S):
         yield
-    finally:
-        over.set()
-        thread.join()
 
 
 def bring_to_rest(

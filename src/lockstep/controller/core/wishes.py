@@ -2,6 +2,7 @@
 
 from msgspec import structs
 
+from lockstep.protocol.client import WITH_SPARES
 from lockstep.protocol.record import RunRecord
 from lockstep.protocol.result import Receipt
 
@@ -28,7 +29,8 @@ def _with_spare(record: RunRecord, receipt: Receipt) -> RunRecord:
     """No step up to `released` is ever published again, so none of those can ask again."""
     count, step, requested = record.spec.keep_on_request, receipt.step, record.requested
     first, end = record.spare
-    first = max(first if first <= step <= end else step, record.released + 2 - count)
+    held = (each.step for name, each in record.holds.items() if name.endswith(WITH_SPARES))
+    first = max(first if first <= step <= end else step, min([record.released, *held]) + 2 - count)
     first = min(first, step)
     if receipt.keeps:
         start = max(first, step + 1 - count)
