@@ -268,3 +268,24 @@ def test_an_input_that_is_made_executable_is_so_for_a_resume_and_a_steer(cluster
     run.steer({"k": 5}, from_step=8)
     hold.unlink()
     assert [each["k"] for each in run] == [0] * 8 + [5]
+
+
+def test_a_checkpoint_goes_on_with_a_change_that_its_folder_has_not_seen(
+    tmp_path, file, cluster, cli
+):
+    out, saved, loads = tmp_path / "out", tmp_path / "saved", tmp_path / "loads"
+    text = growing.write(file, steps=100_000).read_text()
+    file.write_text(f"{text}if 'steering' in os.getcwd(): open({str(loads)!r}, 'w').close()")
+    run = cluster.submit(file, steering=growing.steering(tmp_path / "first.json", (0, 1)))
+    next(iter(run))
+    first = int(run.checkpoint(saved, out).name.removeprefix("step-")) + 1
+    assert run.steer({"k": 5}) == first
+    loads.unlink()
+    process = cli.start("submit", "--from", saved, "--out", out)
+    cli.await_lines(process, out, first + 1)
+    assert json.loads(folder.line_of(out, first))["k"] == 5
+    assert not loads.exists(), "the checkpoint's program, which may be anyone's, ran in the command"
+
+
+def test_a_fetch_takes_one_folder(cli):
+    assert "one folder" in cli("fetch", "some-run", "a", "--out", "b", code=2)

@@ -57,6 +57,19 @@ def test_further_values_need_the_same_program(tmp_path):
     assert column(lockstep.sweep(growing.write(file), {"rate": 2}, **options)[0].out) == [2, 4, 6]
 
 
+def test_neither_more_steps_nor_a_failed_member_let_them_have_another(tmp_path):
+    file, options = tmp_path / "grow.py", {"out": tmp_path / "out", "virtual_cores": True}
+    fails = 'step.publish("y", lockstep.task(lambda n: 1 / (n * rate - 9))(step.number))'
+    for rate in 1, 9:
+        [member] = lockstep.sweep(growing.write(file, more=fails), {"rate": rate}, **options)
+        assert bool(member.error) == (rate == 9)
+    for steps, rates in (3, [2]), (3, [9, 2]), (4, [2]):
+        with pytest.raises(lockstep.LockstepError, match="has another program"):
+            lockstep.sweep(growing.write(file, steps, gain=100), {"rate": rates}, **options)
+    members = lockstep.sweep(growing.write(file, 4), {"rate": [1, 9, 2]}, **options)
+    assert [each.error or column(each.out)[-1] for each in members] == [4, 36, 8]
+
+
 def test_they_do_not_need_the_inputs_of_earlier_members(tmp_path):
     text = (file := growing.write(tmp_path / "grow.py", 1)).read_text()
     file.write_text(f"{text}lockstep.input_file(str(rate))")
@@ -65,6 +78,10 @@ def test_they_do_not_need_the_inputs_of_earlier_members(tmp_path):
         [member] = lockstep.sweep(file, {"rate": rate}, out=tmp_path / "out", virtual_cores=True)
         assert column(member.out) == [rate]
         table.unlink()
+    (tmp_path / "3").touch()
+    file.write_text(file.read_text().replace("x + 1 *", "x + 100 *"))
+    with pytest.raises(lockstep.LockstepError, match="has another program"):
+        lockstep.sweep(file, {"rate": 3}, out=tmp_path / "out", virtual_cores=True)
 
 
 def test_a_parameter_may_choose_among_modules_of_one_name(tmp_path):

@@ -1,6 +1,7 @@
 """No command deletes or takes over what it has not shown to be its own."""
 
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -81,6 +82,22 @@ def test_a_sweep_on_a_shared_cluster_may_be_moved_but_its_copy_gets_no_run(tmp_p
         moved = first.rename(tmp_path / "moved")
         assert "on another disk" in sweep(file, 2, second, cluster=access)
         assert not sweep(file, 2, moved, cluster=access)
+
+
+def test_nor_does_the_copy_of_one_that_has_no_marks_yet(tmp_path, file):
+    first, second, access = (tmp_path / name for name in ("first", "second", "state/access.pem"))
+    with running(tmp_path / "state", 2):
+        assert not sweep(file, 2, first, cluster=access)
+        (first / "rate=2/.lockstep/member").unlink()  # As 0.8.0 left it.
+        (first / "sweep.json").write_text('{"format": 1, "members": [{"rate": 2}]}')
+        time.sleep(1)  # By which clocks may differ.
+        shutil.copytree(first, second)
+        assert "holds the run of" in sweep(growing.write(file, 4, 100), 2, second, cluster=access)
+        moved = first.rename(tmp_path / "moved")
+        assert not sweep(growing.write(file, 4), 2, moved, cluster=access)
+        assert column(moved / "rate=2") == [2, 4, 6, 8]
+        (second / "rate=2/.lockstep/member").unlink()  # As the refusal advises after a move.
+        assert not sweep(file, 2, second, cluster=access)
 
 
 def test_a_copy_of_a_local_sweep_is_a_sweep_of_its_own(tmp_path, file, cli):

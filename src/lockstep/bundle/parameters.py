@@ -97,6 +97,17 @@ def plain(value: Any) -> Any:
     return value.tolist() if hasattr(value, "tolist") else value
 
 
+def without_tuples(value: Any) -> Any:
+    """An `encoded` value with lists for its tuples and ranges."""
+    if isinstance(value, list):
+        return [*map(without_tuples, value)]
+    if not isinstance(value, dict):
+        return value
+    if value.get(_KIND) in ("tuple", "range"):
+        return without_tuples(encoded([*decoded(value)]))
+    return {key: without_tuples(each) for key, each in value.items()}
+
+
 def as_json(value: Any) -> Any:
     """What is left of an `encoded` value in plain JSON, by which members are told apart."""
     return json.loads(json.dumps(plain(decoded(value))))

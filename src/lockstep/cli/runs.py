@@ -19,10 +19,11 @@ from lockstep.cli.options import (
     trace_option,
 )
 from lockstep.cli.readout import loading
-from lockstep.client import rewind
+from lockstep.client import access, rewind
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import require_finished
-from lockstep.client.remote import Run, connect
+from lockstep.client.leader import Leader
+from lockstep.client.remote import Run, connect, find_run
 from lockstep.cluster import daemon
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.slurm import job_lock
@@ -157,6 +158,8 @@ def fetch(
     **choices: Any,
 ) -> None:
     """Write RUN's results to FOLDER (by default out/RUN), or add those that it lacks."""
+    if folder and out and folder.resolve() != out.resolve():
+        raise click.UsageError(f"name one folder, not both {folder} and {out}")
     _fetch(
         connect(cluster).run(run), folder or out or Path("out") / run, follow, as_json, **choices
     )
@@ -230,11 +233,20 @@ def checkpoint(
 
 
 def _catch_up(out: Path, origin: Checkpoint, cluster: Path | None) -> None:
-    """A cluster writes its checkpoints whether or not anybody has fetched the results so far."""
-    provenance, head = read_provenance(out), origin.head
-    if provenance and provenance.run == head.run and last_step(out) < head.origin.step:
+    """A cluster writes its checkpoints whether or not anybody has fetched the results so far.
+
+    The folder's run may also have been steered since its last fetch.
+    """
+    if not (provenance := read_provenance(out)) or provenance.local:
+        return
+    leader, head = Leader(access.find(cluster)), origin.head
+    if not (status := find_run(leader, provenance.run)):
+        return
+    if provenance.run == head.run and last_step(out) < head.origin.step:
         with suppress(LockstepError):  # If that leaves it short, the folder is refused next.
-            connect(cluster).run(head.run).fetch(out, allow_gaps=True)
+            Run(leader, head.run).fetch(out, allow_gaps=True)
+    if not steering.has_more(out, changes := status.record.spec.steering):
+        steering.write(out, changes, racing=True)
 
 
 def _later_steering(out: Path, origin: Checkpoint) -> Path | None:

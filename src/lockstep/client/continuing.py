@@ -185,7 +185,7 @@ def verdict_on(
     """Asks `decide` about a packed program, and raises its refusal."""
 
     def is_version(version: Version) -> bool:
-        return _is_same(earlier.out, version, packed)
+        return is_same(earlier.out, version, packed)
 
     spec = packed.spec(steering=steering)
     request = Request(spec, packed.manifest, is_version, accept_changed_inputs)
@@ -261,7 +261,7 @@ def manifest_of(out: Path) -> Manifest | None:
     return before.versions[-1].manifest if before and before.versions else None
 
 
-def _is_same(out: Path | None, version: Version, packed: Packed) -> bool:
+def is_same(out: Path | None, version: Version, packed: Packed) -> bool:
     if packed.is_same_program(version.bundle, version.manifest):
         return True
     before, now = version.manifest, packed.manifest

@@ -73,10 +73,7 @@ class Packed:
 
     def file_digests(self) -> dict[str, str]:
         """Of the user's files that were packed, each by where it came from."""
-        manifest = self.manifest
-        with zipfile.ZipFile(self.file) as archive:
-            entries = {each.filename: f"{each.CRC} {each.file_size}" for each in archive.infolist()}
-        entries |= manifest.script
+        manifest, entries = self.manifest, self._entry_digests()
         names = {inside: str(path) for inside, path in self.sources.items()}
         if self.from_file:
             names[manifest.entry] = Path(manifest.entry).name
@@ -84,6 +81,24 @@ class Packed:
             if each.prepared and each.path in entries:  # Each member may convert it otherwise.
                 names[each.path], entries[each.path] = name, each.xxh3_128
         return {name: entries[inside] for inside, name in names.items()}
+
+    def code_digests(self) -> dict[str, str]:
+        """Of its file or script, and its modules. Empty if a pickle may hold its code."""
+        from lockstep.bundle.imports import top_of  # It is slow to import.
+
+        manifest, entries = self.manifest, self._entry_digests()
+        if not (self.from_file or manifest.script):
+            return {}
+        places = {"its file": manifest.entry} if self.from_file else {}
+        for name in manifest.modules:
+            home = manifest.module_folders.get(top_of(name), Path(manifest.entry).parent)
+            places[name] = f"{home}/{name}"
+        return {name: entries[place] for name, place in places.items()}
+
+    def _entry_digests(self) -> dict[str, str]:
+        with zipfile.ZipFile(self.file) as archive:
+            entries = {each.filename: f"{each.CRC} {each.file_size}" for each in archive.infolist()}
+        return entries | self.manifest.script
 
     def _executables(self) -> list[str]:
         with zipfile.ZipFile(self.file) as archive:

@@ -123,7 +123,8 @@ class Cluster:
         spec = structs.replace(spec, name=name or spec.name, steering=read_steering(steering))
         if origin:
             spec = _going_on(origin, packed, spec, accept_changed_inputs)
-        check_steering(packed, spec.steering, origin.head.origin.step + 1 if origin else 0)
+        if program is not None or not (origin and self._is_checked(origin, spec, steering)):
+            check_steering(packed, spec.steering, origin.head.origin.step + 1 if origin else 0)
         run = Run(self._leader, stores.new_run_id(spec.name))
         try:
             run.begin(packed, spec, origin, is_new=True)
@@ -136,6 +137,21 @@ class Cluster:
                     hasty.call(ask.Delete(run.id))
             raise
         return run
+
+    def _is_checked(self, origin: Checkpoint, spec: RunSpec, steering: Place | None) -> bool:
+        """Whether the checkpoint's run has had those changes. A check would load its program."""
+        head, status = origin.head, find_run(self._leader, origin.head.run)
+        had = [head.spec.steering, status.record.spec.steering if status else ()]
+        beside = folder.read_provenance(Path(steering).parent) if steering else None
+        had += [beside.steering or ()] if beside and beside.run == head.run else []
+        if any(each[: len(spec.steering)] == spec.steering for each in had):
+            return True
+        if status and status.record.user != read_identity(self._leader.access.credential.path).name:
+            raise LockstepError(
+                f"to check further steering would load the program of {status.record.user} on this "
+                "machine: if you trust it, name its file"
+            )
+        return False
 
 
 class Run:

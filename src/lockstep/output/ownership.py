@@ -19,6 +19,7 @@ from lockstep.output import aside, data_link, doubts, folder, linked_files
 _LOCK = f"{folder.HIDDEN}/lock"
 _OF_A_SWEEP = f"{folder.HIDDEN}/sweep.lock"  # An empty file, which outlasts sweep.json.
 MEMBER = f"{folder.HIDDEN}/member"  # The inode and path with which a sweep last ran this member.
+_CLOCKS_DIFFER_S = 1.0
 
 
 class Owner(Enum):
@@ -142,6 +143,18 @@ def mark_member(out: Path, original: Path | None = None) -> None:
     home = _place(original or out)
     if _mark(out) != (mark := [_inode(home), bytes(home)]):
         durable.replace_file(out / MEMBER, b" ".join(mark))
+
+
+def mark_copy(out: Path) -> None:
+    """Notes that the folder's run is that of a member in some other sweep."""
+    durable.replace_file(out / MEMBER, b"0 " + bytes(Path("another sweep", out.name)))
+
+
+def is_younger(out: Path, unix_time: float) -> bool:
+    """Nothing writes to the lock. A move keeps the time of its inode, and no copy can."""
+    with suppress(FileNotFoundError):
+        return (out / _LOCK).stat().st_ctime > unix_time + _CLOCKS_DIFFER_S
+    return True
 
 
 def is_renamed(out: Path) -> bool:

@@ -74,15 +74,24 @@ def name_of(parameters: Parameters) -> str:
 
 
 def read_members(out: Path) -> dict[str, Parameters]:
+    return {name_of(each): each for each in _read(out).members}
+
+
+def has_no_marks(out: Path) -> bool:
+    """Whether only a release that did not mark its members has swept here."""
+    return _read(out).format == 1
+
+
+def _read(out: Path) -> _Stored:
     if not (path := out / MEMBERS).exists():
-        return {}
+        return _Stored(SWEEP_FORMAT, [])
     try:
         stored = msgspec.json.decode(path.read_bytes(), type=_Stored)
     except msgspec.DecodeError as error:
         raise LockstepError(f"{path} is damaged: {error}") from None
     if stored.format > SWEEP_FORMAT:
         raise LockstepError(f"{path} has format {stored.format}, which needs a newer Lockstep")
-    return {name_of(each): each for each in stored.members}
+    return stored
 
 
 def add_members(out: Path, new: Mapping[str, Parameters]) -> None:

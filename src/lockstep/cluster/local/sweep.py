@@ -11,22 +11,26 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from lockstep.bundle.parameters import decoded
-from lockstep.client import access, collect, continuing
+from lockstep.client import access, collect, continuing, stores
 from lockstep.client.collect import Collector
+from lockstep.client.continuing import Verdict
 from lockstep.client.leader import Leader
 from lockstep.client.packing import Captured, Packed, Source, factory_of, pack, with_arguments
 from lockstep.client.rank_count import Offer
+from lockstep.client.remote import find_run
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.local import run as single
+from lockstep.cluster.local import sweep_members
 from lockstep.cluster.local.local import LocalCluster
 from lockstep.errors import LockstepError
+from lockstep.net.vault_client import Unavailable
 from lockstep.node.cpus import usable_cpus
 from lockstep.output import folder, ownership
 from lockstep.output import sweep as stored
 from lockstep.output.file_errors import own_errors
 from lockstep.output.output import Output
 from lockstep.output.sweep import Parameters
-from lockstep.protocol.record import RunSpec
+from lockstep.protocol.record import Phase, RunSpec
 from lockstep.words import few
 
 Place = str | os.PathLike[str]
@@ -69,7 +73,8 @@ def sweep(
         contextlib.closing(ownership.Hold(path, ownership.Owner.SWEEP)),
         _leader(path, cluster, len(members), virtual_cores) as leader,
     ):
-        _mark_members(path, members)
+        members = sweep_members.as_begun(path, members)
+        sweep_members.mark(path, members, None if cluster is None else leader)
         runner = _Runner(leader, source_of, len(members), accept_changed_inputs)
         runner.require_same_program(path, members)
         stored.add_members(path, members)
@@ -109,25 +114,48 @@ class _Runner:
         self._loading = threading.Semaphore(len(usable_cpus()))
         self._digests: dict[str, str] = {}  # Of each file, as the first member had it.
 
-    def require_same_program(self, out: Path, wanted: Iterable[str]) -> None:
-        """Further values need a program that fits the member which ran last."""
+    def require_same_program(self, out: Path, wanted: dict[str, Parameters]) -> None:
+        """Further values need the program of the member which finished last, or else ran last."""
         listed = stored.read_members(out)
-        if listed.keys() >= {*wanted}:
+        further = next((name for name in wanted if name not in listed), None)
+        begun = [name for name in listed if further and _has_own_steps(out / name)]
+        if not (further and begun):
             return
-        begun = [name for name in listed if folder.last_step(out / name) >= 0]
-        begun.sort(key=lambda name: -(out / name / folder.RESULTS).stat().st_mtime)
-        usable = (n for n in begun if _can_be_loaded(self._source_of(listed[n]), out / n))
-        if (name := next(usable, None)) is None:
-            return
+        finished = [n for n in begun if folder.read_summary(out / n).get("phase") == Phase.FINISHED]
+        begun = sorted(finished or begun, key=lambda n: -(out / n / folder.RESULTS).stat().st_mtime)
+        name = next((n for n in begun if _can_be_loaded(self._source_of(listed[n]), out / n)), None)
+        new = wanted[further]
+        packed = None if name else self._pack(self._source_of(new), new, out / further)
         try:
-            packed = self._pack(self._source_of(listed[name]), listed[name], out / name)
-            if earlier := continuing.in_folder(out / name):
-                if packed.manifest.script and earlier.manifest and not earlier.manifest.script:
-                    # In 0.8.0, a script's digest included the list of values in its main part.
-                    earlier = replace(earlier, versions=())
-                continuing.verdict_on(earlier, packed, self._accept)
+            if name:
+                self._compare_programs(out / name, (listed | wanted)[name], goes_on=name in wanted)
+            elif packed:
+                self._compare_code(out / begun[0], packed)
         except LockstepError as error:
             raise LockstepError(f"the sweep in {out} has another program: {error}") from None
+
+    def _compare_programs(self, member: Path, parameters: Parameters, goes_on: bool) -> None:
+        packed = self._pack(self._source_of(parameters), parameters, member)
+        if not (earlier := continuing.in_folder(member)):
+            return
+        if packed.manifest.script and earlier.manifest and not earlier.manifest.script:
+            # In 0.8.0, a script's digest included the list of values in its main part.
+            earlier = replace(earlier, versions=())
+        is_complete = continuing.verdict_on(earlier, packed, self._accept) is Verdict.COMPLETE
+        is_same = all(continuing.is_same(member, each, packed) for each in earlier.versions[-1:])
+        if not (is_complete or is_same or goes_on):
+            raise LockstepError(f"to change that of {member.name} as well, also name its values")
+
+    def _compare_code(self, member: Path, packed: Packed) -> None:
+        """For one whose program cannot be loaded. The nodes still have its files."""
+        before, theirs = folder.read_provenance(member), dict[str, str]()
+        if before and find_run(self._leader, before.run):
+            with contextlib.suppress(Unavailable):
+                theirs = stores.download_bundle(self._leader, before.run).code_digests()
+        if not (theirs and (ours := packed.code_digests())):
+            raise LockstepError(f"to show that it has not, put back the inputs of {member.name}")
+        if edited := [name for name in ours if theirs.get(name, ours[name]) != ours[name]]:
+            raise LockstepError(f"{few(edited)} changed after {member.name} was computed")
 
     def run(self, parameters: Parameters, out: Path) -> SweepMember:
         try:
@@ -135,7 +163,7 @@ class _Runner:
                 packed = self._pack(source := self._source_of(parameters), parameters, out)
                 with Output(out) as output:
                     if ownership.is_renamed(out):
-                        _require_own(output)
+                        sweep_members.require_own(output)
                     if not single.complete_summary(output, packed, self._accept):
                         self._follow(source, packed, parameters, output)
         except LockstepError as error:
@@ -167,7 +195,7 @@ class _Runner:
     def _follow(
         self, source: Captured, packed: Packed, parameters: Parameters, output: Output
     ) -> None:
-        _require_own(output)
+        sweep_members.require_own(output)
         ownership.mark_member(output.path)
         leader, spec_of = self._leader, functools.partial(self._spec_of, parameters)
         status = single.admit(leader, output, source, packed, spec_of, None, self._accept)
@@ -197,28 +225,11 @@ def _can_be_loaded(source: Captured, member: Path) -> bool:
     manifest = continuing.manifest_of(member)
     home = source.parent if isinstance(source, Path) else Path()
     inputs = (home / os.path.expanduser(name) for name in (manifest.inputs if manifest else ()))  # noqa: PTH111
-    return all(map(Path.exists, inputs)) and not ownership.is_renamed(member)
+    return all(map(Path.exists, inputs))
 
 
-def _require_own(member: Output) -> None:
-    if member.provenance and member.provenance.local:
-        raise LockstepError(f"{member.path} belongs to `lockstep run`: move it out of the sweep")
-    if original := ownership.original_of(member.path):
-        moved = f", or delete its {ownership.MEMBER} if it is that folder, on another disk"
-        raise LockstepError(
-            f"{member.path} holds the run of {original}, and cannot go on with it: "
-            "remove this folder to compute the member from its start"
-            + ("" if ownership.is_renamed(member.path) or original.exists() else moved)
-        )
-
-
-def _mark_members(out: Path, wanted: Iterable[str]) -> None:
-    """For the members of 0.8.0, among which a copy shows only by naming another's run."""
-    unmarked: dict[str, Path] = {}
-    for member in (out / name for name in dict.fromkeys([*stored.read_members(out), *wanted])):
-        with contextlib.suppress(LockstepError):  # A damaged member fails by itself.
-            if not ownership.is_marked(member) and (before := folder.read_provenance(member)):
-                ownership.mark_member(member, unmarked.setdefault(before.run, member))
+def _has_own_steps(member: Path) -> bool:
+    return folder.last_step(member) >= 0 and not ownership.is_renamed(member)
 
 
 @contextlib.contextmanager
