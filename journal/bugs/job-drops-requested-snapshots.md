@@ -6,4 +6,4 @@
 - **Fix.** They are stored beside each checkpoint before it appears, and its hold keeps them on the nodes meanwhile. The first checkpoint after a result that asks copies them into the folder, or notes their loss there, which fails the job and `verify`.
 - **Test.** `tests/cluster/test_job_wishes.py`.
 - **Cost.** Each checkpoint of a job downloads up to `keep_on_request` snapshots.
-- **A first fix** did both only at a job's end. A killed job whose disks were cleared then handed on nothing, and one that was killed after the request delivered nothing.
+- **A first fix** did both only at a job's end. A killed job whose disks were cleared then handed on nothing, and one that was killed after the request delivered nothing. It also deleted them when the run finished, although it may be extended.

@@ -280,6 +280,8 @@ def test_a_checkpoint_goes_on_with_a_change_that_its_folder_has_not_seen(
     next(iter(run))
     first = int(run.checkpoint(saved, out).name.removeprefix("step-")) + 1
     assert run.steer({"k": 5}) == first
+    with pytest.raises(lockstep.LockstepError, match="lacks the checkpoint's change from step 0"):
+        cluster.submit(checkpoint=saved, steering=growing.steering(tmp_path / "fewer.json"))
     loads.unlink()
     process = cli.start("submit", "--from", saved, "--out", out)
     cli.await_lines(process, out, first + 1)

@@ -99,6 +99,12 @@ def test_a_later_result_keeps_the_snapshots_of_killed_jobs_whose_disks_are_clear
     assert not verify(batch.out).problems
 
 
+def test_and_those_of_a_job_that_had_finished_its_run(site):
+    for steps in 6, 8:
+        lockstep(*ungated(batch := Batch(site), 6, steps))
+    assert kept_steps(batch.out) == [3, 4, 5, 6]
+
+
 def test_a_job_fails_if_a_snapshot_that_was_asked_for_is_gone(site):
     first = kill_after_a_checkpoint(batch := Batch(site), ungated(batch, -1), 4)
     shutil.rmtree(batch.checkpoints / "spare", ignore_errors=True)

@@ -122,7 +122,12 @@ class Cluster:
         )
         spec = structs.replace(spec, name=name or spec.name, steering=read_steering(steering))
         if origin:
-            spec = _going_on(origin, packed, spec, accept_changed_inputs)
+            given, spec = len(spec.steering), _going_on(origin, packed, spec, accept_changed_inputs)
+            if steering is not None and (rest := spec.steering[given:]):
+                raise LockstepError(
+                    f"{steering} lacks the checkpoint's change from step {rest[0].step} on: "
+                    "keep it, and add one that takes it back"
+                )
         if program is not None or not (origin and self._is_checked(origin, spec, steering)):
             check_steering(packed, spec.steering, origin.head.origin.step + 1 if origin else 0)
         run = Run(self._leader, stores.new_run_id(spec.name))

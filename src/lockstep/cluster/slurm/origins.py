@@ -62,7 +62,7 @@ class Checkpoints:
         """
         unused, flaws = dict[Path, str](), list[LockstepError]()
         program = file if packed.spec().is_gang else packed  # Only now are its cores known.
-        steered = next(self.out.glob(steering.NAME), None)  # Perhaps since the last checkpoint.
+        steered = next(self.out.glob(steering.NAME), None)
         for path in sorted(checkpoint.saved_in(self.path), key=lambda p: step_of(p) == repeating):
             if has_all_lines and step_of(path) == folder.last_step(self.out):
                 unused[path] = "superseded"  # Only a run's last step brings its last snapshot.
@@ -71,8 +71,9 @@ class Checkpoints:
                 origin = _load(path)
                 self._require_leads_to(origin, jobs)
                 accept = accept_changed_inputs
+                later = steered if steering.has_more(self.out, origin.head.spec.steering) else None
                 run = cluster.submit(
-                    program, checkpoint=path, accept_changed_inputs=accept, steering=steered
+                    program, checkpoint=path, accept_changed_inputs=accept, steering=later
                 )
             except Damaged as error:
                 unused[path] = "damaged"
