@@ -8,6 +8,8 @@
 
 **Fix.** A function that the user's code calls also counts as a setter if it returns nothing and stores one of its arguments in a variable. A cache returns its value, and a flag that a library is set up takes no argument. The time zone and `csv`'s dialects are listed, and the standard library's modules for numbers and text are compared.
 
-Still open: a setter that is a method, or that returns the old value, and state in compiled code without a getter.
+A setter may also be a method, and may return its object, an argument or the old value. Only the attributes that it writes count, and an object that it adds to a registry refuses nothing. Counting every method that the script names anywhere was too wide: `__init__` made the random tokens of xarray's locks look like settings.
+
+Still open: state in compiled code without a getter, which nothing can read, and a setter that returns a computed value, which is what a cache does.
 
 **Test.** `test_so_does_one_that_a_library_hides` in `tests/bundle/test_no_setting_is_dropped.py`. The one before it has the standard library.

@@ -225,13 +225,62 @@ def test_a_dialect_that_only_the_script_uses_is_no_setting(tmp_path):
     assert found(tmp_path, script + "send(lambda: program(lambda _: csv.QUOTE_ALL))") == 1
 
 
-LIKE_A_CACHE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a cache")
+HIDING = """
+import ctypes
+_held, _table, _memo, _plugins, _in_c = [1], {"x": 1}, {}, {}, ctypes.c_int(1)
+def prefer(x): _held[0] = x
+def echo(x): _held[0] = x; return x
+def swap(name, x):
+    old = _table[name]
+    _table[name] = x
+    return old
+def in_c(x): ctypes.memmove(ctypes.byref(_in_c), ctypes.byref(ctypes.c_int(x)), 4)
+def remembered(x):
+    if (found := _memo.get(x)) is None:
+        found = _memo[x] = object()
+    return found
+def register(plugin):
+    _plugins[plugin.__name__] = plugin
+    return plugin
+class Engine:
+    _scale = _shared = 1
+    def scale(self, x):
+        self._scale = x
+        self._is_open = True
+        return self
+    def hold(self, x): _held[0] = x
+    @classmethod
+    def share(cls, x): cls._shared = x
+engine = Engine()
+def state():
+    factors = _held[0] * _table["x"] * engine._scale * Engine._shared * _in_c.value
+    return [factors, len(_memo), hasattr(engine, "_is_open")]
+"""
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no getter shows it")
 
 
-@pytest.mark.parametrize("end", ["", pytest.param("; return x", marks=LIKE_A_CACHE)])
-def test_so_does_one_that_a_library_hides(tmp_path, monkeypatch, end):
+@pytest.fixture
+def hidden(tmp_path, monkeypatch):
     (installed := tmp_path / "site-packages").mkdir()
-    (installed / "other.py").write_text(f"_held = [1]\ndef prefer(x): _held[0] = x{end}\n")
+    (installed / "other.py").write_text(HIDING)
     monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
-    script = "import other; other.prefer(2)\n"
-    assert found(tmp_path, script + "send(program(lambda _: other._held[0]))") == 2
+    script = "import other; other.remembered('x'), other.register(len), other.{}\n"
+    script += "send(program(lambda _: other.state()))"
+    return lambda setting: found(tmp_path, script.format(setting))
+
+
+@pytest.mark.parametrize(
+    "setting",
+    [
+        *("prefer(2)", "echo(2)", "swap('x', 2)"),
+        *("engine.scale(2)", "Engine().hold(2)", "Engine.share(2)"),
+        pytest.param("in_c(2)", marks=UNSEEN),
+    ],
+)
+def test_so_does_one_that_a_library_hides(hidden, setting):
+    assert hidden(setting) == [2, 0, False]
+
+
+def test_a_hidden_one_that_cannot_travel_is_refused(hidden):
+    with pytest.raises(AssertionError, match=r"ProgramError: .*other.engine._scale"):
+        hidden("engine.scale(np.float32(2))")

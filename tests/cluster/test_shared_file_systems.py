@@ -1,3 +1,4 @@
+import json
 import subprocess
 
 import msgspec
@@ -26,6 +27,19 @@ def test_cluster_start_refuses_hosts_that_see_each_others_files(tmp_path, folder
     assert "two copies on one shared file system are one copy" in refusal("cluster", "start", path)
     assert not (tmp_path / "lab.state/launch.json").exists()
     assert not list(tmp_path.rglob(".probe-*"))
+
+
+def test_a_host_that_could_not_be_examined_is_not_started(tmp_path):
+    login = (
+        'case "$5 $6" in *.2*"host probe"*) echo reset >&2; exit 255;; *"host probe"*) eval "$6";; '
+    )
+    login += f'*) touch {tmp_path}/"$5"; exit 1;; esac'
+    tables = (f'[host.{name}]\naddress = "{host.address}"\n' for name, host in HOSTS.items())
+    top = f'hosts = ["a", "b"]\ndata = "{tmp_path}/data"\nconfine = false\n'
+    top += f"ssh = {json.dumps(['sh', '-c', login, 'ssh'])}\n"
+    (path := tmp_path / "lab.toml").write_text(top + "".join(tables))
+    said = refusal("cluster", "start", path)
+    assert [each.name for each in tmp_path.glob("127.*")] == ["127.0.0.1"] and "b (reset)" in said
 
 
 @pytest.mark.skipif(not can_mount(), reason="needs mount namespaces")

@@ -87,7 +87,7 @@ def start_hosts(file: Path, state: Path, warn: Warn = log.warning) -> ClusterSta
     """Starts those hosts of a cluster file that do not run yet, and waits for their nodes."""
     cluster = read_cluster_file(file)
     launch = Launch(cluster, prepare(cluster, state, warn))
-    found = probe.examine(cluster, remote.over_ssh)  # A host that fails here also fails to start.
+    found = probe.examine(cluster, remote.over_ssh)
     found.require_own_disks()
     found.require_folder_for_checkpoints()
     if cluster.is_confined:
@@ -98,7 +98,8 @@ def start_hosts(file: Path, state: Path, warn: Warn = log.warning) -> ClusterSta
         launch = Launch(cluster, prepare(structs.replace(cluster, control=earlier), state, warn))
     if foreign := launch.remember(state):
         warn(f"From now on {state} leaves {few(foreign)} alone, which may be another cluster.")
-    if failed := launch.act(launch.shares, "start"):
+    examined = [each for each in launch.shares if each.name not in found.failures]
+    if failed := found.failures | launch.act(examined, "start"):
         rest = "; the other hosts run" if len(failed) < len(launch.shares) else ""
         if rest:
             exchange_revocations(state, patience_s=10)
