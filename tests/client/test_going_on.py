@@ -10,7 +10,7 @@ import pytest
 from msgspec import structs
 
 import lockstep
-from lockstep.client import checkpoint, stores
+from lockstep.client import checkpoint, rewind, stores
 from lockstep.client.packing import Packed
 from lockstep.net.vault_client import Unavailable
 from lockstep.output import folder
@@ -180,6 +180,26 @@ def test_a_checkpoint_continues_a_folder_across_a_gap(cluster, tmp_path, file, c
         assert column(out) == [1, 2, 6, 7, 8]
         assert [(gap.first, gap.last) for gap in folder.read_gaps(out)] == [(2, 4)]
         assert len(lockstep.verify(out).problems) == 1
+
+
+def test_the_earlier_run_can_still_fill_that_gap_and_no_other_can(cluster, tmp_path, file, cli):
+    out, state = tmp_path / "out", tmp_path / "checkpoints"
+    other = cluster.submit(growing.write(file, 5, gain=100))
+    (run := cluster.submit(growing.write(file, 2))).fetch(out, follow=True)
+    for steps in 5, 6:
+        run.checkpoint(state)
+        run.resume(growing.write(file, steps))
+        run.wait()
+    with Output(out) as output:
+        output.skip(folder.NamedGap(2, 4, "their nodes are silent"))
+    rewind.rewind(out, checkpoint.Checkpoint.find(state))
+    cluster.submit(growing.write(file, 7, gain=10), checkpoint=state).fetch(out, follow=True)
+    other.wait()
+    assert "holds the results of" in cli("fetch", other.id, out, code=1)
+    later = folder.read_provenance(out)
+    cli("fetch", run.id, out)
+    assert column(out) == [1, 2, 3, 4, 5, 15, 25] and not lockstep.verify(out).problems
+    assert folder.read_provenance(out) == later and "steps_missing" not in folder.read_summary(out)
 
 
 def test_a_checkpoint_has_no_end_that_a_later_step_asked_for(cluster, tmp_path, file, monkeypatch):

@@ -3,6 +3,7 @@
 import functools
 import logging
 import math
+import sys
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
@@ -160,24 +161,49 @@ class Collector:
             else:
                 self._take([item])
 
-    def _fill_gaps(self) -> None:
-        """Gets what the nodes have now of the things that the folder went past."""
+    def fill_in_for_successor(self, observe: Observer) -> bool:
+        """Gives a folder that a later run has continued what it lacks of this one, if anything."""
+        output, record = self._output, self.status.record
+        if not output.provenance or output.provenance.run == record.id or output.provenance.local:
+            return False
+        lacking = [*snapshots.losses(output.path), *(gap.last for gap in output.gaps)]
+        last = max(
+            (at for at in lacking if record.first_result <= at <= record.published), default=-1
+        )
+        if last < 0 or output.hash_at(last) != _hash_at(self._hasty_leader, self.status, last):
+            return False
+        self._observe, self._stop = observe, lambda: False
+        self._fill_gaps(last + 1)
+        if summary := folder.read_summary(output.path):
+            summary.pop("steps_missing", None)
+            output.write_json(folder.SUMMARY, summary | self._missing())
+        return True
+
+    def _missing(self) -> dict[str, int]:
+        steps = sum(gap.last + 1 - gap.first for gap in self._output.gaps)
+        return {"steps_missing": steps} if steps else {}
+
+    def _fill_gaps(self, end: int = sys.maxsize) -> None:
+        """Gets what the nodes have now of the things that the folder went past, before `end`."""
         output, first = self._output, self.status.record.first_result
         for step, reason in snapshots.losses(output.path).items():
-            is_ours = first <= step <= self.status.record.published
+            is_ours = first <= step <= self.status.record.published and step < end
             if is_ours and self._downloader.has_news_of(step, reason):
                 seal = output.seal_at(step)
                 self._downloader.download(step, bytes.fromhex(seal.snapshot) if seal else None)
-        holes = [hole for hole in output.holes() if hole.stop > first]
+        holes = [range(max(hole.start, first), min(hole.stop, end)) for hole in output.holes()]
+        holes = [*filter(None, holes)]
         if not (output.gaps or holes) or output.last is None:
             return
         status = self.leader.ask(Inspect(self.status.record.id))
         search, remaining = Search(self.leader.access.credential, status), output.gaps_before(first)
-        beyond = [gap for gap in output.gaps if gap.first > max(output.last.step, first - 1)]
+        beyond = [
+            gap for gap in output.gaps if gap.first >= min(max(output.last.step + 1, first), end)
+        ]
 
         def found() -> Iterator[tuple[Result, bytes]]:
             for hole in holes:
-                for item in self._read(search, range(max(hole.start, first), hole.stop)):
+                for item in self._read(search, hole):
                     if isinstance(item, Gap):
                         remaining.append(_named(item))
                     else:
@@ -283,16 +309,17 @@ class Collector:
         self._observe(Progress(self.status, output.next_step, trouble, self._line, manifest))
         return not self._stop()
 
+    def summary(self, cores: float | None = None) -> dict[str, Any]:
+        measured = self._meter.summary(self.status, self._output.next_step, cores)
+        return measured | {"phase": self.phase} | self._missing()
+
     def summarise(
         self, cores: float | None = None, with_timeline: bool = True, **more: object
     ) -> dict[str, Any]:
         """Writes summary.json and the timeline, unless they already describe this very state."""
         output = self._output
         output.require_in_place()
-        summary = self._meter.summary(self.status, output.next_step, cores) | more
-        summary["phase"] = self.phase
-        if output.gaps:
-            summary["steps_missing"] = sum(gap.last + 1 - gap.first for gap in output.gaps)
+        summary = self.summary(cores) | more
         before = folder.read_summary(output.path)
         keys = ("run", "phase", "steps", "steps_missing")
         same = all(before.get(key) == summary.get(key) for key in keys)

@@ -222,7 +222,14 @@ class Run:
         if start is not None:
             _check_start(start := whole_number("start", start), status.record, follow)
         with Output(Path(out)) as output:
-            collect.adopt(self._leader, output, status, start)
+            try:
+                collect.adopt(self._leader, output, status, start)
+            except LockstepError:
+                collector = Collector(self._leader, status, output, follow=False)
+                if not collector.fill_in_for_successor(observe):
+                    raise
+                collector.require_all()
+                return folder.read_summary(output.path) or collector.summary()
             collector = Collector(self._leader, status, output, follow, allow_gaps)
 
             def keep_last() -> None:

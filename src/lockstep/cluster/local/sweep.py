@@ -117,7 +117,9 @@ class _Runner:
     def require_same_program(self, out: Path, wanted: dict[str, Parameters]) -> None:
         """Further values need the program of the member which finished last, or else ran last."""
         listed = stored.read_members(out)
-        further = next((name for name in wanted if name not in listed), None)
+        further = next(
+            (n for n in wanted if not (n in listed or ownership.is_renamed(out / n))), None
+        )
         begun = [name for name in listed if further and _has_own_steps(out / name)]
         if not (further and begun):
             return
