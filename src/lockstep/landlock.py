@@ -6,6 +6,7 @@ import os
 import stat
 import struct
 from collections.abc import Iterable
+from pathlib import Path
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _CREATE, _ADD_RULE, _RESTRICT = 444, 445, 446
@@ -30,6 +31,18 @@ Rule = tuple[str | os.PathLike[str], int]
 def is_available() -> bool:
     """It is from Linux 5.13 on, unless it is turned off."""
     return _version() > 0
+
+
+def gaps() -> set[str]:
+    """What this kernel's version cannot restrict."""
+    since = {"sockets": _SINCE_VERSION[_CONNECT], "truncation": _SINCE_VERSION[_TRUNCATE]}
+    since["signals"] = _SCOPES_SINCE_VERSION
+    return {name for name in since if _version() < since[name]}
+
+
+def with_sockets(rules: Iterable[Rule]) -> list[Path]:
+    """The paths at and below which they allow connecting to a socket."""
+    return [Path(os.path.realpath(path)) for path, rights in rules if rights & _CONNECT]
 
 
 def confine(rules: Iterable[Rule]) -> None:

@@ -1,6 +1,6 @@
-"""Faults of confinement that are known, and not mended. All that a task tries is the test's own."""
+"""Confinement on kernels with an older Landlock. All that a task tries is the test's own."""
 
-import functools
+import contextlib
 import os
 import socket
 import subprocess
@@ -11,66 +11,108 @@ import pytest
 from lockstep import landlock
 
 pytestmark = pytest.mark.skipif(not landlock.is_available(), reason="Linux has no Landlock")
-open_fault = functools.partial(pytest.mark.xfail, strict=True, raises=AssertionError)
+versions = pytest.mark.parametrize("version", [1, 5, 8, 99])
 
 # A kernel that is asked only for an older version's rights does what that version did.
-TASK = """
-import errno, os, socket, subprocess, sys
+ENTER = """
+import os, sys
 from lockstep import landlock
 from lockstep.protocol.confinement import Allowance, Confinement
 from lockstep.worker import confine
-deed, version = sys.argv[1], min(int(sys.argv[2]), landlock._version())
+version = min(int(sys.argv[1]), landlock._version())
 landlock._version = lambda: version
 folders = map(os.path.abspath, ["program", "home", "scratch", "memory"])
-confine.enter(Confinement(Allowance(), *folders))
+confine.enter(Confinement(Allowance(readable=(os.path.abspath("service"),)), *folders))
 os.chdir("..")
+os.execv(sys.executable, [sys.executable, "-P", "-c", *sys.argv[2:]])
+"""
+TASK = """
+import asyncio, errno, fcntl, multiprocessing, os, pwd, signal, socket, subprocess, sys, tempfile
+tempfile.tempdir = f"/proc/{os.getpid()}/cwd/scratch"  # A socket's path must be short.
 try:
-    exec(deed)
+    exec(sys.argv[1])
     print("done")
 except OSError as error:
     if error.errno not in (errno.EACCES, errno.EPERM, errno.EXDEV):
         raise
 """
+ORDINARY = """
+for method in ("fork", "spawn", "forkserver"):
+    context = multiprocessing.get_context(method)
+    with context.Pool(1) as pool:
+        assert pool.map(abs, [-1]) == [1]
+with multiprocessing.Manager() as manager:
+    assert manager.dict(x=1)["x"] == 1
+multiprocessing.Value("i", 1), pwd.getpwuid(os.getuid()), socket.getaddrinfo("localhost", 1)
+async def echo(address):
+    async with await asyncio.start_unix_server(lambda _, w: (w.write(b"!"), w.close()), address):
+        reader, writer = await asyncio.open_unix_connection(address)
+        assert await reader.read() == b"!"
+for address in ("scratch/own", f"\\0{os.urandom(8).hex()}"):
+    asyncio.run(echo(address))
+socket.socket(socket.AF_UNIX).connect("service/socket")
+open("scratch/x", "w").close(), os.truncate("scratch/x", 5)
+for send in (os.kill, os.killpg):
+    child = subprocess.Popen(["sleep", "999"], process_group=0)
+    send(child.pid, signal.SIGKILL), child.wait()
+signal.raise_signal(signal.SIGCHLD)
+"""
 
 
 @pytest.fixture
 def may(tmp_path, monkeypatch):
-    """Whether a confined task gets through a line of Python, under a version of Landlock."""
-    monkeypatch.chdir(tmp_path)  # A socket's path must be short.
-    (tmp_path / "program").mkdir()
+    """Whether a confined task gets through some Python, under a version of Landlock."""
+    monkeypatch.chdir(tmp_path)
+    for name in ("program", "service"):
+        (tmp_path / name).mkdir()
 
     def attempt(deed, version):
-        command = [sys.executable, "-P", "-c", TASK, deed, str(version)]
-        return b"done" in subprocess.check_output(command)
+        command = [sys.executable, "-P", "-c", ENTER, str(version), TASK, deed]
+        return b"done" in subprocess.check_output(command, process_group=0)
 
     return attempt
 
 
-@open_fault(reason="Landlock covers such sockets only from Linux 7.1 on")
-def test_a_task_reaches_no_socket_of_the_account(may):
+@contextlib.contextmanager
+def listening(address):
     with socket.socket(socket.AF_UNIX) as ours:
-        ours.bind("socket")
+        ours.bind(address)
         ours.listen()
-        assert not may("socket.socket(socket.AF_UNIX).connect('socket')", version=8)
+        yield
 
 
-@open_fault(reason="Landlock covers signals only from Linux 6.12 on")
+@versions
+def test_ordinary_work_goes_on(may, version):
+    with listening("service/socket"):  # As that of a name service.
+        assert may(ORDINARY, version)
+
+
+@versions
+def test_a_task_reaches_no_socket_of_the_account(may, version):
+    call, name = "socket.socket(socket.AF_UNIX).connect({!r})".format, f"\0{os.urandom(8).hex()}"
+    plain = [sys.executable, "-c", f"import socket; {call('socket')}"]
+    with listening("socket"), listening(name):
+        assert not may(call("socket"), version)
+        assert not may(call(name), version)
+        assert not may(f"os.symlink('../socket', 'scratch/x'); {call('scratch/x')}", version)
+        without_library = f"del os.environ['LD_PRELOAD']; subprocess.call({plain}) and sys.exit()"
+        assert not may(without_library, version)
+
+
 def test_a_task_signals_no_process_of_the_account(may):
-    assert not may(f"os.kill({os.getpid()}, 0)", version=5)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, process_group=0) as ours:
+        for deed in ("os.kill({}, 0)", "os.killpg({}, 0)", "os.setpgid(0, {}), os.kill(0, 0)"):
+            assert not may(deed.format(ours.pid), version=5)
+        assert not may(f"fcntl.fcntl(os.pipe()[0], fcntl.F_SETOWN, {ours.pid})", version=5)
 
 
-@open_fault(reason="Landlock covers that only from Linux 6.2 on")
 def test_a_task_truncates_no_file_of_the_account(may, tmp_path):
     (tmp_path / "table").write_text("42")
+    (tmp_path / "service/table").write_text("42")
     assert not may("os.truncate('table', 0)", version=2)
+    assert not may("os.open('service/table', os.O_RDONLY | os.O_TRUNC)", version=2)
 
 
-@open_fault(reason="Landlock can allow that only from Linux 5.19 on")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Landlock allows it from Linux 5.19")
 def test_a_task_moves_a_file_between_its_own_folders(may):
     assert may("open('scratch/x', 'w').close(); os.rename('scratch/x', 'home/x')", version=1)
-
-
-@open_fault(reason="only the fork server's `multiprocessing` is told to avoid /dev/shm")
-def test_a_python_that_a_task_starts_makes_a_shared_value(may):
-    child = [sys.executable, "-c", "import multiprocessing; multiprocessing.Value('i', 1)"]
-    assert may(f"if subprocess.call({child}): sys.exit()", landlock._version())

@@ -18,11 +18,12 @@ import msgspec
 from lockstep import landlock, linux, locks, preload
 from lockstep.folders import resolved
 from lockstep.protocol.confinement import MEMORY_VARIABLE, Confinement
+from lockstep.worker import broker
 
 _SYSTEM = "/usr /bin /sbin /lib /lib32 /lib64 /etc /opt /proc /sys /nix/store /gnu/store"
 _NAME_SERVICES = "/etc/resolv.conf /run/nscd /run/systemd/resolve /run/systemd/userdb /var/lib/sss"
 _SEARCH_PATHS = ("PATH", "LD_LIBRARY_PATH", "LIBRARY_PATH", "CPATH", "LAMMPS_POTENTIALS")
-_DEVICES = "null zero full random urandom stdout infiniband hfi1* cxi* xpmem nvidia* kfd dri"
+_DEVICES = "null zero full random urandom infiniband hfi1* cxi* xpmem nvidia* kfd dri"
 _OF_THE_ACCOUNT = ("XDG_", "SSH_AUTH_SOCK", "DBUS_SESSION_BUS_ADDRESS", "KRB5CCNAME", "SLURM_JWT")
 _FULL_DISK_RETRY_S = 0.5
 _KEY_FILE_BYTES_MAX = 1 << 18
@@ -49,6 +50,7 @@ def enter(confinement: Confinement) -> None:
             rules += _around(hidden, path, rights)
     linux.die_first_without_memory()
     landlock.confine(rules)
+    broker.close_gaps(rules)
     _redirect(home, scratch, memory)
     _link_into(home / ".cache/lockstep", adapters)
     _remove_lost_kernels(Path(os.environ["NUMBA_CACHE_DIR"]))

@@ -21,7 +21,6 @@ from lockstep.model import symbols
 from lockstep.model.gang import Gang
 from lockstep.model.program import Program
 from lockstep.net.frames import HEADER, Codec, frame
-from lockstep.protocol.confinement import MEMORY_VARIABLE
 from lockstep.protocol.work import Exited, Fork, Forked, Loaded, Raised
 from lockstep.release import release
 from lockstep.worker import execute, orphans, prints, threads
@@ -39,8 +38,6 @@ def serve(agent: socket.socket, folder: Path, mode: str, ranks_max: int | None) 
     linux.die_first_without_memory()
     linux.keep_freed_memory()
     prints.take_over()
-    if memory := os.environ.get(MEMORY_VARIABLE):  # `multiprocessing.Value` avoids `shm_open`.
-        importlib.import_module("multiprocessing.heap").Arena._dir_candidates = [memory]
     environment = dict(os.environ)  # The program may change it.
     program = None
     if ranks_max is None:

@@ -68,10 +68,12 @@ static int starts_with(const char *volatile path, const char *start) {  // It ma
     return path && !strncmp(path, start, strlen(start));
 }
 
-// MPICH and Intel MPI make some of their files by their paths, and not with shm_open.
+// MPICH, Intel MPI and Python's multiprocessing make some files by their paths, not with shm_open.
 static const char *moved(char *room, const char *path) {
-    if (!starts_with(path, "/dev/shm/mpich_") && !starts_with(path, "/dev/shm/Intel_MPI_")) return path;
-    return shared_path(room, "", path + strlen("/dev/shm/"));
+    static const char *starts[] = {"/dev/shm/mpich_", "/dev/shm/Intel_MPI_", "/dev/shm/pym-", 0};
+    for (const char **start = starts; *start; start++)
+        if (starts_with(path, *start)) return shared_path(room, "", path + strlen("/dev/shm/"));
+    return path;
 }
 
 #define NEXT(name) \
