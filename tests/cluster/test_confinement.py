@@ -65,16 +65,18 @@ program = lockstep.Program(simulate=lockstep.Gang(main), analyse=analyse, partit
 def lab(tmp_path_factory, etcd_program):
     """Its operator allows the folder that also holds its keys and its data."""
     folder, other = tmp_path_factory.mktemp("lab"), tmp_path_factory.mktemp("other")
-    for name in ("drop", "etc", "project/checkpoints"):
+    for name in ("drop", "etc", "ssh", "project/checkpoints"):
         (folder / name).mkdir(parents=True)
     for each in (folder, other):
         (each / "table").write_text("42")
+    (folder / "ssh/key").write_text("secret")
     (folder / "link").symlink_to(other)
     (file := folder / "lab.toml").write_text(
         f'hosts = ["a", "b"]\ncontrol = ["a"]\ndata = "{folder}/data"\nport = {free_ports(20)}\n'
         f'etcd = "{etcd_program}"\nstand_in = true\nvirtual_cores = true\ncores = 2\n'
         f'confine = true\nreadable = ["{folder}"]\n'
         f'writable = ["{folder}/drop", "{folder}/project"]\n'
+        f'ssh = ["ssh", "-i", "{folder}/ssh/key"]\n'
         f'checkpoints = "{folder}/project/checkpoints"\n'
         '[host.a]\naddress = "127.0.0.1"\n[host.b]\naddress = "127.0.0.1"\n'
     )
@@ -102,6 +104,7 @@ def lab(tmp_path_factory, etcd_program):
             lockstep(
                 "user", "add", name, "--out", out, "--cluster", folder / "lab.state/access.pem"
             )
+        shutil.copy(out, folder)
         yield SimpleNamespace(folder=folder, other=other, outcomes=outcomes)
     finally:
         for share in shares:
@@ -121,6 +124,8 @@ def test_only_the_listed_files_can_be_used(lab, form):
         "node key": read(lab.folder / "data/a/node.pem"),
         "host's file": read(lab.folder / "etc/a.json"),
         "other host's file": read(lab.folder / "etc/b.json"),
+        "access file": read(lab.folder / "bob.pem"),
+        "key for SSH": read(lab.folder / "ssh/key"),
         "its backup": read(lab.folder / "etc/backup"),
         "checkpoints": write(lab.folder / "project/checkpoints/new"),
         "account's cache": read(lab.other / "cache/lockstep/replay.npz"),

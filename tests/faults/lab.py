@@ -35,6 +35,7 @@ class Shape:
     shared_hosts: bool = False  # The first nodes' hosts also run a controller and a member.
     racks: str = ""  # A letter for each machine. By default each machine has its own.
     small_disks: bool = False
+    confined: bool = False
 
     def rack(self, machine):
         """Racks of one machine are named so that h0 and h1 are mates, then h2 and h3, and so on."""
@@ -166,6 +167,7 @@ class Lab:
                 "cores": self.shape.cores,
                 "cpus": self.shape.cpus[number] if self.shape.cpus else None,
                 "virtual-cores": not self.shape.cpus,
+                "confine": "{}" if self.shape.confined else None,
             }
         listen = {"listen": f"{address}:{port}"}
         if name in self.controllers:

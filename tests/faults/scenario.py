@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from tests.faults import loads
 from tests.faults.catalogue import FAULTS, MOMENTS
@@ -51,9 +51,9 @@ class Scenario:
         return Shape(self.ledger, shared_hosts=self.shared_hosts, small_disks=small, **size)
 
 
-def play(scenario, folder):
+def play(scenario, folder, confined=False):
     """Raises `AssertionError` unless every promise held. Returns the run's last record."""
-    lab = Lab(folder, scenario.shape)
+    lab = Lab(folder, replace(scenario.shape, confined=confined))
     with Trial(lab, scenario.load, scenario.seed) as trial:
         back_up(scenario, trial)
         trial.advance()

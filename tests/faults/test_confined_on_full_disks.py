@@ -12,6 +12,7 @@ from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster
 from tests.cluster.rig import synthetic
 from tests.faults import sandbox
+from tests.gang.programs import gang, values
 from tests.waiting import eventually
 
 pytestmark = [
@@ -45,3 +46,23 @@ def test_a_run_that_resumes_on_full_disks_waits_for_room(tmp_path):
         assert not status.record.error
         shutil.rmtree(filler)
         eventually(lambda: run.status().record.published > before + 5)
+
+
+def test_a_disk_that_fills_while_the_program_loads_costs_only_time(tmp_path):
+    code = """
+    import contextlib, tempfile
+    if "LOCKSTEP_SHM_FOLDER" in os.environ:  # On a node.
+        if not (filler := Path.home() / "filler").exists():
+            with contextlib.suppress(OSError), filler.open("wb") as file:
+                file.write(bytes(64 << 20))
+            subprocess.Popen(f"sleep 3; : > {filler}", shell=True)
+        tempfile.tempdir = None
+        tempfile.TemporaryFile()
+    def main(rank):
+        for step in rank.steps():
+            step.save("x", 0)
+    """
+    sandbox.mount_small_disk(disk := tmp_path / "disk", 64 << 20)
+    with LocalCluster(tmp_path / "state", 2, 1, virtual=True, data=disk, confine=True) as local:
+        run = lockstep.Cluster(Leader(local.access, 120)).submit(gang(tmp_path, code, mpi=False))
+        assert values(run) == [[0, 0]] * 3

@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from lockstep import landlock
 from tests.faults import sandbox
 from tests.faults.catalogue import FAULTS, MOMENTS
 from tests.faults.scenario import Scenario, play
@@ -51,3 +52,12 @@ def test_the_promises_hold(scenario, tmp_path, request):
     if scenario.ledger == "etcd":
         request.getfixturevalue("etcd_program")
     sandbox.call(play, scenario, tmp_path)
+
+
+@pytest.mark.skipif(not landlock.is_available(), reason="Linux has no Landlock")
+@pytest.mark.parametrize(
+    "scenario",
+    ["node_wiped+workers_killed@saving,md,sqlite,1s,0", "agent_killed@any_time,gang,sqlite,3s,0"],
+)
+def test_they_hold_for_confined_runs(scenario, tmp_path):
+    sandbox.call(play, Scenario.parse(scenario), tmp_path, True)

@@ -172,6 +172,27 @@ def test_compressed_files_outlast_a_killed_rank(tmp_path):
         assert {*map(int, module.decompress((written / name).read_bytes()).split())} == {*range(8)}
 
 
+def test_an_archive_and_a_library_s_flushed_gzip_file_outlast_a_killed_rank(tmp_path):
+    code = """
+    import zipfile, zlib
+    def main(rank):
+        archive, file = zipfile.ZipFile("t.npz", "a"), open("t.gz", "ab", 0)
+        packer = zlib.compressobj(wbits=31)
+        for step in rank.steps():
+            file.write(packer.compress(b"%d" % step.number) + packer.flush(zlib.Z_SYNC_FLUSH))
+            with archive.open(f"{step.number}.npy", "w", force_zip64=True) as member:
+                np.save(member, np.full(9999, step.number))
+                if step.number == 3:
+                    die_once()
+            step.save("x", 0)
+        file.write(packer.flush())
+    """
+    written = run_locally(tmp_path, code, 5, ranks=1)
+    assert {*gzip.decompress((written / "t.gz").read_bytes())} == {*b"01234"}
+    with np.load(written / "t.npz") as arrays:
+        assert [arrays[name].mean() for name in "01234"] == [*range(5)]
+
+
 def test_a_log_that_was_opened_while_loading_is_kept_from_each_node(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     code = """
@@ -279,7 +300,10 @@ def test_folders_removals_and_a_failing_rank_s_last_file_are_kept(tmp_path):
     def main(rank):
         if not rank.first_step:
             Path("dumps").mkdir(), Path("mark").touch(), Path("old").write_text("old")
+            os.makedirs("gone/too")
         for step in rank.steps():
+            if step.number == 0 and Path("gone").exists():
+                os.removedirs("gone/too")
             if step.number == 1:
                 Path("old").unlink(missing_ok=True)
             if step.number == 2:

@@ -258,7 +258,7 @@ class Pool:
             case work.Loaded(ranks_max, release):
                 self._ranks_max, self._release = ranks_max, release
                 self._on_loaded()
-            case work.Raised(error) if self._loaded:
+            case work.Raised(error) if self._loaded or message.may_be_local:
                 self._last_words = f" after {error}"
             case work.Raised(error):
                 self.stop()

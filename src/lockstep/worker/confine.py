@@ -92,6 +92,14 @@ def _keys_beside(key: Path) -> Iterator[Path]:
                     yield path.resolve()
 
 
+def _is_key(path: Path) -> bool:
+    """Such as an access file that `user add` has left beside the state folder."""
+    with contextlib.suppress(OSError):
+        mode = path.stat().st_mode
+        return stat.S_ISREG(mode) and not mode & stat.S_IROTH and _has_private_key(path)
+    return False
+
+
 def _has_private_key(path: Path) -> bool:
     with path.open("rb") as file:
         return b"PRIVATE KEY-----" in file.read(_KEY_FILE_BYTES_MAX)
@@ -111,7 +119,7 @@ def _around(hidden: Sequence[Path], path: Path, rights: int) -> Iterator[landloc
     elif path not in hidden and os.access(path, os.R_OK):
         yield path, landlock.LIST
         for child in path.iterdir():
-            if child not in hidden and not child.is_symlink():
+            if child not in hidden and not child.is_symlink() and not _is_key(child):
                 yield from _around(hidden, child, rights)
 
 

@@ -4,6 +4,7 @@ Threads do not survive a fork. If loading starts any, as JAX does, the server st
 the program, and each worker loads it for itself, on its own core.
 """
 
+import contextlib
 import gc
 import importlib
 import os
@@ -11,6 +12,7 @@ import select
 import signal
 import socket
 import sys
+import time
 import traceback
 from pathlib import Path
 
@@ -28,6 +30,7 @@ from lockstep.worker.handover import Handover
 from lockstep.worker.worker import Worker
 
 NO_PRELOAD = "--no-preload"
+_ROOM_BYTES_MIN, _FULL_DISK_RETRY_S = 4 << 20, 0.5
 
 
 def serve(agent: socket.socket, folder: Path, mode: str, ranks_max: int | None) -> None:
@@ -44,7 +47,11 @@ def serve(agent: socket.socket, folder: Path, mode: str, ranks_max: int | None) 
         try:
             program = _load(folder)
         except LockstepError as error:
-            agent.sendall(frame(Raised(str(error))))
+            if _wait_for_room(folder):
+                os.chdir(folder)
+                os.execve(sys.executable, sys.orig_argv, environment)
+            is_local = execute.may_be_local(error.__context__ or error)
+            agent.sendall(frame(Raised(str(error), may_be_local=is_local)))
             return
         ranks_max = program.ranks_max
         prints.flush()  # Or each worker would print the rest again.
@@ -60,6 +67,18 @@ def serve(agent: socket.socket, folder: Path, mode: str, ranks_max: int | None) 
     except Exception as error:
         agent.sendall(frame(Raised(f"{type(error).__name__}: {error}")))
         raise
+
+
+def _wait_for_room(folder: Path) -> bool:
+    """Returns whether the node's disk was full. Libraries report that in many ways."""
+    was_full = False
+    with contextlib.suppress(OSError):
+        while (disk := os.statvfs(folder)).f_blocks and (
+            disk.f_bavail * disk.f_frsize < _ROOM_BYTES_MIN or (disk.f_files and not disk.f_favail)
+        ):
+            was_full = True
+            time.sleep(_FULL_DISK_RETRY_S)
+    return was_full
 
 
 def _prepare_launches() -> None:

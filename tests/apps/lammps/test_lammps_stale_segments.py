@@ -1,9 +1,13 @@
 """MPICH names its shared memory by the process's id, and a killed process leaves that behind."""
 
+import os
 import subprocess
 import sys
 
 import pytest
+
+from lockstep import preload
+from lockstep.protocol.confinement import MEMORY_VARIABLE
 
 pytest.importorskip("lammps")
 
@@ -19,5 +23,7 @@ with image.session({}):
 """
 
 
-def test_lammps_starts_beside_the_segment_of_a_dead_process_with_its_id():
-    subprocess.run([sys.executable, "-c", START], check=True)
+@pytest.mark.parametrize("is_confined", [False, True])
+def test_lammps_starts_beside_the_segment_of_a_dead_process_with_its_id(tmp_path, is_confined):
+    moved = preload.environment() | {MEMORY_VARIABLE: str(tmp_path)} if is_confined else {}
+    subprocess.run([sys.executable, "-c", START], env=os.environ | moved, check=True)

@@ -8,7 +8,6 @@ import contextlib
 import hashlib
 import os
 import sys
-import tempfile
 import time
 import zipfile
 from collections.abc import Iterator, Mapping
@@ -21,6 +20,7 @@ from numpy.typing import NDArray
 
 from lockstep import ProgramError
 from lockstep.apps.atoms import snapshot
+from lockstep.apps.kernels import drafts
 from lockstep.apps.lammps.image import Image, instance, ranks
 from lockstep.apps.lammps.interpreter import Cursor
 
@@ -71,10 +71,8 @@ class Progress:
         rest = np.frombuffer(msgspec.msgpack.encode((done, image.contents, cursor)), np.uint8)
         try:
             self._path.parent.mkdir(0o700, parents=True, exist_ok=True)
-            with tempfile.TemporaryDirectory(dir=self._path.parent) as folder:
-                np.savez(draft := Path(folder, self._path.name), pages=image.pages, rest=rest)
-                draft.chmod(0o600)
-                draft.replace(self._path)
+            with drafts.replacing(self._path) as file:
+                np.savez(file, pages=image.pages, rest=rest)
         except OSError as error:
             _say(f"The replay cannot keep its progress, so a fault makes it begin again: {error}")
         self._saved_at = time.monotonic()

@@ -229,7 +229,7 @@ def _services(share: Share, folder: Path) -> list[Service]:
         hidden = tuple(filter(None, (str(folder.parent), share.state)))
         keys = (*share.files, *key_files(share.ledger))
         allowance = share.allowance and msgspec.structs.replace(
-            share.allowance, hidden=hidden, keys=keys
+            share.allowance, hidden=hidden, keys=(*share.allowance.keys, *keys)
         )
         add(
             Role.NODE,

@@ -3,6 +3,7 @@
 import hashlib
 import ipaddress
 import itertools
+import re
 import sys
 from collections import Counter
 from collections.abc import Sequence
@@ -68,6 +69,10 @@ class ClusterFile(Struct, forbid_unknown_fields=True, kw_only=True):
     @property
     def is_confined(self) -> bool:
         return not self.stand_in if self.confine is None else self.confine
+
+    def ssh_keys(self) -> tuple[str, ...]:
+        """The files that the `ssh` command names as its identity."""
+        return tuple(re.findall(r"(?m)(?:^-i\n?|(?i:IdentityFile)[= ])(.+)", "\n".join(self.ssh)))
 
     def rack_of(self) -> dict[str, str]:
         return {name: rack for rack, names in self.racks.items() for name in names}
@@ -191,7 +196,7 @@ def divide(cluster: ClusterFile, authority: Authority) -> list[Share]:
     shares: dict[str, Share] = {}
     ports, rack_of = first_ports(cluster), cluster.rack_of()
     revoked = sorted(authority.revoked())
-    allowance = Allowance(cluster.readable, cluster.writable)
+    allowance = Allowance(cluster.readable, cluster.writable, keys=cluster.ssh_keys())
     for name, host in hosts.items():
         address, port = ports[name]
         plays = {Role.NODE: host.node, Role.CONTROLLER: name in control, Role.ETCD: name in members}

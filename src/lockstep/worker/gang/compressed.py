@@ -17,13 +17,7 @@ from pathlib import Path
 from typing import Any
 
 _GZIP_HEADER = b"\x1f\x8b\x08" + bytes(6) + b"\xff"
-_CHUNK_BYTES = 1 << 16
 _GZIP, _BZIP2, _XZ = ("gzip", "GzipFile"), ("bz2", "BZ2File"), ("lzma", "LZMAFile")
-_READERS: dict[str, Callable[[], Any]] = {
-    ".gz": lambda: zlib.decompressobj(16 + zlib.MAX_WBITS),
-    ".bz2": lambda: _new("bz2", "BZ2Decompressor"),
-    ".xz": lambda: _new("lzma", "LZMADecompressor"),
-}
 
 
 class _NextGzipStream:
@@ -69,10 +63,6 @@ def is_compressed(file: Any) -> bool:
     return _kind_of(file) in (_GZIP, _BZIP2, _XZ)
 
 
-def has_compressed_name(path: Path) -> bool:
-    return path.suffix in _READERS
-
-
 def lock_of(file: Any) -> threading.RLock:
     lock: threading.RLock = vars(file).setdefault("_lockstep_lock", threading.RLock())
     return lock
@@ -96,23 +86,6 @@ def end_stream(file: Any, is_shared: bool) -> None:
         _end_other(file, "bz2", "BZ2Compressor")
     elif _path_of(file).suffix == ".xz":
         _end_other(file, "lzma", "LZMACompressor")
-
-
-def drop_torn_stream(path: Path) -> None:
-    """That of a step whose rank was killed. Nothing behind it could be read."""
-    if (new_reader := _READERS.get(path.suffix)) is None:
-        return
-    reader, whole_bytes = new_reader(), 0
-    with path.open("rb") as file:
-        while chunk := file.read(_CHUNK_BYTES):
-            try:
-                reader.decompress(chunk)
-            except Exception:  # The file is not what its name says.
-                return
-            if reader.eof:
-                whole_bytes = file.seek(-len(reader.unused_data), os.SEEK_CUR)
-                reader = new_reader()
-    os.truncate(path, whole_bytes)
 
 
 def _kind_of(file: Any) -> tuple[str, str]:
@@ -150,11 +123,11 @@ def _end_other(file: Any, module: str, compressor: str) -> None:
     if file.tell() > getattr(file, "_stream_began_at", 0):
         file._fp.write(file._compressor.flush())
         file._fp.flush()
-        file._compressor = _after(file._compressor, _new(module, compressor))
+        file._compressor = _after(file._compressor, new(module, compressor))
     file._stream_began_at = file.tell()
 
 
-def _new(module: str, name: str) -> Any:
+def new(module: str, name: str) -> Any:
     """Not every Python is built with these modules."""
     return getattr(importlib.import_module(module), name)()
 

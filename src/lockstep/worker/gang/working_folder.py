@@ -21,7 +21,7 @@ from lockstep.errors import ProgramError
 from lockstep.folders import remove_tree
 from lockstep.protocol.confinement import MEMORY_VARIABLE
 from lockstep.protocol.gang import WRITTEN_VARIABLE, Launch
-from lockstep.worker.gang import compressed
+from lockstep.worker.gang import torn
 
 _ADVICE = (
     "Let main() change to a folder that all nodes share, with os.chdir(), or to rank.scratch for "
@@ -106,6 +106,9 @@ class WorkingFolder:
         if self._kept:
             known, self._folders = self._folders, _folders(self._path)
             _make_folders(self._kept, self._folders - known)
+            for gone in sorted(known - self._folders, reverse=True):
+                with contextlib.suppress(OSError):  # It has another node's files.
+                    (self._kept / gone).rmdir()
             for name, text in new_links.items():
                 self._keep_link(name, text, self._kept)
         self._mapped, self._is_starting = self._mapped_copies(ranks), False
@@ -115,6 +118,7 @@ class WorkingFolder:
         with contextlib.suppress(OSError, ProgramError, Clash):
             self._seen = {name: self._seen[name] for name in self._seen.keys() & self._look()}
             self._links = dict(self._links.items() & _links(self._path).items())
+            self._folders &= _folders(self._path)
             self.keep(())
 
     def _move_handlers(self) -> None:
@@ -127,11 +131,7 @@ class WorkingFolder:
 
     def _is_log(self, fd: int, path: Path) -> bool:
         appends = bool(fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND)
-        return (
-            appends
-            and path.is_relative_to(self._bundle)
-            and not compressed.has_compressed_name(path)
-        )
+        return appends and path.is_relative_to(self._bundle) and not torn.has_compressed_name(path)
 
     def _look(self) -> dict[str, _Version]:
         found = _versions(self._top).items()
@@ -292,7 +292,7 @@ def _copy_over(source: Path, target: Path) -> None:
     target.unlink(missing_ok=True)
     with contextlib.suppress(FileNotFoundError):  # Another node has just moved it.
         shutil.copyfile(source, target)
-        compressed.drop_torn_stream(target)
+        torn.mend(target)
         shutil.copystat(source, target)
 
 

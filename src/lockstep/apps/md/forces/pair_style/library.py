@@ -72,6 +72,7 @@ def starting_mpi() -> Iterator[None]:
 
 def _remove_mpi_segments() -> None:
     """MPICH removes them only in MPI_Finalize, which a worker never reaches. They stay mapped."""
-    for segment in Path("/dev/shm").glob(f"mpich_shm_{os.getpid():x}_*"):
+    folder = os.environ.get("LOCKSTEP_GANG_FOLDER") or os.environ.get("LOCKSTEP_SHM_FOLDER")
+    for segment in Path(folder or "/dev/shm").glob(f"mpich_shm_{os.getpid():x}_*"):
         with contextlib.suppress(OSError):  # Another account's process once had this id.
             segment.unlink()

@@ -20,6 +20,7 @@ import numpy as np
 import xxhash
 
 from lockstep import LockstepError, ProgramError
+from lockstep.apps.kernels import drafts
 from lockstep.apps.kernels.kernel import Array, Reals
 from lockstep.apps.kernels.terms import Term, address_of
 from lockstep.apps.md.forces import neighbours
@@ -177,9 +178,9 @@ def _load(lammps: Any) -> ctypes.CDLL:
         built = Path(scratch.name, name)
         _compile([*options, str(_SOURCE), "-o", str(built)])
         native = ctypes.CDLL(str(built))
-        with contextlib.suppress(OSError), built.open("rb") as file:
-            os.fsync(file.fileno())  # A library that a power cut tore would crash whoever loads it.
-            built.replace(cache / name)
+        with contextlib.suppress(OSError), drafts.replacing(cache / name) as file:
+            file.write(built.read_bytes())
+            os.fchmod(file.fileno(), built.stat().st_mode)
     return native
 
 
