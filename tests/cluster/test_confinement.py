@@ -157,7 +157,10 @@ def test_the_key_of_an_existing_etcd_is_hidden(lab, tmp_path):
     share.ledger = "etcd://127.0.0.1:2379?ca=/etc/x/ca.pem&cert=/etc/x/b.pem&key=/etc/x/b%20key.pem"
     [node] = host._services(share, tmp_path)
     [option] = [word for word in node.arguments if word.startswith("--confine=")]
-    assert json.loads(option.partition("=")[2])["keys"] == ["/etc/x/b key.pem"]
+    assert json.loads(option.partition("=")[2])["keys"] == [
+        f"{lab.folder}/ssh/key",
+        "/etc/x/b key.pem",
+    ]
 
 
 def test_a_program_that_starts_mpi_while_it_loads_is_loaded_once(lab):
@@ -251,3 +254,14 @@ def test_a_task_meets_no_kernel_that_a_power_cut_has_emptied(lab):
         (cache / "kept.nbi").write_text("index")
     found = lab.outcomes(files="os.listdir(os.environ['NUMBA_CACHE_DIR'] + '/own')")
     assert found == {"files": "['kept.nbi']"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a right cannot stop at a subfolder")
+def test_a_writable_folder_with_the_checkpoints_in_it_takes_new_files(lab):
+    assert lab.outcomes(new=f"Path('{lab.folder}/project/new').touch()") == {"new": "None"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no host searches whole trees")
+def test_an_access_file_anywhere_below_a_readable_folder_is_hidden(lab):
+    copy = shutil.copy(lab.other / "bob.pem", lab.folder / "drop")
+    assert lab.outcomes(key=f"len(Path('{copy}').read_text())") == {"key": "denied"}

@@ -116,3 +116,8 @@ def test_a_task_truncates_no_file_of_the_account(may, tmp_path):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Landlock allows it from Linux 5.19")
 def test_a_task_moves_a_file_between_its_own_folders(may):
     assert may("open('scratch/x', 'w').close(); os.rename('scratch/x', 'home/x')", version=1)
+
+
+def test_the_bundled_programs_fill_their_caches_without_a_move(may):
+    deed = "from lockstep.apps.kernels.drafts import Path, replacing\n"
+    assert may(deed + "with replacing(Path('home/adapter.so')): pass", version=1)

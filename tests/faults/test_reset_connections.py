@@ -2,13 +2,17 @@
 
 import subprocess
 import time
+from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from tests.faults import sandbox
-from tests.faults.lab import Lab
+from tests.faults.lab import Lab, Shape
 from tests.faults.scenario import Scenario
 from tests.faults.trial import Trial
+from tests.gang.programs import gang, values
+from tests.waiting import eventually
 
 
 def reset(trial, near, far, whose):
@@ -79,3 +83,45 @@ def test_a_gang_recovers_when_its_mpi_loses_a_message(tmp_path):
     if (recoveries := sandbox.call(lose_a_message, tmp_path)) is None:
         pytest.skip("this kernel does not let `ss` reset a connection")
     assert recoveries >= 1
+
+
+def reset_only_the_sender(folder):
+    code = """
+    def main(rank):
+        from mpi4py import MPI
+        # So the message below stands for the last one of the barrier that ends a turn.
+        sys.modules['lockstep.worker.gang.mpi'].drain = lambda library: None
+        MPI.COMM_WORLD.Barrier(), MPI.COMM_WORLD.Barrier()
+        for step in rank.steps():
+            if rank.number == 0:
+                if step.number == 1 and not (HERE / "cut").exists():
+                    time.sleep(1)  # For the last acknowledgements.
+                    (HERE / "ready").write_text(os.readlink("/proc/self/ns/net"))
+                    while not (HERE / "cut").exists():
+                        time.sleep(0.01)
+                MPI.COMM_WORLD.send(step.number, 1)
+                (HERE / f"sent {step.number}").touch()
+            step.save("x", rank.number and MPI.COMM_WORLD.recv())
+    """
+    with Lab(folder, Shape("sqlite", nodes=2, cores=1)) as lab:
+        run, ready = lab.cluster.submit(gang(folder, code, steps=2), nodes_min=2), folder / "ready"
+        space = eventually(lambda: ready.exists() and ready.read_text())
+        with lab.network.on("h0"):
+            is_first = str(Path("/proc/thread-self/ns/net").readlink()) == space
+        near, far = ("h0", "h1") if is_first else ("h1", "h0")
+        trial = SimpleNamespace(lab=lab, record=run.status().record)
+        with lab.network.cut([near], [far]):
+            (folder / "cut").touch()
+            eventually((folder / "sent 1").exists)
+            if not reset(trial, near, far, "MPI"):
+                return None
+        eventually(lambda: run.status().record.published == 1)
+        return values(run)
+
+
+def test_a_gang_recovers_from_a_reset_that_reaches_only_a_sender_which_has_finished(tmp_path):
+    if not sandbox.available():
+        pytest.skip("this needs user namespaces, ip and nft")
+    if (found := sandbox.call(reset_only_the_sender, tmp_path)) is None:
+        pytest.skip("this kernel does not let `ss` reset a connection")
+    assert found == [[0, 0], [0, 1]]

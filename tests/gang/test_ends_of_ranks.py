@@ -106,18 +106,39 @@ def test_a_manager_of_multiprocessing_ends_with_its_rank(cluster, tmp_path):
     assert values(cluster.submit(gang(tmp_path, code, steps=1, mpi=False))) == [[0, 0]]
 
 
-def test_an_inline_rank_may_work_on_after_its_loop(tmp_path):
-    code = """
+def run_inline(folder, loop, rest):
+    """Rank 0 does the `rest` after rank 1 has left."""
+    code = f"""
     from lockstep.protocol import work
-    work.LEAVING_S = 4
+    work.LEAVING_S = 6
+    def compute(seconds):
+        end = time.monotonic() + seconds
+        while time.monotonic() < end:
+            sum(range(100_000))
     def main(rank):
         from mpi4py import MPI
-        for step in rank.steps():
+        {loop}:
             if step.number == 1:
                 break
-            step.save("x", 0)
-        time.sleep(7 * (rank.number == 0))
+            step.save("x", 0), "while" in "{loop}" and rank.end_step()
+        rank.number or {rest}
     """
-    command = [sys.executable, "-m", "lockstep", "run", gang(tmp_path, code), "--inline"]
-    subprocess.run([*command, "--out", tmp_path / "out"], check=True)
+    command = [sys.executable, "-m", "lockstep", "run", gang(folder, code), "--inline"]
+    return subprocess.run([*command, "--out", folder / "out"], capture_output=True, text=True)
+
+
+@pytest.mark.parametrize(
+    ("loop", "rest"),
+    [
+        ("for step in rank.steps()", "time.sleep(9)"),
+        ("while step := rank.begin_step()", "compute(9)"),
+    ],
+)
+def test_an_inline_rank_may_work_on_after_its_loop(tmp_path, loop, rest):
+    run_inline(tmp_path, loop, rest).check_returncode()
     assert len((tmp_path / "out/results.jsonl").read_text().splitlines()) == 1
+
+
+def test_but_it_may_not_wait_for_one_that_has_left(tmp_path):
+    ended = run_inline(tmp_path, "while step := rank.begin_step()", "MPI.COMM_WORLD.Barrier()")
+    assert work.LEFT_ALONE.format(1) in ended.stderr

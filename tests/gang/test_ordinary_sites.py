@@ -103,3 +103,11 @@ def test_an_mpich_with_only_ucx_may_use_tcp_between_hosts(tmp_path):
 
 def test_the_sums_of_intel_mpi_are_made_independent_of_the_hosts():
     assert mpi.settings(["localhost"], "localhost")["I_MPI_CBWR"] == "1"
+
+
+@pytest.mark.parametrize(
+    "name", ["MPIR_CVAR_CH3_PORT_RANGE", "MPICH_PORT_RANGE", "I_MPI_PORT_RANGE"]
+)
+def test_a_site_s_range_of_ports_is_recognised(name, monkeypatch):
+    monkeypatch.setitem(mpi._of_node, name, "50000:50100")
+    assert not mpi.takes_any_port()

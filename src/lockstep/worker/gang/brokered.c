@@ -12,6 +12,8 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include "native.h"
+
 enum { CONNECT, LISTEN, WORD = 32 };
 
 static char broker[2][WORD];  // Its address and its password, if there is one.
@@ -31,6 +33,8 @@ int socket(int family, int type, int protocol) {
     int ends[2] = {next(family, type, protocol)};
     if (ends[0] < 0 && **broker && family == AF_UNIX && !socketpair(family, type, protocol, ends))
         close(ends[1]);
+    if (ends[0] >= 0 && (family == AF_INET || family == AF_INET6))
+        lockstep_watch_socket(ends[0], __builtin_return_address(0));
     return ends[0];
 }
 

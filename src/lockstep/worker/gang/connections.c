@@ -25,6 +25,27 @@ static int is_in_mpi(void *code) {
     return 0;
 }
 
+// A rank that only waits learns by a probe of a reset that has reached just the other end.
+void lockstep_watch_socket(int fd, void *caller) {
+    if (!is_in_mpi(caller)) return;
+    int kept = errno, every_s = 5, tries = 127;  // A cut is for the nodes to judge.
+    setsockopt(fd, IPPROTO_TCP, TCP_KEEPIDLE, &every_s, sizeof every_s);
+    setsockopt(fd, IPPROTO_TCP, TCP_KEEPINTVL, &every_s, sizeof every_s);
+    setsockopt(fd, IPPROTO_TCP, TCP_KEEPCNT, &tries, sizeof tries);
+    setsockopt(fd, SOL_SOCKET, SO_KEEPALIVE, &(int){1}, sizeof(int));
+    errno = kept;
+}
+
+// libfabric turns the probes off once it has connected.
+int setsockopt(int fd, int level, int option, const void *value, socklen_t size) {
+    static int (*_Atomic next)(int, int, int, const void *, socklen_t);
+    if (!next) next = dlsym(RTLD_NEXT, "setsockopt");
+    int result = next(fd, level, option, value, size);
+    if (!result && level == SOL_SOCKET && option == SO_KEEPALIVE && !*(const int *)value)
+        lockstep_watch_socket(fd, __builtin_return_address(0));
+    return result;
+}
+
 // Two ranks that call each other at once drop one connection, after a greeting each way at most.
 static int has_carried_messages(int fd) {
     struct tcp_info info = {0};

@@ -41,7 +41,7 @@ from lockstep.worker.gang.rank import (
     RankProcess,
 )
 from lockstep.worker.gang.scratch import Scratch, remove_segments
-from lockstep.worker.gang.stragglers import Stragglers, await_helpers
+from lockstep.worker.gang.stragglers import Stragglers, await_helpers, is_in_own_code
 from lockstep.worker.gang.wiring import ALL_SEATS, PathClosed, Wiring
 from lockstep.worker.gang.working_folder import Clash, WorkingFolder, top_of
 
@@ -394,6 +394,8 @@ class Launcher:
         if self._is_linked:  # If their library never yields, a wait looks like work.
             are_closing = all(child.is_closing for child in self._children)
             is_working = stragglers.is_working and (are_closing or any(self._batons.waits()))
+            if self.departures.complaint and not (is_working or self._agent):  # It counts no yield.
+                is_working = stragglers.is_pausing or any(map(is_in_own_code, busy.values()))
         else:
             is_working = stragglers.is_working or self._is_independent
         if self.departures.is_deserted(is_working, self._wiring.has_lost_a_peer()):

@@ -16,7 +16,9 @@ from lockstep.worker.gang.baton import native
 
 _OTHER_LAUNCHERS = re.compile(r"PMI_|PMIX_(?!MCA_)|SLURM_STEP_?ID$")
 _OF_LONE_RANKS = ("MPIR_CVAR_CH4_NETMOD", "UCX_TLS")
-_PORT_RANGES = {"FI_TCP_PORT_LOW_RANGE", "OMPI_MCA_btl_tcp_port_min_v4", "UCX_TCP_PORT_RANGE"}
+_PORT_RANGE = re.compile(
+    r"(FI|UCX|MPIR|MPICH|I_MPI)_\w*PORT_(LOW_)?RANGE|OMPI_MCA_btl_tcp_port_min"
+)
 
 _ALWAYS = {
     # Sums whose order does not depend on which ranks share a host.
@@ -79,7 +81,7 @@ def settings(hosts: list[str], own: str) -> dict[str, str]:
 
 def takes_any_port() -> bool:
     """Whether MPI reaches other hosts by TCP, with no range of ports from the site."""
-    return not (_has_infiniband() or _PORT_RANGES & _of_node.keys())
+    return not (_has_infiniband() or any(map(_PORT_RANGE.match, _of_node)))
 
 
 def _has_infiniband() -> bool:

@@ -1,6 +1,9 @@
 """Notices the ranks of a node that others may be waiting for. See journal/gang-health.md."""
 
 import contextlib
+import os
+import re
+import signal
 import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -16,6 +19,9 @@ _WAITING = 2 * _BUSY_SHARE  # So a rank that mostly waits for its core is busy t
 _UNSEEN_S_MAX = 2.0  # In a longer gap between two looks, the whole gang may have stood still.
 _IN_LAUNCH = 1 / 4  # Libraries then wait for name servers and for cold file systems.
 _HELPERS_LOOK_S, _HELPERS_SLEEP_S, _HELPERS_WORK_S = 0.25, 30.0, 600.0
+_BELOW_MPI = re.compile(
+    rb"\[vdso]|/(mca_|ld-|lib(mpi|fabric|open-pal|event|uc[mpst]|c[-.]|pthread))[^/]*$"
+)
 
 
 class _Activity(NamedTuple):
@@ -39,6 +45,7 @@ class Stragglers:
         self._weight = _IN_LAUNCH if is_launch else 1.0
         self._seen: dict[int, tuple[_Activity, float]] = {}  # With how long it has been stuck.
         self._looked_at = time.monotonic()
+        self.is_pausing = False  # Some rank slept for a set time, or read or wrote.
         self.is_working = False  # At the last look, some rank was getting on by itself.
 
     def look(self, pids: Mapping[int, int], waits: Mapping[int, int]) -> Straggling | None:
@@ -46,7 +53,7 @@ class Stragglers:
         before_at, self._looked_at = self._looked_at, time.monotonic()
         elapsed_s = min(self._looked_at - before_at, _UNSEEN_S_MAX)
         before, self._seen, computing = self._seen, {}, 0
-        self.is_working = False
+        self.is_working = self.is_pausing = False
         for rank in (each for each in pids if waits[each] == self._waits[each]):
             now = _activity(pids[rank])
             then, stuck_s = before.get(rank, (None, 0.0))
@@ -58,6 +65,7 @@ class Stragglers:
             else:
                 stuck_s += elapsed_s * (IN_DOUBT if now.sleeps else self._weight)
             self.is_working |= bool(then and (now.sleeps or now.is_busy_since(then, elapsed_s)))
+            self.is_pausing |= bool(then and (now.sleeps or now.traffic != then.traffic))
             self._seen[rank] = now, stuck_s
         self._waits = waits
         times_s = [stuck_s for _, stuck_s in self._seen.values()]
@@ -89,6 +97,21 @@ def await_helpers(pids: Callable[[], set[int]], pause: Callable[[float], object]
                 return
         before = now
         pause(_HELPERS_LOOK_S)
+
+
+def is_in_own_code(pid: int) -> bool:
+    """Stops a child for a moment, and tells whether that was outside of what a wait in MPI runs."""
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        call = _read(pid, "syscall").split()
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    for line in _read(pid, "maps").splitlines() if len(call) > 1 else ():
+        start, end = (int(each, 16) for each in line.split()[0].split(b"-"))
+        if start <= int(call[-1], 16) < end:
+            return not _BELOW_MPI.search(line)
+    return False
 
 
 def _is_active(pid: int) -> bool:
