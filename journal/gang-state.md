@@ -40,7 +40,6 @@ In that one run, the last three turns before it took 2.73 to 2.85 s, and the 18 
 ## Next steps
 
 - Two steps are a sample. A code that turns irreproducible later fails at its next replay, and cannot go on. Repeating the trial at 1% of the time would find most such cases first.
-- A move replays too. The step before it could want a state.
 - The vault's threads take time from a rank in the next turn, and all ranks wait for that one.
 
 ## A whole state in every step

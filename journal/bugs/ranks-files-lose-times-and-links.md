@@ -8,6 +8,6 @@
 
 **Fix.** Copies keep the time, and symbolic links are kept too. A link to an input that `main` makes before its steps is left out, because the next start would fail to make it again.
 
-Folders that a rank had removed came back in the same way, and are now removed from `written/` too.
+Folders that a rank had removed came back in the same way, and are now removed from `written/` too. A file that later ranks emptied kept its contents, since an empty file never replaced another node's. It now replaces an earlier launch's.
 
 **Test.** `test_later_ranks_find_the_files_times_and_links` in `tests/gang/test_files_of_ranks.py`.

@@ -15,6 +15,7 @@ import pytest
 
 import lockstep
 from tests.gang.programs import compiled, gang, values
+from tests.waiting import eventually
 
 pytestmark = pytest.mark.xdist_group("files of ranks")
 
@@ -66,6 +67,36 @@ def test_later_ranks_find_the_files_times_and_links(tmp_path):
         written = run_locally(tmp_path, code, steps, ranks=1)
     assert (tmp_path / "out/results.jsonl").read_text().count("7.0]") == 2
     assert (written / "latest").read_text() == "2"
+
+
+def test_a_file_that_later_ranks_empty_is_empty(tmp_path):
+    code = """
+    def main(rank):
+        for step in rank.steps():
+            Path("queue").write_text("" if step.number else "job")
+            step.save("x", 0)
+    """
+    for steps in (1, 2):
+        written = run_locally(tmp_path, code, steps, ranks=1)
+    assert (written / "queue").read_text() == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="gzip is killed with what it holds")
+def test_a_compressor_behind_a_pipe_has_written_each_saved_step(cluster, tmp_path):
+    code = """
+    def main(rank):
+        with os.popen(f"gzip >> {HERE}/log.gz", "w") as pipe:
+            for step in rank.steps():
+                print(step.number, file=pipe)
+                time.sleep(999 * (step.number == 1 and not rank.first_step))
+                step.save("x", 0)
+    """
+    run = cluster.submit(gang(tmp_path, code, ranks=1, mpi=False))
+    eventually(lambda: run.status().record.saved == 0)
+    run.cancel()
+    run.resume()
+    run.wait()
+    assert b"0" in gzip.decompress((tmp_path / "log.gz").read_bytes())
 
 
 def test_two_nodes_cannot_write_one_file(tmp_path):

@@ -12,6 +12,7 @@ from tests.simulation.faults.script import cut_links, links_between
 from tests.simulation.gangs import GangProgram
 from tests.simulation.scenario import gangs, heal
 from tests.simulation.stories import RUN, Story
+from tests.simulation.test_draining_after_losses import drain
 from tests.simulation.verdict import judge
 from tests.simulation.world import World
 
@@ -74,6 +75,17 @@ def test_a_recovery_replays_from_the_last_state(fault):
     story.begin(fault, 3)
     story.finish()
     assert sum(turn.is_replay for turn in story.program.turns[before:]) > 2
+
+
+def test_a_drain_repeats_no_saved_step():
+    story = GangStory(steps=60).leave_out_states(2)
+    drain(story, story.hosts[1])
+    story.finish()
+    assert not [turn.step for turn in story.program.turns if is_repeat(turn)]
+
+
+def is_repeat(turn):
+    return turn.is_replay and not turn.launcher.endswith("t")  # That of a trial.
 
 
 def test_a_replay_that_differs_stops_the_run_and_publishes_nothing_of_its_own():

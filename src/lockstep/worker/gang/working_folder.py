@@ -164,8 +164,8 @@ class WorkingFolder:
             elif is_own or is_earlier or (inode and not target.stat().st_size):
                 target.unlink()
             return
-        if inode and not (is_own or self._seen[name].nbytes):  # All may open what one writes.
-            return
+        if inode and not (is_own or is_earlier or self._seen[name].nbytes):
+            return  # All may open what one writes.
         if inode and not is_own and target.stat().st_size:
             if not is_earlier:
                 if _starts_with(target, source):

@@ -216,14 +216,20 @@ class Gang:
                 self._lane.pop()
             self._lane.ticket = None
             self._has_stopped, self._stint, self.launchers = True, None, set()
-        elif stint and stint.step < self._simulation.next_step:
-            layout = record.plan.placement(stint.step)
-            if (layout.nodes, layout.owners) != (stint.layout.nodes, stint.layout.owners):
-                self._stint = None
-                self._retire(stint)
+        elif (
+            stint
+            and stint.step < self._simulation.next_step
+            and not self._lasts_to(stint, stint.step)
+        ):
+            self._stint = None
+            self._retire(stint)
         if self._stint is None and self._pieces and not self._has_stopped:
             self._stint = self._new_stint(min(self._pieces))
         return self._stint
+
+    def _lasts_to(self, stint: _Stint, step: int) -> bool:
+        layout = self.record.plan.placement(step)
+        return (layout.nodes, layout.owners) == (stint.layout.nodes, stint.layout.owners)
 
     def _retire(self, stint: _Stint) -> None:
         """Ranks on other nodes may still be in their last step, and need ours until it ends."""
@@ -275,7 +281,7 @@ class Gang:
         must_save = not may_replay or step == record.last_step or record.may_keep(step)
         figures = structs.replace(
             stint.figures,
-            must_save=must_save,
+            must_save=must_save or not self._lasts_to(stint, step + 1),
             has_work=stint.has_work,
             goes_on=not all(is_final(p, record.spec.steps) for p in self._pieces[step].values()),
             needs_pause=self._lane.width >= cores or self._analysis.computed_through() < step - 2,
