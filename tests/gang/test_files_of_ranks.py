@@ -3,7 +3,6 @@
 import bz2
 import gzip
 import importlib
-import itertools
 import lzma
 import shutil
 import subprocess
@@ -263,6 +262,7 @@ def test_a_compressed_file_that_a_thread_keeps_writing_is_whole_after_each_step(
     code = f"""
     import threading, {module} as module
     def main(rank):
+        (HERE / "log").unlink(missing_ok=True)  # A crowded machine may restart the rank.
         file, over, counts = module.open(HERE / "log", "at"), threading.Event(), [0]
         def write():
             while not over.is_set():
@@ -281,7 +281,7 @@ def test_a_compressed_file_that_a_thread_keeps_writing_is_whole_after_each_step(
     assert values(cluster.submit(gang(tmp_path, code, 1, 20, mpi=False))) == [[1000]] * 20
     with importlib.import_module(module).open(tmp_path / "log") as log:
         numbers = [*map(int, log)]
-    assert all(b in (0, a + 1) for a, b in itertools.pairwise(numbers))  # A move begins at 0.
+    assert numbers == [*range(len(numbers))]
 
 
 def test_a_confined_rank_finds_an_input_in_a_sibling_folder(hosts, tmp_path):
@@ -315,7 +315,7 @@ def test_a_stream_of_cpp_is_flushed_with_its_step(cluster, tmp_path, option):
         outs[0].open(words[1]);
         for (lockstep_init(); !(lockstep_begin_step() & LOCKSTEP_STOP); lockstep_end_step()) {
             double x = std::ifstream(words[1], std::ios::ate).tellg();
-            outs.resize(outs.size() * 100);  // Moves it, and frees or unmaps where it was.
+            outs.resize(outs.size() * 20);  // Moves it, and frees or unmaps where it was.
             std::ofstream("/dev/null") << "closed before the step ends";
             outs[0] << ".", lockstep_put("x", &x, "f8", 0, 0);
         }
