@@ -55,6 +55,8 @@ _ELECTION_S = 10.0
 """How long two running members get to elect a leader without this one's vote."""
 _STRANDED_S = 30.0
 """How long a member waits for one with the same data, while it could go on with another."""
+_LATELY_STRANDED_S = 10.0
+"""The same, once it has served: its disk is then no old copy, and work must resume within 30 s."""
 _STOP_S = 10.0
 
 log = logging.getLogger(__name__)
@@ -258,7 +260,8 @@ class EtcdMember:
                 log.warning("the other members serve, and this one has stopped following them")
                 return {}
             if not is_alone:
-                patient_until = time.monotonic() + _STRANDED_S
+                soonest = time.monotonic() + _LATELY_STRANDED_S
+                patient_until = soonest if serves else max(patient_until, soonest)
             elif time.monotonic() > patient_until and any(
                 not other.token or other.token > self._standing.token for other in others.values()
             ):
