@@ -3,15 +3,12 @@
 import select
 import socket
 
-import pytest
-
 from lockstep.protocol import vault as v
 from lockstep.protocol.record import Member
 from tests.vault.harness import PATIENCE_S, key, until
 from tests.vault.test_vault_links import drop_every_packet
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a dead machine")
 def test_a_copy_is_tried_on_a_second_connection(lab):
     here = lab.node()
     with socket.create_server(("127.0.0.1", 0)) as listener:

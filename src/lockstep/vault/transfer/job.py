@@ -24,6 +24,7 @@ class Job:
     unchanged: Unchanged | None = None  # What its target need not be sent.
     failing_since: float | None = None
     links_used: int = 0  # Since its last verdict.
+    met_silence: bool = False  # One of those stopped acknowledging.
 
     def __post_init__(self) -> None:
         if self.blobs is not None:

@@ -25,6 +25,7 @@ from lockstep.vault.util.batch_pool import BULK_LANES, BatchPool
 from lockstep.vault.util.meter import Meter
 
 UNREACHABLE_AFTER_S = 4.0
+_SECOND_TRY_S = 0.5
 _UNANSWERED_S = 30.0
 _IDLE_S = 60.0
 _EAGER_BYTES = 16 << 20
@@ -61,6 +62,7 @@ class Sender:
         self._confirmed: dict[int, Manifest] = {}  # By partition: its last piece or carried state.
         self._busy: dict[Link, float] = {}  # Since when.
         self._idle: dict[Link, float] = {}
+        self._silent: set[Link] = set()  # Of the busy ones.
         self._patience_s = _UNANSWERED_S
 
     @property
@@ -94,10 +96,11 @@ class Sender:
     def watch(self) -> None:
         now = threads.now()
         with self._lock:
-            waits = [min(now - since, link.silent_s()) for link, since in self._busy.items()]
-        if max(waits, default=0) >= UNREACHABLE_AFTER_S:
-            self.fail(self._unreachable("it stopped acknowledging"))
-        elif self._serial in self._outlet.revoked:
+            for link, since in self._busy.items():
+                if min(now - since, link.silent_s()) >= UNREACHABLE_AFTER_S:
+                    self._silent.add(link)
+                    link.abort()
+        if self._serial in self._outlet.revoked:
             self._serial = ""
             self.fail(self._unreachable("its credential has been revoked"))
         self._replace_unanswered(now)
@@ -135,6 +138,7 @@ class Sender:
             return [job for job in jobs if self._may_retry(job, error)]
         for job, verdict in zip(jobs, verdicts, strict=True):
             job.offered, job.failing_since, job.links_used = True, None, 0
+            job.met_silence = False
             if verdict is Verdict.STORED and job.manifest and job.key.kind in _SHELVED:
                 self._confirmed[job.key.partition] = job.manifest
             if verdict is Verdict.CORRUPT and job.unchanged:
@@ -162,7 +166,7 @@ class Sender:
         return job in self._pending
 
     def _offer(self, jobs: list[Job]) -> list[Verdict]:
-        link = self._take_link()
+        link = self._take_link(jobs)
         for job in jobs:
             job.links_used += 1
             if job.links_used <= _RESETS_FORGIVEN:
@@ -170,7 +174,7 @@ class Sender:
         try:
             verdicts = self._converse(link, jobs)
         except BaseException:
-            self._put_link(link, healthy=False)
+            self._drop_link(link, jobs)
             raise
         self._put_link(link, healthy=True)
         return verdicts
@@ -213,13 +217,14 @@ class Sender:
                 link.write(chunk)
         job.manifest = offered
 
-    def _take_link(self) -> Link:
+    def _take_link(self, jobs: list[Job]) -> Link:
         with self._lock:
             if self._idle:
                 link, _ = self._idle.popitem()
                 self._busy[link] = threads.now()
                 return link
-        link = Wire(self._outlet.network.connect(self._target, UNREACHABLE_AFTER_S), _REPLIES)
+        timeout_s = _SECOND_TRY_S if any(job.met_silence for job in jobs) else UNREACHABLE_AFTER_S
+        link = Wire(self._outlet.network.connect(self._target, timeout_s), _REPLIES)
         try:
             with self._lock:
                 if not self._pending:
@@ -232,12 +237,25 @@ class Sender:
                 raise WrongPeer("it has no valid credential of a node")
             check_welcome(link.receive(), self._target)
         except BaseException:
-            self._put_link(link, healthy=False)
+            self._drop_link(link, jobs)
             raise
         return link
 
+    def _drop_link(self, link: Link, jobs: list[Job]) -> None:
+        """A silent connection is replaced once, since a new one may take another path."""
+        was_silent = link in self._silent
+        self._put_link(link, healthy=False)
+        if was_silent:
+            if any(job.met_silence for job in jobs):
+                raise TimeoutError("it stopped acknowledging")
+            self._close_idle(0)
+            for job in jobs:
+                job.met_silence = True
+
     def _put_link(self, link: Link, healthy: bool) -> None:
         with self._lock:
+            healthy = healthy and link not in self._silent
+            self._silent.discard(link)
             if self._busy.pop(link, None) is not None and healthy:
                 self._idle[link] = threads.now()
             else:
