@@ -7,7 +7,7 @@ One blocked read stopped a run for good. No timeout can tell a hung task from a 
 - **A second run gets only an idle core.** A real hang soon idles the others. At first it could also queue, and then started when a peer's own long task ended, only to be killed. A peer now also refuses if its own tasks of that name took as long.
 - **A hung task that nobody needs still holds a core.** Seed 8307 of `--sick` hung the only core of a node just before a recovery. Shipped tasks and those of earlier attempts are now raced too, for the proof alone.
 
-One hang among 95 ms tasks delays a result by 4.3 s. Unfoldings and wide tasks are not raced.
+One hang among 95 ms tasks delays a result by 4.3 s. Unfoldings are not raced.
 At first the runtime's own tasks were not either, and 2 of some 1,000 seeds with a sick node stood still for good in the packing of a result. The winner now brings the result's receipt too.
 
 **Spare runs kept earlier steps from their cores.** After a recovery, step 7's long task of the old attempt held a node's only core, and steps 5 and 6 had to be analysed again. They waited for as long as it ran.

@@ -81,6 +81,7 @@ class Volunteer(Message):
     """
 
     sides: list[Side]
+    insists: list[Side] = []  # Of these it would also take a long task that has just begun.
 
 
 class Shipped(Struct, array_like=True):
@@ -110,6 +111,7 @@ class Returned(Message):
     pace: Pace = Pace()
     crashes: int = 0
     """How many workers it has killed there."""
+    is_untried: bool = False  # It found no core there, and may go to another node.
 
 
 class Repeat(Message):
@@ -121,6 +123,7 @@ class Repeat(Message):
     name: str
     call: Call | None  # None takes the request back.
     age_s: float | None  # Of its first run. If that has ended, only a digest is wanted.
+    wide: bool = False
 
 
 class Signature(Struct, array_like=True):

@@ -46,7 +46,7 @@ from lockstep.node.core.scheduling.speed import Speedometer
 from lockstep.node.core.scheduling.steps import Pipeline, Stage
 from lockstep.node.core.stealing.comparisons import Comparisons
 from lockstep.node.core.stealing.overdue import Overdue
-from lockstep.node.core.stealing.rejoin import Rejoin
+from lockstep.node.core.stealing.rejoin import Healed, Rejoin
 from lockstep.node.core.stealing.reruns import Reruns
 from lockstep.node.core.stealing.sampling import Sampling
 from lockstep.node.core.stealing.shipping import Ring, Shipping
@@ -75,6 +75,7 @@ class Attempt:
         board: Board,
         record: RunRecord,
         ring: Ring,
+        healed: Healed,
         sampling: Sampling,
         predictors: Sequence[Predictor],
         lookahead: MemoryWindow,
@@ -102,7 +103,7 @@ class Attempt:
         self.shipping = Shipping(
             here, cores, hardware.memory_bytes, record, ring, self.lanes, self._send
         )
-        self.homecoming = Rejoin(here, self.lanes, self.shipping, self._send)
+        self.homecoming = Rejoin(here, self.lanes, self.shipping, healed, self._send)
         self.reruns = Reruns(
             here, record, self.lanes, sampling.signature_for, self._send, checks.after
         )
@@ -122,6 +123,7 @@ class Attempt:
         self.relied_on: dict[Member, int] = {}
         self.repeated_s = 0.0
         self._here = here
+        self._healed = healed
         self._out = out
         self._part_done = part_done
         self._checks = checks
@@ -179,6 +181,8 @@ class Attempt:
             pace = peer.Pace(meter.share, meter.clock, load_s, is_ahead=spared and not is_sure)
             self.shipping.set_pace(pace, is_sure)
         self.shipping.tick(now)
+        if self._healed:
+            self.shipping.return_blocked(now)
         if self.gang:
             self.gang.tick(now)
 
@@ -186,17 +190,18 @@ class Attempt:
         """Before cores are given out: settles which program wins one that both want."""
         behind = self.simulation.computed_through() - self.analysis.computed_through()
         # On a crowded node other runs fill the simulation's waits, so a reserve would only delay.
-        overdue = is_crowded or self._deadline.has_passed or is_overdue(self.record)
+        overdue = is_crowded or self._deadline.has_passed or self._is_overdue()
         circumstances = (bool(self.shipping.away), self.reserve.wanted, overdue)
         is_open, loan = (
             ((True, True), self.gang.loan)
             if self.gang
             else arrange(self.lanes, self.record.spec.policy, behind, owned, *circumstances)
         )
-        if not self.gang and would_delay_result(self.simulation.lane, self.record):
-            is_open = (False, True)
+        self.shipping.is_overdue = self._is_overdue()
         for lane, sign in zip(self.lanes, (1, -1), strict=True):
-            lane.steer(is_open[lane.side], sign * loan, lane.side in self.homecoming.volunteers)
+            yields = not self.gang and would_delay_result(lane, self.record) and self._is_overdue()
+            is_wanted = lane.side in self.homecoming.volunteers
+            lane.steer(is_open[lane.side] and not yields, sign * loan, is_wanted)
 
     def trade(self, idle: int, now: float) -> None:
         """After cores have been given out: offers tasks to other nodes, or asks for theirs."""
@@ -228,7 +233,7 @@ class Attempt:
             case peer.Steal():
                 self.shipping.on_steal(node, message, now)
             case peer.Volunteer():
-                self.homecoming.on_volunteer(node, message.sides, now)
+                self.homecoming.on_volunteer(node, message, now)
             case peer.Shipment():
                 self.shipping.on_shipment(node, message)
             case peer.Repeat() | peer.Repeated():
@@ -289,7 +294,7 @@ class Attempt:
         self.reserve.add_idle((self._lingered_s - before_s) * counts)
         self.reserve.observe(simulated, free * counts, traded, now)
         analysed = self.analysis.computed_through()
-        self._deadline.observe(simulated, analysed, is_overdue(self.record), now)
+        self._deadline.observe(simulated, analysed, self._is_overdue(), now)
 
     def progress(self, now: float) -> Progress:
         self.has_news = False
@@ -366,7 +371,7 @@ class Attempt:
         assert sum(lane.loan for lane in self.lanes) == 0, "a loan made cores"
         assert self.copies.requests >= 0, "the vault answered twice"
         queued = (entry[2] for lane in self.lanes for entry in lane.heap)
-        items = [*running, *queued, *self._returning]
+        items = [*(item for item in running if not item.is_moot), *queued, *self._returning]
         if not self.board.broken:
             self.shipping.validate([item for item in items if item.lane in self.lanes])
 
@@ -376,6 +381,10 @@ class Attempt:
         self.shipping.give_back(guest, reply.outputs, reply.usage)
         ended = self.analysis.computed_through() >= self.record.last_step
         self.has_news |= ended and not self.shipping.guests  # No report may follow.
+
+    def _is_overdue(self) -> bool:
+        """Whether readers have had no result since a recovery, or a node has just come back."""
+        return is_overdue(self.record) or bool(self._healed)
 
     def _awaits_placement(self) -> bool:
         """Whether only the saving of an earlier step keeps the simulation from going on."""

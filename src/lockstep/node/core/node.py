@@ -143,9 +143,9 @@ class Node:
                 if run.program == "loaded":
                     works = self._turns.may_work(run.record.id)
                     attempt.trade(self.table.idle(lanes) if works else 0, now)
-                attempt.reruns.has_free_core = self.table.held_by(run.record.id) < len(
-                    self.table.rows
-                )
+                held = self.table.held_by(run.record.id)
+                attempt.reruns.has_free_core = held < len(self.table.rows)
+                attempt.reruns.is_idle = not held
                 attempt.note_waste(len(self.table.free), now)
                 limit = attempt.limit() if run.program == "loaded" else Use.RECOVERY
                 attempt.waits.observe(self.table, limit)
@@ -199,6 +199,7 @@ class Node:
             del self.runs[name]
         expecting = set()
         for run in self._live:
+            run.healed.tick(now)
             if run.story.is_due(now):
                 self._out.append(Log(run.tell(now)))
             if attempt := run.attempt:
@@ -436,6 +437,8 @@ class Node:
             self.runs[seen.run].on_overdue(seen)
         for seen in self._long_tasks.far_from_done(self.table):
             self.runs[seen.run].on_far_from_done(seen)
+        for seen in self._long_tasks.just_begun(self.table):
+            self.runs[seen.run].on_just_begun(seen, now)
         for run in self._live:
             if run.attempt and (news := shut_out(run.attempt.simulation.lane, self.table, overdue)):
                 self._tell_leader(control.Straggler(run.record.id, run.record.generation, news))

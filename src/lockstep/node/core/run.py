@@ -38,6 +38,7 @@ from lockstep.node.core.scheduling.ready_queue import (
     StolenTask,
     Unfolding,
 )
+from lockstep.node.core.stealing.rejoin import Healed
 from lockstep.node.core.stealing.sampling import Sampling
 from lockstep.node.core.stealing.shipping import Ring
 from lockstep.protocol import vault
@@ -92,6 +93,7 @@ class Run:
         self.board: Board | None = None
         self.logs = RunLogs(record.id, out)
         self.story = Story()
+        self.healed = Healed()
         self.memo = Memo(hardware.memory_bytes)
         self.lookahead = MemoryWindow(hardware.memory_bytes)
         self.sampling = Sampling(hardware.processor)
@@ -143,6 +145,7 @@ class Run:
         was_evicted = fresh or not (name in plan.workers or name in old.plan.away)
         self._returning = name in plan.away and (was_evicted or self._returning)
         self.story.follow(record, now)
+        self.healed.follow(old.plan, plan, now)
         self._out.append(AskVault(vault.KeepRecord(record)))
         if fresh or not record.phase.active:
             self.attempt, self._rebuild, self._surveyed, self._news = None, None, False, []
@@ -405,7 +408,7 @@ class Run:
     def on_overdue(self, seen: Sighting) -> None:
         """With each report, for as long as the task runs."""
         record, task = self.record, seen.task()
-        if task is None or (self._hardware.virtual and record.spec.sleeping):
+        if task is None or not self._has_workers():
             return
         is_orphan = isinstance(task, Rerun) and not self.is_current(task)
         if task.is_beaten or task.is_moot or is_orphan or task.is_obsolete(record):
@@ -421,8 +424,7 @@ class Run:
     def on_far_from_done(self, seen: Sighting) -> None:
         """Frees the core of a task from before a recovery, if nothing can use its outputs."""
         record, task = self.record, seen.item
-        has_worker = not (self._hardware.virtual and record.spec.sleeping)
-        if self.attempt is None or task.lane in self.attempt.lanes or not has_worker:
+        if self.attempt is None or task.lane in self.attempt.lanes or not self._has_workers():
             return
         if isinstance(task, OwnTask) and not task.is_obsolete(record):
             owner = record.plan.placement(task.step).owner(task.part.partition)
@@ -430,11 +432,32 @@ class Run:
                 return
         self._out.append(EndTask(record.id, seen.row.index))
 
+    def on_just_begun(self, seen: Sighting, now: float) -> None:
+        """Makes a long task ready again, if a healed node would wait a whole step for the next."""
+        task, attempt = seen.item, self.attempt
+        may_move = task.is_untried if isinstance(task, OwnTask) else isinstance(task, StolenTask)
+        if not (attempt and may_move and self._has_workers()) or task.is_moot:
+            return
+        if not attempt.homecoming.gives_up(task, now):
+            return
+        self._out.append(EndTask(self.record.id, seen.row.index))
+        task.is_moot = True
+        attempt.overdue.on_ended(task)
+        if isinstance(task, OwnTask) and self.is_current(task):
+            task.inputs = task.message().inputs
+            task.lane.push(OwnTask(task.lane, task.job))
+        elif isinstance(task, StolenTask) and self.is_current(task):
+            attempt.shipping.give_back(task, [], None, is_untried=True)
+
+    def _has_workers(self) -> bool:
+        return not (self._hardware.virtual and self.record.spec.sleeping)
+
     def _is_in_the_way(self, task: Item) -> bool:
-        """Whether a spare run of a later step's task may keep the next result from a core."""
+        """Whether a spare run, wide or of a later step, may keep the next result from a core."""
         is_spare = isinstance(task, Rerun) or not self.is_current(task)
         waits = any(lane.waiting for lane in (self.attempt.lanes if self.attempt else ()))
-        return is_spare and waits and task.step > self.record.published + 1
+        is_wide = isinstance(task, Rerun) and task.wide
+        return is_spare and waits and (is_wide or task.step > self.record.published + 1)
 
     def on_ended(self, item: Item | None) -> Item | None:
         """A task has left its row. Returns it, unless its outcome no longer matters."""
@@ -632,6 +655,7 @@ class Run:
                 self.board,
                 start,
                 self._ring,
+                self.healed,
                 self.sampling,
                 self._predictors,
                 self.lookahead,

@@ -23,6 +23,7 @@ from lockstep.protocol.work import Straggling
 
 _UNSEEN_S_MAX = 1.0  # In a longer gap between two looks, the whole machine may have stood still.
 _FAR_S = 2.0
+_BEGUN_S = 7.5  # Half of the longest step with which a heal must take under 30 s.
 
 
 @dataclass
@@ -102,6 +103,13 @@ class LongTaskWatch:
             item = seen.item
             runs_on = isinstance(item, OwnTask | StolenTask) and not table.has_suspended(seen.run)
             if runs_on and not item.wide and item.predicted_s - seen.ran_s > _FAR_S:
+                yield seen
+
+    def just_begun(self, table: CoreTable) -> Iterator[Sighting]:
+        """As of the last look: the long tasks that would lose little by beginning again."""
+        for seen in self._seen.values():
+            left_s = seen.item.predicted_s / len(seen.row.rows) - seen.ran_s
+            if seen.ran_s < _BEGUN_S < left_s and not table.has_suspended(seen.run):
                 yield seen
 
 

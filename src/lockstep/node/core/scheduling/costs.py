@@ -10,6 +10,9 @@ SHIP_FIXED_S = 0.0004
 SHIP_BYTE_S = 2.5e-9
 """Core-seconds for a byte, over both ends of an encrypted link."""
 
+LENGTHY_S = 5.0
+"""A few waits for such a task would use up the 30 s in which work must resume after a heal."""
+
 SHIPPABLE_FROM_S = 0.002
 _SMOOTHING = 0.3
 _FADING, _MOST_FADING = 0.9, 0.998

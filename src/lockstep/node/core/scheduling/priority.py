@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 
+from lockstep.node.core.scheduling.costs import LENGTHY_S
 from lockstep.node.core.scheduling.ready_queue import OwnTask, ReadyQueue, StolenTask, Tenant
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import RunRecord
@@ -17,7 +18,6 @@ _CALM_STEPS = 24
 """A reserve hides the waits that it fills. Only doing without tells, and that has to be rare."""
 
 _SLIP_S = 3.0
-_LONG_TASK_S = 5.0
 
 
 class Backfill:
@@ -89,13 +89,13 @@ def is_overdue(record: RunRecord) -> bool:
     return record.published >= 0 and record.era(record.published) != record.generation
 
 
-def would_delay_result(simulation: ReadyQueue, record: RunRecord) -> bool:
-    """Whether the last brief tasks of an overdue result could wait behind the next long one."""
-    task = simulation.heap[0][2] if simulation.heap else None
-    if not (isinstance(task, OwnTask) and task.predicted_s > _LONG_TASK_S):
+def would_delay_result(lane: ReadyQueue, record: RunRecord) -> bool:
+    """Whether the last brief tasks of the next result could wait behind a lane's next long one."""
+    task = lane.heap[0][2] if lane.heap else None
+    if not (isinstance(task, OwnTask) and task.predicted_s > LENGTHY_S):
         return False
-    first = min(task.step, simulation.short.priority[0]) if simulation.short.count else task.step
-    return first > record.published + 1 and record.spec.policy.lends and is_overdue(record)
+    first = min(task.step, lane.short.priority[0]) if lane.short.count else task.step
+    return first > record.published + 1 and record.spec.policy.lends
 
 
 def arrange(

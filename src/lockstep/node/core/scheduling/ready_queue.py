@@ -187,6 +187,7 @@ class Rerun(Item):
         self.of = order.name
         self.side = order.side
         self.step = order.step
+        self.wide = order.wide
         self.asker = asker
         self.id = order.id
         self.is_check = order.age_s is None

@@ -30,6 +30,7 @@ _PATIENCE_S, _PATIENCE_TASKS = 5.0, 5
 _MEMORY_SHARE = 1 / 32
 _BYTES_MAX = 1 << 28  # The agent hashes them.
 _ALWAYS_S, _RUN_SHARE = 1.0, 0.01  # A longer task is compared only if the run is long enough.
+_LONG_S = 30.0  # Such a task delays no pause, and is random once three machines differ.
 
 
 @dataclass(eq=False)
@@ -104,12 +105,14 @@ class Comparisons:
         call = task.message()
         nbytes = sum(blob.nbytes for blob in (*call.inputs, *reply.outputs))
         cost_s = reply.usage.wall_s + nbytes * SHIP_BYTE_S + _HANDLING_S
-        run_s = (record.spec.steps - task.step) * max(cost_s, self._step_s)
-        is_dear = nbytes > self._bytes_max or cost_s > max(_ALWAYS_S, _RUN_SHARE * run_s)
+        is_dear = nbytes > self._bytes_max or self._is_dear(cost_s, record.spec.steps - task.step)
         # The digits of a wide task may depend on its cores.
         if is_dear or task.wide or (isinstance(task, OwnTask) and task.job.builtin):
             sampling.take(sample, side, name, task.step)
             sample.cost_s += _HANDLING_S
+            return
+        if cost_s > _LONG_S and self._is_dear(cost_s, record.last_step + 1 - task.step):
+            sample.is_whole = False  # The run is about to pause, and is compared when it resumes.
             return
         peers = self._reruns.peers()
         first = sample.number % len(peers)
@@ -119,6 +122,9 @@ class Comparisons:
         trial.may_hold_set = may_hold_set(reply.outputs)
         sample.cost_s += cost_s * (task.step != START)  # No later sample has those tasks.
         self._count(trial)
+
+    def _is_dear(self, cost_s: float, steps_left: int) -> bool:
+        return cost_s > max(_ALWAYS_S, _RUN_SHARE * steps_left * max(cost_s, self._step_s))
 
     def _is_possible(self) -> bool:
         return bool(self._reruns.peers()) and not self._reruns.record.spec.sleeping
@@ -147,7 +153,8 @@ class Comparisons:
     def _count(self, trial: _Trial) -> None:
         """Everyone who was asked has answered, or never will."""
         tally = Counter(trial.digests.values())
-        lacking = (2 if len(tally) < 2 else _PANEL) - len(trial.digests)
+        seems_random = len(tally) == len(trial.digests) and trial.cost_s > _LONG_S
+        lacking = (2 if len(tally) < 2 else 3 if seems_random else _PANEL) - len(trial.digests)
         if len(tally) > 1 and trial.may_hold_set and not trial.call.sorts_sets:
             trial.call = structs.replace(trial.call, sorts_sets=True)
             nodes, trial.digests = [*trial.digests], {}

@@ -40,8 +40,6 @@ class Overdue:
 
     def on_overdue(self, task: OwnTask | StolenTask, age_s: float) -> None:
         """Call it again and again. Only a node with nothing else to start takes the task."""
-        if task.wide:
-            return
         race = self._races.setdefault(task, _Race())
         if age_s < race.next_age_s:
             return

@@ -4,16 +4,46 @@ Partitions reach a returning node only some steps later, and a balanced cluster 
 """
 
 from collections.abc import Callable, Sequence
+from typing import TypeGuard
 
-from lockstep.node.core.scheduling.ready_queue import OwnTask, ReadyQueue
-from lockstep.node.core.stealing.shipping import Shipping
+from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, ReadyQueue
+from lockstep.node.core.stealing.shipping import Shipping, is_slight
 from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import PeerMessage, Volunteer
 from lockstep.protocol.record import Plan, RunRecord
 
 _ASK_EVERY_S = 2.0
 _RENEW_EVERY_S = 10.0  # An idle node may be cut off and heal without any record showing it.
+_ASKED_AT_ONCE = 4  # If tasks are long, an owner that is asked too late has none for a step.
+_LOOKED_AT_MAX = 64
+_HEALING_S = 30.0
+_INSISTS_S = 1.0
 _FIT_SPEED = 0.5
+
+
+class Healed:
+    """The nodes that have just come back to a run, across its attempts. True if there are any."""
+
+    def __init__(self) -> None:
+        self._until: dict[str, float] = {}
+        self._favours: dict[str, set[Side]] = {}
+
+    def __bool__(self) -> bool:
+        return bool(self._until)
+
+    def follow(self, old: Plan, plan: Plan, now: float) -> None:
+        for node in {*old.away}.intersection(plan.crew) if old.away != plan.away else ():
+            self._until[node], self._favours[node] = now + _HEALING_S, {*Side}
+
+    def tick(self, now: float) -> None:
+        for node in [node for node, until in self._until.items() if until < now]:
+            del self._until[node], self._favours[node]
+
+    def favour(self, node: str, side: Side) -> bool:
+        """True once for each of them and each program."""
+        if is_due := side in self._favours.get(node, ()):
+            self._favours[node].remove(side)
+        return is_due
 
 
 class Rejoin:
@@ -24,10 +54,13 @@ class Rejoin:
         here: str,
         lanes: Sequence[ReadyQueue],
         shipping: Shipping,
+        healed: Healed,
         send: Callable[[str, PeerMessage], None],
     ) -> None:
         self.volunteers: dict[Side, list[str]] = {}
         self._here = here
+        self._healed = healed
+        self._insisting: dict[Side, dict[str, float]] = {side: {} for side in Side}  # Until when.
         self._lanes = lanes
         self._shipping = shipping
         self._send = send
@@ -38,6 +71,7 @@ class Rejoin:
         self._due_at = dict.fromkeys(Side, 0.0)  # For its next task.
         self._unserved: set[Side] = set()  # Since it came to the crew. However slow, it gets those.
         self._offered: dict[Side, set[str]] = {}  # The owners that may yet send it one.
+        self._had_slight: set[tuple[Side, str]] = set()  # These volunteers wait for a real task.
         self._asks = 0
         self._ask_at = 0.0
 
@@ -62,20 +96,30 @@ class Rejoin:
             self._due_at[self._shipping.finished.pop()] = now + _RENEW_EVERY_S
         wanted = [side for side in Side if self._homeless and self._wants(side, speed, now)]
         told = [n for side in Side if side not in wanted for n in self._offered.pop(side, ())]
+        urged = None
+        pressing = [side for side in wanted if side in self._unserved]
         if wanted and now >= self._ask_at:
-            told.append(self._next_owner(record.plan))
-            self._ask_at, self._asks = now + _ASK_EVERY_S, self._asks + 1
+            is_pressed = pressing and self._shipping.has_lengthy_tasks
+            asked = self._next_owners(record.plan, range(_ASKED_AT_ONCE if is_pressed else 1))
+            if is_pressed and self._asks and not self._shipping.is_full:
+                [urged] = self._next_owners(record.plan, [-1])
+            told += asked
+            self._ask_at = now + (_INSISTS_S if is_pressed else _ASK_EVERY_S)
+            self._asks += 1
         for owner in sorted(record.plan.workers.intersection(told)):
             for side in wanted:
                 self._offered.setdefault(side, set()).add(owner)
-            self._send(owner, Volunteer(record.id, record.generation, [], wanted))
+            self._send(
+                owner,
+                Volunteer(record.id, record.generation, [], wanted, pressing * (owner == urged)),
+            )
 
-    def _next_owner(self, plan: Plan) -> str:
+    def _next_owners(self, plan: Plan, offsets: Sequence[int]) -> list[str]:
         """First those with the most partitions, whom it relieves. Each volunteer has its own."""
         its = plan.layouts[0].partitions_of
         owners = sorted(its, key=lambda name: -len(its[name]))
         place = [name for name in plan.crew if name not in its].index(self._here)
-        return owners[(place + self._asks) % len(owners)]
+        return [owners[(place + self._asks + each) % len(owners)] for each in offsets]
 
     def _wants(self, side: Side, speed: float, now: float) -> bool:
         # Each owner gives its most urgent task, and would wait for all that is here before it.
@@ -86,8 +130,13 @@ class Rejoin:
         is_due = now >= self._due_at[side] + _RENEW_EVERY_S * yields
         return side in self._unserved or (is_fit and is_due and not self._shipping.is_full)
 
-    def on_volunteer(self, node: str, sides: Sequence[Side], now: float) -> None:
+    def on_volunteer(self, node: str, offer: Volunteer, now: float) -> None:
+        sides = offer.sides
         for side in Side:
+            self._insisting[side].pop(node, None)
+            if side in offer.insists:
+                self._insisting[side][node] = now + _INSISTS_S
+            self._had_slight.discard((side, node))
             nodes = self.volunteers.setdefault(side, [])
             if side in sides and node not in nodes:
                 nodes.append(node)
@@ -100,15 +149,42 @@ class Rejoin:
         for side, nodes in list(self.volunteers.items()):
             lane = self._lanes[side]
             nodes[:] = [node for node in nodes if node in self._crew]  # Some may have left again.
-            while nodes and isinstance(item := lane.claim_head(), OwnTask):
-                for_any = self._gives_wide or not item.wide
-                node = next((each for each in nodes if for_any or each in self._owed_wide), None)
-                if node is None or item.job.builtin or item.taken_back:
-                    break
-                lane.pop()
-                nodes.remove(node)
+            for node in nodes[:]:
+                if (item := self._take_for(node, lane)) is None:
+                    continue
+                if self._shipping.has_lengthy_tasks and is_slight(item.predicted_s, lane):
+                    self._had_slight.add((side, node))
+                else:
+                    nodes.remove(node)
                 if item.wide:
                     self._owed_wide.discard(node)
                 self._shipping.ship(node, [item], now, for_volunteer=True)
             if not nodes:
                 del self.volunteers[side]
+
+    def gives_up(self, task: Item, now: float) -> bool:
+        """Whether a task that has just begun is to end, and go to a node that has come back."""
+        side = task.lane.side
+        for node in self.volunteers.get(side, ()):
+            if now < self._insisting[side].get(node, 0.0) and self._healed.favour(node, side):
+                self._owed_wide.add(node)
+                return True
+        return False
+
+    def _take_for(self, node: str, lane: ReadyQueue) -> OwnTask | None:
+        """The most urgent task. Where some are long, one that is not slight goes before it."""
+
+        def may_go(item: Item | None) -> TypeGuard[OwnTask]:
+            if not isinstance(item, OwnTask) or item.job.builtin or item.taken_back:
+                return False
+            return self._gives_wide or not item.wide or node in self._owed_wide
+
+        head = lane.claim_head()
+        for *_, item in sorted(lane.heap[:_LOOKED_AT_MAX]) * self._shipping.has_lengthy_tasks:
+            if may_go(item) and not is_slight(item.predicted_s, lane):
+                lane.discard(item)
+                return item
+        if not may_go(head) or (lane.side, node) in self._had_slight:
+            return None
+        lane.pop()
+        return head

@@ -32,7 +32,7 @@ class Reruns:
         """`when_checked` calls back once the program's files have been found good."""
         self.here = here
         self.record = record
-        self.has_free_core = False  # Of the run's own tasks.
+        self.has_free_core = self.is_idle = False  # Of the run's own tasks.
         self._lanes = lanes
         self._signature = signature
         self._send = send
@@ -66,8 +66,8 @@ class Reruns:
     ) -> int:
         """`age_s` is that of a task which still runs. The answer may never come."""
         number, bare = next(self._ids), structs.replace(call, inputs=[], is_quiet=age_s is None)
-        about = (task.lane.side, task.step, name or task.name)
-        order = Repeat(self.record.id, self.record.generation, [], number, *about, None, age_s)
+        about = (task.lane.side, task.step, name or task.name, None, age_s, task.wide)
+        order = Repeat(self.record.id, self.record.generation, [], number, *about)
         self._asked[number] = node, order, answer
         self._post(node, structs.replace(order, blobs=call.inputs, call=bare))
         return number
@@ -114,7 +114,8 @@ class Reruns:
             and order.age_s < predictor.overdue_s(order.name) / 2
         ):
             return False
-        return self.has_free_core and not any(lane.waiting for lane in self._lanes if lane.open)
+        has_room = self.is_idle if order.wide else self.has_free_core
+        return has_room and not any(lane.waiting for lane in self._lanes if lane.open)
 
     def _answer(self, guest: Rerun, reply: Called | None) -> None:
         answer = Repeated(*self._head, [], guest.id)

@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from lockstep.node.core.scheduling.costs import SHIP_BYTE_S
+from lockstep.node.core.scheduling.costs import LENGTHY_S, SHIP_BYTE_S
 from lockstep.node.core.scheduling.ready_queue import (
     Item,
     OwnTask,
@@ -42,6 +42,7 @@ Guests delay a thief's own tasks, and moves leave backlogs, so equal loads then 
 _KEPT_SHARE = 1 / 16  # Of the memory. Larger inputs stay only while a shipped task reads them.
 _ASK_TIMEOUT_S = 0.3
 _SLIGHT = 0.1  # Of a program's longest tasks. One that takes less is no work to speak of.
+_BLOCKED_S = 0.5
 _REST_S = 0.02
 _ROUND_TRIP_S = 0.02  # With the wake-ups of two busy agents.
 _OVERDUE_FACTOR, _OVERDUE_SLACK_S = 5, 1.0
@@ -56,6 +57,10 @@ def peers_of(node: str, nodes: Sequence[str]) -> list[str]:
     if count <= PEERS_MAX + 1:
         steps = set(range(1, count))
     return sorted({nodes[(index + by * sign) % count] for by in steps for sign in (1, -1)} - {node})
+
+
+def is_slight(cost_s: float, lane: ReadyQueue) -> bool:
+    return cost_s < _SLIGHT * lane.predictor.longest_s
 
 
 class Ring:
@@ -99,6 +104,7 @@ class Shipping:
         self.bytes_moved = 0
         self.pace = Pace()
         self.is_sure = False  # Of its load, which is partly a guess until a step is done.
+        self.is_overdue = False  # The next result, so no long task may get in its way.
         self._here = here
         self._cores = cores
         self._kept_bytes_max = memory_bytes * _KEPT_SHARE
@@ -109,6 +115,8 @@ class Shipping:
         self._ids = itertools.count(record.revision << 32)  # Unlike any earlier attempt's.
         self._steals = self._works = self._owns = False
         self._ships = record.spec.policy.ships
+        self._weighty: set[StolenTask] = set()  # The guests that are not slight.
+        self._queued_at: dict[StolenTask, float] = {}
         self._peers: set[str] = set()
         self._untold: dict[str, float] = {}  # Peers to make an offer to, and from when on.
         self._told: dict[str, float] = {}  # The load in the last offer to each of the others.
@@ -133,12 +141,16 @@ class Shipping:
         return self.guests >= self._cores
 
     @property
+    def has_lengthy_tasks(self) -> bool:
+        return any(lane.predictor.longest_s > LENGTHY_S for lane in self._lanes)
+
+    @property
     def must_analyse(self) -> bool:
         """A node that has come back must soon work for both programs."""
         return not self._owns and self.served == {Side.SIMULATION}
 
     def update(self, record: RunRecord) -> None:
-        plan, self._saved = record.plan, record.saved
+        plan, self._saved, self._published = record.plan, record.saved, record.published
         for kept in (self._sent, self._received):
             for node in [node for node, (step, _) in kept.items() if step <= record.published]:
                 del kept[node]
@@ -199,9 +211,10 @@ class Shipping:
         if self.must_analyse:
             sides = [Side.ANALYSIS]
         # Asking a little early hides the round trip, but a long task would only wait here.
-        ready = sum(self._lanes[side].waiting for side in sides)
+        ready = sum(self._lanes[side].waiting for side in sides if self._lanes[side].open)
         asked = sum(cores for cores, _ in self._asked.values())
-        wanted = free + round((self._cores + 2) // 3 * self._ahead) - ready - asked
+        early = 0 if self.has_lengthy_tasks else round((self._cores + 2) // 3 * self._ahead)
+        wanted = free + early - ready - asked
         if wanted <= 0:
             return -wanted
         node = max(self._offers, key=self._offers.__getitem__)
@@ -220,6 +233,17 @@ class Shipping:
                 self._untold.setdefault(node, now)
         known = sorted(self._peers & self._paces.keys()) if self._ships else ()
         self.faster = [n for n in known if self._speed(n) >= _FAR_FASTER * self.pace.share]
+
+    def return_blocked(self, now: float) -> None:
+        """Gives back the guests that wait behind long tasks, for a healed node to take."""
+        if not (self._owns and self.has_lengthy_tasks and self._weighty):
+            self._queued_at = {}
+            return
+        queued = (item for lane in self._lanes for *_, item in lane.heap if item in self._weighty)
+        self._queued_at = {guest: self._queued_at.get(guest, now) for guest in queued}
+        for guest in [each for each, at in self._queued_at.items() if now - at > _BLOCKED_S]:
+            guest.lane.discard(guest)
+            self.give_back(guest, [], None, is_untried=True)
 
     def lost(self, node: str, now: float) -> None:
         """The link to a node broke, or it has left the run."""
@@ -295,19 +319,24 @@ class Shipping:
             self._received[node] = (task.step, read)
             inputs = [read[number] for number in task.inputs if number in read]
             guest = StolenTask(self._lanes[task.side], node, task, inputs)
-            is_surplus = self._is_surplus(task.side, shipment.for_volunteer)
+            is_surplus = self._is_surplus(guest, shipment.for_volunteer)
             self.guests_of[task.side] += 1
             # Inputs lack if a link broke, or this node heard first that their step is published.
             if is_surplus or len(inputs) < len(task.inputs):
                 self.give_back(guest, [], None)
             else:
                 guest.lane.push(guest)
+                if not is_slight(guest.predicted_s, guest.lane):
+                    self._weighty.add(guest)
         self._refuse_if_left()
 
-    def _is_surplus(self, side: Side, for_volunteer: bool) -> bool:
+    def _is_surplus(self, guest: StolenTask, for_volunteer: bool) -> bool:
         """Several owners can serve a newcomer at once, and all but one would wait for it."""
+        side = guest.lane.side
         if for_volunteer:
-            return self.guests_of[side] > 0 or (side in self.served and self.is_full)
+            if side in self.served or is_slight(guest.predicted_s, guest.lane):
+                return self.guests_of[side] > 0 or len(self._weighty) >= self._cores
+            return any(each.lane.side is side for each in self._weighty)
         is_newcomer = not self._owns and Side.ANALYSIS not in self.served
         return is_newcomer and side is Side.SIMULATION and self.guests_of[side] >= self._cores
 
@@ -317,13 +346,18 @@ class Shipping:
         self._sent, self._received = {}, {}
         return had
 
-    def give_back(self, guest: StolenTask, outputs: list[Blob], usage: Usage | None) -> None:
+    def give_back(
+        self, guest: StolenTask, outputs: list[Blob], usage: Usage | None, is_untried: bool = False
+    ) -> None:
         self.guests_of[guest.lane.side] -= 1
-        if usage and usage.cost_s >= _SLIGHT * guest.lane.predictor.longest_s:
+        self._weighty.discard(guest)
+        self._queued_at.pop(guest, None)
+        if usage and not is_slight(usage.cost_s, guest.lane):
             self.finished.add(guest.lane.side)
             self.served.add(guest.lane.side)
         self.bytes_moved += sum(blob.nbytes for blob in outputs)
         returned = Returned(*self._head, outputs, guest.id, usage, self.pace, guest.crashes)
+        returned.is_untried = is_untried
         self._send(guest.owner, returned)
 
     def on_returned(self, returned: Returned) -> OwnTask | None:
@@ -331,6 +365,10 @@ class Shipping:
         if returned.id not in self.away:
             return None
         item = self.away[returned.id].item
+        if returned.is_untried:
+            self._sent.pop(self.away.pop(returned.id).thief, None)
+            item.lane.push(item)
+            return None
         if returned.usage is None or len(returned.blobs) != item.job.outputs:
             item.crashes += returned.crashes
             self._take_back(returned.id)
@@ -426,7 +464,9 @@ class Shipping:
             if not lanes:
                 break
             item = min(lanes, key=self._shipping_order).pop(urgent)
-            if not isinstance(item, OwnTask) or item.ship_s == math.inf:
+            can_wait = item.predicted_s > LENGTHY_S and item.step > self._published + 1
+            stays = item.ship_s == math.inf or (can_wait and self.is_overdue)
+            if stays or not isinstance(item, OwnTask):
                 passed.append(item)
                 continue
             task_s, sizes = item.predicted_s, sizes_of(item.job.call().inputs)

@@ -1,0 +1,43 @@
+"""P5 where one task fills most of a step of 15 s. Only such a task counts as work here."""
+
+import pytest
+
+from tests.simulation import workers
+from tests.simulation.program import Program
+from tests.simulation.stories import RUN
+from tests.simulation.test_returning_in_time import cut, longest_wait_s
+from tests.simulation.world import World
+
+
+@pytest.fixture(autouse=True)
+def brief_tasks_do_not_count(monkeypatch):
+    end = workers.Pool._end
+
+    def end_unnoted(pool, worker, effect, message, usage):
+        with monkeypatch.context() as patch:
+            if usage.cost_s < 0.01:
+                patch.setattr(pool._agent.host, "worked", lambda run, side: None)
+            end(pool, worker, effect, message, usage)
+
+    monkeypatch.setattr(workers.Pool, "_end", end_unnoted)
+
+
+@pytest.mark.parametrize(
+    ("cores", "costs_s", "phase_s", "cut_s", "victim"),
+    [
+        pytest.param([1] * 4, (12, 3), 1, 25, -1, id="later steps have the cores"),
+        pytest.param([1] * 4, (13, 2), 11, 3, -1, id="a brief task is ready first"),
+        pytest.param([1] * 4, (13, 2), 9, 40, 0, id="the ready task waits on a thief"),
+        pytest.param([1] * 3, (3, 12), 2, 4, -1, id="the analysis is long"),
+        pytest.param([2] * 3, (14.5, 0.5), 1, 18, -1, id="all tasks have just begun"),
+        pytest.param([1] * 3, (14.5, 0.5), 5, 40, 0, id="a thief has just begun the last"),
+    ],
+)
+def test_all_resumes_with_slack(cores, costs_s, phase_s, cut_s, victim):
+    world = World(0, cores, controllers=1)
+    program = Program(sum(cores), 10_000, lambda side, *_: costs_s[side], tasks=1)
+    world.submit(RUN, program, nodes_min=len(cores))
+    world.run_until(lambda: world.audit.published[RUN] >= 2, limit_s=300, every_s=0.1)
+    world.clock.run_for(phase_s)
+    cut(world, world.hosts[victim], cut_s)
+    assert longest_wait_s(world) < 26
