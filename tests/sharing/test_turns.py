@@ -2,6 +2,7 @@
 
 import pytest
 
+from lockstep.controller.core.sharing import rota
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Phase
 from tests.promises.history import Running, of
@@ -134,9 +135,8 @@ def steps_with_halos_beside_longer_tasks(seed):
     return world.audit.published[RUN]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its nodes are not free at once")
 def test_a_run_with_halos_has_its_share_of_several_cores_beside_tasks_of_some_seconds():
-    for seed in range(6):  # Chance lets about one in four pass.
+    for seed in range(6):
         assert steps_with_halos_beside_longer_tasks(seed) > 40  # Its share is enough for 80.
 
 
@@ -173,9 +173,9 @@ def test_a_node_is_not_taken_from_a_run_while_its_task_is_suspended_there():
     assert any(gauge.running or gauge.ready for gauge in meter.gauges)
 
 
-def handed_nodes_by_a_run_of_long_tasks(seed):
+def handed_nodes_by_a_run_of_long_tasks(seed, task_s=12):
     world = World(seed, cores=[1] * 6)
-    world.submit("long", Program(12, 10_000, lambda *_: 48, tasks=4))
+    world.submit("long", Program(12, 10_000, lambda *_: 4 * task_s, tasks=4))
     world.clock.run_for(5)
     world.submit(RUN, Program(12, 10_000, lambda side, *_: (0.4, 0.1)[side], tasks=2))
     world.clock.run_for(30)
@@ -190,8 +190,8 @@ def test_a_run_has_its_share_while_one_of_long_tasks_hands_it_nodes_of_one_core(
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old run ends its steps")
-def test_it_has_its_share_from_the_start():
-    """The old run's first step lasts throughout, so the new one gets no node to itself."""
-    for seed in range(4):
-        world = handed_nodes_by_a_run_of_long_tasks(seed)
-        assert (world.audit.published[RUN] + 1) * 12 * 0.5 / 30 > 2
+def test_it_has_its_share_from_the_start(monkeypatch):
+    """The old run has the first turn, and its first step lasts throughout."""
+    monkeypatch.setattr(rota, "ranks", lambda nodes_of, unix_s: {"long": 0, RUN: 1})
+    world = handed_nodes_by_a_run_of_long_tasks(0, task_s=25)
+    assert (world.audit.published[RUN] + 1) * 12 * 0.5 / 30 > 2

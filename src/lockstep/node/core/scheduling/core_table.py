@@ -19,7 +19,7 @@ from lockstep.node.core.scheduling.ready_queue import (
     Tenant,
     WorkerLease,
 )
-from lockstep.protocol.control import Share
+from lockstep.protocol.control import LONG_TASK_S, Share
 from lockstep.protocol.graph import Side
 
 LINGER_S = 0.02
@@ -338,7 +338,10 @@ class CoreTable:
 
         def is_at_work(other: ReadyQueue) -> bool:
             away_s = now - self._left_at.get(other.tenant[0], -math.inf)
-            return (other.open and other.waiting > 0) or away_s < LONG_GUEST_S
+            # Its halos may wait behind a long task elsewhere, and it needs all its nodes at once.
+            waits = other.tenant[0] in self._expecting and lane.head().predicted_s > LONG_TASK_S
+            kept_s = _CHARGED_MAX_S if waits else LONG_GUEST_S
+            return (other.open and other.waiting > 0) or away_s < kept_s
 
         if not self.is_crowded or not is_ahead(lane.tenant[0]):
             return 0
