@@ -8,6 +8,5 @@
 - **Cost.** One of two equal users may have a node less than the other. During a handover, a run with tasks of some seconds can stand still for a turn.
 - **Tried in vain.** Making the run of long tasks stay away for the length of one task changed nothing, because the other run needs all its nodes at once.
   Early turns on every node with more runs than cores gave the shares, but a model tester found that runs with steps of 4 s then stood still for a minute, also after a heal. That was undone.
-- **Open.** Where runs outnumber a node's cores for good, one with short tasks and halos between such nodes gets far less than one with tasks of some seconds. [On one node it has its share](short-tasks-starved-on-crowded-nodes.md).
-  And while a run of long tasks hands over a node of one core, which takes up to four of its steps, the new run works only half the time. The first check met that in two trials of five, and gave 1.3 and 1.8 cores.
-- **Test.** `test_nor_do_they_on_nodes_of_one_core` and those after it in `tests/sharing/test_turns.py`, of which two are expected to fail.
+- **Open.** While a run of long tasks hands over a node of one core, which takes up to four of its steps, the new run works only half the time. The first check met that in two trials of five, and gave 1.3 and 1.8 cores. Fewer turns for the old run would put that below its share instead, and a first turn for the new one could stop the old for 60 s.
+- **Test.** `test_nor_do_they_on_nodes_of_one_core` and those after it in `tests/sharing/test_turns.py`, of which one is expected to fail.

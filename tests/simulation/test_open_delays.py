@@ -2,12 +2,13 @@
 
 from unittest import mock
 
+from lockstep.node.core import attempt
 from lockstep.node.core.stealing.reruns import Reruns
 from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from lockstep.vault.transfer import sender
 from lockstep.vault.transfer.wire import Wire
-from tests.simulation import bulk_links
+from tests.simulation import bulk_links, network
 from tests.simulation.program import code_of
 from tests.simulation.stories import RUN, Story
 from tests.simulation.test_open_faults import open_fault
@@ -51,6 +52,30 @@ def test_a_wide_task_that_hangs_once_holds_no_run_up():
     assert steps_in(story, 30)
 
 
+def test_tasks_that_become_ready_together_do_not_take_one_turn_of_the_agent(monkeypatch):
+    """300,000 took a second, and a node that is silent for 2.5 s is evicted."""
+    monkeypatch.setattr(attempt, "_QUEUED_TASKS_MAX", 10, raising=False)
+    story = Story(nodes=2, costs_s=(8, 0.1), tasks=40, steps=3)
+    with mock.patch.object(attempt, "queue_ready", wraps=attempt.queue_ready) as queue:
+        story.finish()
+    assert max(len(call.args[1]) for call in queue.call_args_list) == 10
+
+
+@open_fault(reason="both ends of a slow path look alike")
+def test_a_node_with_a_slow_link_holds_no_run_up(monkeypatch):
+    def crawl(end, message):
+        ends = (end.process.machine, end.other and end.other.process.machine)
+        if isinstance(message, bytes) and story.hosts[-1].machine in ends:
+            end._arrives_at = max(end._arrives_at, story.clock.now) + len(message) / 200
+        transmit(end, message)
+
+    story, transmit = running(6, tasks=1, partitions=6), network.End._transmit
+    usual = steps_in(story, 15)
+    monkeypatch.setattr(network.End, "_transmit", crawl)
+    story.wait(90)
+    assert steps_in(story, 30) > usual / 2
+
+
 @open_fault(reason="its step is held while other machines run it, to learn that it is random")
 def test_a_long_random_task_does_not_triple_the_time_of_its_first_step():
     story = Story(nodes=3, costs_s=(60, 0.1), tasks=1, steps=1000, deterministic=False)
@@ -58,26 +83,22 @@ def test_a_long_random_task_does_not_triple_the_time_of_its_first_step():
     assert story.record.published >= 0
 
 
-def runs_of_long_tasks(story, until):
-    runs = []
-    for host in story.hosts:
-        host.ailment = lambda code: runs.append(code) if code.cost_s == 60 else ""
-    story.run_until(until, limit_s=900, every_s=1)
-    return len(runs)
+def long_reruns(story, until):
+    """How many runs of tasks of 60 s are asked for to be compared."""
+    with mock.patch.object(Reruns, "ask", autospec=True, side_effect=Reruns.ask) as ask:
+        story.run_until(until, limit_s=900, every_s=1)
+    asked = (each.args[3:6] for each in ask.call_args_list)
+    return sum(code_of(call).cost_s == 60 and age_s is None for call, _, age_s in asked)
 
 
 def test_three_runs_show_that_a_long_task_is_random():
     story = Story(nodes=5, costs_s=(60, 0.1), tasks=1, steps=1000, deterministic=False)
-    asked = []
-    ask = Reruns.ask
-    with mock.patch.object(Reruns, "ask", lambda *about: asked.append(about) or ask(*about)):
-        story.reach(0)
-    assert sum(code_of(each[3]).cost_s == 60 and each[5] is None for each in asked) == 5 * 2
+    assert long_reruns(story, lambda: story.audit.published[RUN] >= 0) == 5 * 2
 
 
 def test_a_pause_does_not_wait_for_the_comparison_of_a_long_task():
     story = Story(nodes=2, costs_s=(60, 0.1), tasks=1, steps=1000, deterministic=False)
     story.wait(10)
     story.spawn(story.request(client.Pause(RUN)))
-    assert runs_of_long_tasks(story, lambda: story.record.phase is Phase.PAUSED) == 2 * 3
+    assert long_reruns(story, lambda: story.record.phase is Phase.PAUSED) == 0
     assert story.record.compared == 0

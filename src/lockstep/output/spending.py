@@ -32,7 +32,7 @@ GROUPS = (
     Group("waiting for saving", "#7e62b8", (Use.WAIT_DISK, Use.WAIT_COPY)),
     Group("waiting for a result", "#c4cf7a", (Use.WAIT_COMMIT,)),
     Group("given no work", "#cfd4db", (Use.WAIT_POLICY, Use.NO_PARTITION)),
-    Group("recovery", "#d2332d", (Use.RECOVERY,)),
+    Group("starting or recovering", "#d2332d", (Use.RECOVERY,)),
     Group("repeated work", "#8c1d40", ()),
 )
 

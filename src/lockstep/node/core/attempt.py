@@ -10,7 +10,7 @@ import itertools
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping, Sequence
 
-from lockstep.board import Board
+from lockstep.board import Board, Job
 from lockstep.node.core.effects import CarryHalos, Effect, SettleAgain, ToPeer
 from lockstep.node.core.gang.gang import Gang
 from lockstep.node.core.gang.probes import Probes
@@ -65,6 +65,7 @@ _STORY_LINES = 3
 _PACE_PARTITION_S = 1e-4  # A node with thousands of partitions adds up their costs less often.
 _POSTED_WORDS_MAX = 50_000
 """In one turn of the agent: some 3,000 tasks, or a millisecond."""
+_QUEUED_TASKS_MAX = 10_000  # Some 30 ms. One block can make any number ready.
 
 
 class Attempt:
@@ -137,6 +138,7 @@ class Attempt:
         self._cores = cores
         self._pace_at = 0.0
         self._unposted: deque[Part] = deque()
+        self._unqueued: deque[Job] = deque()
         self._chores = Chores(lambda: out.append(SettleAgain()))
         self._first_step = first
         self._lookahead = lookahead
@@ -272,14 +274,16 @@ class Attempt:
         while self.gang and self.gang.turned:
             self.gang.on_turned(*self.gang.turned.pop(), now)
         words = self._post_some(_POSTED_WORDS_MAX)
+        tasks = self._queue_some(_QUEUED_TASKS_MAX) if self._unqueued else _QUEUED_TASKS_MAX
         while news := self.board.collect():
             ready, unlinked, ended = news
-            queue_ready(self.lanes, ready)
+            self._unqueued += ready
+            tasks = self._queue_some(tasks)
             for node in unlinked:
                 self._link(node)
             self._chores.add(self._computed, zip(ended, itertools.repeat(now)))
             words = self._post_some(words)
-        if self._unposted:
+        if self._unposted or self._unqueued:
             self._out.append(SettleAgain())
         for lane in self.lanes:
             lane.short.look()
@@ -332,7 +336,8 @@ class Attempt:
     def stuck(self, lanes: list[ReadyQueue]) -> str | None:
         """When nothing here is queued, away or with the vault: what waits for what."""
         busy = self.copies.busy or self.shipping.away or self._unposted or self._chores
-        if busy or self._checks.busy or any(one.waiting for one in lanes if one.open):
+        has_tasks = self._unqueued or any(one.waiting for one in lanes if one.open)
+        if busy or self._checks.busy or has_tasks:
             return None
         # The analysis of a step that may not be saved yet waits for that, which is no stall.
         record = self.record
@@ -503,6 +508,12 @@ class Attempt:
             if done:
                 self._unposted.popleft()
         return words
+
+    def _queue_some(self, most: int) -> int:
+        """Returns how many more may be queued."""
+        count = min(most, len(self._unqueued))
+        queue_ready(self.lanes, [self._unqueued.popleft() for _ in range(count)])
+        return most - count
 
     def _link(self, node: str) -> None:
         if (member := self.record.plan.member.get(node)) is None:

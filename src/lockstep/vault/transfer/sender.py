@@ -63,6 +63,7 @@ class Sender:
         self._busy: dict[Link, float] = {}  # Since when.
         self._idle: dict[Link, float] = {}
         self._silent: set[Link] = set()  # Of the busy ones.
+        self._unproven: set[Link] = set()  # They replace silent ones, and have had no welcome.
         self._patience_s = _UNANSWERED_S
 
     @property
@@ -97,7 +98,8 @@ class Sender:
         now = threads.now()
         with self._lock:
             for link, since in self._busy.items():
-                if min(now - since, link.silent_s()) >= UNREACHABLE_AFTER_S:
+                silent_s = now - since if link in self._unproven else link.silent_s()
+                if min(now - since, silent_s) >= UNREACHABLE_AFTER_S:
                     self._silent.add(link)
                     link.abort()
         if self._serial in self._outlet.revoked:
@@ -223,13 +225,16 @@ class Sender:
                 link, _ = self._idle.popitem()
                 self._busy[link] = threads.now()
                 return link
-        timeout_s = _SECOND_TRY_S if any(job.met_silence for job in jobs) else UNREACHABLE_AFTER_S
+        is_second_try = any(job.met_silence for job in jobs)
+        timeout_s = _SECOND_TRY_S if is_second_try else UNREACHABLE_AFTER_S
         link = Wire(self._outlet.network.connect(self._target, timeout_s), _REPLIES)
         try:
             with self._lock:
                 if not self._pending:
                     raise ConnectionAbortedError("nothing is left to send")
                 self._busy[link] = threads.now()
+                if is_second_try:
+                    self._unproven.add(link)
             with link.waiting():
                 peer = link.stream.shake_hands()
             self._serial = peer.serial
@@ -239,6 +244,8 @@ class Sender:
         except BaseException:
             self._drop_link(link, jobs)
             raise
+        finally:
+            self._unproven.discard(link)
         return link
 
     def _drop_link(self, link: Link, jobs: list[Job]) -> None:
