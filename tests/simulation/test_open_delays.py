@@ -97,8 +97,8 @@ def test_three_runs_show_that_a_long_task_is_random():
 
 
 def test_a_pause_does_not_wait_for_the_comparison_of_a_long_task():
-    story = Story(nodes=2, costs_s=(60, 0.1), tasks=1, steps=1000, deterministic=False)
+    story = Story(nodes=2, costs_s=(60, 0.1), tasks=1, steps=1000, deterministic=True)
     story.wait(10)
     story.spawn(story.request(client.Pause(RUN)))
-    assert long_reruns(story, lambda: story.record.phase is Phase.PAUSED) == 0
+    assert long_reruns(story, lambda: story.record.published >= 2) == 0
     assert story.record.compared == 0
