@@ -27,6 +27,7 @@ from lockstep.output import folder
 log = logging.getLogger(__name__)
 
 _PATHS, _CONTINUED, _HEADS, _TAKEN_BACK = "whole_files", "continued", "heads", "taken_back"
+_QUIT = "quit"  # A failure, although the step's parts are not named so.
 _OF_A_FAILED_STEP = re.compile(r".*-\d+\.failed\.\w+")
 _OF_THE_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO)
 
@@ -221,7 +222,8 @@ def _parts_of(out: Path, of: _File, lines: Iterator[dict[str, Any]]) -> tuple[li
         if not (name and folder.FILE_NAME.fullmatch(file := line.get(of.prefix + name, ""))):
             continue
         # A failed step that has only emptied the file leaves no bytes to take back.
-        may_be_void = void or (parts and _OF_A_FAILED_STEP.fullmatch(file))
+        has_failed = _OF_A_FAILED_STEP.fullmatch(file) or line.get(of.prefix + _QUIT)
+        may_be_void = void or (parts and has_failed)
         if may_be_void and void >= (size := (out / file).stat().st_size):
             void -= size
         else:

@@ -122,6 +122,13 @@ def test_a_tilted_dump_mixes_no_wrapped_and_unwrapped_coordinates(tmp_path):
         of_dump(tmp_path, written(tmp_path, "xu y z", script))
 
 
+def test_a_slab_is_followed_by_its_unwrapped_periodic_axes(tmp_path):
+    script = ARGON + "change_box all boundary p p s"
+    short, long = (written(tmp_path, columns, script) for columns in ("xu yu z", "x y z xu yu"))
+    table = {"frame_every": 0, "msd": True}
+    assert of_dump(tmp_path, long, analysis=table) == of_dump(tmp_path, short, analysis=table)
+
+
 def test_a_byte_order_mark_other_line_ends_and_a_box_without_flags_change_nothing(tmp_path):
     text = frame_of(system("thin").positions, system("thin").cell.lengths())
     saved = "\ufeff" + text.replace(" pp pp pp", "").replace("\n", "\r\n")
@@ -154,7 +161,6 @@ def test_ase_reads_a_dump_whatever_the_types_are_called(tmp_path, names):
     assert (b"element" in result["dump"]) == ("Ni" in names)
 
 
-@pytest.mark.xfail(strict=True, reason="Only some frames of a large dump are searched for types.")
 def test_a_type_may_be_in_one_frame_of_a_large_dump(tmp_path, monkeypatch):
     monkeypatch.setattr(dump.program, "_SEARCHED_BYTES", 1)
     text = "".join(frame_of(np.eye(3), [9] * 3, types=kind) for kind in (1, 2, 1))

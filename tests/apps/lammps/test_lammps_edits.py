@@ -102,6 +102,18 @@ def test_a_script_that_has_failed_can_be_corrected(run, tmp_path):
     assert differences(run, tmp_path / "in.test", 1) == []
 
 
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_so_can_one_that_has_quit(ranks, run, tmp_path):
+    script = f"{START}; print a file a.txt; run 20; if '$(temp) > {{}}' then "
+    script += "'dump 2 all atom 99 a.txt' 'print b file b.txt' 'quit 1'; run 10"
+    with pytest.raises(lockstep.RunFailed, match="quit with status 1"):
+        run(script.format(0.01), ranks=ranks)
+    assert run(script.format(99), ranks=ranks)[-1] == 30
+    assert differences(run, tmp_path / "in.test", ranks) == []
+    results = map(json.loads, (run.out / "results.jsonl").read_text().splitlines())
+    assert len({each["msd"] for each in results if each["timestep"] == 20 and "msd" in each}) == 1
+
+
 @pytest.mark.parametrize(("ranks", "end"), [(1, 20), (2, 23)])
 def test_a_run_that_has_failed_can_end_before_its_failure(ranks, end, run, tmp_path):
     script = f"{START}; variable f atom 0/(step-25); fix bad all addforce v_f 0 0; run 50"
@@ -123,6 +135,20 @@ def test_a_run_under_a_ramp_cannot_grow_longer(run):
     run(script, steps=1)
     with pytest.raises(lockstep.RunFailed, match=r"longer, and .*fix pull"):
         run(script.replace("run 20", "run 30"))
+
+
+@pytest.mark.parametrize("more", ["", "write_restart r; clear; read_restart r; "])
+def test_nor_can_one_under_a_pair_style_that_ramps(more, run):
+    script = f"{NVE}; pair_style dpd/tstat 3 1 2 7; pair_coeff * * 1; comm_modify vel yes; "
+    run(f"{script}{more}run 10")
+    with pytest.raises(lockstep.RunFailed, match=r"longer, and .*(tstat|read_restart)"):
+        run(f"{script}{more}run 20")
+
+
+def test_a_run_that_was_made_longer_can_be_shortened(run):
+    for steps, length in enumerate((50, 90, 70, 50), 1):
+        run(f"{START}; run {length}; run 3", steps=steps)
+    assert run(f"{START}; run 45; run 3") == [10, 20, 30, 40, 45, 48]
 
 
 @pytest.mark.parametrize(

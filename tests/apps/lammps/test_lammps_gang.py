@@ -213,8 +213,11 @@ def test_a_gang_on_two_nodes_resumes_exports_and_joins_its_files(tmp_path):
     assert sorted(exported.tolist()) == sorted(written.tolist())
 
 
-@pytest.mark.xfail(strict=True, reason="a rank cannot read the files of another")
-def test_a_dump_in_parts_is_read_by_other_ranks_than_wrote_it(run):
-    script = f"{SLAB}; dump 1 all atom 5 d.%; dump_modify 1 fileper 3; run 5; undump 1"
-    results = run(f"{script}; read_dump d.% 5 x y z nfile 2; run 5", 4, restarts=0)
-    assert "failed" not in results[-1]
+def test_a_dump_in_parts_is_read_by_other_ranks_than_wrote_it(tmp_path, apart):
+    script = f"{SLAB}; dump 1 all atom 5 d.%; dump_modify 1 fileper 3; run 15; undump 1; "
+    script += "read_dump d.% 5 x y z nfile 2; run 5; write_restart r.%.* fileper 3; run 10; "
+    script += "clear; read_restart r.%.*; write_dump all custom end id x vx modify sort id"
+    script = script.replace("write_dump", "pair_style zero 1; pair_coeff * *; write_dump")
+    (path := tmp_path / "in.test").write_text(script.replace("; ", "\n"))
+    found = differential.joined(apart(on_ranks.run, path, 4, 1, timesteps_per_step=10))
+    assert differential.differences(on_ranks.unbroken(path, 4, 60), found) == []

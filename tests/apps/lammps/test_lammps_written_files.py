@@ -22,6 +22,7 @@ pytest.importorskip("lammps")
 INPUTS = {
     "old.txt": "Loop time of 7\n",
     **{f"s.{timestep}": f"old {timestep}\n" for timestep in (0, 5, 15, 95)},
+    "u/v/old.txt": "deep\n",
     "cell.in": "variable a equal 7\n",
     "times.txt": "".join(f"{each}\n" for each in range(7, 50, 7)),
 }
@@ -35,6 +36,12 @@ SCRIPTS = {
     "an appended series": f"{SERIES}; run 25",
     "a series whose clock goes back": f"reset_timestep 50; {SERIES}; run 10; undump 1; "
     f"reset_timestep 0; {SERIES}; run 15",
+    "an appended file two folders down": "shell cd u/v; run 15; print a append old.txt",
+    "one that only a result leads to": "shell cd u; shell cd v; variable x equal $(x[2]); run 15; "
+    "if '$(x[2]) != $x' then 'print a append old.txt'",
+    "an appended file in a moved folder": "shell mv u w; run 15; print a append w/v/old.txt",
+    "a roll-back": "restart 10 r.*; run 35; shell rm r.30; clear; read_restart r.*; "
+    "print $(step) file r.30",
     "an appended file that is read": "print '' append cell.in; include cell.in; run 15; "
     "print '# b' append cell.in; run 5",
     "times from a file": "variable f file times.txt; variable s equal next(f); "
@@ -59,6 +66,7 @@ SCRIPTS = {
 
 def load(folder, script, **keys):
     for name, text in INPUTS.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
         (folder / name).write_text(text)
     return comparing.load(folder, f"atom_style charge; {NVE}; {script}", **keys)
 

@@ -1,5 +1,6 @@
 """Finds the frames of a text dump, and parses any share of one's atoms with all their columns."""
 
+import contextlib
 import io
 import itertools
 import mmap
@@ -71,11 +72,12 @@ def find_frames(path: Path) -> Iterator[Frame]:
             )
 
 
-def blocks_in(columns: tuple[str, ...], dimensions: int) -> dict[str, int | list[int]]:
+def blocks_in(frame: Frame, dimensions: int) -> dict[str, int | list[int]]:
     """The column or columns of each block. Those that a compute's array lacks are NaN."""
+    columns = frame.columns
     at = {name: place for place, name in enumerate(columns)}
     found: dict[str, Any] = {to: at[name] for name, to in _SCALARS.items() if name in at}
-    forms = _forms_of_positions(columns, dimensions)
+    forms = _forms_of_positions(frame, dimensions)
     found[snapshot.POSITIONS] = [at.get(name, _ZERO) for name in forms]
     found[snapshot.IMAGES] = [_ZERO if "u" in e else at.get(f"i{e[0]}", _ZERO) for e in forms]
     absent = {"x": _UNKNOWN, "y": _UNKNOWN, "z": _UNKNOWN if dimensions == 3 else _ZERO}
@@ -99,15 +101,8 @@ def read_share(
     path: Path, frame: Frame, share: int, shares: int, dimensions: int
 ) -> dict[str, Array]:
     """The atoms whose lines begin in one of so many equal parts of the frame's bytes."""
-    with path.open("rb") as file:
-        ends = []
-        for edge in share, share + 1:
-            file.seek(frame.span.start + edge * len(frame.span) // shares - 1)
-            file.readline()
-            ends.append(file.tell())
-        file.seek(ends[0])
-        lines = file.read(ends[1] - ends[0])
-    places, width = blocks_in(frame.columns, dimensions), len(frame.columns)
+    lines = _lines_of(path, frame, share, shares)
+    places, width = blocks_in(frame, dimensions), len(frame.columns)
     unused: Any = dict.fromkeys({*range(width)} - {*np.hstack([*places.values()]).tolist()}, len)
     values = np.empty((0, width))
     try:
@@ -129,9 +124,29 @@ def read_share(
     return _in_box(blocks, frame, dimensions)
 
 
+def highest_type(path: Path, frame: Frame, share: int, shares: int) -> int:
+    """In such a share. A bad line is left for its own step to report."""
+    if (lines := _lines_of(path, frame, share, shares)).strip():
+        with contextlib.suppress(ValueError, OverflowError):
+            column = frame.columns.index("type")
+            return int(np.loadtxt(io.BytesIO(lines), usecols=column, comments=None).max())
+    return 1
+
+
+def _lines_of(path: Path, frame: Frame, share: int, shares: int) -> bytes:
+    with path.open("rb") as file:
+        ends = []
+        for edge in share, share + 1:
+            file.seek(frame.span.start + edge * len(frame.span) // shares - 1)
+            file.readline()
+            ends.append(file.tell())
+        file.seek(ends[0])
+        return file.read(ends[1] - ends[0])
+
+
 def _in_box(blocks: dict[str, Array], frame: Frame, dimensions: int) -> dict[str, Array]:
     """With positions that are not scaled, and all vectors along the axes of `frame.box`."""
-    forms = _forms_of_positions(frame.columns, dimensions)
+    forms = _forms_of_positions(frame, dimensions)
     is_scaled = ["s" in each for each in forms]
     prism = Prism._make(frame.box[key] for key in Prism._fields)
     wrapping = itertools.compress(forms[:dimensions], snapshot.periodic_axes(frame.box["boundary"]))
@@ -154,15 +169,19 @@ def _in_box(blocks: dict[str, Array], frame: Frame, dimensions: int) -> dict[str
     return blocks | {snapshot.POSITIONS: positions}
 
 
-def follows_atoms(columns: tuple[str, ...], system: System) -> bool:
+def follows_atoms(frame: Frame, system: System) -> bool:
     """Whether the dump says how often an atom has crossed the periodic faces."""
-    forms = itertools.compress(_forms_of_positions(columns, system.dimensions), system.imaged)
-    return all("u" in each or f"i{each[0]}" in columns for each in forms)
+    forms = itertools.compress(_forms_of_positions(frame, system.dimensions), system.imaged)
+    return all("u" in each or f"i{each[0]}" in frame.columns for each in forms)
 
 
-def _forms_of_positions(columns: tuple[str, ...], dimensions: int) -> list[str]:
+def _forms_of_positions(frame: Frame, dimensions: int) -> list[str]:
     """The name of each axis's column, in one form if possible. A plane needs none for z."""
-    whole = [e for e in _POSITIONS if {*map(e.format, "xyz"[:dimensions])} <= {*columns}]
+    columns, axes = frame.columns, "xyz"[:dimensions]
+    whole = [e for e in _POSITIONS if {*map(e.format, axes)} <= {*columns}]
+    periodic = [*itertools.compress(axes, snapshot.periodic_axes(frame.box["boundary"]))]
+    if "{}" in whole and periodic and all(f"{axis}u" in columns for axis in periodic):
+        whole.insert(whole.index("{}"), "{}u")  # An open axis has nothing to unwrap.
     order = [*whole, *_POSITIONS]
     known = (*columns, *"z" * (dimensions == 2))
     forms = [[name for e in order if (name := e.format(axis)) in known] for axis in "xyz"]

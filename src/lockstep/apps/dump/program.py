@@ -27,7 +27,8 @@ from lockstep.apps.md.toolkit import CheckingAnalysis
 
 _ATOMS_OF_A_PARTITION = 50_000
 _CUTOFF_SPACINGS = 2.4
-_SEARCHED_BYTES = 100 << 20  # Of a larger dump, only evenly spaced frames are searched for types.
+_SEARCHED_BYTES = 100 << 20  # For the types in the picture of one frame.
+_TYPES = "highest type"  # In the identity, so that nodes and resumes need not search again.
 _OPTIONAL = {snapshot.VELOCITIES, snapshot.FORCES, snapshot.ENERGIES, snapshot.VIRIALS, "masses"}
 _NO_IMAGES = "need the columns xu yu zu, or ix iy iz"
 
@@ -45,7 +46,7 @@ class Settings(Struct, forbid_unknown_fields=True):
 class _Dump:
     """What all frames have in common, for a run and for the picture of one frame alike."""
 
-    def __init__(self, path: Path, settings: Settings) -> None:
+    def __init__(self, path: Path, settings: Settings, only_step: int | None = None) -> None:
         self.path, self.frames = path, list(frames.find_frames(path))
         first, shape = self.frames[0], np.ones(3, int)
         for frame in (each for each in self.frames if each.columns != first.columns):
@@ -54,7 +55,7 @@ class _Dump:
             shape[np.argmax(first.box["lengths"] / shape)] += 1
         self._filled = [each for each in self.frames if each.atoms] or [first]
         units, dimensions = self._units(settings), settings.dimensions or self._dimensions(settings)
-        kinds = len(settings.masses or settings.type_names) or self._count_types(dimensions)
+        kinds = len(settings.masses or settings.type_names) or self._count_types(only_step)
         if len(settings.type_names) not in (0, kinds):
             raise ProgramError(
                 f"there are {len(settings.type_names)} type_names for {kinds} masses"
@@ -75,10 +76,10 @@ class _Dump:
         self.system = dataclasses.replace(system, cutoff=_CUTOFF_SPACINGS * usual.spacing)
         self.table = with_gap(settings.analysis, self.system, self._first_gap())
 
-        self.names = sorted(frames.blocks_in(first.columns, dimensions))
+        self.names = sorted(frames.blocks_in(first, dimensions))
         given = {*self.names, *["masses"] * bool(settings.masses)}
         lacking = dict.fromkeys(_OPTIONAL - given, f"which {path.name} does not have")
-        self.follows_atoms = frames.follows_atoms(first.columns, system)
+        self.follows_atoms = frames.follows_atoms(first, system)
         if not self.follows_atoms:
             lacking |= dict.fromkeys((snapshot.IMAGES, "displacement"), f"so you {_NO_IMAGES}")
         self.workshop = Workshop(self.names, lacking)
@@ -106,12 +107,19 @@ class _Dump:
         shares = (e for frame in (first, self._filled[-1]) for e in self._shares(frame, 3))
         return 3 if any(each[snapshot.POSITIONS][:, 2].any() for each in shares) else 2
 
-    def _count_types(self, dimensions: int) -> int:
+    def _count_types(self, only_step: int | None) -> int:
         """One may come later, as in a deposition."""
         stride = sum(len(each.span) for each in self._filled) // _SEARCHED_BYTES + 1
         searched = [self._filled[0], *self._filled[:0:-stride]]
-        shares = (each for frame in searched for each in self._shares(frame, dimensions))
-        return min(max(int(each[snapshot.TYPES].max(initial=1)) for each in shares), TYPES_MAX)
+        highest = int(lockstep.earlier_identity().get(_TYPES, 0))
+        if only_step is not None:
+            searched.append(self.frames[only_step % len(self.frames)])
+        elif not highest:
+            searched = self._filled
+        for frame in searched:
+            for at in range(count := _shares_of(frame)):
+                highest = max(highest, 1, frames.highest_type(self.path, frame, at, count))
+        return min(highest, TYPES_MAX)
 
     def _first_gap(self) -> float | None:
         frame, names = self._filled[0], (snapshot.POSITIONS, snapshot.IDS)
@@ -126,7 +134,7 @@ class _Dump:
         )
 
     def _shares(self, frame: frames.Frame, dimensions: int) -> Iterator[dict[str, Array]]:
-        count = min(frame.atoms, len(frame.span)) // _ATOMS_OF_A_PARTITION + 1
+        count = _shares_of(frame)
         return (frames.read_share(self.path, frame, at, count, dimensions) for at in range(count))
 
     def moment(self, step: int) -> Moment:
@@ -144,6 +152,10 @@ class _Dump:
                 f"1 to {kinds}: list them all in type_names"
             )
         return blocks
+
+
+def _shares_of(frame: frames.Frame) -> int:
+    return min(frame.atoms, len(frame.span)) // _ATOMS_OF_A_PARTITION + 1
 
 
 def build(table: Mapping[str, Any]) -> lockstep.Program:
@@ -199,6 +211,8 @@ def _identity(settings: Settings, system: System) -> dict[str, str]:
     identity = {"dump format": "1", "input": settings.input, "units": system.units}
     identity |= {"dimensions": str(system.dimensions), "masses": str(settings.masses)}
     earlier = lockstep.earlier_identity()
+    if _TYPES in earlier or not (settings.masses or settings.type_names):
+        identity[_TYPES] = earlier.get(_TYPES, str(len(system.masses)))
     known = earlier if "dump format" in earlier else identity
     return {key: entry for key, entry in identity.items() if key in known}
 
@@ -206,7 +220,7 @@ def _identity(settings: Settings, system: System) -> dict[str, str]:
 def render(path: Path, run_file: Mapping[str, Any], step: int) -> tuple[int, dict[str, Any]]:
     """A frame's number, and its views. The run file may be that of any program."""
     table = {key: each for key, each in run_file.items() if key in Settings.__struct_fields__}
-    dump = _Dump(path, lockstep.read_settings(table | {"input": ""}, Settings))
+    dump = _Dump(path, lockstep.read_settings(table | {"input": ""}, Settings), step)
     if not -len(dump.frames) <= step < len(dump.frames):
         raise ProgramError(f"{path.name} has the frames 0 to {len(dump.frames) - 1}")
     now = dump.moment(step := step % len(dump.frames))

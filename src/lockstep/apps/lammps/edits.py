@@ -15,6 +15,7 @@ from lockstep.apps.lammps.file_names import FileNames
 from lockstep.apps.lammps.image import plain_name
 from lockstep.apps.lammps.interpreter import Cursor, Run
 from lockstep.apps.lammps.past import Past
+from lockstep.apps.lammps.ramps import is_pair_style_steady
 from lockstep.apps.lammps.script import Line, words_of
 
 Scripts = Mapping[str, list[Line]]
@@ -129,10 +130,18 @@ def _shortened(cursor: Cursor, was: Line, now: Line) -> Run | None:
     """The run that is under way, if it `was` that line, and is `now` shorter."""
     run, past = cursor.run, cursor.past
     before, after = _ANY_RUN.fullmatch(was.text), _ANY_RUN.fullmatch(now.text)
-    is_longer = any(each[:2] == was[:2] for each in cursor.lines_left())  # By a sequel.
-    if not (run and past.run and past.run[0] == was and before and after) or is_longer:
+    if not (run and past.run and past.run[0] == was and before and after):
         return None
-    if (end := int(after[1]) + (0 if after[2] else past.run[1])) >= run.last:
+    end = int(after[1]) + (0 if after[2] else past.run[1])
+    if any(each[:2] == was[:2] for each in cursor.lines_left()):  # Sequels have made it longer.
+        if not _growth(now, was):
+            return None
+        rest = was._replace(text=f"run {end - run.last} start {past.run[1]}")
+        lines = cursor.pending[-1]
+        lines[:] = [each for each in lines if each[:2] != was[:2]] + [rest] * (end > run.last)
+        if end >= run.last:
+            return run
+    if end >= run.last:
         return None
     *_, start, stop = run.span
     keeps_ramps = after.group(3, 4) == (str(start), str(stop))
@@ -155,7 +164,12 @@ def check_cut(run: Run, timestep: int) -> None:
 def _ramps(past: Past) -> list[Line]:
     """What may depend on the length of the latest run."""
     lines = itertools.chain(*past.scripts.values())
-    return [*past.ramps.values(), *(each for each in lines if _OF_THE_RUN.search(each.text))]
+    return [*past.ramps.values(), *filter(_names_a_ramp, lines)]
+
+
+def _names_a_ramp(line: Line) -> bool:
+    """Before 0.9.0, the past had no note of a pair style."""
+    return bool(_OF_THE_RUN.search(line.text)) or not is_pair_style_steady(line.code.split())
 
 
 def _sequel(past: Past, since: list[Line], now: Line) -> Line | None:

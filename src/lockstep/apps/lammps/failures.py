@@ -17,6 +17,7 @@ FAILED = "failed"
 """A value of a step: the error that has ended the script."""
 QUIT = "quit"
 """Likewise: the status with which the script has given up."""
+ANY = frozenset({FAILED, QUIT})
 RUN_FAILED = "run_failed"
 """The runtime fails a run with this value of a result, once it has published that."""
 COUNT = "failed_replicas"

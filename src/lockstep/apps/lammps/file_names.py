@@ -70,6 +70,9 @@ class Patterns(frozenset[str]):
             chosen.update(name for _, name in series.values())
         return chosen
 
+    def within(self, folders: Iterable[str]) -> "Patterns":
+        return Patterns(os.path.normpath(PurePath(at, each)) for at in folders for each in self)
+
     def is_before(self, name: str, timestep: int) -> bool:
         """Whether only a `*` gives this name, and only at an earlier timestep."""
         name = plain_name(name)
@@ -119,18 +122,26 @@ class FileNames(Struct):
 
     def read(self, lines: Iterable[Line] | None = None) -> Patterns:
         """By the whole script, or by `lines` and all that they may lead to."""
-        words = [word for each in self._reach(lines) for word in _read_by(each)]
+        commands = [*self._reach(lines)]
+        read = self._patterns(word for each in commands for word in _read_by(each))
+        removed = self._patterns(word for each in commands for word in _removed_by(each))
+        # Any file of a series may become its newest, once others are removed.
+        thinned = {each for each in read if _NEWEST in each and removed.overlaps(Patterns([each]))}
+        whole = {each.replace(_NEWEST, _TIMESTEP) for each in thinned}
         # A formula may be evaluated long after the line that gave it.
-        return Patterns(self._patterns(words) | self.asked_for())
+        return Patterns(read | whole | self.asked_for())
 
     def inputs(self) -> Patterns:
         """Like `read`. Of a folder that is moved, it has only what a line names in any folder."""
-        read = self.read()
-        folders = {each for each in read if each.endswith(_WITHIN)}
-        paths = [PurePath(each).parts for each in read - folders]
+        return self.before_moves(Patterns(e for e in self.read() if not e.endswith(_WITHIN)))
+
+    def before_moves(self, files: Patterns) -> Patterns:
+        """These, and the names that they may have before their folder is moved."""
+        folders = {each for each in self.read() if each.endswith(_WITHIN)}
+        paths = [PurePath(each).parts for each in files]
         ends = {"/".join(parts[at:]) for parts in paths for at in range(1, len(parts))}
         within = {each.removesuffix(_WITHIN) + end for each in folders for end in ends}
-        return Patterns(read - folders | within)
+        return Patterns(files | within)
 
     def surely_files(self) -> Patterns:
         """Those of `read` that cannot be a style, an id or a keyword."""
@@ -145,6 +156,10 @@ class FileNames(Struct):
     def made_folders(self) -> Patterns:
         commands = (each for each in _commands(self._all()) if each[:2] == ["shell", "mkdir"])
         return self._patterns(word for each in commands for word in each[2:])
+
+    def entered_folders(self) -> set[str]:
+        commands = (each for each in _commands(self._all()) if each[:2] == ["shell", "cd"])
+        return {text for each in commands for text in self._spellings(each[-1], ())}
 
     def destinations(self) -> Patterns:
         """Of `shell mv` and `cp`, where the name does not tell a folder from a file."""
@@ -281,6 +296,13 @@ def _read_by(words: list[str]) -> list[str]:
             return []
     outputs = _after_keywords(words) if words[0] == "fix" else []
     return [word for word in words[not words[0].startswith("$") :] if word not in outputs]
+
+
+def _removed_by(words: list[str]) -> list[str]:
+    match words:
+        case ["shell", "rm", *names] | ["shell", "mv", *names, _]:
+            return names
+    return []
 
 
 def _with_wildcards(name: str, star: str = _NEWEST) -> str:

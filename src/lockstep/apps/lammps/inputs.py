@@ -60,7 +60,7 @@ class Inputs(Mapping[str, Path]):
         self.names = FileNames(values={name: {value} for name, value in variables.items()})
         self.given: dict[str, str] = {}  # The names for `input_file`.
         self._folders = [PurePath(script).parent, *_lab_folders()]
-        self._read = self._written = Patterns()
+        self._read = self._written = self._appendable = Patterns()
         self._lines: list[Line] = []
         self._large: set[str] = set()  # Appended files that cannot travel.
         self._follow({PurePath(script).name})
@@ -74,9 +74,9 @@ class Inputs(Mapping[str, Path]):
         self.refuse_aliases(self.names.surely_files().examples())
         for name in files:
             self.given[plain_name(name)] = str(self._folders[0] / name)
-        self.appended = set[str]() if has_earlier_inputs() else self._find_appended()
+        self.appended = set[str]()
         """Those that the script only adds to. They may change while the run is stopped."""
-        self._read, self._written = self.names.read(), self.names.written()
+        self._take_appended(self.names.entered_folders())
 
     def __getitem__(self, name: str) -> Path:
         if name in self.given:
@@ -115,28 +115,35 @@ class Inputs(Mapping[str, Path]):
                 lines += [line for _, line in names.printed(files)]
                 names.values.setdefault(variable, set()).update(line.text for line in lines)
             included = names.included()
-            scripts = self._find(included) - known
+            scripts = self._find(names.before_moves(included)) - known
             printed = [each for each in names.printed(included) if each not in known]
 
-    def _find_appended(self) -> set[str]:
-        read = {*self.given}
-        found = self._find(self.names.appended()) - read
-        self._large = {e for e in found if self[e].stat().st_size > outputs.bytes_per_step(1)}
-        for name in self._large:
-            del self.given[name]
+    def _take_appended(self, folders: Iterable[str]) -> None:
+        """Also those in `folders` that the script may enter."""
+        known, names = {*self.given}, self.names.appended()
+        names = self.names.before_moves(Patterns(names | names.within(folders)))
+        self._appendable = Patterns(self._appendable | names)
+        self._written = Patterns()  # Or they would be taken for old outputs.
+        for name in () if has_earlier_inputs() else self._find(names) - known:
+            if self[name].stat().st_size > outputs.bytes_per_step(1):
+                self._large.add(name)
+                del self.given[name]
+            else:
+                self.appended.add(name)
+        self._read, self._written = self.names.read(), self.names.written()
         self._refuse_large_since(sys.maxsize)
-        return found - self._large
 
-    def settle_appended(self, earliest: int) -> None:
-        """Leaves a series' files at home if they are older than the `earliest` timestep to come."""
+    def settle_appended(self, earliest: int, entered: set[str]) -> None:
+        """By what a rehearsal has seen. Of a series, files before `earliest` stay at home."""
+        if entered:
+            self._take_appended(entered)
         self._refuse_large_since(earliest)
         for name in self._older(self.appended, earliest):
             del self.given[name]
             self.appended.remove(name)
 
     def _older(self, names: set[str], timestep: int) -> set[str]:
-        appended = self.names.appended()
-        return {name for name in names if appended.is_before(name, timestep)}
+        return {name for name in names if self._appendable.is_before(name, timestep)}
 
     def _refuse_large_since(self, timestep: int) -> None:
         names = self._large - self._older(self._large, timestep)

@@ -13,7 +13,7 @@ from typing import Any
 from msgspec import Struct, field
 
 from lockstep import LockstepError, ProgramError
-from lockstep.apps.lammps import atoms, commands, shell
+from lockstep.apps.lammps import atoms, commands, ramps, shell
 from lockstep.apps.lammps.columns import Columns
 from lockstep.apps.lammps.image import Instance, Span, ascii_name, gist, plain_name, ranks
 from lockstep.apps.lammps.past import Past
@@ -210,6 +210,10 @@ class Interpreter:
             case ["next", *variables]:
                 self.execute(words)
                 cursor.skip_jump |= not all(self.lammps.has_id("variable", v) for v in variables)
+            case ["read_restart", *_]:  # It brings a pair style, whose temperatures are unknown.
+                self.execute(words)
+                style = self.lammps.extract_global("pair_style") or ""
+                cursor.past.note_pair_style(line, not ramps.THERMOSTAT.fullmatch(style))
             case ["shell", *rest]:
                 shell.perform(rest, self.instance.files)
             case ["suffix", style, *_] if self.heeds_suffix(style):
@@ -244,7 +248,7 @@ class Interpreter:
         if words[0] in ("minimize", "clear"):
             self._leave_runs()
         amid = None if words[0] == "run" else self._amid
-        with self.instance.files.noting_headers(words[0] == "fix"):
+        with self.instance.files.noting_headers(words[0] == "fix"), self._parts_for(words):
             self.instance.command(" ".join([words[0], *self._passable(words[1:])]), amid)
         if words[0] in ("min_style", "clear"):
             self.cursor.min_style = unquoted(words[1]) if words[1:] else "cg"
@@ -253,6 +257,14 @@ class Interpreter:
             if key == "integrator" and self.cursor.min_style in _FIRE:
                 self.cursor.min_style = _FIRE[value == "leapfrog"]
         self.cursor.columns.note(plain)
+
+    def _parts_for(self, words: list[str]) -> contextlib.AbstractContextManager[None]:
+        """After `fileper`, other ranks read a file's parts than wrote them."""
+        command, name, *rest = [*map(unquoted, words), ""]
+        if command not in ("read_dump", "read_restart") or "%" not in name or ranks.count() == 1:
+            return contextlib.nullcontext()
+        parts = dict(itertools.pairwise(rest)).get("nfile", "")
+        return self.instance.files.lending(name, int(parts) if parts.isdecimal() else None)
 
     def read(self, name: str) -> list[Line]:
         """`name` starts at the script's own folder."""

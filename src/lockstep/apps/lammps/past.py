@@ -5,6 +5,8 @@ from msgspec import Struct
 from lockstep.apps.lammps import ramps
 from lockstep.apps.lammps.script import Line
 
+_PAIR_STYLE = "pair style"  # Among the `ramps`. No fix has such an id.
+
 
 class Past(Struct):
     scripts: dict[str, list[Line]] = {}  # As they were read.
@@ -26,10 +28,17 @@ class Past(Struct):
             self.run = None
         if words == ["clear"]:
             self.ramps.clear()
+        elif words[:1] == ["pair_style"]:
+            self.note_pair_style(line, ramps.is_pair_style_steady(words))
         elif words[1:] and words[0] in ("fix", "unfix"):
             self.ramps.pop(words[1], None)
             if words[3:] and not ramps.is_steady(words[3], words[4:]):
                 self.ramps[words[1]] = line
+
+    def note_pair_style(self, line: Line, is_steady: bool) -> None:
+        self.ramps.pop(_PAIR_STYLE, None)
+        if not is_steady:
+            self.ramps[_PAIR_STYLE] = line
 
     def leave(self) -> None:
         """The innermost file."""

@@ -1,4 +1,4 @@
-"""Tells the fixes that are known to act alike whatever the length of the run."""
+"""Tells the fixes and pair styles that are known to act alike whatever the length of the run."""
 
 import re
 
@@ -7,9 +7,16 @@ _STEADY = re.compile(
     r"indent|efield|gravity|viscous|spring(/self)?|wall/(reflect|lj\d+|harmonic|morse|region)|"
     r"qeq/\S+|reaxff/\w+|ave/\S+|print|balance|property/atom|store/\w+|box/relax"
 )
+THERMOSTAT = re.compile(r"dpd\S*/tstat(/\w+)?")
 _NOSE_HOOVER = re.compile(r"(rigid/)?(nvt|npt|nph|nve)(/small)?")
 _FIRST_TARGET_AT = {"langevin": 0, "temp/berendsen": 0, "temp/csvr": 0, "temp/rescale": 1}
 _TARGETS = ("temp", "langevin", "iso", "aniso", "tri", "x", "y", "z", "xy", "xz", "yz")
+
+
+def is_pair_style_steady(words: list[str]) -> bool:
+    """Those that end in `tstat` have two temperatures, also within a hybrid."""
+    places = (at for at, word in enumerate(words) if THERMOSTAT.fullmatch(word))
+    return all(words[at + 1 : at + 2] == words[at + 2 : at + 3] for at in places)
 
 
 def is_steady(style: str, arguments: list[str]) -> bool:

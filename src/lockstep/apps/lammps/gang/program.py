@@ -61,7 +61,7 @@ def _follow_failures(step: lockstep.AnalysisStep, backlog: Any, files: Any) -> A
     """The backlog. If a corrected script goes on, it takes back what the failed step wrote."""
     goes_back = GOES_BACK in step.names
     backlog = _together(backlog, step.carried(_VOID)) if goes_back else backlog
-    if failures.FAILED in step.snapshot("report").value.values:
+    if step.snapshot("report").value.values.keys() & failures.ANY:
         step.carry(_VOID, _taking_back(None if goes_back else step.carried(_VOID), files, backlog))
     return backlog
 

@@ -146,7 +146,7 @@ class _Loop:
 
     def _keep_way_back(self, blocks: dict[str, Any]) -> None:
         back = self._fallback
-        if failures.FAILED in blocks["report"].values:
+        if blocks["report"].values.keys() & failures.ANY:
             if back.failed is None:
                 back.failed = self._stepper.failed_scripts
             self._step.save_state(fallback.BLOCK, back)

@@ -7,6 +7,7 @@ import os
 import re
 import shlex
 import shutil
+import tempfile
 from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path, PurePath
 
@@ -76,7 +77,7 @@ class Files:
     """Whatever path the script names, it writes within the working directory.
 
     Each rank has its own. LAMMPS has all ranks ask whether a file exists, and the one that wrote
-    it read it. So another rank's file opens, but reading it fails.
+    it read it. So another rank's file opens, but reading it fails, except within `lending`.
     """
 
     def __init__(self, base: int, inputs: Mapping[str, Path], potentials: Path) -> None:
@@ -97,6 +98,8 @@ class Files:
         self._publishes_appended = True
         self.inherited: dict[str, int] = {}  # So many bytes of an appended file are the input's.
         self.continued: set[str] = set()  # The names that were first opened to append.
+        self.visited: set[str] = set()  # The folders that have been entered.
+        self._lent: dict[str, Path] = {}  # Copies of other ranks' files, within `lending`.
         self.wanted: set[str] = set()  # Those that LAMMPS has tried to read.
         self._passing: set[str] | None = None  # What has been opened within `passing`.
         self._failure: str | None = None  # Of the first write that has failed.
@@ -180,6 +183,7 @@ class Files:
 
     def enter(self, folder: str) -> None:
         self._entered = self.full_name(folder)
+        self.visited.add(self._entered)
 
     def forget(self, name: str) -> None:
         """Like `remove`, but the script does not find an input of that name either."""
@@ -291,7 +295,7 @@ class Files:
         if name in _DEVICES or os.path.lexists(local):
             return Path(name if name in _DEVICES else local)
         if local in self._elsewhere:
-            return Path(os.devnull)
+            return self._lent.get(local, Path(os.devnull))
         return None if local in self._forgotten else self._input(name)
 
     def share_names(self) -> None:
@@ -300,6 +304,30 @@ class Files:
         if ranks.anywhere(names != self._told):
             self._elsewhere = ranks.broadcast(set[str]().union(*ranks.gather(names))) - {*names}
         self._told, self._has_news = names, False
+
+    @contextlib.contextmanager
+    def lending(self, name: str, parts: int | None) -> Iterator[None]:
+        """Meanwhile each rank has the part that LAMMPS gives it to read of a `name` with `%`.
+
+        All ranks call it together. Without a number of `parts`, all that exist count.
+        """
+        form = re.escape(self._local(name)).replace("%", r"(\d+)", 1).replace(r"\*", r"\d+", 1)
+        found = (re.fullmatch(form, each) for each in (*self.names(), *self._elsewhere))
+        numbers = {each.string: int(each[1]) for each in found if each}
+        count = parts or len({*numbers.values()})
+        before, own = ((ranks.number() + at) * count // ranks.count() for at in (-1, 0))
+        wanted = {e for e, at in numbers.items() if at == own != before and e in self._elsewhere}
+        with tempfile.TemporaryDirectory() as folder:
+            try:
+                for each in ranks.broadcast(sorted(set[str]().union(*ranks.gather(wanted)))):
+                    data = Path(each).read_bytes() if Path(each).is_file() else b""
+                    data = ranks.broadcast(max(ranks.gather(data), key=len, default=b""))
+                    if each in wanted:
+                        self._lent[each] = Path(folder, str(len(self._lent)))
+                        self._lent[each].write_bytes(data)
+                yield
+            finally:
+                self._lent = {}
 
     def misreading(self) -> str | None:
         """Says so if LAMMPS has read something else than it would have by itself."""
