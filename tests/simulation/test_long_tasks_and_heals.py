@@ -3,6 +3,7 @@
 import pytest
 
 from tests.simulation import workers
+from tests.simulation.gangs import GangProgram
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN
 from tests.simulation.test_returning_in_time import cut, longest_wait_s
@@ -41,3 +42,17 @@ def test_all_resumes_with_slack(cores, costs_s, phase_s, cut_s, victim):
     world.clock.run_for(phase_s)
     cut(world, world.hosts[victim], cut_s)
     assert longest_wait_s(world) < 26
+
+
+def test_a_gang_s_first_result_does_not_wait_a_step_for_its_last_tasks():
+    """The node that makes the result is done with its own part long before another."""
+
+    def cost_s(side, step, partition):
+        return (10, 5 if partition == 1 else 0.5)[side]
+
+    world = World(0, [1] * 4, controllers=1)
+    world.submit(RUN, GangProgram(4, 10_000, cost_s, 1, state_bytes=1000), nodes_min=4)
+    world.run_until(lambda: world.audit.published[RUN] >= 2, limit_s=300, every_s=0.1)
+    world.clock.run_for(11)
+    cut(world, world.hosts[-1])
+    assert longest_wait_s(world) < 20

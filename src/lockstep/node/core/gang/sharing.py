@@ -1,6 +1,7 @@
 """How a gang and its analysis share a node's cores. See journal/gang-pauses.md."""
 
 from lockstep.node.core.scheduling.core_table import CoreTable
+from lockstep.node.core.scheduling.costs import LENGTHY_S
 from lockstep.node.core.scheduling.priority import is_overdue
 from lockstep.protocol.gang import Figures
 from lockstep.protocol.graph import Side
@@ -9,7 +10,8 @@ from lockstep.protocol.record import RunRecord
 _PATIENCE = 0.01
 """Of a step: for so long, cores may idle so that the last tasks of an analysis need not wait."""
 
-_OVERDUE_S = 3.0
+_OVERDUE_S, _OVERDUE_LENGTHY_S = 3.0, 15.0
+"""The same for the first result after a recovery, which must not wait for a further long step."""
 
 _PAUSE_S = 0.05
 """What a step loses beyond the analysis's work, to its chains of tasks and to the services."""
@@ -38,7 +40,8 @@ def wants_spare(record: RunRecord, cores: int, step_s: float, has_one: bool) -> 
 
 
 def patience_s(record: RunRecord, step_s: float) -> float:
-    return max(_PATIENCE * step_s, _OVERDUE_S * is_overdue(record))
+    overdue_s = _OVERDUE_LENGTHY_S if step_s > LENGTHY_S else _OVERDUE_S
+    return max(_PATIENCE * step_s, overdue_s * is_overdue(record))
 
 
 def cores_for(record: RunRecord, table: CoreTable) -> int:
