@@ -12,7 +12,7 @@ from collections import Counter
 from lockstep.protocol.record import Phase
 from tests.promises import history
 from tests.simulation.faults import FAULTS
-from tests.simulation.ordering import give_orders, give_orders_apart
+from tests.simulation.ordering import give_orders, give_orders_apart, give_orders_with_wrong_dates
 from tests.simulation.resting import rest
 from tests.simulation.scenario import elastic_gangs, gangs, heal, play, shuffle
 from tests.simulation.sickness import sicken
@@ -92,6 +92,13 @@ def main():
         action="store_const",
         const=give_orders_apart,
         help="the same, while machines are given up and return",
+    )
+    parser.add_argument(
+        "--wrong-dates",
+        dest="play",
+        action="store_const",
+        const=give_orders_with_wrong_dates,
+        help="the same, with wrong clocks and an emptied disk",
     )
     parser.add_argument(
         "--gangs", dest="kind", action="store_const", const=gangs, help="simulate with gangs"

@@ -4,6 +4,7 @@ Every check holds at all times. A ledger that replaces another gets the next num
 about order is judged among the writes to one ledger.
 """
 
+import math
 import re
 from collections import Counter, defaultdict
 
@@ -35,6 +36,7 @@ class Audit:
         self.failures = defaultdict(list)  # By run: its record at each time that it failed.
         self.published = defaultdict(lambda: -1)  # The most that any ledger ever said.
         self.published_at = defaultdict(list)
+        self._steered_from = {}  # By run and attempt, after that had stopped.
         self.changed_at = {}  # When each run last moved on.
         self.recoveries = 0
         self.searches = Counter()  # By stopped run: its generations since a fault began or ended.
@@ -181,6 +183,9 @@ class Audit:
         self._check_layouts(old, record)
         if record.phase is Phase.FAILED and (old.phase, old.error) != (record.phase, record.error):
             self.failures[run].append(record)
+        for change in record.spec.steering[len(old.spec.steering) :] * (not old.phase.active):
+            first = self._steered_from.get((run, old.attempt), change.step)
+            self._steered_from[run, old.attempt] = min(first, change.step)
         if record.error != old.error:
             self._check_loss(old, record)
         if old.phase is Phase.FAILED and not record.phase.stopped:
@@ -224,7 +229,7 @@ class Audit:
     def _check_loss(self, old, record):
         """A run does not end before a saved step whose result is stored, with its settings."""
         lost = re.search(r"step (\d+)'s snapshot is lost", record.error)
-        if lost and old.is_outdated(old.attempt, int(lost[1])):
+        if lost and self._steered_from.get((old.id, old.attempt), math.inf) <= int(lost[1]):
             return
         if lost and record.published < int(lost[1]) <= record.saved:
             steps = range(record.published + 1, int(lost[1]) + 1)

@@ -184,6 +184,8 @@ class GangPool(Pool):
         [state] = _mix(0, program._chunks(inputs + noise))
         blobs = {"state": program._blob(state, True), "parent": program._blob(states[rank], True)}
         digest = digest_of(turn.step, rank, blobs)
+        if fate == "errs":
+            self._agent.host._world.wrong_pieces.add(digest.hex())
         if turn.wants_state:
             blobs[STATE + "image"] = image = pickle.loads(pickle.dumps(blobs["state"]))
             image.nbytes = program.state_bytes

@@ -33,12 +33,17 @@ def give_orders(seed, nodes=None, faults=None):
     return _outcome(world, lambda: _Operator(world.reach(1)).play())
 
 
-def give_orders_apart(seed, nodes=None, faults=None):
+def give_orders_apart(seed, nodes=None, faults=None, kind=StoryWithRightClocks):
     """The machines that are off are given up, and return. The run never gets its nodes."""
     count = nodes or 2 + seed % 6
-    world = StoryWithRightClocks(count, seed=seed, steps=_STEPS, nodes_min=count + 1)
+    world = kind(count, seed=seed, steps=_STEPS, nodes_min=count + 1)
     world.wait(10)
     return _outcome(world, _HastyOperator(world).play)
+
+
+def give_orders_with_wrong_dates(seed, nodes=None, faults=None):
+    """Disks are emptied too."""
+    return give_orders_apart(seed, nodes, faults, Story)
 
 
 def _outcome(world, play):
@@ -79,7 +84,7 @@ class _Operator:
         mishaps = [self._switch, self._switch, self._restore, self._fail_over, self._empty_disk]
         problems = []
         for _ in range(random.randint(6, 14)):
-            self._backups.append(dict(world.ledger.keys))
+            self._back_up()
             attempt = world.record.attempt
             for mishap in random.sample(mishaps, random.randint(0, 3)):
                 mishap()
@@ -162,9 +167,13 @@ class _Operator:
 
     def _restore(self):
         self._world.begin(faults.kill_controllers, 0.2)
-        backup = dict(self._world.random.choice(self._backups))
-        self._world.begin(faults.restore_ledger, 0.1, backup)
+        number = self._world.random.choice(range(len(self._backups)))
+        self._world.begin(faults.restore_ledger, 0.1, dict(self._backups[number]))
         self._world.wait(0.3)
+        return number
+
+    def _back_up(self):
+        self._backups.append(dict(self._world.ledger.keys))
 
     def _fail_over(self):
         self._world.begin(faults.kill_leader, 0.2)
@@ -187,6 +196,7 @@ class _HastyOperator(_Operator):
         super().__init__(world)
         self._given = []  # The states that each order asked for, and the orders that it knew of.
         self._heard = defaultdict(set)  # By host: the numbers of the orders that it surely knows.
+        self._in_ledger, self._in_backups = set(), [set()]
 
     def _of_run(self, record):
         """A run may stop and ask only if two of its orders clash that knew not of each other."""
@@ -197,6 +207,12 @@ class _HastyOperator(_Operator):
             assert len(self._standing(subject)) > 1, record.error
             states = {key: each for key, each in states.items() if key not in (subject, "stopped")}
         return states
+
+    def _judge(self, states):
+        """Only the dates rank two drains that knew not of each other."""
+        for host in () if self._world.has_right_clocks else self._world.hosts:
+            self._allowed[host.name] |= self._standing(host.name)
+        return super()._judge(states)
 
     def _standing(self, subject):
         """What the orders for a subject asked for, of which no later such order knew."""
@@ -210,12 +226,32 @@ class _HastyOperator(_Operator):
             status = call(self._world, client.Drain(name, give_up=True))
             is_confirmed = isinstance(status, client.ClusterStatus) and not status.absent_voters
             self._allowed[name] = {True} | (set() if is_confirmed else self._allowed[name])
-        on = [host.name for host in self._world.hosts if host.agent]
-        known = set().union(*(self._heard[name] for name in on))
+            self._note({name: True})
         if reply := super()._order(request, **states):
-            self._heard |= dict.fromkeys(on, known | {len(self._given)})
-            self._given.append((states, known))
+            self._note(states)
         return reply
 
+    def _note(self, states):
+        """The ledger and the machines that are on now all know what any of them knew."""
+        on = [host.name for host in self._world.hosts if host.agent]
+        known = self._in_ledger.union(*(self._heard[name] for name in on))
+        self._in_ledger = known | {len(self._given)}
+        self._heard |= dict.fromkeys(on, self._in_ledger)
+        self._given.append((states, known))
+
+    def _back_up(self):
+        super()._back_up()
+        self._in_backups.append(self._in_ledger)
+
+    def _restore(self):
+        self._in_ledger = self._in_backups[super()._restore()]
+
     def _empty_disk(self):
-        """That machine may be the only one with an order."""
+        """Only if another machine has all its orders."""
+        hosts, heard = self._world.hosts, self._heard
+        off = next((host for host in hosts if host.agent is None), None)
+        if off is None or self._world.has_right_clocks or not self._spare_disks:
+            return
+        if any(heard[each.name] >= heard[off.name] for each in hosts if each is not off):
+            super()._empty_disk()
+            heard[off.name] = set()

@@ -2,6 +2,7 @@
 
 import re
 
+from tests.promises.history import Stored, of
 from tests.simulation.faults.script import changed, cut_links, everyone_in, links_between
 from tests.simulation.scenario import build
 from tests.simulation.verdict import judge
@@ -43,15 +44,30 @@ def sicken(seed, nodes=None, faults=None):
     world = build(seed, nodes, faults)
     random = world.random
     ailment = random.choice([kill_workers, hang_tasks, miscompute, crawl_disk, flap])
-    script = ailment(
-        world, random.choice([5, 20, 45]), random.choice(world.hosts), random.choice([0.1, 0.5, 1])
-    )
+    lasts_s, host = random.choice([5, 20, 45]), random.choice(world.hosts)
+    script = ailment(world, lasts_s, host, random.choice([0.1, 0.5, 1]))
     world.spawn(_counted(world, script, random.choice([0, random.uniform(0, 10)])))
     world.clock.run_for(0.001)
     problems = judge(world)
     if ailment is miscompute:
+        problems = [each for each in problems if not _is_caught_by_a_replay(world, each)]
         problems = [each for each in problems if not _is_named_or_unseen(world, each)]
+    if ailment is kill_workers and {e.machine for e in world.hosts if e.cores} == {host.machine}:
+        problems = [each for each in problems if not _is_killed_on(host, each)]
     return world, problems
+
+
+def _is_killed_on(host, problem):
+    """On the only machine with cores, nothing tells that from a program that crashes."""
+    return re.match(rf"\S+ failed: .* on {host.name}:\n.* was killed", problem)
+
+
+def _is_caught_by_a_replay(world, problem):
+    """A replay must stop the run if a wrong step was saved, and for no other cause."""
+    stop = re.match(r"\S+ failed: .*\nreplayed from the saved state", problem)
+    return stop and not world.wrong_pieces.isdisjoint(
+        each.digest for each in of(world.history, Stored)
+    )
 
 
 def _is_named_or_unseen(world, problem):

@@ -8,7 +8,12 @@ from lockstep.protocol import client, control
 from lockstep.protocol.layout import Topology
 from lockstep.protocol.record import LAG_STEPS_MAX, Phase
 from tests.simulation import faults
-from tests.simulation.ordering import StoryWithRightClocks, call, give_orders_apart
+from tests.simulation.ordering import (
+    StoryWithRightClocks,
+    call,
+    give_orders_apart,
+    give_orders_with_wrong_dates,
+)
 from tests.simulation.stories import RUN
 from tests.simulation.test_backups import restore, status_of
 from tests.simulation.test_orders import draining, held
@@ -143,3 +148,29 @@ def test_nodes_that_missed_a_stop_see_just_what_they_see_after_a_power_cut():
         return backup, stored, said
 
     assert life_after(False) == life_after(True)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_wrong_dates_decide_nothing_but_drains_that_knew_nothing_of_each_other(seed):
+    assert give_orders_with_wrong_dates(seed)[1] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the dates rank the two")
+def test_a_drain_from_a_clock_in_the_future_does_not_outrank_another_group_s_later_order():
+    story = StoryWithRightClocks(nodes=5, nodes_min=6)
+    story.wait(10)
+    backup, gone = dict(story.ledger.keys), story.hosts[2:]
+    leave_on(story, gone)
+    for each in story.controllers.values():
+        each.core._unix_offset_s += 1e6
+    story.begin(faults.kill_leader, 5)
+    call(story, client.Drain("node-0"), 10)
+    leave_on(story, story.hosts[:2])
+    restore(story, backup)
+    fail_over_often(story)
+    for host in gone:
+        call(story, client.Drain(host.name, give_up=True), 10)
+    call(story, client.Drain("node-0", draining=False))
+    leave_on(story, story.hosts)
+    story.wait(20)
+    assert "node-0" not in draining(story)

@@ -47,6 +47,7 @@ class World:
         self.restarted = set()  # The names of the nodes that have.
         self.damaged = set()  # And of those with a copy that went bad.
         self.erring = set()  # And of those that have computed wrong numbers.
+        self.wrong_pieces = set()  # The digests of those that their ranks have miscomputed.
         self.victim = None  # The last host that a fault struck.
         self.retired = None  # A host that was drained for good.
         self.retired_in_calm = False
