@@ -229,7 +229,12 @@ class _HastyOperator(_Operator):
             self._note({name: True})
         if reply := super()._order(request, **states):
             self._note(states)
+            if "steps" in states and not self._has_a_record_on():
+                self._given.append(({"steps": "lost, if the ledger is"}, set()))
         return reply
+
+    def _has_a_record_on(self):
+        return any(RUN in host.disk.records for host in self._world.hosts if host.agent)
 
     def _note(self, states):
         """The ledger and the machines that are on now all know what any of them knew."""

@@ -2,11 +2,9 @@
 
 from lockstep.protocol.doubts import spoilt
 from tests.simulation import sickness
-from tests.simulation.test_open_faults import open_fault
 from tests.simulation.test_wrong_numbers import FOR_EVER_S, started
 
 
-@open_fault(reason="the task may just depend on its host")
 def test_steps_with_wrong_numbers_are_no_success():
     story = started(2)
     story.begin(sickness.miscompute, FOR_EVER_S, story.hosts[1])

@@ -197,6 +197,20 @@ def test_a_node_that_goes_wrong_is_found_and_its_steps_are_named():
     assert "node-1" not in story.record.plan.workers
 
 
+def test_a_fault_that_comes_and_goes_is_not_dated_by_the_last_probe_that_it_passed():
+    story = started(4, 8, costs_s=(0.2, 0.02)).reach(10)
+    story.run_until(lambda: story.new_steps()[-1].is_probed, every_s=0.001)
+    story.wait(0.3)
+    ail_ranks(story.hosts[1], "errs")
+    story.wait(0.5)
+    ail_ranks(story.hosts[1], "")
+    story.wait(10)
+    assert not story.record.doubts
+    ail_ranks(story.hosts[1], "errs")
+    story.run_until(lambda: any(each.last for each in story.record.doubts))
+    assert story.record.doubts[0].first <= first_wrong_step(story)
+
+
 def test_a_wrong_node_that_joins_in_a_replay_does_not_fail_the_run():
     story = GangStory(costs_s=(0.5, 0.001)).leave_out_states(4)
     ail_ranks(story.hosts[1], "errs", lambda turn: turn.is_replay)

@@ -316,9 +316,7 @@ class Run:
         if program is None or record.first_result:
             self._require_uploaded(record)
         if not changes:
-            if not record.phase.stopped and record.stop_after is not None:
-                self._await_stop(record)  # It would stop regardless.
-            return self._leader.ask(ask.Resume(self.id))
+            return self._resume_unchanged(record)
         old = record.spec
         spec = structs.replace(old, policy=Policy.parse(policy) if policy else old.policy)
         packed = None
@@ -440,6 +438,21 @@ class Run:
             warn_of_steering(record)
             stores.upload(self._leader, self._leader.ask(ask.Prepare(self.id)), packed)
         return self._leader.ask(ask.Resume(self.id, spec, packed.topology if packed else None))
+
+    def _resume_unchanged(self, record: RunRecord) -> RunStatus:
+        """A run that is about to stop ignores a resume. A restored ledger shows that only late."""
+        if record.phase.stopped or record.stop_after is None:
+            record = (status := self._leader.ask(ask.Resume(self.id))).record
+            is_paused_since = record.obeyed.paused > record.obeyed.resumed
+            if (
+                record.stop_after is None
+                or record.error
+                or is_paused_since
+                or not record.phase.active
+            ):
+                return status
+        self._await_stop(record)
+        return self._leader.ask(ask.Resume(self.id))
 
     def _await_stop(self, seen: RunRecord) -> None:
         """For a resume, which must undo no cancel or failure that its user has not seen."""

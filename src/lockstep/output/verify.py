@@ -24,9 +24,7 @@ class Verdict(Struct, frozen=True):
     steps: int  # Lines in results.jsonl.
     steps_planned: int
     problems: list[str]  # The first hundred. Without any, the folder is sound.
-    doubts: list[
-        str
-    ] = []  # Nodes disagreed on these steps. If one was outvoted, that is a problem.
+    doubts: list[str] = []  # Nodes disagreed on these steps. Wrong numbers are also a problem.
 
 
 @own_errors()
@@ -43,7 +41,7 @@ def verify(path: str | os.PathLike[str]) -> Verdict:
     problems = itertools.islice(_problems(out, provenance.first_step, promised), PROBLEMS_MAX)
     steps = sum(1 for _ in folder.whole_lines(out / folder.RESULTS))
     in_doubt = doubts.read(out)
-    found = [*(str(each) for each in in_doubt if each.outvoted), *problems]
+    found = [*(str(each) for each in in_doubt if each.spoils), *problems]
     return Verdict(provenance.first_step, steps, provenance.steps, found, [*map(str, in_doubt)])
 
 

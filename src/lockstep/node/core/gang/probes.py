@@ -30,6 +30,7 @@ class Ballot(NamedTuple):
     digests: tuple[bytes, ...]  # All that its ranks gave.
     worked_from: int
     cost_s: float
+    agreed_before: int = 0
 
 
 class Probes:
@@ -64,6 +65,7 @@ class Probes:
             tuple(sorted({each.digest for each in probed})),
             signature.worked_from or 0,
             max(each.cost_s for each in probed),
+            self._sampling.ranks_agreed_before,
         )
         count = functools.partial(self._count, record, step, self._hold(Side.SIMULATION, step))
         return msgspec.json.encode(ballot) + b"\n", count
@@ -79,7 +81,8 @@ class Probes:
         verdicts = [verdict for verdict in map(_odd_ones, kinds.values()) if verdict[0]]
         for odd, is_outvoted in verdicts:
             nodes, since = sorted(e.node for e in odd), min(e.worked_from for e in odd)
-            about = (tuple(nodes), NAME, since, is_outvoted, True)
+            agreed = min(record.compared, *(each.agreed_before for each in odd))
+            about = (tuple(nodes), NAME, since, is_outvoted, True, agreed)
             if self._here == nodes[0]:
                 self._found.append(Disagreement(record.id, record.generation, *about))
         [own] = (each for each in ballots if each.node == self._here)

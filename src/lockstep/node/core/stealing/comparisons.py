@@ -44,6 +44,7 @@ class _Trial:
     spares: list[str]  # The peers that have not been asked.
     digests: dict[str, bytes]  # Of this vote, by node.
     before: dict[str, bytes] = field(default_factory=dict)  # Of the vote before.
+    numbers: dict[str, bytes] = field(default_factory=dict)  # As `digests`, without any text.
     worked_from: dict[str, int] = field(default_factory=dict)
     agreed_before: dict[str, int] = field(default_factory=dict)
     asked: dict[str, int] = field(default_factory=dict)
@@ -143,7 +144,7 @@ class Comparisons:
         del trial.asked[node]
         # Libraries choose their code by the processor, and the last digits follow.
         if answer.signature and answer.signature.processor == self._sampling.signature.processor:
-            trial.digests[node] = answer.digest
+            trial.digests[node], trial.numbers[node] = answer.digest, answer.numbers
             trial.agreed_before[node] = answer.signature.agreed_before
             first = answer.signature.worked_from
             trial.worked_from[node] = self._reruns.record.spec.steps if first is None else first
@@ -195,7 +196,8 @@ class Comparisons:
             since = min(trial.worked_from.get(node, 0) for node in odd)
             agreed = min(trial.agreed_before.get(node, 0) for node in odd)
             about = (tuple(sorted(odd)), trial.name, since, has_majority, is_steady, agreed)
-            self.found.append(Disagreement(record.id, record.generation, *about))
+            in_numbers = len({trial.numbers[node] for node in digests}) > 1
+            self.found.append(Disagreement(record.id, record.generation, *about, in_numbers))
             if not has_majority:  # Otherwise the step is held until the recovery.
                 self._give_up(trial)
 

@@ -6,7 +6,7 @@ and on the run's last step.
 """
 
 import math
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -20,6 +20,7 @@ from lockstep.protocol.record import RunRecord
 _SHARE = 0.004  # Of the wall time, for each of the two programs, if all cores wait for a sample.
 _SLIGHT_S = 0.1  # Any run can afford a last sample of this length.
 _NAMES_MAX = 32  # After a sample's first step. Names that hold a step's number never repeat.
+_PROBES_DOUBTED = 16  # A fault that comes and goes may pass so many in a row.
 _REMEMBERED_MAX = 1 << 16
 _FOLLOWED_MAX = 4096  # Each report looks at them all.
 
@@ -80,6 +81,7 @@ class Sampling:
         self._vouched: dict[Side, int] = {}
         self._agreed: dict[tuple[Side, str], int] = {}  # As `compared`, for each task by itself.
         self._unchecked = [_Unchecked() for _ in Side]
+        self._probed = deque([0], _PROBES_DOUBTED + 1)  # The step after each of the last good ones.
         self._inherited = 0  # For the tasks that only an earlier process can have compared.
 
     @property
@@ -105,7 +107,14 @@ class Sampling:
         """An earlier process of this node has worked for the run, from a step that nobody knows."""
         self.signature.worked_from, self._inherited = 0, compared
 
+    @property
+    def ranks_agreed_before(self) -> int:
+        """For when they fail a probe, which does not show whether their fault is steady."""
+        return self._probed[0]
+
     def vouch_for_ranks(self, before: int) -> None:
+        if before > self._probed[-1]:
+            self._probed.append(before)
         self._vouched[Side.SIMULATION] = max(before, self._vouched.get(Side.SIMULATION, 0))
 
     def follow(self, old: RunRecord, record: RunRecord, works: bool) -> None:

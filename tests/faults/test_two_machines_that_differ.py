@@ -1,0 +1,49 @@
+"""No third machine can judge. Other numbers are no success, but a task may name its host."""
+
+import pytest
+
+from tests.faults.test_ailing_nodes import lockstep, published
+
+PROGRAM = """
+import os
+from pathlib import Path
+
+import numpy as np
+
+import lockstep
+
+@lockstep.task
+def advance():
+    node = next(each for each in Path.cwd().parts if each.startswith("node-"))
+    x = 1 + 1e-9 * (node == "node-001")
+    return {value}
+
+program = lockstep.Program(
+    simulate=lambda step: step.save("state", advance()),
+    analyse=lambda step: step.publish("x", step.number),
+    partitions=2,
+    steps=3,
+)
+"""
+
+
+@pytest.mark.parametrize(
+    ("value", "fails"),
+    [
+        ("x", True),
+        ("np.full(3, x)", True),
+        ('{"node": node, "x": np.float32(1e9 * (x - 1))}', True),
+        ("[x] * 10_000", True),
+        ('{"node": node, "pid": os.getpid(), "x": np.ones(1000), "y": 0.5}', False),
+        ("os.getpid()", False),
+    ],
+    ids=["float", "array", "scalar", "long list", "names", "pid"],
+)
+def test_only_other_numbers_fail_the_run_and_verify(tmp_path, value, fails):
+    (tmp_path / "sim.py").write_text(PROGRAM.format(value=value))
+    shape = ("--nodes", 2, "--cores", 1, "--virtual-cores")
+    done = lockstep(tmp_path, "run", "sim.py", *shape, "--out", "out")
+    assert done.returncode == fails, done.stderr
+    assert published(tmp_path) == [0, 1, 2]
+    assert lockstep(tmp_path, "verify", "out").returncode == fails
+    assert ("differ on task advance in their numbers" in done.stderr) == fails
