@@ -135,7 +135,7 @@ class _Operator:
 
     def _resume(self):
         status = self._order(client.Resume(RUN), stopped=False)
-        if status and status.record.stop_after is not None:  # It came before a pause had ended.
+        if status and status.record.stop_after is not None:  # The real client has yet to repeat it.
             self._allowed["stopped"].add(True)
 
     def _change(self):

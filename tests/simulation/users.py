@@ -124,6 +124,9 @@ class Owner(Client):
                 continue
             if unknown:
                 status = yield from self.ask(submit)
+                if status == client.Refused(f"run {self.run} exists already"):
+                    assert self._world.audit.records[self.run].spec != self._spec
+                    continue  # A node has just brought it back, as someone had changed it.
                 assert isinstance(status, client.RunStatus), status
                 if (yield from self.upload(status)):
                     submit = client.Submit(self.run, self._spec)

@@ -444,12 +444,7 @@ class Run:
         if record.phase.stopped or record.stop_after is None:
             record = (status := self._leader.ask(ask.Resume(self.id))).record
             is_paused_since = record.obeyed.paused > record.obeyed.resumed
-            if (
-                record.stop_after is None
-                or record.error
-                or is_paused_since
-                or not record.phase.active
-            ):
+            if record.stop_after is None or record.error or is_paused_since:
                 return status
         self._await_stop(record)
         return self._leader.ask(ask.Resume(self.id))
