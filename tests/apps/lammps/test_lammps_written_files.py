@@ -22,6 +22,7 @@ pytest.importorskip("lammps")
 INPUTS = {
     "old.txt": "Loop time of 7\n",
     **{f"s.{timestep}": f"old {timestep}\n" for timestep in (0, 5, 15, 95)},
+    "1.5E+00": "old\n",
     "u/v/old.txt": "deep\n",
     "cell.in": "variable a equal 7\n",
     "times.txt": "".join(f"{each}\n" for each in range(7, 50, 7)),
@@ -39,6 +40,11 @@ SCRIPTS = {
     "an appended file two folders down": "shell cd u/v; run 15; print a append old.txt",
     "one that only a result leads to": "shell cd u; shell cd v; variable x equal $(x[2]); run 15; "
     "if '$(x[2]) != $x' then 'print a append old.txt'",
+    "a question that only a result leads to": "shell cd u; shell cd v; variable x equal $(x[2]); "
+    "run 15; if '$(x[2]) == $x' then quit; print $(is_file(old.txt)) file a.txt",
+    "a number with a capital E": "run 15; print a append $(1.5:%.1E)",
+    "an old frame that maxfiles removes": "dump 1 all atom 5 s.*; dump_modify 1 maxfiles 2; "
+    "run 15; variable n equal $(is_file(s.0)); print $n file s.0; print $n file s.5",
     "an appended file in a moved folder": "shell mv u w; run 15; print a append w/v/old.txt",
     "a roll-back": "restart 10 r.*; run 35; shell rm r.30; clear; read_restart r.*; "
     "print $(step) file r.30",

@@ -20,7 +20,7 @@ from lockstep.apps.lammps.script import Line, commands_in, is_label
 # No script has these characters.
 _NUMBER, _ANY, _NEWEST, _PART, _WITHIN, _TIMESTEP = "\1", "\2", "\3", "\4", "\5", "\6"
 _WILDCARDS = {
-    _NUMBER: r"[-+. \de]+",
+    _NUMBER: r"[-+. \deE]+",
     _ANY: ".*",
     _NEWEST: r"(\d+)",
     _PART: r"(?:base|\d+)",
@@ -158,8 +158,13 @@ class FileNames(Struct):
         return self._patterns(word for each in commands for word in each[2:])
 
     def entered_folders(self) -> set[str]:
-        commands = (each for each in _commands(self._all()) if each[:2] == ["shell", "cd"])
-        return {text for each in commands for text in self._spellings(each[-1], ())}
+        """Where each `shell cd` leads by itself, and after all those that stand before it."""
+        found, present = set[str](), Patterns([""])
+        for each in (e for e in _commands(self._all()) if e[:2] == ["shell", "cd"]):
+            named = Patterns(self._spellings(each[-1], ()))
+            present = named.within(present if len(named) * len(present) < _SPELLINGS_MAX else [""])
+            found |= named | present
+        return found
 
     def destinations(self) -> Patterns:
         """Of `shell mv` and `cp`, where the name does not tell a folder from a file."""

@@ -69,6 +69,7 @@ class Inputs(Mapping[str, Path]):
         for name in named.examples():
             if name not in self.given and "/" in name:
                 self.get(in_lab(name))
+        self._find(self.names.surely_files().within(self.names.entered_folders()))
         self._refuse_folders(PurePath(script).name)
         self._home = self[PurePath(script).name].parent
         self.refuse_aliases(self.names.surely_files().examples())
@@ -133,9 +134,10 @@ class Inputs(Mapping[str, Path]):
         self._read, self._written = self.names.read(), self.names.written()
         self._refuse_large_since(sys.maxsize)
 
-    def settle_appended(self, earliest: int, entered: set[str]) -> None:
+    def settle(self, earliest: int, entered: set[str]) -> None:
         """By what a rehearsal has seen. Of a series, files before `earliest` stay at home."""
         if entered:
+            self._find(self.names.surely_files().within(entered))
             self._take_appended(entered)
         self._refuse_large_since(earliest)
         for name in self._older(self.appended, earliest):

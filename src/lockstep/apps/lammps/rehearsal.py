@@ -146,7 +146,7 @@ def _survey(request: Request, variables: dict[str, str]) -> Survey:
             except _BeginAgain:
                 survey.set_up = []
                 survey.steps = survey.unpublished_bytes = survey.iterations = 0
-    inputs.settle_appended(survey.earliest or 0, instance.files.visited)
+    inputs.settle(survey.earliest or 0, instance.files.visited)
     inputs.refuse_large(instance.files.continued)
     inputs.refuse_aliases(instance.files.wanted)
     survey.unpublished_bytes += sum(instance.files.inherited.values())

@@ -169,6 +169,12 @@ class Files:
         self._has_news = True
         return 0
 
+    def unlink(self, name: str) -> int:
+        """Like `remove`, but the script does not find an input of that name either."""
+        if self._travelling(self.full_name(name)):
+            self._forgotten.add(self._local(name))
+        return self.remove(name)
+
     def rename(self, old: str, new: str) -> int:
         old, new = self._local(old), self._places.claim(self.full_name(new))
         Path(old).rename(new)
@@ -186,7 +192,7 @@ class Files:
         self.visited.add(self._entered)
 
     def forget(self, name: str) -> None:
-        """Like `remove`, but the script does not find an input of that name either."""
+        """Like `unlink`, also for an input that only a later line would take on."""
         local = self._local(name)
         if any(self._places.of(each.name) == local for each in self._streams.values()):
             raise ranks.own_error(

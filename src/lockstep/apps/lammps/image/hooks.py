@@ -310,7 +310,7 @@ class Hooked:
                 name: self._refusing(name, failure)
                 for name, failure in outside.refused(self._lammps.imports()).items()
             },
-            **dict.fromkeys(("remove", "unlink"), self._on_files(Files.remove, 1, c_int)),
+            **dict.fromkeys(("remove", "unlink"), self._on_files(Files.unlink, 1, c_int)),
             **dict.fromkeys(("gzopen", "gzopen64"), self._on_files(Files.open_gzip, 2)),
             **dict.fromkeys(("readdir", "readdir64"), self._on_files(Files.next_entry, 0)),
             "dlopen": CFUNCTYPE(c_void_p, c_char_p)(self._open_plugin),
