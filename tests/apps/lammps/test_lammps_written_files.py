@@ -22,6 +22,7 @@ pytest.importorskip("lammps")
 INPUTS = {
     "old.txt": "Loop time of 7\n",
     **{f"s.{timestep}": f"old {timestep}\n" for timestep in (0, 5, 15, 95)},
+    "u/v/flag": "set\n",
     "1.5E+00": "old\n",
     "u/v/old.txt": "deep\n",
     "cell.in": "variable a equal 7\n",
@@ -39,9 +40,9 @@ SCRIPTS = {
     f"reset_timestep 0; {SERIES}; run 15",
     "an appended file two folders down": "shell cd u/v; run 15; print a append old.txt",
     "one that only a result leads to": "shell cd u; shell cd v; variable x equal $(x[2]); run 15; "
-    "if '$(x[2]) != $x' then 'print a append old.txt'",
+    "if '$(x[2]-v_x) != 0' then 'print a append old.txt'",
     "a question that only a result leads to": "shell cd u; shell cd v; variable x equal $(x[2]); "
-    "run 15; if '$(x[2]) == $x' then quit; print $(is_file(old.txt)) file a.txt",
+    "run 15; if '$(x[2]-v_x) != 0' then 'print $(is_file(flag)) file a.txt'",
     "a number with a capital E": "run 15; print a append $(1.5:%.1E)",
     "an old frame that maxfiles removes": "dump 1 all atom 5 s.*; dump_modify 1 maxfiles 2; "
     "run 15; variable n equal $(is_file(s.0)); print $n file s.0; print $n file s.5",
