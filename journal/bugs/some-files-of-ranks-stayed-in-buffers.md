@@ -7,7 +7,7 @@
 **Cause and fix.** The rule stays that a step's bytes leave the process before the step is saved. These had escaped it:
 
 - libstdc++ keeps no list of its streams. Two entries in the virtual table of `std::filebuf` now note each one that is written to. Before a flush, a read that cannot crash shows whether it still exists.
-- Python's compressed files have no locks, so they were skipped if there were threads. In a rank, their classes now take one.
+- Python's compressed files have no locks, so they were skipped if there were threads. In a rank, their classes now take one. Holding it while flushing a `BufferedWriter` on top was a deadlock.
 - A compressed file from the loading is shared by all ranks of a node, and none closed it. The fork server now ends its first stream, and each rank adds whole ones.
 - A rotating handler opened its next file in the node's copy of the program. It now gets the path in the working folder.
 
@@ -18,5 +18,5 @@ Replacing `filebuf::open` by name would miss streams that move, and break librar
 
 **Cost.** A lock for each write to a C++ stream.
 
-**Still open.** C++ streams of libc++ or of a static libstdc++, and one to which another thread wrote last.
+**Still open.** C++ streams of libc++ or of a static libstdc++, wide ones, `cout` after `sync_with_stdio(false)`, and one to which another thread wrote last.
 A compressor behind a pipe, which nothing can tell to flush. Letting it finish after a stop would not help when its node is killed, and later ranks may have copied its file by then.

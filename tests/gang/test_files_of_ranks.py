@@ -68,6 +68,56 @@ def test_later_ranks_find_the_files_times_and_links(tmp_path):
     assert (written / "latest").read_text() == "2"
 
 
+def test_links_to_folders_inputs_and_scratch_let_later_ranks_go_on(tmp_path):
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data/table").write_text("42")
+    code = """
+    TABLE = lockstep.input_file("data/table")
+    def main(rank):
+        os.makedirs("own", exist_ok=True), os.symlink("own", "made in each start")
+        Path("outside").exists() or os.symlink(HERE / "data", "outside")
+        for step in rank.steps():
+            os.symlink("own", f"at-{step.number}")
+            step.number or os.symlink(TABLE, "own/input")
+            Path("scratch").exists() or os.symlink(rank.scratch, "scratch")
+            step.save("x", Path("outside/table").read_text() + Path("at-0/input").read_text())
+    """
+    for steps in (1, 2):
+        run_locally(tmp_path, code, steps, ranks=1)
+    assert (tmp_path / "out/results.jsonl").read_text().count("4242") == 2
+
+
+def test_a_thread_may_write_to_a_compressed_file_through_a_buffer(cluster, tmp_path):
+    code = """
+    import gzip, io
+    from concurrent.futures import ThreadPoolExecutor
+    def main(rank):
+        with io.BufferedWriter(gzip.open(HERE / "t", "ab")) as file, ThreadPoolExecutor(1) as pool:
+            for step in rank.steps():
+                pool.submit(np.savetxt, file, np.random.random((10_000, 3))), time.sleep(0.02)
+                step.save("x", 0)
+    """
+    run = cluster.submit(gang(tmp_path, code, 1, 10, mpi=False))
+    eventually(lambda: run.status().record.published == 9)
+
+
+def test_a_late_node_does_not_empty_a_file_that_all_ranks_open(tmp_path):
+    code = """
+    from lockstep.worker.gang.working_folder import WorkingFolder
+    def late(self, bundle, gang, launch, *more, start=WorkingFolder.__init__):
+        while launch.owners[:1] != bytes([launch.node]) and not (HERE / "out/written/top").exists():
+            time.sleep(0.01)
+        start(self, bundle, gang, launch, *more)
+    if 'bundles' in Path(__file__).parts:  # On a node.
+        WorkingFolder.__init__ = late
+    def main(rank):
+        Path("top").write_text("" if rank.number else "of rank 0")
+        for step in rank.steps():
+            step.save("x", 0)
+    """
+    assert (run_locally(tmp_path, code, 1) / "top").read_text() == "of rank 0"
+
+
 def test_a_file_that_later_ranks_empty_is_empty(tmp_path):
     code = """
     def main(rank):

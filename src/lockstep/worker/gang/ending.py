@@ -185,7 +185,8 @@ def _innermost(file: Any) -> Any:
 
 
 def _lock_below(file: Any) -> contextlib.AbstractContextManager[object]:
-    is_compressed = compressed.is_compressed(inner := _innermost(file))
+    """Keeps a thread's text in order. A buffer has its own lock, which must be taken first."""
+    is_compressed = compressed.is_compressed(inner := getattr(file, "buffer", file))
     return compressed.lock_of(inner) if is_compressed else contextlib.nullcontext()
 
 

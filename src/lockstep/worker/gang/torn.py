@@ -21,13 +21,9 @@ _ENTRY, _ENTRY_MARK, _DIRECTORY_MARK = struct.Struct("<4s5H3I2H"), b"PK\3\4", b"
 _SIZES_FOLLOW, _UTF_8, _ZIP64 = 1 << 3, 1 << 11, 0xFFFFFFFF
 
 
-def has_compressed_name(path: Path) -> bool:
-    return path.suffix in _READERS
-
-
 def mend(path: Path) -> None:
     with path.open("r+b") as file:
-        if has_compressed_name(path):
+        if path.suffix in _READERS:
             _mend_streams(file, path.suffix)
         elif path.suffix in (".zip", ".npz"):
             _mend_zip(file)

@@ -50,6 +50,7 @@ class WorkingFolder:
     ) -> None:
         """The program has `opened` those descriptors for writing while it loaded."""
         self._bundle, self._launch = bundle.resolve(), launch
+        self._scratch = scratch.parent
         self._program = entry_of(self._bundle).parent
         self._kept = Path(name) if (name := os.environ.get(WRITTEN_VARIABLE)) else None
         self._earlier = _versions(self._kept) if self._kept else {}  # Of other launches.
@@ -97,7 +98,7 @@ class WorkingFolder:
             has_changed = version != before.get(name) or name in self._mapped
             if has_changed and self._kept and not name.startswith("../"):
                 with _locked(self._kept):
-                    self._update(name, self._kept)
+                    self._update(name, self._kept, name in before and before[name].nbytes > 0)
             elif has_changed and version and version.nbytes:
                 raise ProgramError(
                     f"a rank has written {name}, which would be lost: only `lockstep run` keeps "
@@ -131,7 +132,7 @@ class WorkingFolder:
 
     def _is_log(self, fd: int, path: Path) -> bool:
         appends = bool(fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND)
-        return appends and path.is_relative_to(self._bundle) and not torn.has_compressed_name(path)
+        return appends and path.is_relative_to(self._bundle)
 
     def _look(self) -> dict[str, _Version]:
         found = _versions(self._top).items()
@@ -152,7 +153,7 @@ class WorkingFolder:
                 maps += Path(f"/proc/{thread}/maps").read_bytes()
         return {name for name in copied if os.fsencode(f"/{name}\n") in maps}
 
-    def _update(self, name: str, kept: Path) -> None:
+    def _update(self, name: str, kept: Path, had_bytes: bool = False) -> None:
         kept_name = self._kept_as.get(name, name)
         source, target = self._path / name, kept / kept_name
         inode = target.exists() and target.stat().st_ino
@@ -164,7 +165,8 @@ class WorkingFolder:
             elif is_own or is_earlier or (inode and not target.stat().st_size):
                 target.unlink()
             return
-        if inode and not (is_own or is_earlier or self._seen[name].nbytes):
+        is_emptied = is_earlier and had_bytes and self._is_ours_alone(target)
+        if inode and not (is_own or is_emptied or self._seen[name].nbytes):
             return  # All may open what one writes.
         if inode and not is_own and target.stat().st_size:
             if not is_earlier:
@@ -183,21 +185,27 @@ class WorkingFolder:
             _put(source, target)
         self._own[name] = target.stat().st_ino
 
+    def _is_ours_alone(self, target: Path) -> bool:
+        """A node that starts late takes another node's new file for that of an earlier launch."""
+        return len(self._launch.hosts) == 1 or not (self._is_starting or target.stat().st_nlink > 1)
+
     def _drop_old_links(self, kept: Path) -> dict[str, str]:
-        """Returns the symbolic links that the last turn has made."""
+        """Returns the links that the last step has made. Each start makes its own again."""
         before, self._links = self._links, _links(self._path)
         for name in before.keys() - self._links.keys():
             if (kept / name).is_symlink():
                 (kept / name).unlink(missing_ok=True)
-        return dict(self._links.items() - before.items())
+        return {} if self._is_starting else dict(self._links.items() - before.items())
 
     def _keep_link(self, name: str, text: str, kept: Path) -> None:
-        folder = (self._path / name).parent
-        is_to_input = not Path(os.path.realpath(folder / text)).is_relative_to(self._top.resolve())
-        if is_to_input and self._is_starting:  # Each start of `main` makes it again.
+        link = self._path / name
+        goal = Path(os.path.normpath(link.parent / text))
+        if goal.is_relative_to(self._bundle) and not goal.is_relative_to(self._top):
+            goal = self._top / goal.relative_to(self._bundle)  # Each launch has the input there.
+        if goal.is_relative_to(self._top) and goal != link:
+            text = os.path.relpath(goal, link.parent)
+        elif goal == link or goal.is_relative_to(self._scratch):
             return
-        if (goal := Path(os.path.normpath(folder / text))).is_relative_to(self._path):
-            text = os.path.relpath(goal, folder)
         with _locked(kept):
             if (kept / name).exists() and not (kept / name).is_symlink():
                 self._set_aside(kept / name)
@@ -241,7 +249,8 @@ def _versions(folder: Path) -> dict[str, _Version]:
 
 def _folders(top: Path) -> set[Path]:
     found = (Path(parent, name) for parent, names, _ in os.walk(top) for name in names)
-    return {each.relative_to(top) for each in found if not each.name.startswith(_SKIPPED)}
+    real = (each for each in found if not each.is_symlink())
+    return {each.relative_to(top) for each in real if not each.name.startswith(_SKIPPED)}
 
 
 def _links(top: Path) -> dict[str, str]:
