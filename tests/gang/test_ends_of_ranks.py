@@ -140,5 +140,7 @@ def test_an_inline_rank_may_work_on_after_its_loop(tmp_path, loop, rest):
 
 
 def test_but_it_may_not_wait_for_one_that_has_left(tmp_path):
-    ended = run_inline(tmp_path, "while step := rank.begin_step()", "MPI.COMM_WORLD.Barrier()")
+    ended = run_inline(
+        tmp_path, "while step := rank.begin_step()", "MPI.COMM_WORLD.Recv(np.ones(1))"
+    )
     assert work.LEFT_ALONE.format(1) in ended.stderr
