@@ -54,6 +54,14 @@ def write_private(path: Path, content: bytes, durable: bool = True, replace: boo
         sync(path.parent)
 
 
+def ensure_private(path: Path, content: bytes) -> None:
+    """As `write_private`, but it needs no room on the disk if the file is right already."""
+    with contextlib.suppress(OSError):
+        if path.lstat().st_mode & 0o777 == 0o600 and path.read_bytes() == content:
+            return
+    write_private(path, content)
+
+
 @contextlib.contextmanager
 def _draft(path: Path, racing: bool, fs: FileSystem = LOCAL) -> Iterator[Path]:
     """A lone writer always uses the same name, and so clears what its last crash left."""

@@ -18,7 +18,7 @@ from lockstep.cluster.hosts.hosts import (
     read_share,
 )
 from lockstep.cluster.supervisor import Service, Supervisor, Tier, arguments
-from lockstep.durable import write_private
+from lockstep.durable import ensure_private
 from lockstep.errors import LockstepError
 from lockstep.folders import remove_tree
 from lockstep.ledger.interface import Unavailable
@@ -59,7 +59,7 @@ def run(share: Share, adopt: bool = False) -> None:
     if not adopt:
         _take_data(share)
     with daemon.claim(folder):
-        write_private(folder / "share.json", msgspec.json.encode(share))
+        ensure_private(folder / "share.json", msgspec.json.encode(share))
         if Role.NODE in share.credentials:
             revocations.plant(folder / "node", share.revoked)
         with Supervisor(_services(share, folder), folder / "logs") as supervisor:
@@ -75,7 +75,7 @@ def start(share: Share) -> None:
         return
     _take_data(share)
     with daemon.claim(folder):
-        write_private(folder / "share.json", content)
+        ensure_private(folder / "share.json", content)
     daemon.detach(folder, ["cluster", "host", "run", str(folder / "share.json")])
 
 
@@ -186,7 +186,7 @@ def _take_data(share: Share) -> None:
             f"{folder} has data of another cluster: choose another `data`. "
             "If the data is this cluster's, delete share.json in that folder"
         )
-    write_private(folder / f"{_FORMER}{before.cluster}", b"")
+    ensure_private(folder / f"{_FORMER}{before.cluster}", b"")
 
 
 def _has_data(share: Share) -> bool:
@@ -200,7 +200,7 @@ def _services(share: Share, folder: Path) -> list[Service]:
 
     def add(role: Role, tier: Tier, options: dict[str, object]) -> None:
         credential = folder / f"{role}.pem"
-        write_private(credential, share.credentials[role].encode())
+        ensure_private(credential, share.credentials[role].encode())
         services.append(Service(role, tier, arguments(role, options | {"credential": credential})))
 
     if Role.ETCD in share.credentials:
