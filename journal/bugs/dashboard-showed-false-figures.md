@@ -6,7 +6,7 @@
 
 **Cause.** Each display had been made for a run whose values, views and cluster never change.
 
-**Fix.** Such a null gets no plot, and such a line has its points marked. The delays follow the slider. A member's name has its parameters, its folder knows its cluster, and a sweep's own folder is refused with a hint. No image stands in from before a change of views. Nodes say whether their cores are virtual.
+**Fix.** Such a null gets no plot, and such a line has its points marked. The delays follow the slider. A member's name has its parameters, which for a factory come from `sweep.json`. Its folder knows its cluster, and a sweep's own folder is refused with a hint. No image stands in from before a change of views. Nodes say whether their cores are virtual.
 
 **Test.** `tests/dashboard/test_values_that_come_and_go.py`.
 

@@ -10,7 +10,7 @@ import pytest
 from msgspec import structs
 
 import lockstep
-from lockstep.client import checkpoint, rewind, stores
+from lockstep.client import checkpoint, feed, remote, rewind, stores
 from lockstep.client.packing import Packed
 from lockstep.net.vault_client import Unavailable
 from lockstep.output import folder
@@ -311,3 +311,24 @@ def test_a_checkpoint_goes_on_with_a_change_that_its_folder_has_not_seen(
 
 def test_a_fetch_takes_one_folder(cli):
     assert "one folder" in cli("fetch", "some-run", "a", "--out", "b", code=2)
+
+
+def test_a_change_is_checked_again_if_the_run_passes_an_earlier_one(
+    cluster, tmp_path, file, monkeypatch
+):
+    (hold := tmp_path / "hold").touch()
+    planned = growing.steering(tmp_path / "planned.json", (9, 1))
+    run = cluster.submit(growing.write(file, 100_000), steering=planned)
+
+    def check_slowly(*_):
+        hold.unlink(missing_ok=True)
+        eventually(lambda: run.status().record.published >= 9, 240)
+
+    monkeypatch.setattr(remote, "check_steering", check_slowly)
+    assert next(run.results(run.steer({"k": 2})))["k"] == 2
+
+
+def test_a_reader_is_told_if_its_step_is_no_longer_published(cluster, file):
+    status = cluster.submit(growing.write(file, 2)).wait()
+    with pytest.raises(lockstep.LockstepError, match="has gone back to step 1"):
+        feed.result_at(cluster._leader, status, 5)

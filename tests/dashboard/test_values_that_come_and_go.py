@@ -11,6 +11,7 @@ from lockstep.dashboard import offline
 from tests.client import growing
 from tests.client.test_shared_cluster import running
 from tests.dashboard.test_plots_and_images import PROGRAM, expect, plot, publish
+from tests.fixtures.test_stored_sweeps import unpack
 
 
 def test_only_what_was_measured_is_plotted(page, start_dashboard, tmp_path):
@@ -63,3 +64,9 @@ def test_a_member_of_an_ended_sweep_is_not_in_doubt(tmp_path):
     assert json.loads(status.record.spec.parameters) == {"rate": 2}
     with pytest.raises(lockstep.LockstepError, match="one of the folders within it"):
         offline.read_status(tmp_path / "out")
+
+
+def test_a_factorys_member_shows_its_values_too(page, start_dashboard, tmp_path):
+    unpack("0.8.1", tmp_path)
+    page.goto(start_dashboard(*tmp_path.glob("kept/factory/shape=_9*"))[1])
+    expect(page.locator("#name")).to_have_text("swept shape=[9, 1]")

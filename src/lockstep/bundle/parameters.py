@@ -108,6 +108,16 @@ def without_tuples(value: Any) -> Any:
     return {key: without_tuples(each) for key, each in value.items()}
 
 
+def for_display(table: dict[str, Any]) -> Any:
+    """One table of an `encoded` value. Unlike `decoded`, it cannot be made to fill the memory."""
+    match table.get(_KIND), table.get("parts"):
+        case "array" | "float", [first, *_]:
+            return first
+        case "range", list(bounds):
+            return f"range{tuple(bounds)}"
+    return table.get("parts") if _KIND in table else table
+
+
 def as_json(value: Any) -> Any:
     """What is left of an `encoded` value in plain JSON, by which members are told apart."""
     return json.loads(json.dumps(plain(decoded(value))))

@@ -24,7 +24,7 @@ from msgspec import structs
 
 from lockstep import durable
 from lockstep.client import gaps, stores
-from lockstep.client.feed import TICK_S, Feed
+from lockstep.client.feed import TICK_S, result_at
 from lockstep.client.leader import PATIENCE_S, Leader
 from lockstep.client.packing import Packed
 from lockstep.errors import LockstepError
@@ -173,7 +173,7 @@ def _write_held(
             raise LockstepError(f"run {run} is {phase}, and has yet to publish step {held.step}")
         time.sleep(TICK_S)
         status = next(leader.watch(run))
-    chain = _chain_at(leader, status, held.step)
+    chain = result_at(leader, status, held.step)[1]
     record = structs.replace(status.record, live=(held,), plan=plan)
     return _write(leader, record, Origin(held.step, held.digest, chain), folder, ready)
 
@@ -244,12 +244,7 @@ def _has_published(leader: Leader, run: str, origin: Origin) -> bool:
     status = leader.ask(Inspect(run))
     if origin.step > status.record.published:
         return status.record.pledged.get(origin.step) == origin.chain
-    return _chain_at(leader, status, origin.step) == origin.chain
-
-
-def _chain_at(leader: Leader, status: RunStatus, step: int) -> bytes:
-    with Feed(leader, status, step, None) as feed:
-        return next(filter(None, feed.batches(follow=False)))[0][1]
+    return result_at(leader, status, origin.step)[1] == origin.chain
 
 
 def _fate(path: Path) -> str:

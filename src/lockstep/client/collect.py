@@ -365,8 +365,7 @@ def _hash_at(leader: Leader, status: RunStatus, step: int) -> bytes:
     """The next result names it, even if it is that of the run's checkpoint."""
     if step == status.record.published:
         return status.record.chain
-    with Feed(leader, status, step + 1, None) as source:
-        return next(filter(None, source.batches(follow=False)))[0][0].previous
+    return feed.result_at(leader, status, step + 1)[0].previous
 
 
 def _first_result(leader: Leader, run: str) -> int:

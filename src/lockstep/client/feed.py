@@ -61,6 +61,14 @@ def stranger(step: int) -> LockstepError:
     )
 
 
+def result_at(leader: Leader, status: RunStatus, step: int) -> tuple[Result, bytes]:
+    """One published result, and its hash."""
+    with Feed(leader, status, step, None) as feed:
+        for batch in filter(None, feed.batches(follow=False)):
+            return batch[0]
+    raise put_back(feed.status.record)
+
+
 class Feed:
     """One thread listens to the leader and one reads from a store, at most a batch ahead."""
 

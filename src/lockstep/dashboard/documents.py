@@ -9,6 +9,7 @@ from typing import Any
 
 import msgspec
 
+from lockstep.bundle.parameters import for_display
 from lockstep.client.outline import outline
 from lockstep.dashboard.history import SERIES_MAX, History
 from lockstep.dashboard.offline import Offline, Summed
@@ -121,7 +122,7 @@ def _stopped_at(status: RunStatus) -> float:
 def _parameters(text: str | None) -> dict[str, Any]:
     """Of a sweep's member. Any user's client may have written the text."""
     with suppress(ValueError, TypeError, RecursionError):
-        return dict(json.loads(text or "{}"))
+        return dict(json.loads(text or "{}", object_hook=for_display))
     return {}
 
 

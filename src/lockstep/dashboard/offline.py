@@ -9,7 +9,7 @@ from msgspec import structs
 
 from lockstep.cluster import daemon
 from lockstep.errors import LockstepError
-from lockstep.output import folder, ownership
+from lockstep.output import folder, ownership, sweep
 from lockstep.output.folder import Provenance
 from lockstep.protocol.client import RunStatus
 from lockstep.protocol.record import Phase, RunRecord, RunSpec, Totals
@@ -55,7 +55,7 @@ def read_status(path: Path) -> Offline:
             partitions=made.partitions,
             steps=made.steps,
             steering=made.steering or (),
-            parameters=json.dumps(manifest.parameters) if manifest else None,
+            parameters=json.dumps((manifest and manifest.parameters) or _swept(path)),
         ),
         phase=Phase.PAUSED,
         error=summary.get("error", "") if phase == Phase.FAILED else "",
@@ -77,6 +77,13 @@ def with_summary(status: RunStatus, path: Path) -> RunStatus:
         summed = Summed(**structs.asdict(status), efficiency=stored.efficiency)
         return structs.replace(summed, diagnosis=stored.diagnosis)
     return status
+
+
+def _swept(path: Path) -> dict[str, Any]:
+    """Only its sweep's folder has the values of a factory's member."""
+    with suppress(LockstepError, OSError):
+        return sweep.read_members((member := path.absolute()).parent).get(member.name, {})
+    return {}
 
 
 def _totals(summary: dict[str, Any]) -> Totals:

@@ -16,7 +16,7 @@ from pathlib import Path
 from lockstep.client import access
 from lockstep.client.access import Access
 from lockstep.client.collect import Incomplete
-from lockstep.client.feed import Feed
+from lockstep.client.feed import result_at
 from lockstep.client.gaps import Missing
 from lockstep.client.leader import Leader
 from lockstep.client.packing import Packed
@@ -277,8 +277,7 @@ def _shares(leader: Leader, status: RunStatus, out: Path, seen: Seen) -> bool:
 
 
 def _result(leader: Leader, status: RunStatus, step: int) -> Result:
-    with Feed(leader, status, step, None) as feed:
-        return next(filter(None, feed.batches(follow=False)))[0][0]
+    return result_at(leader, status, step)[0]
 
 
 def _is_forked(record: RunRecord) -> bool:
