@@ -36,7 +36,7 @@ from lockstep.net.checkpoint_files import saved_in as saved_in
 from lockstep.net.vault_client import Unavailable
 from lockstep.output import snapshots
 from lockstep.protocol.bulk import Damaged
-from lockstep.protocol.client import WITH_SPARES, Hold, Inspect, Origin, RunStatus
+from lockstep.protocol.client import WITH_SPARES, Hold, Inspect, Origin
 from lockstep.protocol.doubts import Doubt, through
 from lockstep.protocol.identity import changed_names
 from lockstep.protocol.record import Key, Member, RunRecord, SavedStep
