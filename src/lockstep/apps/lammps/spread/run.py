@@ -57,6 +57,7 @@ def build(job: Job) -> lockstep.Program:
     identity = {**made.identity, **digests, "input": summary["digest"], _MARK: str(found)}
     identity["variables"] = json.dumps(job.variables, sort_keys=True)
     opening = f"{job.script} runs across nodes. LAMMPS has set it up, and md does its timesteps"
+    opening += ". So it cannot be edited or extended later: for that, set `ranks` in a run file"
     notes = plan.notes + [_OUTDATED] * (found == 1)
     notes += [_OWN_THERMOSTAT] * any(each.random for each in plan.runs)
     return dataclasses.replace(
