@@ -8,8 +8,8 @@
 
 **Fix.** A function that the user's code calls also counts as a setter if it returns nothing and stores one of its arguments in a variable. A cache returns its value, and a flag that a library is set up takes no argument. The time zone and `csv`'s dialects are listed, and the standard library's modules for numbers and text are compared.
 
-A setter may also be a method, and may return its object, an argument or the old value. Only the attributes that it writes count, and an object that it adds to a registry refuses nothing. Counting every method that the script names anywhere was too wide: `__init__` made the random tokens of xarray's locks look like settings.
+Still open: a setter that is a method, or that returns the old value, and state in compiled code without a getter.
 
-Still open: state in compiled code without a getter, which nothing can read, and a setter that returns a computed value, which is what a cache does.
+**A failed attempt** also counted methods, and setters that return their object, an argument or the old value. It passed those cases, and ordinary use of 15 libraries. But such functions also fill registries, whose objects cannot travel. To refuse those stops ordinary scripts, and to send the rest is worse: after PyYAML's `add_constructor`, the nodes got an empty table, and read every number as text. It was undone.
 
 **Test.** `test_so_does_one_that_a_library_hides` in `tests/bundle/test_no_setting_is_dropped.py`. The one before it has the standard library.

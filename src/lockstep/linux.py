@@ -24,7 +24,18 @@ _MFD_CLOEXEC = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _TCPI_MIN_RTT = slice(148, 152)
 _CPUCLOCK_SCHED = 2
+_AT_FDCWD, _STATX_BTIME = -100, 0x800
+_STATX = struct.Struct("=I76xqI164x")  # Its mask, and the time of birth.
 _SCHED_SETATTR = {"x86_64": 314, "aarch64": 274, "ppc64le": 355}
+
+
+def made_at(path: Path) -> float:
+    """When a file's inode was made, or last changed if its file system does not say."""
+    found = ctypes.create_string_buffer(_STATX.size)
+    if hasattr(_libc, "statx"):  # From glibc 2.28 on.
+        _libc.statx(_AT_FDCWD, bytes(path), 0, _STATX_BTIME, found)
+    mask, seconds, nanoseconds = _STATX.unpack(found)
+    return seconds + nanoseconds / 1e9 if mask & _STATX_BTIME and seconds else path.stat().st_ctime
 
 
 def die_with_parent(parent: int) -> None:

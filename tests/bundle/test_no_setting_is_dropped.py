@@ -2,6 +2,7 @@
 
 import pytest
 
+from lockstep.bundle.manifest import MANIFEST_NAME
 from tests.bundle.test_same_program_everywhere import on_a_node, python
 
 LAB = """
@@ -252,11 +253,19 @@ class Engine:
     @classmethod
     def share(cls, x): cls._shared = x
 engine = Engine()
+class Base: readers = {"int": int}
+class Loader(Base):
+    @classmethod
+    def add(cls, tag, reader):
+        cls.readers = cls.readers.copy()
+        cls.readers[tag] = reader
+    def __hash__(self): return vars(self).setdefault("_hash", id(self))
+RC = Loader()
 def state():
     factors = _held[0] * _table["x"] * engine._scale * Engine._shared * _in_c.value
-    return [factors, len(_memo), hasattr(engine, "_is_open")]
+    return [Loader.readers["int"](factors), len(_memo), hasattr(engine, "_is_open")]
 """
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no getter shows it")
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a cache")
 
 
 @pytest.fixture
@@ -269,18 +278,27 @@ def hidden(tmp_path, monkeypatch):
     return lambda setting: found(tmp_path, script.format(setting))
 
 
+LOST = (
+    "echo(2)",
+    "swap('x', 2)",
+    "engine.scale(2)",
+    "Engine().hold(2)",
+    "Engine.share(2)",
+    "in_c(2)",
+)
+
+
 @pytest.mark.parametrize(
-    "setting",
-    [
-        *("prefer(2)", "echo(2)", "swap('x', 2)"),
-        *("engine.scale(2)", "Engine().hold(2)", "Engine.share(2)"),
-        pytest.param("in_c(2)", marks=UNSEEN),
-    ],
+    "setting", ["prefer(2)", *(pytest.param(each, marks=UNSEEN) for each in LOST)]
 )
 def test_so_does_one_that_a_library_hides(hidden, setting):
     assert hidden(setting) == [2, 0, False]
 
 
-def test_a_hidden_one_that_cannot_travel_is_refused(hidden):
-    with pytest.raises(AssertionError, match=r"ProgramError: .*other.engine._scale"):
-        hidden("engine.scale(np.float32(2))")
+def test_a_registry_that_a_script_adds_to_is_not_emptied(hidden):
+    assert hidden("Loader.add('own', len)") == [1, 0, False]
+
+
+def test_a_cached_hash_is_no_setting(hidden, tmp_path):
+    hidden("RC in {1}")
+    assert b"_hash" not in (tmp_path / "node" / MANIFEST_NAME).read_bytes()

@@ -7,6 +7,7 @@ import pytest
 
 import lockstep
 from lockstep.cluster.local import sweep as sweeps
+from tests.bundle.test_same_program_everywhere import python
 from tests.client import growing
 from tests.client.growing import column
 
@@ -82,6 +83,28 @@ def test_they_do_not_need_the_inputs_of_earlier_members(tmp_path):
     file.write_text(file.read_text().replace("x + 1 *", "x + 100 *"))
     with pytest.raises(lockstep.LockstepError, match="has another program"):
         lockstep.sweep(file, {"rate": 3}, out=tmp_path / "out", virtual_cores=True)
+
+
+@pytest.mark.parametrize("source", ["'grow.py'", "grow.make"])
+def test_but_an_input_that_they_share_must_be_the_same(tmp_path, source):
+    text = (file := growing.write(tmp_path / "grow.py", 1)).read_text()
+    text += (
+        "def make(rate): return [*map(lockstep.input_file, [str(rate), 'shared'])] and program\n"
+    )
+    file.write_text(text + "make(rate)" * (source != "grow.make"))
+    script = f"import lockstep{', grow' * (source == 'grow.make')}; "
+    script += f"assert not lockstep.sweep({source}, dict(rate=RATE), out='out', "
+    script += "virtual_cores=True)[0].error"
+
+    def sweep(rate, shared):
+        (tmp_path / "shared").write_text(shared)
+        (table := tmp_path / rate).touch()
+        python(tmp_path, "-c", script.replace("RATE", rate))
+        table.unlink()
+
+    sweep("1", "old"), sweep("2", "old")
+    with pytest.raises(AssertionError, match="shared changed after"):
+        sweep("3", "new")
 
 
 def test_a_parameter_may_choose_among_modules_of_one_name(tmp_path):

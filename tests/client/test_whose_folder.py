@@ -1,6 +1,7 @@
 """No command deletes or takes over what it has not shown to be its own."""
 
 import shutil
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -94,6 +95,8 @@ def test_nor_does_the_copy_of_one_that_has_no_marks_yet(tmp_path, file):
         shutil.copytree(first, second)
         assert "holds the run of" in sweep(growing.write(file, 4, 100), 2, second, cluster=access)
         moved = first.rename(tmp_path / "moved")
+        if subprocess.check_output(["stat", "--format=%W", moved]).strip() != b"0":
+            subprocess.check_call(["chmod", "-R", "g+rX", moved])
         assert not sweep(growing.write(file, 4), 2, moved, cluster=access)
         assert column(moved / "rate=2") == [2, 4, 6, 8]
         (second / "rate=2/.lockstep/member").unlink()  # As the refusal advises after a move.

@@ -6,9 +6,11 @@ user's code assigns it. See journal/library-settings.md.
 """
 
 import contextlib
+import dis
 import functools
 import importlib
 import inspect
+import itertools
 import json
 import math
 import re
@@ -21,10 +23,9 @@ from contextvars import ContextVar
 from enum import Enum
 from numbers import Number
 from pathlib import PurePath
-from types import FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
-from lockstep.bundle import setters
 from lockstep.errors import ProgramError
 
 Values = dict[str, str]
@@ -32,8 +33,10 @@ Values = dict[str, str]
 
 _HOLDER = re.compile(r"(?i)config|option|setting|params|(\b|_)(conf|rc|prefs)(\b|_)")
 _SETTER = re.compile(r"(set|use|enable|disable|configure)(_|[A-Z]|$)")
-_OF_A_PROCESS = re.compile(r"(?i)cache|threads|device")
+_OF_A_PROCESS = re.compile(r"(?i)cache|threads|device|^_hash$")
 _OF_A_THREAD = ContextVar, threading.local
+_STORES = ("STORE_GLOBAL", "STORE_SUBSCR", "STORE_ATTR")
+_ADDERS = ("update", "append", "extend")
 _DEPTH_MAX = 7
 _CHILD = (
     "import sys, json, os; out = os.fdopen(os.dup(1), 'w'); os.dup2(2, 1); "
@@ -61,11 +64,6 @@ def changed(packages: Collection[str], code: str) -> Values:
                 is_root = key in assigned or key in written[name] or bool(_HOLDER.search(key))
             if (is_root or kind in _OF_A_THREAD) and key[:2] != "__":
                 roots += [(name, key)] * (not issubclass(kind, ModuleType))
-    sure, objects = {*roots}, {id(each) for m, n in roots if not _is_plain(each := spaces[m][n])}
-    places = _written_by_others(spaces, called, {*re.findall(r"\w+", code)})
-    for module, name in sorted({(place[0], place[1]) for place in places} - sure):
-        value = spaces[module][name]
-        roots += [(module, name)] * (id(value) not in objects and type(value) is not ModuleType)
     if not (ours := read(roots)):
         return {}
     modules, fresh = _fresh(json.dumps([[*map(str, sys.path)], roots]))
@@ -73,10 +71,6 @@ def changed(packages: Collection[str], code: str) -> Values:
     def is_setting(at: str) -> bool:
         """A thread-local also gains flags and handles as the library is used."""
         module, name, *keys = json.loads(at)
-        if (module, name) not in sure:
-            outer = [(module, name), (module, name, *keys[:1])]
-            is_written = module in modules and not places.isdisjoint(outer)
-            return is_written and ((module, name, *keys) in places or _is_replaced(at, ours, fresh))
         if keys and type(spaces[module][name]) is threading.local:
             return module in modules and (
                 keys[0] in named or bool(_HOLDER.search(f"{name} {keys}"))
@@ -168,39 +162,27 @@ def _written_by_setters(space: dict[str, Any], called: Collection[str]) -> set[s
         if type(each) is FunctionType and _SETTER.match(key):
             names.update(each.__code__.co_names)
         elif type(each) is FunctionType and key in called:
-            kept = setters.kept_by(each.__code__)
-            names.update(() if kept.has_result else kept.variables)
+            names.update(_keeping_arguments(each.__code__))
     return names
 
 
-def _written_by_others(
-    spaces: dict[str, dict[str, Any]], called: Collection[str], words: Container[str]
-) -> set[tuple[str, ...]]:
-    """The places in which a method, or a function with a result, keeps an argument."""
-    places: set[tuple[str, ...]] = set()
-    called = {each for each in called if each[:2] != "__"}
-    setting = {*filter(_SETTER.match, called)}
-    for module, space in spaces.items():
-        for name, value in space.items():
-            kind, found = type(value), []
-            if kind is FunctionType and name in called:
-                found = [(value, setters.kept_by(value.__code__))]
-            elif issubclass(kind, type):
-                found = [*setters.methods(value, called)] if name in words else []
-            elif kind.__module__ in spaces:
-                found = [*setters.methods(kind, called if name in words else setting)]
-            for function, kept in found:
-                home = function.__globals__.get("__name__", "")
-                places |= {(home, each) for each in kept.variables if each in spaces.get(home, ())}
-                places |= {(module, name, each) for each in kept.attributes}
-    return places
-
-
-def _is_replaced(at: str, ours: Values, fresh: Values) -> bool:
-    """Unlike an object that is added to a registry."""
-    outer = json.dumps(json.loads(at)[:-1])
-    is_plain = not is_opaque(ours[at]) and ours[at] != "{}"
-    return at in fresh or (is_plain and outer in fresh and fresh[outer] == ours.get(outer))
+@functools.cache
+def _keeping_arguments(code: CodeType) -> set[str]:
+    """The variables in which a function puts an argument, if it returns nothing, unlike a cache."""
+    steps = [*dis.get_instructions(code)]
+    for before, step in itertools.pairwise(steps):
+        result = {"RETURN_VALUE": before, "RETURN_CONST": step}.get(step.opname)
+        if result and not (result.opname.endswith("_CONST") and result.argval is None):
+            return set()
+    arguments = inspect.getargs(code)
+    given, names = {*arguments.args, arguments.varargs, arguments.varkw}, set[str]()
+    for _, of_line in itertools.groupby(steps, lambda s: s.positions and s.positions.lineno):
+        line = [*of_line]
+        read = [each.argval for each in line if each.opname.startswith("LOAD_FAST")]
+        has_argument = any(given.intersection(e if type(e) is tuple else [e]) for e in read)
+        if has_argument and any(e.opname in _STORES or e.argval in _ADDERS for e in line):
+            names.update(each.argval for each in line if each.opname.endswith("_GLOBAL"))
+    return names
 
 
 def _properties(at: tuple[str, ...], holder: Any) -> Iterator[tuple[str, str]]:

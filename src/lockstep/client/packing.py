@@ -87,7 +87,8 @@ class Packed:
         from lockstep.bundle.imports import top_of  # It is slow to import.
 
         manifest, entries = self.manifest, self._entry_digests()
-        if not (self.from_file or manifest.script):
+        has_its_module = self.name in (Path(each).stem for each in manifest.modules)
+        if not (self.from_file or manifest.script or has_its_module):
             return {}
         places = {"its file": manifest.entry} if self.from_file else {}
         for name in manifest.modules:

@@ -154,8 +154,17 @@ class _Runner:
         if before and find_run(self._leader, before.run):
             with contextlib.suppress(Unavailable):
                 theirs = stores.download_bundle(self._leader, before.run).code_digests()
-        if not (theirs and (ours := packed.code_digests())):
-            raise LockstepError(f"to show that it has not, put back the inputs of {member.name}")
+        ours, manifest = packed.code_digests(), continuing.manifest_of(member)
+        if not self._accept:
+            if not (theirs and ours and manifest):
+                raise LockstepError(
+                    f"to show that it has not, put back the inputs of {member.name}, "
+                    f"or go on with {continuing.HOW_TO_ACCEPT}"
+                )
+            for digests, inputs in (ours, packed.manifest.inputs), (theirs, manifest.inputs):
+                digests |= {
+                    name: each.xxh3_128 for name, each in inputs.items() if not each.may_change
+                }
         if edited := [name for name in ours if theirs.get(name, ours[name]) != ours[name]]:
             raise LockstepError(f"{few(edited)} changed after {member.name} was computed")
 

@@ -44,7 +44,7 @@ def require_own(member: Output) -> None:
     if member.provenance and member.provenance.local:
         raise LockstepError(f"{member.path} belongs to `lockstep run`: move it out of the sweep")
     if original := ownership.original_of(member.path):
-        moved = f", or delete its {ownership.MEMBER} if it is that folder, on another disk"
+        moved = f", or delete its {ownership.MEMBER} if it is the original, as on another disk"
         raise LockstepError(
             f"{member.path} holds the run of {original}, and cannot go on with it: "
             "remove this folder to compute the member from its start"

@@ -1,0 +1,7 @@
+# With `astropy.units`, a script was another program at each start
+
+- **Found by** an independent test of the fixes.
+- **It showed** as "another version of this program" for a finished run.
+- **Cause.** The unit `RC` is named like a table of settings, and caches a hash that differs in each process.
+- **Fix.** `_hash` belongs to a process, as a cache does.
+- **Test.** `test_a_cached_hash_is_no_setting` in `tests/bundle/test_no_setting_is_dropped.py`.
