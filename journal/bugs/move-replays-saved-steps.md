@@ -5,4 +5,4 @@
 - **Cause.** The new ranks began at the last state, however old.
 - **Fix.** The step before a move wants a state.
 - **Test.** `test_a_drain_repeats_no_saved_step` in `tests/simulation/test_gangs.py`.
-- **Limit.** A move in which no node leaves can be decided after that step has begun.
+- **Limit.** A gang spreads to a node that returns by a recovery, or by a move that may be decided after that step has begun. Both replay.

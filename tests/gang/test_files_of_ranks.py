@@ -13,6 +13,8 @@ import numpy as np
 import pytest
 
 import lockstep
+from lockstep.protocol.gang import WRITTEN_VARIABLE, Launch
+from lockstep.worker.gang import working_folder
 from tests.gang.programs import compiled, gang, values
 from tests.waiting import eventually
 
@@ -116,6 +118,19 @@ def test_a_late_node_does_not_empty_a_file_that_all_ranks_open(tmp_path):
             step.save("x", 0)
     """
     assert (run_locally(tmp_path, code, 1) / "top").read_text() == "of rank 0"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be another node's new file")
+def test_a_file_that_later_ranks_on_two_nodes_empty_as_they_start_is_empty(tmp_path, monkeypatch):
+    monkeypatch.setenv(WRITTEN_VARIABLE, str(written := tmp_path / "written"))
+    monkeypatch.setattr(working_folder, "entry_of", lambda bundle: bundle / "sim.py")
+    written.mkdir()
+    (written / "queue").write_text("job")
+    launch, bundle = Launch(b"", ["a", "b"], 0, 1, [], b""), tmp_path / "bundle"
+    folder = working_folder.WorkingFolder(bundle, "g", launch, tmp_path / "scratch/spare", {})
+    (working_folder.top_of(bundle, "g") / "queue").write_text("")
+    folder.keep([])
+    assert (written / "queue").read_text() == ""
 
 
 def test_a_file_that_later_ranks_empty_is_empty(tmp_path):

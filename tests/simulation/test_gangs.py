@@ -12,7 +12,7 @@ from tests.simulation.faults.script import cut_links, links_between
 from tests.simulation.gangs import GangProgram
 from tests.simulation.scenario import gangs, heal
 from tests.simulation.stories import RUN, Story
-from tests.simulation.test_draining_after_losses import drain
+from tests.simulation.test_draining_after_losses import ask, drain
 from tests.simulation.verdict import judge
 from tests.simulation.world import World
 
@@ -80,6 +80,17 @@ def test_a_recovery_replays_from_the_last_state(fault):
 def test_a_drain_repeats_no_saved_step():
     story = GangStory(steps=60).leave_out_states(2)
     drain(story, story.hosts[1])
+    story.finish()
+    assert not [turn.step for turn in story.program.turns if is_repeat(turn)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gang spreads by a recovery")
+def test_nor_does_the_return_of_a_drained_node():
+    story = GangStory(steps=120).leave_out_states(2)
+    drain(story, story.hosts[1])
+    story.wait(30)
+    story.run_until(lambda: [t.wants_state for t in story.new_steps()[-6:]] == [1] + [0] * 5)
+    ask(story, story.hosts[1], draining=False)
     story.finish()
     assert not [turn.step for turn in story.program.turns if is_repeat(turn)]
 
