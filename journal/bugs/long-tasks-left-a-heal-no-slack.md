@@ -12,6 +12,7 @@
 | A busy thief asked early, and its guest then waited for a whole task. | It asks early only among short tasks. During a heal it returns a guest that has waited 0.5 s. |
 | The healed node asked one owner every 2 s, and got whichever task was first, often a join of 1 ms. | It asks four at once, and stays on their lists until it has had a real task. |
 | All tasks had just begun, so the node waited a step and worked another. | It then insists with one owner, which ends a task that has run under 7.5 s and has more left, and ships it. |
+| On real processes, the node's analysis task was taken back while it waited behind the simulation's, and the next came after 29 s. | An owner waits 15 s longer for a volunteer. |
 | A gang's node waited only 3 s for the others' analysis, and the result's last task then waited for its next step. | With steps of over 5 s, it waits up to 15 s for the first result after a recovery. |
 
 | 80 simulated heals, where only long tasks count as work | Over 30 s | Over 25 s |

@@ -9,7 +9,7 @@ from lockstep.apps.md.remedies import FOR_ANY_RUN_FILE, FOR_MD
 from lockstep.controller.core.diagnosis.bottleneck import Bottleneck
 from lockstep.controller.core.metrics.breakdown import Verdict, Window, _Period
 from lockstep.controller.core.metrics.totals import Accounts
-from lockstep.protocol.control import Work
+from lockstep.protocol.control import Disk, Work
 from lockstep.protocol.record import RunSpec, Totals
 from lockstep.protocol.uses import Spent, Use
 
@@ -120,3 +120,16 @@ def test_an_idle_slow_node_is_not_blamed_for_a_serial_analysis_elsewhere():
     }
     line = Bottleneck(record_with({}), window, nodes, 4).verdict(Verdict()).line
     assert line.startswith("analysis-bound") and "(100% of the lost time)" in line, line
+
+
+def test_a_slow_node_is_not_blamed_for_near_empty_steps_that_take_long():
+    full = amounts(simulation=1, worker_overhead=65, unfolding=30, wait_dispatch=4)
+    spent = {"a": full, "b": amounts(no_partition=100)}
+    nodes = {
+        name: SimpleNamespace(
+            report=SimpleNamespace(speed=speed, clock=1.0, meters=[], disk=Disk())
+        )
+        for name, speed in [("a", 1.0), ("b", 0.25)]
+    }
+    window = Window([_Period(0, 0.06, 1, (1, 0), spent)])
+    assert Bottleneck(record_with({}), window, nodes, 2).verdict(Verdict()).kind != "slow node"

@@ -24,6 +24,7 @@ _MOSTLY = 0.5
 _WAITERS = 3  # While some nodes wait for their own copies, so many times more wait for those.
 _SHORT_STEP_S = 0.05
 _SHORT_TASKS = 0.1  # The work around such tasks, over that in them.
+_NEAR_EMPTY = 0.1  # Of the runtime's work. With so little in its steps, no node is to blame.
 _LONGER = 10  # The factor that is advised for the length of a step.
 
 _AROUND = (Use.WORKER_OVERHEAD, *SERVICES, Use.OTHER_PROCESSES)
@@ -61,6 +62,10 @@ class Bottleneck:
         }
         typical = statistics.median_high(speeds.values() or [1.0])
         self._slow = {name: s / typical for name, s in speeds.items() if s / typical < _SLOW}
+        total = window.total
+        runtime_s = total[Use.WORKER_OVERHEAD] + total[Use.UNFOLDING]
+        if total[Use.SIMULATION] + total[Use.ANALYSIS] < _NEAR_EMPTY * runtime_s:
+            self._slow = {}
 
     def verdict(self, before: Verdict) -> Verdict:
         lost, whole_s = self._lost(), sum(self._window.total)

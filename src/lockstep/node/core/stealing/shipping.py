@@ -42,6 +42,7 @@ Guests delay a thief's own tasks, and moves leave backlogs, so equal loads then 
 _KEPT_SHARE = 1 / 16  # Of the memory. Larger inputs stay only while a shipped task reads them.
 _ASK_TIMEOUT_S = 0.3
 _SLIGHT = 0.1  # Of a program's longest tasks. One that takes less is no work to speak of.
+_BEHIND_LENGTHY_S = 15.0  # A volunteer's one core may first run its task of the other program.
 _BLOCKED_S = 0.5
 _REST_S = 0.02
 _ROUND_TRIP_S = 0.02  # With the wake-ups of two busy agents.
@@ -292,6 +293,7 @@ class Shipping:
         for item, task in zip(items, tasks, strict=True):
             takes_s = self._sending_until - now + item.predicted_s / self._speed(node)
             due = now + _OVERDUE_FACTOR * takes_s + _OVERDUE_SLACK_S
+            due += _BEHIND_LENGTHY_S * (for_volunteer and self.has_lengthy_tasks)
             self.away[task.id] = _Away(item, node, due)
         self.tasks_shipped += len(tasks)
         self.bytes_moved += nbytes
