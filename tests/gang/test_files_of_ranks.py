@@ -89,6 +89,17 @@ def test_links_to_folders_inputs_and_scratch_let_later_ranks_go_on(tmp_path):
     assert (tmp_path / "out/results.jsonl").read_text().count("4242") == 2
 
 
+def test_a_step_that_is_tried_again_makes_its_link_again(tmp_path):
+    code = """
+    def main(rank):
+        for step in rank.steps():
+            os.symlink("sim.py", f"at-{step.number}"), step.number and die_once()
+            step.save("x", 0)
+    """
+    run_locally(tmp_path, code, 1, ranks=1)
+    assert (run_locally(tmp_path, code, 2, ranks=1) / "at-1").is_symlink()
+
+
 def test_a_thread_may_write_to_a_compressed_file_through_a_buffer(cluster, tmp_path):
     code = """
     import gzip, io

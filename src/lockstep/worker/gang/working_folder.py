@@ -69,12 +69,14 @@ class WorkingFolder:
             self._top = scratch
             self._link_bundle(set())
         self._path = self._top / self._program.relative_to(self._bundle)
+        self._restored_links: dict[str, str] = {}
         if self._kept and launch.first_step:
             for name in self._earlier.keys() - self._logs:
                 _copy_over(self._kept / name, self._path / name)
             _make_folders(self._path, _folders(self._kept))
             for name, text in _links(self._kept).items():
-                _put_link(self._path / name, text)
+                _put_link(link := self._path / name, text)
+                self._restored_links[str(link)] = text
         self._seen, self._folders = self._look(), _folders(self._path)
         self._links, self._is_starting = _links(self._path), True
 
@@ -86,6 +88,8 @@ class WorkingFolder:
             os.dup2(1, fd, inheritable=False)
         self._move_handlers()
         sys.addaudithook(self._guard_program)
+        if self._restored_links:
+            sys.addaudithook(self._make_way_for_link)
 
     def keep(self, ranks: Iterable[int]) -> None:
         """After each turn, while the processes of the `ranks` sleep."""
@@ -213,6 +217,14 @@ class WorkingFolder:
 
     def _set_aside(self, target: Path) -> None:
         target.rename(_unused(f"{target}.before-step-{self._launch.first_step}"))
+
+    def _make_way_for_link(self, event: str, arguments: tuple[Any, ...]) -> None:
+        """A step that is computed again makes its links again."""
+        if event == "os.symlink":
+            with contextlib.suppress(OSError):
+                link = Path(os.fsdecode(arguments[1])).absolute()
+                if self._restored_links.pop(str(link), None) == str(link.readlink()):
+                    link.unlink()
 
     def _guard_program(self, event: str, arguments: tuple[Any, ...]) -> None:
         """Refuses a file beside `__file__`, which nothing would keep."""
