@@ -145,6 +145,12 @@ def test_nor_can_one_under_a_pair_style_that_ramps(more, run):
         run(f"{script}{more}run 20")
 
 
+def test_a_pair_style_that_is_steady_or_replaced_lets_a_run_grow(run):
+    script = f"{NVE}; pair_style dpd/tstat 3 1 2 7; comm_modify vel yes; "
+    script += "pair_style hybrid dpd/tstat 3 3 2 7; pair_coeff * * dpd/tstat 1; run "
+    assert [run(f"{script}{length}") for length in (10, 20)] == [[10], [10, 20]]
+
+
 def test_a_run_that_was_made_longer_can_be_shortened(run):
     for steps, length in enumerate((50, 90, 70, 50), 1):
         run(f"{START}; run {length}; run 3", steps=steps)

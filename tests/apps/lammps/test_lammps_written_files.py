@@ -40,9 +40,9 @@ SCRIPTS = {
     f"reset_timestep 0; {SERIES}; run 15",
     "an appended file two folders down": "shell cd u/v; run 15; print a append old.txt",
     "one that only a result leads to": "shell cd u; shell cd v; variable x equal $(x[2]); run 15; "
-    "if '$(x[2]-v_x) != 0' then 'print a append old.txt'",
+    "if '$(abs(x[2]-v_x)) > 1e-5' then 'print a append old.txt'",
     "a question that only a result leads to": "shell cd u; shell cd v; variable x equal $(x[2]); "
-    "run 15; if '$(x[2]-v_x) != 0' then 'print $(is_file(flag)) file a.txt'",
+    "run 15; if '$(abs(x[2]-v_x)) > 1e-5' then 'print $(is_file(flag)) file a.txt'",
     "a number with a capital E": "run 15; print a append $(1.5:%.1E)",
     "an old frame that maxfiles removes": "dump 1 all atom 5 s.*; dump_modify 1 maxfiles 2; "
     "run 15; variable n equal $(is_file(s.0)); print $n file s.0; print $n file s.5",

@@ -163,13 +163,11 @@ def check_cut(run: Run, timestep: int) -> None:
 
 def _ramps(past: Past) -> list[Line]:
     """What may depend on the length of the latest run."""
-    lines = itertools.chain(*past.scripts.values())
-    return [*past.ramps.values(), *filter(_names_a_ramp, lines)]
-
-
-def _names_a_ramp(line: Line) -> bool:
-    """Before 0.9.0, the past had no note of a pair style."""
-    return bool(_OF_THE_RUN.search(line.text)) or not is_pair_style_steady(line.code.split())
+    lines = [*itertools.chain(*past.scripts.values())]
+    found = [*past.ramps.values(), *(each for each in lines if _OF_THE_RUN.search(each.text))]
+    # Before 0.9.0, the past had no note of the pair style. It ramps if all of the script's do.
+    styles = [each for each in lines if re.search("pair_style|read_restart", each.code)]
+    return found if any(is_pair_style_steady(e.code.split()) for e in styles) else found + styles
 
 
 def _sequel(past: Past, since: list[Line], now: Line) -> Line | None:
