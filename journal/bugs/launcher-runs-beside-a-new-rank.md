@@ -10,7 +10,7 @@
 | On virtual cores, a launcher or a worker that had replied, beside the other. | The agent waits for their sleep there too, if the run is a gang. |
 | The launcher just after a fork, for up to 5.8 ms. | It sleeps until the new rank does. |
 | Its look at its ranks each second, for up to 2.4 ms. | It reads `/proc` only for a rank that has not yielded since the last look. |
-| A dismissed launcher beside a worker, for 9 to 14 ms. | The janitor removes the ranks' shared memory and their working folder. |
+| A dismissed launcher beside a worker, for 9 to 14 ms. | The janitor removes the ranks' shared memory, and an `rm` their working folder. That one must not outlive the run, since it may work in the output folder. |
 
 No garbage collection ran in those threads, which was our first guess.
 

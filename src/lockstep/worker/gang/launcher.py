@@ -43,7 +43,7 @@ from lockstep.worker.gang.rank import (
 from lockstep.worker.gang.scratch import Scratch, remove_segments
 from lockstep.worker.gang.stragglers import Stragglers, await_helpers, is_in_own_code
 from lockstep.worker.gang.wiring import ALL_SEATS, PathClosed, Wiring
-from lockstep.worker.gang.working_folder import Clash, WorkingFolder, top_of
+from lockstep.worker.gang.working_folder import Clash, WorkingFolder
 
 T = TypeVar("T")
 
@@ -119,8 +119,7 @@ class Launcher:
         self._agent, self._door = agent, Door()
         self._batons = baton.Batons(len(self._ranks))
         self._wiring = Wiring(first.launcher, first.launch, self._batons, self.selector, fence)
-        tops = [top_of(agent.bundle, first.launcher)] if agent else []
-        self._scratch = Scratch(first.launcher, *tops)
+        self._scratch = Scratch(first.launcher)
         self._files = OpenFiles(self._scratch.path)
         self._folder = self._scratch.path / f"node-{first.launch.node}"
         self._children: list[_Child] = []
@@ -180,6 +179,8 @@ class Launcher:
         orphans.kill_children(self._pids())
         if self._orphans:
             self._orphans.kill(self._pids())
+        if self._working:
+            self._working.remove()
         self._close_links()
         os.close(self._batons.fd)
         if not self._agent:

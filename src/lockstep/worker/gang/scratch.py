@@ -13,22 +13,18 @@ from lockstep.protocol.confinement import MEMORY_VARIABLE
 
 _ROOT, _PREFIX = Path(os.environ.get(MEMORY_VARIABLE) or memory_folder.root()), "lockstep-gang-"
 _FULL_BYTES = 16 << 20
-_JANITOR = (
-    'read _; rm -rf "$@" || { find "$@" -type d -exec chmod u+rwx {} ";"; exec rm -rf "$@"; }'
-)
 
 
 class Scratch:
     """The nodes of one host share it."""
 
-    def __init__(self, gang: str, *others: Path) -> None:
-        """The janitor removes those `others` too."""
+    def __init__(self, gang: str) -> None:
         self.path = _ROOT / f"{_PREFIX}{gang}"
         # Their janitors were killed with them, as at a job's end.
         locks.remove_unheld(set(_ROOT.glob(f"{_PREFIX}*")) - {self.path})
         # It outlives a kill of the run's process group, and acts once all ranks have let go.
         self._janitor = subprocess.Popen(
-            ["/bin/sh", "-c", _JANITOR, "janitor", self.path, *others],
+            ["/bin/sh", "-c", 'read _; exec rm -rf "$0"', self.path],
             stdin=subprocess.PIPE,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,

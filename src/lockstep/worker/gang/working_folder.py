@@ -10,6 +10,7 @@ import itertools
 import logging
 import os
 import shutil
+import subprocess
 import sys
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -125,6 +126,12 @@ class WorkingFolder:
             self._links = dict(self._links.items() & _links(self._path).items())
             self._folders &= _folders(self._path)
             self.keep(())
+
+    def remove(self) -> None:
+        """In the background. That ends with the program, whose own folder then takes the rest."""
+        with contextlib.suppress(OSError):
+            command, variables = ["rm", "-rf", str(self._top)], {"PATH": os.defpath}
+            subprocess.Popen(command, stderr=subprocess.DEVNULL, cwd="/", env=variables)
 
     def _move_handlers(self) -> None:
         """A rotating log opens its next file by the path that it had as the program loaded."""
