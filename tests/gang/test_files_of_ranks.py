@@ -14,7 +14,7 @@ import pytest
 
 import lockstep
 from lockstep.protocol.gang import WRITTEN_VARIABLE, Launch
-from lockstep.worker.gang import working_folder
+from lockstep.worker.gang import torn, working_folder
 from tests.gang.programs import compiled, gang, values
 from tests.waiting import eventually
 
@@ -299,6 +299,18 @@ def test_an_archive_and_a_library_s_flushed_gzip_file_outlast_a_killed_rank(tmp_
         assert [arrays[name].mean() for name in "01234"] == [*range(5)]
 
 
+def test_a_whole_archive_of_another_tool_is_left_alone(tmp_path):
+    (entry := zipfile.ZipInfo("second")).extra = other = b"ux\4\0more"
+    with zipfile.ZipFile(path := tmp_path / "a.zip", "w") as archive:
+        archive.writestr("first", "1")
+        with archive.open(entry, "w", force_zip64=True) as member:
+            member.write(b"2")
+    start, _, rest = path.read_bytes().partition(other)
+    path.write_bytes(whole := start + rest[:20] + other + rest[20:])  # Its sizes come first.
+    torn.mend(path)
+    assert path.read_bytes() == whole
+
+
 def test_a_log_that_was_opened_while_loading_is_kept_from_each_node(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     code = """
@@ -377,6 +389,7 @@ def test_a_confined_rank_finds_an_input_in_a_sibling_folder(hosts, tmp_path):
     "option",
     [
         "-O2",
+        pytest.param("-DWIDE", marks=pytest.mark.xfail(strict=True, reason="it is not watched")),
         pytest.param(
             "-static-libstdc++", marks=pytest.mark.xfail(strict=True, reason="it has no symbols")
         ),
@@ -386,6 +399,9 @@ def test_a_stream_of_cpp_is_flushed_with_its_step(cluster, tmp_path, option):
     (tmp_path / "code.cpp").write_text("""#include <fstream>
     #include <vector>
     #include <lockstep.h>
+    #ifdef WIDE
+    #define ofstream wofstream
+    #endif
     int main(int, char **words) {
         std::vector<std::ofstream> outs(1);
         outs[0].open(words[1]);

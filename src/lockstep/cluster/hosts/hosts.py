@@ -72,7 +72,9 @@ class ClusterFile(Struct, forbid_unknown_fields=True, kw_only=True):
 
     def ssh_keys(self) -> tuple[str, ...]:
         """The files that the `ssh` command names as its identity."""
-        return tuple(re.findall(r"(?m)(?:^-i\n?|(?i:IdentityFile)[= ])(.+)", "\n".join(self.ssh)))
+        at = next((n for n, word in enumerate(self.ssh) if word.endswith("ssh")), len(self.ssh))
+        words = self.ssh[at:]
+        return tuple(re.findall(r"(?m)(?:^-i\n?|(?i:IdentityFile)[= ])(.+)", "\n".join(words)))
 
     def rack_of(self) -> dict[str, str]:
         return {name: rack for rack, names in self.racks.items() for name in names}

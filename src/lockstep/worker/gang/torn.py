@@ -1,5 +1,6 @@
 """Completes a file whose rank was killed before it closed it, so that the next can append."""
 
+import contextlib
 import os
 import struct
 import zipfile
@@ -17,8 +18,9 @@ _READERS: dict[str, Callable[[], Any]] = {
     ".xz": lambda: new("lzma", "LZMADecompressor"),
 }
 _FLUSHED, _LAST_BLOCK = b"\0\0\xff\xff", b"\3\0"  # Empty blocks of deflate.
-_ENTRY, _ENTRY_MARK, _DIRECTORY_MARK = struct.Struct("<4s5H3I2H"), b"PK\3\4", b"PK\1\2"
+_ENTRY, _ENTRY_MARK = struct.Struct("<4s5H3I2H"), b"PK\3\4"
 _SIZES_FOLLOW, _UTF_8, _ZIP64 = 1 << 3, 1 << 11, 0xFFFFFFFF
+_ZIP64_MARK = b"\1\0\x10\0"
 
 
 def mend(path: Path) -> None:
@@ -73,6 +75,10 @@ def _is_ended_by(reader: Any, data: bytes) -> bool:
 
 def _mend_zip(file: BinaryIO) -> None:
     """Its directory is written last, and without that it counts as empty."""
+    with contextlib.suppress(Exception), zipfile.ZipFile(file) as archive:
+        if any(not each.header_offset for each in archive.filelist):  # Or it is a nested one's.
+            return
+    file.seek(0)
     entries, end, size = [], 0, os.fstat(file.fileno()).st_size
     while len(head := file.read(_ENTRY.size)) == _ENTRY.size and head.startswith(_ENTRY_MARK):
         _, version, flags, method, time, day, crc, *sizes, name_bytes, more = _ENTRY.unpack(head)
@@ -87,7 +93,9 @@ def _mend_zip(file: BinaryIO) -> None:
             (*date, time >> 11, time >> 5 & 63, 2 * (time & 31)),
         )
         if _ZIP64 in sizes:
-            sizes = [*reversed(struct.unpack("<2Q", extra[-16:]))]
+            if len(field := extra.partition(_ZIP64_MARK)[2]) < 16:
+                return
+            sizes = [*reversed(struct.unpack_from("<2Q", field))]
         entry.extract_version, entry.flag_bits, entry.compress_type = version, flags, method
         entry.header_offset, entry.CRC, (entry.compress_size, entry.file_size) = end, crc, sizes
         if (after := file.tell() + entry.compress_size) > size:
@@ -97,8 +105,7 @@ def _mend_zip(file: BinaryIO) -> None:
             break
         entries.append(entry)
         end = file.seek(after)
-    is_whole = head.startswith(_DIRECTORY_MARK) and zipfile.is_zipfile(file)
-    if entries and not is_whole:
+    if entries:
         file.truncate(file.seek(end))
         with zipfile.ZipFile(file, "w") as archive:
             archive.filelist = entries
