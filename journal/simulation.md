@@ -113,6 +113,21 @@ a [gang that was taken for stalled](gang-health.md), two [hung tasks that were n
 | `--moving` 913434 | After two disks were emptied, a run asked for its file, although a node that it no longer named had the program. |
 | `--sick` 901212, `--elastic` 902323, `--gangs --sick` 910212 | They failed in a sweep, and pass alone. So something in the process outlives a seed. |
 
+## New seeds for 0.9.0
+
+The seeds from 1,000,000 on ran in batches of 100, which took 13 modes in turn. The goal of 10,000 was not reached.
+
+| Commits | Seeds | Failed |
+|---|---|---|
+| 2741c2d1 to 599b7d95 | 1,400 | 3, all for a [fault that was dated too late](bugs/probe-dated-a-fault-too-late.md). They pass now. |
+| c21830ca to 90cea355 | 900, in 9 modes | 0 |
+
+The new `--wrong-dates` failed in 2 of the seeds 0 to 249, both by faults of the test. Of the seeds above, 911279, 913434, 901301 and 911277 are mended.
+`--sick` 16 and `--gangs --sick` 900280 end as the manual says, and the checker now accepts those two ends. The seeds that missed P5 were not run again here.
+`--elastic` 902323 still fails: the run saves a step every 26 s, but publishes none for 90 s, until the lag limit is reached.
+
+A snapshot of 2 GB arrived in 7 s while two of six nodes on one machine were frozen, so the [one that did not](hundreds-of-machines.md#leads) is still unexplained.
+
 ## A lock is a turn of the dice
 
 The first fix for the reused state file took the store's lock twice in every pruning, also for runs without such files. That shifted the timing of every story, and four tests changed their verdicts.

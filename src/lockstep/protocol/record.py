@@ -17,7 +17,7 @@ from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.steering import Steering
 
-RECORD_FORMAT = 8
+RECORD_FORMAT = 9
 """Earlier formats are the same with fewer fields, whose defaults are right for them."""
 
 PARTITIONS_MAX = 65_536
