@@ -6,6 +6,6 @@
 
 **Cause.** The check of the disk that precedes every failure passed over a lack of room.
 
-**Fix.** A failure on a disk that is below its floor is not believed. The node stops the program, which frees its scratch folder, and loads it again when there is room. That holds once in a step, so a task that fills the disk itself still fails. So does one that meets another full file system, of whose room the node knows nothing.
+**Open.** A fix did not believe a failure on a disk that was below its floor, and loaded the program again once there was room. An independent test then let a task fill the disk itself, through its home folder. That run waited for ever, hid its traceback and filled every node's disk, so the fix was undone. A better one must know who has filled the disk.
 
-**Test.** `tests/faults/test_tasks_on_full_disks.py`.
+**Test.** The first of `tests/faults/test_tasks_on_full_disks.py`, which is expected to fail.

@@ -56,6 +56,7 @@ program = lockstep.Program(
 @pytest.mark.parametrize(
     "simulate", ["tasks", "lockstep.Gang(main, mpi=False)"], ids=["tasks", "gang"]
 )
+@pytest.mark.xfail(strict=True, reason="the task may have filled the disk itself")
 def test_a_run_whose_own_write_meets_a_full_disk_goes_on_when_there_is_room(tmp_path, simulate):
     sandbox.mount_small_disk(disk := tmp_path / "disk", 128 << 20)
     (path := tmp_path / "sim.py").write_text(
@@ -68,7 +69,7 @@ def test_a_run_whose_own_write_meets_a_full_disk_goes_on_when_there_is_room(tmp_
             (disk / "filler").write_bytes(bytes(128 << 20))
         (tmp_path / "full").touch()
         eventually((tmp_path / "refused").exists)
-        until = time.monotonic() + 6  # The fault lasts for longer than all of a task's tries.
+        until = time.monotonic() + 60  # The fault lasts for longer than all of a task's tries.
         status = eventually(run.status, holds=lambda s: s.record.error or time.monotonic() > until)
         assert not status.record.error
         eventually(lambda: "is full" in run.status().reason)

@@ -92,8 +92,8 @@ class Verify(Message):
 class Check(Message):
     """Done once a small write, and all that began before it, have reached the disk.
 
-    A program that had a `failure` may be blameless, if the disk is full, gives an error or has
-    spoiled one of its files.
+    A program that had a `failure` may be blameless, if the disk gives an error or has spoiled one
+    of its files.
     """
 
     failure: Fatal | None = None

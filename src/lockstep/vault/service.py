@@ -164,14 +164,11 @@ class Service:
         self._stir()
 
     def _check(self, failure: Fatal | None) -> Reply:
-        was_full = failure is not None and self._disk.space.is_short()
         self._disk.check()
         for run in self._disk.runs() if failure else ():
             blamed = failure and run.id == failure.run and run.latest
             if blamed and run.bundles.excuses_failure(blamed.spec.bundle):
                 return Failed(Cause.DAMAGED, "a file of the program has gone bad")
-            if failure and blamed and was_full and _awaits_room(run, failure):
-                return Failed(Cause.DAMAGED, "the disk is full")
         self._disk.space.writing.outwait()
         return Done()
 
@@ -283,15 +280,6 @@ def _survey(run: Run, generation: int, respond: Respond) -> None:
     except OSError as error:
         fenced = rules.is_fenced(run.latest, generation)
         respond(FENCED if fenced else Failed(Cause.DAMAGED, str(error)))
-
-
-def _awaits_room(run: Run, failure: Fatal) -> bool:
-    """Whether a full disk excuses a failure. Not twice in a step: the task may fill it itself."""
-    has_had_room = run.full_in == failure.step and not run.awaits_room
-    if failure.is_end or not failure.has_inputs or has_had_room:
-        return False
-    run.full_in, run.awaits_room = failure.step, True
-    return True
 
 
 def _verify(run: Run, request: messages.Verify) -> Reply:

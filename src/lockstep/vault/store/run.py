@@ -68,8 +68,6 @@ class Run:
         self._moved_at = threads.now()
         self._counting = threads.lock()
         self.lack: Lack | None = None  # For `Disk.lacking`.
-        self.full_in: int | None = None  # The last step that failed while the disk was full.
-        self.awaits_room = False  # Its program does not start again until there is some.
         self.sought_in_vain = b""  # The last bundle that no other node gave it.
         self.denied_by_all = b""  # The same, if all of them answered.
 

@@ -43,10 +43,6 @@ class Space:
     def free_bytes(self) -> int:
         return self._fs.usage(self._folder)[1]
 
-    def is_short(self) -> bool:
-        """Whether only essential writes would be taken."""
-        return self.free_bytes() < self._floor
-
     def starved(self) -> set[str]:
         """The runs that cannot move on for lack of space."""
         with self._lock:

@@ -55,9 +55,7 @@ class Fetcher:
                 break
             if record and self.get_bundle(run, record, timeout_s) is None:
                 try:
-                    urgency = Urgency.OLDEST if run.awaits_room else Urgency.ESSENTIAL
-                    run.space.demand(_START_BYTES, urgency)
-                    run.awaits_room = False
+                    run.space.demand(_START_BYTES, Urgency.ESSENTIAL)
                     folder, unpacking = run.bundles.unpack(digest)
                     return Unpacked(str(folder), str(run.logs.create("output")), unpacking)
                 except Damaged:
