@@ -313,7 +313,6 @@ def test_a_fetch_takes_one_folder(cli):
     assert "one folder" in cli("fetch", "some-run", "a", "--out", "b", code=2)
 
 
-@pytest.mark.xfail(strict=True, raises=lockstep.LockstepError, reason="the user must repeat it")
 def test_a_change_is_checked_again_if_the_run_passes_an_earlier_one(
     cluster, tmp_path, file, monkeypatch
 ):

@@ -89,7 +89,8 @@ def test_they_do_not_need_the_inputs_of_earlier_members(tmp_path):
 def test_but_an_input_that_they_share_must_be_the_same(tmp_path, source):
     text = (file := growing.write(tmp_path / "grow.py", 1)).read_text()
     text += (
-        "def make(rate): return [*map(lockstep.input_file, [str(rate), 'shared'])] and program\n"
+        "def make(rate): return lockstep.input_file(str(rate)) and program\n"
+        "lockstep.input_file('shared', may_change=True)\n"
     )
     file.write_text(text + "make(rate)" * (source != "grow.make"))
     script = f"import lockstep{', grow' * (source == 'grow.make')}; "
@@ -105,6 +106,27 @@ def test_but_an_input_that_they_share_must_be_the_same(tmp_path, source):
     sweep("1", "old"), sweep("2", "old")
     with pytest.raises(AssertionError, match="shared changed after"):
         sweep("3", "new")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only files are compared")
+def test_and_so_must_a_factorys_other_arguments(tmp_path):
+    text = (file := growing.write(tmp_path / "grow.py", 1)).read_text()
+    file.write_text(
+        f"{text}def make(rate, gain): return lockstep.input_file(str(rate)) and program"
+    )
+
+    def sweep(n):
+        (table := tmp_path / str(n)).touch()
+        script = (
+            f"import functools, lockstep, grow; make = functools.partial(grow.make, gain={n})\n"
+        )
+        script += f"lockstep.sweep(make, dict(rate={n}), out='out', virtual_cores=True)"
+        python(tmp_path, "-c", script)
+        table.unlink()
+
+    sweep(1)
+    with pytest.raises(AssertionError, match="has another program"):
+        sweep(2)
 
 
 def test_a_parameter_may_choose_among_modules_of_one_name(tmp_path):

@@ -274,7 +274,15 @@ class Run:
         packed = stores.download_bundle(self._leader, self.id)
         check_steering(packed, (*spec.steering, change), step)
         order = ask.Steer(self.id, change, packed.digest, known, or_later=from_step is None)
-        record = self._leader.ask(order).record
+        try:
+            record = self._leader.ask(order).record
+        except Unreachable:
+            raise
+        except LockstepError:
+            passed = range(step + 1, self.status().record.first_steerable + 1)
+            if from_step is None and any(each.step in passed for each in spec.steering):
+                return self.steer(settings, trust=trust)  # It now follows that change.
+            raise
         try:
             if self._out:  # Whoever fetches may be killed first, and a later job goes by this file.
                 note_steering(self._leader, record, self._out, racing=True)

@@ -162,9 +162,7 @@ class _Runner:
                     f"or go on with {continuing.HOW_TO_ACCEPT}"
                 )
             for digests, inputs in (ours, packed.manifest.inputs), (theirs, manifest.inputs):
-                digests |= {
-                    name: each.xxh3_128 for name, each in inputs.items() if not each.may_change
-                }
+                digests |= {name: each.xxh3_128 for name, each in inputs.items()}
         if edited := [name for name in ours if theirs.get(name, ours[name]) != ours[name]]:
             raise LockstepError(f"{few(edited)} changed after {member.name} was computed")
 
