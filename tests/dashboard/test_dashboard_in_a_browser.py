@@ -70,7 +70,7 @@ def test_a_local_run_is_shown_while_it_runs_and_afterwards(page, start_dashboard
         expect(page.locator("#phase")).to_have_text("running")
         expect(page.locator("#cluster")).to_contain_text("2 of 2 nodes up")
         expect(page.locator("#frames img")).to_be_visible()
-    expect(page.locator("#cluster")).to_have_text("from the output folder")
+    expect(page.locator("#cluster")).to_have_text("from the output folder · virtual cores")
     expect_frame(page, lockstep.verify(out).steps - 1)
     page.locator("#slider").fill("2")
     expect_frame(page, 2)
