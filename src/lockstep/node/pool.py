@@ -124,6 +124,7 @@ class Pool:
         self._server_fate: str | None = None
         self._arrivals = select.epoll()
         environment, folder, wrapper = os.environ | _ENVIRONMENT, start.files.folder, []
+        environment.setdefault("UCX_MEM_EVENTS", "yes")  # Only a client turns these hooks off.
         if host.config.allowance:
             folder, wrapper = "/", confining.wrapper(host.config, start)
         elif start.spec.is_gang:

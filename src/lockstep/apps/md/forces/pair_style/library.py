@@ -44,8 +44,24 @@ def load() -> Any:
     if mpi := mpich_file("libmpi.so.12", "libmpi.12.dylib"):
         for name, value in _ENVIRONMENT.items():
             os.environ.setdefault(name, value)
-        ctypes.CDLL(str(mpi), ctypes.RTLD_GLOBAL)
+        with _without_memory_hooks():
+            ctypes.CDLL(str(mpi), ctypes.RTLD_GLOBAL)
     return lammps
+
+
+@contextlib.contextmanager
+def _without_memory_hooks() -> Iterator[None]:
+    """UCX would lock each `mmap`, so a fork beside another thread could leave MPI_Init waiting.
+
+    Nodes ask for the hooks, which serve InfiniBand. They fork only without other threads.
+    """
+    is_chosen = "UCX_MEM_EVENTS" in os.environ
+    os.environ.setdefault("UCX_MEM_EVENTS", "no")
+    try:
+        yield
+    finally:
+        if not is_chosen:
+            del os.environ["UCX_MEM_EVENTS"]
 
 
 def mpich_file(*names: str) -> Path | None:
