@@ -11,9 +11,12 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A checkpoint could not continue a folder whose last results were lost](checkpoint-could-not-continue-a-folder-with-a-gap.md)
 - [A checkpoint got the program of a resume that came meanwhile](checkpoint-gets-another-bundle.md)
 - [A checkpoint had the end that a later step had asked for](checkpoint-had-a-later-steps-end.md)
+- [A checkpoint raised `StopIteration` if the ledger went back meanwhile](checkpoint-raised-stopiteration.md)
 - [`checkpoint` confirmed a damaged folder](checkpoint-says-wrote-over-damage.md)
 - [`checkpoint` skipped the results](checkpoint-skips-results.md)
 - [A checkpoint and a batch job succeeded without a kept snapshot](checkpoint-succeeds-without-kept-snapshots.md)
+- [A run from a checkpoint lost a confirmed change, or kept one that its file lacked](checkpoint-went-on-with-other-steering.md)
+- [`submit --from` ran another user's code in the operator's command](checkpoints-program-ran-in-the-command.md)
 - [A `Cluster` from a relative access file broke after `os.chdir`](client-broke-after-chdir.md)
 - [A client's upload never got a new session key](client-keeps-session-key.md)
 - [A copy of an output folder overwrote the original's frames](copied-folder-overwrites-linked-frames.md)
@@ -23,6 +26,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Ctrl-C during the set-up left a process that never ended](ctrl-c-leaves-process.md)
 - [Ctrl-C during `resume RUN FILE` left a running run cancelled](ctrl-c-left-a-resumed-run-cancelled.md)
 - [One damaged line hid half of the results](damaged-line.md)
+- [A file that was deleted from `whole/` came back only with its next part](deleted-whole-file-stays-away.md)
 - [`submit --from --out` dropped a later change, and deleted its record](earlier-checkpoint-erased-steering.md)
 - [An emptied sweep kept its old runs for good](emptied-sweep-kept-its-runs.md)
 - [A run that had asked to end accepted changed code](ended-run-accepted-changed-code.md)
@@ -32,6 +36,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A false array under `run_ended` ended the run](false-array-ended-the-run.md)
 - [A run from a checkpoint took another run's folder](fetch-adopts-other-runs-folder.md)
 - [`fetch` gave up on a slow download](fetch-gives-up-on-a-slow-download.md)
+- [`fetch RUN A --out B` ignored B](fetch-ignored-its-second-folder.md)
 - [`fetch` said finished with steps missing](fetch-says-finished-but-lacks-steps.md)
 - [`run --steering` exited with 0 on a folder that was steered otherwise](finished-run-ignored-steering.md)
 - [A folder that took a removed file's name was missing from whole/](folder-in-place-of-a-file.md)
@@ -44,15 +49,18 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A process pool kept an output folder locked](forked-pool-keeps-folder-locked.md)
 - [`frames/` could not be a link to another disk](frames-on-another-disk.md)
 - [Further values of a sweep could come from another program](further-values-mixed-two-programs.md)
+- [A gap could not be filled once a run from a checkpoint had continued the folder](gap-stayed-after-a-checkpoint.md)
 - [A gap withheld the last snapshot](gap-withholds-last-snapshot.md)
 - [An interrupted order could arrive after the next one](interrupted-order-could-arrive-late.md)
 - [A killed sweep went on with its old code](killed-sweep-ran-its-old-code.md)
 - [`logs`, `trace` and `costs` ignored a folder's access file](logs-ignore-the-folders-access-file.md)
 - [`logs` was empty for a local run](logs-of-local-run-are-empty.md)
 - [`logs`, `trace` and `costs` left a silent node out, and did not say so](logs-omit-silent-nodes.md)
+- [A lone user was told that the run had changed during a `steer`](lone-steer-was-refused.md)
 - [A long file name made a run impossible to fetch](long-file-name-cannot-be-fetched.md)
 - [A long request looked like an outage](long-request-looks-like-no-leader.md)
 - [One malformed submission crashed every leader in turn](malformed-submit-crashes-every-leader.md)
+- [A sweep of 0.8.0 over tuples was refused, or went on with other values](member-got-another-kind-of-value.md)
 - [A misspelt `--reset` succeeded](misspelt-reset-succeeded.md)
 - [`movie` took hidden files for frames](movie-counts-hidden-files.md)
 - [`movie` lost 16-bit and transparent frames](movie-loses-16-bit-and-alpha.md)
@@ -116,8 +124,10 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Species that are numbers were sorted as text](numeric-species-sort-as-text.md)
 - [`app = "dump"` refused ordinary dumps](ordinary-dumps-are-refused.md)
 - [`render` of a dump used another neighbour distance than its run](render-of-a-dump-has-other-distances.md)
+- [A slab's dump with `x y z xu yu` had no `msd`](slab-dump-loses-its-msd.md)
 - [Restart and data files lost their type labels](type-labels-lost.md)
 - [`type_names` hid swapped masses](type-names-hide-swapped-masses.md)
+- [A type that only a few frames of a large dump had stopped its run](type-of-a-middle-frame-stops-a-dump.md)
 - [United atoms were taken for swapped masses](united-atoms-are-refused.md)
 - [An XYZ file with atomic numbers ran as one element](xyz-atomic-numbers-ignored.md)
 - [Momenta were divided by other masses](xyz-momenta-take-other-masses.md)
@@ -135,13 +145,17 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Ranks that started again had forgotten that they had left, or were idle](gang-forgets-that-it-has-ended.md)
 - [A gang waited for ever, or failed, after a reset of MPI's connections](gang-waits-after-a-reset.md)
 - [An independent gang with MPI hung if it had more ranks than cores](independent-ranks-hang-in-mpi.md)
+- [An inline run failed while its last rank was still at work](inline-rank-at-work-is-taken-for-waiting.md)
 - [A rank's exit was blamed on the network, or on other ranks](innocent-ranks-are-blamed.md)
 - [Two threads ran on a node with one core](launcher-runs-beside-a-new-rank.md)
 - [A link's `send` returned 0 after it had moved bytes](link-miscounts-sent-bytes.md)
 - [Behind a firewall with the documented ports, `md` hung in step 0](md-behind-a-firewall.md)
+- [A gang with `replay=True` repeated saved steps when it moved](move-replays-saved-steps.md)
 - [`MPI_Comm_create_from_group` hung with Open MPI, and `MPI_Publish_name` crashed](mpi-calls-that-hung.md)
 - [Intel MPI's sums changed after a fault, and MPICH 3.3 crashed](other-mpi-libraries.md)
 - [With its own name as 127.0.1.1, a host failed `md` and hung scripts](own-name-on-loopback.md)
+- [A site that gave MPICH or Intel MPI a range of ports was refused](port-ranges-of-mpich-were-ignored.md)
+- [Later ranks found their files with new times, and without their links](ranks-files-lose-times-and-links.md)
 - [What a rank had written to an open file was lost](ranks-files-were-never-flushed.md)
 - [Ranks on two builds of LAMMPS hung](ranks-on-two-builds.md)
 - [`render` failed for a whole sweep, and reordered a gang's dump](render-of-sweeps-and-gangs.md)
@@ -151,15 +165,19 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A finished gang failed if one rank worked on for 30 s](slow-farewell.md)
 - [A slow node that returned to a gang stopped it, or got no rank](slow-node-returns-to-a-gang.md)
 - [With a container's 64 MB of /dev/shm, `md` died of a bus error](small-dev-shm.md)
+- [A stop lost what some of a rank's files held](some-files-of-ranks-stayed-in-buffers.md)
 - [A rank could not open `/dev/stderr`, and `> /dev/stdout` erased the log](standard-streams-of-ranks.md)
 - [The trial called replays exact without comparing anything, or failed a healthy run](trial-of-replays-proved-nothing.md)
+- [A resume emptied a rank's open zip archive, or its flushed gzip file](unclosed-archives-lose-saved-steps.md)
 
 ## LAMMPS scripts
 
 - [An array of a petabyte counted as the machine's fault](absurd-allocation-stops-all-replicas.md)
 - [An added atom took the starting point of a lost one](added-atom-inherits-an-origin.md)
 - [An analysed `random()` shifted the script's own random numbers](analysed-variable-draws-random-numbers.md)
+- [An appended file lost its start after `shell cd` or `shell mv`](append-in-another-folder-loses-its-start.md)
 - [An appended file lacked its earlier lines](appended-file-loses-its-start.md)
+- [The files of an appended series of dumps lacked their earlier frames](appended-series-loses-its-starts.md)
 - [`fix ave/time` with `start` lacked LAMMPS's first line](average-with-start.md)
 - [A spread barostat dilated about another point than LAMMPS's](barostat-keeps-the-old-centre.md)
 - [A bath heated the atoms that its group had only later](bath-on-later-group.md)
@@ -191,12 +209,16 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A group by id or type was empty if LAMMPS had changed atoms earlier](group-emptied-by-handover.md)
 - [The step in which `fix halt` ended a run had the columns of an earlier line](halted-script-publishes-stale-columns.md)
 - [The latest run could not grow in an included file](included-run-cannot-grow.md)
+- [`is_file` missed a file two folders down](is-file-after-shell-cd.md)
 - [`kinetic_energy` failed for a script in `units real`](kinetic-energy-fails-in-real-units.md)
 - [A thermostat on moved atoms got past the trial of a large system](large-late-group-untried.md)
+- [A run that had been made longer could not be made shorter](lengthened-run-cannot-be-shortened.md)
 - [A linked script read another folder's files](links-make-a-script-read-another-file.md)
 - [A long scan of `run 0` was taken for an endless loop](long-scan-is-taken-for-endless.md)
+- [A run could be made longer under a pair style that ramps](longer-run-under-a-ramping-pair-style.md)
 - [A loop after `shell cd` was refused](loop-after-shell-cd.md)
 - [Draws in the order of the atoms differ after a spread run](loop-local-after-a-run.md)
+- [A frame that `maxfiles` removed uncovered an earlier run's file](maxfiles-uncovers-an-old-file.md)
 - [A `minimize` was never cut into steps](minimize-is-never-saved.md)
 - [`reset_timestep` under `fix move` could get past the trial](move-and-reset-timestep.md)
 - [A finished script was another program once its folder was renamed](moved-script-is-refused.md)
@@ -205,17 +227,22 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [On one node, `msd` counted from the end of step 0](msd-origin-on-one-node.md)
 - [`msd` began again when it was switched on at a resume](msd-restarts-after-a-resume.md)
 - [A script's `msd` began again after `delete_atoms` in a tilted box](msd-restarts-after-a-tilt.md)
+- [A file whose name had a number in `%E` did not travel](number-with-a-capital-e.md)
 - [`msd` jumped in a branch that opened a face](opened-branch-msd-jumps.md)
+- [A script could not read back files that it wrote with `fileper`](parts-of-other-ranks-cannot-be-read.md)
 - [What a script printed after `log none` was lost](printed-results-vanish-without-a-log.md)
 - [A dump of `fix property/atom` had only zeros](property-atom-dumped-as-zero.md)
+- [A script that had failed by `quit 1` could not be corrected](quit-cannot-be-corrected.md)
 - [A slab at a periodic face got other atoms after a run](region-group-after-run.md)
 - [The rehearsal refused scripts that the dynamics make valid](rehearsal-guesses-are-binding.md)
+- [A script's start hung in a client with other threads](rehearsal-hung-beside-a-thread.md)
 - [A renamed column replaced `time`, or failed the run](renamed-column-replaces-a-value.md)
 - [A replay that was longer than a batch job never ended](replay-begins-again.md)
 - [`temp/rescale` left out the atoms of `fix move`](rescale-with-moved-atoms.md)
 - [A spread script mixed anew the cross terms of its restart file](restart-cross-terms.md)
 - [Restart files within a `minimize` between runs were not written](restart-in-minimize-lost.md)
 - [With over 26 groups, an added atom took a lost one's starting point](reused-id-with-many-groups.md)
+- [After `shell rm` of the newest restart file, a script read a much older one](roll-back-reads-the-wrong-restart.md)
 - [An `&` within triple quotes joined nothing](rows-in-triple-quotes.md)
 - [An energy that was taken after `run 0` ignored `thermo_modify norm`](run-0-then-energy.md)
 - [A result that was taken after `run 0` came from before it](run-0-then-force.md)
@@ -243,6 +270,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Styles without energies of single atoms were refused](styles-without-atom-energies.md)
 - [Two more kinds of substitution hid that a script's length depends on a result](substituted-style-hides-a-result.md)
 - [Printing the force on a new group kept a script on one node, with no line named](sum-over-a-new-group.md)
+- [Three suspected faults of scripts, and a trial of the readers](suspected-faults-of-scripts.md)
 - [A sweep over a word that is no variable succeeded](sweep-of-a-keyword.md)
 - [A published text was taken for a file](text-taken-for-a-file.md)
 - [A thermostat's energy was printed as 0](thermostat-energy-printed-as-zero.md)
@@ -304,7 +332,10 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Placement and moving cores
 
+- [Short runs showed recovery time without a fault](a-start-was-called-a-recovery.md)
+- [With one long task for each core, a heal could take over 30 s](long-tasks-left-a-heal-no-slack.md)
 - [The leader's moves overfilled a node](moves-overfill-one-node.md)
+- [Near-empty steps were blamed on a slow node](near-empty-steps-blamed-a-slow-node.md)
 - [A task that waited once hid a slow node](one-wait-hides-a-slow-node.md)
 - [A run on one slow node stayed there](run-stays-on-its-slow-node.md)
 - [Emptying a slow node overfilled the others](slow-node-overfills-the-others.md)
@@ -313,6 +344,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 - [A factory's argument was replaced by a module's fresh cache](argument-was-replaced-by-a-modules-cache.md)
 - [A script's function under `functools.lru_cache` did not load on the nodes](cached-function-does-not-travel.md)
+- [With `astropy.units`, a script was another program at each start](cached-hash-was-a-setting.md)
 - [Changed code got the steps that the nodes had finished](changed-code-gets-old-steps.md)
 - [More kinds of a module's setting could be changed unnoticed](changed-number-or-default-is-ignored.md)
 - [A factory's task that held a handle was taken for another, or never shipped](closure-with-a-handle-is-mistaken.md)
@@ -386,6 +418,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Saving, recovery and sick nodes
 
+- [After a restore, a checkpoint of the abandoned steps stayed the newest](abandoned-checkpoint-stayed-the-newest.md)
 - [A failure of the program pardoned a node's wrong numbers](acquittal-pardoned-wrong-numbers.md)
 - [One bad sector in an archive kept its node down](bad-sector-in-archive-kills-node.md)
 - [A run waited for a link that broke during a repair](broken-link-during-repair.md)
@@ -395,6 +428,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Damage to a segment's newest batch reads as a torn write](damage-in-the-newest-batch.md)
 - [Workers could wait for ever on a broken board's lock](dead-holder-hangs-waiters.md)
 - [A dead home was replaced only when its run finished a step](dead-home-waits-for-a-step.md)
+- [A disk that filled while a program loaded failed the run](disk-fills-during-a-load.md)
 - [The steps in doubt could begin after the first spoilt one](doubts-began-too-late.md)
 - [A drain ended before a stopped run's program was copied](drain-loses-a-stopped-runs-program.md)
 - [`drain` called a forgotten node drained while it had the only copies](drain-of-forgotten-node.md)
@@ -420,6 +454,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A crowded node ran tasks of a step that was saved](late-guests-simulate-a-saved-step.md)
 - [A run's later steps filled the disk for good](later-steps-take-the-oldest-steps-room.md)
 - [Only 32 names of tasks were compared](later-task-names-were-not-compared.md)
+- [Dying workers on the only machine that was up failed the run](lone-machine-failed-a-run.md)
 - [Results that readers had seen were taken back](lone-machine-takes-results-back.md)
 - [No cluster took a checkpoint with very many blocks](long-manifest-refuses-a-checkpoint.md)
 - [A run whose program was lost waited without saying why](lost-program-hangs.md)
@@ -427,10 +462,14 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [When more nodes returned than a gang has ranks, some never simulated](more-nodes-returned-than-ranks.md)
 - [A node whose links lost only large packets forced a recovery every few seconds](mtu-black-hole-never-set-aside.md)
 - [A new run stopped with "result 0 may have been seen"](new-run-stops-after-a-restore.md)
+- [One silent connection made a healthy node unreachable](one-dead-connection-cost-a-recovery.md)
 - [A node behind a firewall forced a recovery every 4 s](one-way-cut-never-set-aside.md)
 - [A probation of 12 s and a step of 15 s left a gang no slack](probation-left-a-gang-no-slack.md)
+- [A fault that came and went was dated by the last probe that it passed](probe-dated-a-fault-too-late.md)
+- [A run asked for its program although a node had it](program-on-a-node-that-left.md)
 - [A long random task was run four times after every restart](random-task-was-compared-again.md)
 - [Ranks left a wrong node before any probe had tried it](ranks-left-a-node-unprobed.md)
+- [A wrong rare task cost a run its oldest checkpoint](rare-task-cost-the-oldest-checkpoint.md)
 - [A passing read error cost a copy, even the last](read-error-drops-last-copy.md)
 - [A recovery gave partitions to a node that was still loading](recovery-waited-for-a-loading-node.md)
 - [Nodes that went in turn put off a stopped run's repair](repair-put-off-node-by-node.md)
@@ -438,11 +477,13 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Restoring step 0 deleted the run](restoring-step-0-deletes-run.md)
 - [A recovery could publish a result that came from another node's bad file](result-from-another-nodes-bad-file.md)
 - [A run stops for a result that was never published](result-stored-before-its-state.md)
+- [A resume after any failure let a seen result be replaced](resume-gave-up-a-pledged-result.md)
 - [Steps were saved on a block that had rotted](reused-state-block-has-rotted.md)
 - [A reused file of a gang's state came back with two names](reused-state-file-with-two-names.md)
 - [One bad bit in an archive's index lost all its results](rotten-index-hides-good-rows.md)
 - [A run that ended in its first step was never searched](run-ended-before-first-step-never-rests.md)
 - [A healthy run was called short of copies](short-of-copies-flickers.md)
+- [A node with a slow link holds its runs up](slow-link-holds-runs-up.md)
 - [A link that was slow for half a minute hung the run for good](slow-link-loses-a-vouch.md)
 - [After one lost result, no snapshot was deleted again](snapshots-never-freed-after-lost-result.md)
 - [A space hid that a script's length depends on a result](space-hides-a-result.md)
@@ -451,7 +492,9 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A steer leaked memory](steer-leaked-notes.md)
 - [A suspended run waited for a leader, and looked idle to one](suspended-runs-are-forgotten.md)
 - [One swallowed handshake between two vaults holds a run up for good](swallowed-handshake-holds-a-run.md)
+- [A task that met a full disk failed its run](task-on-a-full-disk-failed-the-run.md)
 - [A machine that woke from a freeze was set aside for hanging tasks](thawed-machine-is-set-aside.md)
+- [Two machines with other numbers gave a run that succeeded](two-machines-differed-and-succeeded.md)
 - [Two resets during one large copy rolled the run back](two-resets-roll-a-run-back.md)
 - [A run on two machines waited for the dead one after a change of leader](two-voters-wait-for-one-machine.md)
 - [Between its upgrade and its restart, a host computed under the old release's name](upgraded-host-computed-under-the-old-name.md)
@@ -478,6 +521,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`checkpoint --no-pause` paused a queued run](no-pause-checkpoint-pauses-queued-run.md)
 - [Passing a node to another run killed its tasks](node-handover-kills-running-tasks.md)
 - [A queued run that could never fit kept every sick node in service](oversized-run-kept-sick-nodes.md)
+- [A hung run can hold up the whole queue](queue-waits-behind-a-hung-run.md)
 - [A queued run failed for good while nodes were away](queued-run-fails-while-nodes-return.md)
 - [A queued run waited for nodes that had long been replaced](queued-run-keeps-dead-voters.md)
 - [A task's read-only folder was never removed](read-only-folder-blocks-erase.md)
@@ -535,12 +579,15 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [An erase deleted the data of a cluster that still ran](erase-deletes-under-running-cluster.md)
 - [`cluster start --foreground` let revoked users back in](foreground-start-forgets-revocation.md)
 - [A host and a container on it counted as two machines](host-and-container-count-as-two.md)
+- [A host could not start again on a full disk](host-could-not-restart-on-a-full-disk.md)
 - [A host that was lent to another cluster deleted the first cluster's runs](lent-host-deletes-runs.md)
 - [Replacing the keys locked a cluster out of its data](new-keys-change-the-control-hosts.md)
 - [A controller of another release took the lead, and refused every node](odd-release-standby-stops-cluster.md)
+- [On most kernels, a confined task could start commands through the account's sockets](old-kernels-leave-sockets-open.md)
 - [An operator's own link to the nodes' data was refused](own-nodes-link-refused.md)
 - [`cluster start --foreground` skipped a pending revocation](pending-revocation-in-the-foreground.md)
 - [A node of another release never heard of a revocation](refused-node-misses-revocations.md)
+- [A run was computed by another release than its user's, in silence](releases-mixed-in-silence.md)
 - [Replacing the keys took a local cluster's runs away](replacing-keys-drops-local-runs.md)
 - [A restored state folder confirmed revocations that had no effect](revoke-after-state-restore.md)
 - [`cluster stop` stopped and erased another cluster](stop-erases-removed-hosts.md)
@@ -551,6 +598,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`cluster stop FILE` left a host running that had come back into the file](stop-skips-a-host-that-came-back.md)
 - [A stopping agent dialled its peers again](stopping-agent-dials-again.md)
 - [A third host could not join two running ones](third-host-cannot-be-added.md)
+- [A host whose probe had failed was started without the check of its disk](unexamined-host-was-started.md)
 - [A finished run was refused after an upgrade](upgrade-finished-run-refused.md)
 - [An upgraded run that carries only in some steps failed](upgrade-occasional-carry.md)
 
@@ -573,6 +621,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Arrays of long doubles kept stray bytes](long-double-padding.md)
 - [A longer history replaced the ledger's in silence](longer-history-replaces-in-silence.md)
 - [Tasks that feed a loop can run ahead until memory is full](loops-run-ahead.md)
+- [Hundreds of thousands of ready tasks could silence a node](many-ready-tasks-silence-a-node.md)
 - [A missing key hung the run behind a loop and a `split`](missing-key-hangs.md)
 - [`atom_style template` could crash at the start, and was not exported](molecule-templates.md)
 - [A status said "5 of 3 cores busy"](more-cores-busy-than-held.md)
@@ -616,6 +665,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 - [A backup of the ledger called a run finished that a resume had extended](backup-calls-extended-run-finished.md)
 - [A cancel during the upload was undone](cancel-during-upload-is-undone.md)
+- [Lockstep dropped the history of other programs' keys in an existing etcd](compaction-dropped-others-history.md)
 - [`stop --erase` left every run in an existing etcd](erase-leaves-runs-in-existing-etcd.md)
 - [No new leader could load a large ledger](etcd-large-ledger-never-loads.md)
 - [Two living control hosts could wait for each other for good](etcd-rejoin-strands-the-ledger.md)
@@ -637,12 +687,15 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A plain `resume` on a restored ledger brought back the old program](restored-resume-undoes-a-queued-change.md)
 - [The dashboard took results back while no controller led](results-go-back.md)
 - [`resume` could leave a run stopped](resume-leaves-run-stopped.md)
+- [A resume could succeed and leave its run to pause](resume-met-an-older-pause.md)
 - [A run was resumed without its program](resume-of-a-killed-upload.md)
 - [A node's retry wrote an old term over a newer one](retried-term-replaces-a-newer-one.md)
 - [A machine that returned brought back a drain that had been undone](returned-machine-brought-back-a-drain.md)
+- [A bit that rotted in the ledger was believed](rotten-ledger-was-believed.md)
 - [A leader whose clock was behind reordered the queue](set-clock-reorders-the-queue.md)
 - [After a restore, a later steer hid a confirmed one](steer-hidden-by-a-later-one.md)
 - [A steered run failed when given-up machines returned, and asked for nodes that were up](steered-run-failed-when-machines-returned.md)
+- [The ledger's own recovery took longer than a heal may](stranded-ledger-outlasted-a-heal.md)
 - [Results that left no trace were replaced in silence](untraced-results-replaced.md)
 - [A waiting `drain` undid a later `drain --undo`](waiting-drain-overrides-its-undo.md)
 - [A resume that waited for a pause undid a later cancel](waiting-resume-undid-a-later-cancel.md)
@@ -684,6 +737,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [The toolkit measured every metal with 3.2 Å](toolkit-neighbour-distance-is-fixed.md)
 - [An own array named `energy` was replaced by other numbers](toolkit-own-array-is-shadowed.md)
 - [The toolkit made up velocities](toolkit-reads-cut-file-at-rest.md)
+- [In a simulation of one's own, strain and vacancies left out the first step](toolkit-reference-lacks-the-first-step.md)
 - [The manual offered `render` for a simulation of one's own](toolkit-snapshot-cannot-be-rendered.md)
 - [The toolkit swapped an XYZ file's elements](toolkit-swaps-elements.md)
 - [`make_system` took a dict's keys for masses](toolkit-takes-type-numbers-for-masses.md)
