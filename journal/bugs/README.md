@@ -537,6 +537,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Slurm jobs
 
+- [A result that failed its run did not get the earlier job's snapshots](failing-result-lost-earlier-jobs-snapshots.md)
 - [`stop --slurm --erase` after a plain stop erased nothing, with exit status 0](erase-after-a-stop-in-slurm.md)
 - [A takeover that failed forgot the hosts to which it had moved the run](failed-takeover-forgets-hosts.md)
 - [A batch job called a folder complete that lacked the last snapshot](job-complete-without-last-snapshot.md)

@@ -13,7 +13,7 @@ from lockstep.output.output import Output
 
 
 @pytest.mark.parametrize("number", [errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP])
-@pytest.mark.parametrize("writer", [Output, checkpoint._writing, daemon.claim])
+@pytest.mark.parametrize("writer", [Output, checkpoint.writing, daemon.claim])
 def test_a_writer_names_the_folder_and_the_locks(writer, number, tmp_path, monkeypatch):
     def flock(*_):
         raise OSError(number, os.strerror(number))

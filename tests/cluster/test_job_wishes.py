@@ -105,6 +105,16 @@ def test_and_those_of_a_job_that_had_finished_its_run(site):
     assert kept_steps(batch.out) == [3, 4, 5, 6]
 
 
+def test_and_so_does_a_result_that_fails_the_run_beyond_which_steps_are_saved(site):
+    lockstep(*ungated(batch := Batch(site), 6, 6))
+    words, asks = ungated(batch, 6), """step.publish('keep_snapshots', "so it asks")"""
+    fails = f'{asks}; step.publish("run_failed", linger(step.reduce(max, step.snapshot("x"))))'
+    linger = "@lockstep.task\ndef linger(x):\n    return time.sleep(2) or True\n\ndef analyse"
+    words[2].write_text(words[2].read_text().replace(asks, fails).replace("def analyse", linger))
+    assert lockstep(*words, check=False).returncode == 1 and len(batch.lines()) == 7
+    assert kept_steps(batch.out) == [3, 4, 5, 6]
+
+
 def test_a_job_fails_if_a_snapshot_that_was_asked_for_is_gone(site):
     first = kill_after_a_checkpoint(batch := Batch(site), ungated(batch, -1), 4)
     shutil.rmtree(batch.checkpoints / "spare", ignore_errors=True)

@@ -106,7 +106,7 @@ class Checkpoint:
 
 
 def keep_newest(folder: Path, number: int, record: RunRecord) -> None:
-    with _writing(folder):
+    with writing(folder):
         for path in {*saved_in(folder)[number:]} - {files.last_sound(folder, record)}:
             shutil.rmtree(path.rename(folder / f"{files.DRAFT}{path.name}"))
 
@@ -124,7 +124,7 @@ def write(leader: Leader, record: RunRecord, folder: Path, ready: Ready) -> Chec
     """Takes the whole record of a stopped run."""
     step = record.published
     digest = next(each.digest for each in record.live if each.step == step)
-    with _writing(folder):
+    with writing(folder):
         return _write(leader, record, Origin(step, digest, record.chain), folder, ready)
 
 
@@ -135,7 +135,7 @@ def write_running(
     # The same for each writer of this folder, so that it replaces the hold of one who was killed.
     name = xxhash.xxh3_64_hexdigest(socket.gethostname().encode() + os.fsencode(folder.resolve()))
     name += WITH_SPARES * with_spares
-    with _writing(folder):
+    with writing(folder):
         try:
             while True:
                 held = leader.ask(Hold(run, by=name)).record.holds.get(name)
@@ -256,7 +256,7 @@ def _fate(path: Path) -> str:
 
 
 @contextmanager
-def _writing(folder: Path) -> Iterator[None]:
+def writing(folder: Path) -> Iterator[None]:
     """Waits for any other writer. So a draft that is left is that of one who was killed."""
     folder.mkdir(parents=True, exist_ok=True)
     path = folder / _LOCK

@@ -420,6 +420,9 @@ class Run:
                 log.warning("step %d waits for a second machine, and is left out", record.saved + 1)
                 break
         if record.reach > record.published and record.phase is Phase.FAILED:
+            if save_spares and record.spec.keep_on_request:  # Its last results may ask for some.
+                with checkpoint.writing(path):
+                    complete_results(record.published)
             raise LockstepError(f"run {self.id} has failed: mend and resume it first")
         if record.published < 0:
             raise LockstepError(f"run {self.id} is stopped, but has saved no step to go on from")
