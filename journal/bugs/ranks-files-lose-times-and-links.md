@@ -12,3 +12,5 @@ The first fix took a link to a folder for a folder, and kept paths into one node
 Folders that a rank had removed came back in the same way, and are now removed from `written/` too. A file that later ranks emptied kept its contents, since an empty file never replaced another node's. It now replaces an earlier launch's, unless another node may have just written that.
 
 **Test.** `test_later_ranks_find_the_files_times_and_links` in `tests/gang/test_files_of_ranks.py`.
+
+**Open,** from an independent test of these fixes. Nothing notes which step made a link or a folder. So a retried step's `os.mkdir` fails, and after a resume `os.symlink` replaces a saved step's link. Both have tests that are expected to fail, in `tests/gang/test_files_of_ranks.py`.

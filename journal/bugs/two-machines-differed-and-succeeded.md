@@ -9,3 +9,5 @@
 **Fix.** Each vote also has a digest of the numbers alone (`digest_of_numbers`). If those differ, the doubt fails the run and `verify`. Failing every doubt would have refused programs that note where they ran. A first version took every large value for numbers, and an independent test failed it with a path in one, and with a module's time stamp. So only arrays count, and wrong plain numbers still only warn.
 
 **Test.** `tests/faults/test_two_machines_that_differ.py` and `tests/simulation/test_doubts_without_a_judge.py`.
+
+**Open,** from an independent test of this fix. Within a pickle, no array counts if one holds text or a key looks like a type of text, such as `S11`. Nor does one that is not contiguous. Those differences only warn.

@@ -53,3 +53,9 @@ def test_only_other_numbers_fail_the_run_and_verify(tmp_path, value, fails):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a time stamp")
 def test_another_plain_float_fails_the_run(tmp_path):
     test_only_other_numbers_fail_the_run_and_verify(tmp_path, "x", True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the agent does not unpickle")
+def test_so_does_another_array_beside_one_of_text(tmp_path):
+    value = '[np.array(["Cu"]), np.full(3, x)]'
+    test_only_other_numbers_fail_the_run_and_verify(tmp_path, value, True)

@@ -100,6 +100,33 @@ def test_a_step_that_is_tried_again_makes_its_link_again(tmp_path):
     assert (run_locally(tmp_path, code, 2, ranks=1) / "at-1").is_symlink()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a link's step is not noted")
+def test_a_saved_steps_link_is_not_made_again(tmp_path):
+    code = """
+    from contextlib import suppress
+
+    def main(rank):
+        for step in rank.steps():
+            with suppress(FileExistsError):
+                os.symlink(f"at-{step.number}", "first")
+            step.save("x", 0)
+    """
+    run_locally(tmp_path, code, 1, ranks=1)
+    assert (run_locally(tmp_path, code, 2, ranks=1) / "first").readlink().name == "at-0"
+
+
+@pytest.mark.xfail(strict=True, reason="a killed step's folders are kept with the others")
+def test_a_step_that_is_tried_again_makes_its_folder_again(tmp_path):
+    code = """
+    def main(rank):
+        for step in rank.steps():
+            os.mkdir(f"at-{step.number}"), step.number and die_once()
+            step.save("x", 0)
+    """
+    run_locally(tmp_path, code, 1, ranks=1)
+    assert (run_locally(tmp_path, code, 2, ranks=1) / "at-1").is_dir()
+
+
 def test_a_thread_may_write_to_a_compressed_file_through_a_buffer(cluster, tmp_path):
     code = """
     import gzip, io
