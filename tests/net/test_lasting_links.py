@@ -11,6 +11,7 @@ from types import SimpleNamespace
 import pytest
 import uvloop
 
+from lockstep import linux
 from lockstep.board import bytes_of
 from lockstep.net import resending, streams
 from lockstep.net.authority import Authority
@@ -225,6 +226,10 @@ def test_a_hello_is_repeated_for_as_long_as_the_peer_has_no_board(play, monkeypa
 def test_a_connection_outlives_a_generation(play, monkeypatch):
     monkeypatch.setattr(halo_links, "_LOOK_S", 100)
 
+    def is_fit(spare):
+        """A link takes no connection whose last bytes TCP has yet to acknowledge."""
+        return not linux.unconfirmed_bytes(spare.socket)
+
     async def story(giver, taker):
         for _ in range(3):
             give(giver.board, 0, contents := [os.urandom(1000)])
@@ -233,7 +238,7 @@ def test_a_connection_outlives_a_generation(play, monkeypatch):
             give(giver.board, 1, [b"of the old generation"])
             taker.recover()
             giver.recover()
-            await until(lambda: giver.halos._spare)
+            await until(lambda: any(map(is_fit, giver.halos._spare.copy())))
             assert taker.board.in_flight() == 0
         assert taker.path.connections == 1
 
