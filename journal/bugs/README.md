@@ -172,6 +172,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## LAMMPS scripts
 
+- [A line that was not reached cannot read another file](unreached-line-cannot-read-another-file.md)
 - [An array of a petabyte counted as the machine's fault](absurd-allocation-stops-all-replicas.md)
 - [An added atom took the starting point of a lost one](added-atom-inherits-an-origin.md)
 - [An analysed `random()` shifted the script's own random numbers](analysed-variable-draws-random-numbers.md)
@@ -648,6 +649,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Tests and measurements
 
+- [A test counted on three voters in every probe](test-counted-on-three-voters.md)
 - [Two tests could be given the same ports](tests-share-ports.md)
 - [Unequal collective calls in `simulate` paired up wrongly](unequal-collectives-in-simulate.md)
 

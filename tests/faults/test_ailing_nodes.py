@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 
+from lockstep.output import doubts
+from lockstep.protocol.doubts import through
 from lockstep.words import span
 
 PROGRAMS = Path(__file__).with_name("programs")
@@ -75,7 +77,19 @@ def test_tasks_that_move_spoil_only_steps_that_are_named(tmp_path):
 
 def test_ranks_that_go_wrong_spoil_only_steps_that_are_named(tmp_path):
     """The clock decides which steps have a probe, but the last always has."""
-    wrong = wrong_steps(tmp_path, "ailing_gang.py", "errs 3", 8)
+    all_vote = ("--policy", "auto:no-move")  # Or a node that seems slow may lose its ranks.
+    wrong = wrong_steps(tmp_path, "ailing_gang.py", "errs 3", 8, *all_vote)
     [[doubt]] = json.loads((tmp_path / "out/steps-in-doubt.json").read_text()).values()
     assert doubt["nodes"] == ["node-001"] and doubt["first"] <= 3 and doubt["last"] < 7
     assert wrong in ([], [*range(3, 8)]) and bool(wrong) == (doubt["last"] >= 3)
+
+
+def test_ranks_that_move_spoil_only_steps_that_are_named(tmp_path):
+    """Under the default policy, any node may be without ranks in a step, and so without a vote."""
+    wrong_steps(tmp_path, "ailing_gang.py", "errs 3", 8)
+    found, results = doubts.read(tmp_path / "out"), [range(6), *published(tmp_path)]
+    assert all(each.spoils and "node-001" in each.nodes for each in found)
+    assert all(each.nodes == ("node-001",) for each in found if each.outvoted)
+    named = {step for each in through(found, 7) for step in range(each.first, each.last + 1)}
+    for step in (each for each in range(8) if each < 3 or each not in named):
+        assert results[step + 1] == pytest.approx(advanced(results[step], step), rel=1e-12)
