@@ -52,3 +52,10 @@ In that one run, the last three turns before it took 2.73 to 2.85 s, and the 18 
 | A script with PPPM, 32,000 charges, 30 steps of 100 | 26.9, 28.4, 28.0 s | 28.6, 27.9, 28.0 s |
 
 No cost shows at these sizes. Large states were not timed again.
+
+0.9.0 against 0.8.0, in the same way, with 256,000 LJ atoms for 2,000 timesteps and 32,768 charges for 1,500. The machine's host was busy, and the times follow how long its CPUs had to wait, so they show neither a cost nor its absence.
+
+| Release | `md` | The script | The CPUs' wait, summed |
+|---|---|---|---|
+| 0.8.0 | 16.0, 31.6, 22.0 s | 28.5, 46.4, 43.2 s | 25, 136, 79 s |
+| 0.9.0 | 16.0, 38.1, 19.8 s | 115.8, 62.6, 39.9 s | 363, 215, 58 s |

@@ -419,6 +419,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Saving, recovery and sick nodes
 
+- [A third machine without partitions did not judge](third-machine-did-not-judge.md)
 - [After a restore, a checkpoint of the abandoned steps stayed the newest](abandoned-checkpoint-stayed-the-newest.md)
 - [A failure of the program pardoned a node's wrong numbers](acquittal-pardoned-wrong-numbers.md)
 - [One bad sector in an archive kept its node down](bad-sector-in-archive-kills-node.md)

@@ -59,3 +59,11 @@ def test_another_plain_float_fails_the_run(tmp_path):
 def test_so_does_another_array_beside_one_of_text(tmp_path):
     value = '[np.array(["Cu"]), np.full(3, x)]'
     test_only_other_numbers_fail_the_run_and_verify(tmp_path, value, True)
+
+
+def test_a_third_machine_judges_although_it_has_no_partition(tmp_path):
+    program = PROGRAM.replace("step.number", 'step.gather(step.snapshot("state"))')
+    (tmp_path / "sim.py").write_text(program.format(value="x"))
+    shape = ("--nodes", 3, "--cores", 1, "--virtual-cores", "--policy", "lend")
+    done = lockstep(tmp_path, "run", "sim.py", *shape, "--out", "out")
+    assert published(tmp_path) == [[1, 1]] * 3, done.stderr

@@ -119,7 +119,8 @@ class Comparisons:
         first = sample.number % len(peers)
         own = {self._reruns.here: digest_of(reply.outputs)}
         about = (task, name, call, sample, cost_s, {task.step: self._hold(side, task.step)})
-        trial = self._trials[side, name] = _Trial(*about, peers[first:] + peers[:first], own)
+        spares = peers[first:] + peers[:first] + self._reruns.third_machine()
+        trial = self._trials[side, name] = _Trial(*about, spares, own)
         trial.may_hold_set = may_hold_set(reply.outputs)
         sample.cost_s += cost_s * (task.step != START)  # No later sample has those tasks.
         self._count(trial)

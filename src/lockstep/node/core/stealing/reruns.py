@@ -61,6 +61,13 @@ class Reruns:
             self._peers = plan.serial, [*by_machine.values()]
         return self._peers[1]
 
+    def third_machine(self) -> list[str]:
+        """If there is only one peer: a node of the run without partitions, to break a tie."""
+        plan, pair = self.record.plan, [self.here, *self.peers()]
+        taken = {plan.member[node].machine for node in pair}
+        apart = (node for node in plan.crew if plan.member[node].machine not in taken)
+        return [*itertools.islice(apart, len(pair) == 2)]
+
     def ask(
         self, node: str, task: Item, call: Call, answer: Answer, age_s: float | None, name: str = ""
     ) -> int:
