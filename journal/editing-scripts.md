@@ -30,5 +30,5 @@ A wrong guess: that a second stop could replay an edit's steps from the state be
 
 ## Edits that change how LAMMPS was started
 
-An edit that adds `compute reaxff/atom` meets a state without ReaxFF's lists. That does no harm, since LAMMPS evaluates a new compute only after a set-up, which fills them.
-An edit that adds the first `/omp` style fails its step with LAMMPS's own error, since that package must precede the box, and can be corrected. Both were judged from the code.
+An edit that adds `compute reaxff/atom` meets a state without ReaxFF's lists. A run fills them, and [other commands are refused until then](bugs/added-compute-reads-no-bonds.md).
+An edit that adds the first `/omp` style fails its step with LAMMPS's own error, since that package must precede the box, and can be corrected. That was judged from the code.

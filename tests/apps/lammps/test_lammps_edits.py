@@ -10,6 +10,7 @@ from benchmarks.lammps import differential, on_ranks
 from lockstep.apps.lammps import edits, ramps
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter
 from lockstep.apps.lammps.script import read_lines
+from tests.apps.lammps.rarer_styles import RARER
 from tests.apps.lammps.styles import NVE
 from tests.apps.lammps.test_lammps_on_one_node import CLUSTER, command
 
@@ -58,6 +59,28 @@ def test_a_finished_run_grows_longer_but_what_has_run_stays(run):
         run(script, stage="run 10; run 1")
     assert run(script.replace("run 5", "run 17")) == [10, 20, 25, 35, 37]
     assert "timestep = 37" in (run.out / "whole/end.data").read_text()
+
+
+def test_an_export_follows_the_lines_that_are_added_at_the_end(run, tmp_path):
+    script = f"atom_style charge; {START}; run 10"
+    for more, count in [
+        ("delete_atoms group low", 54),
+        ("print a", 54),
+        ("replicate 2 1 1; run 1", 108),
+    ]:
+        run(script := f"{script}; {more}", ranks=2)
+        command("export", run.out, path := tmp_path / f"{len(script)}.data")
+        assert f"\n{count} atoms\n" in path.read_text()
+
+
+def test_an_added_compute_has_the_bonds_of_reaxff(run, tmp_path):
+    script = RARER["reaxff"].partition("fix 2")[0].replace("2.4", "1.6") + "timestep 0.1; run 10"
+    run(script)
+    script += "; compute r all reaxff/atom; {}; write_dump all custom b id c_r[*]"
+    with pytest.raises(lockstep.RunFailed, match="lacks the bonds"):
+        run(script.format("write_data a"))
+    run(script.format("run 0; write_data a"))
+    assert differences(run, tmp_path / "in.test", 1) == []
 
 
 def test_a_finished_run_grows_in_an_included_file(run):
@@ -143,6 +166,19 @@ def test_nor_can_one_under_a_pair_style_that_ramps(more, run):
     run(f"{script}{more}run 10")
     with pytest.raises(lockstep.RunFailed, match=r"longer, and .*(tstat|read_restart)"):
         run(f"{script}{more}run 20")
+
+
+@pytest.mark.parametrize(("second", "ranks"), [("dpd/tstat 3 1 2 7", 2), ("soft 2", 1)])
+def test_a_restart_file_may_bring_it_within_a_hybrid(second, ranks, run):
+    pairs = f"pair_coeff * * lj/cut 1 1; pair_coeff * * {second.split()[0]} 1"
+    script = f"{NVE}; pair_style hybrid/overlay lj/cut 2 {second}; {pairs}; comm_modify vel yes; "
+    script += f"write_restart r; clear; read_restart r; {pairs}; run "
+    run(f"{script}10", ranks=ranks)
+    if second == "soft 2":
+        assert run(f"{script}20", ranks=ranks) == [10, 20]
+    else:
+        with pytest.raises(lockstep.RunFailed, match=r"longer, and .*read_restart"):
+            run(f"{script}20", ranks=ranks)
 
 
 def test_a_pair_style_that_is_steady_or_replaced_lets_a_run_grow(run):

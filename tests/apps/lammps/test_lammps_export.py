@@ -133,6 +133,35 @@ def test_a_state_within_a_run_is_exported_whole(name, tmp_path):
     assert found == pytest.approx({key: state.result[key] for key in found}, rel=1e-7)
 
 
+CHANGES = (
+    "displace_atoms all move 0.3 0 0; delete_atoms random count 9 no all NULL 3; "
+    "velocity all scale 7; change_box all x scale 1.1 remap; mass 2 3"
+)
+
+
+@pytest.mark.parametrize(
+    ("style", "end"), [("atomic", ""), ("atomic", "; quit"), ("charge", ""), ("charge", "; clear")]
+)
+def test_what_a_script_does_after_its_last_run_is_exported(style, end, tmp_path):
+    styles, pairs = f"atom_style {style}; pair_style lj/cut 2.5", "pair_coeff * * 1 1"
+    made = SALT.format(pairs).partition("; set")[0]
+    script = f"{styles}; {made}; {MOVE}; run 15; {CHANGES}; write_data own.data"
+    comparing.load(tmp_path, script)
+    own = differential.unbroken(tmp_path / "in.test").files["own.data"]
+    state = saved(tmp_path, script + end)
+    found, wanted = (read_back(tmp_path, e, styles, pairs) for e in (state.export("a.data"), own))
+    assert found == pytest.approx(wanted, rel=1e-9)
+    assert state.result["atoms"] == 128
+    assert b"ATOMS\n119\n" in state.export("end.dump")
+
+
+def test_a_compute_that_ends_before_its_column_does_not_hinder_an_export(tmp_path):
+    styles, made, rest, _ = SYSTEMS["charges"]
+    more = "compute t all temp; thermo_style custom step c_t"
+    state = saved(tmp_path, f"{styles}; {made}; {rest}; {more}; run 15; uncompute t")
+    assert b"\n128 atoms\n" in state.export("end.data")
+
+
 def test_mixed_coefficients_are_exported(tmp_path):
     script = f"atom_style charge; pair_style lj/cut 2.5; {SALT.format(IONS)}; run 9"
     comparing.load(tmp_path, script)

@@ -8,7 +8,7 @@ import pytest
 import lockstep
 from benchmarks.lammps import differential
 from lockstep.apps.lammps import build, image, program, replay, stepping
-from tests.apps.lammps import styles
+from tests.apps.lammps import comparing, styles
 
 pytest.importorskip("lammps")
 
@@ -110,3 +110,17 @@ def test_an_image_of_an_earlier_format_is_replayed_too(tmp_path, monkeypatch, ca
     monkeypatch.setattr(stepping, "FORMAT", stepping.FORMAT + 1)
     assert [each["timestep"] for each in results] == [24, 36, 48, 60]
     assert "the replay has arrived" in capfd.readouterr().err
+
+
+def test_a_script_that_is_extended_after_an_upgrade_closes_its_files_once(tmp_path, monkeypatch):
+    def take_step(main, number, before, real=differential._take_step):
+        if number == 1:
+            monkeypatch.setattr(image.instance, "build_id", lambda: "another")
+        return real(longer.simulate.main if number else short.simulate.main, number, before)
+
+    script = f"{styles.NVE}; fix a all ave/time 1 5 5 c_thermo_temp file a.yaml; run 10"
+    short = comparing.load(tmp_path, script)
+    longer = comparing.load(tmp_path, f"{script}; run 10")
+    monkeypatch.setattr(differential, "_take_step", take_step)
+    found = differential.joined([*differential.ThisProcess().results(longer)])
+    assert differential.differences(differential.unbroken(tmp_path / "in.test"), found) == []

@@ -237,6 +237,14 @@ def test_an_extended_script_closes_its_files_once_and_they_take_no_columns(run, 
         assert {*next(csv.reader(file))} & {"Temp", "f.5", "a.yaml"} == {"Temp"}
 
 
+def test_it_closes_them_again_if_a_failed_extension_is_undone(run):
+    script = SCRIPTS["yaml"]
+    assert run(script) == []
+    with pytest.raises(lockstep.RunFailed, match="Lost atoms"):
+        run(f"{script}; timestep 0.9; run 10")
+    assert run(script) == run(f"{script}; run 10") == []
+
+
 def test_a_failed_step_gives_back_what_it_pushed_out_of_the_backlog():
     backlog = [Piece("a.rs", b"sound and long", False)]
     values, backlog = outputs.take(backlog, 5, [])

@@ -13,10 +13,8 @@ from lockstep.apps.atoms.prism import UPRIGHT, Prism, Vector
 from lockstep.apps.lammps import library
 from lockstep.apps.lammps.image import ranks
 
-BLOCKS = (
-    *(snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS),
-    *(snapshot.VELOCITIES, snapshot.IMAGES, snapshot.ENERGIES),
-)
+EXPORTED = (snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS, snapshot.VELOCITIES, snapshot.IMAGES)
+BLOCKS = (*EXPORTED, snapshot.ENERGIES)
 _MORE: dict[str, tuple[str, type]] = {
     snapshot.MASSES: ("rmass", np.float64),
     snapshot.CHARGES: ("q", np.float64),
@@ -191,7 +189,7 @@ def read_starts(lammps: Any) -> NDArray[np.float64] | None:
 
 
 def read_atoms(lammps: Any, box: Box) -> list[NDArray[Any]]:
-    """The blocks in `BLOCKS`. LAMMPS lets atoms stray from the box."""
+    """The blocks in `EXPORTED`. LAMMPS lets atoms stray from the box."""
     ids, types, positions, velocities, packed = (
         read(lammps, name) for name in ("id", "type", "x", "v", "image")
     )
@@ -200,4 +198,4 @@ def read_atoms(lammps: Any, box: Box) -> list[NDArray[Any]]:
     images = unpack_images(packed, lammps.extract_setting("IMGBITS"))
     positions, strayed = box.prism.wrap(positions, box.periodic)
     images = (images + strayed).astype(np.int32)
-    return [ids.astype(np.int64), types, positions, velocities, images, read_energies(lammps)]
+    return [ids.astype(np.int64), types, positions, velocities, images]

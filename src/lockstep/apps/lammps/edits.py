@@ -15,7 +15,6 @@ from lockstep.apps.lammps.file_names import FileNames
 from lockstep.apps.lammps.image import plain_name
 from lockstep.apps.lammps.interpreter import Cursor, Run
 from lockstep.apps.lammps.past import Past
-from lockstep.apps.lammps.ramps import is_pair_style_steady
 from lockstep.apps.lammps.script import Line, words_of
 
 Scripts = Mapping[str, list[Line]]
@@ -31,6 +30,10 @@ _ADVICE = "Put it back, and add what is new at the end. Or choose another output
 NOT_KEPT = (
     "the script may now read {}, which the run has published and not kept, since no line was to "
     "read it. Write it again under a new name and read that, or start a new run from whole/"
+)
+NO_BONDS = (
+    "the snapshot lacks the bonds that {} reads. Define that compute just before a `run`, "
+    "which may be `run 0`"
 )
 
 
@@ -163,11 +166,8 @@ def check_cut(run: Run, timestep: int) -> None:
 
 def _ramps(past: Past) -> list[Line]:
     """What may depend on the length of the latest run."""
-    lines = [*itertools.chain(*past.scripts.values())]
-    found = [*past.ramps.values(), *(each for each in lines if _OF_THE_RUN.search(each.text))]
-    # Before 0.9.0, the past had no note of the pair style. It ramps if all of the script's do.
-    styles = [each for each in lines if re.search("pair_style|read_restart", each.code)]
-    return found if any(is_pair_style_steady(e.code.split()) for e in styles) else found + styles
+    lines = itertools.chain(*past.scripts.values())
+    return [*past.ramps.values(), *(each for each in lines if _OF_THE_RUN.search(each.text))]
 
 
 def _sequel(past: Past, since: list[Line], now: Line) -> Line | None:

@@ -17,7 +17,7 @@ from lockstep import LockstepError
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.formats.kept import HEADER, Header
 from lockstep.apps.atoms.prism import Prism
-from lockstep.apps.lammps import atoms, children, whole_state
+from lockstep.apps.lammps import atoms, children, final_state, whole_state
 from lockstep.apps.lammps.failures import FAILED
 from lockstep.apps.lammps.gang import pieces
 from lockstep.apps.lammps.stepping import Report
@@ -51,7 +51,7 @@ def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
         raise LockstepError(f"this run has replicas: say which in the name, as in replica0.{name}")
     if (replica := int(named[1]) if named else 0) >= replicas:
         raise LockstepError(f"this run has the replicas 0 to {replicas - 1}")
-    piece = pieces.of_replica(stored, replica)
+    piece = final_state.or_last_seen(pieces.of_replica(stored, replica))
     is_data = exporting.is_data_file(name)
     if is_data and (whole := piece.get(whole_state.BLOCK)):
         return _written_by_lammps(whole, name)
@@ -60,10 +60,12 @@ def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
         if report.values.get("atoms") and whole_state.BLOCK not in piece:
             raise LockstepError(f"{name} {_TOO_OLD}")
         raise LockstepError(f"step {stored.step} has no atoms to write: {why_no_atoms(report)}")
-    blocks = {name: piece[name] for name in atoms.BLOCKS} | piece.get("per_atom", {})
+    blocks = {name: piece[name] for name in atoms.EXPORTED} | piece.get("per_atom", {})
     lacks_masses = any(map(math.isnan, kinds.masses)) and (is_data or snapshot.MASSES not in blocks)
     if lacks_masses or (is_data and kinds.atom_style != "atomic"):
         raise LockstepError(f"{name} {_TOO_OLD}")
+    if is_data and not all(kinds.masses):
+        raise LockstepError(f"the script gives some types no mass, which {name} needs")
     origin, lengths, tilts = _enclosing(box, piece[snapshot.POSITIONS])
     header = Header(
         timestep=report.timestep,

@@ -13,8 +13,9 @@ from typing import Any
 from msgspec import Struct, field
 
 from lockstep import LockstepError, ProgramError
-from lockstep.apps.lammps import atoms, commands, ramps, shell
+from lockstep.apps.lammps import atoms, commands, shell
 from lockstep.apps.lammps.columns import Columns
+from lockstep.apps.lammps.failures import InDoubt
 from lockstep.apps.lammps.image import Instance, Span, ascii_name, gist, plain_name, ranks
 from lockstep.apps.lammps.past import Past
 from lockstep.apps.lammps.sample import Succession
@@ -84,6 +85,8 @@ class Cursor(Struct):
     systems: Succession = field(default_factory=Succession)
     closing: dict[str, int] = {}  # So many bytes of each file are there only for the script's end.
     unseen: bytes = b""  # The `Changes` to the atoms since the analysis last saw them.
+    lacks_scratch: bool = False  # Its image, so ReaxFF has no bonds until it computes forces again.
+    idle_reader: Line | None = None  # A compute that would read them meanwhile.
 
     @property
     def has_ended(self) -> bool:
@@ -210,10 +213,6 @@ class Interpreter:
             case ["next", *variables]:
                 self.execute(words)
                 cursor.skip_jump |= not all(self.lammps.has_id("variable", v) for v in variables)
-            case ["read_restart", *_]:  # It brings a pair style, whose temperatures are unknown.
-                self.execute(words)
-                style = self.lammps.extract_global("pair_style") or ""
-                cursor.past.note_pair_style(line, not ramps.THERMOSTAT.fullmatch(style))
             case ["shell", *rest]:
                 shell.perform(rest, self.instance.files)
             case ["suffix", style, *_] if self.heeds_suffix(style):
@@ -433,7 +432,8 @@ def blamed_on(line: Line, when: str = "") -> Iterator[None]:
     except Exception as error:
         if not is_from_lammps(error) and not isinstance(error, LockstepError):
             raise
-        raise ProgramError(f"{line}: {when}{gist(str(error))}") from None
+        kind = InDoubt if isinstance(error, InDoubt) else ProgramError
+        raise kind(f"{line}: {when}{gist(str(error))}") from None
     finally:
         ranks.blame.pop()
 

@@ -1,5 +1,8 @@
 """Notes how far a script has come, so that `edits` can tell whether a change lies ahead of it."""
 
+import itertools
+import re
+
 from msgspec import Struct
 
 from lockstep.apps.lammps import ramps
@@ -19,6 +22,8 @@ class Past(Struct):
     """The latest, with its first timestep, if the script has not gone back since."""
     has_gone_back: bool = False  # To the present line.
     includes: list[tuple[str, int]] = []  # The files and lines that led to that run's file.
+    pair_style: tuple[Line, bool] | None = None
+    """The line that has set it, and whether that shows it to be steady. Not noted up to 0.9.0."""
 
     def note(self, line: Line, words: list[str]) -> None:
         self.has_gone_back = line.number <= self.furthest.get(line.file, 0)
@@ -28,17 +33,22 @@ class Past(Struct):
             self.run = None
         if words == ["clear"]:
             self.ramps.clear()
-        elif words[:1] == ["pair_style"]:
-            self.note_pair_style(line, ramps.is_pair_style_steady(words))
+        elif words[:1] in (["pair_style"], ["read_restart"]):
+            self.ramps.pop(_PAIR_STYLE, None)
+            self.pair_style = line, ramps.is_pair_style_steady(words)
         elif words[1:] and words[0] in ("fix", "unfix"):
             self.ramps.pop(words[1], None)
             if words[3:] and not ramps.is_steady(words[3], words[4:]):
                 self.ramps[words[1]] = line
 
-    def note_pair_style(self, line: Line, is_steady: bool) -> None:
-        self.ramps.pop(_PAIR_STYLE, None)
-        if not is_steady:
-            self.ramps[_PAIR_STYLE] = line
+    def note_pair_thermostat(self) -> None:
+        """The present pair style has one. It may ramp, unless a line shows that it does not."""
+        lines = itertools.chain(*self.scripts.values())
+        setting = (each for each in lines if re.search("pair_style|read_restart", each.code))
+        unnoted = ((each, ramps.is_pair_style_steady(each.code.split())) for each in setting)
+        for line, is_steady in [self.pair_style] if self.pair_style else unnoted:
+            if not is_steady:
+                self.ramps[_PAIR_STYLE] = line
 
     def leave(self) -> None:
         """The innermost file."""

@@ -16,12 +16,14 @@ from lockstep.apps.lammps import (
     atoms,
     edits,
     failures,
+    final_state,
     image,
     interpreter,
     jumps,
     newcomers,
     outputs,
     per_atom,
+    ramps,
     renumbering,
     replay,
     upgrade,
@@ -110,6 +112,8 @@ class _Live(Interpreter):
     features: Collection[str] = ()
     halted_run: Run | None = None  # If `fix halt` has ended one in this step.
     _latest: Run | None = None
+    _final: Mapping[str, Any] = {}
+    _may_have_changed = False  # The system, since it was last read.
 
     def heeds_suffix(self, style: str) -> bool:
         if style == "opt":  # A release before 0.8.0 may have begun with `omp` in its place.
@@ -147,6 +151,10 @@ class _Live(Interpreter):
             first = self.instance.timestep
             self.begin(Run(self._line, first, first + int(words[3]), {}, " ".join(words)))
             return
+        self._guard_bonds(words)
+        if words[0] == "clear":
+            self.final()
+        self._may_have_changed |= final_state.may_change(words[0]) and not is_ignored
         if self.follows_atoms and jumps.may_cause(plain := [*map(unquoted, words)]):
             placed = jumps.Placed.read(self.lammps)
             super().execute(words)
@@ -166,6 +174,17 @@ class _Live(Interpreter):
             self._latest = None
         if words[0] in ("run", "minimize") and not is_ignored:
             self.look()
+
+    def _guard_bonds(self, words: list[str]) -> None:
+        """LAMMPS evaluates a new compute once a command such as `write_data` has initialised it."""
+        cursor, command = self.cursor, words[0]
+        may_initialise = command.startswith("write_") or final_state.may_change(command)
+        if command == "clear":
+            cursor.lacks_scratch, cursor.idle_reader = False, None
+        elif cursor.lacks_scratch and command == "compute" and "reaxff/atom" in words:
+            cursor.idle_reader = self._line
+        elif cursor.idle_reader and may_initialise and command not in ("run", "minimize"):
+            raise failures.InDoubt(edits.NO_BONDS.format(cursor.idle_reader))
 
     def _follow(self, latest: Changes) -> None:
         """The cursor keeps them too, since the script may end here and be extended later."""
@@ -194,8 +213,26 @@ class _Live(Interpreter):
             style = "" if "fix halt" in self.features else "fire"
         return style in _PAUSING and kind not in _WITH_FURTHER_FREEDOMS
 
+    def final(self) -> Mapping[str, Any]:
+        """The blocks of `final_state`, if commands may have changed what was `seen`."""
+        lammps, timestep = self.lammps, self.instance.timestep
+        if self._may_have_changed and lammps.extract_setting("box_exist"):
+            blocks: dict[str, Any] = {}
+            if obstacle := atoms.obstacle_to_analysis(lammps):
+                blocks["report"] = Report(None, timestep, {"not_analysed": obstacle})
+            else:
+                box = atoms.read_box(lammps)
+                blocks["report"] = Report(box, timestep, {}, kinds=atoms.read_kinds(lammps))
+                blocks |= zip(atoms.EXPORTED, atoms.read_atoms(lammps, box), strict=True)
+                blocks["per_atom"] = atoms.read_more(lammps)
+            blocks[whole_state.BLOCK] = whole_state.read(self.instance, self.features)
+            self._final, self._may_have_changed = final_state.renamed(blocks), False
+        return self._final
+
     def look(self) -> None:
         self._note_system()
+        self._final, self._may_have_changed = {}, False
+        self.cursor.lacks_scratch, self.cursor.idle_reader = not self.instance.needs_scratch, None
         lammps, timestep = self.lammps, self.instance.timestep
         values = {"timestep": timestep, "atoms": lammps.get_natoms(), **self.thermo()}
         values["threads"], self.cursor.unseen = 1, b""
@@ -215,6 +252,7 @@ class _Live(Interpreter):
                 self.changes.renumbered,
                 Report(box, timestep, values, time, kinds, renamed, self.cursor.systems.latest),
                 *atoms.read_atoms(lammps, box),
+                atoms.read_energies(lammps),
                 atoms.read_more(lammps)
                 | per_atom.read(self.instance, self.wanted, span, self.remembered),
                 whole,
@@ -269,6 +307,7 @@ class Stepper:
             _finishes(live, self._replica, is_last=True)
             self._instance.files.take_pieces()
         progress.remove()
+        live.cursor.closing = was.closing
         found, self._cursor = dict(zip(_LOOKED_AT, live.seen, strict=True)), live.cursor
         difference, self.is_exact = replay.compare(saved, found)
         return self.judge(difference)
@@ -287,6 +326,8 @@ class Stepper:
     def take_on_edits(self) -> None:
         """Not within a replay, which repeats the script as it was."""
         replica = self._replica
+        if self.has_edits and ramps.has_pair_thermostat(self._instance):
+            self._cursor.past.note_pair_thermostat()
         if edits.take_on(self._cursor, replica.scripts):
             if (run := self._cursor.run) and run.cut_at is not None:
                 edits.check_cut(run, self._instance.timestep)
@@ -316,6 +357,7 @@ class Stepper:
             return blocks | self.fail(error, blocks)
         if blocks["report"] is unseen[1] and "report" in before:  # As for an added `write_data`.
             blocks |= {name: before[name] for name in SEEN if name in before}
+            blocks = {name: before[name] for name in final_state.BLOCKS if name in before} | blocks
             blocks["last report"] = before.get("last report") or last
         return blocks
 
@@ -363,10 +405,12 @@ class Stepper:
                 bookmark = _Bookmark(live, replica)
             else:
                 bookmark.go_back()
+        final = live.final() if live.cursor.has_ended else {}
         if live.cursor.has_ended and not live.has_quit:
             pieces += _close_files(live, replica)
         self._cursor = bookmark.cursor()
         blocks = {PIECES: pieces, STARTS: starts, **dict(zip(_LOOKED_AT, seen, strict=True))}
+        blocks |= final
         blocks |= {} if starts is None or self._cursor.is_preparing else {FIRST_BOX: box}
         if wants_state:
             blocks |= bookmark.blocks(self._ahead)

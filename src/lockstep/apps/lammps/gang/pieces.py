@@ -8,7 +8,7 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.atoms.snapshot import STARTS
-from lockstep.apps.lammps import atoms, whole_state
+from lockstep.apps.lammps import atoms, final_state, whole_state
 
 GRID = "grid of ranks"
 """A block of a gang's pieces: how many of the replica's ranks lie along each axis."""
@@ -26,13 +26,13 @@ class Joined(Mapping[str, Any]):
         self._pieces = pieces
 
     def __getitem__(self, name: str) -> Any:
-        first = self._pieces[0][name]
-        if first is None or name not in (*atoms.BLOCKS, STARTS, "per_atom", whole_state.BLOCK):
+        first, kind = self._pieces[0][name], name.removeprefix(final_state.PREFIX)
+        if first is None or kind not in (*atoms.BLOCKS, STARTS, "per_atom", whole_state.BLOCK):
             return first
         blocks = [first, *(piece[name] for piece in self._pieces[1:])]
-        if name == whole_state.BLOCK:
+        if kind == whole_state.BLOCK:
             return {suffix: data for block in blocks for suffix, data in block.items()}
-        if name == "per_atom":
+        if kind == "per_atom":
             return {key: np.concatenate([block[key] for block in blocks]) for key in first}
         return np.concatenate(blocks)
 

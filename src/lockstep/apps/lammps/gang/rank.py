@@ -11,13 +11,13 @@ import numpy as np
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.lammps import failures, image, replay, stepping
+from lockstep.apps.lammps import failures, final_state, image, replay, stepping
 from lockstep.apps.lammps.gang import fallback, pieces
 from lockstep.apps.lammps.gang.fallback import Fallback
 from lockstep.apps.lammps.image import crashes, ranks
 from lockstep.apps.lammps.stepping import PIECES, Replica, Report, Stepper
 
-_LAST = (*stepping.SEEN, "report", "last report")
+_LAST = (*stepping.SEEN, *final_state.BLOCKS, "report", "last report")
 _RESTORED = (*stepping.STATE, *_LAST)
 _OWED = "unpublished bytes"
 _MARGIN = 1.01  # A replay's logs are not quite as long as those that were published.
@@ -94,7 +94,8 @@ class _Loop:
             elif not stepper.is_exact:
                 self._remarks = self._remarks or stepper.judge(replay.NOT_COMPARED)
                 self._rank.replay_may_differ = True
-            self._save(self._after_the_end() if stepper.has_ended else self._compute())
+            is_over = stepper.has_ended and not self._goes_back  # Else its files are open again.
+            self._save(self._after_the_end() if is_over else self._compute())
 
     def _go_back(self) -> None:
         """Computes the steps between the last state and the failed one again."""

@@ -66,7 +66,7 @@ def change(
     with image.session(files) as instance:
         _perform(instance, handover, pieces, values, _without_results, given, held)
         lammps = instance.lammps
-        *blocks, _ = atoms.read_atoms(lammps, atoms.read_box(lammps))
+        blocks = atoms.read_atoms(lammps, atoms.read_box(lammps))
         masks, known = atoms.read(lammps, "mask"), [EVERY_ATOM, *lammps.available_ids("group")[1:]]
     if given.groups:
         blocks.append(_with_groups(_joined(pieces), blocks[0], masks, known, given.groups))
