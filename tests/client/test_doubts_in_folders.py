@@ -12,6 +12,8 @@ from lockstep.output.verify import verify
 from lockstep.protocol.client import Origin
 from lockstep.protocol.doubts import Doubt
 from lockstep.protocol.record import Phase, RunRecord, RunSpec
+from tests.client.test_shared_cluster import running
+from tests.faults.test_two_machines_that_differ import PROGRAM as DIFFERING
 
 SPEC = RunSpec(name="run", bundle=b"", partitions=1, steps=100)
 DOUBT = Doubt(("node",), "task", True, 3, 5)
@@ -25,6 +27,17 @@ program = lockstep.Program(
     partitions=1,
     steps=8,
 )
+"""
+MD = """
+app = "md"
+steps = 5
+keep_every = 2
+timesteps_per_step = 1
+lattice = { cells = 4, density = 0.8442 }
+
+[analysis]
+width = 32
+height = 32
 """
 
 
@@ -73,3 +86,39 @@ def test_doubts_go_aside_with_their_steps(tmp_path, first, left):
         aside = output.move_aside(first)
     assert doubts.read(out) == left and bool(verify(out).problems) == bool(left)
     assert doubts.read(aside.path) == [DOUBT]
+
+
+@pytest.fixture(scope="module")
+def spoilt(tmp_path_factory):
+    """A finished run on two machines that differ."""
+    folder = tmp_path_factory.mktemp("spoilt")
+    (folder / "sim.py").write_text(DIFFERING.format(value="np.full(3, x)"))
+    with running(folder / "state", 2):
+        run = lockstep.connect().submit(folder / "sim.py", nodes_min=2)
+        with pytest.raises(lockstep.RunFailed, match="in doubt"):
+            run.wait()
+        yield run.id
+
+
+FOLLOWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it only warns")
+
+
+@pytest.mark.parametrize(
+    "words", [["fetch"], ["checkpoint"], pytest.param(["fetch", "--follow"], marks=FOLLOWS)]
+)
+def test_a_command_copies_such_steps_and_then_fails(cli, spoilt, tmp_path, words):
+    assert "Error: in doubt" in cli(*words, spoilt, tmp_path / "to", code=1)
+    assert verify(tmp_path / ("to/results" if "checkpoint" in words else "to")).steps == 3
+
+
+def test_so_do_those_that_read_a_folder(cli, tmp_path):
+    (file := tmp_path / "md.toml").write_text(MD)
+    cli("run", file, "--inline", "--out", out := tmp_path / "out")
+    doubts.note(out, structs.replace(RECORD, doubts=(DOUBT,)))
+    cli("export", out, tmp_path / "sound.data", "--step", 2)
+    for words in (
+        ["export", out, tmp_path / "made.data"],
+        ["render", out, file, "-o", tmp_path / "made"],
+        ["movie", out, "-o", tmp_path / "made.gif"],
+    ):
+        assert "in doubt" in cli(*words, code=1) and words[-1].exists()

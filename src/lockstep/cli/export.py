@@ -7,7 +7,7 @@ import click
 from lockstep import durable
 from lockstep.cli.bundled import module_for
 from lockstep.errors import LockstepError
-from lockstep.output import folder
+from lockstep.output import doubts, folder
 from lockstep.output.snapshots import read_snapshot
 
 
@@ -33,3 +33,4 @@ def export(out: Path, file: Path, step: int | None) -> None:
             "It comes when the run ends or is stopped in good order.",
             err=True,
         )
+    doubts.require_none_in(snapshot.path, snapshot.step)

@@ -15,7 +15,7 @@ from lockstep import durable
 from lockstep.cli.bundled import module_for
 from lockstep.errors import LockstepError
 from lockstep.model.settings import read_toml
-from lockstep.output import linked_files
+from lockstep.output import doubts, linked_files
 from lockstep.output.folder import HIDDEN
 from lockstep.output.snapshots import read_snapshot
 
@@ -55,6 +55,7 @@ def render(out: Path, file: Path, step: int | None, output: Path) -> None:
             click.echo(f"Wrote {path}")
         elif name.rpartition(".")[2] in ("structures", "shown", "colour_range", "not_rendered"):
             click.echo(f"{name}: {json.dumps(value)}")
+    doubts.require_none_in(source, step)
 
 
 def _open(

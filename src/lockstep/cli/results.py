@@ -15,7 +15,7 @@ from lockstep.client.remote import Run, connect
 from lockstep.cluster import daemon
 from lockstep.cluster.local import prints
 from lockstep.errors import LockstepError
-from lockstep.output import folder, ownership, snapshots
+from lockstep.output import doubts, folder, ownership, snapshots
 from lockstep.output.verify import verify
 from lockstep.words import count, span
 
@@ -72,6 +72,7 @@ def movie(out: Path, output: Path | None, name: str | None, fps: int, every: int
 
     path, frames = make_movie(out, output, name, fps, every)
     click.echo(f"Wrote {count(frames, 'frame')} to {path}")
+    doubts.require_none(out)
 
 
 @click.command()

@@ -160,9 +160,10 @@ def fetch(
     """Write RUN's results to FOLDER (by default out/RUN), or add those that it lacks."""
     if folder and out and folder.resolve() != out.resolve():
         raise click.UsageError(f"name one folder, not both {folder} and {out}")
-    _fetch(
-        connect(cluster).run(run), folder or out or Path("out") / run, follow, as_json, **choices
-    )
+    out = folder or out or Path("out") / run
+    _fetch(connect(cluster).run(run), out, follow, as_json, **choices)
+    if not follow:
+        doubts.require_none(out)
 
 
 @click.command()
@@ -230,6 +231,7 @@ def checkpoint(
         print_json({"id": run, "step": step, "path": str(path)})
     else:
         click.echo(f"Wrote step {step} to {path}")
+    doubts.require_none(out or folder / "results", step)
 
 
 def _catch_up(out: Path, origin: Checkpoint, cluster: Path | None) -> None:

@@ -7,6 +7,7 @@ import msgspec
 
 from lockstep import durable
 from lockstep.errors import LockstepError, RunFailed
+from lockstep.output.folder import SNAPSHOTS
 from lockstep.protocol.doubts import Doubt, spoilt, through
 from lockstep.protocol.record import RunRecord
 
@@ -19,9 +20,16 @@ def read(out: Path) -> list[Doubt]:
     return [*dict.fromkeys(doubt for each in _by_run(out).values() for doubt in each)]
 
 
-def require_none(out: Path) -> None:
-    if error := spoilt(read(out)):
+def require_none(out: Path, step: int | None = None) -> None:
+    """With a `step`, only the doubts about the state after it count."""
+    if error := spoilt(read(out) if step is None else through(read(out), step)):
         raise RunFailed(error)
+
+
+def require_none_in(snapshot: Path, step: int) -> None:
+    """For a snapshot's file, which may lie outside any output folder."""
+    if (snapshots := snapshot.absolute().parent).name == SNAPSHOTS:
+        require_none(snapshots.parent, step)
 
 
 def note(out: Path, record: RunRecord) -> None:

@@ -35,6 +35,7 @@ class Call(Message):
     seat: int = 0  # Where it gets memory.
     is_quiet: bool = False  # It has run before, and what it prints is in the log.
     sorts_sets: bool = False  # For such a run. Its outputs then serve only to be compared.
+    only_numbers: bool = False  # Likewise. Each output is a digest of the numbers that it computes.
 
 
 class Unfold(Message):

@@ -18,6 +18,7 @@ from lockstep.worker import execute, prints, threads
 from lockstep.worker.agent_link import Line
 from lockstep.worker.encoding import sets_in_order
 from lockstep.worker.handover import Handover
+from lockstep.worker.numbers import NumbersRunner
 from lockstep.worker.values import Heap
 
 _SPIN_S = 0.005
@@ -104,6 +105,10 @@ class Worker(context.Context):
             )
             return work.Unfolded(pack(graph))
         seat = WorkerHandle(request.seat)
+        if request.only_numbers:
+            with prints.muted():
+                outputs, usage = NumbersRunner(self._heap, self._timers).call(seat, request)
+            return work.Called(outputs.blobs(), usage)
         if request.is_quiet:
             with prints.muted(), sets_in_order(request.sorts_sets):
                 return self._reply_to(request, seat)
