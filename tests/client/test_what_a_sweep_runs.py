@@ -7,6 +7,7 @@ import pytest
 
 import lockstep
 from lockstep.cluster.local import sweep as sweeps
+from lockstep.output import sweep as stored
 from tests.bundle.test_same_program_everywhere import python
 from tests.client import growing
 from tests.client.growing import column
@@ -108,25 +109,38 @@ def test_but_an_input_that_they_share_must_be_the_same(tmp_path, source):
         sweep("3", "new")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only files are compared")
 def test_and_so_must_a_factorys_other_arguments(tmp_path):
     text = (file := growing.write(tmp_path / "grow.py", 1)).read_text()
     file.write_text(
         f"{text}def make(rate, gain): return lockstep.input_file(str(rate)) and program"
     )
 
-    def sweep(n):
+    def sweep(n, gain):
         (table := tmp_path / str(n)).touch()
         script = (
-            f"import functools, lockstep, grow; make = functools.partial(grow.make, gain={n})\n"
+            f"import functools, lockstep, grow; make = functools.partial(grow.make, gain={gain})\n"
         )
         script += f"lockstep.sweep(make, dict(rate={n}), out='out', virtual_cores=True)"
         python(tmp_path, "-c", script)
         table.unlink()
 
-    sweep(1)
+    sweep(1, gain=1), sweep(2, gain=1)
     with pytest.raises(AssertionError, match="has another program"):
-        sweep(2)
+        sweep(3, gain=2)
+
+
+def test_a_member_that_is_only_listed_needs_the_same_program_too(tmp_path):
+    file, options = tmp_path / "grow.py", {"out": tmp_path / "out", "virtual_cores": True}
+
+    def sweep(rates, gain, last_line=""):
+        file.write_text(growing.write(file, 1, gain).read_text() + last_line)
+        return lockstep.sweep(file, {"rate": rates}, **options)
+
+    assert [bool(each.error) for each in sweep([1, 3], 1, "assert rate != 3")] == [False, True]
+    stored.add_members(tmp_path / "out", {"rate=2": {"rate": 2}})  # As a Ctrl-C leaves it.
+    waiting, mended = sweep([2, 3], 100)
+    assert "has another program" in waiting.error and not waiting.out.exists()
+    assert column(mended.out) == [300]
 
 
 def test_a_parameter_may_choose_among_modules_of_one_name(tmp_path):

@@ -48,6 +48,8 @@ _sent_as_paths: set[Path] = set()
 class Factory:
     """It is made in the caller's process, and used in a child."""
 
+    _is_called = True
+
     def __init__(self, call: functools.partial[Any], name: str) -> None:
         self.name, script = name, _guarded_script()
         inputs = {  # The working directory may have changed since they were named.
@@ -87,6 +89,11 @@ class Factory:
         member._entry = dataclasses.replace(self._entry, content=content)
         return member
 
+    def uncalled(self) -> "Factory":
+        """It packs an empty program with the factory's `meaning`, and needs none of its inputs."""
+        (other := copy.copy(self))._is_called = False
+        return other
+
     def __str__(self) -> str:
         return f"the factory of {self.name}"
 
@@ -105,7 +112,8 @@ class Factory:
             name: path for name, path in self._named.items() if path.resolve() not in travelling
         }
         entry.read_by_script = {n: each for n, each in entry.read_by_script.items() if n in left}
-        bundle.refuse_paths_as_text(entry.content, left.values(), program)
+        if self._is_called:
+            bundle.refuse_paths_as_text(entry.content, left.values(), program)
         return program
 
     def _shares(self, variable: Variable) -> bool:
@@ -128,6 +136,8 @@ class Factory:
         )
         loading.origin.fixed -= self._may_change  # The pickle names each input without its options.
         entry.digest = sending.digest(call, loading.origin.inputs, entry.content)
+        if not self._is_called:
+            return Program(simulate=print, analyse=print, partitions=1, steps=1)
         fresh = Reach(call, state).digests
         state.of_libraries = library_state.missing(
             state.of_libraries

@@ -22,7 +22,7 @@ from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.local import run as single
 from lockstep.cluster.local import sweep_members
 from lockstep.cluster.local.local import LocalCluster
-from lockstep.errors import LockstepError
+from lockstep.errors import LockstepError, ProgramError
 from lockstep.net.vault_client import Unavailable
 from lockstep.node.cpus import usable_cpus
 from lockstep.output import folder, ownership
@@ -113,28 +113,37 @@ class _Runner:
         self._offer, self._nodes_max = Offer(share), -(-share // max(cores))
         self._loading = threading.Semaphore(len(usable_cpus()))
         self._digests: dict[str, str] = {}  # Of each file, as the first member had it.
+        self._refusals: dict[str, str] = {}  # By member.
 
     def require_same_program(self, out: Path, wanted: dict[str, Parameters]) -> None:
-        """Further values need the program of the member which finished last, or else ran last."""
+        """Members that have not begun need the program of the one that finished last, or ran last.
+
+        If all of them are listed already, only they fail, so that the others can be mended.
+        """
         listed = stored.read_members(out)
-        further = next(
-            (n for n in wanted if not (n in listed or ownership.is_renamed(out / n))), None
-        )
-        begun = [name for name in listed if further and _has_own_steps(out / name)]
-        if not (further and begun):
+        new = [name for name in wanted if not (name in listed and (out / name).exists())]
+        new = [name for name in new if not ownership.is_renamed(out / name)]
+        begun = [name for name in listed if new and _has_own_steps(out / name)]
+        if not begun:
             return
         finished = [n for n in begun if folder.read_summary(out / n).get("phase") == Phase.FINISHED]
         begun = sorted(finished or begun, key=lambda n: -(out / n / folder.RESULTS).stat().st_mtime)
         name = next((n for n in begun if _can_be_loaded(self._source_of(listed[n]), out / n)), None)
-        new = wanted[further]
-        packed = None if name else self._pack(self._source_of(new), new, out / further)
+        further = [each for each in new if each not in listed]
         try:
             if name:
                 self._compare_programs(out / name, (listed | wanted)[name], goes_on=name in wanted)
-            elif packed:
+            else:
+                values = wanted[first := (further or new)[0]]
+                packed = self._pack(self._source_of(values), values, out / first)
                 self._compare_code(out / begun[0], packed)
+                self._compare_calls(out / begun[0], self._source_of(listed[begun[0]]))
         except LockstepError as error:
-            raise LockstepError(f"the sweep in {out} has another program: {error}") from None
+            if name or not isinstance(error, ProgramError):  # Or the new member does not load.
+                error = LockstepError(f"the sweep in {out} has another program: {error}")
+            if further:
+                raise error from None
+            self._refusals = dict.fromkeys(new, str(error))
 
     def _compare_programs(self, member: Path, parameters: Parameters, goes_on: bool) -> None:
         packed = self._pack(self._source_of(parameters), parameters, member)
@@ -157,16 +166,27 @@ class _Runner:
         ours, manifest = packed.code_digests(), continuing.manifest_of(member)
         if not self._accept:
             if not (theirs and ours and manifest):
-                raise LockstepError(
-                    f"to show that it has not, put back the inputs of {member.name}, "
-                    f"or go on with {continuing.HOW_TO_ACCEPT}"
-                )
+                raise _cannot_compare(member)
             for digests, inputs in (ours, packed.manifest.inputs), (theirs, manifest.inputs):
                 digests |= {name: each.xxh3_128 for name, each in inputs.items()}
         if edited := [name for name in ours if theirs.get(name, ours[name]) != ours[name]]:
             raise LockstepError(f"{few(edited)} changed after {member.name} was computed")
 
+    def _compare_calls(self, member: Path, source: Captured) -> None:
+        """A factory is more than its files: it has bound arguments, and its script's settings."""
+        manifest = continuing.manifest_of(member)
+        if isinstance(source, Path | Packed) or not manifest:
+            return
+        if (ours := pack(source.uncalled()).manifest).meaning == manifest.meaning:
+            return
+        if ours.lockstep == manifest.lockstep:
+            raise LockstepError(f"the factory of {member.name} had other arguments or settings")
+        if not self._accept:  # Releases digest a call differently.
+            raise _cannot_compare(member)
+
     def run(self, parameters: Parameters, out: Path) -> SweepMember:
+        if refusal := self._refusals.get(out.name):
+            return SweepMember(decoded(parameters), out, refusal)
         try:
             with own_errors():
                 packed = self._pack(source := self._source_of(parameters), parameters, out)
@@ -176,6 +196,9 @@ class _Runner:
                     if not single.complete_summary(output, packed, self._accept):
                         self._follow(source, packed, parameters, output)
         except LockstepError as error:
+            if isinstance(error, ProgramError):  # It has begun, so its program may be mended.
+                with contextlib.suppress(OSError):
+                    out.mkdir(exist_ok=True)
             return SweepMember(decoded(parameters), out, str(error))
         return SweepMember(decoded(parameters), out)
 
@@ -227,6 +250,13 @@ def _captured(program: Source, members: Iterable[Parameters]) -> Callable[[Param
     if not (path := Path(program).absolute()).is_file():
         raise LockstepError(f"{program} is not a file")
     return lambda parameters: path
+
+
+def _cannot_compare(member: Path) -> LockstepError:
+    return LockstepError(
+        f"to show that it has not, put back the inputs of {member.name}, "
+        f"or go on with {continuing.HOW_TO_ACCEPT}"
+    )
 
 
 def _can_be_loaded(source: Captured, member: Path) -> bool:
