@@ -44,24 +44,24 @@ def load() -> Any:
     if mpi := mpich_file("libmpi.so.12", "libmpi.12.dylib"):
         for name, value in _ENVIRONMENT.items():
             os.environ.setdefault(name, value)
-        with _without_memory_hooks():
+        # UCX would lock each `mmap`, so a fork beside another thread could leave MPI_Init waiting.
+        # Nodes ask for the hooks, which serve InfiniBand. They fork only without other threads.
+        with _variables({"UCX_MEM_EVENTS": os.environ.get("UCX_MEM_EVENTS", "no")}):
             ctypes.CDLL(str(mpi), ctypes.RTLD_GLOBAL)
     return lammps
 
 
 @contextlib.contextmanager
-def _without_memory_hooks() -> Iterator[None]:
-    """UCX would lock each `mmap`, so a fork beside another thread could leave MPI_Init waiting.
-
-    Nodes ask for the hooks, which serve InfiniBand. They fork only without other threads.
-    """
-    is_chosen = "UCX_MEM_EVENTS" in os.environ
-    os.environ.setdefault("UCX_MEM_EVENTS", "no")
+def _variables(values: dict[str, str]) -> Iterator[None]:
+    """Sets them in the environment meanwhile."""
+    before = {name: os.environ[name] for name in values if name in os.environ}
+    os.environ.update(values)
     try:
         yield
     finally:
-        if not is_chosen:
-            del os.environ["UCX_MEM_EVENTS"]
+        for name in values:
+            del os.environ[name]
+        os.environ.update(before)
 
 
 def mpich_file(*names: str) -> Path | None:
@@ -80,9 +80,13 @@ def shared_folder() -> Path:
 
 @contextlib.contextmanager
 def starting_mpi() -> Iterator[None]:
-    """MPICH waits for good if a dead process with this one's id has left its segment behind."""
+    """MPICH waits for good if a dead process with this one's id has left its segment behind.
+
+    Open MPI would leave a segment too, and listen on TCP, even in a process that is no rank.
+    """
     _remove_mpi_segments()
-    yield
+    with _variables({} if "PMIX_RANK" in os.environ else {"OMPI_MCA_btl": "self"}):
+        yield
     _remove_mpi_segments()
 
 
