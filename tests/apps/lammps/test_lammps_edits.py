@@ -102,6 +102,17 @@ def test_an_edit_cannot_read_a_file_that_the_run_has_not_kept(keys, run):
     assert run(f"{script}; clear; read_restart kept; run 7", **keys) == [10, 20, 7]
 
 
+def test_a_line_that_is_not_reached_may_read_another_file(run, tmp_path):
+    script = f"{START}; run 20; variable n file {{}}; run $n"
+    for name, text in (("a.txt", "3"), ("b.txt", "7")):
+        (tmp_path / name).write_text(f"{text}\n")
+    assert run(script.format("a.txt"), steps=1) == [10]
+    assert run(script.format("b.txt")) == [10, 20, 27]
+    (tmp_path / "b.txt").write_text("8\n")
+    with pytest.raises(lockstep.LockstepError, match=r"b\.txt"):
+        run(f"{script.format('b.txt')}; run 1")
+
+
 def test_a_replay_reads_the_scripts_as_they_were(tmp_path):
     (path := tmp_path / "stage.in").write_text("print old")
     instance = mock.Mock(**{"files.to_read.return_value": path, "files.input.return_value": path})
@@ -135,6 +146,22 @@ def test_so_can_one_that_has_quit(ranks, run, tmp_path):
     assert differences(run, tmp_path / "in.test", ranks) == []
     results = map(json.loads, (run.out / "results.jsonl").read_text().splitlines())
     assert len({each["msd"] for each in results if each["timestep"] == 20 and "msd" in each}) == 1
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_the_analysis_forgets_what_such_a_step_did_to_ids_and_images(ranks, run, tmp_path):
+    script = f"{START}; run 20; if '$(temp) > {{}}' then 'set atom 1*70 image 1 0 0' "
+    script += "'delete_atoms group low' 'run 0' 'quit 1'; run 10"
+    keys = {"ranks": ranks, "analysis.strain": True}
+    with pytest.raises(lockstep.RunFailed, match="quit with status 1"):
+        run(script.format(0.01), **keys)
+    assert run(script.format(99), **keys)[-1] == 30
+    found = json.loads((run.out / "results.jsonl").read_text().splitlines()[-1])
+    run.out = tmp_path.with_name(f"{tmp_path.name}-unbroken")
+    run(script.format(99), **keys)
+    wanted = json.loads((run.out / "results.jsonl").read_text().splitlines()[-1])
+    for name in ("msd", "mean_shear_strain", "atoms_without_strain", "reference_timestep"):
+        assert found[name] == pytest.approx(wanted[name], rel=1e-12)
 
 
 @pytest.mark.parametrize(("ranks", "end"), [(1, 20), (2, 23)])

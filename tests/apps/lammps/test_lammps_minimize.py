@@ -104,7 +104,7 @@ def test_a_short_one_belongs_to_the_step_of_a_run(tmp_path, monkeypatch):
     assert "minimising" not in result
 
 
-@pytest.mark.xfail(strict=True, reason="It keeps state on the stack.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It keeps state on the stack.")
 def test_hftn_is_cut_into_steps(tmp_path):
     script = f"{SHAKEN}; min_style hftn; minimize 0 0 30 99999"
     assert len([*lockstep.run_inline(comparing.load(tmp_path, script))]) == 3

@@ -70,7 +70,9 @@ def test_another_trajectory_can_be_accepted_and_is_marked_in_its_first_step(run)
     assert [each["timestep"] for each in results] == [12, 24, 36, 48, 60]
 
 
-BEGINS_AGAIN = pytest.mark.xfail(strict=True, reason="Only the user's cache has its progress.")
+BEGINS_AGAIN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only the user's cache has its progress."
+)
 
 
 @pytest.mark.parametrize(

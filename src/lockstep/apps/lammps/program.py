@@ -207,6 +207,7 @@ def _analyse(
     if failure:
         solo.outlook = failures.outlook(solo.snapshot("backlog"), failure)
     alone = cast(lockstep.AnalysisStep, solo)
+    gang.undo_following(step, solo, (ORIGINS, CHANGES, *reference.CARRIED))
     if STARTS in step.names and step.snapshot(STARTS).value is None:
         solo.hide(STARTS)
     elif STARTS in step.names:  # The first run has not begun before this step.
@@ -280,12 +281,17 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
     earlier = lockstep.earlier_identity()
     editable = set[str]().union(*(edits.editable(each.names, earlier) for each in surveys))
     changing = editable | _only_appended(surveys)
+    scripts = {
+        name: read_lines(lockstep.input_file(names[name], may_change=True), name)
+        for name in sorted(editable & names.keys())
+    }
+    edit = edits.number_of(scripts, earlier)
+    if edits.is_new(scripts, earlier):  # Only a line that is still to come can name a new file.
+        changing |= {name for name in names if _key_of(name) not in earlier}
     files = {
         name: lockstep.input_file(given, may_change=name in changing)
         for name, given in sorted(names.items())
     }
-    scripts = {name: read_lines(path, name) for name, path in files.items() if name in editable}
-    edit = edits.number_of(scripts, earlier)
     paces = [_iterations_per_step(each, settings) * is_open for each in surveys]
     most = [_most_steps(each, pace, is_open) for each, pace in zip(surveys, paces, strict=True)]
     lengths = [settings.steps or each + 2 * edit for each in most]

@@ -416,10 +416,7 @@ class Stepper:
             blocks |= bookmark.blocks(self._ahead)
         if live.status:
             blocks["report"].values[QUIT] = live.status
-            # The analysis follows this step's atoms, and cannot undo their new ids or images.
-            has_changes = blocks["renumbered"] is not None or blocks["jumps"] is not None
-            is_final = ranks.anywhere(has_changes and replica.follows_atoms)
-            self.failed_scripts = None if is_final else self._cursor.past.edition
+            self.failed_scripts = self._cursor.past.edition
         if starts is not None and (pairs := blocks["renumbered"]) is not None:
             pairs = ranks.broadcast(pairs)
             blocks |= {FIRST_ATOMS: starts, FIRST_IDS_NOW: renumbering.ids_now(starts[:, 0], pairs)}

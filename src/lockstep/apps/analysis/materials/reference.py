@@ -31,7 +31,7 @@ PRESENT_IDS = "reference's present ids"
 """Carried, and an array of a tile: what each atom is called now. Its `IDS` name its site."""
 GONE = np.iinfo(np.int64).min
 _BOX, _LATEST = "reference's box", "box without flips"
-_CARRIED = ("reference's ids", "reference's positions", PRESENT_IDS, _BOX, _LATEST)
+CARRIED = ("reference's ids", "reference's positions", PRESENT_IDS, _BOX, _LATEST)
 
 RENEWED = {_BOX: ()}
 """In place of what was carried, this makes the next snapshot the reference."""
@@ -48,12 +48,12 @@ class Reference(NamedTuple):
 def declare(
     step: lockstep.AnalysisStep, system: System, values: Values, wanted: int | None, depth: float
 ) -> Reference:
-    before, atoms = [*map(step.carried, _CARRIED)], [values[IDS], values[POSITIONS]]
+    before, atoms = [*map(step.carried, CARRIED)], [values[IDS], values[POSITIONS]]
     clock, box = (values["step"], values["timestep"]), (system.true_box, system.imaged)
     saved = values | {name: step.snapshot(name) for name in step.unlisted}
     first = [saved.get(FIRST_ATOMS, saved.get(STARTS)), *map(saved.get, (FIRST_BOX, FIRST_IDS_NOW))]
     *kept, box_now, published = choose_reference(before, atoms, first, *box, clock, wanted)
-    for name, block in zip(_CARRIED, kept, strict=True):
+    for name, block in zip(CARRIED, kept, strict=True):
         step.carry(name, block)
     step.publish_all(step.reduce(operator.or_, published))
     tiling = tile_reference(kept[3], system.imaged, system.grid.shape, depth)
@@ -64,7 +64,7 @@ def declare(
 
 def keep(step: lockstep.AnalysisStep) -> None:
     """Through a step that has no atoms to analyse. If it was to be the reference, the next is."""
-    for name in _CARRIED:
+    for name in CARRIED:
         block = step.carried(name)
         step.carry(name, _or_renewed(block) if name == _BOX else block)
 
@@ -74,7 +74,7 @@ def _or_renewed(box: Any) -> Any:
     return RENEWED[_BOX] if box is None else box
 
 
-@lockstep.task(outputs=len(_CARRIED) + 2)
+@lockstep.task(outputs=len(CARRIED) + 2)
 def choose_reference(
     before: list[Any],
     atoms: list[Array],

@@ -16,7 +16,7 @@ from lockstep.apps.lammps.stepping import PIECES, Replica
 RANKS = "ranks of a replica"
 """In the identity, if it has several."""
 
-_VOID = "pieces of the failed step"
+_VOID, _FOLLOWED = "pieces of the failed step", "carried before the failed step"
 
 Analyse = Callable[[lockstep.AnalysisStep, Solo, int], None]
 """Declares the analysis of the replica with that number."""
@@ -64,6 +64,30 @@ def _follow_failures(step: lockstep.AnalysisStep, backlog: Any, files: Any) -> A
     if step.snapshot("report").value.values.keys() & failures.ANY:
         step.carry(_VOID, _taking_back(None if goes_back else step.carried(_VOID), files, backlog))
     return backlog
+
+
+def undo_following(step: lockstep.AnalysisStep, solo: Solo, names: Sequence[str]) -> None:
+    """A corrected script goes on with those blocks as they were carried before its failed step.
+
+    That step may have renumbered its atoms before it quit, and the analysis has followed them.
+    """
+    if goes_back := GOES_BACK in step.names:
+        before = _earliest(step.carried(_FOLLOWED), [*map(step.carried, names)])
+        for at, name in enumerate(names):
+            solo.replace_carried(name, _item(before, at))
+    if step.snapshot("report").value.values.keys() & failures.ANY:
+        kept = None if goes_back else step.carried(_FOLLOWED)
+        step.carry(_FOLLOWED, _earliest(kept, [*map(solo.carried, names)]))
+
+
+@lockstep.task
+def _earliest(before: list[Any] | None, now: list[Any]) -> list[Any]:
+    return now if before is None else before
+
+
+@lockstep.task
+def _item(blocks: list[Any], at: int) -> Any:
+    return blocks[at]
 
 
 @lockstep.task
