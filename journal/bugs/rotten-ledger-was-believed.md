@@ -10,6 +10,6 @@
 
 **Rejected.** To drop only the damaged key leaves a record without its plan, or a term without its lease. To remove the keys one by one, each on the condition that the damage is still there, splits etcd: each member judges the condition on its own data.
 
-**Limits.** A value of an earlier release stays bare until it changes. Rot in the few bytes of a key that name its namespace and its kind hides that key, and is not noticed.
+**Limits.** A value of an earlier release stays bare until it changes. Rot in the few bytes of a key that name its namespace and its kind [hides that key](rotten-key-hides-a-plan.md).
 
 **Test.** `tests/ledger/test_damaged_ledger.py`, and on real processes `tests/faults/test_rotten_ledger.py`.

@@ -448,7 +448,14 @@ def test_a_copy_of_a_jobs_folders_does_not_own_its_hosts_data(site):
     jobs, run = site / "my out.jobs", json.loads((batch.out / "run.json").read_text())["run"]
     copy = shutil.copytree(jobs, site / "copy.jobs", symlinks=True)
     assert starts.left_data(copy, run).visit("n1") == Left()
-    shutil.rmtree(jobs)  # Now it was moved.
+    renamed = jobs.rename(site / "renamed.jobs")
+    assert starts.left_data(copy, run).visit("n1") == Left()
+    assert starts.left_data(renamed, run).visit("n1").data
+    batch.out = shutil.copytree(batch.out, site / "copy")
+    refused = lockstep("cluster", "job", batch.program, batch.out, "--stand-in", check=False)
+    [inode] = copy.glob("*/inode")
+    assert refused.returncode == 1 and f"delete {inode}" in refused.stderr
+    inode.unlink()  # It was moved from another file system.
     assert starts.left_data(copy, run).visit("n1").data
 
 

@@ -157,6 +157,7 @@ class LedgerWatch:
         self.running_at = 0.0  # When the run had last not failed.
         self.witnesses = []  # The disks to ask as well, once the ledger may have forgotten.
         self.ruined = False  # The trial has destroyed a disk's copies.
+        self.rotten = False  # The trial has damaged a value, and no leader has rebuilt it yet.
         self.retracted = -1  # The last step whose result the trial has let the run replace.
         self._run, self._note = run, note
         self._loop = asyncio.new_event_loop()
@@ -170,9 +171,13 @@ class LedgerWatch:
         except Unavailable:
             return None
         keys = {key: unwrap(key, stored) for key, stored in keys.items()}
+        if damaged := [key for key, value in keys.items() if value is None]:
+            assert self.rotten, f"the ledger has damaged values: {damaged}"
+            return None
+        self.rotten = False
         if "lead/term" in keys:
             self.epoch = msgspec.msgpack.decode(keys["lead/term"], type=Term).epoch
-        if not keys.get(RUNS_PREFIX + self._run):
+        if RUNS_PREFIX + self._run not in keys:
             return None
         self.record = record = read_record(keys, self._run)
         if record.phase is not Phase.FAILED:

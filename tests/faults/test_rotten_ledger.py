@@ -22,6 +22,7 @@ def test_a_record_that_claims_later_steps_is_not_believed(tmp_path):
                 database.execute("VACUUM")  # Leaves one copy of the record, in the file itself.
             assert right in file.read_bytes()
             file.write_bytes(file.read_bytes().replace(right, rotten))
+            trial.ledger.rotten = True
         trial.release("simulation")
         trial.settle()
         trial.finish()

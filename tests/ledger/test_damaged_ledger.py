@@ -7,6 +7,7 @@ from lockstep.controller import checked_ledger
 from lockstep.controller.checked_ledger import CheckedLedger, unwrap, wrap
 from lockstep.errors import LockstepError
 from lockstep.ledger.interface import Unavailable
+from lockstep.ledger.sqlite import set_aside_if_damaged, try_to_put
 from tests.ledger.test_ledger_contract import place, using
 
 __all__ = ["place"]
@@ -49,6 +50,7 @@ def test_damage_empties_this_clusters_ledger_and_no_other(place):
     async def scenario(raw):
         ledger, inner = CheckedLedger(raw), {"test/runs/a": wrap("runs/a", OLD), "runs0": b"\xc1"}
         own = dict.fromkeys(["lead/term", "lead/reach/c", "runs/é", "plans/é", "settings"], OLD)
+        own["lead/lease"] = OLD
         await ledger.swap({}, own)
         await raw.swap({}, inner)
         assert await ledger.read("") == own
@@ -58,3 +60,46 @@ def test_damage_empties_this_clusters_ledger_and_no_other(place):
         assert await raw.read("") == inner
 
     using(place, scenario)
+
+
+@pytest.mark.parametrize("hidden", ["lead/term", "lead/lease", "runs/a", "plans/a"])
+def test_a_key_whose_name_has_rotted_is_missed_by_the_one_written_with_it(place, hidden):
+    async def scenario(raw):
+        ledger, record = CheckedLedger(raw), msgspec.msgpack.encode({"format": 4})
+        own = dict.fromkeys(["lead/term", "lead/lease", "runs/a", "plans/a"], record)
+        await ledger.swap({}, own)
+        assert await ledger.read("") == own and len(await ledger.read("runs/")) == 1
+        await raw.swap({}, {hidden: None, hidden.upper(): wrap(hidden, record)})
+        with pytest.raises(Unavailable, match=f"{hidden} was damaged"):
+            await ledger.read("")
+        assert await ledger.read("") == {}
+
+    using(place, scenario)
+
+
+def test_keys_that_are_written_between_two_pages_of_a_read_are_no_damage(place):
+    async def scenario(raw):
+        async def without_the_first_page(prefix):
+            return {key: each for key, each in (await whole(prefix)).items() if key >= "r"}
+
+        ledger, whole = CheckedLedger(raw), raw.read
+        own = dict.fromkeys(["runs/a", "plans/a"], msgspec.msgpack.encode({"format": 4}))
+        await ledger.swap({}, own)
+        raw.read = without_the_first_page
+        with pytest.raises(Unavailable, match="changed while"):
+            await ledger.read("")
+        raw.read = whole
+        assert await ledger.read("") == own
+
+    using(place, scenario)
+
+
+@pytest.mark.parametrize("place_in_file", [0, 1], ids=["table", "index"])
+def test_sqlite_is_set_aside_if_either_copy_of_a_key_has_rotted(tmp_path, place_in_file):
+    try_to_put(path := tmp_path / "ledger.sqlite", "settings")
+    set_aside_if_damaged(path)
+    parts = path.read_bytes().split(b"settings")
+    names = [b"sett\xffngs" if at == place_in_file else b"settings" for at in range(2)]
+    path.write_bytes(parts[0] + names[0] + parts[1] + names[1] + parts[2])
+    set_aside_if_damaged(path)
+    assert not path.exists()

@@ -3,12 +3,16 @@
 import pytest
 from msgspec import structs
 
+from lockstep.controller.core.api.tombstones import DELETIONS_KEY
+from lockstep.controller.core.membership.admin import SETTINGS_KEY
+from lockstep.controller.core.membership.known_nodes import CENSUS_KEY
 from lockstep.controller.core.runs.stored import RUNS_PREFIX
 from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from tests.promises.checkers import p4_core_cap
 from tests.promises.history import Elected, Granted, of
 from tests.simulation import faults, resting
+from tests.simulation.ordering import call
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
 from tests.simulation.verdict import judge
@@ -389,21 +393,45 @@ def test_a_backup_that_is_put_back_under_its_leader_lists_no_deleted_run():
     assert RUNS_PREFIX + RUN not in story.ledger.keys
 
 
+@pytest.mark.parametrize("fails_over", [False, True], ids=["one leader", "two leaders"])
 @pytest.mark.parametrize("nodes", [3, 4])
-def test_no_result_is_denied_of_which_only_a_silent_machine_has_heard(nodes):
+def test_no_result_is_denied_of_which_only_a_silent_machine_has_heard(nodes, fails_over):
     story = Story(nodes, steps=999, deterministic=True).reach(3)
     story.wait(0.05)
     backup, (*deaf, informed) = dict(story.ledger.keys), story.hosts
     for host in deaf:
         story.begin(faults.cut_from_controllers, 1.5, host, "in")
     story.wait(1.2)
-    seen = story.record.published
+    seen, attempt = story.record.published, story.record.attempt
     assert seen > max(host.disk.records[RUN].published for host in deaf)
     informed.stop()
     restore(story, backup)
     story.run_until(lambda: story.record.published < seen)
+    if fails_over:
+        story.run_until(lambda: story.record.attempt > attempt, every_s=0.001)
+        story.begin(faults.kill_leader, 1)
+        story.wait(0.1)
+        story.run_until(lambda: story.leader and story.leader.core.leader, every_s=0.001)
+        membership = story.leader.core.leader.membership
+        story.run_until(lambda: len(membership.nodes) == len(deaf), every_s=0.001)
+        assert story.record.published < seen
     while (status := status_of(story)).record.published < seen:
         assert informed.name in status.incomplete
         story.wait(0.1)
     story.wait(5)
     assert not status_of(story).incomplete
+
+
+@pytest.mark.parametrize("key", [SETTINGS_KEY, CENSUS_KEY, DELETIONS_KEY])
+def test_the_nodes_bring_back_a_key_that_rot_has_hidden(key):
+    story = Story(nodes=4, steps=999).reach(3)
+    story.submit("old", Program(1, 1, lambda *_: 0.01), "static:1")
+    story.run_until(lambda: story.audit.published["old"] == 0)
+    story.wait(2)
+    assert call(story, client.Delete("old")) and call(story, client.Drain("node-3"))
+    story.wait(10)
+    restore(story, {name: each for name, each in story.ledger.keys.items() if name != key})
+    story.wait(15)
+    status = resting.cluster_status(story)
+    assert key in story.ledger.keys and [run.record.id for run in status.runs] == [RUN]
+    assert [each.state.startswith("drain") for each in status.nodes] == [False] * 3 + [True]

@@ -1,19 +1,22 @@
 """Gives each of the ledger's values a checksum, since neither etcd nor SQLite notices rot.
 
 A damaged ledger is emptied in one transaction. It is then a lost one, which the nodes rebuild.
+Rot in a key's name can hide it. A ledger without one key is like a backup, which leaders allow for,
+unless that key is always written together with another. So that other key gives the damage away.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from typing import NoReturn
 
 import msgspec
 import xxhash
 
 from lockstep.controller.core.api.tombstones import DELETIONS_KEY
-from lockstep.controller.core.consensus.election import LEAD_PREFIX
+from lockstep.controller.core.consensus.election import LEAD_PREFIX, LEASE_KEY, TERM_KEY
 from lockstep.controller.core.membership.admin import SETTINGS_KEY
 from lockstep.controller.core.membership.health_key import HEALTH_KEY
 from lockstep.controller.core.membership.known_nodes import CENSUS_KEY
-from lockstep.controller.core.runs.stored import PLANS_PREFIX, RUNS_PREFIX
+from lockstep.controller.core.runs.stored import PLANS_PREFIX, RUNS_PREFIX, has_plan_beside
 from lockstep.errors import LockstepError
 from lockstep.ledger.interface import Ledger, Unavailable
 
@@ -59,13 +62,16 @@ class CheckedLedger:
             if key not in _KEYS and not key.startswith(_PREFIXES):
                 continue  # Another cluster's namespace lies within this one.
             if (value := unwrap(key, stored)) is None:
-                # Without a condition, which a damaged member of etcd would judge otherwise.
-                await self._ledger.swap({}, dict.fromkeys(_PREFIXES + _KEYS))
-                raise Unavailable(f"its key {key} was damaged, so it is rebuilt from the nodes")
+                await self._empty(key)
             found[key] = value
             self._bare.pop(key, None)
             if value == stored:
                 self._bare[key] = value
+        for key, companion in _companions(found):
+            if companion not in found and companion.startswith(prefix):
+                if await self.swap({key: found[key], companion: None}, {}):
+                    await self._empty(companion)
+                raise Unavailable("it changed while it was read")
         return found
 
     async def swap(
@@ -82,6 +88,22 @@ class CheckedLedger:
 
     async def close(self) -> None:
         await self._ledger.close()
+
+    async def _empty(self, damaged: str) -> NoReturn:
+        # Without a condition, which a damaged member of etcd would judge otherwise.
+        await self._ledger.swap({}, dict.fromkeys(_PREFIXES + _KEYS))
+        raise Unavailable(f"its key {damaged} was damaged, so it is rebuilt from the nodes")
+
+
+def _companions(found: Mapping[str, bytes]) -> Iterator[tuple[str, str]]:
+    """Keys, each with one that must exist beside it."""
+    for key, value in found.items():
+        if key in (TERM_KEY, LEASE_KEY):
+            yield key, LEASE_KEY if key == TERM_KEY else TERM_KEY
+        elif key.startswith(PLANS_PREFIX):
+            yield key, RUNS_PREFIX + key.removeprefix(PLANS_PREFIX)
+        elif key.startswith(RUNS_PREFIX) and has_plan_beside(value):
+            yield key, PLANS_PREFIX + key.removeprefix(RUNS_PREFIX)
 
 
 def _wrapped(values: Mapping[str, bytes | None]) -> dict[str, bytes | None]:

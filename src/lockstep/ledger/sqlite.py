@@ -72,7 +72,7 @@ def set_aside_if_damaged(path: Path) -> None:
     try:
         database = _connect(path)
         try:
-            if database.execute("PRAGMA quick_check").fetchone() == ("ok",):
+            if database.execute("PRAGMA integrity_check").fetchone() == ("ok",):
                 return
         finally:
             database.close()

@@ -17,7 +17,7 @@ from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.steering import Steering
 
-RECORD_FORMAT = 9
+RECORD_FORMAT = 10
 """Earlier formats are the same with fewer fields, whose defaults are right for them."""
 
 PARTITIONS_MAX = 65_536
@@ -271,6 +271,13 @@ class Fallback(Struct, frozen=True):
     chain: bytes
 
 
+class Unheard(Struct, frozen=True, array_like=True):
+    """Silent nodes, which may know that a forgotten ledger has published results up to `last`."""
+
+    last: int = -1
+    nodes: tuple[str, ...] = ()
+
+
 class Totals(Struct, frozen=True):
     """Figures since the run last started or resumed."""
 
@@ -339,6 +346,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     checkpoints: Checkpoints = Checkpoints()
     programs: tuple[ProgramUse, ...] = ()  # It lacks what ran before format 5.
     pledged: dict[int, bytes] = {}  # By step: the hashes of the results that came after it.
+    unheard: Unheard = Unheard()
     replaced: tuple[tuple[int, bytes], ...] = ()  # The step and hash of each result given up.
     # An attempt, and a step that was steered after it had stopped. Its results end before that.
     outdated: tuple[int, int] | None = None

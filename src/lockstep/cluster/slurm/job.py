@@ -117,6 +117,8 @@ class Job:
         """Returns whether the run is paused, for another job to go on with."""
         packed, unfinished = self._program()
         jobs, has_lines = path.parent, self._has_all_lines(packed)
+        if not self.give_up_copies:
+            starts.require_known_owner(jobs, unfinished)
         if unfinished and folder.last_step(self.out) > self.checkpoints.last_step:
             starts.note_old_release(jobs, unfinished, only_if_killed=has_lines)
         earlier = starts.of_run(jobs, unfinished)

@@ -24,6 +24,7 @@ SAVED_FORMAT = 1
 TAKEOVER = "takeover"
 _NOTE = "job.json"
 _SAVED = "saved.json"
+_INODE = "inode"  # Of the state folder. A rename keeps it, and a copy has another.
 
 
 class Note(Struct, frozen=True, kw_only=True):
@@ -62,6 +63,7 @@ class State:
             names = (path.with_name(f"{path.name}-{number}") for number in itertools.count(1))
             path.rename(next(name for name in names if not name.exists()))
         path.mkdir(mode=0o700)
+        durable.replace_file(path / _INODE, _inode(path))
         (state := cls(path, Note(jobs=str(path.parent)))).change()
         return state
 
@@ -97,8 +99,21 @@ class State:
 
 
 def earlier(jobs: Path) -> list[State]:
-    states = [State(path, _read(path)) for path in sorted(filter(Path.is_dir, jobs.iterdir()))]
-    return [state for state in states if not _is_copy(state)]
+    return [state for state in _all(jobs) if not _is_copy(state)]
+
+
+def require_known_owner(jobs: Path, run: str) -> None:
+    """A move to another file system looks just like a copy whose original has been renamed."""
+    for state in _all(jobs):
+        note = state.note
+        is_open = run and note.run == run and (note.holders or note.owes_snapshot)
+        if is_open and _is_copy(state) and not _original(state).exists():
+            raise LockstepError(
+                f"{jobs} is a copy of {note.jobs}, which is no longer there, and only one of them "
+                f"can take over the saved steps on the hosts. If no other copy is to go on, delete "
+                f"{state.path / _INODE}. Otherwise add --give-up-copies, which leaves those steps "
+                "alone and goes on from the newest checkpoint"
+            )
 
 
 def of_run(jobs: Path, run: str) -> State | None:
@@ -153,6 +168,21 @@ def _load(path: Path, default: T, format: int) -> T:
     return found
 
 
+def _all(jobs: Path) -> list[State]:
+    return [State(path, _read(path)) for path in sorted(filter(Path.is_dir, jobs.iterdir()))]
+
+
 def _is_copy(state: State) -> bool:
-    original = Path(state.note.jobs) / state.path.name
-    return original.exists() and not original.samefile(state.path)
+    if (original := _original(state)).exists():
+        return not original.samefile(state.path)
+    noted = state.path / _INODE
+    return noted.exists() and noted.read_bytes() != _inode(state.path)
+
+
+def _original(state: State) -> Path:
+    return Path(state.note.jobs) / state.path.name
+
+
+def _inode(path: Path) -> bytes:
+    """Without the device, whose number differs from host to host."""
+    return b"%d\n" % path.stat().st_ino

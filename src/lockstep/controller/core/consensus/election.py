@@ -30,7 +30,7 @@ EPOCH_LEAP = 1000
 """After the loss of a ledger: beyond any epoch that only a silent node has seen."""
 
 LEAD_PREFIX = "lead/"
-TERM_KEY, _LEASE_KEY, _REACH_PREFIX = "lead/term", "lead/lease", "lead/reach/"
+TERM_KEY, LEASE_KEY, _REACH_PREFIX = "lead/term", "lead/lease", "lead/reach/"
 VACANT_KEY = "lead/vacant"
 """Set by one who knows that no controller is alive. The next election removes it."""
 _REACH_NOISE = 32  # One node in so many may just be late, and is not worth a failover.
@@ -96,7 +96,7 @@ class Election:
             return None
         self._renew_at = now + RENEW_EVERY_S
         then = functools.partial(self._on_renewed, term, now)
-        return Swap({TERM_KEY: _encode(term)}, {_LEASE_KEY: self._beat()}, then)
+        return Swap({TERM_KEY: _encode(term)}, {LEASE_KEY: self._beat()}, then)
 
     def tick(self, now: float) -> None:
         self._mind_gaps(now)
@@ -130,7 +130,7 @@ class Election:
             self.deposed(term)
             self._ousted_at.pop()
             self._abstain_until = now + LEASE_S
-            put: dict[str, bytes | None] = {_LEASE_KEY: self._beat(released=True)}
+            put: dict[str, bytes | None] = {LEASE_KEY: self._beat(released=True)}
             self._out.append(Swap({TERM_KEY: _encode(term)}, put, _ignore))
 
     def _mind_gaps(self, now: float) -> None:
@@ -161,10 +161,10 @@ class Election:
             return
         if now - self._read_at > LEASE_S:
             # The lease may have been renewed meanwhile, and then put back from a backup.
-            self._seen.pop(_LEASE_KEY, None)
+            self._seen.pop(LEASE_KEY, None)
         self._read_at = now
-        self._note_release(self._seen.get(_LEASE_KEY, (None,))[0], keys.get(_LEASE_KEY))
-        for key in {TERM_KEY, _LEASE_KEY, *keys}:
+        self._note_release(self._seen.get(LEASE_KEY, (None,))[0], keys.get(LEASE_KEY))
+        for key in {TERM_KEY, LEASE_KEY, *keys}:
             if key not in self._seen or self._seen[key][0] != keys.get(key):
                 self._seen[key] = (keys.get(key), now)
         if self.term is not None:
@@ -180,17 +180,17 @@ class Election:
             self._handed_over = lease if new.released and follows else None
 
     def _stand_by(self, keys: dict[str, bytes], now: float) -> None:
-        expect = {key: keys.get(key) for key in (TERM_KEY, _LEASE_KEY)}
-        waited_s = math.inf if VACANT_KEY in keys else now - self._seen[_LEASE_KEY][1]
+        expect = {key: keys.get(key) for key in (TERM_KEY, LEASE_KEY)}
+        waited_s = math.inf if VACANT_KEY in keys else now - self._seen[LEASE_KEY][1]
         if TERM_KEY not in keys:
             if waited_s >= LEASE_S + MARGIN_S:
                 self._campaign(expect, Term(self._token(), 1, self._token()), now)
             return
         term = msgspec.msgpack.decode(keys[TERM_KEY], type=Term)
-        lease = msgspec.msgpack.decode(keys[_LEASE_KEY], type=_Beat)
+        lease = msgspec.msgpack.decode(keys[LEASE_KEY], type=_Beat)
         # One that was ousted alive, again and again, knows that a late leader need not be dead.
         patience = max(1, sum(now - at < _OUSTED_MEMORY_S for at in self._ousted_at))
-        released = keys[_LEASE_KEY] == self._handed_over
+        released = keys[LEASE_KEY] == self._handed_over
         wait_s = GRANT_VALID_S if released else patience * (LEASE_S + MARGIN_S)
         wait_s += self.defers * _PATIENCE_MAX * (LEASE_S + MARGIN_S)
         if waited_s >= wait_s and now >= self._abstain_until:
@@ -226,7 +226,7 @@ class Election:
                 self._out.append(Note(f"{self._name} leads epoch {term.epoch}"))
 
         self._swapping = True
-        put = {TERM_KEY: _encode(term), _LEASE_KEY: self._beat(), VACANT_KEY: None}
+        put = {TERM_KEY: _encode(term), LEASE_KEY: self._beat(), VACANT_KEY: None}
         self._out.append(Swap(expect, put, then))
 
 

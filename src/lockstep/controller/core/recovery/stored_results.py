@@ -4,11 +4,13 @@ A commit reaches readers without waiting for any node. So the nodes that answer 
 backup, while one that is silent has heard of more.
 """
 
+from collections.abc import Set
+
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.recovery import freshness
 from lockstep.controller.core.recovery.freshness import Freshness
 from lockstep.protocol.control import Inventory
-from lockstep.protocol.record import RunRecord, Term
+from lockstep.protocol.record import RunRecord, Term, Unheard
 
 
 class StoredResults:
@@ -26,14 +28,25 @@ class StoredResults:
             self._last = max([-1 if self._last is None else self._last, *made])
             self._holders = record.plan.holders
 
+    def unheard(self, record: RunRecord) -> Unheard:
+        """For the record, since a recovery deletes the results from which a leader can tell."""
+        found = Unheard(-1 if self._last is None else self._last, self._unknown(self._holders))
+        due = [
+            each for each in (record.unheard, found) if each.nodes and each.last > record.published
+        ]
+        nodes = {name for each in due for name in each.nodes}
+        return Unheard(max((each.last for each in due), default=-1), tuple(sorted(nodes)))
+
     def may_be_known_to(self, record: RunRecord) -> list[str]:
         """The holders that this leader has never heard, until those results are published."""
-        if self._last is None:
-            holders = record.plan.holders if self._is_inherited(record) else frozenset()
-        else:
-            is_due = record.phase.active and record.published < min(self._last, record.last_step)
-            holders = self._holders if is_due else frozenset()
-        return sorted(holders - self._membership.nodes.keys() - self._membership.given_up)
+        is_due = record.phase.active and record.published < record.last_step
+        holders = set(self.unheard(record).nodes if is_due else ())
+        if self._last is None and self._is_inherited(record):
+            holders |= record.plan.holders
+        return list(self._unknown(holders))
+
+    def _unknown(self, names: Set[str]) -> tuple[str, ...]:
+        return tuple(sorted(names - self._membership.nodes.keys() - self._membership.given_up))
 
     def _is_inherited(self, record: RunRecord) -> bool:
         was_under_way = record.phase.active and not record.at_rest

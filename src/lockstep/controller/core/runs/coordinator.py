@@ -604,6 +604,7 @@ class Coordinator:
             format=RECORD_FORMAT,
             revision=record.revision + 1,
             checkpoints=checkpoints.at_rest(record),
+            unheard=self._stored_results.unheard(record),
             totals=totals,
             open_core_s=self.accounts.open_core_s,
         )

@@ -3,13 +3,21 @@
 from collections.abc import Callable, Mapping
 
 import msgspec
-from msgspec import structs
+from msgspec import Struct, structs
 
 from lockstep.controller.core.consensus.fenced_key import Entry, LeaderContext
 from lockstep.errors import LockstepError
 from lockstep.protocol.record import RECORD_FORMAT, Plan, RunRecord
 
 RUNS_PREFIX, PLANS_PREFIX = "runs/", "plans/"
+
+
+class _Head(Struct):
+    format: int = 1
+
+
+def has_plan_beside(record: bytes) -> bool:
+    return msgspec.msgpack.decode(record, type=_Head).format >= 4
 
 
 def read_record(ledger: Mapping[str, bytes], run: str) -> RunRecord:
