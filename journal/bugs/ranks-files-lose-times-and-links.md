@@ -13,4 +13,4 @@ Folders that a rank had removed came back in the same way, and are now removed f
 
 **Test.** `test_later_ranks_find_the_files_times_and_links` in `tests/gang/test_files_of_ranks.py`.
 
-**Open,** from an independent test of these fixes. Nothing notes which step made a link or a folder. So a retried step's `os.mkdir` fails, and after a resume `os.symlink` replaces a saved step's link. Both have tests that are expected to fail, in `tests/gang/test_files_of_ranks.py`.
+**Later,** [folders and links got their steps](folders-and-links-had-no-step.md).

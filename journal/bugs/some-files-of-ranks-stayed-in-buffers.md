@@ -18,5 +18,4 @@ Replacing `filebuf::open` by name would miss streams that move, and break librar
 
 **Cost.** A lock for each write to a C++ stream.
 
-**Still open.** C++ streams of libc++ or of a static libstdc++, wide ones, `cout` after `sync_with_stdio(false)`, and one to which another thread wrote last.
-A compressor behind a pipe, which nothing can tell to flush. Letting it finish after a stop would not help when its node is killed, and later ranks may have copied its file by then.
+**Later,** [further C++ streams](cpp-streams-stayed-in-buffers.md) and [pipes to a compressor](stop-kills-a-ranks-compressor.md) were mended.

@@ -3,6 +3,7 @@
 import bz2
 import gzip
 import importlib
+import json
 import lzma
 import shutil
 import subprocess
@@ -14,6 +15,7 @@ import pytest
 
 import lockstep
 from lockstep.protocol.gang import WRITTEN_VARIABLE, Launch
+from lockstep.protocol.work import Turn
 from lockstep.worker.gang import torn, working_folder
 from tests.gang.programs import compiled, gang, values
 from tests.waiting import eventually
@@ -100,7 +102,6 @@ def test_a_step_that_is_tried_again_makes_its_link_again(tmp_path):
     assert (run_locally(tmp_path, code, 2, ranks=1) / "at-1").is_symlink()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a link's step is not noted")
 def test_a_saved_steps_link_is_not_made_again(tmp_path):
     code = """
     from contextlib import suppress
@@ -115,7 +116,6 @@ def test_a_saved_steps_link_is_not_made_again(tmp_path):
     assert (run_locally(tmp_path, code, 2, ranks=1) / "first").readlink().name == "at-0"
 
 
-@pytest.mark.xfail(strict=True, reason="a killed step's folders are kept with the others")
 def test_a_step_that_is_tried_again_makes_its_folder_again(tmp_path):
     code = """
     def main(rank):
@@ -125,6 +125,80 @@ def test_a_step_that_is_tried_again_makes_its_folder_again(tmp_path):
     """
     run_locally(tmp_path, code, 1, ranks=1)
     assert (run_locally(tmp_path, code, 2, ranks=1) / "at-1").is_dir()
+
+
+def test_later_ranks_find_folders_and_links_as_the_saved_steps_left_them(tmp_path):
+    code = """
+    def main(rank):
+        os.symlink("at-none", "latest")
+        rank.first_step or (os.symlink("sim.py", "once"), os.mkdir("empty-0"))
+        for step in rank.steps():
+            n = step.number
+            step.save("x", [os.readlink("latest"), os.readlink("once")])
+            os.mkdir(f"at-{n}"), open(f"at-{n}/frame", "x").write(str(n))
+            os.rmdir(f"empty-{n}"), os.mkdir(f"empty-{n + 1}")
+            os.unlink("latest"), os.symlink(f"at-{n}", "latest")
+            if n == 2 and not (HERE / "died").exists():
+                (HERE / "died").touch(), 1 / 0
+    """
+    with pytest.raises(lockstep.RunFailed, match="ZeroDivision"):
+        run_locally(tmp_path, code, 4, ranks=1)
+    written = run_locally(tmp_path, code, 4, ranks=1)
+    lines = map(json.loads, (tmp_path / "out/results.jsonl").read_text().splitlines())
+    assert [line["x"] for line in lines] == [[[f"at-{n}", "sim.py"]] for n in ("none", 0, 1, 2)]
+    assert [each.read_text() for each in sorted(written.glob("at-*/*"))] == [*"0123"]
+    assert [each.name for each in written.glob("empty*")] == ["empty-4"]
+    assert not [*tmp_path.rglob(".ranks-*")]
+
+
+@pytest.fixture
+def launch(tmp_path, monkeypatch):
+    """Starts one node's working folder, and returns it with its path."""
+    monkeypatch.setenv(WRITTEN_VARIABLE, str(tmp_path / "written"))
+    monkeypatch.setattr(working_folder, "entry_of", lambda bundle: bundle / "sim.py")
+
+    def start(name, first_step, node=0):
+        (bundle := tmp_path / f"bundle-{node}").mkdir(exist_ok=True)
+        order = Launch(b"", ["a", "b"], node, first_step, [], b"")
+        folder = working_folder.WorkingFolder(bundle, name, order, tmp_path / "scratch/spare", {})
+        return folder, working_folder.top_of(bundle, name)
+
+    return start
+
+
+@pytest.mark.parametrize("repeats", [True, False], ids=["writes again", "writes nothing"])
+def test_a_replay_may_make_its_folders_again_or_leave_them_out(launch, repeats):
+    for name, first_step in (("first", 0), ("second", 1)):
+        folder, path = launch(name, first_step)
+        folder.keep([])
+        for step in range(first_step, 3):
+            if repeats or not first_step:
+                (path / f"at-{step}").mkdir()
+                (path / f"at-{step}/frame").write_text(str(step))
+                (path / f"link-{step}").symlink_to(f"at-{step}/frame")
+            folder.keep([], Turn(name, step, True, bool(first_step), None))
+        assert [each.read_text() for each in sorted(path.glob("link-*"))] == [*"012"]
+
+
+def test_a_folder_into_which_an_unsaved_step_has_moved_files_stays(launch):
+    folder, path = launch("first", 0)
+    (path / "draft").mkdir()
+    (path / "draft/log").write_text("precious")
+    folder.keep([])
+    (path / "draft").rename(path / "final")
+    folder.keep([], Turn("first", 1, True, False, None))
+    _, path = launch("second", 1)
+    assert [str(each.relative_to(path)) for each in path.rglob("*")] == ["final", "final/log"]
+
+
+def test_a_late_node_knows_the_files_of_its_own_launch(launch, tmp_path):
+    early, path = launch("g", 1)
+    (path / "top").write_text("of rank 0")
+    early.keep([])
+    late, path = launch("g", 1, node=1)
+    (path / "top").write_text("")
+    late.keep([])
+    assert (tmp_path / "written/top").read_text() == "of rank 0"
 
 
 def test_a_thread_may_write_to_a_compressed_file_through_a_buffer(cluster, tmp_path):
@@ -158,7 +232,6 @@ def test_a_late_node_does_not_empty_a_file_that_all_ranks_open(tmp_path):
     assert (run_locally(tmp_path, code, 1) / "top").read_text() == "of rank 0"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be another node's new file")
 def test_a_file_that_later_ranks_on_two_nodes_empty_as_they_start_is_empty(tmp_path, monkeypatch):
     monkeypatch.setenv(WRITTEN_VARIABLE, str(written := tmp_path / "written"))
     monkeypatch.setattr(working_folder, "entry_of", lambda bundle: bundle / "sim.py")
@@ -183,7 +256,6 @@ def test_a_file_that_later_ranks_empty_is_empty(tmp_path):
     assert (written / "queue").read_text() == ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="gzip is killed with what it holds")
 def test_a_compressor_behind_a_pipe_has_written_each_saved_step(cluster, tmp_path):
     code = """
     def main(rank):
@@ -379,21 +451,24 @@ def test_a_compressed_file_that_a_thread_keeps_writing_is_whole_after_each_step(
     def main(rank):
         (HERE / "log").unlink(missing_ok=True)  # A crowded machine may restart the rank.
         file, over, counts = module.open(HERE / "log", "at"), threading.Event(), [0]
+        (may_write := threading.Event()).set()
         def write():
-            while not over.is_set():
+            while may_write.wait() and not over.is_set():
                 file.write(f"{{counts[0]:999}}\\n")
                 counts[0] += 1
         (thread := threading.Thread(target=write)).start()
         due = 0
         for step in rank.steps():
+            may_write.clear()  # Or the file would grow faster than it is read.
             with module.open(HERE / "log") as log:
-                step.save("x", len(log.read1(1000)) if due else 1000)
+                step.save("x", due - len(log.read(1000 * due)) / 1000)
+            may_write.set()
             while counts[0] == due:
                 time.sleep(0.001)
             due = counts[0]
         over.set(), thread.join()
     """
-    assert values(cluster.submit(gang(tmp_path, code, 1, 20, mpi=False))) == [[1000]] * 20
+    assert values(cluster.submit(gang(tmp_path, code, 1, 20, mpi=False))) == [[0]] * 20
     with importlib.import_module(module).open(tmp_path / "log") as log:
         numbers = [*map(int, log)]
     assert numbers == [*range(len(numbers))]
@@ -412,16 +487,7 @@ def test_a_confined_rank_finds_an_input_in_a_sibling_folder(hosts, tmp_path):
 
 
 @pytest.mark.skipif(not shutil.which("c++"), reason="needs a C++ compiler")
-@pytest.mark.parametrize(
-    "option",
-    [
-        "-O2",
-        pytest.param("-DWIDE", marks=pytest.mark.xfail(strict=True, reason="it is not watched")),
-        pytest.param(
-            "-static-libstdc++", marks=pytest.mark.xfail(strict=True, reason="it has no symbols")
-        ),
-    ],
-)
+@pytest.mark.parametrize("option", ["-O2", "-DWIDE", "-static-libstdc++"])
 def test_a_stream_of_cpp_is_flushed_with_its_step(cluster, tmp_path, option):
     (tmp_path / "code.cpp").write_text("""#include <fstream>
     #include <vector>
@@ -482,19 +548,21 @@ def test_an_archive_stays_one_stream_and_a_linked_rank_s_log_is_whole(cluster, t
         assert archive.getnames()[-1] == "2"
 
 
-def test_a_cluster_prints_a_log_opened_while_loading(cluster, local, tmp_path, monkeypatch):
+@pytest.mark.parametrize("log", ["open('sim.log', 'a', buffering=1)", "gzip.open('log.gz', 'at')"])
+def test_a_cluster_prints_a_log_opened_while_loading(cluster, local, tmp_path, monkeypatch, log):
     monkeypatch.chdir(tmp_path)
-    code = """
-    log = open("sim.log", "a", buffering=1)
+    code = f"""
+    import gzip
+    log = {log}
     def main(rank):
         for step in rank.steps():
             step.save("x", log.write("of a rank\\n"))
     def analyse(step):
-        step.publish("x", log.write(f"of the analysis in step {step.number}\\n"))
+        step.publish("x", log.write(f"of the analysis in step {{step.number}}\\n"))
     """
     (run := cluster.submit(gang(tmp_path, code, mpi=False))).wait()
     outputs = local.folders.glob(f"**/{run.id}/logs/output*")
-    assert any("of a rank" in each.read_text() for each in outputs)
+    assert any(b"of a rank" in each.read_bytes() for each in outputs)
 
 
 @pytest.mark.parametrize(

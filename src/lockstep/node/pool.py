@@ -35,7 +35,7 @@ from lockstep.node.core.scheduling.ready_queue import (
 from lockstep.protocol import work
 from lockstep.protocol.arena import Source
 from lockstep.protocol.environment import OF_TASKS
-from lockstep.protocol.gang import KNOCK
+from lockstep.protocol.gang import FINISHING_S, KNOCK
 from lockstep.protocol.graph import COUNTER, DIGEST, Blob
 
 _FROM_WORKER: Codec[work.FromWorker] = Codec(work.FromWorker)
@@ -85,6 +85,7 @@ class Worker:
         self.fate: str | None = None
         self.rows: deque[int] = deque()  # Of the tasks that it has been given, in order.
         self.hosts: list[str] = []  # Of a launcher: those of its gang's nodes.
+        self.has_filters = False  # Of a launcher.
         self.source: Source | None = None  # The board that it has been told to use.
 
     def hand_over(self, source: Source) -> None:
@@ -120,6 +121,7 @@ class Pool:
         self._unasked: deque[tuple[work.Fork, socket.socket, socket.socket]] = deque()
         self._forks_asked = self._timeouts = self._ranks_max = 0
         self._loaded = self._stopping = self._suspended = False
+        self._is_over: asyncio.Event | None = None  # Once some ranks have had filters.
         self._last_words = self._release = ""
         self._server_fate: str | None = None
         self._arrivals = select.epoll()
@@ -188,8 +190,33 @@ class Pool:
             worker.link.send_all(messages)
 
     def stop(self) -> None:
+        """Kills its processes, once the filters of its ranks have written what they hold."""
         self._stopping = True
+        if self._is_over:
+            self._is_over.set()
+        else:
+            self._link.close()
+
+    async def _stop_in_order(self, is_over: asyncio.Event) -> None:
+        try:
+            await is_over.wait()
+            await self._let_filters_finish()
+        except asyncio.CancelledError:  # The agent ends, which kills them all.
+            await self._let_filters_finish()
+            raise
         self._link.close()
+
+    async def _let_filters_finish(self) -> None:
+        self.suspend(False)
+        launchers = [each for each in self._workers.values() if each.has_filters and each.pid]
+        for worker in [*self._workers.values()]:
+            if worker in launchers:
+                worker.link.send(work.Dismiss())
+            else:
+                worker.link.close()
+        until = time.monotonic() + FINISHING_S + children.STOPPED_FOR_S
+        while time.monotonic() < until and not all(each.link.closed for each in launchers):
+            await asyncio.sleep(10 * TIMER_STEP_S)
 
     def suspend(self, suspended: bool) -> None:
         self._suspended = suspended
@@ -285,6 +312,8 @@ class Pool:
         self._host.tasks.create_task(self._bury_server())
 
     async def _bury_server(self) -> None:
+        if self._is_over:
+            self._is_over.set()
         self._forks.close()
         self._ask_for_forks()  # In vain, which closes their sockets.
         self._server_fate = linux.describe_exit(await children.reap(self._server))
@@ -340,6 +369,11 @@ class Pool:
 
     def _on_reply(self, worker: Worker, row: int, reply: work.Reply) -> None:
         """The worker keeps its row until it sleeps, or two threads would want one core."""
+        if isinstance(reply, work.Turned):
+            worker.has_filters = any(each.has_filters for each in reply.reports)
+            if worker.has_filters and not (self._is_over or self._link.closed):
+                self._is_over = asyncio.Event()
+                self._host.tasks.create_task(self._stop_in_order(self._is_over))
         if worker.link.closed or not self._awaits_sleep or worker.falls_asleep():
             self._finish(row, reply)
         else:

@@ -23,6 +23,9 @@ RANKS_MAX = 1 << 40
 WRITTEN_VARIABLE = "LOCKSTEP_WRITTEN_FOLDER"
 """For the nodes of a local run: where the files from the ranks' working folders are kept."""
 
+WORKING_PREFIX = ".ranks-"
+"""Begins the name of a launch's own folder, within a node's copy of the program."""
+
 RANK_DOOR = b"R"
 """Begins a connection to a node's port that is meant for a rank. A `KNOCK` follows."""
 KNOCK = struct.Struct("!32pI")
@@ -39,6 +42,11 @@ IDLE = HIDDEN + "idle 1"
 """Marks the piece of a rank that was idle after the step."""
 LEFT = HIDDEN + "left 1"
 """Marks that of a rank that left `main` after the step, with the steps that the run then had."""
+UNFINISHED = HIDDEN + "unfinished 1"
+"""Lists the files of which a rank's filter may have held bytes, each with its marker."""
+
+FINISHING_S = 30.0
+"""For the filters of ranks that stop, such as a gzip, to write what they hold."""
 
 IN_DOUBT = 1 / 8
 """What a second without progress counts, for a rank that may yet go on by itself."""
@@ -79,15 +87,20 @@ def is_final(piece: Piece, steps: int) -> bool:
     return LEFT in piece and steps <= _read_mark(piece[LEFT], int)
 
 
+def unfinished_in(pieces: Iterable[Piece]) -> set[tuple[bytes, bytes]]:
+    marks = (piece[UNFINISHED] for piece in pieces if UNFINISHED in piece)
+    return {each for blob in marks for each in _read_mark(blob, list[tuple[bytes, bytes]])}
+
+
 def state_of(piece: Piece) -> Piece:
     """All that a rank saved in the last step with a state, by the rank's own names."""
-    names = (name for name in piece if TRAIL not in piece or name.startswith(STATE))
+    names = (n for n in piece if TRAIL not in piece or n.startswith((STATE, UNFINISHED)))
     return {name.removeprefix(STATE): piece[name] for name in names}
 
 
 def with_earlier_state(blobs: Piece, digest: bytes, step: int, before: Piece) -> Piece:
     """The piece of a step without a state. Like any other, it is enough to go on from."""
-    state = {STATE + name: blob for name, blob in state_of(before).items()}
+    state = {STATE + name: blob for name, blob in state_of(before).items() if name != UNFINISHED}
     return blobs | state | {TRAIL: mark(Trail.of(step - 1, before).then(digest))}
 
 
@@ -145,6 +158,7 @@ class RankReport(Struct, array_like=True):
     waited_s: Seconds = 0.0  # Of `cpu_s`: it spun, for other ranks.
     probed: Probed = Probed()
     unchecked: list[str] = []  # The names of the blocks that `digest` leaves out.
+    has_filters: bool = False  # Its launcher has, and so must be given time to end.
 
 
 def joined(reports: Iterable[RankReport], partitions: Iterable[int]) -> dict[int, Piece]:

@@ -26,11 +26,18 @@ class Orphans:
         adopted = children_of(os.getpid()).difference(self._earlier, own)
         return {pid for pid in adopted if not os.waitpid(pid, os.WNOHANG)[0]}
 
-    def kill(self, own: Collection[int] = ()) -> None:
-        spared = {*own}
-        while found := self.beside(spared):  # One may have forked while it was being killed.
-            kill_children(found)
-            spared |= found
+    def kill(self, own: Collection[int] = (), spared: Collection[int] = ()) -> None:
+        known = {*own, *spared}
+        while found := self.beside(known):  # One may have forked while it was being killed.
+            kill_children(found, spared)
+            known |= found
+
+
+def has_children() -> bool:
+    with contextlib.suppress(ChildProcessError):
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        return True
+    return False
 
 
 def children_of(pid: int) -> set[int]:
@@ -42,16 +49,18 @@ def children_of(pid: int) -> set[int]:
     return found
 
 
-def signal_trees(pids: Iterable[int], number: int) -> None:
-    """Signals some processes, and all that they have started."""
-    for thread in [thread for pid in pids for thread in linux.threads_below(pid)]:
+def signal_trees(pids: Iterable[int], number: int, spared: Iterable[int] = ()) -> None:
+    """Signals some processes and all that they have started, but not the `spared` trees."""
+    threads = [thread for pid in pids for thread in linux.threads_below(pid)]
+    others = {thread for pid in spared for thread in linux.threads_below(pid)}
+    for thread in (each for each in threads if each not in others):
         with contextlib.suppress(ProcessLookupError, PermissionError):
             os.kill(thread, number)
 
 
-def kill_children(pids: Collection[int]) -> None:
+def kill_children(pids: Collection[int], spared: Iterable[int] = ()) -> None:
     """Waits for their ends, unless one sleeps on in the kernel, where it needs no core."""
-    signal_trees(pids, signal.SIGKILL)
+    signal_trees(pids, signal.SIGKILL, spared)
     until = time.monotonic() + _ENDING_S
     while pids := [pid for pid in pids if not os.waitpid(pid, os.WNOHANG)[0]]:
         if time.monotonic() > until and not any(linux.Thread(n).is_runnable() for n in pids):

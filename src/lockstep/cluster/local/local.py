@@ -15,13 +15,14 @@ from lockstep.cluster.supervisor import Service, Supervisor, Tier, arguments
 from lockstep.controller.core.consensus.election import VACANT_KEY
 from lockstep.errors import LockstepError
 from lockstep.ledger.sqlite import try_to_put
+from lockstep.locks import remove_unheld
 from lockstep.net.authority import NAME, Authority
 from lockstep.net.credentials import Credential, Role
 from lockstep.net.tls import Address, format_address
 from lockstep.node.cpus import block_memory_bytes, free_cpus, usable_cpus
 from lockstep.output.folder import LocalShape
 from lockstep.protocol.confinement import NO_LANDLOCK, Allowance
-from lockstep.protocol.gang import WRITTEN_VARIABLE
+from lockstep.protocol.gang import WORKING_PREFIX, WRITTEN_VARIABLE
 
 LOOPBACK = "127.0.0.1"
 NODES_MAX = 4096
@@ -94,6 +95,7 @@ class LocalCluster:
             self.authority = Authority(self.state / "authority")
             self.credential = Credential(self.authority.issue(Role.ADMIN, account_name()))
             self.controllers = [reserve_port(held, port) for port in self._ports]
+            held.callback(self._remove_working_folders)
             services = self._control_services(held) + self._node_services(cpus)
             self._supervisor = held.enter_context(
                 Supervisor(services, self.state / "logs", self._variables)
@@ -115,6 +117,10 @@ class LocalCluster:
     def pids(self) -> dict[str, int]:
         """By name: ledger, controller-0, controller-1, node-000 and so on."""
         return self._supervisor.pids()
+
+    def _remove_working_folders(self) -> None:
+        """Those of ranks that a stop has killed. They hold copies of what is in `written/`."""
+        remove_unheld(self.folders.glob(f"*/runs/*/bundles/*/{WORKING_PREFIX}*"))
 
     def _control_services(self, held: contextlib.ExitStack) -> list[Service]:
         services, ledger = [], self._ledger

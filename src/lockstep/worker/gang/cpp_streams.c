@@ -1,106 +1,283 @@
-// Flushes libstdc++'s file streams. It keeps no list of them, so two virtual functions note each.
+// Flushes C++'s file streams, of which no library keeps a list.
+//
+// Each virtual table of a `basic_filebuf` is found by its type's name, which even a stripped program
+// has, and gets functions that note the stream. Between their calls, a buffer of libstdc++ seems
+// full. So every character passes through them, under a lock, and any thread may flush.
 #define _GNU_SOURCE
-#include <dlfcn.h>
 #include <errno.h>
+#include <link.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/uio.h>
 #include <unistd.h>
+#include <wchar.h>
 
 #include "native.h"
 
-#define FILEBUF "St13basic_filebufIcSt11char_traitsIcEE"
+enum { SEEKOFF = 4, SYNC = 6, XSPUTN = 12, OVERFLOW = 13, SLOTS = 14 };  // In the standard's order.
+enum { BUCKETS = 251, CLASSES_MAX = 1024, BASES_MAX = 8, NAME_BYTES = 32 };
 
-enum { BUCKETS = 251, VTABLE_HEAD = 2, VTABLE_SLOTS = 16 };
+typedef struct { long words[2]; } Position;
+typedef struct { char *start, *next, *end; } Area;  // Where a stream puts its characters.
 
-typedef struct {  // The start of a std::filebuf, which the library's ABI fixes.
-    void **vtable, *areas[6], *locale;
-    pthread_mutex_t unused;
-    FILE *file;
-} Filebuf;
+typedef struct {
+    const char *name;
+    int area_at, width;  // In words, and the bytes of a character.
+    int hides;           // Whether a buffer seems full wherever it ends before its next character.
+} Kind;
 
-typedef struct Written {
-    Filebuf *buffer;
-    FILE *file;
+static const Kind kinds[] = {
+    {"St13basic_filebufIc", 4, 1, 1},  // libstdc++
+    {"St13basic_filebufIw", 4, sizeof(wchar_t), 1},
+    {"NSt3__113basic_filebufIc", 5, 1, 0},  // libc++
+    {"NSt3__113basic_filebufIw", 5, sizeof(wchar_t), 0},
+};
+
+typedef struct {
+    void **table, *original[SLOTS];
+    const Kind *kind;
+} Class;
+
+typedef struct Stream {
+    void **buffer;
+    const Class *class;
+    Area area;         // As it was left, with its true end.
+    int depth;         // Of the calls that it is in.
     pthread_t writer;  // The latest.
-    struct Written *next;
-} Written;
+    struct Stream *next;
+} Stream;
 
-static Written *written[BUCKETS];
-static pthread_mutex_t lock;
-static void **vtable;
-static long (*xsputn)(Filebuf *, const char *, long);
-static int (*overflow)(Filebuf *, int), (*sync_buffer)(Filebuf *);
+static struct Bucket {
+    pthread_mutex_t lock;
+    Stream *first;
+} buckets[BUCKETS];
 
-static void note(Filebuf *buffer) {
-    pthread_mutex_lock(&lock);
-    Written **at = written + (uintptr_t)buffer % BUCKETS;
+static Class classes[CLASSES_MAX];
+static _Atomic int class_count;
+
+static struct Bucket *bucket_of(void **buffer) { return buckets + (uintptr_t)buffer % BUCKETS; }
+
+static Area *area_in(void **buffer, const Stream *stream) {
+    return (Area *)(buffer + stream->class->kind->area_at);
+}
+
+static int is_as_left(const Area *area, const Stream *stream) {
+    return area->start == stream->area.start &&
+           (stream->class->kind->hides ? area->end <= area->next : area->end == stream->area.end);
+}
+
+static Stream *enter(void **buffer) {
+    struct Bucket *bucket = bucket_of(buffer);
+    pthread_mutex_lock(&bucket->lock);
+    Stream **at = &bucket->first;
     while (*at && (*at)->buffer != buffer) at = &(*at)->next;
     if (!*at && !(*at = calloc(1, sizeof **at))) abort();
-    **at = (Written){buffer, buffer->file, pthread_self(), (*at)->next};
-    pthread_mutex_unlock(&lock);
+    Stream *stream = *at;
+    stream->buffer = buffer, stream->writer = pthread_self();
+    if (!stream->class || stream->class->table != *buffer)
+        for (stream->class = classes + class_count - 1; stream->class->table != *buffer;) stream->class--;
+    Area *area = area_in(buffer, stream);
+    if (!stream->depth++ && is_as_left(area, stream)) area->end = stream->area.end;
+    return stream;
 }
 
-static long on_xsputn(Filebuf *buffer, const char *data, long count) {
-    note(buffer);
-    return xsputn(buffer, data, count);
+static void leave(Stream *stream) {
+    Area *area = area_in(stream->buffer, stream);
+    if (!--stream->depth && !is_as_left(area, stream)) {
+        stream->area = *area;
+        if (stream->class->kind->hides) area->end = area->next;
+    }
+    pthread_mutex_unlock(&bucket_of(stream->buffer)->lock);
 }
 
-static int on_overflow(Filebuf *buffer, int character) {
-    note(buffer);
-    return overflow(buffer, character);
+static long on_xsputn(void **buffer, const void *data, long count) {
+    Stream *stream = enter(buffer);
+    count = ((typeof(&on_xsputn))stream->class->original[XSPUTN])(buffer, data, count);
+    leave(stream);
+    return count;
 }
 
-static void renew_lock(void) { lock = (pthread_mutex_t)PTHREAD_RECURSIVE_MUTEX_INITIALIZER_NP; }
-
-static void replace(void *function, void *by) {
-    uintptr_t page = getpagesize();
-    for (void **slot = vtable; slot < vtable + VTABLE_SLOTS; slot++)
-        if (*slot == function && !mprotect((void *)((uintptr_t)slot & -page), 1, PROT_READ | PROT_WRITE))
-            *slot = by;
+static int on_overflow(void **buffer, int character) {
+    Stream *stream = enter(buffer);
+    Area *area = area_in(buffer, stream);
+    int width = stream->class->kind->width;
+    if (character == EOF || area->next >= area->end || stream->depth > 1) {
+        character = ((typeof(&on_overflow))stream->class->original[OVERFLOW])(buffer, character);
+    } else {
+        if (width == 1) *area->next = character;
+        else *(wchar_t *)area->next = character;
+        area->next += width;
+    }
+    leave(stream);
+    return character;
 }
 
-// Does nothing in a process that has not loaded the library.
+static Position on_seekoff(void **buffer, int64_t offset, int from, int mode) {
+    Stream *stream = enter(buffer);
+    Position position = ((typeof(&on_seekoff))stream->class->original[SEEKOFF])(buffer, offset, from, mode);
+    leave(stream);
+    return position;
+}
+
+static int on_sync(void **buffer) {
+    Stream *stream = enter(buffer);
+    int result = ((typeof(&on_sync))stream->class->original[SYNC])(buffer);
+    leave(stream);
+    return result;
+}
+
+// Finding the virtual tables.
+
+typedef struct {
+    uintptr_t start, end;
+    int flags;
+} Segment;
+
+typedef struct {
+    Segment *all;
+    int count;
+} Segments;
+
+static int by_place(const void *one, const void *other) {
+    const Segment *a = one, *b = other;
+    return (a->start >= b->end) - (a->end <= b->start);
+}
+
+static int flags_at(const Segments *segments, const void *at, size_t nbytes) {
+    Segment key = {(uintptr_t)at, (uintptr_t)at + 1};
+    const Segment *found = bsearch(&key, segments->all, segments->count, sizeof key, by_place);
+    return found && nbytes <= found->end - key.start ? found->flags : 0;
+}
+
+// A `type_info` has its name, and then that of its only base.
+static const Kind *kind_of(const Segments *segments, void **type) {
+    for (int depth = 0; depth < BASES_MAX; depth++, type = type[2]) {
+        if ((uintptr_t)type % sizeof type || !(flags_at(segments, type, 3 * sizeof type) & PF_R) ||
+            !(flags_at(segments, type[1], NAME_BYTES) & PF_R))
+            return NULL;
+        for (const Kind *kind = kinds; kind < kinds + sizeof kinds / sizeof *kinds; kind++)
+            if (!strncmp(type[1], kind->name, strlen(kind->name))) return kind;
+    }
+    return NULL;
+}
+
+static void watch_table(const Segments *segments, void **table) {
+    if (table[XSPUTN] == on_xsputn || class_count == CLASSES_MAX) return;
+    for (int slot = SLOTS; slot--;)
+        if (!(flags_at(segments, table[slot], 1) & PF_X)) return;
+    const Kind *kind = kind_of(segments, table[-1]);
+    if (!kind) return;
+    uintptr_t page = (uintptr_t)table & -getpagesize();
+    int runs = flags_at(segments, table, 1) & PF_X ? PROT_EXEC : 0;
+    if (mprotect((void *)page, (uintptr_t)(table + SLOTS) - page, PROT_READ | PROT_WRITE | runs)) return;
+    Class *class = classes + class_count;
+    class->table = table, class->kind = kind;
+    memcpy(class->original, table, sizeof class->original);
+    class_count++;
+    table[SEEKOFF] = on_seekoff, table[SYNC] = on_sync, table[XSPUTN] = on_xsputn, table[OVERFLOW] = on_overflow;
+}
+
+static int list_segments(struct dl_phdr_info *object, size_t size, void *into) {
+    Segments *segments = into;
+    if (!(segments->all = realloc(segments->all, (segments->count + object->dlpi_phnum) * sizeof(Segment))))
+        abort();
+    for (const ElfW(Phdr) *part = object->dlpi_phdr; part < object->dlpi_phdr + object->dlpi_phnum; part++) {
+        uintptr_t start = object->dlpi_addr + part->p_vaddr;
+        if (part->p_type == PT_LOAD && part->p_memsz)
+            segments->all[segments->count++] = (Segment){start, start + part->p_memsz, part->p_flags};
+    }
+    return 0;
+}
+
+// Tables lie in what is read-only after relocation, or in a program at a fixed address among its constants.
+static int search(struct dl_phdr_info *object, size_t size, void *segments) {
+    const ElfW(Phdr) *parts = object->dlpi_phdr, *end = parts + object->dlpi_phnum, *part;
+    int has_relro = 0;
+    for (part = parts; part < end; part++) has_relro |= part->p_type == PT_GNU_RELRO;
+    for (part = parts; part < end; part++) {
+        int may_have = part->p_flags & PF_W ? !has_relro : !object->dlpi_addr;
+        if (part->p_type != PT_GNU_RELRO && !(part->p_type == PT_LOAD && may_have)) continue;
+        uintptr_t start = object->dlpi_addr + part->p_vaddr;
+        void **word = (void **)((start + sizeof word - 1) & -sizeof word);
+        for (; (uintptr_t)(word + 2 + SLOTS) <= start + part->p_filesz; word++)
+            if (!word[0] && word[1] && word[2] && flags_at(segments, word, (2 + SLOTS) * sizeof word) & PF_R)
+                watch_table(segments, word + 2);  // It follows a zero and its `type_info`.
+    }
+    return 0;
+}
+
+static int count_loads(struct dl_phdr_info *object, size_t size, void *loads) {
+    *(unsigned long long *)loads = object->dlpi_adds;
+    return 1;
+}
+
+// Within the loader's lock, so that no library goes meanwhile.
+static int search_all(struct dl_phdr_info *object, size_t size, void *unused) {
+    Segments segments = {0};
+    dl_iterate_phdr(list_segments, &segments);
+    qsort(segments.all, segments.count, sizeof(Segment), by_place);
+    dl_iterate_phdr(search, &segments);
+    free(segments.all);
+    return 1;
+}
+
+static void renew_locks(void) {
+    for (int at = 0; at < BUCKETS; at++) buckets[at].lock = (pthread_mutex_t)PTHREAD_RECURSIVE_MUTEX_INITIALIZER_NP;
+}
+
+// For the libraries that are loaded by now.
 void lockstep_cpp_watch(void) {
-    void *library = vtable ? NULL : dlopen("libstdc++.so.6", RTLD_LAZY | RTLD_NOLOAD);
-    if (!library) return;
-    if (dlsym(RTLD_DEFAULT, "_ZTV" FILEBUF)) library = RTLD_DEFAULT;  // A program may have a copy.
-    xsputn = dlsym(library, "_ZN" FILEBUF "6xsputnEPKcl");
-    overflow = dlsym(library, "_ZN" FILEBUF "8overflowEi");
-    sync_buffer = dlsym(library, "_ZN" FILEBUF "4syncEv");
-    if (!(xsputn && overflow && sync_buffer && (vtable = dlsym(library, "_ZTV" FILEBUF)))) return;
-    renew_lock();
-    pthread_atfork(NULL, NULL, renew_lock);
-    replace(xsputn, on_xsputn);
-    replace(overflow, on_overflow);
+    static unsigned long long searched;
+    unsigned long long loads = 0;
+    if (!searched) renew_locks(), pthread_atfork(NULL, NULL, renew_locks);
+    dl_iterate_phdr(count_loads, &loads);
+    if (loads != searched) dl_iterate_phdr(search_all, NULL);
+    searched = loads;
 }
 
 // The stream may have been destroyed since, and its memory unmapped.
-static int is_open(const Written *stream) {
-    Filebuf now;
-    struct iovec into = {&now, sizeof now}, from = {stream->buffer, sizeof now};
-    return process_vm_readv(getpid(), &into, 1, &from, 1, 0) == sizeof now &&
-           now.vtable == vtable + VTABLE_HEAD && now.file && now.file == stream->file;
+static int exists(const Stream *stream, int *holds_some) {
+    void *now[8];
+    struct iovec into = {now, sizeof now}, from = {stream->buffer, sizeof now};
+    if (process_vm_readv(getpid(), &into, 1, &from, 1, 0) != sizeof now) return 0;
+    Area area;
+    memcpy(&area, area_in(now, stream), sizeof area);
+    *holds_some = area.next > area.start && area.next <= stream->area.end;
+    return *now == stream->class->table && is_as_left(&area, stream);
 }
 
-// Those that the calling thread was the last to write to, for they have no locks. Like fflush.
+// Its buffer seems full meanwhile, so another thread that writes waits for the lock.
+static int flush(Stream *stream) {
+    if (stream->class->kind->hides) area_in(stream->buffer, stream)->end = stream->area.start;
+    else if (!pthread_equal(stream->writer, pthread_self())) return 0;
+    pthread_mutex_lock(&bucket_of(stream->buffer)->lock);
+    stream->depth++;
+    int result = on_sync(stream->buffer);
+    leave(stream);
+    return result;
+}
+
+// Like fflush.
 int lockstep_cpp_flush(void) {
     int error = 0;
-    pthread_mutex_lock(&lock);
-    for (Written **bucket = written; bucket < written + BUCKETS; bucket++)
-        for (Written **at = bucket, *stream; (stream = *at);) {
-            if (!pthread_equal(stream->writer, pthread_self())) {
-                at = &stream->next;
-            } else if (is_open(stream)) {
-                if (sync_buffer(stream->buffer)) error = errno ?: EIO;
+    lockstep_cpp_watch();
+    for (struct Bucket *bucket = buckets; bucket < buckets + BUCKETS; bucket++) {
+        if (!bucket->first) continue;
+        pthread_mutex_lock(&bucket->lock);
+        for (Stream **at = &bucket->first, *stream; (stream = *at);) {
+            int holds_some;
+            if (exists(stream, &holds_some)) {
+                if (holds_some && flush(stream)) error = errno ?: EIO;
                 at = &stream->next;
             } else {
                 *at = stream->next;
                 free(stream);
             }
         }
-    pthread_mutex_unlock(&lock);
+        pthread_mutex_unlock(&bucket->lock);
+    }
     return error ? (errno = error, EOF) : 0;
 }

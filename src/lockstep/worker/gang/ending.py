@@ -12,7 +12,7 @@ import os
 import stat
 import threading
 import weakref
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Any, ClassVar
 
@@ -66,6 +66,7 @@ class OpenFiles:
     def __init__(self, *scratch: Path) -> None:
         """Flushes those that are open already. Files in `scratch` do not matter."""
         self._scratch, self._has_locks = tuple(map(str, scratch)), False
+        self.has_broken_pipe = False  # Bytes for it were left over.
         self._descriptors: dict[int, str] = {}
         self._files: list[weakref.ref[Any]] = []
         self._inherited: list[weakref.ref[Any]] = []
@@ -91,6 +92,16 @@ class OpenFiles:
         for file in _open_among(self._inherited):
             compressed.share(file)
 
+    def print_instead(self, descriptors: Collection[int]) -> None:
+        """In a rank: what it writes to those goes to its standard output, uncompressed."""
+        plain = {*descriptors}
+        for file in filter(compressed.is_compressed, _open_among(self._inherited)):
+            if file.fileno() in descriptors:
+                plain.discard(file.fileno())
+                file.write = io.FileIO(1, "w", closefd=False).write
+        for fd in plain:
+            os.dup2(1, fd, inheritable=False)
+
     def flush(self) -> None:
         """Before a step is saved, which no rank will compute again."""
         have_closed = not all(_is_open(each()) for each in self._files)
@@ -105,7 +116,7 @@ class OpenFiles:
         inherited = {id(each()) for each in self._inherited}
         for file in sorted(files, key=_depth):
             # A thread may just have closed it.
-            with _lock_below(file), contextlib.suppress(BrokenPipeError, ValueError):
+            with _lock_below(file), contextlib.suppress(ValueError), self._noting_broken_pipe():
                 if hasattr(file, "flush"):
                     file.flush()
                 if id(file) not in archives:
@@ -121,6 +132,13 @@ class OpenFiles:
         for file in sorted(_open_among(self._files), key=_depth):
             with contextlib.suppress(BrokenPipeError):
                 file.close()
+
+    @contextlib.contextmanager
+    def _noting_broken_pipe(self) -> Iterator[None]:
+        try:
+            yield
+        except BrokenPipeError:
+            self.has_broken_pipe = True
 
     def _is_safe_beside_threads(self, file: Any) -> bool:
         inner = _innermost(file)

@@ -22,13 +22,14 @@ from lockstep.errors import ProgramError
 from lockstep.model.program import Program
 from lockstep.net.frames import Channel, Codec
 from lockstep.protocol import work
-from lockstep.protocol.gang import RankReport, rings
+from lockstep.protocol.gang import UNFINISHED, RankReport, mark, rings, unfinished_in
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, orphans
 from lockstep.worker.gang import baton
 from lockstep.worker.gang.departures import Departures
 from lockstep.worker.gang.door import Door, Doorway
 from lockstep.worker.gang.ending import OpenFiles
+from lockstep.worker.gang.filters import Filters, require_finished
 from lockstep.worker.gang.pmi import Aborted
 from lockstep.worker.gang.printed import Printed
 from lockstep.worker.gang.rank import (
@@ -38,6 +39,7 @@ from lockstep.worker.gang.rank import (
     FromRank,
     Leaving,
     NeedsPmix,
+    Parked,
     RankProcess,
 )
 from lockstep.worker.gang.scratch import Scratch, remove_segments
@@ -86,6 +88,7 @@ class _Child:
     row: int = 0
     cpu_s: float = 0.0  # In its last turn.
     report: RankReport | None = None
+    parked: Parked | None = None
     stopped_looks: int = 0
     is_closing: bool = False
     waits: int = 0  # As of the last look.
@@ -105,6 +108,8 @@ class Launcher:
         An inline run has no `agent`, and keeps the user's own process and working folder.
         """
         assert first.launch is not None
+        if not first.launch.is_trial:
+            require_finished(unfinished_in(first.launch.states))
         self.selector = selectors.PollSelector()  # Each key's data is the function to call.
         self._tell = agent.tell if agent else lambda news: None
         self.departures = Departures(self._tell)
@@ -125,6 +130,7 @@ class Launcher:
         self._children: list[_Child] = []
         self._orphans = orphans.Orphans() if agent else None
         self._working: WorkingFolder | None = None
+        self._filters = Filters(f"{first.launcher} {first.launch.node}", self._kept_as)
         if agent:
             spare = self._scratch.path / f"working-{first.launch.node}"
             self._working = WorkingFolder(
@@ -144,24 +150,21 @@ class Launcher:
                 await_helpers(self._helpers, self._serve_for)
             self._await_sleep()
             if self._working:
-                self._working.keep(self._pids())
+                self._working.keep(self._pids(), turn)
+            self._follow_filters(reports)
         except _Failed as failure:
             reply = self._judge(failure)
             # Killed, they would close their links, and ranks elsewhere would fail with that.
             orphans.signal_trees(self._pids(), signal.SIGSTOP)
             if self._working:
-                self._working.salvage()
+                self._working.salvage(turn)
             return reply
         except Clash as error:  # The other node may be a late one, of an earlier launch.
             return work.Raised(str(error), tries=2)
         except ProgramError as error:
             return work.Raised(str(error))
         finally:
-            for child in self._children:
-                child.output.pass_on()
-                child.errors.pass_on()
-        if self._orphans:
-            self._orphans.beside(self._pids())
+            self._pass_on()
         turn_s = time.monotonic() - began
         for report, polled_s in zip(reports, self._batons.take_waits_s(), strict=True):
             on_cpu = report.cpu_s / (report.cpu_s + report.delay_s or 1)  # Its own are wall time.
@@ -176,8 +179,11 @@ class Launcher:
         if not self._agent:  # Only those ranks lack the preloaded library.
             for pid in self._pids():
                 remove_segments(pid)
-        orphans.kill_children(self._pids())
+        filters = self._filters.pids
+        orphans.kill_children(self._pids(), filters)
         if self._orphans:
+            self._orphans.kill({*self._pids(), *self._filters.known}, filters)
+            self._finish_filters()
             self._orphans.kill(self._pids())
         if self._working:
             self._working.remove()
@@ -188,6 +194,37 @@ class Launcher:
 
     def _pids(self) -> list[int]:
         return [child.pid for child in self._children if child.pid]
+
+    def _pass_on(self, pause_s: float = 0.0) -> None:
+        for child in self._children:
+            child.output.pass_on()
+            child.errors.pass_on()
+        if pause_s:
+            time.sleep(pause_s)
+
+    def _kept_as(self, path: Path) -> Path | None:
+        return self._working.kept_as(path) if self._working and not self._launch.is_trial else None
+
+    def _follow_filters(self, reports: list[RankReport]) -> None:
+        """Notes in the step's pieces what those may still hold. Ended orphans are reaped."""
+        if not self._orphans:
+            return
+        parked = {child.pid: child.parked for child in self._children if child.parked}
+        self._filters.check(any(each.has_broken_pipe for each in parked.values()))
+        roots = self._orphans.beside(self._pids())
+        roots.update(pid for pid, each in parked.items() if each.has_children)
+        self._filters.follow(roots, {each.program for each in parked.values()})
+        reports[0].has_filters = bool(self._filters.known)
+        if marked := self._filters.marked:
+            pieces = {at: piece for each in reports for at, piece in (each.pieces or {}).items()}
+            for piece in pieces.values():
+                piece[UNFINISHED] = mark(marked)
+
+    def _finish_filters(self) -> None:
+        if self._working and self._filters.known and self._filters.finish(self._pass_on):
+            with contextlib.suppress(OSError, Clash):  # Then its marker stays.
+                self._working.keep_files(self._filters.paths)
+                self._filters.unmark()
 
     def _helpers(self) -> set[int]:
         """The processes that the ranks have started."""
@@ -256,6 +293,7 @@ class Launcher:
             program = self._program()
             if self._working:
                 self._working.enter()
+                self._files.print_instead(self._working.printed)
             process = RankProcess(
                 link,
                 self._attach,
@@ -447,7 +485,7 @@ class Launcher:
             raise _Failed(message, ALL_SEATS)  # An exception closes no connection of the others.
         if message.uses_mpi and not self._wiring.has_joined(child.rank):
             raise _Failed(work.Raised(_UNKNOWN_MPI.format(child.rank)))
-        child.report, self._may_replay = message.report, message.may_replay
+        child.parked, child.report, self._may_replay = message, message.report, message.may_replay
         self._is_steady, self._is_independent = message.is_steady, message.is_independent
         self._is_linked = message.is_linked
         child.report.row, child.cpu_s = child.row, child.report.cpu_s
@@ -459,7 +497,7 @@ class Launcher:
         self._fail_with(self._children[self._ranks.index(rank)], abort)
 
     def _mourn(self, child: _Child) -> NoReturn:
-        orphans.signal_trees([child.pid], signal.SIGKILL)
+        orphans.signal_trees([child.pid], signal.SIGKILL, self._filters.pids)
         code, child.pid = os.waitstatus_to_exitcode(os.waitpid(child.pid, 0)[1]), 0
         self.selector.unregister(child.link.socket)
         self._fail_with(child, _death_of(child.rank, code))

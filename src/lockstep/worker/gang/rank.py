@@ -22,7 +22,7 @@ from lockstep.protocol import work
 from lockstep.protocol.gang import HIDDEN, IDLE, Launch, Piece, RankReport, dealt, rings
 from lockstep.protocol.graph import digest_of
 from lockstep.protocol.layout import unpack_indices
-from lockstep.worker import execute, prints
+from lockstep.worker import execute, orphans, prints
 from lockstep.worker.gang import baton, executable, mpi, probe
 from lockstep.worker.gang.door import Doorway
 from lockstep.worker.gang.ending import ExitHandlers, OpenFiles
@@ -50,6 +50,9 @@ class Parked(Struct, tag=True, array_like=True):
     is_steady: bool
     is_independent: bool
     is_linked: bool  # To other ranks, by MPI or by `connect`.
+    program: int  # The process that makes its calls.
+    has_children: bool
+    has_broken_pipe: bool
 
 
 class Leaving(Struct, tag=True, array_like=True):
@@ -300,7 +303,8 @@ class RankProcess(Rank):
         uses_mpi = self._checks_mpi and (self._child_uses_mpi or bool(self._mpi))
         is_linked = uses_mpi or self._mesh is not None
         kind = (self._may_replay, self._is_steady, self._is_independent, is_linked)
-        message = frame(failure or Parked(report, uses_mpi, *kind))
+        family = (self._child or os.getpid(), orphans.has_children(), self._files.has_broken_pipe)
+        message = frame(failure or Parked(report, uses_mpi, *kind, *family))
         baton.park()
         self._launcher.socket.sendall(message)
         baton.wait()

@@ -16,21 +16,22 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from lockstep import linux
+from lockstep import linux, locks
 from lockstep.bundle.bundle import entry_of
 from lockstep.errors import ProgramError
 from lockstep.folders import remove_tree
 from lockstep.protocol.confinement import MEMORY_VARIABLE
-from lockstep.protocol.gang import WRITTEN_VARIABLE, Launch
+from lockstep.protocol.gang import WORKING_PREFIX, WRITTEN_VARIABLE, Launch
+from lockstep.protocol.work import Turn
 from lockstep.worker.gang import torn
+from lockstep.worker.gang.history import FILE, FOLDER, Change, History, Shape
 
 _ADVICE = (
     "Let main() change to a folder that all nodes share, with os.chdir(), or to rank.scratch for "
     "files that may go. Or hand the contents over with step.save(), and publish them"
 )
 _CHUNK_BYTES = 1 << 20
-_TOP = ".ranks-"
-_SKIPPED = (_TOP, "__pycache__")
+_SKIPPED = (WORKING_PREFIX, "__pycache__")
 
 
 class Clash(Exception):
@@ -50,88 +51,135 @@ class WorkingFolder:
         self, bundle: Path, gang: str, launch: Launch, scratch: Path, opened: dict[int, Path]
     ) -> None:
         """The program has `opened` those descriptors for writing while it loaded."""
-        self._bundle, self._launch = bundle.resolve(), launch
+        self._bundle, self._gang, self._launch = bundle.resolve(), gang, launch
         self._scratch = scratch.parent
         self._program = entry_of(self._bundle).parent
         self._kept = Path(name) if (name := os.environ.get(WRITTEN_VARIABLE)) else None
-        self._earlier = _versions(self._kept) if self._kept else {}  # Of other launches.
+        self._history: History | None = None
+        self._earlier: dict[str, _Version] = {}  # The kept files of other launches.
+        if self._kept and self._kept.exists():
+            with _locked(self._kept):
+                self._earlier = _versions(self._kept)
+                self._history = History(self._kept, _shape_of(self._kept))
+        elif self._kept:
+            self._history = History(self._kept, {})
+        self._awaited = {*self._earlier}  # Those that are not in this folder yet.
+        for name in self._history.files_of(gang) if self._history else ():
+            self._earlier.pop(name, None)
         self._own: dict[str, int] = {}  # The inodes of the kept files that this node has written.
         self._kept_as: dict[str, str] = {}  # For those whose own name another node has taken.
         self._mapped: set[str] = set()
         # Tasks may write to a log too, so it must not fail a run that cannot keep it.
-        self._printed = [] if self._kept else [fd for fd in opened if self._is_log(fd, opened[fd])]
-        open_files = {path for fd, path in opened.items() if fd not in self._printed}
+        self.printed = [] if self._kept else [fd for fd in opened if self._is_log(fd, opened[fd])]
+        open_files = {path for fd, path in opened.items() if fd not in self.printed}
         self._logs = {os.path.relpath(each, self._program) for each in open_files}
         self._top = top_of(bundle, gang)
+        locks.remove_unheld({*self._top.parent.glob(f"{WORKING_PREFIX}*")} - {self._top})
         try:
+            self._top.parent.mkdir(exist_ok=True)
+            locks.hold_folder(self._top)  # For as long as this process or a rank lives.
             self._link_bundle(open_files)
         except OSError:  # A full disk must not stop ranks that write nothing.
             remove_tree(self._top, ignore_errors=True)
             self._top = scratch
             self._link_bundle(set())
         self._path = self._top / self._program.relative_to(self._bundle)
-        self._restored_links: dict[str, str] = {}
-        if self._kept and launch.first_step:
-            for name in self._earlier.keys() - self._logs:
-                _copy_over(self._kept / name, self._path / name)
-            _make_folders(self._path, _folders(self._kept))
-            for name, text in _links(self._kept).items():
-                _put_link(link := self._path / name, text)
-                self._restored_links[str(link)] = text
-        self._seen, self._folders = self._look(), _folders(self._path)
-        self._links, self._is_starting = _links(self._path), True
+        self._awaited -= self._logs
+        self._given: Shape = {}  # What earlier launches have left here.
+        self._touched: set[str] = set()  # The folders and links that these ranks have changed.
+        self._is_starting = True
+        self._seen, self._shape = self._look(), _shape_of(self._path)
+        self._restore(launch.first_step)
+        self._replaceable = self._links_that_may_be_made_again()
 
     def enter(self) -> None:
         """In a rank."""
         if Path.cwd() == self._program:  # Or the program has chosen another while it loaded.
             os.chdir(self._path)
-        for fd in self._printed:
-            os.dup2(1, fd, inheritable=False)
         self._move_handlers()
         sys.addaudithook(self._guard_program)
-        if self._restored_links:
+        if self._replaceable:
             sys.addaudithook(self._make_way_for_link)
 
-    def keep(self, ranks: Iterable[int]) -> None:
-        """After each turn, while the processes of the `ranks` sleep."""
+    def kept_as(self, path: Path) -> Path | None:
+        """Where the user finds a file that a rank writes, if it lasts."""
+        if self._kept and path.is_relative_to(self._path):
+            return self._kept / path.relative_to(self._path)
+        return None if any(map(path.is_relative_to, (self._top, self._scratch))) else path
+
+    def keep(self, ranks: Iterable[int], turn: Turn | None = None) -> None:
+        """After the start and each `turn`, while the processes of the `ranks` sleep."""
+        step = turn.step if turn else self._launch.first_step
+        if not self._launch.is_trial:
+            self._keep(step, self._seen, self._shape)
+            self._mapped = self._mapped_copies(ranks)
+        was_starting, self._is_starting = self._is_starting, False
+        if was_starting:
+            self._restore(step)
+        elif turn and turn.is_replay:  # The ranks may have left out what they wrote before.
+            self._restore(step + 1)
+
+    def keep_files(self, paths: Iterable[Path]) -> None:
+        """Those that have grown after the last turn."""
         if self._launch.is_trial:
             return
         before, self._seen = self._seen, self._look()
-        new_links = self._drop_old_links(self._kept) if self._kept else {}
-        for name in sorted(before.keys() | self._seen.keys()):
-            version = self._seen.get(name)
-            has_changed = version != before.get(name) or name in self._mapped
-            if has_changed and self._kept and not name.startswith("../"):
+        within = (path for path in paths if path.is_relative_to(self._path))
+        for name in {str(path.relative_to(self._path)) for path in within} & self._seen.keys():
+            if self._kept and self._seen[name] != before.get(name):
                 with _locked(self._kept):
-                    self._update(name, self._kept, name in before and before[name].nbytes > 0)
-            elif has_changed and version and version.nbytes:
-                raise ProgramError(
-                    f"a rank has written {name}, which would be lost: only `lockstep run` keeps "
-                    f"files, and only those within the working folder. {_ADVICE}"
-                )
-        if self._kept:
-            known, self._folders = self._folders, _folders(self._path)
-            _make_folders(self._kept, self._folders - known)
-            for gone in sorted(known - self._folders, reverse=True):
-                with contextlib.suppress(OSError):  # It has another node's files.
-                    (self._kept / gone).rmdir()
-            for name, text in new_links.items():
-                self._keep_link(name, text, self._kept)
-        self._mapped, self._is_starting = self._mapped_copies(ranks), False
+                    self._update(name, self._kept)
 
-    def salvage(self) -> None:
+    def salvage(self, turn: Turn) -> None:
         """Keeps what a failed turn has written, such as a crash's dump, and removes nothing."""
         with contextlib.suppress(OSError, ProgramError, Clash):
-            self._seen = {name: self._seen[name] for name in self._seen.keys() & self._look()}
-            self._links = dict(self._links.items() & _links(self._path).items())
-            self._folders &= _folders(self._path)
-            self.keep(())
+            seen = {name: self._seen[name] for name in self._seen.keys() & self._look()}
+            shape = {name: self._shape[name] for name in self._shape.keys() & _shape_of(self._path)}
+            if not self._launch.is_trial:
+                self._keep(turn.step, seen, shape)
 
     def remove(self) -> None:
         """In the background. That ends with the program, whose own folder then takes the rest."""
         with contextlib.suppress(OSError):
             command, variables = ["rm", "-rf", str(self._top)], {"PATH": os.defpath}
             subprocess.Popen(command, stderr=subprocess.DEVNULL, cwd="/", env=variables)
+
+    def _keep(self, step: int, before: dict[str, _Version], shape: Shape) -> None:
+        """Follows what has changed since the folder had those files and that `shape`."""
+        self._seen = self._look()
+        changed = [
+            name
+            for name in sorted(before.keys() | self._seen.keys())
+            if self._seen.get(name) != before.get(name) or name in self._mapped
+        ]
+        lost = (name for name in changed if not self._kept or name.startswith("../"))
+        unkept = next((n for n in lost if n in self._seen and self._seen[n].nbytes), None)
+        if self._kept and self._history:
+            self._shape = _shape_of(self._path)
+            reshaped = sorted({name for name, _ in shape.items() ^ self._shape.items()})
+            files = [name for name in changed if not name.startswith("../")]
+            if files or reshaped:
+                with _locked(self._kept):
+                    for name in reshaped:
+                        if not self._shape.get(name) and (self._kept / name).is_symlink():
+                            (self._kept / name).unlink()
+                    self._keep_changed(files, before, self._kept, self._history)
+                    self._history.add(self._remove_folders(reshaped, shape, step, before))
+                    self._history.add(self._reshape(reshaped, step, before, self._kept))
+        if unkept:
+            raise ProgramError(
+                f"a rank has written {unkept}, which would be lost: only `lockstep run` keeps "
+                f"files, and only those within the working folder. {_ADVICE}"
+            )
+
+    def _keep_changed(
+        self, names: list[str], before: dict[str, _Version], kept: Path, history: History
+    ) -> None:
+        for name in names:
+            self._update(name, kept, name in before and before[name].nbytes > 0)
+            if self._is_starting and name in self._own:  # A late node must not take it for old.
+                kept_name = self._kept_as.get(name, name)
+                history.add([Change(kept_name, FILE, self._launch.first_step, self._gang)])
 
     def _move_handlers(self) -> None:
         """A rotating log opens its next file by the path that it had as the program loaded."""
@@ -176,7 +224,7 @@ class WorkingFolder:
             elif is_own or is_earlier or (inode and not target.stat().st_size):
                 target.unlink()
             return
-        is_emptied = is_earlier and had_bytes and self._is_ours_alone(target)
+        is_emptied = is_earlier and had_bytes
         if inode and not (is_own or is_emptied or self._seen[name].nbytes):
             return  # All may open what one writes.
         if inode and not is_own and target.stat().st_size:
@@ -196,42 +244,109 @@ class WorkingFolder:
             _put(source, target)
         self._own[name] = target.stat().st_ino
 
-    def _is_ours_alone(self, target: Path) -> bool:
-        """A node that starts late takes another node's new file for that of an earlier launch."""
-        return len(self._launch.hosts) == 1 or not (self._is_starting or target.stat().st_nlink > 1)
+    def _reshape(
+        self, names: list[str], step: int, before: dict[str, _Version], kept: Path
+    ) -> list[Change]:
+        """Keeps the links among the `names`, and the new folders."""
+        changes, start = [], self._gang * self._is_starting
+        old = {each.inode for each in before.values()} if names else set()
+        moved = [n for n, each in self._seen.items() if n not in before and each.inode in old]
+        for name in names:
+            to, target = self._shape.get(name), kept / name
+            if to and not (to := self._lasting(name, to)):
+                to = None
+            if self._is_starting and self._is_made_again(name, to):
+                _put_link(self._path / name, self._given[name])
+                self._shape[name] = self._given[name]
+                continue
+            self._touched.add(name)
+            if to == FOLDER:
+                if target.is_file():
+                    self._set_aside(target)
+                target.mkdir(parents=True, exist_ok=True)
+                changes.append(Change(name, to, step, start, _has_any(name, moved)))
+            elif to:
+                if not start:  # Each start makes its own again.
+                    self._clear(target)
+                    _put_link(target, to)
+                changes.append(Change(name, to, step, start))
+            elif target.is_symlink() or not target.is_dir():
+                if target.is_symlink():
+                    target.unlink()
+                changes.append(Change(name, None, step, start))
+        return changes
 
-    def _drop_old_links(self, kept: Path) -> dict[str, str]:
-        """Returns the links that the last step has made. Each start makes its own again."""
-        before, self._links = self._links, _links(self._path)
-        for name in before.keys() - self._links.keys():
-            if (kept / name).is_symlink():
-                (kept / name).unlink(missing_ok=True)
-        return {} if self._is_starting else dict(self._links.items() - before.items())
+    def _remove_folders(
+        self, names: list[str], shape: Shape, step: int, before: dict[str, _Version]
+    ) -> Iterator[Change]:
+        assert self._kept
+        for name in reversed(names):
+            if shape.get(name) == FOLDER:
+                with contextlib.suppress(OSError):  # It has another node's files.
+                    (self._kept / name).rmdir()
+                    yield Change(name, None, step, is_final=_has_any(name, before))
 
-    def _keep_link(self, name: str, text: str, kept: Path) -> None:
+    def _restore(self, step: int) -> None:
+        """Adds what earlier launches had made before that step, and these ranks have not."""
+        if not (self._kept and self._history and self._launch.first_step):
+            return
+        shape = self._history.shape_before(step, self._is_starting)
+        given, self._given = self._given, {}
+        folders = {""}
+        for name, to in sorted(shape.items()):
+            if _parent_of(name) in folders and name not in self._earlier:
+                self._given[name] = to
+                folders.update([name] * (to == FOLDER))
+        for name in sorted({name for name, _ in given.items() ^ self._given.items()}):
+            if name not in self._touched and (name not in self._seen or self._is_starting):
+                with contextlib.suppress(OSError):  # The ranks have put something in its way.
+                    _give(self._path / name, self._given.get(name))
+        due = {name for name in self._awaited if _parent_of(name) in folders}
+        self._awaited -= due
+        for name in due:
+            if not (name in self._own or (name in self._seen and self._seen[name].nbytes)):
+                _copy_over(self._kept / name, self._path / name)
+        if due or given != self._given:
+            self._seen, self._shape = self._look(), _shape_of(self._path)
+
+    def _links_that_may_be_made_again(self) -> set[str]:
+        """Those that steps have replaced since a start made them, and those of unknown steps."""
+        if not (history := self._history):
+            return set()
+        of_starts = {name for name, _ in history.links_of_starts()}
+        links = (name for name, to in self._given.items() if to)
+        return {str(self._path / n) for n in links if n in of_starts or history.is_unnoted(n)}
+
+    def _is_made_again(self, name: str, to: str | None) -> bool:
+        """Whether this start has repeated a link that a saved step has replaced."""
+        assert self._history
+        return bool(self._given.get(name)) and (name, to) in self._history.links_of_starts()
+
+    def _lasting(self, name: str, text: str) -> str | None:
+        """What a link must say to serve later launches, if it can."""
         link = self._path / name
         goal = Path(os.path.normpath(link.parent / text))
         if goal.is_relative_to(self._bundle) and not goal.is_relative_to(self._top):
             goal = self._top / goal.relative_to(self._bundle)  # Each launch has the input there.
         if goal.is_relative_to(self._top) and goal != link:
-            text = os.path.relpath(goal, link.parent)
-        elif goal == link or goal.is_relative_to(self._scratch):
-            return
-        with _locked(kept):
-            if (kept / name).exists() and not (kept / name).is_symlink():
-                self._set_aside(kept / name)
-            _put_link(kept / name, text)
+            return os.path.relpath(goal, link.parent)
+        return None if goal == link or goal.is_relative_to(self._scratch) else text
+
+    def _clear(self, target: Path) -> None:
+        if target.is_symlink():
+            target.unlink()
+        elif target.exists():
+            self._set_aside(target)
 
     def _set_aside(self, target: Path) -> None:
         target.rename(_unused(f"{target}.before-step-{self._launch.first_step}"))
 
     def _make_way_for_link(self, event: str, arguments: tuple[Any, ...]) -> None:
-        """A step that is computed again makes its links again."""
         if event == "os.symlink":
-            with contextlib.suppress(OSError):
-                link = Path(os.fsdecode(arguments[1])).absolute()
-                if self._restored_links.pop(str(link), None) == str(link.readlink()):
-                    link.unlink()
+            link = Path(os.fsdecode(arguments[1])).absolute()
+            if str(link) in self._replaceable and link.is_symlink():
+                self._replaceable.remove(str(link))
+                link.unlink(missing_ok=True)
 
     def _guard_program(self, event: str, arguments: tuple[Any, ...]) -> None:
         """Refuses a file beside `__file__`, which nothing would keep."""
@@ -248,7 +363,9 @@ class WorkingFolder:
 def top_of(bundle: Path, gang: str) -> Path:
     """The folder that holds the working folder."""
     is_confined = MEMORY_VARIABLE in os.environ
-    return (Path(os.environ["TMPDIR"]) if is_confined else bundle.resolve()) / (_TOP + gang)
+    return (Path(os.environ["TMPDIR"]) if is_confined else bundle.resolve()) / (
+        WORKING_PREFIX + gang
+    )
 
 
 def _versions(folder: Path) -> dict[str, _Version]:
@@ -266,32 +383,42 @@ def _versions(folder: Path) -> dict[str, _Version]:
     return found
 
 
-def _folders(top: Path) -> set[Path]:
-    found = (Path(parent, name) for parent, names, _ in os.walk(top) for name in names)
-    real = (each for each in found if not each.is_symlink())
-    return {each.relative_to(top) for each in real if not each.name.startswith(_SKIPPED)}
-
-
-def _links(top: Path) -> dict[str, str]:
-    """What each symbolic link says, by its path within the folder."""
+def _shape_of(folder: Path) -> Shape:
     found = {}
-    for parent, folders, files in os.walk(top):
-        for path in (Path(parent, name) for name in folders + files):
-            with contextlib.suppress(OSError):  # It is no link.
-                text = str(path.readlink())
-                found[str(path.relative_to(top))] = text
+    with contextlib.suppress(OSError):
+        for entry in [*os.scandir(folder)]:
+            with contextlib.suppress(OSError):
+                if entry.is_symlink():
+                    found[entry.name] = os.readlink(entry)  # noqa: PTH115
+                elif entry.is_dir() and not entry.name.startswith(_SKIPPED):
+                    below = _shape_of(folder / entry.name).items()
+                    found |= {entry.name: FOLDER} | {f"{entry.name}/{n}": to for n, to in below}
     return found
+
+
+def _parent_of(name: str) -> str:
+    return name.rpartition("/")[0]
+
+
+def _has_any(folder: str, files: Iterable[str]) -> bool:
+    return any(name.startswith(f"{folder}/") for name in files)
+
+
+def _give(path: Path, to: str | None) -> None:
+    if path.is_symlink():
+        path.unlink()
+    if to:
+        _put_link(path, to)
+    elif to == FOLDER:
+        path.mkdir(exist_ok=True)
+    elif path.is_dir():
+        path.rmdir()
 
 
 def _put_link(path: Path, text: str) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
     path.unlink(missing_ok=True)
     path.symlink_to(text)
-
-
-def _make_folders(top: Path, folders: set[Path]) -> None:
-    for each in folders:
-        (top / each).mkdir(parents=True, exist_ok=True)
 
 
 @contextlib.contextmanager
@@ -317,7 +444,8 @@ def _put(source: Path, target: Path) -> None:
 def _copy_over(source: Path, target: Path) -> None:
     """Not through a link to one of the program's files."""
     target.parent.mkdir(parents=True, exist_ok=True)
-    target.unlink(missing_ok=True)
+    if target.is_symlink():
+        target.unlink()
     with contextlib.suppress(FileNotFoundError):  # Another node has just moved it.
         shutil.copyfile(source, target)
         torn.mend(target)

@@ -1,0 +1,84 @@
+"""Notes in which step the ranks made or removed each folder and link of `written/`.
+
+Later ranks then find them as they were before their own first step.
+See journal/bugs/folders-and-links-had-no-step.md.
+"""
+
+import contextlib
+import json
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NamedTuple
+
+from lockstep.errors import ProgramError
+
+Shape = dict[str, str]
+"""By name: what each link says, or `FOLDER`."""
+
+FOLDER, FILE = "", "\0"  # No link can say either.
+_FORMAT = 1
+
+
+class Change(NamedTuple):
+    name: str
+    to: str | None  # As in a shape, or None if it is gone. A `FILE` is noted only in a start.
+    step: int
+    start: str = ""  # The launch, if that made it before this step began.
+    is_final: bool = False  # It has moved or removed files, so it cannot be taken back.
+
+
+class History:
+    """As it was when a launch began. Only use it with the lock of the folder."""
+
+    def __init__(self, kept: Path, shape: Shape) -> None:
+        """The folder has that `shape` now."""
+        self._path, self._shape = kept.parent / ".lockstep" / "written.jsonl", shape
+        changes = sorted(self._read(), key=lambda each: each.step)
+        self._files = {(each.start, each.name) for each in changes if each.to == FILE}
+        self._changes = [each for each in changes if each.to != FILE]
+        self._unnoted = shape.keys() - {each.name for each in self._changes}
+
+    def files_of(self, launch: str) -> set[str]:
+        """Those that its other nodes have written already."""
+        return {name for start, name in self._files if start == launch}
+
+    def shape_before(self, step: int, is_starting: bool) -> Shape:
+        """A start finds no link of an earlier start, since it will usually make that again."""
+        last = {each.name: each for each in self._changes if each.step < step or each.is_final}
+        undone = {each.name for each in self._changes if each.step >= step and not each.is_final}
+        shape = {name: to for name, to in self._shape.items() if name not in undone}
+        for name, change in last.items():
+            is_of_a_start = bool(change.start and change.to)
+            if change.to is not None and (name in undone or is_of_a_start):
+                shape[name] = change.to
+            if is_of_a_start and is_starting:
+                del shape[name]
+        return shape
+
+    def links_of_starts(self) -> set[tuple[str, str]]:
+        return {(each.name, each.to) for each in self._changes if each.start and each.to}
+
+    def is_unnoted(self, name: str) -> bool:
+        """As is all that Lockstep 0.9.0 has kept."""
+        return name in self._unnoted
+
+    def add(self, changes: Iterable[Change]) -> None:
+        lines = []
+        for change in changes:
+            if change.to != FILE and change.name in self._unnoted:
+                self._unnoted.remove(change.name)
+                lines.append([_FORMAT, *Change(change.name, self._shape[change.name], -1)])
+            lines.append([_FORMAT, *change])
+        if lines:
+            self._path.parent.mkdir(exist_ok=True)
+            with self._path.open("a") as file:  # The first break ends a line that a kill has torn.
+                file.write("".join(f"\n{json.dumps(line)}" for line in lines))
+
+    def _read(self) -> Iterable[Change]:
+        with contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
+            for line in file:
+                with contextlib.suppress(ValueError):
+                    format, *fields = json.loads(line)
+                    if format > _FORMAT:
+                        raise ProgramError(f"{self._path} is of a later release of Lockstep")
+                    yield Change(*fields)

@@ -1,0 +1,143 @@
+"""What a rank sends through a pipe arrives in its file, or the run fails."""
+
+import gzip
+import re
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import lockstep
+from tests.gang.programs import compiled, gang
+from tests.waiting import eventually
+
+pytestmark = pytest.mark.xdist_group("filters")
+
+FEEDS = """
+def main(rank):
+    child = subprocess.Popen({command!r}, shell=True, stdin=subprocess.PIPE, text=True, cwd=HERE)
+    for step in rank.steps():
+        print(step.number, file=child.stdin)
+        if step.number == 2 and not (HERE / "struck").exists():
+            while not (HERE / "saved").exists():
+                time.sleep(0.01)
+            (HERE / "struck").touch()
+            {fault}
+        step.save("x", 0)
+    child.communicate()
+"""
+
+
+def feeding(folder, fault, command="exec gzip >> log.gz"):
+    code = FEEDS.format(command=command, fault=fault)
+    return gang(folder, code, ranks=1, steps=4, mpi=False)
+
+
+def struck(cluster, folder, *arguments):
+    run = cluster.submit(feeding(folder, *arguments))
+    eventually(lambda: run.status().record.saved == 1)
+    (folder / "saved").touch()
+    return run
+
+
+def steps_in(path):
+    return {*map(int, gzip.decompress(path.read_bytes()).split())}
+
+
+@pytest.mark.parametrize("command", ["gzip >> log.gz", "sort | gzip | cat >> log.gz"])
+def test_a_filter_finishes_when_its_rank_is_killed(cluster, tmp_path, command):
+    struck(cluster, tmp_path, "os.kill(os.getpid(), 9)", command).wait()
+    assert steps_in(tmp_path / "log.gz") == {0, 1, 2, 3}
+    assert not [*tmp_path.glob(".lockstep*")]
+
+
+def test_a_later_step_waits_for_a_filter_that_is_slow_to_finish(cluster, tmp_path):
+    command = "(sort; sleep 2) | gzip >> log.gz"
+    run = struck(cluster, tmp_path, "time.sleep(999)", command)
+    eventually((tmp_path / "struck").exists)
+    run.cancel()
+    run.resume()
+    run.wait()
+    assert gzip.decompress((tmp_path / "log.gz").read_bytes()).split() == [b"0", b"1", b"2", b"3"]
+
+
+@pytest.mark.parametrize(
+    "fault",
+    ["os.kill(os.getppid(), 9), time.sleep(999)", "child.kill(), child.wait(), os._exit(3)"],
+    ids=["launcher", "filter and rank"],
+)
+def test_a_filter_that_could_not_finish_fails_the_run(cluster, tmp_path, fault):
+    run = struck(cluster, tmp_path, fault)
+    if "_exit" in fault:
+        if tuple(map(int, re.findall(r"\d+", Path("/proc/version").read_text())[:2])) < (6, 15):
+            pytest.skip("only the rank has learnt how its child has ended")
+        with pytest.raises(lockstep.RunFailed, match="code 3"):
+            run.wait()
+        run.resume()
+    with pytest.raises(lockstep.RunFailed, match=r"log\.gz may lack output") as failure:
+        run.wait()
+    Path(re.search(r"remove (\S+)", str(failure.value))[1]).unlink()
+    run.resume()
+    run.wait()
+    assert steps_in(tmp_path / "log.gz") == {2, 3}
+
+
+def test_a_filter_that_is_killed_alone_fails_the_run(cluster, tmp_path):
+    run = struck(cluster, tmp_path, "child.kill(), time.sleep(0.2)")
+    with pytest.raises(lockstep.RunFailed, match=r"log\.gz"):
+        run.wait()
+
+
+def test_a_filter_without_a_buffer_may_be_killed(cluster, tmp_path):
+    struck(cluster, tmp_path, "os.kill(os.getppid(), 9), time.sleep(999)", "cat >> log").wait()
+    assert (tmp_path / "log").read_text().split() == [*"0123"]
+
+
+def test_a_compiled_program_s_filter_finishes(cluster, tmp_path):
+    pytest.importorskip("mpi4py")
+    body = f"""FILE *pipe = popen("gzip >> {tmp_path}/log.gz", "w");
+    for (long step = lockstep_init(); !(lockstep_begin_step() & LOCKSTEP_STOP); step++) {{
+        fprintf(pipe, "%ld\\n", step);
+        while (step == 1 && access("{tmp_path}/go", F_OK)) usleep(10000);
+        lockstep_put("x", &x, "f8", 0, 0), lockstep_end_step();
+    }}
+    return pclose(pipe) || MPI_Finalize();"""
+    run = cluster.submit(compiled(tmp_path, body, ranks=1))
+    eventually(lambda: run.status().record.saved == 0)
+    run.cancel()
+    eventually((tmp_path / "log.gz").read_bytes)
+    (tmp_path / "go").touch()
+    run.resume()
+    run.wait()
+    assert steps_in(tmp_path / "log.gz") == {0, 1, 2}
+
+
+def test_ctrl_c_lets_a_filter_in_the_working_folder_finish(tmp_path):
+    code = """
+    def main(rank):
+        slowly = 0 if rank.first_step else 4
+        with os.popen(f"(sort; sleep {slowly}) | gzip >> log.gz", "w") as pipe:
+            for step in rank.steps():
+                while step.number >= 2 and not (HERE / f"go-{step.number}").exists():
+                    time.sleep(0.01)
+                print(step.number, file=pipe)
+                step.save("x", 0)
+    """
+    path = gang(tmp_path, code, ranks=1, steps=4, mpi=False)
+    command = [sys.executable, "-m", "lockstep", "run", path, "--out", out := tmp_path / "out"]
+    command += ["--nodes", "2", "--cores", "1", "--virtual-cores"]
+    results = out / "results.jsonl"
+    for steps in (2, 3):  # The second gzip appends to a copy.
+        with subprocess.Popen(command) as process:
+            try:
+                eventually(
+                    lambda n=steps: results.exists() and results.read_text().count("\n") == n
+                )
+            finally:
+                process.send_signal(signal.SIGINT)
+        (tmp_path / f"go-{steps}").touch()
+    subprocess.run(command, check=True)
+    assert steps_in(out / "written/log.gz") == {0, 1, 2, 3}
+    assert [each.name for each in (out / "written").iterdir()] == ["log.gz"]
