@@ -128,15 +128,11 @@ def test_ctrl_c_lets_a_filter_in_the_working_folder_finish(tmp_path):
     path = gang(tmp_path, code, ranks=1, steps=4, mpi=False)
     command = [sys.executable, "-m", "lockstep", "run", path, "--out", out := tmp_path / "out"]
     command += ["--nodes", "2", "--cores", "1", "--virtual-cores"]
-    results = out / "results.jsonl"
     for steps in (2, 3):  # The second gzip appends to a copy.
-        with subprocess.Popen(command) as process:
-            try:
-                eventually(
-                    lambda n=steps: results.exists() and results.read_text().count("\n") == n
-                )
-            finally:
-                process.send_signal(signal.SIGINT)
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+            assert any(f"saved {steps}," in line for line in process.stderr)
+            process.send_signal(signal.SIGINT)
+            process.communicate()
         (tmp_path / f"go-{steps}").touch()
     subprocess.run(command, check=True)
     assert steps_in(out / "written/log.gz") == {0, 1, 2, 3}
