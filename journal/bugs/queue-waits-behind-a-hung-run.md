@@ -1,7 +1,9 @@
-# A hung run can hold up the whole queue
+# A hung run held up the whole queue
 
 - **Found by** reading the queue's code.
-- **It shows** if a run hangs on every node that it is tried on, and another waits for its memory. Later runs wait too, and their status names the one before them.
-- **Cause.** No run passes one that waits for memory, or small ones could keep it out for ever.
-- **Open.** A hung run looks like a long one. No fix was tried. One would be to admit runs that also fit beside the waiting one.
-- **Test.** `tests/sharing/test_behind_a_hung_run.py`, which is expected to fail.
+- **It showed** if a run hung on every node that it was tried on, and another waited for its memory. All later runs waited too. So they did behind a run that waited for a node of its own.
+- **Cause.** No run passed one that waited for memory, or small ones could have kept it out for ever.
+- **Fix.** A run passes if the waiting one fits beside it and all others that have passed. So that one starts as soon as it would have, and nobody need tell a hung run from a long one.
+  The sum is of each run's largest part of one node, since a sum over the cluster would let small runs take a piece of every node from a run of one partition.
+- **Limit.** A run that does not fit beside the waiting one still waits behind it.
+- **Test.** `tests/sharing/test_behind_a_hung_run.py`.

@@ -111,13 +111,15 @@ def test_a_users_small_runs_all_start_and_share_nodes():
 
 def test_memory_is_never_overbooked_and_a_large_run_is_not_overtaken():
     floor = Floor(2)
-    for run, gigabytes in [("a-0", 9), ("b-0", 15), ("c-0", 1)]:
+    for run, gigabytes in [("a-0", 9), ("b-0", 15), ("c-0", 8)]:
         floor.submit(run, load=8, snapshot_bytes=gigabytes * GB)
     assert floor.play().keys() == {"a-0"}
     assert floor.queue.rationed["b-0"].startswith("waiting for memory")
     assert floor.queue.rationed["c-0"].startswith("waiting behind b-0")
     del floor.runs["a-0"]
-    assert floor.play(1).keys() == {"b-0", "c-0"}
+    assert floor.play(1).keys() == {"b-0"}
+    del floor.runs["b-0"]
+    assert floor.play(1).keys() == {"c-0"}
 
 
 def test_a_new_leader_leaves_the_runs_where_they_are():

@@ -190,8 +190,9 @@ def test_a_run_has_its_share_while_one_of_long_tasks_hands_it_nodes_of_one_core(
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old run ends its steps")
-def test_it_has_its_share_from_the_start(monkeypatch):
+@pytest.mark.parametrize("task_s", [12, 25])
+def test_it_has_its_share_from_the_start(monkeypatch, task_s):
     """The old run has the first turn, and its first step lasts throughout."""
     monkeypatch.setattr(rota, "ranks", lambda nodes_of, unix_s: {"long": 0, RUN: 1})
-    world = handed_nodes_by_a_run_of_long_tasks(0, task_s=25)
+    world = handed_nodes_by_a_run_of_long_tasks(0, task_s)
     assert (world.audit.published[RUN] + 1) * 12 * 0.5 / 30 > 2

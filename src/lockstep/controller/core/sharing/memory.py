@@ -77,12 +77,30 @@ def misfit(records: Sequence[RunRecord], crews: Crews, nodes: Nodes) -> str:
     overbooked = _overbooked(sorted(records, key=lambda r: not r.phase.active), crews, nodes)
     largest = max(node.hello.memory_bytes for node in nodes.values())
     late = {record.id for runs in overbooked for record in runs[1:]}
-    reserved = [crews[r.id] for r in records if 0 < r.needs_bytes <= largest and r.phase.active]
-    queued = (record.id for record in records if not record.phase.active)
-    unseated = (
-        run for run in queued if run in late or (reserved and not all([*reserved, crews[run]]))
-    )
-    return next(unseated, "")
+    alone = [r for r in records if 0 < r.needs_bytes <= largest and r.phase.active]
+    sharing = [record for record in records if record.phase.active and not record.needs_bytes]
+    for record in (each for each in records if not each.phase.active):
+        waiting = (each for each in alone if not crews[each.id])
+        keeps_out = any(_keeps_out(record, each, sharing, nodes) for each in waiting)
+        if record.id in late or keeps_out or (alone and not crews[record.id]):
+            return record.id
+        sharing.append(record)
+    return ""
+
+
+def _keeps_out(
+    record: RunRecord, waiting: RunRecord, sharing: Sequence[RunRecord], nodes: Nodes
+) -> bool:
+    """Whether a run and the others that have passed a waiting one could deny it a node."""
+    later = [each for each in sharing if each.submitted_at > waiting.submitted_at]
+    spare = _spare([*later, record], nodes)
+    return not any(waiting.needs_bytes <= n.hello.memory_bytes <= spare for n in nodes.values())
+
+
+def _spare(sharing: Sequence[RunRecord], nodes: Nodes) -> int:
+    """The memory that these runs can do without."""
+    there_is = sum(node.hello.memory_bytes for node in nodes.values())
+    return there_is - max(sum(map(stated, sharing)), bool(sharing))
 
 
 def _overbooked(records: Sequence[RunRecord], crews: Crews, nodes: Nodes) -> list[list[RunRecord]]:
@@ -104,7 +122,7 @@ def _with_reservations(records: Sequence[RunRecord], parties: Parties, nodes: No
     if len(sharing) == len(active):
         return parties
     free = {name: node.hello.memory_bytes for name, node in nodes.items()}
-    spare = sum(free.values()) - max(sum(map(stated, sharing)), bool(sharing))
+    spare = _spare(sharing, nodes)
     tenants = Counter(name for party in parties.values() for name in party.crew)
     reserved = dict[str, set[str]]()
     alone = (record for record in active if record.needs_bytes)

@@ -250,16 +250,19 @@ class Queue:
             if record.phase is Phase.QUEUED and record.spec.nodes_min <= room.nodes:
                 lines[record.user].append(record)
         running = Counter(record.user for record in admitted)
+        waiting: dict[str, RunRecord] = {}  # Smaller runs must not keep these out for ever.
         while lines:
             user = min(lines, key=lambda u: (running[u], lines[u][0].submitted_at))
             record = lines[user][0]
             lack = _waiting_for_memory(record) * (record.id in misfits)
-            if obstacle := _obstacle(record, admitted, wants, room) or lack:
+            obstacle = _obstacle(record, admitted, wants, room) or lack
+            delayed = (run for run, w in waiting.items() if _may_delay(record, w, admitted, room))
+            if not obstacle and (run := next(delayed, "")):
+                obstacle = f"waiting behind {run}, whose room it could take"
+            if obstacle:
                 self.rationed |= dict.fromkeys((each.id for each in lines.pop(user)), obstacle)
-                if not running[user]:  # Smaller runs must not keep a large one out for ever.
-                    behind = f"waiting behind {record.id}, which is {obstacle}"
-                    self.rationed |= {each.id: behind for line in lines.values() for each in line}
-                    break
+                if not running[user]:
+                    waiting[record.id] = record
                 continue
             admitted.append(lines[user].pop(0))
             running[user] += 1
@@ -300,6 +303,11 @@ class _Room:
     def may_hold(self, record: RunRecord) -> bool:
         most = record.spec.nodes_max or self.nodes
         return record.phase.active or memory.stated(record) <= sum(self._roomiest_first[:most])
+
+    def part(self, record: RunRecord) -> float:
+        """The most of a node's memory that the run needs, once it is spread as far as it can be."""
+        most = min(record.spec.partitions, record.spec.nodes_max or self.nodes)
+        return min(1.0, memory.stated(record) / sum(self._roomiest_first[-most:]))
 
     def floor(self, record: RunRecord) -> int:
         """The fewest nodes whose memory holds the run."""
@@ -342,6 +350,16 @@ def _obstacle(
     if len(admitted) >= part * room.seats:
         return f"waiting for a place: {len(admitted)} runs share the {room.nodes} nodes"
     return ""
+
+
+def _may_delay(
+    record: RunRecord, waiting: RunRecord, admitted: list[RunRecord], room: _Room
+) -> bool:
+    """A run may pass one that waits, if that one fits beside all the runs that have passed it."""
+    passing = [each for each in admitted if each.submitted_at > waiting.submitted_at]
+    together = [waiting, record, *passing]
+    fit = sum(map(room.part, together)) <= 1 and len(together) <= room.seats
+    return record.submitted_at < waiting.submitted_at or not fit
 
 
 def _size(record: RunRecord, cores: float, held: int, room: _Room) -> int:
