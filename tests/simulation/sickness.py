@@ -52,22 +52,21 @@ def sicken(seed, nodes=None, faults=None):
     if ailment is miscompute:
         problems = [each for each in problems if not _is_caught_by_a_replay(world, each)]
         problems = [each for each in problems if not _is_named_or_unseen(world, each)]
-    if ailment is kill_workers and {e.machine for e in world.hosts if e.cores} == {host.machine}:
-        problems = [each for each in problems if not _is_killed_on(host, each)]
     return world, problems
 
 
-def _is_killed_on(host, problem):
-    """On the only machine with cores, nothing tells that from a program that crashes."""
-    return re.match(rf"\S+ failed: .* on {host.name}:\n.* was killed", problem)
-
-
 def _is_caught_by_a_replay(world, problem):
-    """A replay must stop the run if a wrong step was saved, and for no other cause."""
-    stop = re.match(r"\S+ failed: .*\nreplayed from the saved state", problem)
-    return stop and not world.wrong_pieces.isdisjoint(
-        each.digest for each in of(world.history, Stored)
-    )
+    """A replay may stop its run only if one of the steps that it repeated was stored wrong."""
+    pattern = r"(\S+) failed: the gang failed in step (\d+),.*\nreplayed from the saved state"
+    if not (stop := re.match(pattern, problem)):
+        return False
+    run, end, turns = stop[1], int(stop[2]), world.programs[stop[1]].turns
+    trials = {turn.launcher for turn in turns if turn.launch and turn.launch.is_trial}
+    replays = [turn for turn in turns if turn.is_replay and turn.launcher not in trials]
+    launchers = {turn.launcher for turn in replays if turn.step == end - 1}
+    steps = {turn.step for turn in replays if turn.launcher in launchers and turn.step < end}
+    pieces = (each for each in of(world.history, Stored) if each.run == run and each.step in steps)
+    return any(each.digest in world.wrong_pieces for each in pieces)
 
 
 def _is_named_or_unseen(world, problem):

@@ -1,13 +1,20 @@
 """A fault that will pass does not fail a run, and asks nothing of its user."""
 
+import itertools
 from pathlib import Path
 
+import pytest
+
+from lockstep.node.core import events
 from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from tests.simulation import faults, sickness
 from tests.simulation.disk import ROOT
+from tests.simulation.gangs import GangProgram
+from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
 from tests.simulation.test_last_machine import left_alone
+from tests.simulation.world import World
 
 
 def test_workers_that_keep_dying_on_the_only_machine_that_is_up_do_not_fail_the_run():
@@ -32,3 +39,41 @@ def test_the_program_comes_from_a_node_that_the_run_has_left():
         if host is not left:
             host.file_system().remove_folder(Path(ROOT, "runs", RUN, "bundles"))
     story.reach(story.record.published + 5)
+
+
+def killed_on_the_only_machine_with_cores(kind, lasts_s):
+    world, about = World(0, [2, 0], controllers=1), (2, 12, lambda *_: 0.5)
+    world.submit(RUN, GangProgram(*about) if kind == "gang" else Program(*about))
+    world.run_until(lambda: world.audit.published[RUN] >= 2)
+    world.spawn(sickness.kill_workers(world, lasts_s, world.hosts[0]))
+    world.clock.run_for(5)
+    return world
+
+
+@pytest.mark.parametrize("kind", ["tasks", "gang"])
+def test_nor_do_workers_that_are_killed_on_the_only_machine_with_cores(kind):
+    world = killed_on_the_only_machine_with_cores(kind, 150)
+    world.clock.run_for(100)
+    world.run_until(lambda: "waiting to try again" in world.owners[RUN].status.reason, 15)
+    assert "was killed" in world.owners[RUN].status.reason
+    world.run_until(lambda: world.audit.records[RUN].phase is Phase.FINISHED, 75, every_s=1)
+
+
+@pytest.mark.parametrize("kind", ["tasks", "gang"])
+def test_but_they_do_if_it_is_for_lack_of_memory(kind, monkeypatch):
+    kills = itertools.count()
+    monkeypatch.setattr(events.Tick, "oom_kills", property(lambda _: next(kills), lambda *_: None))
+    world = killed_on_the_only_machine_with_cores(kind, 1e6)
+    world.run_until(lambda: world.audit.records[RUN].phase is Phase.FAILED, 30, every_s=1)
+    assert "was killed" in world.audit.records[RUN].error
+
+
+@pytest.mark.parametrize("loss", [faults.kill_controllers, faults.lose_ledger])
+def test_of_three_machines_one_may_restart_with_the_leader_once_a_dead_one_was_left(loss):
+    story = Story(nodes=3).reach(2)
+    story.begin(faults.lose_power, 1e6, story.hosts[0])
+    story.recover()
+    story.wait(1)
+    story.begin(faults.kill_node, 2, story.hosts[1])
+    story.begin(loss, 3)
+    story.run_until(lambda: story.record.phase is Phase.FINISHED, every_s=1)

@@ -89,6 +89,7 @@ class Agent:
         self._controllers: dict[str, Link[control.ToNode]] = {}
         self._pools: dict[str, Pool] = {}
         self._private_bytes: dict[str, int] = {}
+        self._oom_kills = linux.oom_kills()
         self._is_ending = False
 
     async def run(self) -> None:
@@ -114,8 +115,8 @@ class Agent:
             try:
                 async for now in service.ticks(TICK_S):
                     memory_bytes = self._boards.share_out(self._node.boards().values())
-                    tick = events.Tick(memory_bytes, self._services_cpu_s(), self._private_bytes)
-                    self._node.handle(tick, now)
+                    used = (memory_bytes, self._services_cpu_s(), self._private_bytes)
+                    self._node.handle(events.Tick(*used, self._oom_kills), now)
                     self._keep_to(self._node.table.beside_gang())
                     self._wake()
             finally:  # From here on, nothing may start a task, as by dialling a peer again.
@@ -289,3 +290,4 @@ class Agent:
             watchdog.check([self._vault.process.pid, *pids], now)
             self._peers.watch(now)
             self._boards.trim()
+            self._oom_kills = linux.oom_kills()

@@ -174,6 +174,7 @@ class Report(Message, frozen=True):
     long_tasks: list[LongTask] = []  # One for each run that has any.
     clock: float = 1.0  # The work in one second of its CPU time, against a reference CPU.
     is_leaving: bool = False  # It is to be stopped, once no run needs it.
+    oom_kills: int = 0  # How many processes its machine's kernel has killed for lack of memory.
 
 
 class Work(Struct, frozen=True, array_like=True):
@@ -187,6 +188,7 @@ class Work(Struct, frozen=True, array_like=True):
     costs_s: list[float]  # By partition, as on one of this node's cores at speed 1.
     nbytes: list[int]
     width: int = 0  # The sum of its graphs' widths.
+    has_state: bool = True  # Or else a gang that goes on from this step must replay it.
 
 
 class Progress(Message, frozen=True):
@@ -248,6 +250,7 @@ class Fatal(Message, frozen=True):
     has_inputs: bool = False  # Which another node may have computed from a bad file.
     retry: str = ""  # If the machine may be to blame: what failed, in the same words on any other.
     needs_bytes: int = 0  # If it was refused memory: what its blocks would have taken.
+    is_kill: bool = False  # Its process was killed, and has not crashed.
 
 
 class Mishap(Message, frozen=True):

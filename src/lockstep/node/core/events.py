@@ -14,6 +14,7 @@ class Tick:
     memory_bytes: int = 0  # In blocks.
     services_cpu_s: Amounts = ()  # Since the node started.
     private_bytes: dict[str, int] = field(default_factory=dict)  # By run: of its processes.
+    oom_kills: int = 0
 
 
 @dataclass(slots=True)

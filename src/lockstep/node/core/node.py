@@ -427,9 +427,8 @@ class Node:
         failing = self._retries.failing or self._disk_watch.hung
         state = (self._disk, self._measured.memory_bytes, refused, failing)
         long_tasks = self._long_tasks.look(self.table, now)
-        self._tell_leader(
-            control.Report(nonce, speed, meters, *state, long_tasks, clock, self.is_leaving)
-        )
+        more = (long_tasks, clock, self.is_leaving, self._measured.oom_kills)
+        self._tell_leader(control.Report(nonce, speed, meters, *state, *more))
         self._probe_speed()
         overdue = [*self._long_tasks.overdue(self.table, speed)]
         self.table.note_overdue(Counter(seen.run for seen in overdue for _ in seen.row.rows))

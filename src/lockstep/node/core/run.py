@@ -1,6 +1,7 @@
 """One run on one node, across generations: its record, its program, its copies and its attempt."""
 
 import functools
+import re
 from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Literal
@@ -72,6 +73,7 @@ TRIES_MAX = 4
 _FORK_S = 0.02
 _ERROR_END_CHARS = 16_000
 _ALTERATIONS_MAX = 3
+_KILLED = re.compile(r"was killed(?! by signal)|was killed by signal (9|15) ")
 _READ_ONLY = "A program must not write to its own files: let it copy one, and change the copy."
 
 _News = Inventory | Fatal | Disagreement | Broken | Duplicated | Recast
@@ -435,7 +437,8 @@ class Run:
     def on_just_begun(self, seen: Sighting, now: float) -> None:
         """Makes a long task ready again, if a healed node would wait a whole step for the next."""
         task, attempt = seen.item, self.attempt
-        may_move = task.is_untried if isinstance(task, OwnTask) else isinstance(task, StolenTask)
+        is_own = isinstance(task, OwnTask) and task.may_go_to_healed and not task.crashes
+        may_move = is_own or isinstance(task, StolenTask)
         if not (attempt and may_move and self._has_workers()) or task.is_moot:
             return
         if not attempt.homecoming.gives_up(task, now):
@@ -531,9 +534,8 @@ class Run:
         if all(step < each.step for each in known):
             record = self.record
             needs = self.board.refused if self.board and "MemoryError" in error else 0
-            self._failures.append(
-                Fatal(record.id, record.generation, step, error, is_end, has_inputs, retry, needs)
-            )
+            kinds = (is_end, has_inputs, retry, needs, bool(retry and _KILLED.search(error)))
+            self._failures.append(Fatal(record.id, record.generation, step, error, *kinds))
             self._out.append(AskVault(vault.Check(self._failures[-1])))
 
     def on_checked(self, failure: Fatal, reply: vault.Reply) -> None:

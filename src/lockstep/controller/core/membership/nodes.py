@@ -88,7 +88,7 @@ class Membership:
         self._names: dict[LinkId, str] = {}
         self._context = context
         self._version = version
-        self._began_at = self._ticked_at = self._probe_at = now
+        self._began_at = self.ticked_at = self._probe_at = now
         self._first_hello_at: float | None = None
         self._stale = False
 
@@ -320,7 +320,7 @@ class Membership:
                     self.charge(aside.member.name, _LINK_LOST)
 
     def tick(self, now: float) -> None:
-        stalled_s, self._ticked_at = now - self._ticked_at, now
+        stalled_s, self.ticked_at = now - self.ticked_at, now
         probing = now >= self._probe_at
         if probing:
             self._probe_at = now + _PROBE_EVERY_S
@@ -356,7 +356,7 @@ class Membership:
             up = {name: self.nodes[name] for name in names if not self.trouble(name)}
             for name, node in up.items():
                 if name not in self.up and node.reported_at is not None:
-                    node.back_at = [*node.back_at[-_RETURNS_KEPT:], self._ticked_at]
+                    node.back_at = [*node.back_at[-_RETURNS_KEPT:], self.ticked_at]
             self.up = up
             self._choose_aside()
             self._health_changes = self.health.changes
@@ -400,7 +400,7 @@ class Membership:
                 rest.pop(case.node, None)
                 if case.node not in before:
                     self._context.out.append(Note(f"{case.node} is set aside: {case.why}"))
-            elif not self.is_gathering(self._ticked_at):
+            elif not self.is_gathering(self.ticked_at):
                 self.health.pardon(case.node)
 
     def _suffice(self, nodes: list[NodeState]) -> bool:

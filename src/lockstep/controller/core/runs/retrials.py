@@ -12,6 +12,7 @@ from lockstep.words import few
 _FAILURES_MAX = 3  # In one step. A program may kill its workers in every partition.
 _TERM_S = 120.0
 _RELIEF = 2
+_REST_S = 10.0  # Between two attempts on a machine where something kills the run's processes.
 
 
 class Retrials:
@@ -24,9 +25,14 @@ class Retrials:
         self._deaths: dict[int, Mishap] = {}  # Of ranks, by generation.
         self._hung = HungRanks()
         self._untried: Fatal | None = None  # It came while no other machine was up.
+        self._killed: tuple[Fatal, float] | None = None  # With the time for the next attempt.
+        self._oom_kills: dict[str, int] = {}  # By node: at the first such kill in this step.
 
     def awaited(self) -> str:
         """Why no attempt should begin yet, if so. One machine could save nothing anyway."""
+        if self._killed and self._membership.ticked_at < self._killed[1]:
+            failure = self._killed[0].error
+            return f"waiting to try again, since {' '.join(failure.splitlines()[:2]):.300}"
         if self._untried is None or not self._is_alone():
             self._untried = None
             return ""
@@ -41,11 +47,15 @@ class Retrials:
             self._untried = failure
             return None
         membership, machine = self._membership, self._membership.nodes[node].member.machine
+        workers, barred = membership.workers(), membership.barred(record.id)
+        others = {each.member.machine for name, each in workers.items() if name not in barred}
+        is_first = all(at[1] == machine for at in self._failures)
+        if others <= {machine} and is_first and self._may_pass(node, failure):
+            self._killed = failure, membership.ticked_at + _REST_S
+            return None
         self._failures.setdefault((failure.generation, machine), failure)
         in_step = {at: each for at, each in self._failures.items() if each.step == failure.step}
         tried = {at[1] for at, each in in_step.items() if each.retry == failure.retry} | {machine}
-        workers, barred = membership.workers(), membership.barred(record.id)
-        others = {each.member.machine for name, each in workers.items() if name not in barred}
         counts = len(tried) > 1 or len(in_step) >= _FAILURES_MAX or others <= {machine}
         if counts and not self._gang_has_tries(failure.generation):
             self._acquit(record)
@@ -92,6 +102,8 @@ class Retrials:
             self._deaths.clear()
         if not record.phase.active:
             self._untried = None
+        if self._killed and not (record.phase.active and self._killed[0].step > record.published):
+            self._killed, self._oom_kills = None, {}
         for name in [name for name, step in self._barred.items() if step <= record.published]:
             del self._barred[name]
             self._membership.health.confirm(name, record.id, record.user)
@@ -99,6 +111,11 @@ class Retrials:
             at: each for at, each in self._failures.items() if max(each.step, 0) > record.published
         }
         self._deaths = {at: e for at, e in self._deaths.items() if e.step > record.published}
+
+    def _may_pass(self, node: str, failure: Fatal) -> bool:
+        """A kill is no fault of the program, unless the kernel's lack of memory explains it."""
+        count = self._membership.nodes[node].report.oom_kills
+        return failure.is_kill and self._oom_kills.setdefault(node, count) == count
 
     def _is_alone(self) -> bool:
         return machines(node.member for node in self._membership.up.values()) < 2

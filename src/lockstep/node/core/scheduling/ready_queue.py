@@ -101,7 +101,7 @@ class Unfolding(Item):
 
 
 class OwnTask(Item):
-    __slots__ = ("inputs", "job", "part", "taken_back")
+    __slots__ = ("inputs", "is_sample", "job", "part", "taken_back")
 
     def __init__(self, lane: "ReadyQueue", job: Job) -> None:
         self.job = job
@@ -110,15 +110,22 @@ class OwnTask(Item):
         super().__init__(lane, job.name, predicted_s, (self.part.flow.step, job.order))
         self.wide = job.wide
         self.taken_back = False  # Only at home can it fail its run.
+        self.is_sample = False  # It is kept at home only to be compared.
         self.ship_s = self.price(job.input_bytes)
         self.inputs: Sequence[Blob] = ()  # Held for its worker, if another may end the task.
         if job.kind in self.part.awaited:
             self.part.awaited.remove(job.kind)
             self.keep_at_home()
+            self.is_sample = True
 
     @property
     def is_untried(self) -> bool:
         return not (self.crashes or self.taken_back)
+
+    @property
+    def may_go_to_healed(self) -> bool:
+        """A sample can be taken in a later step, but a node that has come back cannot wait."""
+        return self.is_sample or not self.taken_back
 
     def price(self, input_bytes: int) -> float:
         """Of shipping it, if so many bytes have to travel with it."""
@@ -130,7 +137,7 @@ class OwnTask(Item):
         return self.job.call()
 
     def keep_at_home(self) -> None:
-        self.ship_s, self.taken_back = math.inf, True
+        self.ship_s, self.taken_back, self.is_sample = math.inf, True, False
 
 
 class StolenTask(Item):
