@@ -12,6 +12,7 @@ import msgspec
 
 from lockstep.controller.core.consensus.election import TERM_KEY
 from lockstep.controller.core.membership.admin import SETTINGS_KEY
+from lockstep.controller.core.recovery.round import failed_of_a_loss
 from lockstep.controller.core.runs.stored import RUNS_PREFIX, read_record
 from lockstep.protocol.drains import Service
 from lockstep.protocol.record import Key, Kind, Phase, Term
@@ -48,6 +49,7 @@ class Audit:
         self.tombstones = set()  # The runs that some ledger has called deleted.
         self.pairings = set()  # Of every layout: its pairs of holders, and its voters.
         self._lives = 0
+        self._ruined_at = {}  # By run: when a fault last destroyed the last copy of something.
         self._world = world
         self._machines = defaultdict(set)  # That have ever had a copy, by key.
         # By run and step, and then by generation: the partitions whose pieces have had two.
@@ -115,6 +117,7 @@ class Audit:
                 self._world.note(Destroyed, host.name, piece)
             if not self.holders(key):
                 self.lost.add(key)
+                self._ruined_at[key.run] = self._world.clock.now
                 if key.kind is Kind.RESULT:
                     self._world.note(ResultDestroyed, key.run, self._lines[key])
 
@@ -159,6 +162,8 @@ class Audit:
             world.note(Rewound, run)
         for runs in world.stranded.values() if record.phase.stopped else ():
             runs.discard(run)  # It gives up all its nodes, and is placed anew if it resumes.
+        if record.phase is Phase.FAILED and failed_of_a_loss(record):
+            self._note_doom(run)
         state = (record.phase, record.generation, record.saved, record.published)
         if old is None or state != (old.phase, old.generation, old.saved, old.published):
             world.log("{}: {} in generation {}, saved {}, published {}".format(run, *state))
@@ -173,6 +178,14 @@ class Audit:
             world.note(Frontier, run, self.published[run])
             self.published[run] = record.published
             self.published_at[run].append(world.clock.now)
+
+    def _note_doom(self, run):
+        """A run whose last copies were destroyed before a heal was bound to fail even then."""
+        for healed, runs in self._world.owed_by:
+            if run in runs and self._ruined_at.get(run, math.inf) <= healed.at:
+                runs.remove(run)
+                if not runs:
+                    healed.runs.clear()
 
     def _check_write(self, old, record):
         run = record.id

@@ -84,7 +84,17 @@ def test_a_drain_repeats_no_saved_step():
     assert not [turn.step for turn in story.program.turns if is_repeat(turn)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gang spreads by a recovery")
+def test_nor_does_a_node_that_joins_while_the_gang_is_ahead_of_its_disks():
+    story = GangStory(2, steps=99).leave_out_states(2)
+    for host in story.hosts:
+        host.drive.write_s = 0.6
+    story.wait(3)
+    story.add_node("machine-2", 2)
+    story.run_until(lambda: "node-2" in story.loads, every_s=0.5)
+    story.reach(story.record.published + 6)
+    assert not [turn.step for turn in story.program.turns if is_repeat(turn)]
+
+
 def test_nor_does_the_return_of_a_drained_node():
     story = GangStory(steps=120).leave_out_states(2)
     drain(story, story.hosts[1])
@@ -215,3 +225,15 @@ def test_a_gang_that_starts_during_a_cut_between_its_nodes_is_not_taken_for_stal
     story.wait(21)
     story.finish()
     assert not any("cannot go on" in line for line in story.story)
+
+
+@pytest.mark.parametrize("policy", ["static:1", "grants"])
+def test_on_one_core_a_gang_that_lends_none_still_lets_each_step_be_analysed(policy):
+    world = World(0, [1, 0], controllers=1)
+    world.submit(RUN, GangProgram(1, 99, lambda side, *_: (26, 1)[side]), policy)
+    world.run_until(lambda: world.audit.published[RUN] >= 0, limit_s=40, every_s=1)
+    world.run_until(lambda: world.audit.published[RUN] >= 1, limit_s=40, every_s=1)
+
+
+def test_a_healed_node_is_not_awaited_for_a_run_that_was_bound_to_fail():
+    assert gangs(940064, like=heal)[1] == []

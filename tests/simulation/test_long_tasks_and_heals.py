@@ -56,3 +56,22 @@ def test_a_gang_s_first_result_does_not_wait_a_step_for_its_last_tasks():
     world.clock.run_for(11)
     cut(world, world.hosts[-1])
     assert longest_wait_s(world) < 20
+
+
+def test_a_node_that_has_its_rank_back_gives_its_first_analysis_to_no_spare_node():
+    world = World(0, [1] * 4, controllers=1)
+    program = GangProgram(1, 10_000, lambda side, *_: (12, 0.5)[side], 1, state_bytes=1000)
+    world.submit(RUN, program, nodes_min=4)
+    world.run_until(lambda: world.audit.published[RUN] >= 2, limit_s=300, every_s=0.1)
+    cut(world, world.host(*world.audit.records[RUN].plan.layouts[-1].nodes))
+    assert longest_wait_s(world) < 25
+
+
+def test_tasks_that_are_sampled_in_every_step_still_go_to_a_healed_node():
+    """A short run cannot afford to compare its long tasks, so its samples cost nothing."""
+    world = World(0, [2] * 3, controllers=1)
+    program = Program(2, 14, lambda side, *_: (1.6, 6.4)[side], tasks=1)
+    world.submit(RUN, program, "turns", nodes_min=3, nodes_max=3)
+    world.run_until(lambda: world.audit.published[RUN] >= 2, limit_s=300, every_s=0.1)
+    cut(world, world.hosts[0], 10)
+    assert longest_wait_s(world) < 20

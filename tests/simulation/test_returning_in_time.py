@@ -148,3 +148,24 @@ def test_all_simulate_again_when_more_nodes_return_than_a_gang_has_ranks(count, 
 
 def test_a_gang_goes_on_in_time_after_a_burst_of_faults():
     assert gangs(903905, like=heal)[1] == []
+
+
+def test_a_gang_that_is_slow_to_launch_skips_a_probation():
+    world = World(0, [1] * 4, controllers=1)
+    program = GangProgram(4, 10_000, lambda *_: 2, 1, launch_s=16, state_bytes=1000)
+    world.submit(RUN, program, nodes_min=4)
+    world.run_until(lambda: world.audit.published[RUN] >= 2, limit_s=300, every_s=0.1)
+    for _ in range(2):
+        cut(world, world.hosts[-1])
+        assert longest_wait_s(world) < 25
+
+
+def test_a_healed_node_does_not_wait_for_the_end_of_a_long_replay():
+    world = World(0, [4] * 3, controllers=1)
+    program = GangProgram(8, 10_000, lambda side, *_: (0.5, 0.01)[side], 1, state_bytes=10**9)
+    world.submit(RUN, program, nodes_min=3)
+    world.run_until(lambda: [t.wants_state for t in program.turns[-13:]] == [1] + [0] * 12, 300)
+    for host in world.hosts[:2]:
+        host.clock = 0.2
+    cut(world, world.hosts[-1])
+    world.run_until(lambda: world.hosts[-1].name in plan_of(world).layouts[-1].nodes, 10)

@@ -40,6 +40,7 @@ class World:
         self.is_random = False  # A seed has drawn it, and no story.
         self.brewing = False  # More are to come.
         self.stranded = {}  # By host that was cut off: the runs that it worked for until then.
+        self.owed_by = []  # Each `Healed` event that has a deadline, with those of these runs.
         self.gone = []  # Machines that were destroyed for good.
         self.given_up = []  # Those of their hosts that the operator has drained.
         self.destructions = 0

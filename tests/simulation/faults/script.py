@@ -42,6 +42,7 @@ def _expect_work(world):
             world.network.kernel.after(1e-6, host.reported.clear)  # Only later work counts.
             shared = len(world.programs) > 1 or not world.is_random  # Stories set their own.
             world.note(Healed, host.name, running, shared, simulated)
+            world.owed_by.append((world.history[-1], runs.intersection(running)))
 
 
 def _has_work(world, run):

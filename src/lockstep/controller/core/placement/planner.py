@@ -51,6 +51,8 @@ class Planner:
         for work in works:
             node = record.plan.placement(work.step).owner(work.partitions[0])
             self.costs.learn(side, node, work)
+        if side is Side.SIMULATION:
+            self.returns.would_replay = not all(work.has_state for work in works)
 
     def amend(self, record: RunRecord, also: Collection[str] = (), **changes: Any) -> RunRecord:
         """Changes the plan, and lists every node that the record then names, and `also` these."""
@@ -242,8 +244,8 @@ class Planner:
         if owners == before and self._changes_seen == self._membership.changes:
             return ()
         self._changes_seen = self._membership.changes
-        if record.spec.is_gang and not {*last.nodes} <= {*owners}:
-            # A node's ranks are probed after their last step, so they must know it beforehand.
+        if record.spec.is_gang and owners != before:
+            # Ranks save a state and are probed in their last step, so they must know it beforehand.
             step += 1
             held_from = max(held_from, step)
         # No step of this layout has copies yet, so every node can go back to its mate for free.

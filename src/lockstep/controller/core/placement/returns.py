@@ -15,7 +15,7 @@ from lockstep.protocol.record import RunRecord
 
 _PROBATION_S = 12.0
 _WAIT_S_MAX = 15.0  # A replay may follow.
-_WAIT_AND_STEPS_S_MAX = 22.0  # The rest is for the recovery, the launch and the analysis.
+_WAIT_AND_TURNS_S_MAX = 21.0  # The rest is for the node's redial, the recovery and the analysis.
 _TRIES_MAX = 2  # Returns in a row without a whole step. More would keep the gang from any.
 
 
@@ -28,12 +28,15 @@ class _Return:
 
 class Returns:
     def __init__(self, membership: Membership) -> None:
+        self.would_replay = False  # The last saved step has no state. The next ones will.
         self._membership = membership
         self._back: dict[str, _Return] = {}  # Until a step that the node had a part in is saved.
         self._tries = Counter[str]()
         self._now = 0.0
         self._progress = (-1, -1)  # A generation and its last saved step.
         self._saved_at, self._step_s = 0.0, math.inf
+        self._first_step_s = 0.0  # Of the last attempt that saved one. It has a launch and replays.
+        self._has_saved = False  # This attempt has.
 
     def trouble(self, record: RunRecord, can_work: Callable[[str], bool], now: float) -> str:
         """Why a running gang should recover now, if so."""
@@ -43,7 +46,8 @@ class Returns:
         serving = self._back.keys() & record.plan.placement(record.reach + 1).nodes
         if len(serving) >= _seats(record):
             return ""
-        next_at = max(now, self._saved_at + self._step_s)
+        # Nothing says for how long a launch and a replay will yet go on.
+        next_at = max(now, self._saved_at + self._step_s) if self._has_saved else math.inf
         for name, back in self._back.items():
             if name in serving or (serving and back.has_recovered):
                 continue
@@ -51,7 +55,8 @@ class Returns:
                 back.is_late = now - back.since > _WAIT_S_MAX
                 continue
             is_urgent = next_at > back.since + self._spare_s(record) and not back.is_late
-            if (is_fresh or is_urgent) and not self.keeps_out(record, name):
+            is_cheap = is_fresh and not self.would_replay
+            if (is_cheap or is_urgent) and not self.keeps_out(record, name):
                 back.has_recovered = True
                 return f"{name} is back"
         return ""
@@ -77,6 +82,8 @@ class Returns:
         if is_fresh := before != self._progress:
             if before[0] == record.generation:
                 self._step_s = now - self._saved_at
+                self._first_step_s = self._first_step_s if self._has_saved else self._step_s
+            self._has_saved = before[0] == record.generation
             self._saved_at = now
         owed = record.plan.owed
         back = {n: self._back.get(n) or _Return(now) for n in owed if n in record.plan.crew}
@@ -88,7 +95,9 @@ class Returns:
     def _spare_s(self, record: RunRecord) -> float:
         """For how long the nodes that are back can wait for their ranks."""
         turns = max(1, math.ceil(len(self._back) / _seats(record)))
-        return min(_WAIT_S_MAX, _WAIT_AND_STEPS_S_MAX - turns * self._step_s)
+        so_far_s = 0.0 if self._has_saved else self._now - self._saved_at
+        turn_s = max(self._step_s, self._first_step_s, so_far_s)
+        return min(_WAIT_S_MAX, _WAIT_AND_TURNS_S_MAX - turns * turn_s)
 
 
 def _seats(record: RunRecord) -> int:

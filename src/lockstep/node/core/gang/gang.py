@@ -261,7 +261,8 @@ class Gang:
             stint.pauses = True
             return False
         policy, analysis, rows = self.record.spec.policy, self._analysis.lane, self._lane.width
-        if not policy.lends or self._analysis.computed_through() >= stint.step - 1:
+        has_own_cores = not policy.lends and owned[analysis.tenant] > 0
+        if has_own_cores or self._analysis.computed_through() >= stint.step - 1:
             return True
         if not (stint.pauses or is_overdue(self.record)):
             return True
@@ -279,9 +280,10 @@ class Gang:
         record, step, cores = self.record, stint.step, sharing.cores_for(self.record, table)
         may_replay = stint.may_replay and not (stint.sizing or self.failed_steps.has_failed_trial)
         must_save = not may_replay or step == record.last_step or record.may_keep(step)
+        is_awaited = not {*record.plan.owed}.isdisjoint(record.plan.crew)  # For a node's return.
         figures = structs.replace(
             stint.figures,
-            must_save=must_save or not self._lasts_to(stint, step + 1),
+            must_save=must_save or is_awaited or not self._lasts_to(stint, step + 1),
             has_work=stint.has_work,
             goes_on=not all(is_final(p, record.spec.steps) for p in self._pieces[step].values()),
             needs_pause=self._lane.width >= cores or self._analysis.computed_through() < step - 2,
@@ -429,6 +431,7 @@ class Gang:
         add_marks(pieces, reports, stint.step, self.record.spec.steps)
         step, stint.step = stint.step, stint.step + 1
         stage, before = self._simulation.stages[step], self._pieces.pop(step)
+        stage.has_state = order.wants_state
         if stint.replay is not None:
             stint.replay.expect(reports)
         if stint.sizing:  # Its work belongs to no one partition.

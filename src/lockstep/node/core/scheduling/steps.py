@@ -26,6 +26,7 @@ class Stage:
         self.computing = len(partitions)
         self.storing = len(partitions)
         self.computed_at = 0.0
+        self.has_state = True
         self._width = 0
 
     def add(self, partition: int, graph: Packed, costs: dict[str, float]) -> None:
@@ -52,6 +53,7 @@ class Stage:
             [tally.cost_s for tally in tallies],
             [tally.nbytes for tally in tallies],
             self._width,
+            self.has_state,
         )
 
 

@@ -31,6 +31,9 @@ class Healed:
     def __bool__(self) -> bool:
         return bool(self._until)
 
+    def __contains__(self, node: str) -> bool:
+        return node in self._until
+
     def follow(self, old: Plan, plan: Plan, now: float) -> None:
         for node in {*old.away}.intersection(plan.crew) if old.away != plan.away else ():
             self._until[node], self._favours[node] = now + _HEALING_S, {*Side}
@@ -72,6 +75,7 @@ class Rejoin:
         self._unserved: set[Side] = set()  # Since it came to the crew. However slow, it gets those.
         self._offered: dict[Side, set[str]] = {}  # The owners that may yet send it one.
         self._had_slight: set[tuple[Side, str]] = set()  # These volunteers wait for a real task.
+        self._first_step: int | None = None  # That its ranks compute after it has come back.
         self._asks = 0
         self._ask_at = 0.0
 
@@ -83,6 +87,8 @@ class Rejoin:
         self._owed_wide.update(plan.away)
         self._gives_wide = record.spec.partitions >= len(plan.crew)
         self._homeless = self._here in plan.crew and self._here not in plan.layouts[0].partitions_of
+        if self._here in plan.owed:
+            self._first_step = record.reach + 1
         if is_new or not self._homeless:
             self._due_at = dict.fromkeys(Side, 0.0)
             self._unserved = {*Side} if self._homeless else set()
@@ -175,7 +181,11 @@ class Rejoin:
         """The most urgent task. Where some are long, one that is not slight goes before it."""
 
         def may_go(item: Item | None) -> TypeGuard[OwnTask]:
-            if not isinstance(item, OwnTask) or item.job.builtin or item.taken_back:
+            if not isinstance(item, OwnTask) or item.job.builtin:
+                return False
+            if item.taken_back and not (item.may_go_to_healed and node in self._healed):
+                return False
+            if item.step == self._first_step:  # It must itself work for both programs.
                 return False
             return self._gives_wide or not item.wide or node in self._owed_wide
 
