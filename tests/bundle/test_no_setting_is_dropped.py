@@ -227,7 +227,8 @@ def test_a_dialect_that_only_the_script_uses_is_no_setting(tmp_path):
 
 
 HIDING = """
-import ctypes
+import ctypes, os
+UNIT, name = 'metal', f'lock-{os.getpid()}'
 _held, _table, _memo, _plugins, _in_c = [1], {"x": 1}, {}, {}, ctypes.c_int(1)
 def prefer(x): _held[0] = x
 def echo(x): _held[0] = x; return x
@@ -252,7 +253,21 @@ class Engine:
     def hold(self, x): _held[0] = x
     @classmethod
     def share(cls, x): cls._shared = x
-engine = Engine()
+    factor = property(lambda self: self._scale)
+    @factor.setter
+    def factor(self, x): self._scale = float(x)
+engine, _registries, _key, _value = Engine(), [Engine()], 0, None
+def registry(): return _registries[0]
+def remember(key, value):
+    global _key, _value
+    _key = key
+    _value = value
+    return value
+class Names:
+    __count = 0
+    @classmethod
+    def new(cls): cls.__count += 1
+def set_names(): Names.new()
 class Base: readers = {"int": int}
 class Loader(Base):
     @classmethod
@@ -263,6 +278,7 @@ class Loader(Base):
 RC = Loader()
 def state():
     factors = _held[0] * _table["x"] * engine._scale * Engine._shared * _in_c.value
+    factors *= registry()._scale
     return [Loader.readers["int"](factors), len(_memo), hasattr(engine, "_is_open")]
 """
 UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a cache")
@@ -278,21 +294,33 @@ def hidden(tmp_path, monkeypatch):
     return lambda setting: found(tmp_path, script.format(setting))
 
 
-LOST = (
-    "echo(2)",
-    "swap('x', 2)",
-    "engine.scale(2)",
-    "Engine().hold(2)",
-    "Engine.share(2)",
-    "in_c(2)",
-)
-
-
 @pytest.mark.parametrize(
-    "setting", ["prefer(2)", *(pytest.param(each, marks=UNSEEN) for each in LOST)]
+    "setting",
+    [
+        *(
+            "prefer(2)",
+            "echo(2)",
+            "swap('x', 2)",
+            "engine.scale(2)",
+            "UNIT; other.engine.factor = 2",
+        ),
+        *("Engine().hold(2)", "Engine.share(2)"),
+        *(pytest.param(each, marks=UNSEEN) for each in ("in_c(2)", "registry().scale(2)")),
+    ],
 )
 def test_so_does_one_that_a_library_hides(hidden, setting):
     assert hidden(setting) == [2, 0, False]
+
+
+@pytest.mark.parametrize("use", ["Names.new()", "remember(3, len)", "UNIT; send.name = 1"])
+def test_a_counter_half_a_cache_and_a_namesake_are_no_settings(hidden, tmp_path, use):
+    hidden(use)
+    assert b"library_settings" not in (tmp_path / "node" / MANIFEST_NAME).read_bytes()
+
+
+def test_a_text_arrives_although_the_script_does_not_spell_it(hidden, tmp_path):
+    hidden("UNIT; other.UNIT = 'REAL'.lower()")
+    assert b"'real'" in (tmp_path / "node" / MANIFEST_NAME).read_bytes()
 
 
 def test_a_registry_that_a_script_adds_to_is_not_emptied(hidden):

@@ -26,6 +26,7 @@ from pathlib import PurePath
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
+from lockstep.bundle import setters
 from lockstep.errors import ProgramError
 
 Values = dict[str, str]
@@ -40,8 +41,8 @@ _ADDERS = ("update", "append", "extend")
 _DEPTH_MAX = 7
 _CHILD = (
     "import sys, json, os; out = os.fdopen(os.dup(1), 'w'); os.dup2(2, 1); "
-    f"sys.path[:], roots = json.load(sys.stdin); import {__name__} as this; "
-    "json.dump(this._imported(roots), out); out.close(); os._exit(0)"
+    f"sys.path[:], *roots = json.load(sys.stdin); import {__name__} as this; "
+    "json.dump(this._imported(*roots), out); out.close(); os._exit(0)"
 )
 
 
@@ -51,6 +52,7 @@ def changed(packages: Collection[str], code: str) -> Values:
     getters = {f"get{rest}" for rest in re.findall(r"\b(?:s|g(?=et_config))et(\w+)\(", code)}
     spaces, roots = dict(modules_in(packages)), list[tuple[str, str]]()
     called = {*re.findall(r"(\w+)\(", code)}
+    aliases = [rf"\b{name}" for name in re.findall(r"\bas (\w+)", code)]
     written = {name: _written_by_setters(space, called) for name, space in spaces.items()}
     named = assigned.union(*written.values())
     for name, space in spaces.items():
@@ -64,13 +66,28 @@ def changed(packages: Collection[str], code: str) -> Values:
                 is_root = key in assigned or key in written[name] or bool(_HOLDER.search(key))
             if (is_root or kind in _OF_A_THREAD) and key[:2] != "__":
                 roots += [(name, key)] * (not issubclass(kind, ModuleType))
-    if not (ours := read(roots)):
+    groups = setters.places(spaces, called, assigned)
+    private = sorted({at[:2] for group in groups for at in group})
+    ours, kept = read(roots), read(private)
+    if not (ours or kept):
         return {}
-    modules, fresh = _fresh(json.dumps([[*map(str, sys.path)], roots]))
+    modules, fresh, unkept = _fresh(json.dumps([[*map(str, sys.path)], roots, private]))
+
+    @functools.cache
+    def counters(module: str, name: str) -> set[str]:
+        value = spaces[module][name]
+        return setters.counters(value) if issubclass(type(value), type) else set()
 
     def is_setting(at: str) -> bool:
         """A thread-local also gains flags and handles as the library is used."""
         module, name, *keys = json.loads(at)
+        if keys and keys[0] not in assigned and keys[0] in counters(module, name):
+            return False
+        value, is_marked = spaces[module][name], name in written[module] or _HOLDER.search(name)
+        if type(value) is str and value not in code and not is_marked:
+            # `self.name = ...` does not set a variable `name` that a module's loop has left.
+            owners = "|".join([re.escape(module.rpartition(".")[2]), *aliases, r"[])]"])
+            return module in modules and bool(re.search(rf"({owners})\.{name}\b", code))
         if keys and type(spaces[module][name]) is threading.local:
             return module in modules and (
                 keys[0] in named or bool(_HOLDER.search(f"{name} {keys}"))
@@ -84,7 +101,30 @@ def changed(packages: Collection[str], code: str) -> Values:
 
     ours = {at: value for at, value in ours.items() if is_setting(at)}
     differing = {unit(at) for at, value in ours.items() if fresh.get(at) != value}
-    return {at: value for at, value in ours.items() if unit(at) in differing}
+    found = {at: value for at, value in ours.items() if unit(at) in differing}
+    kept = {at: value for at, value in kept.items() if json.loads(at)[0] in modules}
+    return _whole_and_plain(groups, kept, unkept, code) | found
+
+
+def _whole_and_plain(
+    groups: Iterable[list[setters.Place]], ours: Values, fresh: Values, code: str
+) -> Values:
+    """The changes of each group that can all travel. A registry of objects must not in part."""
+    changes = {at: tuple(json.loads(at)) for at in ours if ours[at] != fresh.get(at)}
+
+    def can_travel(at: str) -> bool:
+        """Not into an object that the library makes or replaces as it is used."""
+        holders = (json.dumps(changes[at][:depth]) for depth in range(2, len(changes[at])))
+        return not (is_opaque(ours[at]) or ours[at] == "{}" or changes.keys() & holders)
+
+    found: Values = {}
+    for group in groups:
+        its = {at: p for at, p in changes.items() if any(p[: len(g)] == g for g in group)}
+        if all(map(can_travel, its)):  # Imports add keys too, and would do so again.
+            found |= {
+                at: ours[at] for at, p in its.items() if at in fresh or p in group or p[-1] in code
+            }
+    return found
 
 
 def used_by(packages: Collection[str]) -> set[str]:
@@ -245,8 +285,8 @@ def _fresh(question: str) -> Any:
     return json.loads(child.stdout)
 
 
-def _imported(roots: list[list[str]]) -> tuple[list[str], Values]:
-    for module in dict.fromkeys(module for module, _ in roots):
+def _imported(*roots: list[list[str]]) -> list[Any]:
+    for module in dict.fromkeys(module for module, _ in itertools.chain(*roots)):
         with contextlib.suppress(Exception):  # A library may make modules as it runs.
             importlib.import_module(module)
-    return [*sys.modules], read(roots)
+    return [[*sys.modules], *map(read, roots)]
