@@ -19,6 +19,7 @@ from lockstep.output import folder
 from lockstep.output import steering as steering_file
 from lockstep.output.folder import Version
 from lockstep.protocol.gang import RANKS
+from lockstep.protocol.identity import asks_for_more_steps
 from lockstep.protocol.record import Phase, RunRecord, RunSpec
 from lockstep.protocol.steering import Steering
 from lockstep.words import few
@@ -134,7 +135,9 @@ def _has_steps_left(earlier: Earlier, request: Request) -> bool:
         return True
     # A simulation that has ended by itself may go on if what is yet to come has changed.
     is_edited = earlier.identity != spec.identity and not _is_latest(earlier, request)
-    return is_edited and not earlier.cut_from
+    return is_edited and (
+        not earlier.cut_from or asks_for_more_steps(earlier.identity, spec.identity)
+    )
 
 
 def _other_maker(earlier: Earlier, request: Request) -> str:

@@ -11,7 +11,7 @@ from msgspec import Struct, structs
 from lockstep.protocol.checkpoints import Checkpoints
 from lockstep.protocol.deletions import Serial
 from lockstep.protocol.doubts import Doubt
-from lockstep.protocol.identity import has_fixed_ranks
+from lockstep.protocol.identity import asks_for_more_steps, has_fixed_ranks
 from lockstep.protocol.layout import Layout, Topology, unpack_indices
 from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.policy import Policy
@@ -112,7 +112,7 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     def after(self, old: "RunSpec") -> "RunSpec":
         """A run that goes on keeps its steering, and its early end unless it gets more steps."""
         spec = structs.replace(self, steering=old.steering)
-        if self.steps > old.cut_from:
+        if self.steps > old.cut_from or asks_for_more_steps(old.identity, self.identity):
             return spec
         return structs.replace(spec, steps=min(self.steps, old.steps), cut_from=old.cut_from)
 

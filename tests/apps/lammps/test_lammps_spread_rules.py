@@ -16,13 +16,14 @@ from lockstep.apps.lammps import library
 from lockstep.apps.lammps.spread import (
     comparison,
     fixes,
+    formulas,
     run,
     translator,
     trial,
 )
 from lockstep.bundle import loading
 from tests.apps.lammps import comparing, random_scripts
-from tests.apps.lammps.test_lammps_on_one_node import with_analysis
+from tests.apps.lammps.test_lammps_on_one_node import CLUSTER, with_analysis
 from tests.waiting import eventually
 
 pytest.importorskip("lammps")
@@ -37,6 +38,7 @@ BULK, SLAB = CRYSTAL.format("p p p"), CRYSTAL.format("p p s")
 EXACT = "neigh_modify check no"
 NVE = f"{BULK}; fix 1 all nve"
 ORDER = "compute c all centro/atom fcc"
+MEAN = "fix a all ave/time 1 5 10 c_thermo_temp; variable mean equal f_a"
 PRECISE = "dump_modify d format float %.10g"
 
 RIGHT = {
@@ -56,6 +58,8 @@ RIGHT = {
     + "; run 10; write_data end.data",
     "the time after a first minimisation": f"{NVE}; displace_atoms all random 0.1 0.1 0.1 3; "
     'minimize 0 0 9 99; run 10; print "$(time)" file time.txt',
+    "a threshold on a large power": f"{NVE}; variable a atom id*id*id*id*id*id*id*id; "
+    "dump d all custom 10 d id; dump_modify d sort id thresh v_a > 1e21; run 10",
     "an average with a start": f"{NVE}; "
     "fix 2 all ave/time 5 1 5 c_thermo_temp start 5 ave running file mean.txt; run 20",
     "a dump that replaces another with nothing": f"{NVE}; dump d all atom 5 a.dump; run 7; "
@@ -85,6 +89,11 @@ STAYING = [  # A script, and the line that keeps it on one node.
     (f"{SLAB}; fix 1 all nve{RUN}", "run 10"),
     (f"{NVE}; dump d all atom 10 d.*{RUN}; reset_timestep 5{RUN}", "dump d"),
     (f"{NVE}; fix 2 all ave/time 5 1 5 c_thermo_pe start 10; minimize 0 0 5 99{RUN}", "minimize"),
+    (f"{NVE}; {MEAN}; thermo 10; thermo_style custom step v_mean; run 15", "thermo_style"),
+    (f"{NVE}; {MEAN}; fix 2 all print 5 '${{mean}}'{RUN}", "fix 2"),
+    (f"{NVE}; {MEAN}; fix 2 all ave/time 5 2 10 v_mean{RUN}", "fix 2"),
+    (f"{NVE}; {MEAN}; variable a atom vx>v_mean; dump d all custom 10 d id; "
+     f"dump_modify d thresh v_a > 0{RUN}", "dump d"),
     (f"{NVE}{RUN}; run 0 pre no; group hot region low{RUN}", "run 0"),
     (f"{NVE}{RUN}; write_data d noinit; group hot region low{RUN}", "write_data"),
     (f"{NVE}; variable a atom atan2(xcm(all,y),x); dump d all custom 5 d v_a{RUN}", "dump d"),
@@ -161,6 +170,43 @@ def test_a_restart_file_s_cross_terms_are_not_mixed_anew(cross, tmp_path):
     assert ("stays on one node" in description) == (not cross)
     script = f"read_restart saved; pair_style lj/cut 2.5; pair_coeff * * 1 1; fix 1 all nve{RUN}"
     assert "md needs `pair_modify shift` again" in comparing.load(tmp_path, script).description
+
+
+def test_an_average_is_published_only_where_lammps_has_a_value(tmp_path):
+    script = f"{NVE}; {MEAN}; thermo 10; thermo_style custom step temp f_a v_mean; run 20; "
+    script += "variable last equal $(f_a); thermo_style custom step f_a v_last; run 7"
+    program = comparing.load(tmp_path, script, timesteps_per_step=5)
+    assert "runs across nodes" in program.description
+    found = [{*each} & {"f_a", "v_mean", "v_last"} for each in lockstep.run_inline(program)]
+    assert found == [set(), {"f_a", "v_mean"}] * 2 + [{"v_last"}, {"f_a", "v_last"}]
+
+
+def test_a_thermo_line_within_its_period_is_refused_as_lammps_does(tmp_path):
+    with pytest.raises(lockstep.ProgramError, match="not computed at compatible times"):
+        comparing.load(tmp_path, f"{NVE}; {MEAN}; thermo_style custom step f_a{RUN}")
+
+
+def test_the_trial_compares_what_a_threshold_takes(tmp_path, monkeypatch):
+    script = f"{NVE}; variable a atom abs(vx); dump d all custom 5 d id; "
+    monkeypatch.setitem(formulas._OPERATORS, "abs", np.negative)
+    monkeypatch.setattr(formulas, "magnitude", lambda formula, floor: 1e6)
+    program = comparing.load(tmp_path, f"{script}dump_modify d thresh v_a > 1{RUN}")
+    assert "timesteps differ: v_a" in program.description
+
+
+def test_one_that_a_result_has_ended_goes_on_with_more_steps(tmp_path):
+    def steps_done(**keys):
+        script = f"{NVE}; replicate 2 2 1; run 7; write_data end.data"
+        comparing.load(tmp_path, script, timesteps_per_step=1, **keys)
+        path.write_text(f"{path.read_text()}\nmeasure = 'mine.py:f'")
+        lockstep.run(path, out=tmp_path / "out", **CLUSTER).wait()
+        return len((tmp_path / "out/results.jsonl").read_text().splitlines())
+
+    path = tmp_path / "run.toml"
+    (tmp_path / "mine.py").write_text("def f(step): return {'run_ended': step == 0}")
+    assert [steps_done(), steps_done(), steps_done(steps=30)] == [5, 5, 7]
+    assert "spread format" in lockstep.read_snapshot(tmp_path / "out").identity
+    assert (tmp_path / "out/whole/end.data").exists()
 
 
 def agree(*_):

@@ -17,6 +17,7 @@ class Probe(NamedTuple):
 class Shot(NamedTuple):
     line: Line
     frame: Frame
+    thresholds: dict[str, Formula]  # The values that decide which atoms it has.
 
 
 def dollars(formulas: Iterable[str]) -> str:

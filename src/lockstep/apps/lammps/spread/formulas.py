@@ -109,6 +109,8 @@ def evaluate(formula: Formula, values: Values, ends: Mapping[int, Values]) -> An
             return evaluate(inner, ends[run], ends)
         case [name, *operands]:
             numbers = [evaluate(each, values, ends) for each in operands]
+            # LAMMPS has only doubles, in which a product of ids does not wrap around.
+            numbers = [np.asarray(each, float) if np.ndim(each) else each for each in numbers]
             try:
                 with np.errstate(divide="raise", invalid="raise"):
                     result = _OPERATORS[name](*numbers)
@@ -142,6 +144,17 @@ def parts(formula: Formula) -> Iterator[Formula]:
     if isinstance(formula, list):
         for each in formula[1:]:
             yield from parts(each)
+
+
+def averages_in(*formulas: Formula) -> set[str]:
+    """The ids of the `fix ave/time` whose results they take in the present run."""
+    found: set[str] = set()
+    for each in formulas:
+        if isinstance(each, str) and each.startswith("averaged."):
+            found.add(each.split(".")[1])
+        elif isinstance(each, list) and each[0] != AFTER:
+            found |= averages_in(*each[1:])
+    return found
 
 
 def names_in(*formulas: Formula) -> set[str]:

@@ -22,7 +22,7 @@ from lockstep.apps.lammps.spread import (
 from lockstep.apps.lammps.spread.checks import Entry, Probe, Shot, Tables
 from lockstep.apps.lammps.spread.definitions import Definitions
 from lockstep.apps.lammps.spread.fixes import Spacing, Unfit, options
-from lockstep.apps.lammps.spread.plan import Data, Frame, Kept, Text
+from lockstep.apps.lammps.spread.plan import Data, Kept, Text
 from lockstep.apps.lammps.spread.reports import Dump
 
 CHANGING, WRITING = ("velocity", "group"), ("write_data", "write_dump")
@@ -105,14 +105,15 @@ class Gap:
             defined.vocabulary.faces.stray = 0.0
         written = self._written(words)
         self._take_pieces()
+        if isinstance(written, Shot):
+            self.written.append(written.frame)
+            return self._script.append(written)
         self.written.append(written)
-        if isinstance(written, Frame):
-            return self._script.append(Shot(self.line, written))
         warnings = [Text(defined.log, b"")] if defined.log else []
         self.written += warnings
         return self._script.append(Tables(written, warnings))
 
-    def _written(self, words: list[str]) -> Data | Frame:
+    def _written(self, words: list[str]) -> Data | Shot:
         if self.opening or self._player.instance.timestep != self._runs[-1].last:
             raise Unfit("md writes atoms only as a run has left them")
         match words:
@@ -124,13 +125,13 @@ class Gap:
                 at = rest.index("modify") if "modify" in rest else len(rest)
                 types = self._player.lammps.extract_setting("ntypes")
                 dump = Dump(self.line, [group, style, "0", *rest[:at]], types, rest[at + 1 :])
-                frame = dump.frame(self._defined.vocabulary)
+                frame = (shot := dump.shot(self._defined.vocabulary)).frame
                 now = [formulas.AFTER, len(self._runs) - 1]
                 parts = formulas.parts(["row", frame.where, *frame.columns])
                 if any(isinstance(each, list) and each[:2] == now for each in parts):
                     raise Unfit("a frame has only the results of earlier runs")
                 frame.opens_at = self._runs[-1].last
-                return frame
+                return shot
         raise Unfit("md has no equivalent of this command")
 
     def change(self, words: list[str], plain: list[str]) -> None:

@@ -9,6 +9,7 @@ from lockstep.apps.lammps.image import local_name
 from lockstep.apps.lammps.script import Line, substitutions
 from lockstep.apps.lammps.spread import formulas
 from lockstep.apps.lammps.spread.atom_files import WHOLE
+from lockstep.apps.lammps.spread.checks import Shot
 from lockstep.apps.lammps.spread.fixes import YES, Fix, Unfit, keywords, number, options
 from lockstep.apps.lammps.spread.plan import Average, Formula, Frame, Periodic, Text
 from lockstep.apps.lammps.spread.vocabulary import TIMINGS, WHOLE_NUMBERS, Vocabulary
@@ -82,7 +83,7 @@ class Dump:
         opened = [Periodic(0, True, Text(file_name(file), b"", continues=False))] * stays_empty
         return [*opened, Periodic(every, at_first, frame)]
 
-    def frame(self, vocabulary: Vocabulary) -> Frame:
+    def shot(self, vocabulary: Vocabulary) -> Shot:
         group, style, _, file, *headings = self.words
         given = dict(self._modifiers())
         style = style.removesuffix("/gz")
@@ -116,12 +117,16 @@ class Dump:
         row, pad = " ".join(forms) + "\n", period(given.get("pad", ["0"])[0])
         elements = given.get("element", [])
         frame = Frame(file_name(file), style, group, headings, columns, row, elements, pad)
+        thresholds: dict[str, Formula] = {}
         for word, sign, limit in (values for key, values in self._modifiers() if key == "thresh"):
             if sign not in formulas.COMPARISONS.values():
                 raise Unfit(f"md has no equivalent of the operator {sign}")
-            holds = [sign, vocabulary.per_atom(word), number(limit)]
+            thresholds[word] = vocabulary.per_atom(word)
+            holds = [sign, thresholds[word], number(limit)]
             frame.where = holds if frame.where is None else ["*", frame.where, holds]
-        return frame
+        if formulas.averages_in(frame.where, *columns):
+            raise Unfit("md has no averages when it writes a frame")
+        return Shot(self.line, frame, thresholds)
 
     def _modifiers(self) -> list[tuple[str, list[str]]]:
         arities = dict.fromkeys(("sort", "pad", "first", "scale", "image", "flush", "buffer"), 1)

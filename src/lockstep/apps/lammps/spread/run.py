@@ -18,6 +18,8 @@ from lockstep.apps.lammps.spread.translation import make_plan
 from lockstep.apps.md import remedies
 
 _MARK = "spread format"
+_STEPS_ASKED = "steps asked for"
+"""More than the script has. The runtime then goes on after a result has ended the run."""
 _OWN_THERMOSTAT = (
     "This run goes on with md's random thermostat, as it began. Its friction differs from LAMMPS's "
     "by about the timestep over the damping time. A new run uses LAMMPS's own"
@@ -56,6 +58,8 @@ def build(job: Job) -> lockstep.Program:
     }
     identity = {**made.identity, **digests, "input": summary["digest"], _MARK: str(found)}
     identity["variables"] = json.dumps(job.variables, sort_keys=True)
+    if job.steps and job.steps > made.steps:
+        identity[_STEPS_ASKED] = str(job.steps)
     opening = f"{job.script} runs across nodes. LAMMPS has set it up, and md does its timesteps"
     opening += ". So it cannot be edited or extended later: for that, set `ranks` in a run file"
     notes = plan.notes + [_OUTDATED] * (found == 1)

@@ -6,14 +6,24 @@ still follows the script, for its variables and loops, but its atoms no longer m
 
 import copy
 import re
+from collections.abc import Iterable
 
 from lockstep.apps.atoms.prism import is_tilt
 from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.image import Image, Instance, Piece
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
 from lockstep.apps.lammps.script import Line, unquoted
-from lockstep.apps.lammps.spread import fixes, formulas, gap, interplay, plan, reports, timings
-from lockstep.apps.lammps.spread.checks import Entry, Probe, Shot, Watched
+from lockstep.apps.lammps.spread import (
+    averages,
+    fixes,
+    formulas,
+    gap,
+    interplay,
+    plan,
+    reports,
+    timings,
+)
+from lockstep.apps.lammps.spread.checks import Entry, Probe, Watched
 from lockstep.apps.lammps.spread.definitions import Definitions
 from lockstep.apps.lammps.spread.faces import Faces
 from lockstep.apps.lammps.spread.fixes import Unfit
@@ -186,6 +196,7 @@ class Translator(Interpreter):
             self._line,
         )
         watched = Watched(run, {}, [], [], {}, [])
+        uses: list[tuple[Line, Iterable[plan.Formula], int]] = []  # With a timestep or a period.
         try:
             for name, fix in self.defined.fixes.items():
                 watched.hastened.extend(fixes.hastened(name, fix))
@@ -196,20 +207,23 @@ class Translator(Interpreter):
                     )
                     run.periodic += written
                     watched.printed[name] = Probe(line, found)
+                    uses.append((line, found.values(), int(fix.arguments[0])))
                 elif fix.style == "ave/time":
                     line, began = fix.line, run.first if fix.began is None else fix.began
                     run.periodic.append(samples := reports.averaged(name, fix, vocabulary, began))
                     samples.at_first = fix.began is None and samples.since == run.first
                     run.fresh += [name] * (fix.began is None)
                     watched.sampled[name] = vocabulary.sampled(fix.arguments)
+                    inputs = map(vocabulary.parse, watched.sampled[name])
+                    uses.append((line, inputs, int(fix.arguments[0])))
                 elif re.search(
                     fixes.AT_END_OF_STEP.get(fix.style, "$."), " ".join(_taken(watched))
                 ):
                     raise Unfit(f"md takes these values after `fix {fix.style}`: swap the lines")
             for dump in self.defined.dumps.values():
                 line = dump.line
-                watched.dumps.append(Shot(line, frame := dump.frame(vocabulary)))
-                run.periodic += dump.periodic(frame, run.first, run.last)
+                watched.dumps.append(dump.shot(vocabulary))
+                run.periodic += dump.periodic(watched.dumps[-1].frame, run.first, run.last)
             line, every = self.defined.thermo_every[0], reports.period(self.defined.thermo_every[1])
             for modifier in thermo.modifiers:
                 line = modifier[0]
@@ -221,6 +235,13 @@ class Translator(Interpreter):
             row = thermo.row(words, run.columns, self.defined.marks) + b"\n"
         except (Unfit, Unknown) as error:
             raise _obstacle(line, error) from None
+        # At a run's ends LAMMPS prints a fix's own column as it is, but evaluates no variable.
+        variables = [each for word, each in run.columns.items() if not word.startswith("f_")]
+        uses += [(line, run.columns.values(), every)]
+        uses += [(line, variables, run.first), (line, variables, run.last)]
+        for line, wanted, timestep in uses:
+            if not all(averages.are_current(each, run, timestep) for each in wanted):
+                raise Obstacle.at(line, "it takes an average within its period")
         if log:
             atoms_mark, timesteps = self.defined.marks.add("atoms", "%d"), run.last - run.first
             end = f"Loop time of 0 on 1 procs for {timesteps} steps with {atoms_mark} atoms\n\n"

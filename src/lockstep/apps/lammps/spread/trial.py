@@ -205,8 +205,8 @@ def _run(player: Interpreter, watched: Watched, timesteps: int) -> Outcome:
 
 
 def _dumped(player: Interpreter, shot: Shot) -> Expected:
-    """Only the columns that say more than the positions and velocities do."""
-    pairs = zip(shot.frame.headings, shot.frame.columns, strict=True)
+    """Only the columns and thresholds that say more than the positions and velocities do."""
+    pairs = [*zip(shot.frame.headings, shot.frame.columns, strict=True), *shot.thresholds.items()]
     columns = {"id": "atom.id"} | {word: each for word, each in pairs if re.match("[fc]|v_", word)}
     frame = msgspec.structs.replace(
         shot.frame,
@@ -219,7 +219,7 @@ def _dumped(player: Interpreter, shot: Shot) -> Expected:
     dump = f"write_dump {frame.group} custom {_ROWS} {' '.join(columns)}"
     player.lammps.command(f"{dump} modify sort id format float %.17g")
     numbers = np.array(Path(_ROWS).read_text().split("\n", 9)[9].split(), float)
-    return Expected(Shot(shot.line, frame), numbers.reshape(-1, len(columns)), False)
+    return Expected(Shot(shot.line, frame, {}), numbers.reshape(-1, len(columns)), False)
 
 
 def _name_columns(player: Interpreter, run: Run, words: list[str], warnings: list[str]) -> None:

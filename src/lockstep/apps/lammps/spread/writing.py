@@ -280,7 +280,11 @@ class Writer(Observer):
                     pieces += each if isinstance(each, list) else [each]
         if failure:
             return self._of_failure(number, failure, pieces), known, sums, warned
-        columns = {name: formulas.evaluate(each, last, known) for name, each in run.columns.items()}
+        columns = {
+            name: formulas.evaluate(each, last, known)
+            for name, each in run.columns.items()
+            if last["timestep"] == run.last or averages.are_current(each, run, last["timestep"])
+        }
         files, _ = outputs.take(pieces, lockstep.RESULT_BYTES_MAX, self._plan.paths, reserved)
         clock = {name: last[name] for name in ("timestep", "time", "atoms")}
         return clock | columns | files, known, sums, warned
