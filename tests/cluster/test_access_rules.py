@@ -133,6 +133,30 @@ def test_a_user_can_watch_but_not_change_anothers_run(lab):
     assert "only the operator" in refusal("user", "add", "eve", "--cluster", lab.bob)
 
 
+def test_a_program_from_anothers_checkpoint_is_loaded_here_only_with_trust(lab, tmp_path):
+    (file := tmp_path / "steered.py").write_text(
+        "import lockstep\n"
+        "program = lockstep.Program(\n"
+        "    simulate=id, analyse=id, check_steering=id, partitions=1, steps=10**6\n"
+        ")\n"
+    )
+    ada, bob = api.connect(lab.ada), api.connect(lab.bob)
+
+    def stopped(cluster, *program, after=None):
+        run = cluster.submit(*program, checkpoint=after and tmp_path / after.id)
+        eventually(lambda: (now := run.status().record).published >= now.first_result)
+        run.checkpoint(tmp_path / run.id)
+        return run
+
+    first = stopped(ada, file)
+    stopped(ada, after=first).steer({"x": 1})
+    for run in (taken := stopped(bob, after=first)), stopped(bob, after=taken):
+        with pytest.raises(LockstepError, match="--trust"):
+            run.steer({"x": 1})
+    taken.steer({"x": 1}, trust=True)
+    taken.resume(file), taken.cancel(), taken.steer({"x": 2})
+
+
 def test_a_drained_node_can_be_lost_without_a_rollback(lab):
     with unharmed(lab):
         assert "node-002 is drained" in lockstep("drain", "node-002").stdout

@@ -99,6 +99,14 @@ def test_a_task_reaches_no_socket_of_the_account(may, version):
         assert not may(without_library, version)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a filter cannot read an address")
+def test_a_task_sends_no_datagram_to_a_socket_of_the_account(may):
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as ours:
+        ours.bind("socket")
+        deed = "socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM).sendto(b'x', 'socket')"
+        assert not may(deed, version=8)
+
+
 def test_a_task_signals_no_process_of_the_account(may):
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE, process_group=0) as ours:
         for deed in ("os.kill({}, 0)", "os.killpg({}, 0)", "os.setpgid(0, {}), os.kill(0, 0)"):

@@ -53,6 +53,7 @@ _PARAMETERS_CHARS_MAX = 4096  # In a run's record. Its manifest always has them.
 _BESIDE_THE_PROGRAM = ("packages", "with_main_part", "read_by_script", "copied")  # Of a manifest.
 NAMELESS = "program"
 _REFUSED = 65
+_FOREIGN = b"foreign"  # The zip file's comment.
 
 
 @dataclass(frozen=True)
@@ -137,12 +138,28 @@ class Packed:
     def after(self, before: "Packed") -> "Packed":
         """The bundle that takes the place of `before`, which the nodes will then delete."""
         is_same = (self.manifest, self._executables()) == (before.manifest, before._executables())
-        if is_same and self.from_file:
+        if is_same and self.from_file and not before.is_foreign:
             return before
         packed = Packed(self.name, OpenFile())
         shutil.copyfile(self.file, packed.file)
         with zipfile.ZipFile(packed.file, "a") as archive:
             archive.writestr(zipfile.ZipInfo(EARLIER_NAME), msgspec.json.encode(before.manifests))
+        return packed
+
+    @property
+    def is_foreign(self) -> bool:
+        """Whether its run's owner took it from a checkpoint that may be somebody else's."""
+        with zipfile.ZipFile(self.file) as archive:
+            return archive.comment == _FOREIGN
+
+    def as_foreign(self) -> "Packed":
+        """The mark is within the bundle, and so in each later checkpoint."""
+        if self.is_foreign:
+            return self
+        packed = Packed(self.name, OpenFile())
+        shutil.copyfile(self.file, packed.file)
+        with zipfile.ZipFile(packed.file, "a") as archive:
+            archive.comment = _FOREIGN
         return packed
 
     def is_same_program(self, bundle: str, manifest: Manifest | None) -> bool:

@@ -114,7 +114,7 @@ class Cluster:
             offer = Offer.of_cluster(self.status(), chosen, nodes_max)
             packed = pack(program, origin.program().manifest if origin else None, offer)
         elif origin:
-            packed = origin.program()
+            packed = origin.program() if self._is_own(origin) else origin.program().as_foreign()
         else:
             raise LockstepError("give a program, a checkpoint, or both")
         spec = packed.spec(
@@ -129,6 +129,11 @@ class Cluster:
                     "keep it, and add one that takes it back"
                 )
         if program is not None or not (origin and self._is_checked(origin, spec, steering)):
+            if packed.is_foreign:
+                raise LockstepError(
+                    "to check further steering would load the checkpoint's program on this "
+                    "machine, and it may be another user's: if you trust it, name its file"
+                )
             check_steering(packed, spec.steering, origin.head.origin.step + 1 if origin else 0)
         run = Run(self._leader, stores.new_run_id(spec.name))
         try:
@@ -149,14 +154,15 @@ class Cluster:
         had = [head.spec.steering, status.record.spec.steering if status else ()]
         beside = folder.read_provenance(Path(steering).parent) if steering else None
         had += [beside.steering or ()] if beside and beside.run == head.run else []
-        if any(each[: len(spec.steering)] == spec.steering for each in had):
-            return True
-        if status and status.record.user != read_identity(self._leader.access.credential.path).name:
-            raise LockstepError(
-                f"to check further steering would load the program of {status.record.user} on this "
-                "machine: if you trust it, name its file"
-            )
-        return False
+        return any(each[: len(spec.steering)] == spec.steering for each in had)
+
+    def _is_own(self, origin: Checkpoint) -> bool:
+        """Anybody can write a checkpoint, so only the cluster can say whose program it has."""
+        if not (status := find_run(self._leader, origin.head.run)):
+            return False
+        record, user = status.record, read_identity(self._leader.access.credential.path).name
+        bundles = {record.spec.bundle, *(each.bundle for each in record.programs)}
+        return record.user == user and origin.head.spec.bundle in bundles
 
 
 class Run:
@@ -258,7 +264,7 @@ class Run:
         """Changes the analysis from a step on, by default as soon as can be, and returns that step.
 
         `None` resets a setting. The run's program is loaded on this machine to check the change,
-        so an administrator must `trust` another user's.
+        so you must `trust` one that may be another user's.
         """
         record = self._leader.ask(ask.Inspect(self.id, to_change=True)).record
         if record.user != read_identity(self._leader.access.credential.path).name and not trust:
@@ -272,6 +278,11 @@ class Run:
         if from_step is None:  # A later reset may be meant for a change that is yet to be made.
             require_known_resets(change, spec.steering)
         packed = stores.download_bundle(self._leader, self.id)
+        if packed.is_foreign and not trust:
+            raise LockstepError(
+                f"run {self.id} has its program from a checkpoint that may be another user's. "
+                "You can steer it with --trust, which loads that program on this machine"
+            )
         check_steering(packed, (*spec.steering, change), step)
         order = ask.Steer(self.id, change, packed.digest, known, or_later=from_step is None)
         try:
