@@ -21,6 +21,8 @@ from lockstep.protocol.confinement import Allowance, Confinement
 from lockstep.worker import confine
 version = min(int(sys.argv[1]), landlock._version())
 landlock._version = lambda: version
+if os.path.isdir("etc"):
+    confine._ETC = os.path.abspath("etc")
 folders = map(os.path.abspath, ["program", "home", "scratch", "memory"])
 confine.enter(Confinement(Allowance(readable=(os.path.abspath("service"),)), *folders))
 os.chdir("..")
@@ -105,6 +107,14 @@ def test_a_task_sends_no_datagram_to_a_socket_of_the_account(may):
         ours.bind("socket")
         deed = "socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM).sendto(b'x', 'socket')"
         assert not may(deed, version=8)
+
+
+def test_below_etc_a_task_reads_only_what_everybody_may(may, tmp_path):
+    modes = {"a/open": 0o644, "a/key": 0o640, "private/key": 0o644, "a": 0o755, "private": 0o750}
+    for name, mode in modes.items():
+        (path := tmp_path / "etc" / name).parent.mkdir(parents=True, exist_ok=True)
+        path.touch(), path.chmod(mode)
+    assert [name for name in modes if "/" in name and may(f"open('etc/{name}')", 99)] == ["a/open"]
 
 
 def test_a_task_signals_no_process_of_the_account(may):

@@ -103,3 +103,12 @@ def test_sqlite_is_set_aside_if_either_copy_of_a_key_has_rotted(tmp_path, place_
     path.write_bytes(parts[0] + names[0] + parts[1] + names[1] + parts[2])
     set_aside_if_damaged(path)
     assert not path.exists()
+
+
+@pytest.mark.parametrize("at", [60, 61, 62])
+def test_so_it_is_if_its_format_has_rotted(tmp_path, at):
+    try_to_put(path := tmp_path / "ledger.sqlite", "settings")
+    (data := bytearray(path.read_bytes()))[at] ^= 1
+    path.write_bytes(data)
+    set_aside_if_damaged(path)
+    assert not path.exists()

@@ -15,6 +15,7 @@ from lockstep.ledger.interface import Unavailable
 T = TypeVar("T")
 
 LEDGER_FORMAT = 2
+_FORMAT_MAX = 127  # The header has no checksum, and no release has a higher one.
 _STARTS_WITH = "key >= ?1 AND substr(key, 1, length(?1)) = ?1"
 _LOCK_WAIT_S = 1.0
 
@@ -97,8 +98,13 @@ def _connect(path: Path) -> sqlite3.Connection:
     database.text_factory = lambda key: key.decode(errors="replace")  # A key may rot too.
     try:
         (found,) = database.execute("PRAGMA user_version").fetchone()
+        if found > _FORMAT_MAX:
+            raise sqlite3.DatabaseError(f"its format, {found}, is damaged")
         if found > LEDGER_FORMAT:
-            raise LockstepError(f"{path} has format {found}, which needs a newer Lockstep")
+            raise LockstepError(
+                f"{path} has format {found}, which needs a newer Lockstep. If none has used it, "
+                "it is damaged: remove it, and it is rebuilt from the nodes"
+            )
         database.execute("PRAGMA journal_mode = WAL")
         database.execute("PRAGMA synchronous = FULL")
         if found < LEDGER_FORMAT:

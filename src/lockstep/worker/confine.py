@@ -20,7 +20,8 @@ from lockstep.folders import resolved
 from lockstep.protocol.confinement import MEMORY_VARIABLE, Confinement
 from lockstep.worker import broker
 
-_SYSTEM = "/usr /bin /sbin /lib /lib32 /lib64 /etc /opt /proc /sys /nix/store /gnu/store"
+_ETC = "/etc"
+_SYSTEM = "/usr /bin /sbin /lib /lib32 /lib64 /opt /proc /sys /nix/store /gnu/store"
 _NAME_SERVICES = "/etc/resolv.conf /run/nscd /run/systemd/resolve /run/systemd/userdb /var/lib/sss"
 _SEARCH_PATHS = ("PATH", "LD_LIBRARY_PATH", "LIBRARY_PATH", "CPATH", "LAMMPS_POTENTIALS")
 _DEVICES = "null zero full random urandom infiniband hfi1* cxi* xpmem nvidia* kfd dri"
@@ -42,12 +43,13 @@ def enter(confinement: Confinement) -> None:
     adapters = _accounts_adapters()
     rules += [(adapter, landlock.READ) for adapter in adapters]
     rules += [(each, landlock.WRITE) for each in (home, scratch, memory, *_devices())]
-    for names, rights in (
-        ((*_software(), *allowance.readable), landlock.READ),
-        (allowance.writable, landlock.WRITE),
+    for names, closed, rights in (
+        (_software(), [*hidden, *_private_below(resolved(_ETC))], landlock.READ),
+        (allowance.readable, hidden, landlock.READ),
+        (allowance.writable, hidden, landlock.WRITE),
     ):
         for path in set(map(resolved, names)):
-            rules += _around(hidden, path, rights)
+            rules += _around(closed, path, rights)
     linux.die_first_without_memory()
     landlock.confine(rules)
     broker.close_gaps(rules)
@@ -73,12 +75,24 @@ def _make_on_disk(home: Path, scratch: Path) -> int:
 def _software() -> list[str]:
     python = (sys.prefix, sys.base_prefix, *sys.path, str(Path(preload.__file__).parent))
     searched = (each for name in _SEARCH_PATHS for each in os.environ.get(name, "").split(":"))
-    named = (*_SYSTEM.split(), *_NAME_SERVICES.split(), *python, *searched)
+    named = (_ETC, *_SYSTEM.split(), *_NAME_SERVICES.split(), *python, *searched)
     return [each for each in named if each.startswith("/") and Path(each) != Path.cwd()]
 
 
 def _devices() -> Iterator[Path]:
     return (path for pattern in _DEVICES.split() for path in Path("/dev").glob(pattern))
+
+
+def _private_below(folder: Path) -> Iterator[Path]:
+    """What this account may reach there, and others may not."""
+    with contextlib.suppress(OSError):
+        for entry in [*os.scandir(folder)]:
+            with contextlib.suppress(OSError):
+                is_folder = stat.S_ISDIR(mode := entry.stat(follow_symlinks=False).st_mode)
+                if not mode & (stat.S_IXOTH if is_folder else stat.S_IROTH):
+                    yield from [Path(entry)] * os.access(entry, os.X_OK if is_folder else os.R_OK)
+                elif is_folder:
+                    yield from _private_below(Path(entry))
 
 
 def _keys_beside(key: Path) -> Iterator[Path]:
