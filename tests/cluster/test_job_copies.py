@@ -440,6 +440,18 @@ def test_a_job_does_not_call_a_folder_with_missing_steps_complete(site):
     assert "Steps 12 to 14 are in" in run_chain(batch, steps=15).stdout
 
 
+def test_a_folder_that_has_moved_without_its_checkpoints_does_not_begin_again(site):
+    assert run_chain(batch := Batch(site), steps=3).returncode == 0
+    lines, moved = batch.lines(), batch.out.rename(site / "moved")
+    batch.out.symlink_to(moved)
+    refused = run_chain(batch)
+    assert refused.returncode == 1 and f"{moved}.checkpoints and {moved}.jobs" in refused.stderr
+    for suffix in (".checkpoints", ".jobs"):
+        shutil.rmtree(f"{moved}{suffix}")
+        os.rename(f"{batch.out}{suffix}", f"{moved}{suffix}")
+    assert run_chain(batch).returncode == 0 and batch.lines()[:3] == lines
+
+
 def test_a_copy_of_a_jobs_folders_does_not_own_its_hosts_data(site):
     batch = Batch(site)
     process = begin(batch, 100_000)

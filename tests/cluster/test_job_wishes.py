@@ -7,6 +7,7 @@ import signal
 import pytest
 
 from lockstep import connect, kept_steps, verify
+from lockstep.client import checkpoint
 from lockstep.protocol.record import Phase
 from tests.cluster.batch import Batch
 from tests.cluster.rig import lockstep, refusal
@@ -115,12 +116,40 @@ def test_and_so_does_a_result_that_fails_the_run_beyond_which_steps_are_saved(si
     assert kept_steps(batch.out) == [3, 4, 5, 6]
 
 
+def test_and_so_does_one_whose_job_is_killed_between_its_last_line_and_its_last_checkpoint(site):
+    lockstep(*ungated(batch := Batch(site), 6, 6))
+    with checkpoint.writing(batch.checkpoints), job(site, *ungated(batch, 6, 8)):
+        eventually(lambda: len(batch.lines()) == 8, 240)
+    shutil.rmtree(batch.data)
+    assert "8 steps" in lockstep(*ungated(batch, 6, 8)).stdout
+    assert kept_steps(batch.out) == [3, 4, 5, 6]
+
+
+def test_and_so_does_one_that_fails_the_run_in_a_takeover(site):
+    lockstep(*ungated(batch := Batch(site), 5, 3))
+    words, asks = ungated(batch, 5), """step.publish('keep_snapshots', "so it asks")"""
+    words[2].write_text(
+        words[2].read_text().replace(asks, f'{asks}; step.publish("run_failed", 1)')
+    )
+    (site / "gate").unlink()
+    with job(site, *words):
+        eventually(lambda: len(batch.lines()) > 3, 240)
+    (site / "gate").touch()
+    failed = lockstep(*words, check=False)
+    assert failed.returncode == 1 and "takes over" in failed.stdout and len(batch.lines()) == 6
+    assert kept_steps(batch.out) == [2, 3, 4, 5]
+
+
 def test_a_job_fails_if_a_snapshot_that_was_asked_for_is_gone(site):
     first = kill_after_a_checkpoint(batch := Batch(site), ungated(batch, -1), 4)
     shutil.rmtree(batch.checkpoints / "spare", ignore_errors=True)
     ended = lockstep(*ungated(batch, first, steps := len(batch.lines()) + 1), check=False)
     assert ended.returncode == 1 and f"result {first} asks to keep" in ended.stderr
     assert len(batch.lines()) == steps and len(verify(batch.out).problems) == 3
+    assert "To do without it, delete" in ended.stderr
+    for note in batch.out.glob("snapshots/*.lost"):
+        note.unlink()
+    lockstep(*ungated(batch, first, steps))
 
 
 def test_an_erase_after_a_plain_stop_does_not_claim_success(site):

@@ -128,11 +128,19 @@ class Job:
         if has_lines and not is_open:
             self.say(f"{self.out} has {self._whole()}.")
             return False
+        starts_over = self.checkpoints.last_step < 0 <= folder.last_step(self.out)
+        if starts_over and not starts.have_made(jobs, unfinished):
+            raise LockstepError(
+                f"{self.out} has results of run {unfinished}, of which {self.checkpoints.path} "
+                f"and {jobs} know nothing. If the folder has moved, replace those two with its "
+                "own. To begin at step 0, choose another folder"
+            )
         state = starts.State.make(path)
         try:
             return self._advance(packed, unfinished, state)
         except RunFailed:
             if folder.failure_of(self.out):
+                self.checkpoints.deliver_spares()
                 state.change(failed_at=folder.last_step(self.out))
             raise
 
@@ -271,11 +279,14 @@ class Job:
 
     def _whole(self) -> str:
         """What the folder of a finished run has. Raises if that is less than it should."""
+        self.checkpoints.deliver_spares()
         if failure := folder.failure_of(self.out):
             raise RunFailed(failure)
         doubts.require_none(self.out)
         if lost := snapshots.all_losses(self.out):
-            raise LockstepError(f"the run has ended, but {lost[0]}: see `lockstep verify`")
+            raise LockstepError(
+                f"the run has ended, but {lost[0]}. `lockstep verify` lists all gaps"
+            )
         provenance, steps = folder.read_provenance(self.out), folder.last_step(self.out) + 1
         if provenance and provenance.first_step:  # It began at a checkpoint from elsewhere.
             return span(range(provenance.first_step, steps))

@@ -36,6 +36,10 @@ class Checkpoints:
     def last_step(self) -> int:
         return max(map(step_of, checkpoint.saved_in(self.path)), default=-1)
 
+    @property
+    def _spares(self) -> Spares:
+        return Spares(self.path / "spare", self.out)
+
     def write(self, run: Run, pause: bool = True) -> Path:
         self._set_damaged_aside()
         try:
@@ -44,6 +48,12 @@ class Checkpoints:
             path = error.path
         checkpoint.keep_newest(self.path, KEPT, run.status().record)
         return path
+
+    def deliver_spares(self) -> None:
+        """For a job that ends its run, or reports its failure, perhaps with no last checkpoint."""
+        if self.last_step < folder.last_step(self.out):
+            with checkpoint.writing(self.path):
+                self._spares.deliver_after(self.last_step)
 
     def submit(
         self,
@@ -97,7 +107,7 @@ class Checkpoints:
 
     def _hand_on_spares(self, leader: Leader, record: RunRecord, step: int) -> None:
         earlier = [each for each in map(step_of, checkpoint.saved_in(self.path)) if each < step]
-        Spares(self.path / "spare", self.out).hand_on(leader, record, step, earlier)
+        self._spares.hand_on(leader, record, step, earlier)
 
     def _require_leads_to(self, origin: Checkpoint, jobs: Path) -> None:
         before, step = folder.read_provenance(self.out), origin.head.origin.step

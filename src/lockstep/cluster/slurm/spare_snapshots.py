@@ -30,7 +30,7 @@ class Spares:
         """For a checkpoint of the step `last`, which joins those of the `earlier` steps."""
         if not (count := record.spec.keep_on_request):
             return
-        self._deliver(record, range(max(earlier, default=-1) + 1, last + 1))
+        self._deliver(record.first_result, count, range(max(earlier, default=-1) + 1, last + 1))
         for step, [path] in snapshots.files_of(self.store).items() if self.store.is_dir() else ():
             if step + count <= min(earlier, default=-1):
                 path.unlink()
@@ -40,9 +40,15 @@ class Spares:
             if record.may_keep(step) and not self._has(step):
                 downloader.download(step, None)
 
-    def _deliver(self, record: RunRecord, new: range) -> None:
-        """Those of earlier jobs' steps, if the first result to ask is among the `new`."""
-        first, count = record.first_result, record.spec.keep_on_request
+    def deliver_after(self, checkpointed: int) -> None:
+        """For the lines beyond the newest checkpoint, when the folder gets no further one."""
+        provenance = folder.read_provenance(self.out)
+        if provenance and provenance.versions and (manifest := provenance.versions[-1].manifest):
+            new = range(checkpointed + 1, folder.last_step(self.out) + 1)
+            self._deliver(new.start, manifest.keep_on_request, new)
+
+    def _deliver(self, first: int, count: int, new: range) -> None:
+        """Those of the steps before `first`, if the next result to ask is among the `new`."""
         steps = range(first, first + count - 1)
         lines = ((step, folder.line_of(self.out, step) or b"") for step in steps)
         if (asking := next((step for step, line in lines if asks_to_keep(line)), -1)) not in new:
@@ -59,7 +65,8 @@ class Spares:
                 snapshots.note_loss(
                     target,
                     f"result {asking} asks to keep the snapshot of step {step}, "
-                    "which no earlier job has handed on",
+                    "which no earlier job has handed on. To do without it, delete "
+                    f"{folder.SNAPSHOTS}/{target.stem}.lost",
                 )
 
     def _reach(self, step: int) -> int:

@@ -102,6 +102,11 @@ def earlier(jobs: Path) -> list[State]:
     return [state for state in _all(jobs) if not _is_copy(state)]
 
 
+def have_made(jobs: Path, run: str) -> bool:
+    """Whether these starts have, or those of which they are a copy."""
+    return any(state.note.run == run for state in _all(jobs))
+
+
 def require_known_owner(jobs: Path, run: str) -> None:
     """A move to another file system looks just like a copy whose original has been renamed."""
     for state in _all(jobs):
