@@ -93,6 +93,7 @@ def test_an_error_in_the_analysis_costs_no_saved_step(site):
         failed = run_chain(batch, fails_at=5)
         assert failed.returncode == 1 and "a typo" in failed.stderr, failed.stdout + failed.stderr
     before = batch.lines()
+    assert list(batch.out.glob("snapshots/*.stopped.snapshot"))
     mended = run_chain(batch)
     assert mended.returncode == 0, mended.stdout + mended.stderr
     assert len(before) == 5 and batch.lines()[:5] == before and len(batch.lines()) == 12
@@ -441,14 +442,15 @@ def test_a_job_does_not_call_a_folder_with_missing_steps_complete(site):
 
 
 def test_a_folder_that_has_moved_without_its_checkpoints_does_not_begin_again(site):
-    assert run_chain(batch := Batch(site), steps=3).returncode == 0
+    batch = Batch(site)
+    assert run_chain(batch, steps=3).returncode == 0
     lines, moved = batch.lines(), batch.out.rename(site / "moved")
     batch.out.symlink_to(moved)
     refused = run_chain(batch)
     assert refused.returncode == 1 and f"{moved}.checkpoints and {moved}.jobs" in refused.stderr
     for suffix in (".checkpoints", ".jobs"):
         shutil.rmtree(f"{moved}{suffix}")
-        os.rename(f"{batch.out}{suffix}", f"{moved}{suffix}")
+        shutil.move(f"{batch.out}{suffix}", f"{moved}{suffix}")
     assert run_chain(batch).returncode == 0 and batch.lines()[:3] == lines
 
 

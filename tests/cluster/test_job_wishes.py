@@ -12,6 +12,7 @@ from lockstep.protocol.record import Phase
 from tests.cluster.batch import Batch
 from tests.cluster.rig import lockstep, refusal
 from tests.cluster.test_batch_job import pytestmark, site
+from tests.cluster.test_job_copies import seen
 from tests.cluster.test_job_takeovers import job
 from tests.waiting import eventually
 
@@ -133,7 +134,7 @@ def test_and_so_does_one_that_fails_the_run_in_a_takeover(site):
     )
     (site / "gate").unlink()
     with job(site, *words):
-        eventually(lambda: len(batch.lines()) > 3, 240)
+        eventually(lambda: 4 in seen(site), 240)
     (site / "gate").touch()
     failed = lockstep(*words, check=False)
     assert failed.returncode == 1 and "takes over" in failed.stdout and len(batch.lines()) == 6

@@ -20,6 +20,7 @@ class Host:
         self.speed = 1.0  # The share of its cores that other processes leave to it.
         self.clock = 1.0  # A slow CPU shows in CPU time too, so no task reveals it.
         self.load_s = 0.6  # The longest that a program takes to load.
+        self.load_error = ""  # With which every program fails to load.
         self.ailment = None  # From a task's `Code` or a `Turn`: "dies", "hangs" or "errs".
         self.drive = Drive()
         self.agent = None

@@ -1,5 +1,7 @@
 """What runs leave behind. `python -m tests.simulation --storage --seeds N` replays a seed."""
 
+import gc
+import weakref
 from collections import Counter
 from unittest import mock
 
@@ -14,6 +16,7 @@ from lockstep.protocol.record import Key, Kind, Phase
 from lockstep.vault.store.run import Run
 from tests.simulation import faults, storage
 from tests.simulation.file_system import FileSystem
+from tests.simulation.ordering import call
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
 from tests.simulation.test_draining_after_losses import ask, status_of
@@ -173,3 +176,17 @@ def test_a_home_is_replaced_while_its_run_finishes_no_step(is_drained):
             story.spawn(faults.destroy_machine(story, 0, host))
             story.clock.run_for(15)
     assert all(len(story.audit.holders(key)) >= 2 for key in storage.stored(run.record))
+
+
+def test_a_deleted_run_leaves_the_leader_s_memory_without_a_collection():
+    """The controller collects so rarely that old garbage stays for thousands of runs."""
+    story = Story(steps=3).reach(2)
+    story.wait(2)
+    run = weakref.ref(story.leader.core.leader.registry.runs[RUN])
+    gc.disable()
+    try:
+        assert call(story, client.Delete(RUN))
+        story.wait(2)
+        assert run() is None
+    finally:
+        gc.enable()

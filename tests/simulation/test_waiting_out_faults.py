@@ -13,6 +13,7 @@ from tests.simulation.disk import ROOT
 from tests.simulation.gangs import GangProgram
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
+from tests.simulation.test_backups import order
 from tests.simulation.test_last_machine import left_alone
 from tests.simulation.world import World
 
@@ -77,3 +78,32 @@ def test_of_three_machines_one_may_restart_with_the_leader_once_a_dead_one_was_l
     story.begin(faults.kill_node, 2, story.hosts[1])
     story.begin(loss, 3)
     story.run_until(lambda: story.record.phase is Phase.FINISHED, every_s=1)
+
+
+def loading(nodes, is_resumed):
+    story = Story(nodes, nodes_min=2)
+    if is_resumed:
+        story.reach(3).owners[RUN].holds = 1
+        order(story, client.Pause(RUN), Phase.PAUSED)
+        story.spawn(story.request(client.Resume(RUN)))
+    return story
+
+
+@pytest.mark.parametrize("is_resumed", [False, True], ids=["new", "resumed"])
+@pytest.mark.parametrize("nodes", [2, 4])
+def test_a_program_that_does_not_load_on_one_machine_runs_on_the_others(nodes, is_resumed):
+    story = loading(nodes, is_resumed)
+    story.hosts[0].load_error = "PermissionError: /opt/tables"
+    story.reach(15)
+    assert not story.audit.failures[RUN]
+
+
+@pytest.mark.parametrize("is_resumed", [False, True], ids=["new", "resumed"])
+@pytest.mark.parametrize("nodes", [2, 9])
+def test_one_that_loads_nowhere_fails_at_once_and_sets_no_node_aside(nodes, is_resumed):
+    story = loading(nodes, is_resumed)
+    for host in story.hosts:
+        host.load_error = "NameError: typo"
+    story.run_until(lambda: story.audit.failures[RUN], limit_s=10)
+    assert "NameError: typo" in story.audit.failures[RUN][0].error
+    assert not story.leader.core.leader.membership.barred(RUN)

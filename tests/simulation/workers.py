@@ -73,7 +73,10 @@ class Pool:
 
     def _on_loaded(self):
         if not self._stopped:
-            self._agent.tell(events.ProgramLoaded(self._run))
+            if error := self._agent.host.load_error:
+                self._agent.tell(events.ProgramFailed(self._run, error))
+            else:
+                self._agent.tell(events.ProgramLoaded(self._run))
             self._agent.wake()
 
     def _bury_all(self):

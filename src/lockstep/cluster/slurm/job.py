@@ -22,7 +22,7 @@ from lockstep.client.collect import Observer, require_finished, require_unowned
 from lockstep.client.continuing import Verdict
 from lockstep.client.leader import Leader, Unreachable
 from lockstep.client.packing import Packed, pack
-from lockstep.client.remote import Cluster
+from lockstep.client.remote import Cluster, Run
 from lockstep.cluster import launch
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.hosts import remote
@@ -237,11 +237,23 @@ class Job:
             with prints.relayed(leader, run.id, self.say):
                 record = monitor.accompany(self.observe, self.checkpoint_every_s, on_claim)
             erase = record.reach == record.published  # A lone machine may have further steps.
+            if erase:
+                state.hold(())
+            if record.spec.keep_last and record.phase is not Phase.FINISHED:
+                self._fetch_snapshot_of_stop(run)
             return record
         finally:
             if erase:
                 state.hold(())
             self._stop(step, erase)
+
+    def _fetch_snapshot_of_stop(self, run: Run) -> None:
+        """After the last checkpoint, which has the first call on the time that is left."""
+        try:
+            if not self.ending.preempted:  # It has yet to requeue itself.
+                run.fetch(self.out, snapshot_of_stop=True)
+        except (LockstepError, OSError) as error:
+            self.say(f"The last saved step is only in the checkpoint: {error}")
 
     def _name_stale(self, hosts: set[str]) -> None:
         if hosts:

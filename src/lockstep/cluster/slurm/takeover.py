@@ -181,7 +181,7 @@ def _report_new_failure(leader: Leader, run: Run, status: RunStatus, out: Path) 
         with suppress(Missing):
             failure = failure_in(_result(leader, status, record.published).line)
     if failure and _follows(leader, status, out):
-        run.fetch(out)
+        run.fetch(out, snapshot_of_stop=True)
         raise RunFailed(failure)
 
 

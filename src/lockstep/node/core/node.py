@@ -115,7 +115,7 @@ class Node:
                 self.runs[name].on_program_loaded(ranks_max, release)
                 self._report_at = 0.0
             case events.ProgramFailed(name, error) if name in self.runs:
-                self.runs[name].on_program_failed(error)
+                self.runs[name].on_program_failed(error, retry="the program")
             case events.ProgramDied(name, cause) if name in self.runs:
                 self.runs[name].story.mishap(f"the program's process {cause}", now)
                 self.runs[name].on_program_died(cause)

@@ -73,7 +73,8 @@ class RunRegistry:
     def erase(self, run: Coordinator) -> None:
         def landed(now: float) -> None:
             run.settle(now)  # Answers the requests that came meanwhile.
-            run.on_commit = lambda old, now: None  # A cycle would wait for a rare full collection.
+            # A cycle would wait for a rare full collection.
+            run.on_commit, run.planner.granted = lambda old, now: None, lambda node: None
             del self.runs[run.record.id], self.deleted[run.record.id]
 
         run.erase(landed)

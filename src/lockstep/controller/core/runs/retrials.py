@@ -53,8 +53,11 @@ class Retrials:
         if others <= {machine} and is_first and self._may_pass(node, failure):
             self._killed = failure, membership.ticked_at + _REST_S
             return None
-        self._failures.setdefault((failure.generation, machine), failure)
-        in_step = {at: each for at, each in self._failures.items() if each.step == failure.step}
+        step = max(failure.step, record.published + 1)  # A failure to load is in no step.
+        self._failures.setdefault(
+            (failure.generation, machine), structs.replace(failure, step=step)
+        )
+        in_step = {at: each for at, each in self._failures.items() if each.step == step}
         tried = {at[1] for at, each in in_step.items() if each.retry == failure.retry} | {machine}
         counts = len(tried) > 1 or len(in_step) >= _FAILURES_MAX or others <= {machine}
         if counts and not self._gang_has_tries(failure.generation):
@@ -63,7 +66,7 @@ class Retrials:
             return structs.replace(failure, error=failure.error + also * (len(tried) > 1))
         symptom = Symptom("a task keeps failing there", term_s=2 * _TERM_S)
         for name in (n for n, each in membership.up.items() if each.member.machine == machine):
-            self._barred[name] = max(failure.step, 0)
+            self._barred[name] = step
             membership.charge(name, symptom, record.id)
         return None
 
@@ -108,7 +111,7 @@ class Retrials:
             del self._barred[name]
             self._membership.health.confirm(name, record.id, record.user)
         self._failures = {
-            at: each for at, each in self._failures.items() if max(each.step, 0) > record.published
+            at: each for at, each in self._failures.items() if each.step > record.published
         }
         self._deaths = {at: e for at, e in self._deaths.items() if e.step > record.published}
 
