@@ -235,25 +235,29 @@ class Job:
             erase = False  # Until the last checkpoint, only the hosts have the last steps.
             monitor = JobMonitor(run, state, self.checkpoints, self.ending, self.say)
             with prints.relayed(leader, run.id, self.say):
-                record = monitor.accompany(self.observe, self.checkpoint_every_s, on_claim)
+                try:
+                    record = monitor.accompany(self.observe, self.checkpoint_every_s, on_claim)
+                except RunFailed:  # With saved steps that it cannot publish.
+                    self._fetch_snapshot_of_stop(run, packed)
+                    raise
             erase = record.reach == record.published  # A lone machine may have further steps.
             if erase:
                 state.hold(())
-            if record.spec.keep_last and record.phase is not Phase.FINISHED:
-                self._fetch_snapshot_of_stop(run)
+            if record.phase is not Phase.FINISHED:
+                self._fetch_snapshot_of_stop(run, packed)
             return record
         finally:
             if erase:
                 state.hold(())
             self._stop(step, erase)
 
-    def _fetch_snapshot_of_stop(self, run: Run) -> None:
+    def _fetch_snapshot_of_stop(self, run: Run, packed: Packed) -> None:
         """After the last checkpoint, which has the first call on the time that is left."""
         try:
-            if not self.ending.preempted:  # It has yet to requeue itself.
+            if packed.spec().keep_last and not self.ending.preempted:  # Or it must requeue soon.
                 run.fetch(self.out, snapshot_of_stop=True)
         except (LockstepError, OSError) as error:
-            self.say(f"The last saved step is only in the checkpoint: {error}")
+            self.say(f"The output folder gets no snapshot of the stop: {error}")
 
     def _name_stale(self, hosts: set[str]) -> None:
         if hosts:
