@@ -3,7 +3,7 @@
 import importlib
 from typing import TYPE_CHECKING, Any
 
-__version__ = "0.9.0"
+__version__ = "0.9.1"
 
 if TYPE_CHECKING:
     from lockstep.bundle.listing import input_names as input_names
