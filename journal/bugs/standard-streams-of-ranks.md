@@ -11,4 +11,4 @@
 **Tasks had the same fault.** All of a run's processes now print into a pipe, which a thread of the agent copies into the log. A worker locks the pipe for each line, since a full pipe splits one of over 4 kB. The tests are in `tests/worker/test_prints.py`.
 The fork server could not do the copying: it may have no thread, and would block itself while the program loads.
 
-**Cost.** As on a terminal, a task cannot seek in its standard output, or `fsync` it.
+**Cost.** A pipe is [not quite a file](standard-output-is-no-file.md).

@@ -20,3 +20,9 @@ A filter could leave the run's process group, but nothing would then learn how i
 
 **Cost.** A stop can take 30 s longer. After its node is killed, a run with a filter other than `cat`, `tee` or a shell fails until the marker is removed, even if that filter flushes each line.
 Before Linux 6.15, a filter that is killed counts as finished if its rank has waited for it.
+
+**Workers.** A child of `multiprocessing` holds both ends of its queue, so it never sees an end. Its file gets a marker while it rests, and has read since it last wrote.
+That misses one that has written part of what it got. Marking every worker's file would fail each resume of a pool with a log, and a signal that makes it flush can land within a compressor.
+
+**Still open.** That worker, and a library's own buffer within the rank, such as a `gzFile`. Both have tests that are expected to fail.
+To a launcher, such a file looks like one that is written with plain system calls. Standing in for zlib's calls would need a lock around each of a dozen, and would serve one library.

@@ -139,8 +139,9 @@ def test_an_inline_rank_may_work_on_after_its_loop(tmp_path, loop, rest):
     assert len((tmp_path / "out/results.jsonl").read_text().splitlines()) == 1
 
 
-def test_but_it_may_not_wait_for_one_that_has_left(tmp_path):
-    ended = run_inline(
-        tmp_path, "while step := rank.begin_step()", "MPI.COMM_WORLD.Recv(np.ones(1))"
-    )
+@pytest.mark.parametrize("wait", ["Recv(np.ones(1))", "Barrier()"])
+def test_but_it_may_not_wait_for_one_that_has_left(tmp_path, wait):
+    rest = f"(MPI.COMM_WORLD.{wait}, (HERE / 'passed').touch())"
+    ended = run_inline(tmp_path, "while step := rank.begin_step()", rest)
+    assert not (tmp_path / "passed").exists()
     assert work.LEFT_ALONE.format(1) in ended.stderr

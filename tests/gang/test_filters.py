@@ -1,5 +1,6 @@
 """What a rank sends through a pipe arrives in its file, or the run fails."""
 
+import contextlib
 import gzip
 import re
 import signal
@@ -10,6 +11,7 @@ from pathlib import Path
 import pytest
 
 import lockstep
+from lockstep.worker.gang import filters
 from tests.gang.programs import compiled, gang
 from tests.waiting import eventually
 
@@ -95,6 +97,16 @@ def test_a_filter_without_a_buffer_may_be_killed(cluster, tmp_path):
     assert (tmp_path / "log").read_text().split() == [*"0123"]
 
 
+def test_another_run_may_start_from_a_step_of_one_whose_filter_still_works(tmp_path):
+    owner = filters.Filters("one", "launcher", lambda path: path)
+    with (tmp_path / "log.gz").open("wb") as file:
+        with subprocess.Popen("gzip", stdin=subprocess.PIPE, stdout=file) as child:
+            owner.follow([child.pid], [])
+            assert owner.marked
+            filters.require_finished("other", owner.marked)
+    owner.unmark()
+
+
 def test_a_compiled_program_s_filter_finishes(cluster, tmp_path):
     pytest.importorskip("mpi4py")
     body = f"""FILE *pipe = popen("gzip >> {tmp_path}/log.gz", "w");
@@ -137,3 +149,65 @@ def test_ctrl_c_lets_a_filter_in_the_working_folder_finish(tmp_path):
     subprocess.run(command, check=True)
     assert steps_in(out / "written/log.gz") == {0, 1, 2, 3}
     assert [each.name for each in (out / "written").iterdir()] == ["log.gz"]
+
+
+QUEUES = """
+import multiprocessing
+def write(queue):
+    with open(HERE / "log", "a") as log:
+        for number in iter(queue.get, None):
+            print(*[number] * {words}, file=log, flush={flushes})
+def main(rank):
+    queue = multiprocessing.Queue()
+    (child := multiprocessing.Process(target=write, args=[queue])).start()
+    for step in rank.steps():
+        while step.number == 3 and not rank.first_step:
+            time.sleep(1)
+        queue.put(step.number), time.sleep(0.1)
+        while queue.qsize() or Path(f"/proc/{{child.pid}}/stat").read_text().split()[2] != "S":
+            time.sleep(0.01)
+        step.save("x", 0)
+    queue.put(None), child.join()
+"""
+
+
+def stopped_and_resumed(cluster, folder, code):
+    run = cluster.submit(gang(folder, code, ranks=1, steps=4, mpi=False))
+    eventually(lambda: run.status().record.saved == 2)
+    run.cancel()
+    run.resume()
+    run.wait()
+
+
+def test_a_worker_that_holds_a_saved_step_s_lines_fails_the_run(cluster, tmp_path):
+    with pytest.raises(lockstep.RunFailed, match="log may lack output"):
+        stopped_and_resumed(cluster, tmp_path, QUEUES.format(words=1, flushes=False))
+
+
+def test_a_worker_that_flushes_does_not(cluster, tmp_path):
+    stopped_and_resumed(cluster, tmp_path, QUEUES.format(words=1, flushes=True))
+    assert (tmp_path / "log").read_text().split() == [*"0123"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows what it holds")
+def test_a_worker_that_writes_part_of_each_step_is_noticed(cluster, tmp_path):
+    with contextlib.suppress(lockstep.RunFailed):
+        stopped_and_resumed(cluster, tmp_path, QUEUES.format(words=9999, flushes=False))
+        assert (tmp_path / "log").read_text().split().count("2") == 9999
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing lists its buffers")
+def test_what_a_library_holds_in_a_buffer_of_its_own_is_noticed(cluster, tmp_path):
+    code = """
+    import ctypes
+    def main(rank):
+        (zlib := ctypes.CDLL("libz.so.1")).gzopen.restype = ctypes.c_void_p
+        file = ctypes.c_void_p(zlib.gzopen(bytes(HERE / "log.gz"), b"a"))
+        for step in rank.steps():
+            time.sleep(999 * (step.number == 3 and not rank.first_step))
+            zlib.gzputs(file, b"%d " % step.number), step.save("x", 0)
+        zlib.gzclose(file)
+    """
+    with contextlib.suppress(lockstep.RunFailed):
+        stopped_and_resumed(cluster, tmp_path, code)
+        assert steps_in(tmp_path / "log.gz") == {0, 1, 2, 3}

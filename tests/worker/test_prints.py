@@ -3,6 +3,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 import lockstep
 
 PROGRAM = """
@@ -52,3 +54,33 @@ def test_opening_a_standard_stream_by_name_erases_no_line(tmp_path):
     program = PROGRAM.replace("500", "3").replace("line)", 'line, file=open("/dev/stdout", "w"))')
     lines = re.sub("no end\n?", "", printed_by(program, tmp_path)).splitlines()
     assert {*lines} == {f"partition {p} line {line}" for p in range(16) for line in range(3)}
+
+
+@pytest.mark.parametrize(
+    "stream",
+    [
+        "sys.stdout.buffer",
+        pytest.param(
+            "sys.stdout",
+            marks=pytest.mark.xfail(strict=True, raises=lockstep.RunFailed, reason="it is a pipe"),
+        ),
+    ],
+)
+def test_a_task_can_treat_its_standard_output_as_a_file(tmp_path, stream):
+    talk = f"""import os, sys, numpy as np
+    before = sys.stdout.tell()
+    print("line", flush=True), os.fsync(sys.stdout), os.fdatasync(2)
+    assert sys.stdout.tell() == before + 5
+    np.arange(3).tofile({stream}, sep="-"), np.array([b"bytes"]).tofile(sys.stdout.buffer)
+"""
+    program = re.sub(r"for line.*\n.*\n", lambda _: talk, PROGRAM).replace("=16", "=1")
+    assert printed_by(program, tmp_path).replace("no end", "").split() == ["line", "0-1-2bytes"]
+
+
+def test_a_thread_s_long_lines_stay_whole_beside_a_subprocess(tmp_path):
+    talk = """import subprocess, threading
+    (thread := threading.Thread(target=lambda: [print("x" * 9000) for _ in range(300)])).start()
+    subprocess.run("for n in `seq 9000`; do echo y; done", shell=True), thread.join()
+"""
+    program = re.sub(r"for line.*\n.*\n", lambda _: talk, PROGRAM).replace("=16", "=4")
+    assert {*re.sub("no end\n?", "", printed_by(program, tmp_path)).split()} == {"x" * 9000, "y"}

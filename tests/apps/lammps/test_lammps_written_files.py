@@ -1,7 +1,10 @@
 """What a script writes arrives whole and under its own path, or its step fails."""
 
 import csv
+import gzip
+import os
 import resource
+import shutil
 from pathlib import Path
 
 import pytest
@@ -217,6 +220,19 @@ def run(tmp_path):
         return differential.differences(expected, found)
 
     return run
+
+
+def test_a_step_whose_gzip_is_killed_is_tried_again(tmp_path, monkeypatch):
+    (fake := tmp_path / "gzip").write_text(
+        f'#!/bin/sh\n[ "$LOCKSTEP_GANG_FOLDER" ] && mkdir {tmp_path}/died 2>&- && kill -9 $$\n'
+        f'exec {shutil.which("gzip")} "$@"\n'
+    )
+    fake.chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+    comparing.load(tmp_path, f"{NVE}; run 10; dump 1 all atom 5 d.gz; run 20", ranks=1)
+    lockstep.run(tmp_path / "run.toml", out=tmp_path / "out", **CLUSTER).wait()
+    assert (tmp_path / "died").exists()
+    assert gzip.decompress((tmp_path / "out/whole/d.gz").read_bytes()).count(b"TIMESTEP") == 5
 
 
 def test_nothing_stays_of_two_failed_steps(run, tmp_path):

@@ -24,6 +24,8 @@ from lockstep.protocol.gang import FINISHING_S
 from lockstep.worker import orphans
 
 _UNBUFFERED = {b"cat", b"tee", b"sh", b"dash", b"bash"}
+_FILELESS_S = 2.0  # For filters that write no file, and may just ignore the end of their input.
+_LINES = (stat.S_IFIFO, stat.S_IFSOCK)
 _SETTLING_S, _NAP_S, _POLL_S = 1.0, 0.0005, 0.01
 _PIDFD_INFO, _PIDFD_GET_INFO, _PIDFD_INFO_EXIT = struct.Struct("=Q52xi"), 0xC040FF0B, 8
 _STARTED, _WAIT_STATUS = slice(19, 20), 49  # In `stat`, behind the name.
@@ -32,7 +34,7 @@ _SHELLS_SIGNALS = 128  # A shell adds that to the signal which has ended its com
 _UNFINISHED = (
     "{file} may lack output of saved steps. A program that a rank fed through a pipe was writing "
     "it, and did not end in order when the ranks stopped. To go on all the same, remove {marker} "
-    "and resume. A pipe that is closed in each step cannot lose output"
+    "and resume. Nothing can be lost if each step closes the pipe, and waits for that program"
 )
 
 
@@ -81,13 +83,30 @@ class _Filter:
         return 0
 
 
+class _Worker(NamedTuple):
+    """A helper that shares a pipe with its rank, as in `multiprocessing`. It sees no end of it."""
+
+    files: set[Path]
+    traffic: list[bytes]  # Its counts of bytes read and written.
+    holds_some: bool = False  # It has read since it last wrote, and then come to rest.
+
+    def later(self, pid: int) -> "_Worker":
+        now = _traffic(pid)
+        if not now or (_is_busy(pid) and now[1] == self.traffic[1]):
+            return self
+        has_written = now[1] != self.traffic[1]
+        holds_some = not has_written and (self.holds_some or now[0] != self.traffic[0])
+        return _Worker(self.files, now, holds_some)
+
+
 class Filters:
     """Those of one launcher."""
 
-    def __init__(self, name: str, kept_as: Callable[[Path], Path | None]) -> None:
+    def __init__(self, run: str, name: str, kept_as: Callable[[Path], Path | None]) -> None:
         """`kept_as` says where the user finds a file, if it lasts."""
-        self._name, self._kept_as = name, kept_as
+        self._run, self._name, self._kept_as = run, name, kept_as
         self._filters: dict[int, _Filter] = {}
+        self._workers: dict[int, _Worker] = {}
         self._markers: dict[Path, int] = {}  # By file: the descriptor that holds the lock.
         self._cut_off: set[Path] = set()  # The files of those that have failed.
 
@@ -125,7 +144,7 @@ class Filters:
         while not (is_settled := self._look(roots, programs)) and time.monotonic() < until:
             time.sleep(_NAP_S)
         are_empty = is_settled and all(each.is_unbuffered for each in self._filters.values())
-        files = set() if are_empty else self._files()
+        files = self._held_by_workers() | (set() if are_empty else self._files())
         for file in self._markers.keys() - files:
             self._unmark(file)
         for file in files - self._markers.keys():
@@ -134,14 +153,22 @@ class Filters:
     def finish(self, pause: Callable[[float], object]) -> bool:
         """Once all that fed them is dead. Returns whether they have ended in order."""
         orphans.signal_trees(self.pids, signal.SIGCONT)
-        until = time.monotonic() + FINISHING_S
+        until = time.monotonic() + (FINISHING_S if self._files() else _FILELESS_S)
         while self.pids and time.monotonic() < until:
             pause(_POLL_S)
         return not any(each.is_alive() or each.has_failed() for each in self._filters.values())
 
+    def look_at_workers(self) -> None:
+        """Just before they are killed."""
+        self._workers = {pid: each.later(pid) for pid, each in self._workers.items()}
+
     def unmark(self) -> None:
-        for file in [*self._markers]:
+        for file in self._markers.keys() - self._held_by_workers():
             self._unmark(file)
+
+    def _held_by_workers(self) -> set[Path]:
+        paths = (path for each in self._workers.values() if each.holds_some for path in each.files)
+        return {*filter(None, map(self._kept_as, paths))}
 
     def _files(self) -> set[Path]:
         return {*filter(None, map(self._kept_as, self.paths))}
@@ -152,16 +179,23 @@ class Filters:
         helpers = _helpers(roots, programs)
         theirs = (os.getpid(), *programs) if helpers else ()
         inherited = {each for pid in theirs for each, _ in _descriptors(pid)}
+        shared = {each[1:] for each in inherited if each.fd > 2}
+        workers, self._workers = self._workers, {}
         for pid in helpers:
-            is_busy = _status(pid)[:1] in ([b"R"], [b"D"])
-            own = {each.fd: mode for each, mode in _descriptors(pid) if each not in inherited}
+            is_busy, opened = _is_busy(pid), dict(_descriptors(pid))
+            own = {each.fd: mode for each, mode in opened.items() if each not in inherited}
+            written = (fd for fd, mode in own.items() if stat.S_ISREG(mode) and fd != 2)
+            files = {fd: path for fd in written if (path := _written_at(pid, fd))}
             known = before.pop(pid) if pid in before and before[pid].is_alive() else None
             if not (known or any(_is_input(pid, *each) for each in own.items())):
+                lines = (each for each, mode in opened.items() if stat.S_IFMT(mode) in _LINES)
+                if files and any(each[1:] in shared for each in lines) and (now := _traffic(pid)):
+                    worker = workers[pid].later(pid) if pid in workers else _Worker(set(), now)
+                    self._workers[pid] = worker._replace(files={*files.values()})
                 continue
             each = self._filters[pid] = known or _Filter(pid)
             each.is_unbuffered = _read(pid, "comm").strip() in _UNBUFFERED
-            written = (fd for fd, mode in own.items() if stat.S_ISREG(mode) and fd != 2)
-            each.files = {fd: path for fd in written if (path := _written_at(pid, fd))}
+            each.files = files
             each.has_begun |= not is_busy or bool(each.files)
             is_settled &= not is_busy or (each.has_begun and not each.is_unbuffered)
         for pid, each in before.items():
@@ -181,16 +215,20 @@ class Filters:
             self._markers[file] = fd
             with contextlib.suppress(OSError):
                 fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                os.write(fd, self._run.encode())
 
     def _unmark(self, file: Path) -> None:
         self._marker_of(file).unlink(missing_ok=True)
         os.close(self._markers.pop(file))
 
 
-def require_finished(marked: Iterable[tuple[bytes, bytes]]) -> None:
+def require_finished(run: str, marked: Iterable[tuple[bytes, bytes]]) -> None:
     """Before ranks go on from a step. The launcher of that step may still be ending."""
     until = time.monotonic() + FINISHING_S + _SETTLING_S
     for file, marker in ([*map(os.fsdecode, each)] for each in sorted(marked)):
+        with contextlib.suppress(OSError):  # This run is from a checkpoint of one that goes on.
+            if _may_be_held(marker) and Path(marker).read_text() not in ("", run):
+                continue
         while _may_be_held(marker) and time.monotonic() < until:
             time.sleep(_POLL_S)
         if Path(marker).exists():
@@ -239,6 +277,14 @@ def _written_at(pid: int, fd: int) -> Path | None:
         link = Path(f"/proc/{pid}/fd/{fd}")
         return link.readlink() if link.lstat().st_mode & stat.S_IWUSR else None
     return None
+
+
+def _is_busy(pid: int) -> bool:
+    return _status(pid)[:1] in ([b"R"], [b"D"])
+
+
+def _traffic(pid: int) -> list[bytes]:
+    return _read(pid, "io").splitlines()[:2]
 
 
 def _status(pid: int) -> list[bytes]:

@@ -108,8 +108,9 @@ class Launcher:
         An inline run has no `agent`, and keeps the user's own process and working folder.
         """
         assert first.launch is not None
+        run = agent.bundle.absolute().parent.parent.name if agent else ""  # Its folder's name.
         if not first.launch.is_trial:
-            require_finished(unfinished_in(first.launch.states))
+            require_finished(run, unfinished_in(first.launch.states))
         self.selector = selectors.PollSelector()  # Each key's data is the function to call.
         self._tell = agent.tell if agent else lambda news: None
         self.departures = Departures(self._tell)
@@ -130,7 +131,7 @@ class Launcher:
         self._children: list[_Child] = []
         self._orphans = orphans.Orphans() if agent else None
         self._working: WorkingFolder | None = None
-        self._filters = Filters(f"{first.launcher} {first.launch.node}", self._kept_as)
+        self._filters = Filters(run, f"{first.launcher} {first.launch.node}", self._kept_as)
         if agent:
             spare = self._scratch.path / f"working-{first.launch.node}"
             self._working = WorkingFolder(
@@ -179,6 +180,7 @@ class Launcher:
         if not self._agent:  # Only those ranks lack the preloaded library.
             for pid in self._pids():
                 remove_segments(pid)
+        self._filters.look_at_workers()
         filters = self._filters.pids
         orphans.kill_children(self._pids(), filters)
         if self._orphans:
@@ -214,14 +216,15 @@ class Launcher:
         roots = self._orphans.beside(self._pids())
         roots.update(pid for pid, each in parked.items() if each.has_children)
         self._filters.follow(roots, {each.program for each in parked.values()})
-        reports[0].has_filters = bool(self._filters.known)
+        reports[0].has_filters = bool(self._filters.known or self._filters.marked)
         if marked := self._filters.marked:
             pieces = {at: piece for each in reports for at, piece in (each.pieces or {}).items()}
             for piece in pieces.values():
                 piece[UNFINISHED] = mark(marked)
 
     def _finish_filters(self) -> None:
-        if self._working and self._filters.known and self._filters.finish(self._pass_on):
+        is_due = self._filters.known or self._filters.marked
+        if self._working and is_due and self._filters.finish(self._pass_on):
             with contextlib.suppress(OSError, Clash):  # Then its marker stays.
                 self._working.keep_files(self._filters.paths)
                 self._filters.unmark()

@@ -177,6 +177,8 @@ void lockstep_mpi_drain(void *library) {
     dladdr(barrier, &found);
     void *numbered = (void *)(strstr(found.dli_fname, "mpi_abi") ? 0x101L : 0x44000000L);
     void *world = dlsym(library, "ompi_mpi_comm_world") ?: numbered;
-    barrier(world);
-    barrier(world);
+    static void *own;  // On it, no barrier of the program can answer.
+    if (!own) ((int (*)(void *, void *))dlsym(library, "PMPI_Comm_dup"))(world, &own);
+    barrier(own);
+    barrier(own);
 }

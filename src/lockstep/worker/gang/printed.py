@@ -4,6 +4,8 @@ import contextlib
 import os
 import selectors
 
+from lockstep.worker import prints
+
 _TAIL_BYTES = 2000
 
 
@@ -32,9 +34,7 @@ class Printed:
             if not (data := os.read(self._ours, 1 << 20)):  # All that a pipe can hold.
                 self._selector.unregister(self._ours)
             self._tail = (self._tail + data)[-_TAIL_BYTES:]
-            with contextlib.suppress(OSError):  # A full disk costs only the lines.
-                while data:
-                    data = data[os.write(self._stream, data) :]
+            prints.write(self._stream, data)
 
     def last_words(self) -> str:
         self.pass_on()

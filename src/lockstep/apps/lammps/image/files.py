@@ -7,6 +7,7 @@ import os
 import re
 import shlex
 import shutil
+import signal
 import tempfile
 from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path, PurePath
@@ -255,6 +256,8 @@ class Files:
         libc.setvbuf(handle, None, _UNBUFFERED, 0)  # Frees its buffer.
         close = libc.pclose if stream.program else libc.fclose
         status = int(close(ctypes.c_void_p(self._originals.pop(address))))
+        if stream.program:
+            _share_fate(os.waitstatus_to_exitcode(status) if status > 0 else 0)
         if status and stream.writes:
             why = f"`{stream.program.strip()}` has failed" if stream.program else None
             self._note_failure(stream.name, why)
@@ -560,6 +563,13 @@ class Files:
         ctypes.memmove(address, original, STREAM_BYTES)
         self._streams[address], self._originals[address] = stream, original
         return address
+
+
+def _share_fate(code: int) -> None:
+    """If something has killed a rank's gzip, the step is tried again, as if it had hit the rank."""
+    killer = -code if code < 0 else code - 128  # The shell adds that.
+    if killer in (signal.SIGKILL, signal.SIGTERM) and "LOCKSTEP_GANG_FOLDER" in os.environ:
+        os.kill(os.getpid(), signal.SIGKILL)
 
 
 def _changed_start(before: bytes, now: bytes) -> bytes:
