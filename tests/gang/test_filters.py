@@ -99,11 +99,10 @@ def test_a_filter_without_a_buffer_may_be_killed(cluster, tmp_path):
 
 def test_another_run_may_start_from_a_step_of_one_whose_filter_still_works(tmp_path):
     owner = filters.Filters("one", "launcher", lambda path: path)
-    with (tmp_path / "log.gz").open("wb") as file:
-        with subprocess.Popen("gzip", stdin=subprocess.PIPE, stdout=file) as child:
-            owner.follow([child.pid], [])
-            assert owner.marked
-            filters.require_finished("other", owner.marked)
+    command = "exec gzip > log.gz"
+    with subprocess.Popen(command, shell=True, stdin=subprocess.PIPE, cwd=tmp_path) as child:
+        eventually(lambda: owner.follow([child.pid], []) or owner.marked)
+        filters.require_finished("other", owner.marked)
     owner.unmark()
 
 
