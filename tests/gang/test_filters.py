@@ -48,7 +48,7 @@ def steps_in(path):
     return {*map(int, gzip.decompress(path.read_bytes()).split())}
 
 
-@pytest.mark.parametrize("command", ["gzip >> log.gz", "sort | gzip | cat >> log.gz"])
+@pytest.mark.parametrize("command", ["gzip >> log.gz", "(sort; sleep 1) | gzip | cat >> log.gz"])
 def test_a_filter_finishes_when_its_rank_is_killed(cluster, tmp_path, command):
     struck(cluster, tmp_path, "os.kill(os.getpid(), 9)", command).wait()
     assert steps_in(tmp_path / "log.gz") == {0, 1, 2, 3}

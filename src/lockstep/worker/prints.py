@@ -73,7 +73,7 @@ def _lacks_room(fd: int, nbytes: int) -> bool:
     return unread > 0 and unread + nbytes > fcntl.fcntl(fd, fcntl.F_GETPIPE_SZ) // 4
 
 
-def _sparing_prints(sync: Callable[[Any], None]) -> Callable[[Any], None]:
+def _sparing_prints(sync: Callable[[Any], None]) -> Callable[..., None]:
     """A pipe cannot be synced, and the log behind it never is."""
 
     @functools.wraps(sync, assigned=("__name__", "__qualname__", "__doc__"))
