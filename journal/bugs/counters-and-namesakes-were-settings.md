@@ -6,6 +6,6 @@
 
 **Cause.** A class that a setter names counted with all its attributes. An assignment counted for every module with a variable of that name.
 
-**Fix.** An attribute that its class counts up is no setting. A text counts by an assignment only if the user's code spells it, or assigns it through that module's name or an alias.
+**Fix.** An attribute that its class counts up is no setting. Nor is a text that a module's loop has left, or that differs between two fresh imports, unless the user's code spells it or assigns it through that module's name. A first version dropped any other text too, and an independent test lost a setting with `lib = other; lib.unit = text`. Comparing imports alone missed SciPy's, which they often agree on.
 
 **Test.** `test_a_counter_half_a_cache_and_a_namesake_are_no_settings` in `tests/bundle/test_no_setting_is_dropped.py`.

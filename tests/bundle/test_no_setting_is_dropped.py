@@ -250,6 +250,14 @@ class Engine:
         self._scale = x
         self._is_open = True
         return self
+    def weigh(self, x):
+        self._scale = x
+        return self
+    def refine(self, x):
+        if x != self._scale:
+            self._scale = x
+            self.rebuild()
+    def rebuild(self): self._grid = range(self._scale)
     def hold(self, x): _held[0] = x
     @classmethod
     def share(cls, x): cls._shared = x
@@ -294,32 +302,26 @@ def hidden(tmp_path, monkeypatch):
     return lambda setting: found(tmp_path, script.format(setting))
 
 
-@pytest.mark.parametrize(
-    "setting",
-    [
-        *(
-            "prefer(2)",
-            "echo(2)",
-            "swap('x', 2)",
-            "engine.scale(2)",
-            "UNIT; other.engine.factor = 2",
-        ),
-        *("Engine().hold(2)", "Engine.share(2)"),
-        *(pytest.param(each, marks=UNSEEN) for each in ("in_c(2)", "registry().scale(2)")),
-    ],
-)
+KEPT = "prefer(2)", "echo(2)", "swap('x', 2)", "engine.weigh(2)", "UNIT; other.engine.factor = 2"
+KEPT += "Engine().hold(2)", "Engine.share(2)"
+LOST = "in_c(2)", "engine.scale(2)", "registry().weigh(2)"
+
+
+@pytest.mark.parametrize("setting", [*KEPT, *(pytest.param(each, marks=UNSEEN) for each in LOST)])
 def test_so_does_one_that_a_library_hides(hidden, setting):
     assert hidden(setting) == [2, 0, False]
 
 
-@pytest.mark.parametrize("use", ["Names.new()", "remember(3, len)", "UNIT; send.name = 1"])
+@pytest.mark.parametrize(
+    "use", ["Names.new()", "remember(3, len)", "engine.refine(3)", "UNIT; send.name = 1"]
+)
 def test_a_counter_half_a_cache_and_a_namesake_are_no_settings(hidden, tmp_path, use):
     hidden(use)
     assert b"library_settings" not in (tmp_path / "node" / MANIFEST_NAME).read_bytes()
 
 
 def test_a_text_arrives_although_the_script_does_not_spell_it(hidden, tmp_path):
-    hidden("UNIT; other.UNIT = 'REAL'.lower()")
+    hidden("UNIT; lib = other; lib.UNIT = 'REAL'.lower()")
     assert b"'real'" in (tmp_path / "node" / MANIFEST_NAME).read_bytes()
 
 

@@ -5,6 +5,7 @@ it is meant to be set: it is a context variable, is named for settings, or has a
 user's code assigns it. See journal/library-settings.md.
 """
 
+import ast
 import contextlib
 import dis
 import functools
@@ -87,7 +88,9 @@ def changed(packages: Collection[str], code: str) -> Values:
         if type(value) is str and value not in code and not is_marked:
             # `self.name = ...` does not set a variable `name` that a module's loop has left.
             owners = "|".join([re.escape(module.rpartition(".")[2]), *aliases, r"[])]"])
-            return module in modules and bool(re.search(rf"({owners})\.{name}\b", code))
+            is_unset = not re.search(rf"({owners})\.{name}\b", code)
+            if is_unset and fresh.get(at) not in (None, ours[at]) and _varies(at, fresh[at]):
+                return False
         if keys and type(spaces[module][name]) is threading.local:
             return module in modules and (
                 keys[0] in named or bool(_HOLDER.search(f"{name} {keys}"))
@@ -104,6 +107,17 @@ def changed(packages: Collection[str], code: str) -> Values:
     found = {at: value for at, value in ours.items() if unit(at) in differing}
     kept = {at: value for at, value in kept.items() if json.loads(at)[0] in modules}
     return _whole_and_plain(groups, kept, unkept, code) | found
+
+
+def _varies(at: str, once: str) -> bool:
+    """Whether an import may leave another value, as by a set's order or by its process's id."""
+    module, name = root = json.loads(at)
+    with contextlib.suppress(OSError, TypeError, SyntaxError):
+        body = ast.parse(inspect.getsource(sys.modules[module])).body
+        in_loops = (node for each in body if isinstance(each, ast.For) for node in ast.walk(each))
+        if any(type(n) is ast.Name and (n.id, type(n.ctx)) == (name, ast.Store) for n in in_loops):
+            return True
+    return bool(_fresh(json.dumps([[*map(str, sys.path)], [root]]))[1].get(at) != once)
 
 
 def _whole_and_plain(

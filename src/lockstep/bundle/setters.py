@@ -1,7 +1,6 @@
 """Finds where a library's functions and methods keep the arguments that the user's code gives."""
 
 import ast
-import builtins
 import dis
 import functools
 import inspect
@@ -17,6 +16,7 @@ Place = tuple[str, ...]
 Spaces = Mapping[str, dict[str, Any]]
 
 _STORES = {"STORE_GLOBAL", "STORE_SUBSCR", "STORE_ATTR"}
+_PURE = {"abs", "bool", "float", "int", "isinstance", "len", "list", "max", "min", "str", "tuple"}
 
 
 def places(spaces: Spaces, called: Collection[str], assigned: Collection[str]) -> list[list[Place]]:
@@ -26,8 +26,10 @@ def places(spaces: Spaces, called: Collection[str], assigned: Collection[str]) -
     ]
     instances: dict[int, list[Place]] = {}  # By each of their classes.
     for at, value in variables:
-        for kind in type.__getattribute__(type(value), "__mro__"):
-            instances.setdefault(id(kind), []).append(at)
+        kinds = type.__getattribute__(type(value), "__mro__")
+        if not any("__setattr__" in vars(kind) for kind in kinds[:-1]):
+            for kind in kinds:
+                instances.setdefault(id(kind), []).append(at)
     found: list[list[Place]] = []
     for at, value in variables:
         if type(value) is FunctionType and at[1] in called:
@@ -61,13 +63,13 @@ def _written(function: object, owners: list[Place]) -> Iterator[list[Place]]:
         code, module = function.__code__, function.__globals__.get("__name__", "")
         shared = [(module, *path) for path in _kept(code) if path[0] not in code.co_varnames]
         own = [path[1:] for path in _kept(code) if path[0] in code.co_varnames]
-        for owner in owners if own and owners else [None]:
-            yield [*shared, *((*owner, *path) for path in own if owner)]
+        for owner in owners if own else [()]:
+            yield [*shared, *((*owner, *path) for path in own)]
 
 
 @functools.cache
 def _kept(code: CodeType) -> list[tuple[str, ...]]:
-    """Nothing if it also stores what it has looked up or counted, as a cache does."""
+    """Nothing if it may change anything else, since that would not travel with them."""
     steps = [*dis.get_instructions(code)]
     if _STORES.isdisjoint(each.opname for each in steps):
         return []
@@ -78,21 +80,34 @@ def _kept(code: CodeType) -> list[tuple[str, ...]]:
         return []
     given, shared = {*inspect.getargs(code).args}, {s.argval for s in steps if "GLOBAL" in s.opname}
     first, paths = code.co_varnames[: min(code.co_argcount, 1)], list[tuple[str, ...]]()
-    for node in ast.walk(tree):
-        if not (isinstance(node, ast.Assign | ast.AnnAssign | ast.AugAssign) and node.value):
-            continue
-        for target in node.targets if isinstance(node, ast.Assign) else [node.target]:
-            path = _path_of(target)
-            if not (path and (path[0] in shared or (path[0] in first and path[1:]))):
-                continue
-            parts = [*ast.walk(node.value)]
-            read = {each.id for each in parts if isinstance(each, ast.Name)}
-            looks_up = any(isinstance(each, ast.Attribute | ast.Subscript) for each in parts)
-            if looks_up or isinstance(node, ast.AugAssign) or read - given - vars(builtins).keys():
+    raised = {id(n) for each in ast.walk(tree) if type(each) is ast.Raise for n in ast.walk(each)}
+    for node in (each for each in ast.walk(tree) if id(each) not in raised):
+        match node:
+            case ast.Call(ast.Name(name)) if name in _PURE:
+                pass
+            case ast.Call() | ast.AugAssign() | ast.Delete() | ast.With() | ast.For():
                 return []
-            paths += [path] * bool(read & given)  # A constant is a flag.
+            case ast.NamedExpr() | ast.Import() | ast.ImportFrom():
+                return []
+            case ast.Assign(_, value) | ast.AnnAssign(_, _, ast.expr() as value):
+                for target in node.targets if isinstance(node, ast.Assign) else [node.target]:
+                    path = _path_of(target)
+                    if isinstance(target, ast.Name) and target.id not in shared:
+                        continue
+                    is_seen = path and (path[0] in shared or path[0] in first)
+                    if not (is_seen and _is_made_of(value, given)):
+                        return []
+                    paths.append(path)
     mangled = {name[name.index("__") :]: name for name in code.co_names if "__" in name}
     return [tuple(mangled.get(name, name) for name in path) for path in paths]
+
+
+def _is_made_of(value: ast.expr, arguments: set[str]) -> bool:
+    """Unlike a flag, or what a cache has looked up."""
+    parts = [*ast.walk(value)]
+    read = {each.id for each in parts if isinstance(each, ast.Name)} - _PURE
+    looks_up = any(isinstance(each, ast.Attribute | ast.Subscript) for each in parts)
+    return bool(read) and read <= arguments and not looks_up
 
 
 def _path_of(target: ast.expr) -> tuple[str, ...]:
