@@ -49,6 +49,8 @@ _REPLACED = {
     **{name: name for name in ("gzwrite", "gzflush")},
     "omp_get_max_threads": "max_threads",
     **dict.fromkeys(("omp_set_num_threads", "__cxa_atexit", "MPI_Comm_free"), "nothing"),
+    # LAMMPS calls it while other plans still use what it frees, and our heap clears that.
+    **dict.fromkeys(("fftw_cleanup_threads", "fftwf_cleanup_threads"), "nothing"),
 }
 _WRAPPED = {f"GOMP_{name}": name for name in ("parallel", "barrier", "loop_end")}
 _MPI_REPLACED = {
