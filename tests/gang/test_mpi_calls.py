@@ -1,5 +1,6 @@
 """Rarer calls of MPI work, or are refused by name."""
 
+import subprocess
 import sys
 
 import pytest
@@ -45,3 +46,22 @@ def test_a_name_cannot_be_published(hosts, tmp_path, mpi):
     body = 'MPI_Publish_name("service", MPI_INFO_NULL, "port");'
     with pytest.raises(lockstep.RunFailed, match=r"cannot call .*MPI_Publish_name"):
         hosts.submit(compiled(tmp_path, body + STEPS, mpi)).wait()
+
+
+@pytest.mark.skipif(not OPEN_MPI, reason="LOCKSTEP_TEST_OPEN_MPI names no installation")
+@pytest.mark.parametrize(
+    ("body", "said"), [("", b"3\n"), ("if (rank) abort(); MPI_Finalize();", b"")]
+)
+def test_a_child_starts_open_mpi_after_an_inline_gang(body, said, tmp_path):
+    """As the one does that rehearses a further LAMMPS script."""
+    code = f"""import contextlib, ctypes, os, pathlib, signal, lockstep
+from lockstep.bundle import loading
+program = loading.load(pathlib.Path("{compiled(tmp_path, body + STEPS, OPEN_MPI)}"))
+with contextlib.suppress(lockstep.ProgramError):
+    print(len([*lockstep.run_inline(program)]), flush=True)
+if not (child := os.fork()):
+    signal.alarm(120)
+    mpi = ctypes.CDLL("{OPEN_MPI}/lib/libmpi.so.40", ctypes.RTLD_GLOBAL)
+    os._exit(mpi.MPI_Init(None, None) or mpi.MPI_Finalize())
+assert os.waitpid(child, 0)[1] == 0"""
+    assert subprocess.check_output([sys.executable, "-c", code]) == said

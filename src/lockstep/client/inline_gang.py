@@ -12,6 +12,7 @@ from lockstep.protocol import work
 from lockstep.protocol.gang import Launch, Piece, joined
 from lockstep.protocol.layout import pack_indices
 from lockstep.worker.gang.launcher import Launcher
+from lockstep.worker.gang.pmix import Pmix
 
 
 def snapshots(program: Program, board: Board) -> Generator[dict[int, Piece], None, None]:
@@ -22,7 +23,10 @@ def snapshots(program: Program, board: Board) -> Generator[dict[int, Piece], Non
     launch = Launch(owners, ["localhost"], 0, 0, states, partitions)
     turn = work.Turn(name, 0, True, False, launch, ranks, [*map(board.seat, ranks)])
     attach = work.Attach(board.source, 0, -1)
-    with contextlib.closing(Launcher(lambda: program, attach, turn, bytes)) as launcher:
+    with contextlib.ExitStack() as stack:
+        stack.callback(Pmix.end)
+        launcher = Launcher(lambda: program, attach, turn, bytes)
+        stack.callback(launcher.close)
         for turn.step in range(-1, program.steps):
             if isinstance(reply := launcher.turn(turn), work.Raised):
                 raise ProgramError(f"the gang failed in step {max(turn.step, 0)}:\n{reply.error}")

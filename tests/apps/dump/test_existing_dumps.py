@@ -1,11 +1,13 @@
 """A dump's frames are measured as the run that wrote them was."""
 
+import numpy as np
 import pytest
 from click.testing import CliRunner
 
 import lockstep
 from lockstep.apps.dump import program
 from lockstep.cli import main
+from tests.apps.analysis.test_invariance import frame_of
 from tests.client.test_steering import MELT
 
 TABLE = "[analysis]\nwidth = 48\nheight = 48\nrdf_distance = 2.4\nneighbour_distance = 1.3\n"
@@ -68,3 +70,14 @@ def test_render_draws_one_frame_as_the_run_of_the_dump_does(live, tmp_path):
     words = ["render", folder / "plain.dump", folder / "again.toml", "--step", 1, "-o", tmp_path]
     CliRunner().invoke(main, [*map(str, words)], catch_exceptions=False)
     assert (tmp_path / "frame-000001.png").read_bytes() == frame
+
+
+@pytest.mark.xfail(strict=True, raises=lockstep.LockstepError, reason="it cannot have more steps")
+def test_a_run_that_a_result_has_ended_can_go_on(tmp_path):
+    (tmp_path / "a.dump").write_text(frame_of(np.eye(3), (9, 9, 9)) * 7)
+    (tmp_path / "mine.py").write_text("def f(step): return {'run_ended': step == 0}")
+    path, out = tmp_path / "run.toml", tmp_path / "out"
+    for more, steps in (("measure = 'mine.py:f'", 5), ("", 7)):
+        path.write_text(f"app = 'dump'\ninput = 'a.dump'\nunits = 'lj'\n{TABLE}{more}")
+        lockstep.run(path, out=out, nodes=2, cores=1, virtual_cores=True).wait()
+        assert len((out / "results.jsonl").read_text().splitlines()) == steps

@@ -264,3 +264,13 @@ def test_a_variable_may_read_the_clock_if_it_is_only_printed(use, script):
     assert run(script(text))[-1]["t.txt"].count(b"\n") == 4
     with pytest.raises(lockstep.ProgramError, match="`cpu` is not supported"):
         build({"input": str(script(text + use))})
+
+
+def test_a_file_that_is_named_like_a_number_or_a_printed_word_does_not_travel(script, tmp_path):
+    for name in ("300", "e", "1.44", "warm"):
+        script("", name)
+    script("5", "2")
+    start = f'{CRYSTAL}fix p all print 5 "warm $(step)"\ntimestep $(dt/2)\n'
+    script(f"{start}run 1\nvariable n file 2\nrun $n")
+    identity = loading.load(script('app = "lammps"\ninput = "in.test"', "run.toml")).identity
+    assert [key for key in identity if key.startswith("file ")] == ["file 2"]

@@ -10,7 +10,7 @@ from benchmarks.lammps import differential
 from lockstep.apps.lammps import build, stepping
 from lockstep.apps.lammps.spread import translator
 from tests.apps.lammps import comparing
-from tests.apps.lammps.styles import FLUID, NVE
+from tests.apps.lammps.styles import FLUID, IONS, NVE
 from tests.apps.lammps.test_lammps_on_one_node import CLUSTER
 
 pytest.importorskip("lammps")
@@ -104,3 +104,12 @@ def test_each_system_of_a_script_has_its_own_distances(tmp_path):
     lockstep.run(tmp_path / "run.toml", out=tmp_path / "out", **CLUSTER).wait()
     lines = (tmp_path / "out/results.jsonl").read_text().splitlines()
     assert [json.loads(each)["mean_coordination"] for each in lines] == [12, 12, 4]
+
+
+def test_pppm_is_set_up_again_for_a_further_run(tmp_path):
+    """A build with FFTW's threads then reads memory that it has freed. The wheel has no FFTW."""
+    script = f"{IONS}; pair_style lj/cut/coul/long 2.2; pair_coeff * * 1 1; kspace_style pppm 1e-4"
+    program = comparing.load(tmp_path, f"{script}; kspace_modify mesh 24 24 24; run 5; run 5")
+    *_, last = lockstep.run_inline(program)
+    wanted = differential.unbroken(tmp_path / "in.test").thermo
+    assert last["TotEng"] == pytest.approx(wanted["TotEng"], rel=1e-9)

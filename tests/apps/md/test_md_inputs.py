@@ -71,6 +71,11 @@ UNWRAPPED_WITH_FLAGS = f"""{HEAD}ITEM: ATOMS id type xsu ysu zsu ix iy iz vx vy 
 5 2 2.25 0.25 0.5 2 0 0 0 0 -1
 9 1 0.75 -0.25 -0.25 0 -1 -1 0.5 0 0
 """
+MIXED = f"""{HEAD}ITEM: ATOMS id type x xu ys iy z zu vx vy vz
+70 1 0.0 0.0 0.125 0 2.5 2.5 0 0.25 0
+5 2 0.0 8.0 0.25 0 3.0 3.0 0 0 -1
+9 1 2.0 2.0 0.75 -1 3.5 1.5 0.5 0 0
+"""
 FULL = (
     DATA.replace("# atomic", "# full")
     .replace("70 1 0", "70 1 1 0.0 0")
@@ -94,6 +99,7 @@ FORMS = {
     "dump": DUMP,
     "scaled dump": SCALED,
     "unwrapped dump with flags": UNWRAPPED_WITH_FLAGS,
+    "dump whose axes differ in form": MIXED,
     "second frame": DUMP.replace("2.5", "2.75") + DUMP,
     "rounded tilt": DATA.replace("\nMasses", "0 1e-15 0 xy xz yz\n\nMasses"),
     "zero tilt": DUMP.replace(
@@ -164,7 +170,7 @@ def test_every_form_gives_the_same_atoms(tmp_path, form, saved):
         ("LammpS RestartT\0\1\0\0\0", "", "", "input is binary.*restart2data"),
         (DUMP, "9 1", "5 1", "line 12: an earlier atom has the same id"),
         (DUMP, "pp pp pp", "pp pp pf", "line 5: the box needs three boundaries"),
-        (DUMP, " zu", " z", "line 9: the dump has no column 'zu'"),
+        (DUMP, " zu", " c_z", "line 9: the dump has no column 'zu'"),
         (FORMS["zero tilt"], "0 8 0", "0 8 1", "line 5: the box is tilted"),
         (XYZ, "0 0 0 8", "0 0 1 8", "line 2: the box is tilted"),
         (XYZ, "Origin", 'pbc="T T N" Origin', "line 2: pbc needs T or F"),

@@ -34,6 +34,7 @@ for _ in range(8):
 _IMMEDIATE = re.compile(rf"\$\({_NESTED}\)")
 _VARIABLE = re.compile(r"\$\{(\w+)\}|\$(\w)")
 _IS_FILE = re.compile(rf"\bis_file\(({_NESTED})\)")
+_ONLY_NUMBERS = re.compile(rf"({_ANY}/)?[-+.\d{_NUMBER}][-+. \deE{_NUMBER}]*")
 _ENTERS = re.compile(r"\bshell\s+cd\b")
 _WRITERS = re.compile(r"write_\w+|dump(_modify)?|restart|log")
 _SETTING_CLOCK = ("reset_timestep", "clear", "read_restart", "read_dump")
@@ -123,7 +124,11 @@ class FileNames(Struct):
     def read(self, lines: Iterable[Line] | None = None) -> Patterns:
         """By the whole script, or by `lines` and all that they may lead to."""
         commands = [*self._reach(lines)]
-        read = self._patterns(word for each in commands for word in _read_by(each))
+        sure, guessed = (
+            self._patterns(w for e in commands if _takes_files(e) == kind for w in _read_by(e))
+            for kind in (True, False)
+        )
+        read = sure | {each for each in guessed if not _ONLY_NUMBERS.fullmatch(each)}
         removed = self._patterns(word for each in commands for word in _removed_by(each))
         # Any file of a series may become its newest, once others are removed.
         thinned = {each for each in read if _NEWEST in each and removed.overlaps(Patterns([each]))}
@@ -297,10 +302,17 @@ def _read_by(words: list[str]) -> list[str]:
             return names
         case ["variable", _, "file" | "atomfile", name]:
             return [name]
+        case ["fix", _, _, "print", *_]:
+            return []
         case [command, *_] if command in _WITHOUT_FILES or _WRITERS.fullmatch(command):
             return []
     outputs = _after_keywords(words) if words[0] == "fix" else []
     return [word for word in words[not words[0].startswith("$") :] if word not in outputs]
+
+
+def _takes_files(words: list[str]) -> bool:
+    """Among the arguments of any other command, a number is taken for no file's name."""
+    return bool(re.match(r"read_|include|jump|molecule|variable|shell|\$", words[0]))
 
 
 def _removed_by(words: list[str]) -> list[str]:

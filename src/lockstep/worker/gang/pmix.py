@@ -52,6 +52,7 @@ class Pmix:
     """It starts threads, so the ranks must have been forked. Each node counts as a host."""
 
     _exists = False
+    _serving: "Pmix | None" = None
 
     def __init__(
         self,
@@ -93,11 +94,19 @@ class Pmix:
         place = bytes(folder)
         own = {b"pmix.hname": (b"node%d" % node, _STRING), b"pmix.srvr.tmpdir": (place, _STRING)}
         self._call("server_init", self._upcalls, *self._infos(own))
+        Pmix._serving = self
         job = self._maps(owners) | dict.fromkeys((b"pmix.tmpdir", b"pmix.nsdir"), (place, _STRING))
         for key in (b"pmix.job.size", b"pmix.univ.size", b"pmix.max.size"):
             job[key] = byref(c_uint32(len(owners))), _UINT32
         local = sum(each == node for each in owners)
         self._call("server_register_nspace", self._job, local, *self._infos(job), None, None)
+
+    @classmethod
+    def end(cls) -> None:
+        """After an inline gang. A later child would inherit the server, and hang in `MPI_Init`."""
+        if server := cls._serving:
+            cls._serving = None
+            server._library.PMIx_server_finalize()
 
     def connect(self, rank: int) -> dict[str, str]:
         """A rank's environment variables."""

@@ -45,8 +45,7 @@ def read_dump(text: Text, frame: int) -> Frame:
     if label == len(names) - 1 or wanted.intersection(names[-1:]):
         table.require_ending(always_ends_lines=True)
 
-    def vector(form: str) -> list[int] | None:
-        keys = [form.format(axis) for axis in "xyz"]
+    def vector(keys: list[str]) -> list[int] | None:
         if not any(key in names for key in keys):
             return None
         if missing := [key for key in keys if key not in names]:
@@ -54,14 +53,12 @@ def read_dump(text: Text, frame: int) -> Frame:
         return [names.index(key) for key in keys]
 
     places: dict[str, Any] = {to: names.index(key) for key, to in _SCALARS.items() if key in names}
-    places |= {"name": label, "image": vector("i{}"), "velocity": vector("v{}")}
-    wrapped, unwrapped = ["{}", "{}s"], ["{}u", "{}su"]
-    forms = wrapped + unwrapped if places["image"] else unwrapped + wrapped
-    if (form := next((each for each in forms if vector(each)), None)) is None:
+    keys = _coordinates(names)
+    places |= {"name": label, "position": vector(keys), "velocity": vector(["vx", "vy", "vz"])}
+    if places["position"] is None:
         raise text.error(
             "the dump has no positions: x y z, xs ys zs, xu yu zu or xsu ysu zsu", line
         )
-    places |= {"position": vector(form), "image": places["image"] if form in wrapped else None}
 
     def parse(rows: Rows) -> Columns:
         elements = Names()
@@ -71,12 +68,27 @@ def read_dump(text: Text, frame: int) -> Frame:
             readers[label] = elements.__getitem__
         values = rows.table(len(names), readers)
         columns = {key: values[:, at] for key, at in places.items() if at is not None}
-        if "s" in form:
-            columns["position"] = box[0] + columns["position"] * (box[1] - box[0])
+        for axis, key in enumerate(keys):
+            if "s" in key:
+                low, high = box[:, axis]
+                columns["position"][:, axis] = low + columns["position"][:, axis] * (high - low)
+            if "u" not in key and (image := f"i{key[0]}") in names:
+                images = columns.setdefault("image", np.zeros((len(values), 3)))
+                images[:, axis] = values[:, names.index(image)]
         return columns | {"names": elements}
 
     known = {"units": units, "boundary": boundary, "numbered": label is None or "type" in names}
     return Frame(text.name, box, batches(table, parse), known=known)
+
+
+def _coordinates(names: list[str]) -> list[str]:
+    """For each axis the column that tells most. A missing one is named like the others."""
+    found: dict[str, str] = {}
+    for axis in "xyz":
+        forms = ("", "s", "u", "su") if f"i{axis}" in names else ("u", "su", "", "s")
+        if present := [form for form in forms if axis + form in names]:
+            found[axis] = present[0]
+    return [axis + found.get(axis, next(iter(found.values()), "")) for axis in "xyz"]
 
 
 def _frames(text: Text) -> Iterator[_Frame]:
