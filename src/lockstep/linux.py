@@ -177,6 +177,15 @@ def private_bytes(pid: int) -> int:
     return 0
 
 
+def written_bytes(pid: int) -> int:
+    """Of a process and all that it has started, also those that have ended and were waited for."""
+    total = int(Path(f"/proc/{pid}/io").read_text().partition("wchar:")[2].split()[0])
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # It has ended.
+            total += sum(written_bytes(int(n)) for n in (thread / "children").read_text().split())
+    return total
+
+
 def current_cpu() -> int:
     return int(_libc.sched_getcpu())
 

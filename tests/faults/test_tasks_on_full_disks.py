@@ -1,6 +1,7 @@
 """A task that finds its node's disk full waits for room, as Lockstep's own writes do."""
 
 import contextlib
+import re
 import threading
 import time
 
@@ -56,7 +57,6 @@ program = lockstep.Program(
 @pytest.mark.parametrize(
     "simulate", ["tasks", "lockstep.Gang(main, mpi=False)"], ids=["tasks", "gang"]
 )
-@pytest.mark.xfail(strict=True, reason="the task may have filled the disk itself")
 def test_a_run_whose_own_write_meets_a_full_disk_goes_on_when_there_is_room(tmp_path, simulate):
     sandbox.mount_small_disk(disk := tmp_path / "disk", 128 << 20)
     (path := tmp_path / "sim.py").write_text(
@@ -75,6 +75,20 @@ def test_a_run_whose_own_write_meets_a_full_disk_goes_on_when_there_is_room(tmp_
         eventually(lambda: "is full" in run.status().reason)
         (disk / "filler").unlink()
         assert [result["x"][0] for result in run] == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize(
+    "simulate", ["tasks", "lockstep.Gang(main, mpi=False)"], ids=["tasks", "gang"]
+)
+def test_a_run_that_fills_the_disk_itself_fails_with_its_error(tmp_path, simulate):
+    sandbox.mount_small_disk(disk := tmp_path / "disk", 128 << 20)
+    runaway = "while number == 2: (folder / 'disk/log').open('ab', 0).write(bytes(1 << 20))"
+    program = PROGRAM.format(folder=str(tmp_path), simulate=simulate)
+    (path := tmp_path / "sim.py").write_text(re.sub(r"np\.save.*", runaway, program))
+    (tmp_path / "full").touch()
+    with LocalCluster(tmp_path / "state", 2, 1, virtual=True, data=disk) as local:
+        run = lockstep.Cluster(Leader(local.access, 120)).submit(path, nodes_min=2)
+        assert "No space left" in eventually(lambda: run.status().record.error, 100)
 
 
 def test_a_keeper_with_no_room_for_the_record_does_not_refuse_a_submit(tmp_path):

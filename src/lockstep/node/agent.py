@@ -184,6 +184,10 @@ class Agent:
                 self._peers.send(effect.peer, effect.message)
             case effects.CarryHalos():
                 self._halos.connect(effect)
+            case effects.AskVault(vault.Check(failure) as check) if failure and failure.has_inputs:
+                if (pool := self._pools.get(failure.run)) and not failure.is_end:
+                    check.may_await_room = pool.disk_use.is_slight()
+                self._vault.ask(check)
             case effects.AskVault():
                 self._vault.ask(effect.request)
             case effects.ToController():
@@ -231,6 +235,7 @@ class Agent:
         host = Host(self._config, self._node, self._rows, self._core_locks, self._tasks, self._wake)
         try:
             self._pools[start.run] = (virtual_pool if self._config.virtual else Pool)(host, start)
+            self._tasks.create_task(asyncio.to_thread(self._pools[start.run].disk_use.look))
         except OSError as error:
             died = events.ProgramDied(start.run, f"could not be started ({error})")
             self._node.handle(died, time.monotonic())
@@ -280,6 +285,8 @@ class Agent:
         while True:
             await asyncio.sleep(_WEIGH_EVERY_S)
             self._private_bytes = {run: pool.private_bytes() for run, pool in self._pools.items()}
+            for pool in list(self._pools.values()):  # In a thread, since the disk may hang.
+                await asyncio.to_thread(pool.disk_use.look)
 
     async def _keep_house(self) -> None:
         watchdog = Watchdog()

@@ -32,6 +32,7 @@ from lockstep.node.core.scheduling.ready_queue import (
     Unfolding,
     WorkerLease,
 )
+from lockstep.node.disk_use import DiskUse
 from lockstep.protocol import work
 from lockstep.protocol.arena import Source
 from lockstep.protocol.environment import OF_TASKS
@@ -142,6 +143,7 @@ class Pool:
                 stdout=log,
                 stderr=log,
             )
+        self.disk_use = DiskUse(host.config.data, self._server.pid)
         self._forks = connection.dup()
         self._link = Link(_FROM_SERVER, self._on_server, self._on_server_closed)
         host.tasks.create_task(children.attach(self._link, connection))

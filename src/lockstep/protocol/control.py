@@ -251,6 +251,7 @@ class Fatal(Message, frozen=True):
     retry: str = ""  # If the machine may be to blame: what failed, in the same words on any other.
     needs_bytes: int = 0  # If it was refused memory: what its blocks would have taken.
     is_kill: bool = False  # Its process was killed, and has not crashed.
+    lacks_room: bool = False  # Others have filled the disk. The node is `Broken` once it has room.
 
 
 class Mishap(Message, frozen=True):

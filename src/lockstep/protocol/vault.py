@@ -97,6 +97,7 @@ class Check(Message):
     """
 
     failure: Fatal | None = None
+    may_await_room: bool = False  # The run has not filled the disk, so a full one excuses it too.
 
 
 class Append(Message):
@@ -153,6 +154,12 @@ class Cause(StrEnum):
     ALTERED = "altered"  # A block in memory, or a program's file, has changed since it was made.
     UNREACHABLE = "unreachable"
     INVALID = "invalid"  # A bundle that no disk could unpack.
+    FULL = "full"  # For a `Check` that may await room. It takes a while, so ask again at once.
+
+
+def floor_bytes(total_bytes: int) -> int:
+    """A disk with less room than this takes no pieces."""
+    return min(256 << 20, total_bytes // 16)
 
 
 class Failed(Message):

@@ -138,8 +138,8 @@ class Service:
                 threads.spawn(
                     _do_chores, [(functools.partial(_verify, run(request.run), request), respond)]
                 )
-            case messages.Check(failure):
-                threads.spawn(_do_chores, [(lambda: self._check(failure), respond)])
+            case messages.Check(failure, may_await_room):
+                threads.spawn(_do_chores, [(lambda: self._check(failure, may_await_room), respond)])
             case messages.Append(name, log_name, data):
                 self._logging.put((lambda: _append(run(name), log_name, data), respond))
             case messages.KeepTerm(term):
@@ -163,7 +163,9 @@ class Service:
             repair.tend(run)
         self._stir()
 
-    def _check(self, failure: Fatal | None) -> Reply:
+    def _check(self, failure: Fatal | None, may_await_room: bool) -> Reply:
+        if failure and may_await_room and self._disk.space.keeps_waiting(failure.run):
+            return Failed(Cause.FULL)
         self._disk.check()
         for run in self._disk.runs() if failure else ():
             blamed = failure and run.id == failure.run and run.latest

@@ -541,8 +541,16 @@ class Run:
     def on_checked(self, failure: Fatal, reply: vault.Reply) -> None:
         if failure not in self._failures:
             return
+        excused = structs.replace(failure, lacks_room=True)
+        if isinstance(reply, vault.Failed) and reply.cause is vault.Cause.FULL:
+            self._announce(excused)
+            self._out.append(AskVault(vault.Check(failure)))
+            return
         self._failures.remove(failure)
-        if isinstance(reply, vault.Done):
+        if isinstance(reply, vault.Done) and excused in self._news:
+            cause = f"had a full disk when {failure.error.splitlines()[0].rstrip(':'):.200}"
+            self._announce(Broken(self.record.id, failure.generation, cause=cause, is_outside=True))
+        elif isinstance(reply, vault.Done):
             self._announce(failure)
         else:
             self._announce(Broken(self.record.id, failure.generation))

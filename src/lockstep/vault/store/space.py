@@ -7,13 +7,13 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from lockstep.file_system import REPLACE, FileSystem
+from lockstep.protocol.vault import floor_bytes
 from lockstep.vault.rules import Urgency
 from lockstep.vault.util import threads
 from lockstep.vault.util.batch_pool import RETRY_S
 from lockstep.vault.util.files import is_full
 from lockstep.vault.util.meter import Meter
 
-_FLOOR_BYTES_MAX = 256 << 20
 _BALLAST_BYTES = 2 << 20
 _FULL_FOR_S = 1.0
 """Writes that wait try again more often than this."""
@@ -34,7 +34,7 @@ class Space:
         self._refused_at = -math.inf
         self._starved_at: dict[str, float] = {}
         self.volume = fs.volume(folder)
-        self._floor = min(_FLOOR_BYTES_MAX, fs.usage(folder)[0] // 16)
+        self._floor = floor_bytes(fs.usage(folder)[0])
 
     @property
     def full(self) -> bool:
@@ -88,6 +88,13 @@ class Space:
                     raise
             self.refuse(run, Urgency.ESSENTIAL)
             threads.sleep(RETRY_S)
+
+    def keeps_waiting(self, run: str) -> bool:
+        """For a task, whose writes are not ours. Waits a little if there is no room for it."""
+        if is_short := self.free_bytes() < self._floor:
+            self.refuse(run, Urgency.OLDEST)
+            threads.sleep(_FULL_FOR_S / 2)
+        return is_short
 
     def lay_ballast(self) -> None:
         if self.full or self._fs.exists(self._ballast):

@@ -324,6 +324,8 @@ class Coordinator:
 
     def _on_fatal(self, node: str, message: Fatal, now: float) -> None:
         record = self.record
+        if self._retrials.excuses(message):
+            return
         if memory.may_fit_alone(message, node, record, self._membership.workers()):
             self._generation.needs_bytes = max(self._generation.needs_bytes, message.needs_bytes)
             self._leave(f"{node} has too little memory left for it")

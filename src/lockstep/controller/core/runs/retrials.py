@@ -39,6 +39,10 @@ class Retrials:
         what = self._untried.error.partition("\n")[0].rstrip(":")
         return f"waiting for a second machine to try again, since {what}"
 
+    def excuses(self, failure: Fatal) -> bool:
+        """Not if the step has failed without an excuse: it may have filled a shared disk."""
+        return failure.lacks_room and all(e.step != failure.step for e in self._failures.values())
+
     def judge(self, node: str, failure: Fatal, record: RunRecord) -> Fatal | None:
         """Returns the failure if it counts. Otherwise the run must recover without the machine."""
         if not (failure.retry and record.phase.active) or failure.step > record.last_step:
