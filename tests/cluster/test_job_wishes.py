@@ -3,11 +3,14 @@
 import json
 import shutil
 import signal
+import subprocess
 
 import pytest
 
 from lockstep import connect, kept_steps, verify
 from lockstep.client import checkpoint
+from lockstep.cluster import daemon
+from lockstep.cluster.hosts import remote
 from lockstep.protocol.record import Phase
 from tests.cluster.batch import Batch
 from tests.cluster.rig import lockstep, refusal
@@ -147,7 +150,9 @@ def test_a_job_fails_if_a_snapshot_that_was_asked_for_is_gone(site):
     ended = lockstep(*ungated(batch, first, steps := len(batch.lines()) + 1), check=False)
     assert ended.returncode == 1 and f"result {first} asks to keep" in ended.stderr
     assert len(batch.lines()) == steps and len(verify(batch.out).problems) == 3
-    assert "To do without it, delete" in ended.stderr
+    assert "To do without it, delete" in ended.stderr and "fetch" not in refusal(
+        "verify", batch.out
+    )
     for note in batch.out.glob("snapshots/*.lost"):
         note.unlink()
     lockstep(*ungated(batch, first, steps))
@@ -158,3 +163,12 @@ def test_an_erase_after_a_plain_stop_does_not_claim_success(site):
     lockstep("cluster", "start", *state, "--data", site / "data", "--stand-in")
     lockstep("cluster", "stop", *state)
     assert "nothing is erased" in refusal("cluster", "stop", *state, "--erase")
+
+
+def test_a_job_without_a_path_hands_the_shell_s_on_and_needs_none_for_its_step(site, monkeypatch):
+    script = lockstep("cluster", "sbatch").stdout.rpartition("exec ")[0] + "exec env"
+    assert "\nPATH=/" in "\n" + subprocess.check_output(
+        ["/bin/bash", "-c", script], env={}, text=True
+    )
+    monkeypatch.setattr(daemon, "spawn", lambda command, log: command)
+    assert remote.begin_slurm_step("", ["n1"], site, site / "log", [])[-3] == "/bin/sh"

@@ -14,6 +14,7 @@ from lockstep.client.logs import saved_logs
 from lockstep.client.remote import Run, connect
 from lockstep.cluster import daemon
 from lockstep.cluster.local import prints
+from lockstep.cluster.slurm import job_lock
 from lockstep.errors import LockstepError
 from lockstep.output import doubts, folder, ownership, snapshots
 from lockstep.output.verify import verify
@@ -50,9 +51,9 @@ def verify_command(out: Path, as_json: bool) -> None:
             f"{out} may hold wrong numbers: compute those steps again, from an earlier snapshot"
         )
     if verdict.problems and (folder.read_gaps(out) or snapshots.losses(out)):
-        raise LockstepError(
-            f"{out} is incomplete: if the nodes come back with their disks, fetch again"
-        )
+        advice = ": if the nodes come back with their disks, fetch again"
+        is_over = job_lock.has_ended(out)  # A job takes its cluster with it.
+        raise LockstepError(f"{out} is incomplete{'' if is_over else advice}")
     if verdict.problems:
         raise LockstepError(
             f"{out} is damaged: if the nodes' disks still hold the run, remove the lines of "

@@ -82,7 +82,7 @@ def begin_slurm_step(
     if "--oom-kill-step" in call(["srun", "--help"])[1]:
         outlast_a_host.append("--oom-kill-step=0")
     srun = ["env", "SLURM_OOM_KILL_STEP=0", *_srun(names), *outlast_a_host]
-    return daemon.spawn([*srun, "sh", "-c", script], log)
+    return daemon.spawn([*srun, "/bin/sh", "-c", script], log)  # The job may have no PATH.
 
 
 def slurm_job() -> int:

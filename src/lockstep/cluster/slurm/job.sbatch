@@ -13,5 +13,7 @@
 #SBATCH --requeue
 #SBATCH --open-mode=append
 
+export PATH  # With --export=NONE, only the shell has one.
+
 # Slurm sends a job's signals to this process alone, so Lockstep must take its place.
 exec @LOCKSTEP@ cluster job "$@"
