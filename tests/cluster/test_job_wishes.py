@@ -150,7 +150,8 @@ def test_a_job_fails_if_a_snapshot_that_was_asked_for_is_gone(site):
     ended = lockstep(*ungated(batch, first, steps := len(batch.lines()) + 1), check=False)
     assert ended.returncode == 1 and f"result {first} asks to keep" in ended.stderr
     assert len(batch.lines()) == steps and len(verify(batch.out).problems) == 3
-    assert "To do without it, delete" in ended.stderr and "fetch" not in refusal(
+    assert "To do without it, delete" in ended.stderr
+    assert "fetch" not in refusal(
         "verify", batch.out
     )
     for note in batch.out.glob("snapshots/*.lost"):
