@@ -151,9 +151,7 @@ def test_a_job_fails_if_a_snapshot_that_was_asked_for_is_gone(site):
     assert ended.returncode == 1 and f"result {first} asks to keep" in ended.stderr
     assert len(batch.lines()) == steps and len(verify(batch.out).problems) == 3
     assert "To do without it, delete" in ended.stderr
-    assert "fetch" not in refusal(
-        "verify", batch.out
-    )
+    assert "fetch" not in refusal("verify", batch.out)
     for note in batch.out.glob("snapshots/*.lost"):
         note.unlink()
     lockstep(*ungated(batch, first, steps))
