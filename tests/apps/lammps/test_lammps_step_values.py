@@ -111,5 +111,5 @@ def test_pppm_is_set_up_again_for_a_further_run(tmp_path):
     script = f"{IONS}; pair_style lj/cut/coul/long 2.2; pair_coeff * * 1 1; kspace_style pppm 1e-4"
     program = comparing.load(tmp_path, f"{script}; kspace_modify mesh 24 24 24; run 5; run 5")
     *_, last = lockstep.run_inline(program)
-    wanted = differential.unbroken(tmp_path / "in.test").thermo
-    assert last["TotEng"] == pytest.approx(wanted["TotEng"], rel=1e-9)
+    unbroken = comparing.load(tmp_path, f"{script}; kspace_modify mesh 24 24 24; run 10")
+    assert last["TotEng"] == pytest.approx(next(lockstep.run_inline(unbroken))["TotEng"], rel=1e-9)
