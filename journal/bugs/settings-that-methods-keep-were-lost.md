@@ -11,6 +11,8 @@ A first version allowed flags and calls. An independent test broke it with `if n
 Only the places that it writes are compared with a fresh import, and they travel together, if all are plain and a fresh import has their holders. A first version lacked that condition, and would have written into pint's lazy registry. Nothing is refused by this rule.
 With ordinary use of 22 libraries, among them PyYAML, tqdm, pint, pandas and SymPy, it found nothing, even with every one of their names taken as called.
 
+Independent tests then found two more. An attribute of an object that the script imports by its name, such as SymPy's `global_parameters`, now travels if it is plain. A class whose `set` the script calls as a statement, such as Astropy's `default_cosmology`, is compared, and a difference is refused.
+
 **Not built.** Having the nodes run the script's statements would reach compiled code too. But nothing tells `np.save(...)`, `torch.set_num_threads(8)` or `wandb.init()` from a setting, nor which branches ran. Comparing a step in the script's process with one in a fresh process would run the user's tasks at each submission, and a step is only a sample.
 
 **Open.** A method that does more than keep its argument. State in compiled code without a getter, and in an object that no module holds directly, as pint's registry is.

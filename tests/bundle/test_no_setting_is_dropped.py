@@ -265,6 +265,11 @@ class Engine:
     @factor.setter
     def factor(self, x): self._scale = float(x)
 engine, _registries, _key, _value = Engine(), [Engine()], 0, None
+class Turbine(Engine): pass
+class Cosmos:
+    _model = None
+    @classmethod
+    def set(cls, name): cls._model = Base()
 def registry(): return _registries[0]
 def remember(key, value):
     global _key, _value
@@ -286,7 +291,7 @@ class Loader(Base):
 RC = Loader()
 def state():
     factors = _held[0] * _table["x"] * engine._scale * Engine._shared * _in_c.value
-    factors *= registry()._scale
+    factors *= registry()._scale * vars(Turbine).get("_shared", 1)
     return [Loader.readers["int"](factors), len(_memo), hasattr(engine, "_is_open")]
 """
 UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a cache")
@@ -303,7 +308,8 @@ def hidden(tmp_path, monkeypatch):
 
 
 KEPT = "prefer(2)", "echo(2)", "swap('x', 2)", "engine.weigh(2)", "UNIT; other.engine.factor = 2"
-KEPT += "Engine().hold(2)", "Engine.share(2)"
+KEPT += "Engine().hold(2)", "Engine.share(2)", "Turbine.share(2)"
+KEPT += ("UNIT; from other import engine; engine._scale = 2",)
 LOST = "in_c(2)", "engine.scale(2)", "registry().weigh(2)"
 
 
@@ -318,6 +324,28 @@ def test_so_does_one_that_a_library_hides(hidden, setting):
 def test_a_counter_half_a_cache_and_a_namesake_are_no_settings(hidden, tmp_path, use):
     hidden(use)
     assert b"library_settings" not in (tmp_path / "node" / MANIFEST_NAME).read_bytes()
+
+
+def test_what_a_class_is_told_to_set_is_refused_if_it_cannot_travel(hidden):
+    with pytest.raises(AssertionError, match=r"has set other.Cosmos._model"):
+        hidden("UNIT; other.Cosmos.set('flat')")
+
+
+def test_a_counter_that_a_run_has_stored_makes_no_other_version(tmp_path, monkeypatch):
+    (installed := tmp_path / "site-packages").mkdir()
+    (installed / "other.py").write_text(HIDING)
+    monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
+    script = """
+import json, msgspec, other
+packed = pack(program(lambda _: other.state()))
+def is_same(*place):
+    stored = {"library_settings": {"*": {json.dumps(place): "3"}}, "meaning": "by those"}
+    return packed.is_same_program("", msgspec.structs.replace(packed.manifest, **stored))
+assert is_same("other", "Names", "_Names__count") and is_same("other", "name")
+assert not is_same("other", "UNIT")
+send(program(lambda _: 1))
+"""
+    assert found(tmp_path, script) == 1
 
 
 def test_a_text_arrives_although_the_script_does_not_spell_it(hidden, tmp_path):

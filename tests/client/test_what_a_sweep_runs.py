@@ -7,7 +7,6 @@ import pytest
 
 import lockstep
 from lockstep.cluster.local import sweep as sweeps
-from lockstep.output import sweep as stored
 from tests.bundle.test_same_program_everywhere import python
 from tests.client import growing
 from tests.client.growing import column
@@ -136,8 +135,8 @@ def test_a_member_that_is_only_listed_needs_the_same_program_too(tmp_path):
         file.write_text(growing.write(file, 1, gain).read_text() + last_line)
         return lockstep.sweep(file, {"rate": rates}, **options)
 
+    assert sweep([2], 1, "typo")[0].error
     assert [bool(each.error) for each in sweep([1, 3], 1, "assert rate != 3")] == [False, True]
-    stored.add_members(tmp_path / "out", {"rate=2": {"rate": 2}})  # As a Ctrl-C leaves it.
     waiting, mended = sweep([2, 3], 100)
     assert "has another program" in waiting.error and not waiting.out.exists()
     assert column(mended.out) == [300]

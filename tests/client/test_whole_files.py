@@ -90,8 +90,10 @@ def test_deleted_parts_never_cost_the_whole_file(tmp_path, caplog):
 def test_steps_that_are_computed_again_leave_it(tmp_path):
     for data in (b"one", b"two", b"three"):
         append(tmp_path, data)
+    (own := tmp_path / "whole/r/sub/notes.txt").touch()
     with Output(tmp_path) as output:
         moved = output.move_aside(1)
+    assert own.exists()
     assert append(tmp_path, b"2").read_bytes() == b"one2"
     assert (moved.path / "whole/r/sub/a.txt").read_bytes() == b"onetwothree"
 

@@ -56,11 +56,13 @@ def changed(packages: Collection[str], code: str) -> Values:
     aliases = [rf"\b{name}" for name in re.findall(r"\bas (\w+)", code)]
     written = {name: _written_by_setters(space, called) for name, space in spaces.items()}
     named = assigned.union(*written.values())
+    statements = re.findall(r"(?m)(?:^|;) *[\w.]*?(\w+)\.(\w+)\(", code)
+    told = {owner for owner, method in statements if _SETTER.match(method)} - named
     for name, space in spaces.items():
         for key, value in space.items():
             kind = type(value)
             if issubclass(kind, type):
-                is_root = key in named and value.__module__ == name
+                is_root = (key in named or key in told) and value.__module__ == name
             elif callable(value):
                 is_root = key in getters
             else:
@@ -68,28 +70,26 @@ def changed(packages: Collection[str], code: str) -> Values:
             if (is_root or kind in _OF_A_THREAD) and key[:2] != "__":
                 roots += [(name, key)] * (not issubclass(kind, ModuleType))
     groups = setters.places(spaces, called, assigned)
+    for name, key in {*re.findall(r"(?<![\w.])(\w+)\.(\w+) *[-+*/|]?=[^=]", code)}:
+        holders = (m for m in spaces if not issubclass(type(spaces[m].get(name, sys)), ModuleType))
+        groups += ([(module, name, key)] for module in holders)  # After `from ... import name`.
     private = sorted({at[:2] for group in groups for at in group})
     ours, kept = read(roots), read(private)
     if not (ours or kept):
         return {}
     modules, fresh, unkept = _fresh(json.dumps([[*map(str, sys.path)], roots, private]))
 
-    @functools.cache
-    def counters(module: str, name: str) -> set[str]:
-        value = spaces[module][name]
-        return setters.counters(value) if issubclass(type(value), type) else set()
-
     def is_setting(at: str) -> bool:
         """A thread-local also gains flags and handles as the library is used."""
         module, name, *keys = json.loads(at)
-        if keys and keys[0] not in assigned and keys[0] in counters(module, name):
+        if keys and keys[0] not in assigned and keys[0] in _counters(module, name):
             return False
         value, is_marked = spaces[module][name], name in written[module] or _HOLDER.search(name)
         if type(value) is str and value not in code and not is_marked:
             # `self.name = ...` does not set a variable `name` that a module's loop has left.
             owners = "|".join([re.escape(module.rpartition(".")[2]), *aliases, r"[])]"])
             is_unset = not re.search(rf"({owners})\.{name}\b", code)
-            if is_unset and fresh.get(at) not in (None, ours[at]) and _varies(at, fresh[at]):
+            if is_unset and fresh.get(at) not in (None, ours[at]) and _varies(at):
                 return False
         if keys and type(spaces[module][name]) is threading.local:
             return module in modules and (
@@ -106,10 +106,31 @@ def changed(packages: Collection[str], code: str) -> Values:
     differing = {unit(at) for at, value in ours.items() if fresh.get(at) != value}
     found = {at: value for at, value in ours.items() if unit(at) in differing}
     kept = {at: value for at, value in kept.items() if json.loads(at)[0] in modules}
-    return _whole_and_plain(groups, kept, unkept, code) | found
+    shown: Values = {}  # What such a class's setter has done can be compared, but not repeated.
+    for at in [*found]:
+        module, name, *keys = json.loads(at)
+        if name in told and issubclass(type(spaces[module][name]), type):
+            value = found.pop(at)
+            shown |= {at: "<" + value.removeprefix("<")} if len(keys) == 1 else {}
+    return shown | _whole_and_plain(groups, kept, unkept, code) | found
 
 
-def _varies(at: str, once: str) -> bool:
+def is_incidental(at: str) -> bool:
+    """Whether that is a counter, or what an import happens to leave. 0.9.0 sent those."""
+    module, name, *keys = json.loads(at)
+    if name not in getattr(sys.modules.get(module), "__dict__", ()):
+        return False
+    return keys[0] in _counters(module, name) if keys else _varies(at)
+
+
+@functools.cache
+def _counters(module: str, name: str) -> set[str]:
+    value = vars(sys.modules[module])[name]
+    return setters.counters(value) if issubclass(type(value), type) else set()
+
+
+@functools.cache
+def _varies(at: str) -> bool:
     """Whether an import may leave another value, as by a set's order or by its process's id."""
     module, name = root = json.loads(at)
     with contextlib.suppress(OSError, TypeError, SyntaxError):
@@ -117,7 +138,8 @@ def _varies(at: str, once: str) -> bool:
         in_loops = (node for each in body if isinstance(each, ast.For) for node in ast.walk(each))
         if any(type(n) is ast.Name and (n.id, type(n.ctx)) == (name, ast.Store) for n in in_loops):
             return True
-    return bool(_fresh(json.dumps([[*map(str, sys.path)], [root]]))[1].get(at) != once)
+    question = json.dumps([[*map(str, sys.path)], [root]])
+    return bool(_fresh(question)[1] != _fresh.__wrapped__(question)[1])
 
 
 def _whole_and_plain(
@@ -196,7 +218,11 @@ def write(values: Mapping[str, str]) -> None:
 def missing(values: Values) -> Values:
     """Those that this process lacks."""
     here = read({tuple(json.loads(at)[:2]) for at in values})
-    return {at: value for at, value in values.items() if here.get(at) != value}
+    return {
+        at: value
+        for at, value in values.items()
+        if here.get(at) not in (value, value.removeprefix("<"))
+    }
 
 
 def names(values: Values) -> list[str]:

@@ -30,6 +30,11 @@ def places(spaces: Spaces, called: Collection[str], assigned: Collection[str]) -
         if not any("__setattr__" in vars(kind) for kind in kinds[:-1]):
             for kind in kinds:
                 instances.setdefault(id(kind), []).append(at)
+    heirs: dict[int, list[Place]] = {}
+    for at, value in variables:
+        if issubclass(type(value), type) and vars(value).get("__module__") == at[0]:
+            for kind in type.__getattribute__(value, "__mro__"):
+                heirs.setdefault(id(kind), []).append(at)
     found: list[list[Place]] = []
     for at, value in variables:
         if type(value) is FunctionType and at[1] in called:
@@ -39,7 +44,9 @@ def places(spaces: Spaces, called: Collection[str], assigned: Collection[str]) -
                 if name in assigned and type(member) is property:
                     found += _written(member.fset, instances.get(id(value), []))
                 elif name in called and type(member) in (classmethod, staticmethod):
-                    found += _written(member.__func__, [at] * (type(member) is classmethod))
+                    found += _written(
+                        member.__func__, heirs[id(value)] * (type(member) is classmethod)
+                    )
                 elif name in called and name[:2] != "__":
                     found += _written(member, instances.get(id(value), []))
     return [each for each in found if each and all(at[0] in spaces for at in each)]

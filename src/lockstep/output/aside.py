@@ -18,7 +18,7 @@ import msgspec
 from msgspec import structs
 
 from lockstep import durable
-from lockstep.output import doubts, folder, steering
+from lockstep.output import doubts, folder, steering, whole_files
 from lockstep.output.folder import Provenance
 from lockstep.output.table import Table
 
@@ -74,7 +74,9 @@ def finish(out: Path) -> Aside | None:
     # The summary goes before the lines that it counts, and those before the files that they name.
     _move([out / folder.SUMMARY, out / folder.TIMELINE], draft)
     (out / folder.JOINED).unlink(missing_ok=True)
-    _move([*(out / folder.WHOLE).glob("*")], draft / folder.WHOLE)
+    for path in sorted(whole_files.joined_in(out) | whole_files.joined_in(draft)):
+        if (joined := out / folder.WHOLE / path).is_file():
+            _move([joined], (draft / folder.WHOLE / path).parent)
     for name in (folder.RESULTS, folder.SEALS):
         _cut(out / name, first)
     for name in folder.FILE_FOLDERS:
@@ -127,7 +129,7 @@ def _cut(path: Path, first: int) -> None:
 
 def _move(paths: list[Path], target: Path) -> None:
     if paths := [path for path in paths if path.exists()]:
-        target.mkdir(exist_ok=True)
+        target.mkdir(parents=True, exist_ok=True)
         for path in paths:
             shutil.move(path, target / path.name)  # Users link frames/ to other disks.
         for each in (target, target.parent, paths[0].parent):

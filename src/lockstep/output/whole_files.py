@@ -198,6 +198,14 @@ class WholeFiles:
                 raise ValueError(f"the folder has no step {line['step'] - 1}")
 
 
+def joined_in(out: Path) -> set[str]:
+    """The paths within whole/ that the folder's lines name. Other files there are the user's."""
+    lines = (line for line in folder.whole_lines(out / folder.RESULTS) if _PATHS.encode() in line)
+    whole = (json.loads(line) for line in lines if folder.step_of(line) is not None)
+    paths = {PurePath(path) for line in whole for path, _ in _files_in(line)}
+    return {str(path) for path in paths if not path.is_absolute() and ".." not in path.parts}
+
+
 def names_of_parts(line: dict[str, Any]) -> set[str]:
     return {file.prefix + file.latest_name for _, file in _files_in(line)}
 

@@ -91,6 +91,10 @@ def sweep(
                 runner.stop.set()
                 pool.shutdown(cancel_futures=True)
                 stored.write_table(path)
+        if not all(future.result().error for future in futures):
+            # They have failed under the sweep's own program, so they have begun and may be mended.
+            for each in runner.unloadable:
+                each.mkdir(exist_ok=True)
     return [future.result() for future in futures]
 
 
@@ -114,6 +118,7 @@ class _Runner:
         self._loading = threading.Semaphore(len(usable_cpus()))
         self._digests: dict[str, str] = {}  # Of each file, as the first member had it.
         self._refusals: dict[str, str] = {}  # By member.
+        self.unloadable: list[Path] = []
 
     def require_same_program(self, out: Path, wanted: dict[str, Parameters]) -> None:
         """Members that have not begun need the program of the one that finished last, or ran last.
@@ -177,7 +182,7 @@ class _Runner:
         manifest = continuing.manifest_of(member)
         if isinstance(source, Path | Packed) or not manifest:
             return
-        if (ours := pack(source.uncalled()).manifest).meaning == manifest.meaning:
+        if (ours := pack(source.uncalled(manifest)).manifest).meaning == manifest.meaning:
             return
         if ours.lockstep == manifest.lockstep:
             raise LockstepError(f"the factory of {member.name} had other arguments or settings")
@@ -196,9 +201,8 @@ class _Runner:
                     if not single.complete_summary(output, packed, self._accept):
                         self._follow(source, packed, parameters, output)
         except LockstepError as error:
-            if isinstance(error, ProgramError):  # It has begun, so its program may be mended.
-                with contextlib.suppress(OSError):
-                    out.mkdir(exist_ok=True)
+            if isinstance(error, ProgramError):
+                self.unloadable.append(out)
             return SweepMember(decoded(parameters), out, str(error))
         return SweepMember(decoded(parameters), out)
 
