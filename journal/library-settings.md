@@ -35,4 +35,4 @@ Only its modules for numbers and text are compared, since nearly all that script
 Five other settings change a result without an error: the `decimal` context, the locale, the time zone, the first weekday and `csv`'s dialects. Those are listed by name.
 The locale counts only if the user's code names `setlocale`, because window toolkits set it too, and a plot would otherwise make the program another version.
 
-A value that a library keeps in a private variable is [found by the function that keeps it](bugs/hidden-library-settings-were-lost.md). So is [one that a method keeps](bugs/settings-that-methods-keep-were-lost.md). What stays open is state in compiled code without a getter, and in objects that no module holds directly.
+A value that a library keeps in a private variable is [found by the function that keeps it](bugs/hidden-library-settings-were-lost.md). What stays open is state in compiled code without a getter, and a private variable that only a method, or a function with a result, writes.

@@ -1,13 +1,11 @@
-# A library's counter, and the namesake of an attribute, were taken for settings
+# A library's counter, and the namesake of an attribute, are taken for settings
 
 **Found by** a review of the fixes, and by a trial of the search on 22 libraries.
 
-**How it showed.** The manifest had networkx's `argmap._argmap__count`. Any script with `self.name = ...` that used `scipy.sparse` or joblib had their variable `name`, which differs in each process. So the same script gave another version of its program each time.
+**How it shows.** The manifest has networkx's `argmap._argmap__count`. A script with `self.name = ...` that uses `scipy.sparse` or joblib has their variable `name`, which differs between processes. No number changes, but the same script can count as another version of its program, and a finished run or a sweep then refuses it.
 
-**Cause.** A class that a setter names counted with all its attributes. An assignment counted for every module with a variable of that name.
+**Cause.** A class that a setter names counts with all its attributes. An assignment counts for every module with a variable of that name.
 
-**Fix.** An attribute that its class counts up is no setting. Nor is a text that a module's loop has left, or that differs between two fresh imports, unless the user's code spells it or assigns it through that module's name. A first version dropped any other text too, and an independent test lost a setting with `lib = other; lib.unit = text`. Comparing imports alone missed SciPy's, which they often agree on.
+**A failed attempt** left out what a class counts up, and texts that the user's code neither spells nor assigns through the module's name. That lost `lib = other; lib.unit = text` in silence, and stored runs that had the counter became other versions. Each could be patched, by comparing two fresh imports and by looking for a module's loops, but only with further guesses. A refusal is the lesser harm, so it was undone.
 
-Runs of 0.9.0 have such values in their manifests, so a comparison with a stored run leaves them out too. A first version forgot that, and refused those runs.
-
-**Test.** `test_a_counter_half_a_cache_and_a_namesake_are_no_settings` in `tests/bundle/test_no_setting_is_dropped.py`.
+**Test.** `test_a_counter_and_the_namesake_of_an_attribute_are_no_settings` in `tests/bundle/test_no_setting_is_dropped.py`, expected to fail.

@@ -89,13 +89,9 @@ class Factory:
         member._entry = dataclasses.replace(self._entry, content=content)
         return member
 
-    def uncalled(self, earlier: Manifest) -> "Factory":
+    def uncalled(self) -> "Factory":
         """It packs an empty program with the factory's `meaning`, and needs none of its inputs."""
         (other := copy.copy(self))._is_called = False
-        if library_settings.are_alike(
-            settings := earlier.library_settings, self._entry.library_settings
-        ):
-            other._entry = dataclasses.replace(self._entry, library_settings=settings)
         return other
 
     def __str__(self) -> str:

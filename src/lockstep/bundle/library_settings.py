@@ -156,14 +156,6 @@ def found(imported: Collection[str]) -> tuple[dict[str, Any], library_state.Valu
     return {FOUND: plain} if plain else {}, values
 
 
-def are_alike(earlier: Mapping[str, Any], now: Mapping[str, Any]) -> bool:
-    """For a run's stored settings, which may have more than a search finds today."""
-    theirs, ours = earlier.get(FOUND, {}), now.get(FOUND, {})
-    if {**earlier, FOUND: None} != {**now, FOUND: None} or not ours.items() <= theirs.items():
-        return False
-    return all(map(library_state.is_incidental, theirs.keys() - ours.keys()))
-
-
 def users_code() -> str:
     script = vars(sys.modules["__main__"])
     files = [script.get("__file__"), *(each.__file__ for each in own_modules().values())]

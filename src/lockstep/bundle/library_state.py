@@ -5,7 +5,6 @@ it is meant to be set: it is a context variable, is named for settings, or has a
 user's code assigns it. See journal/library-settings.md.
 """
 
-import ast
 import contextlib
 import dis
 import functools
@@ -27,7 +26,6 @@ from pathlib import PurePath
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
-from lockstep.bundle import setters
 from lockstep.errors import ProgramError
 
 Values = dict[str, str]
@@ -42,8 +40,8 @@ _ADDERS = ("update", "append", "extend")
 _DEPTH_MAX = 7
 _CHILD = (
     "import sys, json, os; out = os.fdopen(os.dup(1), 'w'); os.dup2(2, 1); "
-    f"sys.path[:], *roots = json.load(sys.stdin); import {__name__} as this; "
-    "json.dump(this._imported(*roots), out); out.close(); os._exit(0)"
+    f"sys.path[:], roots = json.load(sys.stdin); import {__name__} as this; "
+    "json.dump(this._imported(roots), out); out.close(); os._exit(0)"
 )
 
 
@@ -53,44 +51,26 @@ def changed(packages: Collection[str], code: str) -> Values:
     getters = {f"get{rest}" for rest in re.findall(r"\b(?:s|g(?=et_config))et(\w+)\(", code)}
     spaces, roots = dict(modules_in(packages)), list[tuple[str, str]]()
     called = {*re.findall(r"(\w+)\(", code)}
-    aliases = [rf"\b{name}" for name in re.findall(r"\bas (\w+)", code)]
     written = {name: _written_by_setters(space, called) for name, space in spaces.items()}
     named = assigned.union(*written.values())
-    statements = re.findall(r"(?m)(?:^|;) *[\w.]*?(\w+)\.(\w+)\(", code)
-    told = {owner for owner, method in statements if _SETTER.match(method)} - named
     for name, space in spaces.items():
         for key, value in space.items():
             kind = type(value)
             if issubclass(kind, type):
-                is_root = (key in named or key in told) and value.__module__ == name
+                is_root = key in named and value.__module__ == name
             elif callable(value):
                 is_root = key in getters
             else:
                 is_root = key in assigned or key in written[name] or bool(_HOLDER.search(key))
             if (is_root or kind in _OF_A_THREAD) and key[:2] != "__":
                 roots += [(name, key)] * (not issubclass(kind, ModuleType))
-    groups = setters.places(spaces, called, assigned)
-    for name, key in {*re.findall(r"(?<![\w.])(\w+)\.(\w+) *[-+*/|]?=[^=]", code)}:
-        holders = (m for m in spaces if not issubclass(type(spaces[m].get(name, sys)), ModuleType))
-        groups += ([(module, name, key)] for module in holders)  # After `from ... import name`.
-    private = sorted({at[:2] for group in groups for at in group})
-    ours, kept = read(roots), read(private)
-    if not (ours or kept):
+    if not (ours := read(roots)):
         return {}
-    modules, fresh, unkept = _fresh(json.dumps([[*map(str, sys.path)], roots, private]))
+    modules, fresh = _fresh(json.dumps([[*map(str, sys.path)], roots]))
 
     def is_setting(at: str) -> bool:
         """A thread-local also gains flags and handles as the library is used."""
         module, name, *keys = json.loads(at)
-        if keys and keys[0] not in assigned and keys[0] in _counters(module, name):
-            return False
-        value, is_marked = spaces[module][name], name in written[module] or _HOLDER.search(name)
-        if type(value) is str and value not in code and not is_marked:
-            # `self.name = ...` does not set a variable `name` that a module's loop has left.
-            owners = "|".join([re.escape(module.rpartition(".")[2]), *aliases, r"[])]"])
-            is_unset = not re.search(rf"({owners})\.{name}\b", code)
-            if is_unset and fresh.get(at) not in (None, ours[at]) and _varies(at):
-                return False
         if keys and type(spaces[module][name]) is threading.local:
             return module in modules and (
                 keys[0] in named or bool(_HOLDER.search(f"{name} {keys}"))
@@ -104,63 +84,7 @@ def changed(packages: Collection[str], code: str) -> Values:
 
     ours = {at: value for at, value in ours.items() if is_setting(at)}
     differing = {unit(at) for at, value in ours.items() if fresh.get(at) != value}
-    found = {at: value for at, value in ours.items() if unit(at) in differing}
-    kept = {at: value for at, value in kept.items() if json.loads(at)[0] in modules}
-    shown: Values = {}  # What such a class's setter has done can be compared, but not repeated.
-    for at in [*found]:
-        module, name, *keys = json.loads(at)
-        if name in told and issubclass(type(spaces[module][name]), type):
-            value = found.pop(at)
-            shown |= {at: "<" + value.removeprefix("<")} if len(keys) == 1 else {}
-    return shown | _whole_and_plain(groups, kept, unkept, code) | found
-
-
-def is_incidental(at: str) -> bool:
-    """Whether that is a counter, or what an import happens to leave. 0.9.0 sent those."""
-    module, name, *keys = json.loads(at)
-    if name not in getattr(sys.modules.get(module), "__dict__", ()):
-        return False
-    return keys[0] in _counters(module, name) if keys else _varies(at)
-
-
-@functools.cache
-def _counters(module: str, name: str) -> set[str]:
-    value = vars(sys.modules[module])[name]
-    return setters.counters(value) if issubclass(type(value), type) else set()
-
-
-@functools.cache
-def _varies(at: str) -> bool:
-    """Whether an import may leave another value, as by a set's order or by its process's id."""
-    module, name = root = json.loads(at)
-    with contextlib.suppress(OSError, TypeError, SyntaxError):
-        body = ast.parse(inspect.getsource(sys.modules[module])).body
-        in_loops = (node for each in body if isinstance(each, ast.For) for node in ast.walk(each))
-        if any(type(n) is ast.Name and (n.id, type(n.ctx)) == (name, ast.Store) for n in in_loops):
-            return True
-    question = json.dumps([[*map(str, sys.path)], [root]])
-    return bool(_fresh(question)[1] != _fresh.__wrapped__(question)[1])
-
-
-def _whole_and_plain(
-    groups: Iterable[list[setters.Place]], ours: Values, fresh: Values, code: str
-) -> Values:
-    """The changes of each group that can all travel. A registry of objects must not in part."""
-    changes = {at: tuple(json.loads(at)) for at in ours if ours[at] != fresh.get(at)}
-
-    def can_travel(at: str) -> bool:
-        """Not into an object that the library makes or replaces as it is used."""
-        holders = (json.dumps(changes[at][:depth]) for depth in range(2, len(changes[at])))
-        return not (is_opaque(ours[at]) or ours[at] == "{}" or changes.keys() & holders)
-
-    found: Values = {}
-    for group in groups:
-        its = {at: p for at, p in changes.items() if any(p[: len(g)] == g for g in group)}
-        if all(map(can_travel, its)):  # Imports add keys too, and would do so again.
-            found |= {
-                at: ours[at] for at, p in its.items() if at in fresh or p in group or p[-1] in code
-            }
-    return found
+    return {at: value for at, value in ours.items() if unit(at) in differing}
 
 
 def used_by(packages: Collection[str]) -> set[str]:
@@ -218,11 +142,7 @@ def write(values: Mapping[str, str]) -> None:
 def missing(values: Values) -> Values:
     """Those that this process lacks."""
     here = read({tuple(json.loads(at)[:2]) for at in values})
-    return {
-        at: value
-        for at, value in values.items()
-        if here.get(at) not in (value, value.removeprefix("<"))
-    }
+    return {at: value for at, value in values.items() if here.get(at) != value}
 
 
 def names(values: Values) -> list[str]:
@@ -325,8 +245,8 @@ def _fresh(question: str) -> Any:
     return json.loads(child.stdout)
 
 
-def _imported(*roots: list[list[str]]) -> list[Any]:
-    for module in dict.fromkeys(module for module, _ in itertools.chain(*roots)):
+def _imported(roots: list[list[str]]) -> tuple[list[str], Values]:
+    for module in dict.fromkeys(module for module, _ in roots):
         with contextlib.suppress(Exception):  # A library may make modules as it runs.
             importlib.import_module(module)
-    return [[*sys.modules], *map(read, roots)]
+    return [*sys.modules], read(roots)

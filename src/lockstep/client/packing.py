@@ -167,9 +167,6 @@ class Packed:
         if bundle == self.digest.hex() or manifest is None:
             return bundle == self.digest.hex()
         ours = self._placed_as(manifest)
-        if ours.library_settings != manifest.library_settings and self.has_settings_of(manifest):
-            settings = manifest.library_settings  # `other_files` has the rest of the meaning.
-            ours = structs.replace(ours, library_settings=settings, meaning=manifest.meaning)
         if ours.with_main_part and not manifest.with_main_part:
             ours = structs.replace(ours, other_files=ours.with_main_part)
         elif manifest.lockstep == ours.lockstep and manifest.other_files:
@@ -181,11 +178,6 @@ class Packed:
             is_alike = manifest.meaning in ("", ours.meaning)  # It came with 0.6.0.
             return is_alike and manifest.other_files == ours.other_files
         return any(self._digest_with(manifest, topology) == bundle for topology in (True, False))
-
-    def has_settings_of(self, earlier: Manifest) -> bool:
-        from lockstep.bundle.library_settings import are_alike  # It is slow to import.
-
-        return are_alike(earlier.library_settings, self.manifest.library_settings)
 
     def _placed_as(self, other: Manifest) -> Manifest:
         """Its manifest, if its run file still lay where it did for the `other`.

@@ -182,7 +182,7 @@ class _Runner:
         manifest = continuing.manifest_of(member)
         if isinstance(source, Path | Packed) or not manifest:
             return
-        if (ours := pack(source.uncalled(manifest)).manifest).meaning == manifest.meaning:
+        if (ours := pack(source.uncalled()).manifest).meaning == manifest.meaning:
             return
         if ours.lockstep == manifest.lockstep:
             raise LockstepError(f"the factory of {member.name} had other arguments or settings")
