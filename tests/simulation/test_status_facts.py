@@ -4,7 +4,8 @@ from msgspec import structs
 
 from lockstep.controller.core.api import statuses
 from lockstep.controller.core.diagnosis import delays
-from lockstep.protocol import client
+from lockstep.protocol import client, control
+from lockstep.protocol.checkpoints import Outcome, SharedFolder
 from lockstep.protocol.control import Gauge
 from lockstep.protocol.record import Phase
 from tests.simulation.stories import RUN, Story
@@ -77,3 +78,22 @@ def test_no_more_cores_are_busy_than_a_run_holds():
     assert delays.no_result(story.record, accounts, "", story.clock.now).endswith(
         "4 of 5 cores busy"
     )
+
+
+def test_a_checkpoint_is_noted_although_no_further_step_ends():
+    """Or a run that loses a piece in a long step would not name it."""
+
+    def with_a_folder(host, message):
+        if isinstance(message, control.Hello):
+            return structs.replace(message, checkpoints=SharedFolder("/shared", 1.0))
+        if isinstance(message, control.Report) and written:
+            disk = structs.replace(message.disk, checkpoints={RUN: written[0]})
+            return structs.replace(message, disk=disk)
+        return message
+
+    story, written = Story(costs_s=(60, 0.1)), []
+    story.on_upstream = with_a_folder
+    story.reach(0).wait(5)
+    written.append(Outcome(story.record.checkpoints.wanted.step, "/shared/run/step-000000"))
+    story.wait(5)
+    assert story.record.checkpoints.latest == written[0].path

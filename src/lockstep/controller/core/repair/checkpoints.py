@@ -3,7 +3,7 @@
 from msgspec import structs
 
 from lockstep.controller.core.membership.nodes import Membership
-from lockstep.protocol.checkpoints import Checkpoints, Wanted
+from lockstep.protocol.checkpoints import Checkpoints, Outcome, Wanted
 from lockstep.protocol.record import RunRecord
 
 _PATIENCE_S = 120.0
@@ -36,16 +36,16 @@ def at_rest(record: RunRecord) -> Checkpoints:
 
 def _heard(record: RunRecord, wanted: Wanted, membership: Membership) -> Checkpoints:
     """Only the first keeper ends one. Another node's trouble is the likelier cause, though."""
-    said = {
-        name: outcome
-        for name in (*record.plan.member, record.keepers[0])
-        if name in membership.up
-        and (outcome := membership.up[name].report.disk.checkpoints.get(record.id))
-        and outcome.step == wanted.step
-    }
-    state, last = record.checkpoints, said.pop(record.keepers[0], None)
-    if last is None:
+
+    def word_of(name: str) -> Outcome | None:
+        node = membership.up.get(name)
+        outcome = node.report.disk.checkpoints.get(record.id) if node else None
+        return outcome if outcome and outcome.step == wanted.step else None
+
+    state, keeper = record.checkpoints, record.keepers[0]
+    if (last := word_of(keeper)) is None:
         return state
-    name, cause = next(iter(said.items()), (record.keepers[0], last))
+    others = ((name, word_of(name)) for name in record.plan.member if name != keeper)
+    name, cause = next(((name, each) for name, each in others if each), (keeper, last))
     trouble = "" if last.path else f"{name}: {cause.trouble}"
     return Checkpoints(last.path or state.latest, None, state.began_s, trouble)

@@ -535,10 +535,10 @@ class Coordinator:
             computed_at = self._generation.steps.computed_at.get(record.published)
             self.accounts.published(record, works, computed_at, now)
             self.planner.learn(record, Side.ANALYSIS, works)
-        if record is before:
-            return record
-        record = doubts.with_compared(self._place(record), self.accounts.meters)
         wall_s = self.accounts.wall_s(now)
+        if record is before:  # A checkpoint may end long before the next step does.
+            return checkpoints.follow(record, record, self._membership, wall_s)
+        record = doubts.with_compared(self._place(record), self.accounts.meters)
         record = checkpoints.follow(unpublished, record, self._membership, wall_s)
         if wall_s > memory.MEASURED_AFTER_S:
             record = memory.with_peak(record, self.accounts.meters.values())
