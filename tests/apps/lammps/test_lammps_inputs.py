@@ -266,11 +266,13 @@ def test_a_variable_may_read_the_clock_if_it_is_only_printed(use, script):
         build({"input": str(script(text + use))})
 
 
-def test_a_file_that_is_named_like_a_number_or_a_printed_word_does_not_travel(script, tmp_path):
-    for name in ("300", "e", "1.44", "warm"):
+@pytest.mark.parametrize("earlier", [[], ["file e"]])
+def test_the_text_of_a_fix_print_names_no_file(earlier, script, monkeypatch):
+    """Any other argument may, also in a branch. A run keeps the files that it has."""
+    for name in ("300", "e", "warm", "77"):
         script("", name)
-    script("5", "2")
-    start = f'{CRYSTAL}fix p all print 5 "warm $(step)"\ntimestep $(dt/2)\n'
-    script(f"{start}run 1\nvariable n file 2\nrun $n")
-    identity = loading.load(script('app = "lammps"\ninput = "in.test"', "run.toml")).identity
-    assert [key for key in identity if key.startswith("file ")] == ["file 2"]
+    branch = 'if "$(step) > 99" then "pair_style table linear 9" "pair_coeff * * 77 LJ"'
+    script(f'{CRYSTAL}fix p all print 5 "warm $(step)"\nrun 5\n{branch}')
+    monkeypatch.setattr(lockstep, "earlier_identity", lambda: dict.fromkeys(earlier, ""))
+    loading.load(script('app = "lammps"\ninput = "in.test"', "run.toml"))
+    assert {*loading.inputs()} == {"in.test", "77", *["e"] * len(earlier)}

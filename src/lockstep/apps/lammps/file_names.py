@@ -34,7 +34,6 @@ for _ in range(8):
 _IMMEDIATE = re.compile(rf"\$\({_NESTED}\)")
 _VARIABLE = re.compile(r"\$\{(\w+)\}|\$(\w)")
 _IS_FILE = re.compile(rf"\bis_file\(({_NESTED})\)")
-_ONLY_NUMBERS = re.compile(rf"({_ANY}/)?[-+.\d{_NUMBER}][-+. \deE{_NUMBER}]*")
 _ENTERS = re.compile(r"\bshell\s+cd\b")
 _WRITERS = re.compile(r"write_\w+|dump(_modify)?|restart|log")
 _SETTING_CLOCK = ("reset_timestep", "clear", "read_restart", "read_dump")
@@ -124,11 +123,7 @@ class FileNames(Struct):
     def read(self, lines: Iterable[Line] | None = None) -> Patterns:
         """By the whole script, or by `lines` and all that they may lead to."""
         commands = [*self._reach(lines)]
-        sure, guessed = (
-            self._patterns(w for e in commands if _takes_files(e) == kind for w in _read_by(e))
-            for kind in (True, False)
-        )
-        read = sure | {each for each in guessed if not _ONLY_NUMBERS.fullmatch(each)}
+        read = self._patterns(word for each in commands for word in _read_by(each))
         removed = self._patterns(word for each in commands for word in _removed_by(each))
         # Any file of a series may become its newest, once others are removed.
         thinned = {each for each in read if _NEWEST in each and removed.overlaps(Patterns([each]))}
@@ -176,6 +171,11 @@ class FileNames(Struct):
         commands = (each for each in _commands(self._all()) if each[0] == "shell")
         names = (each[-1] for each in commands if each[1:2] in (["mv"], ["cp"]))
         return self._patterns(name for name in names if not name.endswith(("/", ".")))
+
+    def in_printed_text(self) -> Patterns:
+        """What up to 0.9.0 counted as read by a `fix print`."""
+        fixes = (e for e in _commands(self._all()) if e[0] == "fix" and e[3:4] == ["print"])
+        return self._patterns(w for each in fixes for w in each if w not in _after_keywords(each))
 
     def reported(self) -> Patterns:
         """The files into which `print` and fixes write."""
@@ -308,11 +308,6 @@ def _read_by(words: list[str]) -> list[str]:
             return []
     outputs = _after_keywords(words) if words[0] == "fix" else []
     return [word for word in words[not words[0].startswith("$") :] if word not in outputs]
-
-
-def _takes_files(words: list[str]) -> bool:
-    """Among the arguments of any other command, a number is taken for no file's name."""
-    return bool(re.match(r"read_|include|jump|molecule|variable|shell|\$", words[0]))
 
 
 def _removed_by(words: list[str]) -> list[str]:

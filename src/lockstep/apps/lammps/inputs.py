@@ -70,6 +70,7 @@ class Inputs(Mapping[str, Path]):
             if name not in self.given and "/" in name:
                 self.get(in_lab(name))
         self._find(self.names.surely_files().within(self.names.entered_folders()))
+        self._keep_earlier(self.names.in_printed_text())
         self._refuse_folders(PurePath(script).name)
         self._home = self[PurePath(script).name].parent
         self.refuse_aliases(self.names.surely_files().examples())
@@ -118,6 +119,12 @@ class Inputs(Mapping[str, Path]):
             included = names.included()
             scripts = self._find(names.before_moves(included)) - known
             printed = [each for each in names.printed(included) if each not in known]
+
+    def _keep_earlier(self, names: Patterns) -> None:
+        """Without those that a run has, its unchanged script would be another program."""
+        for key in lockstep.earlier_identity():
+            if key.startswith("file ") and (name := key.removeprefix("file ")) in names:
+                self.get(name)
 
     def _take_appended(self, folders: Iterable[str]) -> None:
         """Also those in `folders` that the script may enter."""
