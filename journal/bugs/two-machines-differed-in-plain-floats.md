@@ -1,15 +1,15 @@
-# Two machines that differed in plain floats gave a run that succeeded
+# Two machines that differed in some arrays, or in plain floats, gave a run that succeeded
 
 **Found by** an independent test of the fix for two machines that differ.
 
-**How it showed.** The steps were named as in doubt, but the run and `verify` exited with 0. The same happened for an array beside one of text, and for one that is not contiguous.
+**How it showed.** The steps were named as in doubt, but the run and `verify` exited with 0: for an array beside one of text, for one that is not contiguous, and for a plain float.
 
-**Cause.** The agent looked for numbers in the outputs' bytes, since it unpickles nothing. It could not tell a computed float from a module's time stamp.
+**Cause.** The agent looks for numbers in the outputs' bytes, since it unpickles nothing.
 
-**Fix.** Once a tie is proven, a last vote has each worker return a digest of the numbers alone (`worker/numbers.py`). The worker sees the objects, so it finds every array. It calls the task twice, and leaves out a float that is the same object both times, since the task has not computed that. A date is left out too, such as that of an input file's copy. The agent's search is gone.
+**Fix.** The worker also digests each numeric array as it pickles a compared task's outputs. That is added to the agent's digest, so all that failed before still fails.
 
-**Not built.** A count of references would spare the second call, but differs between releases of Python. Comparing with the values of the user's modules misses caches.
+**A failed attempt** at floats took one more vote, in which the worker called the task twice and counted each float that was a new object both times, and no date. Independent tests broke it both ways. A task that reports its peak memory in MB failed on sound hardware. And with a million floats the vote came too late, which passed for agreement. It was undone: a float that describes the process looks just like one that a faulty processor has computed.
 
-**Cost.** A task that computes a float from its machine, such as its memory in GB, fails a run on two machines that differ in that. On three machines it always did. Plain integers still only warn: a process id is one.
+**Open.** Plain floats only warn.
 
 **Test.** `tests/faults/test_two_machines_that_differ.py`.

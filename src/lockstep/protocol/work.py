@@ -35,7 +35,6 @@ class Call(Message):
     seat: int = 0  # Where it gets memory.
     is_quiet: bool = False  # It has run before, and what it prints is in the log.
     sorts_sets: bool = False  # For such a run. Its outputs then serve only to be compared.
-    only_numbers: bool = False  # Likewise. Each output is a digest of the numbers that it computes.
 
 
 class Unfold(Message):
@@ -120,6 +119,7 @@ class Called(Message):
     outputs: list[Blob]
     usage: Usage
     receipt: Receipt | None = None  # When the task packed a result.
+    arrays: bytes = b""  # For a quiet call: a digest of the numeric arrays in its pickled outputs.
 
 
 class Unfolded(Message):

@@ -7,6 +7,7 @@ import time
 from collections.abc import Sequence
 from typing import Any
 
+import xxhash
 from numpy.typing import DTypeLike, NDArray
 
 from lockstep.board import Attachment, WorkerHandle, pack
@@ -16,9 +17,8 @@ from lockstep.protocol import work
 from lockstep.protocol.graph import Side
 from lockstep.worker import execute, prints, threads
 from lockstep.worker.agent_link import Line
-from lockstep.worker.encoding import sets_in_order
+from lockstep.worker.encoding import noting_arrays, sets_in_order
 from lockstep.worker.handover import Handover
-from lockstep.worker.numbers import NumbersRunner
 from lockstep.worker.values import Heap
 
 _SPIN_S = 0.005
@@ -105,13 +105,11 @@ class Worker(context.Context):
             )
             return work.Unfolded(pack(graph))
         seat = WorkerHandle(request.seat)
-        if request.only_numbers:
-            with prints.muted():
-                outputs, usage = NumbersRunner(self._heap, self._timers).call(seat, request)
-            return work.Called(outputs.blobs(), usage)
         if request.is_quiet:
-            with prints.muted(), sets_in_order(request.sorts_sets):
-                return self._reply_to(request, seat)
+            with prints.muted(), sets_in_order(request.sorts_sets), noting_arrays() as digests:
+                reply = self._reply_to(request, seat)
+            reply.arrays = xxhash.xxh3_128_digest(b"".join(sorted(digests)))
+            return reply
         if request.cpus is None:
             return self._reply_to(request, seat)
         self.cores = len(request.cpus)

@@ -44,13 +44,13 @@ class _Trial:
     spares: list[str]  # The peers that have not been asked.
     digests: dict[str, bytes]  # Of this vote, by node.
     before: dict[str, bytes] = field(default_factory=dict)  # Of the vote before.
+    numbers: dict[str, bytes] = field(default_factory=dict)  # As `digests`, without any text.
     worked_from: dict[str, int] = field(default_factory=dict)
     agreed_before: dict[str, int] = field(default_factory=dict)
     asked: dict[str, int] = field(default_factory=dict)
     votes: int = 0
     may_hold_set: bool = False
     due: float = 0.0
-    tie: Disagreement | None = None  # Once it is proven. A last vote is on the numbers alone.
 
 
 class Comparisons:
@@ -145,7 +145,7 @@ class Comparisons:
         del trial.asked[node]
         # Libraries choose their code by the processor, and the last digits follow.
         if answer.signature and answer.signature.processor == self._sampling.signature.processor:
-            trial.digests[node] = answer.digest
+            trial.digests[node], trial.numbers[node] = answer.digest, answer.numbers
             trial.agreed_before[node] = answer.signature.agreed_before
             first = answer.signature.worked_from
             trial.worked_from[node] = self._reruns.record.spec.steps if first is None else first
@@ -157,11 +157,7 @@ class Comparisons:
         tally = Counter(trial.digests.values())
         seems_random = len(tally) == len(trial.digests) and trial.cost_s > _LONG_S
         lacking = (2 if len(tally) < 2 else 3 if seems_random else _PANEL) - len(trial.digests)
-        if trial.tie:
-            self.found.append(structs.replace(trial.tie, in_numbers=len(tally) > 1))
-            trial.sample.is_whole &= len(trial.digests) > 1
-            (self._give_up if len(trial.digests) > 1 else self._close)(trial)
-        elif len(tally) > 1 and trial.may_hold_set and not trial.call.sorts_sets:
+        if len(tally) > 1 and trial.may_hold_set and not trial.call.sorts_sets:
             trial.call = structs.replace(trial.call, sorts_sets=True)
             nodes, trial.digests = [*trial.digests], {}
             self._ask(trial, nodes)
@@ -201,13 +197,10 @@ class Comparisons:
             since = min(trial.worked_from.get(node, 0) for node in odd)
             agreed = min(trial.agreed_before.get(node, 0) for node in odd)
             about = (tuple(sorted(odd)), trial.name, since, has_majority, is_steady, agreed)
-            found = Disagreement(record.id, record.generation, *about)
-            if has_majority:
-                self.found.append(found)  # The step is held until the recovery.
-            else:
-                trial.call = structs.replace(trial.call, only_numbers=True)
-                trial.tie, trial.digests = found, {}
-                self._ask(trial, [*digests])
+            in_numbers = len({trial.numbers[node] for node in digests}) > 1
+            self.found.append(Disagreement(record.id, record.generation, *about, in_numbers))
+            if not has_majority:  # Otherwise the step is held until the recovery.
+                self._give_up(trial)
 
     def _give_up(self, trial: _Trial) -> None:
         self._sampling.leave_out(trial.task.lane.side, trial.name, trial.cost_s > _ALWAYS_S)
