@@ -46,8 +46,7 @@ class Returns:
         serving = self._back.keys() & record.plan.placement(record.reach + 1).nodes
         if len(serving) >= _seats(record):
             return ""
-        # Nothing says for how long a launch and a replay will yet go on.
-        next_at = max(now, self._saved_at + self._step_s) if self._has_saved else math.inf
+        next_at = self._next_saved_at()
         for name, back in self._back.items():
             if name in serving or (serving and back.has_recovered):
                 continue
@@ -91,6 +90,13 @@ class Returns:
         self._tries = Counter({name: n for name, n in self._tries.items() if name in owed})
         self._back = back
         return is_fresh
+
+    def _next_saved_at(self) -> float:
+        """Once a first step outlasts the last such, nothing says how long its replay will go on."""
+        if self._has_saved:
+            return max(self._now, self._saved_at + self._step_s)
+        expected_at = self._saved_at + max(self._step_s, self._first_step_s)
+        return expected_at if self._now < expected_at else math.inf
 
     def _spare_s(self, record: RunRecord) -> float:
         """For how long the nodes that are back can wait for their ranks."""
