@@ -2,7 +2,9 @@
 
 import pytest
 
-from tests.simulation import workers
+from tests.promises.checkers import RESUME_S, p5_cut_off
+from tests.promises.history import Healed
+from tests.simulation import faults, sickness, workers
 from tests.simulation.gangs import GangProgram
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN
@@ -75,3 +77,59 @@ def test_tasks_that_are_sampled_in_every_step_still_go_to_a_healed_node():
     world.run_until(lambda: world.audit.published[RUN] >= 2, limit_s=300, every_s=0.1)
     cut(world, world.hosts[0], 10)
     assert longest_wait_s(world) < 20
+
+
+def healed(victims, phase_s, restarts=False, nodes=3, costs_s=(14, 4), steps=60, policy="auto"):
+    """Nodes are cut off for 6 s. The first of them may restart meanwhile."""
+    world = World(victims[0], [2] * nodes, controllers=1)
+    program = Program(nodes, steps, lambda side, *_: costs_s[side], tasks=1)
+    world.submit(RUN, program, policy, nodes_min=nodes)
+    world.run_until(lambda: world.audit.published[RUN] >= 1, limit_s=300, every_s=0.2)
+    world.clock.run_for(phase_s)
+    hosts = [world.hosts[each] for each in victims]
+    for host in hosts:
+        world.spawn(faults.cut_from_all(world, 6, host, "both"))
+    if restarts:
+        world.spawn(faults.kill_node(world, 1, hosts[0]))
+    world.clock.run_for(6.01)
+    for host in hosts:
+        world.note(Healed, host.name, [RUN])
+        host.reported.clear()
+    return world
+
+
+def misses(world):
+    world.clock.run_for(RESUME_S + 1)
+    return list(p5_cut_off(world.history))
+
+
+@pytest.mark.parametrize("phase_s", [0, 5])
+def test_a_restarted_node_is_compared_on_its_first_long_task_and_delays_no_result(phase_s):
+    assert misses(healed([2 * bool(phase_s)], phase_s, restarts=True, steps=10_000)) == []
+
+
+def test_and_is_found_out_before_its_step_is_saved():
+    world = healed([0], 0, restarts=True, steps=10_000)
+    world.spawn(sickness.miscompute(world, 1e6, world.hosts[0]))
+    saved = world.audit.records[RUN].saved
+    world.run_until(lambda: world.audit.records[RUN].doubts, limit_s=900, every_s=1)
+    assert world.audit.records[RUN].saved == saved
+    assert [each.nodes for each in world.audit.records[RUN].doubts] == [("node-0",)]
+
+
+@pytest.mark.parametrize(
+    ("victims", "phase_s", "restarts"), [([1, 2], 2, False), ([2, 0], 0, True)]
+)
+def test_two_healed_nodes_both_work_in_time(victims, phase_s, restarts):
+    assert misses(healed(victims, phase_s, restarts)) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their tasks follow each other")
+def test_also_if_only_one_task_of_the_step_is_left_to_compute():
+    for victims, phase_s in [([0, 1], 0), ([2, 0], 5)]:
+        assert misses(healed(victims, phase_s, restarts=True)) == []
+
+
+@pytest.mark.parametrize(("victim", "phase_s"), [(0, 0), (1, 2)])
+def test_a_healed_node_relieves_the_fullest_owner_if_no_other_will(victim, phase_s):
+    assert misses(healed([victim], phase_s, nodes=4, costs_s=(14, 11), policy="static:1")) == []

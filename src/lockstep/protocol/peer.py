@@ -101,6 +101,7 @@ class Shipment(Message):
     offer: Pace | None  # If it has more.
     forget: bool = False  # No later shipment refers to the inputs of earlier ones.
     for_volunteer: bool = False
+    longest_s: list[float] = []  # With that, by `Side`: of the owner's recent tasks.
 
 
 class Returned(Message):

@@ -183,6 +183,7 @@ class Attempt:
             pace = peer.Pace(meter.share, meter.clock, load_s, is_ahead=spared and not is_sure)
             self.shipping.set_pace(pace, is_sure)
         self.shipping.tick(now)
+        self.comparisons.hasten(self.shipping.weighty, bool(self._healed))
         if self._healed:
             self.shipping.return_blocked(now)
         if self.gang:

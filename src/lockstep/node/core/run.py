@@ -65,7 +65,7 @@ from lockstep.protocol.knots import Waits
 from lockstep.protocol.peer import PeerMessage, Returned
 from lockstep.protocol.record import Copy, Key, Member, Phase, RunRecord
 from lockstep.protocol.releases import engine_of
-from lockstep.protocol.work import KILLS_MAX, Dismiss, Fenced, Straggling, Unanswered
+from lockstep.protocol.work import CRASHES_MAX, KILLS_MAX, Dismiss, Fenced, Straggling, Unanswered
 
 TRIES_MAX = 4
 """How many workers a task, or the loading of a program, may kill."""
@@ -73,7 +73,7 @@ TRIES_MAX = 4
 _FORK_S = 0.02
 _ERROR_END_CHARS = 16_000
 _ALTERATIONS_MAX = 3
-_KILLED = re.compile(r"was killed(?! by signal)|was killed by signal (9|15) ")
+_KILLED = re.compile(r"was killed(?! by signal (?!9 |15 ))")  # Begins the cause of an exit.
 _READ_ONLY = "A program must not write to its own files: let it copy one, and change the copy."
 
 _News = Inventory | Fatal | Disagreement | Broken | Duplicated | Recast
@@ -375,9 +375,13 @@ class Run:
         else:
             self.program = "loaded"
 
-    def on_program_failed(self, error: str, what: str = "does not load", retry: str = "") -> None:
+    def on_program_failed(
+        self, error: str, what: str = "does not load", retry: str = "", is_kill: bool = False
+    ) -> None:
         self.program = "absent"
-        self.fail(START, f"the program {what} on {self._me.name}: {error}", retry=retry)
+        self.fail(
+            START, f"the program {what} on {self._me.name}: {error}", retry=retry, is_kill=is_kill
+        )
 
     def on_program_died(self, cause: str) -> None:
         what = "keeps dying" if self.program == "loaded" else "does not load"
@@ -385,7 +389,8 @@ class Run:
         self._load_crashes += 1
         if self._load_crashes >= TRIES_MAX:
             self._load_crashes = 0
-            self.on_program_failed(f"its process {cause}, {TRIES_MAX} times", what, "the program")
+            error, is_kill = f"its process {cause}, {TRIES_MAX} times", bool(_KILLED.match(cause))
+            self.on_program_failed(error, what, "the program", is_kill)
         else:
             self._manage_program()
 
@@ -471,10 +476,13 @@ class Run:
     def on_crashed(self, item: Item, cause: str | None, now: float) -> None:
         """`cause` is None for a task that was only waiting in the worker that died."""
         item.crashed(to_blame=cause is not None)
+        tries = KILLS_MAX if cause is None or _KILLED.match(cause) else CRASHES_MAX
         if isinstance(item, GangTurn):
-            self.on_raised(item, f"its launcher {cause or 'has ended'}", tries=KILLS_MAX)
+            self.on_raised(item, f"its launcher {cause or 'has ended'}", tries=tries)
         elif isinstance(item, StolenTask | Rerun) or item.crashes >= TRIES_MAX:
-            self.on_raised(item, f"its worker {cause}, {TRIES_MAX} times", may_be_local=True)
+            self.on_raised(
+                item, f"its worker {cause}, {TRIES_MAX} times", False, tries, may_be_local=True
+            )
         elif cause is None or self.attempt is None:
             item.lane.push(item)
         else:
@@ -522,10 +530,22 @@ class Run:
         when = "at the start" if item.step == START else f"in step {item.step}"
         where = f"{when}, partition {partition}, on {self._me.name}"
         retry = f"{what} of partition {partition}" * may_be_local
-        self.fail(item.step, f"{what} failed {where}:\n{error}", has_inputs=True, retry=retry)
+        self.fail(
+            item.step,
+            f"{what} failed {where}:\n{error}",
+            has_inputs=True,
+            retry=retry,
+            is_kill=tries == KILLS_MAX,
+        )
 
     def fail(
-        self, step: int, error: str, is_end: bool = False, has_inputs: bool = False, retry: str = ""
+        self,
+        step: int,
+        error: str,
+        is_end: bool = False,
+        has_inputs: bool = False,
+        retry: str = "",
+        is_kill: bool = False,
     ) -> None:
         """A program reads its files from this disk, so the disk is heard before it is blamed."""
         if len(error) > 2 * _ERROR_END_CHARS:  # It goes into the ledger.
@@ -534,7 +554,7 @@ class Run:
         if all(step < each.step for each in known):
             record = self.record
             needs = self.board.refused if self.board and "MemoryError" in error else 0
-            kinds = (is_end, has_inputs, retry, needs, bool(retry and _KILLED.search(error)))
+            kinds = (is_end, has_inputs, retry, needs, is_kill)
             self._failures.append(Fatal(record.id, record.generation, step, error, *kinds))
             self._out.append(AskVault(vault.Check(self._failures[-1])))
 
@@ -564,7 +584,8 @@ class Run:
         if isinstance(outcome, Broken):
             self._announce(outcome)
         else:
-            self.fail(outcome.step, outcome.error, outcome.is_end, True, outcome.retry)
+            is_kill = failure.tries == KILLS_MAX
+            self.fail(outcome.step, outcome.error, outcome.is_end, True, outcome.retry, is_kill)
 
     def _retreats(self) -> bool:
         if how := self.lookahead.retreat(has_stalled=self._tells_waits):

@@ -4,14 +4,15 @@ Nothing of a step is stored while one of its tasks is being compared. A task may
 node is called wrong only if it is outvoted many times, and no other ever is.
 """
 
+import copy
 import functools
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from dataclasses import dataclass, field
 
 from msgspec import structs
 
-from lockstep.node.core.scheduling.costs import SHIP_BYTE_S
+from lockstep.node.core.scheduling.costs import LENGTHY_S, SHIP_BYTE_S
 from lockstep.node.core.scheduling.partition_graph import Part
 from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask
 from lockstep.node.core.stealing.digests import digest_of, may_hold_set
@@ -53,6 +54,17 @@ class _Trial:
     due: float = 0.0
 
 
+@dataclass
+class _HeadStart:
+    """A second run that began beside the first."""
+
+    task: StolenTask
+    node: str
+    number: int = -1
+    answer: Repeated | None = None
+    trial: _Trial | None = None  # Once the first run has ended.
+
+
 class Comparisons:
     """For one generation."""
 
@@ -70,6 +82,8 @@ class Comparisons:
         self._bytes_max = min(memory_bytes * _MEMORY_SHARE, _BYTES_MAX)
         self._hold = hold
         self._trials: dict[tuple[Side, str], _Trial] = {}
+        self._head_starts: dict[tuple[Side, str], _HeadStart] = {}
+        self._is_healing = False
         self._now = self._step_s = 0.0
         sampling.retake()
 
@@ -81,6 +95,28 @@ class Comparisons:
             self._reruns.cancel(late.values())
             trial.spares.clear()  # The step has waited long enough.
             self._count(trial)
+
+    def hasten(self, guests: Set[StolenTask], is_healing: bool) -> None:
+        """Runs a newcomer's long task twice at once. In a row, they would outlast a heal's 30 s."""
+        self._is_healing, record = is_healing, self._reruns.record
+        for key in [key for key, each in self._head_starts.items() if each.task not in guests]:
+            self._reruns.cancel([self._head_starts.pop(key).number])
+        lengthy = (each for each in guests if each.predicted_s > LENGTHY_S and not each.wide)
+        for task in sorted(lengthy, key=lambda each: (each.step, each.owner, each.id)):
+            key, call = (task.lane.side, task.name), task.message()
+            if key in self._trials or key in self._head_starts or not self._is_possible():
+                continue
+            sample = self._sampling.begin(task.lane.side, task.step, record, self._now)
+            is_dear = self._is_dear(task.predicted_s, record.last_step + 1 - task.step)
+            is_large = sum(blob.nbytes for blob in call.inputs) > self._bytes_max
+            is_wanted = not sample.number and self._sampling.wants(sample, task.name, task.step)
+            if is_wanted and not (is_dear or is_large):
+                peers = self._reruns.peers()
+                node = task.owner if task.owner in peers else peers[0]
+                start = self._head_starts[key] = _HeadStart(task, node)
+                call = structs.replace(call, inputs=[*map(copy.copy, call.inputs)])
+                answer = functools.partial(self._on_early_answer, start)
+                start.number = self._reruns.ask(node, task, call, answer, None)
 
     def on_unfolded(self, part: Part, partitions: list[int]) -> None:
         """`partitions` are all that this node has in that step."""
@@ -115,6 +151,10 @@ class Comparisons:
         if cost_s > _LONG_S and self._is_dear(cost_s, record.last_step + 1 - task.step):
             sample.is_whole = False  # The run is about to pause, and is compared when it resumes.
             return
+        is_routine = sample.number > 0 and task.step < record.last_step
+        if cost_s > LENGTHY_S and self._is_healing and is_routine:
+            sample.is_whole = False  # It can wait until the run has healed.
+            return
         peers = self._reruns.peers()
         first = sample.number % len(peers)
         own = {self._reruns.here: digest_of(reply.outputs)}
@@ -123,7 +163,22 @@ class Comparisons:
         trial = self._trials[side, name] = _Trial(*about, spares, own)
         trial.may_hold_set = may_hold_set(reply.outputs)
         sample.cost_s += cost_s * (task.step != START)  # No later sample has those tasks.
-        self._count(trial)
+        if (start := self._head_starts.get((side, name))) and start.task is task:
+            self._adopt(self._head_starts.pop((side, name)), trial)
+        else:
+            self._count(trial)
+
+    def _adopt(self, start: _HeadStart, trial: _Trial) -> None:
+        start.trial, trial.asked[start.node] = trial, start.number
+        trial.spares = [node for node in trial.spares if node != start.node]
+        trial.due = self._due(trial)
+        if start.answer:
+            self._on_answer(trial, start.node, start.answer)
+
+    def _on_early_answer(self, start: _HeadStart, answer: Repeated) -> None:
+        start.answer = answer
+        if start.trial:
+            self._on_answer(start.trial, start.node, answer)
 
     def _is_dear(self, cost_s: float, steps_left: int) -> bool:
         return cost_s > max(_ALWAYS_S, _RUN_SHARE * steps_left * max(cost_s, self._step_s))
@@ -131,9 +186,12 @@ class Comparisons:
     def _is_possible(self) -> bool:
         return bool(self._reruns.peers()) and not self._reruns.record.spec.sleeping
 
-    def _ask(self, trial: _Trial, nodes: list[str]) -> None:
+    def _due(self, trial: _Trial) -> float:
         longest_s = max(trial.cost_s, *(e.predictor.longest_s for e in trial.task.lane.siblings))
-        trial.due = self._now + _PATIENCE_S + _PATIENCE_TASKS * longest_s
+        return self._now + _PATIENCE_S + _PATIENCE_TASKS * longest_s
+
+    def _ask(self, trial: _Trial, nodes: list[str]) -> None:
+        trial.due = self._due(trial)
         trial.asked |= dict.fromkeys(nodes, -1)  # This node may answer at once.
         for node in nodes:
             answer = functools.partial(self._on_answer, trial, node)

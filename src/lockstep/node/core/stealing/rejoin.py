@@ -75,7 +75,9 @@ class Rejoin:
         self._unserved: set[Side] = set()  # Since it came to the crew. However slow, it gets those.
         self._offered: dict[Side, set[str]] = {}  # The owners that may yet send it one.
         self._had_slight: set[tuple[Side, str]] = set()  # These volunteers wait for a real task.
-        self._first_step: int | None = None  # That its ranks compute after it has come back.
+        self._first_step: int | None = (
+            None  # The first that it simulates, if it has just come back.
+        )
         self._asks = 0
         self._ask_at = 0.0
 
@@ -87,7 +89,7 @@ class Rejoin:
         self._owed_wide.update(plan.away)
         self._gives_wide = record.spec.partitions >= len(plan.crew)
         self._homeless = self._here in plan.crew and self._here not in plan.layouts[0].partitions_of
-        if self._here in plan.owed:
+        if self._here in plan.owed or (is_new and self._here in self._healed):
             self._first_step = record.reach + 1
         if is_new or not self._homeless:
             self._due_at = dict.fromkeys(Side, 0.0)
@@ -105,10 +107,11 @@ class Rejoin:
         urged = None
         pressing = [side for side in wanted if side in self._unserved]
         if wanted and now >= self._ask_at:
-            is_pressed = pressing and self._shipping.has_lengthy_tasks
-            asked = self._next_owners(record.plan, range(_ASKED_AT_ONCE if is_pressed else 1))
+            is_unmeasured = not all(lane.predictor.longest_s for lane in self._lanes)
+            is_pressed = pressing and (self._shipping.has_lengthy_tasks or is_unmeasured)
+            asked = self._next_owners(record, range(_ASKED_AT_ONCE if is_pressed else 1))
             if is_pressed and self._asks and not self._shipping.is_full:
-                [urged] = self._next_owners(record.plan, [-1])
+                [urged] = self._next_owners(record, [-1])
             told += asked
             self._ask_at = now + (_INSISTS_S if is_pressed else _ASK_EVERY_S)
             self._asks += 1
@@ -120,11 +123,15 @@ class Rejoin:
                 Volunteer(record.id, record.generation, [], wanted, pressing * (owner == urged)),
             )
 
-    def _next_owners(self, plan: Plan, offsets: Sequence[int]) -> list[str]:
+    def _next_owners(self, record: RunRecord, offsets: Sequence[int]) -> list[str]:
         """First those with the most partitions, whom it relieves. Each volunteer has its own."""
-        its = plan.layouts[0].partitions_of
+        its = record.plan.layouts[0].partitions_of
         owners = sorted(its, key=lambda name: -len(its[name]))
-        place = [name for name in plan.crew if name not in its].index(self._here)
+        homeless = [name for name in record.plan.crew if name not in its]
+        if not record.spec.policy.ships:  # No other node will relieve them.
+            fullest = sum(len(its[name]) == len(its[owners[0]]) for name in owners)
+            owners = owners[: max(fullest, len(homeless))]
+        place = homeless.index(self._here)
         return [owners[(place + self._asks + each) % len(owners)] for each in offsets]
 
     def _wants(self, side: Side, speed: float, now: float) -> bool:
@@ -185,8 +192,8 @@ class Rejoin:
                 return False
             if item.taken_back and not (item.may_go_to_healed and node in self._healed):
                 return False
-            if item.step == self._first_step:  # It must itself work for both programs.
-                return False
+            if item.step == self._first_step and _is_only_real_task(item):
+                return False  # This node must itself work for both programs.
             return self._gives_wide or not item.wide or node in self._owed_wide
 
         head = lane.claim_head()
@@ -198,3 +205,9 @@ class Rejoin:
             return None
         lane.pop()
         return head
+
+
+def _is_only_real_task(task: OwnTask) -> bool:
+    lane = task.lane
+    others = (each for *_, each in lane.heap[:_LOOKED_AT_MAX] if each is not task)
+    return not lane.short.count and all(is_slight(each.predicted_s, lane) for each in others)

@@ -116,7 +116,7 @@ class Shipping:
         self._ids = itertools.count(record.revision << 32)  # Unlike any earlier attempt's.
         self._steals = self._works = self._owns = False
         self._ships = record.spec.policy.ships
-        self._weighty: set[StolenTask] = set()  # The guests that are not slight.
+        self.weighty: set[StolenTask] = set()  # The guests that are not slight.
         self._queued_at: dict[StolenTask, float] = {}
         self._peers: set[str] = set()
         self._untold: dict[str, float] = {}  # Peers to make an offer to, and from when on.
@@ -237,10 +237,10 @@ class Shipping:
 
     def return_blocked(self, now: float) -> None:
         """Gives back the guests that wait behind long tasks, for a healed node to take."""
-        if not (self._owns and self.has_lengthy_tasks and self._weighty):
+        if not (self._owns and self.has_lengthy_tasks and self.weighty):
             self._queued_at = {}
             return
-        queued = (item for lane in self._lanes for *_, item in lane.heap if item in self._weighty)
+        queued = (item for lane in self._lanes for *_, item in lane.heap if item in self.weighty)
         self._queued_at = {guest: self._queued_at.get(guest, now) for guest in queued}
         for guest in [each for each, at in self._queued_at.items() if now - at > _BLOCKED_S]:
             guest.lane.discard(guest)
@@ -299,6 +299,8 @@ class Shipping:
         self.bytes_moved += nbytes
         shipment = Shipment(*self._head, [*new.values()], [*new], tasks, offer)
         shipment.for_volunteer = for_volunteer
+        if for_volunteer:  # One that has restarted could not tell a slight task from a real one.
+            shipment.longest_s = [lane.predictor.longest_s for lane in self._lanes]
         self._send(node, shipment)
 
     def pass_on(self, item: Item, nodes: Sequence[str], now: float) -> bool:
@@ -312,6 +314,8 @@ class Shipping:
     def on_shipment(self, node: str, shipment: Shipment) -> None:
         self._asked.pop(node, None)
         self.on_offer(node, shipment.offer)
+        for lane, longest_s in zip(self._lanes, shipment.longest_s, strict=False):
+            lane.predictor.longest_s = max(lane.predictor.longest_s, longest_s)
         if shipment.forget:
             self._received.pop(node, None)
         _, kept = self._received.get(node, (0, {}))
@@ -329,7 +333,7 @@ class Shipping:
             else:
                 guest.lane.push(guest)
                 if not is_slight(guest.predicted_s, guest.lane):
-                    self._weighty.add(guest)
+                    self.weighty.add(guest)
         self._refuse_if_left()
 
     def _is_surplus(self, guest: StolenTask, for_volunteer: bool) -> bool:
@@ -337,8 +341,8 @@ class Shipping:
         side = guest.lane.side
         if for_volunteer:
             if side in self.served or is_slight(guest.predicted_s, guest.lane):
-                return self.guests_of[side] > 0 or len(self._weighty) >= self._cores
-            return any(each.lane.side is side for each in self._weighty)
+                return self.guests_of[side] > 0 or len(self.weighty) >= self._cores
+            return any(each.lane.side is side for each in self.weighty)
         is_newcomer = not self._owns and Side.ANALYSIS not in self.served
         return is_newcomer and side is Side.SIMULATION and self.guests_of[side] >= self._cores
 
@@ -352,7 +356,7 @@ class Shipping:
         self, guest: StolenTask, outputs: list[Blob], usage: Usage | None, is_untried: bool = False
     ) -> None:
         self.guests_of[guest.lane.side] -= 1
-        self._weighty.discard(guest)
+        self.weighty.discard(guest)
         self._queued_at.pop(guest, None)
         if usage and not is_slight(usage.cost_s, guest.lane):
             self.finished.add(guest.lane.side)

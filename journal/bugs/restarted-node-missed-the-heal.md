@@ -1,0 +1,15 @@
+# A node that restarted during a cut got no real task for up to 70 s
+
+- **Found by** an independent test of P5, on real processes, with steps of 14 s.
+- **Causes, and their fixes:**
+
+| Cause | Fix |
+|---|---|
+| The new process had measured no task. So it took a join of 1 ms for real work, gave the long task back, and stopped asking. | An owner tells a volunteer how long its tasks are. A node that has measured none asks as if they were long. |
+| Its first long task was then run again for a comparison, which held the result for another 14 s. | The second run begins beside the first. A routine sample of a long task waits until the heal's 30 s are over. |
+| A healed node that got a partition in the recovery shipped its only analysis task to another healed node. | It keeps its only real task of that step. |
+
+- **Ruled out.** Putting the newcomer's comparison off would let a step be saved from a process that nobody has checked.
+- **Cost.** If the newcomer gives its task back, the second run was in vain.
+- **Open.** If two nodes heal and only one task of the step is left to compute, the second waits for the next step. Two tasks of 14 s and the waits between them can take over 30 s.
+- **Tests.** `test_a_restarted_node_is_compared_on_its_first_long_task_and_delays_no_result` and the next three in `tests/simulation/test_long_tasks_and_heals.py`. The last is expected to fail.
