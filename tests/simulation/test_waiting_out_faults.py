@@ -7,8 +7,8 @@ import pytest
 
 from lockstep.node.core import events
 from lockstep.protocol import client
-from lockstep.protocol.record import Phase
-from tests.simulation import faults, sickness
+from lockstep.protocol.record import SNAPSHOTS_IN_MEMORY, Phase
+from tests.simulation import faults, sickness, workers
 from tests.simulation.disk import ROOT
 from tests.simulation.gangs import GangProgram
 from tests.simulation.program import Program
@@ -107,3 +107,43 @@ def test_one_that_loads_nowhere_fails_at_once_and_sets_no_node_aside(nodes, is_r
     story.run_until(lambda: story.audit.failures[RUN], limit_s=10)
     assert "NameError: typo" in story.audit.failures[RUN][0].error
     assert not story.leader.core.leader.membership.barred(RUN)
+
+
+def test_nor_does_it_hang_if_the_run_needs_the_memory_of_the_node_that_cannot_load_it():
+    world = World(0, [1] * 3, controllers=1)
+    world.hosts[1].load_error = "ImportError: tables"
+    world.clock.run_for(5)
+    memory = 3 * world.leader.core.leader.membership.up["node-0"].hello.memory_bytes
+    world.submit(RUN, Program(6, 5, lambda *_: 0.2), size=int(0.8 * memory / SNAPSHOTS_IN_MEMORY))
+    world.run_until(lambda: world.audit.failures[RUN], limit_s=10)
+    assert "ImportError" in world.audit.failures[RUN][0].error
+
+
+def test_nor_if_the_other_of_two_machines_restarts_while_it_loads():
+    story = Story(nodes=2)
+    for host in story.hosts:
+        host.load_s, host.load_error = 40, "ImportError: tables"
+    story.run_until(lambda: RUN in story.audit.records and story.record.phase.active)
+    story.begin(faults.kill_node, 50, story.hosts[1])
+    story.run_until(lambda: story.audit.failures[RUN], limit_s=150, every_s=1)
+    assert "ImportError" in story.audit.failures[RUN][0].error
+
+
+@pytest.mark.parametrize("lacks_memory", [False, True])
+def test_nor_if_it_is_killed_while_it_loads_on_the_only_machine_with_cores(
+    lacks_memory, monkeypatch
+):
+    def load(pool):
+        if lacks_memory or world.clock.now < 25:
+            pool.kill_server()
+            pool._agent.wake()
+        else:
+            loaded(pool)
+
+    world, loaded = World(0, [1, 0], controllers=1), workers.Pool._on_loaded
+    monkeypatch.setattr(workers.Pool, "_on_loaded", load)
+    kills = property(lambda _: int(world.clock.now) * lacks_memory, lambda *_: None)
+    monkeypatch.setattr(events.Tick, "oom_kills", kills)
+    world.submit(RUN, Program(2, 5, lambda *_: 0.2))
+    world.clock.run_for(45)
+    assert world.audit.records[RUN].phase is (Phase.FAILED if lacks_memory else Phase.FINISHED)

@@ -77,6 +77,7 @@ class _Generation:
     inherited: Mark | None = None  # How the ledger had it, if another leader began it.
     trouble: str = ""  # Why it must end.
     own_trouble: bool = False  # No fault of a node or a link explains it.
+    failed_on: set[str] = field(default_factory=set)  # They work only for a later one.
     needs_bytes: int = 0  # What a node has refused it.
     ends_before: int | None = None  # The step in which the program said that it had ended.
     followed: Sequence[str] | None = None  # The crew that the plan has caught up with.
@@ -330,6 +331,7 @@ class Coordinator:
             self._generation.needs_bytes = max(self._generation.needs_bytes, message.needs_bytes)
             self._leave(f"{node} has too little memory left for it")
         elif (failure := self._retrials.judge(node, message, record)) is None:
+            self._generation.failed_on.add(node)
             self._leave(f"a task keeps failing on {node}")
         elif failure.has_inputs and record.phase.active:
             self._generation.failures.add(failure, record.plan.holders)
@@ -454,6 +456,8 @@ class Coordinator:
                 return widened
         lack = memory.awaited(record, crew, membership.up, self.open_records())
         lack = lack or self._retrials.awaited()
+        if not (lack or self._generation.failed_on.isdisjoint(crew)):
+            return self._set_back(record, self._generation.trouble, now)
         muster = self._generation.muster
         self.waiting = lack or muster.awaited(record, crew, not self.accounts.admitted, now)
         if self.waiting or (engine := engines.of_crew(record, crew, membership)) is None:
@@ -484,10 +488,7 @@ class Coordinator:
         is_ready = functools.partial(can_work, run=record.id, membership=self._membership)
         trouble = self._generation.trouble or self.planner.returns.trouble(record, is_ready, now)
         if trouble := trouble or self.suspension.trouble(record, now):
-            if error := self.setbacks.add(record, trouble, self._generation.own_trouble, now):
-                return edits.give_up(error, record)
-            self._context.out.append(Note(f"run {record.id} recovers: {trouble}"))
-            return self._recovering(record)
+            return self._set_back(record, trouble, now)
         if self._checked >= 0 and self.crew != self._generation.followed:
             self._generation.followed = self.crew
             if not record.degraded and self.planner.must_replace_keepers(record):
@@ -505,6 +506,12 @@ class Coordinator:
         if ended := self._end_if_done(record):
             self.accounts.close(now)
         return ended or record
+
+    def _set_back(self, record: RunRecord, trouble: str, now: float) -> RunRecord:
+        if error := self.setbacks.add(record, trouble, self._generation.own_trouble, now):
+            return edits.give_up(error, record)
+        self._context.out.append(Note(f"run {record.id} recovers: {trouble}"))
+        return self._recovering(record)
 
     def _loss(self, record: RunRecord, now: float) -> str:
         for name in sorted(record.plan.holders.union(record.writes_to)):

@@ -54,10 +54,10 @@ class Retrials:
         workers, barred = membership.workers(), membership.barred(record.id)
         others = {each.member.machine for name, each in workers.items() if name not in barred}
         is_first = all(at[1] == machine for at in self._failures)
-        if others <= {machine} and is_first and self._may_pass(node, failure):
-            self._killed = failure, membership.ticked_at + _REST_S
-            return None
         step = max(failure.step, record.published + 1)  # A failure to load is in no step.
+        if others <= {machine} and is_first and self._may_pass(node, failure):
+            self._killed = structs.replace(failure, step=step), membership.ticked_at + _REST_S
+            return None
         self._failures.setdefault(
             (failure.generation, machine), structs.replace(failure, step=step)
         )
