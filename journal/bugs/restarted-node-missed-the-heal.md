@@ -9,6 +9,7 @@
 | Its first long task was then run again for a comparison, which held the result for another 14 s. | The second run begins beside the first. A routine sample of a long task waits until the heal's 30 s are over. |
 | A healed node that got a partition in the recovery shipped its only analysis task to another healed node. | It keeps its only real task of that step. |
 
+- **A first try** kept any task that waited alone. An owner of two partitions then ended one for a healed node, and began it again itself.
 - **Ruled out.** Putting the newcomer's comparison off would let a step be saved from a process that nobody has checked.
 - **Cost.** If the newcomer gives its task back, the second run was in vain.
 - **Open.** If two nodes heal and only one task of the step is left to compute, the second waits for the next step. Two tasks of 14 s and the waits between them can take over 30 s.

@@ -78,6 +78,7 @@ class Rejoin:
         self._first_step: int | None = (
             None  # The first that it simulates, if it has just come back.
         )
+        self._spare = dict.fromkeys(Side, 0)  # For how many partitions it can then give tasks away.
         self._asks = 0
         self._ask_at = 0.0
 
@@ -89,8 +90,11 @@ class Rejoin:
         self._owed_wide.update(plan.away)
         self._gives_wide = record.spec.partitions >= len(plan.crew)
         self._homeless = self._here in plan.crew and self._here not in plan.layouts[0].partitions_of
-        if self._here in plan.owed or (is_new and self._here in self._healed):
+        is_back = self._here in plan.owed or (is_new and self._here in self._healed)
+        if is_back and self._first_step != record.reach + 1:
             self._first_step = record.reach + 1
+            own = plan.placement(self._first_step).partitions_of.get(self._here, ())
+            self._spare = dict.fromkeys(Side, len(own) - 1)
         if is_new or not self._homeless:
             self._due_at = dict.fromkeys(Side, 0.0)
             self._unserved = {*Side} if self._homeless else set()
@@ -169,6 +173,7 @@ class Rejoin:
                     self._had_slight.add((side, node))
                 else:
                     nodes.remove(node)
+                    self._spare[side] -= item.step == self._first_step
                 if item.wide:
                     self._owed_wide.discard(node)
                 self._shipping.ship(node, [item], now, for_volunteer=True)
@@ -178,11 +183,17 @@ class Rejoin:
     def gives_up(self, task: Item, now: float) -> bool:
         """Whether a task that has just begun is to end, and go to a node that has come back."""
         side = task.lane.side
-        for node in self.volunteers.get(side, ()):
+        for node in () if self._keeps(task) else self.volunteers.get(side, ()):
             if now < self._insisting[side].get(node, 0.0) and self._healed.favour(node, side):
                 self._owed_wide.add(node)
                 return True
         return False
+
+    def _keeps(self, task: Item) -> bool:
+        """A node that has just come back must itself work for both programs."""
+        if not isinstance(task, OwnTask) or task.step != self._first_step:
+            return False
+        return self._spare[task.lane.side] <= 0 and _is_only_real_task(task)
 
     def _take_for(self, node: str, lane: ReadyQueue) -> OwnTask | None:
         """The most urgent task. Where some are long, one that is not slight goes before it."""
@@ -192,8 +203,8 @@ class Rejoin:
                 return False
             if item.taken_back and not (item.may_go_to_healed and node in self._healed):
                 return False
-            if item.step == self._first_step and _is_only_real_task(item):
-                return False  # This node must itself work for both programs.
+            if self._keeps(item):
+                return False
             return self._gives_wide or not item.wide or node in self._owed_wide
 
         head = lane.claim_head()
