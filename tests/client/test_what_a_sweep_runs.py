@@ -136,10 +136,11 @@ def test_a_member_that_is_only_listed_needs_the_same_program_too(tmp_path):
         return lockstep.sweep(file, {"rate": rates}, **options)
 
     assert sweep([2], 1, "typo")[0].error
-    assert [bool(each.error) for each in sweep([1, 3], 1, "assert rate != 3")] == [False, True]
-    waiting, mended = sweep([2, 3], 100)
+    assert [bool(each.error) for each in sweep([1, 3], 1, "assert rate < 3")] == [False, True]
+    assert sweep([4], 1, "assert rate < 3")[0].error
+    waiting, *mended = sweep([2, 3, 4], 100)
     assert "has another program" in waiting.error and not waiting.out.exists()
-    assert column(mended.out) == [300]
+    assert [column(each.out) for each in mended] == [[300], [400]]
 
 
 def test_a_parameter_may_choose_among_modules_of_one_name(tmp_path):

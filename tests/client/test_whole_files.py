@@ -98,6 +98,16 @@ def test_steps_that_are_computed_again_leave_it(tmp_path):
     assert (moved.path / "whole/r/sub/a.txt").read_bytes() == b"onetwothree"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a crash leaves such files too")
+def test_a_users_file_that_is_named_like_a_later_steps_stays(tmp_path):
+    for data in (b"one", b"two"):
+        append(tmp_path, data)
+    (own := tmp_path / "files/mine-000001.txt").touch()
+    with Output(tmp_path) as output:
+        output.move_aside(1)
+    assert own.exists()
+
+
 def test_no_path_leads_out_of_the_folder(tmp_path):
     for path in ("../../../a.txt", str(tmp_path / "a.txt")):
         append(tmp_path / "out", b"one", path=path)

@@ -90,11 +90,8 @@ def sweep(
             finally:
                 runner.stop.set()
                 pool.shutdown(cancel_futures=True)
+                runner.note_unloadable()
                 stored.write_table(path)
-        if not all(future.result().error for future in futures):
-            # They have failed under the sweep's own program, so they have begun and may be mended.
-            for each in runner.unloadable:
-                each.mkdir(exist_ok=True)
     return [future.result() for future in futures]
 
 
@@ -118,7 +115,8 @@ class _Runner:
         self._loading = threading.Semaphore(len(usable_cpus()))
         self._digests: dict[str, str] = {}  # Of each file, as the first member had it.
         self._refusals: dict[str, str] = {}  # By member.
-        self.unloadable: list[Path] = []
+        self._unloadable: list[Path] = []
+        self._is_own_program = False  # Whether it is shown to be that of the sweep's results.
 
     def require_same_program(self, out: Path, wanted: dict[str, Parameters]) -> None:
         """Members that have not begun need the program of the one that finished last, or ran last.
@@ -149,6 +147,14 @@ class _Runner:
             if further:
                 raise error from None
             self._refusals = dict.fromkeys(new, str(error))
+        else:
+            self._is_own_program = True
+
+    def note_unloadable(self) -> None:
+        """A member that has failed under the sweep's own program has begun, and may be mended."""
+        for out in self._unloadable if self._is_own_program else ():
+            with contextlib.suppress(OSError):
+                out.mkdir(exist_ok=True)
 
     def _compare_programs(self, member: Path, parameters: Parameters, goes_on: bool) -> None:
         packed = self._pack(self._source_of(parameters), parameters, member)
@@ -202,8 +208,9 @@ class _Runner:
                         self._follow(source, packed, parameters, output)
         except LockstepError as error:
             if isinstance(error, ProgramError):
-                self.unloadable.append(out)
+                self._unloadable.append(out)
             return SweepMember(decoded(parameters), out, str(error))
+        self._is_own_program = True
         return SweepMember(decoded(parameters), out)
 
     def _pack(self, source: Captured, parameters: Parameters, out: Path) -> Packed:
