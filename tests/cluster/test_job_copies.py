@@ -155,7 +155,8 @@ def test_the_copies_of_a_job_that_wrote_no_note_count_too(site, monkeypatch):
 def test_the_next_job_fetches_a_last_snapshot_that_did_not_arrive(site):
     batch = Batch(site)
     assert run_chain(batch, fails_at=11).returncode == 1
-    (snapshots := batch.out / "snapshots").touch()  # So that the snapshot cannot be written.
+    shutil.rmtree(snapshots := batch.out / "snapshots")  # It has the snapshot of that stop.
+    snapshots.touch()  # So that the snapshot cannot be written.
     assert run_chain(batch).returncode == 1 and len(before := batch.lines()) == 12
     snapshots.unlink()
     done = run_chain(batch)
@@ -167,7 +168,8 @@ def test_the_next_job_fetches_a_last_snapshot_that_did_not_arrive(site):
 def test_a_job_that_finds_no_copies_and_fails_leaves_the_last_snapshot_due(site):
     batch = Batch(site)
     assert run_chain(batch, fails_at=11).returncode == 1
-    (snapshots := batch.out / "snapshots").touch()
+    shutil.rmtree(snapshots := batch.out / "snapshots")  # It has the snapshot of that stop.
+    snapshots.touch()
     assert run_chain(batch).returncode == 1 and len(batch.lines()) == 12
     snapshots.unlink()
     shutil.rmtree(batch.data)
