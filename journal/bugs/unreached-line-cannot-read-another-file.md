@@ -6,6 +6,8 @@
 
 **Cause.** `changed_inputs` takes an added input beside a dropped one for a replacement, whether or not a saved step has read either.
 
-**Fix.** A file that comes with an edit counts as one that may change, since the saved state refuses an edit of any line that has run. From then on the run's identity holds its contents, as it does those of all other files.
+**Fix.** Once a script has been edited, its files count as ones that may change, since the saved state refuses an edit of any line that has run. The run's identity still holds their contents.
+
+**A first attempt** marked only the new file, and only in that resume. The same command on the finished run then brought another manifest, and was refused.
 
 **Test.** `test_a_line_that_is_not_reached_may_read_another_file` in `tests/apps/lammps/test_lammps_edits.py`.

@@ -107,7 +107,7 @@ def test_a_line_that_is_not_reached_may_read_another_file(run, tmp_path):
     for name, text in (("a.txt", "3"), ("b.txt", "7")):
         (tmp_path / name).write_text(f"{text}\n")
     assert run(script.format("a.txt"), steps=1) == [10]
-    assert run(script.format("b.txt")) == [10, 20, 27]
+    assert run(script.format("b.txt")) == run(script.format("b.txt")) == [10, 20, 27]
     (tmp_path / "b.txt").write_text("8\n")
     with pytest.raises(lockstep.LockstepError, match=r"b\.txt"):
         run(f"{script.format('b.txt')}; run 1")

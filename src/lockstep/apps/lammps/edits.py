@@ -48,13 +48,8 @@ def editable(names: FileNames, earlier: Mapping[str, str]) -> set[str]:
 
 def number_of(scripts: Scripts, earlier: Mapping[str, str]) -> int:
     """How often the run's scripts have been edited. Each time may cost two further steps."""
-    return int(earlier.get(_REST, "").partition(", edit ")[2] or 0) + is_new(scripts, earlier)
-
-
-def is_new(scripts: Scripts, earlier: Mapping[str, str]) -> bool:
-    """Whether they have been edited since the run last went on."""
-    digest = earlier.get(_REST, "").partition(", edit ")[0]
-    return digest not in ("", _digest(itertools.chain(*scripts.values())))
+    digest, _, number = earlier.get(_REST, "").partition(", edit ")
+    return int(number) + (digest != _digest(itertools.chain(*scripts.values()))) if digest else 0
 
 
 def identity_of(scripts: Scripts, set_up: Iterable[Line], number: int) -> dict[str, str]:

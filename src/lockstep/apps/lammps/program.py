@@ -286,8 +286,9 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
         for name in sorted(editable & names.keys())
     }
     edit = edits.number_of(scripts, earlier)
-    if edits.is_new(scripts, earlier):  # Only a line that is still to come can name a new file.
-        changing |= {name for name in names if _key_of(name) not in earlier}
+    # An edit may name one file in place of another. The identity holds the contents of each.
+    if edit and not inputs.has_earlier_inputs():
+        changing |= names.keys()
     files = {
         name: lockstep.input_file(given, may_change=name in changing)
         for name, given in sorted(names.items())
