@@ -9,7 +9,8 @@ import lockstep
 from benchmarks.lammps import differential, on_ranks
 from lockstep.apps.lammps import edits, ramps
 from lockstep.apps.lammps.interpreter import Cursor, Interpreter
-from lockstep.apps.lammps.script import read_lines
+from lockstep.apps.lammps.past import Past
+from lockstep.apps.lammps.script import Line, read_lines
 from tests.apps.lammps.rarer_styles import RARER
 from tests.apps.lammps.styles import NVE
 from tests.apps.lammps.test_lammps_on_one_node import CLUSTER, command
@@ -212,6 +213,21 @@ def test_a_pair_style_that_is_steady_or_replaced_lets_a_run_grow(run):
     script = f"{NVE}; pair_style dpd/tstat 3 1 2 7; comm_modify vel yes; "
     script += "pair_style hybrid dpd/tstat 3 3 2 7; pair_coeff * * dpd/tstat 1; run "
     assert [run(f"{script}{length}") for length in (10, 20)] == [[10], [10, 20]]
+
+
+@pytest.mark.parametrize(
+    ("texts", "may_ramp"),
+    [
+        (["pair_style dpd/tstat 1 2 2 7", "pair_style dpd/tstat 2 2 2 7"], False),
+        (["read_restart r", "pair_style dpd/tstat 2 2 2 7"], False),
+        (["pair_style lj/cut 2", "pair_style dpd/tstat 1 2 2 7"], True),
+        (["pair_style lj/cut 2", "read_restart r"], True),
+    ],
+)
+def test_an_earlier_releases_thermostat_ramps_if_no_line_sets_a_steady_one(texts, may_ramp):
+    past = Past(scripts={"in": [Line("in", at, text) for at, text in enumerate(texts, 1)]})
+    past.note_pair_thermostat()
+    assert bool(past.ramps) == may_ramp
 
 
 def test_a_run_that_was_made_longer_can_be_shortened(run):

@@ -43,12 +43,14 @@ class Past(Struct):
 
     def note_pair_thermostat(self) -> None:
         """The present pair style has one. It may ramp, unless a line shows that it does not."""
-        lines = itertools.chain(*self.scripts.values())
-        setting = (each for each in lines if re.search("pair_style|read_restart", each.code))
-        unnoted = ((each, ramps.is_pair_style_steady(each.code.split())) for each in setting)
-        for line, is_steady in [self.pair_style] if self.pair_style else unnoted:
-            if not is_steady:
-                self.ramps[_PAIR_STYLE] = line
+        if self.pair_style:
+            setting = [self.pair_style]
+        else:  # Any of these may have set it. 0.9.0 has noted a ramp of `pair_style` itself.
+            lines = itertools.chain(*self.scripts.values())
+            found = (e for e in lines if re.search(r"pair_style.*tstat|read_restart", e.code))
+            setting = [(each, ramps.is_pair_style_steady(each.code.split())) for each in found]
+        if setting and not any(is_steady for _, is_steady in setting):
+            self.ramps[_PAIR_STYLE] = setting[-1][0]
 
     def leave(self) -> None:
         """The innermost file."""
