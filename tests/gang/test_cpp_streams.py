@@ -27,6 +27,9 @@ int main() {
     }
     %s;
 }"""
+DERIVED = """struct Log : private std::filebuf, public std::ostream {
+    Log() : std::ostream(this) { open("log", std::ios::out); }
+} out"""
 OPENS = 'std::ofstream out("log")'
 
 
@@ -45,6 +48,7 @@ def sizes(cluster, folder, start, step, end="", options="", steps=3):
         (OPENS, "out.put('.')", "-static-libstdc++ -s -no-pie -fno-pic"),
         (OPENS, 'std::thread([&] { out << "."; }).join()', ""),
         ("std::ios::sync_with_stdio(false)", 'std::cout << "."', ""),
+        (DERIVED, 'out << "."', "-fno-rtti"),
         pytest.param(
             "std::ofstream outs[3]; int n = 0",
             'std::ofstream out("log", std::ios::app); out << "."; outs[n++] = std::move(out)',
@@ -52,10 +56,17 @@ def sizes(cluster, folder, start, step, end="", options="", steps=3):
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no call shows it"),
         ),
     ],
-    ids=["stripped", "thread", "cout", "moved"],
+    ids=["stripped", "thread", "cout", "derived", "moved"],
 )
 def test_each_step_s_characters_are_in_the_file(cluster, tmp_path, start, step, options):
     assert sizes(cluster, tmp_path, start, step, options=options) == [0, 1, 2]
+
+
+def test_a_stream_that_cannot_encode_a_character_holds_up_no_other(cluster, tmp_path):
+    start = f'{OPENS}; std::wofstream held("held"), flushed("flushed")'
+    step = """held << L"\\u00c5", flushed << L"\\u00c5" << std::endl, out << ".";
+    std::thread([&] { flushed.clear(), flushed.flush(); }).join()"""
+    assert sizes(cluster, tmp_path, start, step) == [0, 1, 2]
 
 
 def test_a_thread_may_write_while_its_stream_is_flushed(cluster, tmp_path):

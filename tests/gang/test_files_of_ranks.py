@@ -191,6 +191,44 @@ def test_a_folder_into_which_an_unsaved_step_has_moved_files_stays(launch):
     assert [str(each.relative_to(path)) for each in path.rglob("*")] == ["final", "final/log"]
 
 
+def test_what_only_an_unsaved_try_has_made_does_not_come_back(launch, tmp_path):
+    folder, path = launch("first", 0)
+    folder.keep([])
+    (path / "best").symlink_to("saved")
+    folder.keep([], Turn("first", 0, True, False, None))
+    (path / "best").unlink(), (path / "best").symlink_to("unsaved"), (path / "crash").mkdir()
+    (path / "crash/dump").write_text("atoms")
+    folder.keep([], Turn("first", 1, True, False, None))
+    for name, step in (("second", 1), ("third", 2)):
+        folder, path = launch(name, step)
+        assert [(each.name, each.readlink().name) for each in path.iterdir()] == [("best", "saved")]
+        folder.keep([])
+        folder.keep([], Turn(name, step, True, False, None))
+    assert (tmp_path / "written/best").readlink().name == "saved"
+    assert (tmp_path / "written/crash/dump").read_text() == "atoms"
+
+
+def test_the_only_checkpoint_stays_although_its_step_is_not_saved(launch):
+    folder, path = launch("first", 0)
+    folder.keep([])
+    for step in range(2):
+        (path / f"at-{step}").mkdir(), (path / f"at-{step}/state").write_text(str(step))
+        shutil.rmtree(path / f"at-{step - 1}", ignore_errors=True)
+        folder.keep([], Turn("first", step, True, False, None))
+    _, path = launch("second", 1)
+    assert [each.read_text() for each in path.glob("at-*/state")] == ["1"]
+
+
+def test_a_file_may_take_a_folder_s_place(launch):
+    folder, path = launch("first", 0)
+    (path / "model").mkdir(), (path / "model/part").write_text("1")
+    folder.keep([])
+    shutil.rmtree(path / "model"), (path / "model").touch()
+    folder.keep([], Turn("first", 0, True, False, None))
+    _, path = launch("second", 1)
+    assert [(each.name, each.is_file()) for each in path.iterdir()] == [("model", True)]
+
+
 def test_a_late_node_knows_the_files_of_its_own_launch(launch, tmp_path):
     early, path = launch("g", 1)
     (path / "top").write_text("of rank 0")

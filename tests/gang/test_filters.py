@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 import lockstep
-from lockstep.worker.gang import filters
+from lockstep.worker.gang.markers import Markers
 from tests.gang.programs import compiled, gang
 from tests.waiting import eventually
 
@@ -52,7 +52,6 @@ def steps_in(path):
 def test_a_filter_finishes_when_its_rank_is_killed(cluster, tmp_path, command):
     struck(cluster, tmp_path, "os.kill(os.getpid(), 9)", command).wait()
     assert steps_in(tmp_path / "log.gz") == {0, 1, 2, 3}
-    assert not [*tmp_path.glob(".lockstep*")]
 
 
 def test_a_later_step_waits_for_a_filter_that_is_slow_to_finish(cluster, tmp_path):
@@ -98,12 +97,45 @@ def test_a_filter_without_a_buffer_may_be_killed(cluster, tmp_path):
 
 
 def test_another_run_may_start_from_a_step_of_one_whose_filter_still_works(tmp_path):
-    owner = filters.Filters("one", "launcher", lambda path: path)
-    command = "exec gzip > log.gz"
-    with subprocess.Popen(command, shell=True, stdin=subprocess.PIPE, cwd=tmp_path) as child:
-        eventually(lambda: owner.follow([child.pid], []) or owner.marked)
-        filters.require_finished("other", owner.marked)
-    owner.unmark()
+    (owner := Markers("one", "launcher", tmp_path)).keep_only({tmp_path / "log.gz"})
+    assert owner.listed
+    Markers("other", "launcher", tmp_path).require_none(owner.listed)
+    owner.keep_only(set())
+
+
+def test_a_filter_s_exit_code_may_be_its_answer(cluster, tmp_path):
+    struck(cluster, tmp_path, "os.kill(os.getpid(), 9)", "exec grep 3 >> log").wait()
+    assert (tmp_path / "log").read_text() == "3\n"
+
+
+def test_a_rank_may_remove_the_folder_of_a_filter_that_has_ended(cluster, tmp_path):
+    code = """
+    def main(rank):
+        os.chdir(HERE), os.makedirs("draft", exist_ok=True)
+        with os.popen("gzip > draft/log", "w"):
+            for step in rank.steps():
+                step.save("x", 0)
+        os.rename("draft/log", "log"), os.rmdir("draft")
+    """
+    cluster.submit(gang(tmp_path, code, ranks=1, mpi=False)).wait()
+
+
+def test_a_stop_lets_a_step_s_own_compressor_end_its_stream(cluster, tmp_path):
+    code = """
+    def main(rank):
+        for step in rank.steps():
+            with os.popen(f"gzip >> {HERE}/log.gz", "w") as pipe:
+                print(os.urandom(1 << 20).hex(), "step", step.number, file=pipe, flush=True)
+                if step.number == 1 and not (HERE / "struck").exists():
+                    (HERE / "struck").touch(), time.sleep(999)
+            step.save("x", 0)
+    """
+    run = cluster.submit(gang(tmp_path, code, ranks=1, mpi=False))
+    eventually((tmp_path / "struck").exists)
+    run.cancel()
+    run.resume()
+    run.wait()
+    assert gzip.decompress((tmp_path / "log.gz").read_bytes()).endswith(b"step 2\n")
 
 
 def test_a_compiled_program_s_filter_finishes(cluster, tmp_path):
@@ -129,7 +161,8 @@ def test_ctrl_c_lets_a_filter_in_the_working_folder_finish(tmp_path):
     code = """
     def main(rank):
         slowly = 0 if rank.first_step else 4
-        with os.popen(f"(sort; sleep {slowly}) | gzip >> log.gz", "w") as pipe:
+        late = "sort | awk '{print >> \\"late\\"; print}'"
+        with os.popen(f"({late}; sleep {slowly}) | gzip >> log.gz", "w") as pipe:
             for step in rank.steps():
                 while step.number >= 2 and not (HERE / f"go-{step.number}").exists():
                     time.sleep(0.01)
@@ -147,7 +180,8 @@ def test_ctrl_c_lets_a_filter_in_the_working_folder_finish(tmp_path):
         (tmp_path / f"go-{steps}").touch()
     subprocess.run(command, check=True)
     assert steps_in(out / "written/log.gz") == {0, 1, 2, 3}
-    assert [each.name for each in (out / "written").iterdir()] == ["log.gz"]
+    assert (out / "written/late").read_text().split() == [*"0123"]
+    assert not [*out.rglob(".lockstep-unfinished-*")]
 
 
 QUEUES = """
@@ -155,9 +189,10 @@ import multiprocessing
 def write(queue):
     with open(HERE / "log", "a") as log:
         for number in iter(queue.get, None):
-            print(*[number] * {words}, file=log, flush={flushes})
+            print(*[number] * {words}, file=log)
 def main(rank):
-    queue = multiprocessing.Queue()
+    queue, own = multiprocessing.Queue(), open(HERE / "log", "a")
+    own.write("" if rank.first_step else "rank\\n")  # The child gets a copy of the buffer.
     (child := multiprocessing.Process(target=write, args=[queue])).start()
     for step in rank.steps():
         while step.number == 3 and not rank.first_step:
@@ -178,21 +213,10 @@ def stopped_and_resumed(cluster, folder, code):
     run.wait()
 
 
-def test_a_worker_that_holds_a_saved_step_s_lines_fails_the_run(cluster, tmp_path):
-    with pytest.raises(lockstep.RunFailed, match="log may lack output"):
-        stopped_and_resumed(cluster, tmp_path, QUEUES.format(words=1, flushes=False))
-
-
-def test_a_worker_that_flushes_does_not(cluster, tmp_path):
-    stopped_and_resumed(cluster, tmp_path, QUEUES.format(words=1, flushes=True))
-    assert (tmp_path / "log").read_text().split() == [*"0123"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows what it holds")
-def test_a_worker_that_writes_part_of_each_step_is_noticed(cluster, tmp_path):
-    with contextlib.suppress(lockstep.RunFailed):
-        stopped_and_resumed(cluster, tmp_path, QUEUES.format(words=9999, flushes=False))
-        assert (tmp_path / "log").read_text().split().count("2") == 9999
+@pytest.mark.parametrize("words", [1, 9999])
+def test_a_worker_has_flushed_when_it_waits_for_more(cluster, tmp_path, words):
+    stopped_and_resumed(cluster, tmp_path, QUEUES.format(words=words))
+    assert (tmp_path / "log").read_text().split() == ["rank", *sorted("0123" * words)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing lists its buffers")

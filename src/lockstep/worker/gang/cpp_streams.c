@@ -1,24 +1,27 @@
 // Flushes C++'s file streams, of which no library keeps a list.
 //
-// Each virtual table of a `basic_filebuf` is found by its type's name, which even a stripped program
-// has, and gets functions that note the stream. Between their calls, a buffer of libstdc++ seems
-// full. So every character passes through them, under a lock, and any thread may flush.
+// The virtual table of a `basic_filebuf` is found by its type's name, which even a stripped program has,
+// and that of a derived class by the functions that it inherits. Each gets functions that note the stream.
+// Between their calls, a buffer of libstdc++ seems full. So every character passes through them, under a
+// lock, and any thread may flush.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <link.h>
 #include <pthread.h>
+#include <setjmp.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/uio.h>
 #include <unistd.h>
+#include <unwind.h>
 #include <wchar.h>
 
 #include "native.h"
 
-enum { SEEKOFF = 4, SYNC = 6, XSPUTN = 12, OVERFLOW = 13, SLOTS = 14 };  // In the standard's order.
-enum { BUCKETS = 251, CLASSES_MAX = 1024, BASES_MAX = 8, NAME_BYTES = 32 };
+enum { SETBUF = 3, SEEKOFF, SEEKPOS, SYNC, UNDERFLOW = 9, PBACKFAIL = 11, XSPUTN, OVERFLOW, SLOTS };
+enum { BUCKETS = 251, CLASSES_MAX = 1024, NAME_BYTES = 32 };
 
 typedef struct { long words[2]; } Position;
 typedef struct { char *start, *next, *end; } Area;  // Where a stream puts its characters.
@@ -39,6 +42,7 @@ static const Kind kinds[] = {
 typedef struct {
     void **table, *original[SLOTS];
     const Kind *kind;
+    int is_base;
 } Class;
 
 typedef struct Stream {
@@ -46,6 +50,7 @@ typedef struct Stream {
     const Class *class;
     Area area;         // As it was left, with its true end.
     int depth;         // Of the calls that it is in.
+    int has_thrown;    // In a flush, since its buffer was last empty.
     pthread_t writer;  // The latest.
     struct Stream *next;
 } Stream;
@@ -80,6 +85,7 @@ static Stream *enter(void **buffer) {
     if (!stream->class || stream->class->table != *buffer)
         for (stream->class = classes + class_count - 1; stream->class->table != *buffer;) stream->class--;
     Area *area = area_in(buffer, stream);
+    if (area->next == area->start) stream->has_thrown = 0;
     if (!stream->depth++ && is_as_left(area, stream)) area->end = stream->area.end;
     return stream;
 }
@@ -93,41 +99,66 @@ static void leave(Stream *stream) {
     pthread_mutex_unlock(&bucket_of(stream->buffer)->lock);
 }
 
-static long on_xsputn(void **buffer, const void *data, long count) {
-    Stream *stream = enter(buffer);
-    count = ((typeof(&on_xsputn))stream->class->original[XSPUTN])(buffer, data, count);
+// The library throws if it cannot encode a character. A handler in C would need libgcc_s, and loading
+// that ahead of the program would replace its own. So two functions name their own personality routines.
+#ifdef __GCC_HAVE_DWARF2_CFI_ASM
+#define UNWINDS_WITH(routine) __asm__(".cfi_personality 0x1b, " #routine)
+#else
+#define UNWINDS_WITH(routine)
+#endif
+
+typedef struct Call {
+    Stream *stream;
+    struct Call *outer;
+} Call;
+
+static __thread Call *innermost;
+static __thread jmp_buf *catcher;
+
+__attribute__((used)) static _Unwind_Reason_Code leave_call(int version, _Unwind_Action actions) {
+    if (actions & _UA_CLEANUP_PHASE) leave(innermost->stream), innermost = innermost->outer;
+    return _URC_CONTINUE_UNWIND;
+}
+
+__attribute__((used)) static _Unwind_Reason_Code catch_all(int version, _Unwind_Action actions) {
+    if (actions & _UA_CLEANUP_PHASE) longjmp(*catcher, 1);
+    return _URC_HANDLER_FOUND;
+}
+
+// Calls the library's function, and leaves. All four pass their arguments and results in registers.
+__attribute__((noinline)) static Position call(Stream *stream, int slot, intptr_t a, intptr_t b, intptr_t c) {
+    Call this = {stream, innermost};
+    innermost = &this;
+    UNWINDS_WITH(leave_call);
+    Position (*function)(void **, intptr_t, intptr_t, intptr_t) = stream->class->original[slot];
+    Position result = function(stream->buffer, a, b, c);
+    innermost = this.outer;
     leave(stream);
-    return count;
+    return result;
+}
+
+static long on_xsputn(void **buffer, const void *data, long count) {
+    return call(enter(buffer), XSPUTN, (intptr_t)data, count, 0).words[0];
 }
 
 static int on_overflow(void **buffer, int character) {
     Stream *stream = enter(buffer);
     Area *area = area_in(buffer, stream);
+    if (character == EOF || area->next >= area->end || stream->depth > 1)
+        return call(stream, OVERFLOW, character, 0, 0).words[0];
     int width = stream->class->kind->width;
-    if (character == EOF || area->next >= area->end || stream->depth > 1) {
-        character = ((typeof(&on_overflow))stream->class->original[OVERFLOW])(buffer, character);
-    } else {
-        if (width == 1) *area->next = character;
-        else *(wchar_t *)area->next = character;
-        area->next += width;
-    }
+    if (width == 1) *area->next = character;
+    else *(wchar_t *)area->next = character;
+    area->next += width;
     leave(stream);
     return character;
 }
 
 static Position on_seekoff(void **buffer, int64_t offset, int from, int mode) {
-    Stream *stream = enter(buffer);
-    Position position = ((typeof(&on_seekoff))stream->class->original[SEEKOFF])(buffer, offset, from, mode);
-    leave(stream);
-    return position;
+    return call(enter(buffer), SEEKOFF, offset, from, mode);
 }
 
-static int on_sync(void **buffer) {
-    Stream *stream = enter(buffer);
-    int result = ((typeof(&on_sync))stream->class->original[SYNC])(buffer);
-    leave(stream);
-    return result;
-}
+static int on_sync(void **buffer) { return call(enter(buffer), SYNC, 0, 0, 0).words[0]; }
 
 // Finding the virtual tables.
 
@@ -139,6 +170,7 @@ typedef struct {
 typedef struct {
     Segment *all;
     int count;
+    int bases;  // So many of the classes are known. Once there are any, their heirs are looked for.
 } Segments;
 
 static int by_place(const void *one, const void *other) {
@@ -149,32 +181,45 @@ static int by_place(const void *one, const void *other) {
 static int flags_at(const Segments *segments, const void *at, size_t nbytes) {
     Segment key = {(uintptr_t)at, (uintptr_t)at + 1};
     const Segment *found = bsearch(&key, segments->all, segments->count, sizeof key, by_place);
-    return found && nbytes <= found->end - key.start ? found->flags : 0;
+    return found && key.end && nbytes <= found->end - key.start ? found->flags : 0;
 }
 
-// A `type_info` has its name, and then that of its only base.
-static const Kind *kind_of(const Segments *segments, void **type) {
-    for (int depth = 0; depth < BASES_MAX; depth++, type = type[2]) {
-        if ((uintptr_t)type % sizeof type || !(flags_at(segments, type, 3 * sizeof type) & PF_R) ||
-            !(flags_at(segments, type[1], NAME_BYTES) & PF_R))
-            return NULL;
-        for (const Kind *kind = kinds; kind < kinds + sizeof kinds / sizeof *kinds; kind++)
-            if (!strncmp(type[1], kind->name, strlen(kind->name))) return kind;
+static int has_functions(const Segments *segments, void **table) {
+    for (int slot = SLOTS; slot--;)
+        if (!(flags_at(segments, table[slot], 1) & PF_X)) return 0;
+    return 1;
+}
+
+// A table follows a zero and its `type_info`, which has the name.
+static const Kind *kind_by_name(const Segments *segments, void **table) {
+    void **type = table[-1];
+    if (table[-2] || !type || (uintptr_t)type % sizeof type || !has_functions(segments, table)) return NULL;
+    if (!(flags_at(segments, type, 2 * sizeof type) & PF_R && flags_at(segments, type[1], NAME_BYTES) & PF_R))
+        return NULL;
+    for (const Kind *kind = kinds; kind < kinds + sizeof kinds / sizeof *kinds; kind++)
+        if (!strncmp(type[1], kind->name, strlen(kind->name))) return kind;
+    return NULL;
+}
+
+static const Kind *kind_at(const Segments *segments, void **table) {
+    if (!segments->bases) return kind_by_name(segments, table);
+    for (const Class *base = classes; base < classes + segments->bases; base++) {
+        void *const *its = base->original;
+        if (base->is_base && ((table[UNDERFLOW] == its[UNDERFLOW] && table[PBACKFAIL] == its[PBACKFAIL]) ||
+                              (table[SETBUF] == its[SETBUF] && table[SEEKPOS] == its[SEEKPOS])))
+            return base->kind;
     }
     return NULL;
 }
 
-static void watch_table(const Segments *segments, void **table) {
-    if (table[XSPUTN] == on_xsputn || class_count == CLASSES_MAX) return;
-    for (int slot = SLOTS; slot--;)
-        if (!(flags_at(segments, table[slot], 1) & PF_X)) return;
-    const Kind *kind = kind_of(segments, table[-1]);
-    if (!kind) return;
+static void watch_table(const Segments *segments, void **table, const Kind *kind) {
+    if (!kind || table[XSPUTN] == on_xsputn || class_count == CLASSES_MAX) return;
+    if (!has_functions(segments, table)) return;
     uintptr_t page = (uintptr_t)table & -getpagesize();
     int runs = flags_at(segments, table, 1) & PF_X ? PROT_EXEC : 0;
     if (mprotect((void *)page, (uintptr_t)(table + SLOTS) - page, PROT_READ | PROT_WRITE | runs)) return;
     Class *class = classes + class_count;
-    class->table = table, class->kind = kind;
+    class->table = table, class->kind = kind, class->is_base = !segments->bases;
     memcpy(class->original, table, sizeof class->original);
     class_count++;
     table[SEEKOFF] = on_seekoff, table[SYNC] = on_sync, table[XSPUTN] = on_xsputn, table[OVERFLOW] = on_overflow;
@@ -203,8 +248,7 @@ static int search(struct dl_phdr_info *object, size_t size, void *segments) {
         uintptr_t start = object->dlpi_addr + part->p_vaddr;
         void **word = (void **)((start + sizeof word - 1) & -sizeof word);
         for (; (uintptr_t)(word + 2 + SLOTS) <= start + part->p_filesz; word++)
-            if (!word[0] && word[1] && word[2] && flags_at(segments, word, (2 + SLOTS) * sizeof word) & PF_R)
-                watch_table(segments, word + 2);  // It follows a zero and its `type_info`.
+            if (word[2]) watch_table(segments, word + 2, kind_at(segments, word + 2));
     }
     return 0;
 }
@@ -220,6 +264,7 @@ static int search_all(struct dl_phdr_info *object, size_t size, void *unused) {
     dl_iterate_phdr(list_segments, &segments);
     qsort(segments.all, segments.count, sizeof(Segment), by_place);
     dl_iterate_phdr(search, &segments);
+    if ((segments.bases = class_count)) dl_iterate_phdr(search, &segments);
     free(segments.all);
     return 1;
 }
@@ -249,13 +294,24 @@ static int exists(const Stream *stream, int *holds_some) {
     return *now == stream->class->table && is_as_left(&area, stream);
 }
 
+// A stream that throws would do so in the program too, which then goes on without those characters.
+__attribute__((noinline)) static int sync_or_give_up(Stream *stream) {
+    jmp_buf here;
+    catcher = &here;
+    UNWINDS_WITH(catch_all);
+    if (!setjmp(here)) return on_sync(stream->buffer);
+    stream->has_thrown = 1;
+    return 0;
+}
+
 // Its buffer seems full meanwhile, so another thread that writes waits for the lock.
 static int flush(Stream *stream) {
+    if (stream->has_thrown) return 0;
     if (stream->class->kind->hides) area_in(stream->buffer, stream)->end = stream->area.start;
     else if (!pthread_equal(stream->writer, pthread_self())) return 0;
     pthread_mutex_lock(&bucket_of(stream->buffer)->lock);
     stream->depth++;
-    int result = on_sync(stream->buffer);
+    int result = sync_or_give_up(stream);
     leave(stream);
     return result;
 }

@@ -4,7 +4,9 @@ import atexit
 import contextlib
 import ctypes
 import fcntl
+import functools
 import gc
+import importlib
 import io
 import logging
 import multiprocessing.util
@@ -12,7 +14,7 @@ import os
 import stat
 import threading
 import weakref
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 from typing import Any, ClassVar
 
@@ -22,6 +24,8 @@ from lockstep.worker.gang.baton import native
 _STREAM = io.IOBase.__mro__[1]  # The true base of all file objects. `IOBase` is only abstract.
 _ZIP, _TAR = ("zipfile", "ZipFile"), ("tarfile", "TarFile")
 _HDF5 = ("h5py", "File")
+_WAITS = [("queues", "Queue", "get"), ("queues", "SimpleQueue", "get")]
+_WAITS += [("connection", "Connection", name) for name in ("recv", "poll")]
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -68,6 +72,8 @@ class OpenFiles:
         self._scratch, self._has_locks = tuple(map(str, scratch)), False
         self.has_broken_pipe = False  # Bytes for it were left over.
         self._descriptors: dict[int, str] = {}
+        self._of_parent: set[tuple[int, str]] = set()  # In a worker.
+        self._listing: list[str] = []
         self._files: list[weakref.ref[Any]] = []
         self._inherited: list[weakref.ref[Any]] = []
         self._fortran: list[ctypes.CDLL] = []
@@ -89,6 +95,7 @@ class OpenFiles:
         native.lockstep_cpp_watch()
         compressed.add_locks()
         self._has_locks = True
+        multiprocessing.util.register_after_fork(self, OpenFiles._become_worker)
         for file in _open_among(self._inherited):
             compressed.share(file)
 
@@ -104,6 +111,35 @@ class OpenFiles:
 
     def flush(self) -> None:
         """Before a step is saved, which no rank will compute again."""
+        self._flush_objects()
+        for library in self._fortran:
+            library._gfortran_flush_i4(None)
+        if native.lockstep_cpp_flush() or _libc.fflush(None):
+            raise OSError(error := ctypes.get_errno(), os.strerror(error))
+
+    def _become_worker(self) -> None:
+        """In a child of `multiprocessing`, which is killed with its rank.
+
+        It flushes the files that it opens itself whenever it asks for its next message.
+        """
+        self._of_parent |= self._written().items()
+        self._descriptors, self._files, self._inherited = {}, [], []
+        for module, kind, method in _WAITS:
+            owner = getattr(importlib.import_module(f"multiprocessing.{module}"), kind)
+            setattr(owner, method, self._flushing(getattr(owner, method)))
+
+    def _flushing(self, wait: Callable[..., Any]) -> Callable[..., Any]:
+        @functools.wraps(wait)
+        def call(*arguments: Any, **options: Any) -> Any:
+            with contextlib.suppress(OSError):  # The file keeps its bytes, and raises again.
+                before, self._listing = self._listing, os.listdir("/proc/self/fd")  # noqa: PTH208
+                if self._files or before != self._listing:
+                    self._flush_objects()
+            return wait(*arguments, **options)
+
+        return call
+
+    def _flush_objects(self) -> None:
         have_closed = not all(_is_open(each()) for each in self._files)
         if have_closed or self._written() != self._descriptors:
             self._search()
@@ -121,10 +157,6 @@ class OpenFiles:
                     file.flush()
                 if id(file) not in archives:
                     compressed.end_stream(file, is_shared=id(file) in inherited)
-        for library in self._fortran:
-            library._gfortran_flush_i4(None)
-        if native.lockstep_cpp_flush() or _libc.fflush(None):
-            raise OSError(error := ctypes.get_errno(), os.strerror(error))
 
     def close(self) -> None:
         """Completes the rank's own files. A compressed one gets its end only now."""
@@ -175,7 +207,8 @@ class OpenFiles:
                 )
                 if fd > 2 and lasts and fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_ACCMODE:
                     found[fd] = os.readlink(f"/proc/self/fd/{fd}")  # noqa: PTH115
-        return {fd: path for fd, path in found.items() if not path.startswith(self._scratch)}
+        own = found.items() - self._of_parent
+        return {fd: path for fd, path in own if not path.startswith(self._scratch)}
 
 
 def _name_of(kind: type) -> tuple[str, str]:

@@ -17,6 +17,7 @@ Shape = dict[str, str]
 
 FOLDER, FILE = "", "\0"  # No link can say either.
 _FORMAT = 1
+_ANEW = ""  # In place of a name: from its step on, that launch computes new steps.
 
 
 class Change(NamedTuple):
@@ -27,16 +28,31 @@ class Change(NamedTuple):
     is_final: bool = False  # It has moved or removed files, so it cannot be taken back.
 
 
+def notes_of(kept: Path) -> Path:
+    """The output folder's hidden one."""
+    return kept.with_name(".lockstep")
+
+
+def _undone(changes: list[Change], step: int, launch: str | None = None) -> set[Change]:
+    """What a `launch` takes back that computes the steps from that one on again.
+
+    If they have removed files for good, a folder that they made may have all that is left.
+    """
+    later = [each for each in changes if each.step >= step and each.start != launch]
+    lost_in = max((each.step for each in later if each.is_final and each.to is None), default=-1)
+    return {c for c in later if not (c.is_final or (c.to == FOLDER and c.step <= lost_in))}
+
+
 class History:
     """As it was when a launch began. Only use it with the lock of the folder."""
 
     def __init__(self, kept: Path, shape: Shape) -> None:
         """The folder has that `shape` now."""
-        self._path, self._shape = kept.parent / ".lockstep" / "written.jsonl", shape
-        changes = sorted(self._read(), key=lambda each: each.step)
+        self._kept, self._path, self._shape = kept, notes_of(kept) / "written.jsonl", shape
+        changes, self._voided = self._valid()
         self._files = {(each.start, each.name) for each in changes if each.to == FILE}
         self._changes = [each for each in changes if each.to != FILE]
-        self._unnoted = shape.keys() - {each.name for each in self._changes}
+        self._unnoted = shape.keys() - {each.name for each in self._changes} - self._voided
 
     def files_of(self, launch: str) -> set[str]:
         """Those that its other nodes have written already."""
@@ -44,8 +60,9 @@ class History:
 
     def shape_before(self, step: int, is_starting: bool) -> Shape:
         """A start finds no link of an earlier start, since it will usually make that again."""
-        last = {each.name: each for each in self._changes if each.step < step or each.is_final}
-        undone = {each.name for each in self._changes if each.step >= step and not each.is_final}
+        void = _undone(self._changes, step)
+        last = {each.name: each for each in self._changes if each not in void}
+        undone = self._voided | {each.name for each in void}
         shape = {name: to for name, to in self._shape.items() if name not in undone}
         for name, change in last.items():
             is_of_a_start = bool(change.start and change.to)
@@ -54,6 +71,20 @@ class History:
             if is_of_a_start and is_starting:
                 del shape[name]
         return shape
+
+    def go_on(self, launch: str, step: int) -> dict[str, str | None]:
+        """Voids what earlier launches did from that step on, which is now computed anew.
+
+        For the first node that calls it, returns what those names must be in the folder.
+        """
+        names = {each.name for each in _undone(self._changes, step, launch)}
+        if not names or (turn := Change(_ANEW, FILE, step, launch)) in self._read():
+            return {}
+        self.add([turn])
+        now = History(self._kept, {})
+        last = {each.name: each for each in now._changes}
+        kept = {name: each.to for name, each in last.items() if not (each.start and each.to)}
+        return {name: kept.get(name) for name in names}
 
     def links_of_starts(self) -> set[tuple[str, str]]:
         return {(each.name, each.to) for each in self._changes if each.start and each.to}
@@ -70,9 +101,21 @@ class History:
                 lines.append([_FORMAT, *Change(change.name, self._shape[change.name], -1)])
             lines.append([_FORMAT, *change])
         if lines:
-            self._path.parent.mkdir(exist_ok=True)
             with self._path.open("a") as file:  # The first break ends a line that a kill has torn.
                 file.write("".join(f"\n{json.dumps(line)}" for line in lines))
+
+    def _valid(self) -> tuple[list[Change], set[str]]:
+        """In the order of their steps, and the names of those that are void."""
+        changes: list[Change] = []
+        voided = set()
+        for change in self._read():
+            if change.name == _ANEW:
+                void = _undone(changes, change.step, change.start)
+                voided |= {each.name for each in void if each.to != FILE}
+                changes = [each for each in changes if each not in void]
+            else:
+                changes.append(change)
+        return sorted(changes, key=lambda each: each.step), voided
 
     def _read(self) -> Iterable[Change]:
         with contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:

@@ -29,7 +29,9 @@ from lockstep.worker.gang import baton
 from lockstep.worker.gang.departures import Departures
 from lockstep.worker.gang.door import Door, Doorway
 from lockstep.worker.gang.ending import OpenFiles
-from lockstep.worker.gang.filters import Filters, require_finished
+from lockstep.worker.gang.filters import Filters
+from lockstep.worker.gang.history import notes_of
+from lockstep.worker.gang.markers import Markers
 from lockstep.worker.gang.pmi import Aborted
 from lockstep.worker.gang.printed import Printed
 from lockstep.worker.gang.rank import (
@@ -45,7 +47,7 @@ from lockstep.worker.gang.rank import (
 from lockstep.worker.gang.scratch import Scratch, remove_segments
 from lockstep.worker.gang.stragglers import Stragglers, await_helpers, is_in_own_code
 from lockstep.worker.gang.wiring import ALL_SEATS, PathClosed, Wiring
-from lockstep.worker.gang.working_folder import Clash, WorkingFolder
+from lockstep.worker.gang.working_folder import Clash, WorkingFolder, kept_folder
 
 T = TypeVar("T")
 
@@ -109,8 +111,10 @@ class Launcher:
         """
         assert first.launch is not None
         run = agent.bundle.absolute().parent.parent.name if agent else ""  # Its folder's name.
+        home = notes_of(kept) if (kept := kept_folder()) else None
+        self._markers = Markers(run, f"{first.launcher} {first.launch.node}", home)
         if not first.launch.is_trial:
-            require_finished(run, unfinished_in(first.launch.states))
+            self._markers.require_none(unfinished_in(first.launch.states))
         self.selector = selectors.PollSelector()  # Each key's data is the function to call.
         self._tell = agent.tell if agent else lambda news: None
         self.departures = Departures(self._tell)
@@ -131,7 +135,7 @@ class Launcher:
         self._children: list[_Child] = []
         self._orphans = orphans.Orphans() if agent else None
         self._working: WorkingFolder | None = None
-        self._filters = Filters(run, f"{first.launcher} {first.launch.node}", self._kept_as)
+        self._filters = Filters(self._markers, self._kept_as)
         if agent:
             spare = self._scratch.path / f"working-{first.launch.node}"
             self._working = WorkingFolder(
@@ -180,13 +184,18 @@ class Launcher:
         if not self._agent:  # Only those ranks lack the preloaded library.
             for pid in self._pids():
                 remove_segments(pid)
-        self._filters.look_at_workers()
-        filters = self._filters.pids
-        orphans.kill_children(self._pids(), filters)
-        if self._orphans:
-            self._orphans.kill({*self._pids(), *self._filters.known}, filters)
-            self._finish_filters()
-            self._orphans.kill(self._pids())
+        filters = self._filters_to_spare()
+        is_due = self._working and self._filters.known
+        with contextlib.ExitStack() as held:
+            if self._working and is_due:  # A later launch must not copy their files before.
+                with contextlib.suppress(OSError):
+                    held.enter_context(self._working.locked())
+            orphans.kill_children(self._pids(), filters)
+            if self._orphans:
+                self._orphans.kill({*self._pids(), *self._filters.known}, filters)
+                if is_due:
+                    self._finish_filters()
+                self._orphans.kill(self._pids())
         if self._working:
             self._working.remove()
         self._close_links()
@@ -216,18 +225,25 @@ class Launcher:
         roots = self._orphans.beside(self._pids())
         roots.update(pid for pid, each in parked.items() if each.has_children)
         self._filters.follow(roots, {each.program for each in parked.values()})
-        reports[0].has_filters = bool(self._filters.known or self._filters.marked)
-        if marked := self._filters.marked:
+        reports[0].has_filters = bool(self._filters.known)
+        if marked := self._markers.listed:
             pieces = {at: piece for each in reports for at, piece in (each.pieces or {}).items()}
             for piece in pieces.values():
                 piece[UNFINISHED] = mark(marked)
 
+    def _filters_to_spare(self) -> set[int]:
+        if self._orphans:
+            roots = self._orphans.beside({*self._pids(), *self._filters.known}) | {*self._pids()}
+            programs = {child.parked.program for child in self._children if child.parked}
+            self._filters.look_again(roots, programs.union(self._pids()))
+        return self._filters.pids
+
     def _finish_filters(self) -> None:
-        is_due = self._filters.known or self._filters.marked
-        if self._working and is_due and self._filters.finish(self._pass_on):
-            with contextlib.suppress(OSError, Clash):  # Then its marker stays.
-                self._working.keep_files(self._filters.paths)
-                self._filters.unmark()
+        assert self._working
+        have_finished = self._filters.finish(self._pass_on)
+        is_kept = self._working.salvage(self._turn) or not kept_folder()
+        if have_finished and is_kept:
+            self._markers.keep_only(set())
 
     def _helpers(self) -> set[int]:
         """The processes that the ranks have started."""
@@ -500,7 +516,7 @@ class Launcher:
         self._fail_with(self._children[self._ranks.index(rank)], abort)
 
     def _mourn(self, child: _Child) -> NoReturn:
-        orphans.signal_trees([child.pid], signal.SIGKILL, self._filters.pids)
+        orphans.signal_trees([child.pid], signal.SIGKILL, self._filters_to_spare())
         code, child.pid = os.waitstatus_to_exitcode(os.waitpid(child.pid, 0)[1]), 0
         self.selector.unregister(child.link.socket)
         self._fail_with(child, _death_of(child.rank, code))

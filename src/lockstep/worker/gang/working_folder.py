@@ -24,7 +24,7 @@ from lockstep.protocol.confinement import MEMORY_VARIABLE
 from lockstep.protocol.gang import WORKING_PREFIX, WRITTEN_VARIABLE, Launch
 from lockstep.protocol.work import Turn
 from lockstep.worker.gang import torn
-from lockstep.worker.gang.history import FILE, FOLDER, Change, History, Shape
+from lockstep.worker.gang.history import FILE, FOLDER, Change, History, Shape, notes_of
 
 _ADVICE = (
     "Let main() change to a folder that all nodes share, with os.chdir(), or to rank.scratch for "
@@ -54,15 +54,14 @@ class WorkingFolder:
         self._bundle, self._gang, self._launch = bundle.resolve(), gang, launch
         self._scratch = scratch.parent
         self._program = entry_of(self._bundle).parent
-        self._kept = Path(name) if (name := os.environ.get(WRITTEN_VARIABLE)) else None
+        self._kept = kept_folder()
         self._history: History | None = None
         self._earlier: dict[str, _Version] = {}  # The kept files of other launches.
-        if self._kept and self._kept.exists():
-            with _locked(self._kept):
+        self._is_locked = self._has_gone_on = False
+        if self._kept:
+            with self.locked():
                 self._earlier = _versions(self._kept)
                 self._history = History(self._kept, _shape_of(self._kept))
-        elif self._kept:
-            self._history = History(self._kept, {})
         self._awaited = {*self._earlier}  # Those that are not in this folder yet.
         for name in self._history.files_of(gang) if self._history else ():
             self._earlier.pop(name, None)
@@ -111,6 +110,7 @@ class WorkingFolder:
         """After the start and each `turn`, while the processes of the `ranks` sleep."""
         step = turn.step if turn else self._launch.first_step
         if not self._launch.is_trial:
+            self._go_on(turn)
             self._keep(step, self._seen, self._shape)
             self._mapped = self._mapped_copies(ranks)
         was_starting, self._is_starting = self._is_starting, False
@@ -119,30 +119,48 @@ class WorkingFolder:
         elif turn and turn.is_replay:  # The ranks may have left out what they wrote before.
             self._restore(step + 1)
 
-    def keep_files(self, paths: Iterable[Path]) -> None:
-        """Those that have grown after the last turn."""
-        if self._launch.is_trial:
-            return
-        before, self._seen = self._seen, self._look()
-        within = (path for path in paths if path.is_relative_to(self._path))
-        for name in {str(path.relative_to(self._path)) for path in within} & self._seen.keys():
-            if self._kept and self._seen[name] != before.get(name):
-                with _locked(self._kept):
-                    self._update(name, self._kept)
-
-    def salvage(self, turn: Turn) -> None:
-        """Keeps what a failed turn has written, such as a crash's dump, and removes nothing."""
+    def salvage(self, turn: Turn) -> bool:
+        """Keeps what a broken turn has written, such as a crash's dump, and removes nothing."""
         with contextlib.suppress(OSError, ProgramError, Clash):
             seen = {name: self._seen[name] for name in self._seen.keys() & self._look()}
             shape = {name: self._shape[name] for name in self._shape.keys() & _shape_of(self._path)}
             if not self._launch.is_trial:
+                self._go_on(turn)
                 self._keep(turn.step, seen, shape)
+            return True
+        return False
+
+    @contextlib.contextmanager
+    def locked(self) -> Iterator[None]:
+        """Meanwhile no other node changes the kept files, and no launch lists them."""
+        with contextlib.ExitStack() as stack:
+            if self._kept and not self._is_locked:
+                notes_of(self._kept).mkdir(exist_ok=True)
+                lock = stack.enter_context((notes_of(self._kept) / "written.lock").open("ab"))
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                self._is_locked = True
+                stack.callback(setattr, self, "_is_locked", False)
+            yield
 
     def remove(self) -> None:
         """In the background. That ends with the program, whose own folder then takes the rest."""
         with contextlib.suppress(OSError):
             command, variables = ["rm", "-rf", str(self._top)], {"PATH": os.defpath}
             subprocess.Popen(command, stderr=subprocess.DEVNULL, cwd="/", env=variables)
+
+    def _go_on(self, turn: Turn | None) -> None:
+        """With its first new step, it takes back the links and empty folders of earlier tries."""
+        if not turn or turn.is_replay or self._is_starting or self._has_gone_on:
+            return
+        self._has_gone_on = True
+        if self._kept and self._history:
+            with self.locked():
+                undone = self._history.go_on(self._gang, turn.step)
+                for name in sorted(undone, reverse=True):
+                    path = self._kept / name
+                    if path.is_symlink() or not path.is_file():
+                        with contextlib.suppress(OSError):  # A folder keeps its files.
+                            _give(path, undone[name])
 
     def _keep(self, step: int, before: dict[str, _Version], shape: Shape) -> None:
         """Follows what has changed since the folder had those files and that `shape`."""
@@ -159,12 +177,15 @@ class WorkingFolder:
             reshaped = sorted({name for name, _ in shape.items() ^ self._shape.items()})
             files = [name for name in changed if not name.startswith("../")]
             if files or reshaped:
-                with _locked(self._kept):
+                with self.locked():
                     for name in reshaped:
                         if not self._shape.get(name) and (self._kept / name).is_symlink():
                             (self._kept / name).unlink()
-                    self._keep_changed(files, before, self._kept, self._history)
+                    for name in (each for each in files if each not in self._seen):
+                        self._update(name, self._kept)
                     self._history.add(self._remove_folders(reshaped, shape, step, before))
+                    files = [name for name in files if name in self._seen]
+                    self._keep_changed(files, before, self._kept, self._history)
                     self._history.add(self._reshape(reshaped, step, before, self._kept))
         if unkept:
             raise ProgramError(
@@ -215,6 +236,8 @@ class WorkingFolder:
     def _update(self, name: str, kept: Path, had_bytes: bool = False) -> None:
         kept_name = self._kept_as.get(name, name)
         source, target = self._path / name, kept / kept_name
+        if name in self._seen and target.is_dir() and not target.is_symlink():
+            self._set_aside(target)  # It has the files of a try that was not saved.
         inode = target.exists() and target.stat().st_ino
         is_own = inode == self._own.pop(name, None)
         is_earlier = kept_name in self._earlier and self._earlier[kept_name].inode == inode
@@ -360,6 +383,10 @@ class WorkingFolder:
             )
 
 
+def kept_folder() -> Path | None:
+    return Path(name) if (name := os.environ.get(WRITTEN_VARIABLE)) else None
+
+
 def top_of(bundle: Path, gang: str) -> Path:
     """The folder that holds the working folder."""
     is_confined = MEMORY_VARIABLE in os.environ
@@ -419,15 +446,6 @@ def _put_link(path: Path, text: str) -> None:
     path.parent.mkdir(parents=True, exist_ok=True)
     path.unlink(missing_ok=True)
     path.symlink_to(text)
-
-
-@contextlib.contextmanager
-def _locked(folder: Path) -> Iterator[None]:
-    folder.mkdir(exist_ok=True)
-    with contextlib.ExitStack() as stack:
-        stack.callback(os.close, fd := os.open(folder, os.O_DIRECTORY))
-        fcntl.flock(fd, fcntl.LOCK_EX)
-        yield
 
 
 def _put(source: Path, target: Path) -> None:
