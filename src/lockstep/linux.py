@@ -158,6 +158,15 @@ def describe_exit(code: int) -> str:
     return f"exited with code {code}"
 
 
+def children_of(pid: int) -> set[int]:
+    found: set[int] = set()
+    with contextlib.suppress(OSError):  # The process has ended.
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                found.update(map(int, (thread / "children").read_text().split()))
+    return found
+
+
 def threads_below(pid: int) -> Iterator[int]:
     """Of a process, and of all that it has started."""
     with contextlib.suppress(OSError):  # It has ended.

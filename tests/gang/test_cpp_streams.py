@@ -69,6 +69,13 @@ def test_a_stream_that_cannot_encode_a_character_holds_up_no_other(cluster, tmp_
     assert sizes(cluster, tmp_path, start, step) == [0, 1, 2]
 
 
+def test_a_thread_that_is_cancelled_as_it_writes_holds_nothing_up(cluster, tmp_path):
+    start = f"""{OPENS}; std::ofstream progress("/dev/null");
+    std::thread writer([&] {{ for (;;) progress << "." << std::endl; }});
+    pthread_cancel(writer.native_handle()), writer.join()"""
+    assert sizes(cluster, tmp_path, start, 'out << "."') == [0, 1, 2]
+
+
 def test_a_thread_may_write_while_its_stream_is_flushed(cluster, tmp_path):
     start = f"""{OPENS}; std::atomic<long> lines(0), limit(0);
     std::thread writer([&] {{

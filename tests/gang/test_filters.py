@@ -66,7 +66,10 @@ def test_a_later_step_waits_for_a_filter_that_is_slow_to_finish(cluster, tmp_pat
 
 @pytest.mark.parametrize(
     "fault",
-    ["os.kill(os.getppid(), 9), time.sleep(999)", "child.kill(), child.wait(), os._exit(3)"],
+    [
+        "child.kill(), os.kill(os.getppid(), 9), time.sleep(999)",
+        "child.kill(), child.wait(), os._exit(3)",
+    ],
     ids=["launcher", "filter and rank"],
 )
 def test_a_filter_that_could_not_finish_fails_the_run(cluster, tmp_path, fault):
@@ -101,6 +104,36 @@ def test_another_run_may_start_from_a_step_of_one_whose_filter_still_works(tmp_p
     assert owner.listed
     Markers("other", "launcher", tmp_path).require_none(owner.listed)
     owner.keep_only(set())
+
+
+def test_a_helper_that_answers_its_rank_is_no_filter(cluster, tmp_path):
+    code = """
+    def main(rank):
+        command = f"exec sort 5>> {HERE}/log"
+        child = subprocess.Popen(command, shell=True, stdin=-1, stdout=-1)
+        for step in rank.steps():
+            if step.number == 2 and not rank.first_step:
+                eventually_saved(), os.kill(os.getppid(), 9), time.sleep(999)
+            step.save("x", 0)
+        child.communicate()
+    def eventually_saved():
+        while not (HERE / "saved").exists():
+            time.sleep(0.01)
+    """
+    run = cluster.submit(gang(tmp_path, code, ranks=1, mpi=False))
+    eventually(lambda: run.status().record.saved == 1)
+    (tmp_path / "saved").touch()
+    run.wait()
+
+
+def test_a_confined_filter_may_leave_its_file_empty(hosts, tmp_path):
+    code = """
+    def main(rank):
+        with os.popen("grep WARNING > warnings", "w"):
+            for step in rank.steps():
+                step.save("x", 0)
+    """
+    hosts.submit(gang(tmp_path, code, ranks=1, mpi=False)).wait()
 
 
 def test_a_filter_s_exit_code_may_be_its_answer(cluster, tmp_path):

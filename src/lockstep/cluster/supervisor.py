@@ -15,9 +15,8 @@ from enum import IntEnum
 from pathlib import Path
 
 from lockstep.errors import LockstepError
-from lockstep.linux import PARENT_VARIABLE
+from lockstep.linux import PARENT_VARIABLE, children_of
 from lockstep.protocol.gang import FINISHING_S
-from lockstep.worker.orphans import children_of
 
 _POLL_S = 0.1
 _SETTLED_S = 10.0

@@ -13,6 +13,7 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from pathlib import Path
 
 from lockstep import linux, preload
 from lockstep.net.frames import Codec, frame
@@ -96,6 +97,17 @@ class Worker:
         except OSError:
             self.memory.close()  # If the worker still lives, it ends at that.
 
+    def may_have_filters(self) -> bool:
+        """Its ranks may also have started one in this turn."""
+        if not (self.pid and isinstance(self.place, str)):
+            return False
+        ranks = linux.children_of(self.pid)
+        helpers = (pid for rank in ranks for pid in linux.children_of(rank))
+        inputs = (f"/proc/{each}/fd/0" for pid in helpers for each in linux.threads_below(pid))
+        with contextlib.suppress(OSError):
+            return self.has_filters or any(Path(each).is_fifo() for each in inputs)
+        return False
+
     def falls_asleep(self) -> bool:
         """Whether it sleeps, after a moment's wait. Its reply may have let the agent preempt it."""
         deadline = time.monotonic() + _DOZE_S
@@ -122,7 +134,7 @@ class Pool:
         self._unasked: deque[tuple[work.Fork, socket.socket, socket.socket]] = deque()
         self._forks_asked = self._timeouts = self._ranks_max = 0
         self._loaded = self._stopping = self._suspended = False
-        self._is_over: asyncio.Event | None = None  # Once some ranks have had filters.
+        self._is_over = asyncio.Event()
         self._last_words = self._release = ""
         self._server_fate: str | None = None
         self._arrivals = select.epoll()
@@ -147,6 +159,7 @@ class Pool:
         self._forks = connection.dup()
         self._link = Link(_FROM_SERVER, self._on_server, self._on_server_closed)
         host.tasks.create_task(children.attach(self._link, connection))
+        host.tasks.create_task(self._stop_in_order())
 
     def execute(self, effect: Execute) -> None:
         message = effect.message
@@ -194,14 +207,13 @@ class Pool:
     def stop(self) -> None:
         """Kills its processes, once the filters of its ranks have written what they hold."""
         self._stopping = True
-        if self._is_over:
-            self._is_over.set()
-        else:
+        self._is_over.set()
+        if not any(each.may_have_filters() for each in self._workers.values()):
             self._link.close()
 
-    async def _stop_in_order(self, is_over: asyncio.Event) -> None:
+    async def _stop_in_order(self) -> None:
         try:
-            await is_over.wait()
+            await self._is_over.wait()
             await self._let_filters_finish()
         except asyncio.CancelledError:  # The agent ends, which kills them all.
             await self._let_filters_finish()
@@ -209,8 +221,10 @@ class Pool:
         self._link.close()
 
     async def _let_filters_finish(self) -> None:
+        launchers = [each for each in self._workers.values() if each.may_have_filters()]
+        if self._link.closed or not launchers:
+            return
         self.suspend(False)
-        launchers = [each for each in self._workers.values() if each.has_filters and each.pid]
         for worker in [*self._workers.values()]:
             if worker in launchers:
                 worker.link.send(work.Dismiss())
@@ -314,8 +328,7 @@ class Pool:
         self._host.tasks.create_task(self._bury_server())
 
     async def _bury_server(self) -> None:
-        if self._is_over:
-            self._is_over.set()
+        self._is_over.set()
         self._forks.close()
         self._ask_for_forks()  # In vain, which closes their sockets.
         self._server_fate = linux.describe_exit(await children.reap(self._server))
@@ -373,9 +386,6 @@ class Pool:
         """The worker keeps its row until it sleeps, or two threads would want one core."""
         if isinstance(reply, work.Turned):
             worker.has_filters = any(each.has_filters for each in reply.reports)
-            if worker.has_filters and not (self._is_over or self._link.closed):
-                self._is_over = asyncio.Event()
-                self._host.tasks.create_task(self._stop_in_order(self._is_over))
         if worker.link.closed or not self._awaits_sleep or worker.falls_asleep():
             self._finish(row, reply)
         else:

@@ -6,7 +6,6 @@ import os
 import signal
 import time
 from collections.abc import Collection, Iterable
-from pathlib import Path
 
 from lockstep import linux
 
@@ -19,11 +18,11 @@ class Orphans:
 
     def __init__(self) -> None:
         ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
-        self._earlier = children_of(os.getpid())
+        self._earlier = linux.children_of(os.getpid())
 
     def beside(self, own: Collection[int]) -> set[int]:
         """The living children that are not this process's `own`. Ended ones are reaped."""
-        adopted = children_of(os.getpid()).difference(self._earlier, own)
+        adopted = linux.children_of(os.getpid()).difference(self._earlier, own)
         return {pid for pid in adopted if not os.waitpid(pid, os.WNOHANG)[0]}
 
     def kill(self, own: Collection[int] = (), spared: Collection[int] = ()) -> None:
@@ -38,15 +37,6 @@ def has_children() -> bool:
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
         return True
     return False
-
-
-def children_of(pid: int) -> set[int]:
-    found: set[int] = set()
-    with contextlib.suppress(OSError):  # The process has ended.
-        for thread in Path(f"/proc/{pid}/task").iterdir():
-            with contextlib.suppress(OSError):
-                found.update(map(int, (thread / "children").read_text().split()))
-    return found
 
 
 def signal_trees(pids: Iterable[int], number: int, spared: Iterable[int] = ()) -> None:

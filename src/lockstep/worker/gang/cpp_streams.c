@@ -100,7 +100,7 @@ static void leave(Stream *stream) {
 }
 
 // The library throws if it cannot encode a character. A handler in C would need libgcc_s, and loading
-// that ahead of the program would replace its own. So two functions name their own personality routines.
+// that ahead of the program would replace its own. So `call` names its own personality routine.
 #ifdef __GCC_HAVE_DWARF2_CFI_ASM
 #define UNWINDS_WITH(routine) __asm__(".cfi_personality 0x1b, " #routine)
 #else
@@ -115,21 +115,20 @@ typedef struct Call {
 static __thread Call *innermost;
 static __thread jmp_buf *catcher;
 
-__attribute__((used)) static _Unwind_Reason_Code leave_call(int version, _Unwind_Action actions) {
-    if (actions & _UA_CLEANUP_PHASE) leave(innermost->stream), innermost = innermost->outer;
+// Leaves each call that an exception or a thread's cancellation passes. In a flush, it ends there.
+__attribute__((used)) static _Unwind_Reason_Code on_unwind(int version, _Unwind_Action actions) {
+    if (!(actions & _UA_CLEANUP_PHASE)) return catcher ? _URC_HANDLER_FOUND : _URC_CONTINUE_UNWIND;
+    do leave(innermost->stream), innermost = innermost->outer;
+    while (catcher && innermost);
+    if (catcher) longjmp(*catcher, 1);
     return _URC_CONTINUE_UNWIND;
-}
-
-__attribute__((used)) static _Unwind_Reason_Code catch_all(int version, _Unwind_Action actions) {
-    if (actions & _UA_CLEANUP_PHASE) longjmp(*catcher, 1);
-    return _URC_HANDLER_FOUND;
 }
 
 // Calls the library's function, and leaves. All four pass their arguments and results in registers.
 __attribute__((noinline)) static Position call(Stream *stream, int slot, intptr_t a, intptr_t b, intptr_t c) {
     Call this = {stream, innermost};
     innermost = &this;
-    UNWINDS_WITH(leave_call);
+    UNWINDS_WITH(on_unwind);
     Position (*function)(void **, intptr_t, intptr_t, intptr_t) = stream->class->original[slot];
     Position result = function(stream->buffer, a, b, c);
     innermost = this.outer;
@@ -295,13 +294,14 @@ static int exists(const Stream *stream, int *holds_some) {
 }
 
 // A stream that throws would do so in the program too, which then goes on without those characters.
-__attribute__((noinline)) static int sync_or_give_up(Stream *stream) {
+static int sync_or_give_up(Stream *stream) {
     jmp_buf here;
+    volatile int result = 0;
     catcher = &here;
-    UNWINDS_WITH(catch_all);
-    if (!setjmp(here)) return on_sync(stream->buffer);
-    stream->has_thrown = 1;
-    return 0;
+    if (setjmp(here)) stream->has_thrown = 1;
+    else result = on_sync(stream->buffer);
+    catcher = NULL;
+    return result;
 }
 
 // Its buffer seems full meanwhile, so another thread that writes waits for the lock.

@@ -86,6 +86,7 @@ class Filters:
         """`kept_as` says where the user finds a file, if it lasts."""
         self._markers, self._kept_as = markers, kept_as
         self._filters: dict[int, _Filter] = {}
+        self.spoilt: set[Path] = set()  # Those of compressors that have failed stay marked.
         self._cut_off: set[Path] = set()  # The files of those that have failed.
 
     @property
@@ -103,8 +104,11 @@ class Filters:
 
     def check(self, has_broken_pipe: bool) -> None:
         """After each good turn. A rank may end a filter, but cannot then have more for it."""
-        if any(not each.is_alive() and each.has_failed() for each in self._filters.values()):
-            self._cut_off |= self._files()
+        for each in self._filters.values():
+            if not each.is_alive() and each.has_failed():
+                self._cut_off |= self._files()
+                if each.name in _COMPRESSORS:
+                    self.spoilt.update(filter(None, map(self._kept_as, each.files.values())))
         if has_broken_pipe and self._cut_off:
             raise ProgramError(
                 f"the program that wrote {min(self._cut_off)} has failed, and a rank's output for "
@@ -117,7 +121,7 @@ class Filters:
         while not (is_settled := self._look(roots, programs)) and time.monotonic() < until:
             time.sleep(_NAP_S)
         are_empty = is_settled and all(each.name in _UNBUFFERED for each in self._filters.values())
-        self._markers.keep_only(set() if are_empty else self._files())
+        self._markers.keep_only(self.spoilt | (set() if are_empty else self._files()))
 
     def look_again(self, roots: Collection[int], programs: Collection[int]) -> None:
         """Just before the ranks are killed. Their last turn may have started further ones."""
@@ -154,11 +158,14 @@ class Filters:
         helpers = _helpers(roots, programs)
         theirs = (os.getpid(), *programs) if helpers else ()
         inherited = {each for pid in theirs for each, _ in _descriptors(pid)}
+        # A helper whose output goes back to its rank only answers that.
+        answers = {each[1:] for each in inherited if each.fd > 2} - {*map(_pipe_at, helpers)}
         for pid in helpers:
             is_busy = _is_busy(pid)
             own = {each.fd: mode for each, mode in _descriptors(pid) if each not in inherited}
             known = before.pop(pid) if pid in before and before[pid].is_alive() else None
-            if not (known or any(_is_input(pid, *each) for each in own.items())):
+            is_fed = any(_is_input(pid, *each) for each in own.items())
+            if not (known or (is_fed and (1 not in own or _pipe_at(pid, 1) not in answers))):
                 continue
             each = self._filters[pid] = known or _Filter(pid)
             each.name = _read(pid, "comm").strip()
@@ -180,7 +187,7 @@ def _helpers(roots: Iterable[int], programs: Collection[int]) -> set[int]:
     for pid in roots:
         if not any(each in programs for each in linux.threads_below(pid)):
             found.add(pid)
-        found |= _helpers(orphans.children_of(pid), programs)
+        found |= _helpers(linux.children_of(pid), programs)
     return found
 
 
@@ -200,6 +207,13 @@ def _is_input(pid: int, fd: int, mode: int) -> bool:
         is_read = stat.S_ISFIFO(mode) and bool(link.lstat().st_mode & stat.S_IRUSR)
         return is_read and (fd == 0 or link.readlink().is_absolute())
     return False
+
+
+def _pipe_at(pid: int, fd: int = 0) -> tuple[int, int] | None:
+    with contextlib.suppress(OSError):
+        if stat.S_ISFIFO((file := Path(f"/proc/{pid}/fd/{fd}").stat()).st_mode):
+            return file.st_dev, file.st_ino
+    return None
 
 
 def _written_at(pid: int, fd: int) -> Path | None:

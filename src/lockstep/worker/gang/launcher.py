@@ -243,12 +243,12 @@ class Launcher:
         have_finished = self._filters.finish(self._pass_on)
         is_kept = self._working.salvage(self._turn) or not kept_folder()
         if have_finished and is_kept:
-            self._markers.keep_only(set())
+            self._markers.keep_only(self._filters.spoilt)
 
     def _helpers(self) -> set[int]:
         """The processes that the ranks have started."""
         adopted = self._orphans.beside(self._pids()) if self._orphans else set()
-        return adopted.union(*map(orphans.children_of, self._pids()))
+        return adopted.union(*map(linux.children_of, self._pids()))
 
     def _close_links(self) -> None:
         for child in self._children:

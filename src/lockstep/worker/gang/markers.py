@@ -20,8 +20,8 @@ _POLL_S, _SLACK_S = 0.01, 1.0
 
 _UNFINISHED = (
     "{file} may lack output of saved steps. A program that a rank fed through a pipe was writing "
-    "it, and did not end in order when the ranks stopped. To go on all the same, remove {marker} "
-    "and resume. Nothing can be lost if each step closes the pipe, and waits for that program"
+    "it, and did not end in order when the ranks stopped. It may end in half a stream. To go on "
+    "all the same, move the file away, remove {marker} and resume"
 )
 
 

@@ -104,7 +104,7 @@ class WorkingFolder:
         """Where the user finds a file that a rank writes, if it lasts."""
         if self._kept and path.is_relative_to(self._path):
             return self._kept / path.relative_to(self._path)
-        return None if any(map(path.is_relative_to, (self._top, self._scratch))) else path
+        return None if any(map(path.is_relative_to, (self._top, self._scratch.resolve()))) else path
 
     def keep(self, ranks: Iterable[int], turn: Turn | None = None) -> None:
         """After the start and each `turn`, while the processes of the `ranks` sleep."""
@@ -390,9 +390,7 @@ def kept_folder() -> Path | None:
 def top_of(bundle: Path, gang: str) -> Path:
     """The folder that holds the working folder."""
     is_confined = MEMORY_VARIABLE in os.environ
-    return (Path(os.environ["TMPDIR"]) if is_confined else bundle.resolve()) / (
-        WORKING_PREFIX + gang
-    )
+    return Path(os.environ["TMPDIR"] if is_confined else bundle).resolve() / (WORKING_PREFIX + gang)
 
 
 def _versions(folder: Path) -> dict[str, _Version]:
