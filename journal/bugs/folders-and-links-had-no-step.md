@@ -16,3 +16,7 @@ A launch removes the working folders that no process holds, and so does the end 
 A fence after the copying would also tell old files from new, but would make all nodes wait for the slowest copy.
 
 **Tests.** From `test_a_saved_steps_link_is_not_made_again` to `test_a_file_that_later_ranks_on_two_nodes_empty_as_they_start_is_empty` in `tests/gang/test_files_of_ranks.py`.
+
+**The first fix,** by an independent test of it. A link that only an unsaved try had made came back later, so a launch's first new step now voids such lines.
+A code that keeps one folder of restart files found none, so no folder is held back that was made before another was removed with its files.
+A file could not take a folder's place, and renaming many folders took time for each pair of them.

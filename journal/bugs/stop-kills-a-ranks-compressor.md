@@ -9,7 +9,7 @@
 **Fix.** After each turn the launcher lists the *filters*: the ranks' descendants that read a pipe as their standard input, or one with a name.
 
 - When the ranks end, all else is killed first, and the filters get 30 s to finish. The agent waits for that, also when it is told to end.
-- A kill of the node still takes them. So a marker lies beside each of their files until they have ended in order, and each step's pieces name the markers.
+- A kill of the node still takes them. So each of their files has a marker until they have ended in order, and each step's pieces name the markers.
   Later ranks wait for a marker whose launcher still lives, and fail the run if one stays. The pieces carry the names since later ranks may be on another node. The marker carries the verdict since no piece follows a stop.
 - A flush into the pipe of a filter that has been killed fails the run. It was ignored.
 
@@ -21,8 +21,20 @@ A filter could leave the run's process group, but nothing would then learn how i
 **Cost.** A stop can take 30 s longer. After its node is killed, a run with a filter other than `cat`, `tee` or a shell fails until the marker is removed, even if that filter flushes each line.
 Before Linux 6.15, a filter that is killed counts as finished if its rank has waited for it.
 
-**Workers.** A child of `multiprocessing` holds both ends of its queue, so it never sees an end. Its file gets a marker while it rests, and has read since it last wrote.
-That misses one that has written part of what it got. Marking every worker's file would fail each resume of a pool with a log, and a signal that makes it flush can land within a compressor.
+**Workers.** A child of `multiprocessing` holds both ends of its queue, so it never sees an end. A forked one now flushes its own Python files whenever it asks for a message.
 
-**Still open.** That worker, and a library's own buffer within the rank, such as a `gzFile`. Both have tests that are expected to fail.
+**The first fix,** by an independent test of it:
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A rank's `rmdir` failed. | The marker lay beside the file. | It lies in `.lockstep/`, or on a cluster in the account's outermost folder around the file. |
+| `grep` without a match blocked a resume. | Each exit code counted. | Only a compressor's does, or one on a full disk. |
+| So did a busy calculator, and a stuck helper beside a finished gzip. | Each reader of a pipe counted, against all files. | One that answers its rank is no filter, and blame follows the pipeline. |
+| So did a worker with nothing to write. | Its file was marked if it had read since it last wrote. | That guess is gone. |
+| A file that awk opened late was lost. | Only the files known before were kept. | The whole folder is looked at again, under its lock. |
+| A step's own gzip was torn. | Filters were listed only after a turn. | A stop lists them again. |
+| A killed gzip below a shell was forgotten. | Its marker went with it. | A failed compressor's stays. |
+| A confined run failed over a marker. | The working folder's path had a link. | It is resolved. |
+
+**Still open.** A worker that is spawned, not forked, and a library's own buffer within the rank, such as a `gzFile`. So too a node's kill, for a filter that has no file open yet or was started in the unfinished step.
 To a launcher, such a file looks like one that is written with plain system calls. Standing in for zlib's calls would need a lock around each of a dozen, and would serve one library.

@@ -136,6 +136,20 @@ def test_a_confined_filter_may_leave_its_file_empty(hosts, tmp_path):
     hosts.submit(gang(tmp_path, code, ranks=1, mpi=False)).wait()
 
 
+def test_a_helper_that_never_ends_spoils_no_other_filter_s_file(cluster, tmp_path):
+    code = """
+    def main(rank):
+        stuck = subprocess.Popen(["sleep", "999"], stdin=subprocess.PIPE)
+        with os.popen(f"gzip >> {HERE}/log.gz", "w") as pipe:
+            for step in rank.steps():
+                time.sleep(999 * (step.number == 3 and not rank.first_step))
+                print(step.number, file=pipe), step.save("x", 0)
+        stuck.kill()
+    """
+    stopped_and_resumed(cluster, tmp_path, code)
+    assert steps_in(tmp_path / "log.gz") == {0, 1, 2, 3}
+
+
 def test_a_filter_s_exit_code_may_be_its_answer(cluster, tmp_path):
     struck(cluster, tmp_path, "os.kill(os.getpid(), 9)", "exec grep 3 >> log").wait()
     assert (tmp_path / "log").read_text() == "3\n"
@@ -250,6 +264,25 @@ def stopped_and_resumed(cluster, folder, code):
 def test_a_worker_has_flushed_when_it_waits_for_more(cluster, tmp_path, words):
     stopped_and_resumed(cluster, tmp_path, QUEUES.format(words=words))
     assert (tmp_path / "log").read_text().split() == ["rank", *sorted("0123" * words)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has none of Lockstep's code")
+def test_a_spawned_worker_s_buffer_is_noticed(cluster, tmp_path):
+    code = """
+    import multiprocessing
+    WRITES = "log = open(path, 'a'); [log.write(n) for n in iter(queue.get, None)]; log.close()"
+    def main(rank):
+        queue = (context := multiprocessing.get_context("spawn")).Queue()
+        given = [WRITES, {"path": HERE / "log", "queue": queue}]
+        (child := context.Process(target=exec, args=given)).start()
+        for step in rank.steps():
+            time.sleep(999 * (step.number == 3 and not rank.first_step))
+            queue.put(str(step.number)), step.save("x", 0)
+        queue.put(None), child.join()
+    """
+    with contextlib.suppress(lockstep.RunFailed):
+        stopped_and_resumed(cluster, tmp_path, code)
+        assert (tmp_path / "log").read_text() == "0123"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing lists its buffers")

@@ -43,6 +43,8 @@ class _Filter:
     def __init__(self, pid: int) -> None:
         self.pid, self.name, self.has_begun, self.is_new = pid, b"", False, False
         self.files: dict[int, Path] = {}
+        self.input: tuple[int, int] | None = None  # Its pipes.
+        self.output: tuple[int, int] | None = None
         self._started = _status(pid)[_STARTED]
         self._pidfd = -1
         with contextlib.suppress(OSError, AttributeError):
@@ -86,17 +88,13 @@ class Filters:
         """`kept_as` says where the user finds a file, if it lasts."""
         self._markers, self._kept_as = markers, kept_as
         self._filters: dict[int, _Filter] = {}
-        self.spoilt: set[Path] = set()  # Those of compressors that have failed stay marked.
+        self._spoilt: set[Path] = set()  # Those of compressors that have failed stay marked.
         self._cut_off: set[Path] = set()  # The files of those that have failed.
 
     @property
     def known(self) -> Collection[int]:
         """The processes that lived after the last good turn."""
         return self._filters.keys()
-
-    @property
-    def paths(self) -> set[Path]:
-        return {path for each in self._filters.values() for path in each.files.values()}
 
     @property
     def pids(self) -> set[int]:
@@ -106,9 +104,9 @@ class Filters:
         """After each good turn. A rank may end a filter, but cannot then have more for it."""
         for each in self._filters.values():
             if not each.is_alive() and each.has_failed():
-                self._cut_off |= self._files()
+                self._cut_off |= (files := self._files_behind([each]))
                 if each.name in _COMPRESSORS:
-                    self.spoilt.update(filter(None, map(self._kept_as, each.files.values())))
+                    self._spoilt |= files
         if has_broken_pipe and self._cut_off:
             raise ProgramError(
                 f"the program that wrote {min(self._cut_off)} has failed, and a rank's output for "
@@ -120,8 +118,9 @@ class Filters:
         until = time.monotonic() + _SETTLING_S
         while not (is_settled := self._look(roots, programs)) and time.monotonic() < until:
             time.sleep(_NAP_S)
-        are_empty = is_settled and all(each.name in _UNBUFFERED for each in self._filters.values())
-        self._markers.keep_only(self.spoilt | (set() if are_empty else self._files()))
+        known = self._filters.values()
+        holding = [each for each in known if not is_settled or each.name not in _UNBUFFERED]
+        self._markers.keep_only(self._spoilt | self._files_behind(holding))
 
     def look_again(self, roots: Collection[int], programs: Collection[int]) -> None:
         """Just before the ranks are killed. Their last turn may have started further ones."""
@@ -133,24 +132,33 @@ class Filters:
             else:
                 each.is_new, self._filters[pid] = True, each
 
-    def finish(self, pause: Callable[[float], object]) -> bool:
-        """Once all that fed them is dead. Returns whether those of earlier steps ended in order."""
+    def finish(self, pause: Callable[[float], object]) -> set[Path]:
+        """Once all that fed them is dead. Returns the files that may lack earlier steps' bytes."""
         orphans.signal_trees(self.pids, signal.SIGCONT)
-        earlier, began = (
-            [each for each in self._filters.values() if not each.is_new],
-            time.monotonic(),
-        )
-        has_files = any(self._kept_as(path) for each in earlier for path in each.files.values())
+        earlier = [each for each in self._filters.values() if not each.is_new]
+        began = time.monotonic()
         while self.pids and (waited_s := time.monotonic() - began) < FINISHING_S:
-            alive = (linux.threads_below(each.pid) for each in earlier if each.is_alive())
-            may_write = (has_files or _is_busy(each) for each in itertools.chain(*alive))
-            if waited_s > _BRIEFLY_S and not any(may_write):
+            alive = [each for each in earlier if each.is_alive()]
+            threads = itertools.chain(*(linux.threads_below(each.pid) for each in alive))
+            if waited_s > _BRIEFLY_S and not (
+                self._files_behind(alive) or any(map(_is_busy, threads))
+            ):
                 break
             pause(_POLL_S)
-        return not any(each.is_alive() or each.has_failed() for each in earlier)
+        return self._spoilt | self._files_behind(
+            f for f in earlier if f.is_alive() or f.has_failed()
+        )
 
-    def _files(self) -> set[Path]:
-        return {*filter(None, map(self._kept_as, self.paths))}
+    def _files_behind(self, filters: Iterable[_Filter]) -> set[Path]:
+        """Their own, and those further down their pipelines. A shell shares its command's input."""
+        found, others = [*filters], {*self._filters.values()}
+        for each in found:
+            others.discard(each)
+            next_ones = {f for f in others if f.input and f.input in (each.input, each.output)}
+            others -= next_ones
+            found += next_ones
+        paths = (path for each in found for path in each.files.values())
+        return {*filter(None, map(self._kept_as, paths))}
 
     def _look(self, roots: Collection[int], programs: Collection[int]) -> bool:
         """Returns whether all have shown what they are, and those without buffers are at rest."""
@@ -171,6 +179,7 @@ class Filters:
             each.name = _read(pid, "comm").strip()
             written = (fd for fd, mode in own.items() if stat.S_ISREG(mode) and fd != 2)
             each.files = {fd: path for fd in written if (path := _written_at(pid, fd))}
+            each.input, each.output = _pipe_at(pid), _pipe_at(pid, 1)
             each.has_begun |= not is_busy or bool(each.files)
             is_settled &= not is_busy or (each.has_begun and each.name not in _UNBUFFERED)
         for pid, each in before.items():

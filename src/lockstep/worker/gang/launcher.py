@@ -240,10 +240,10 @@ class Launcher:
 
     def _finish_filters(self) -> None:
         assert self._working
-        have_finished = self._filters.finish(self._pass_on)
+        lacking = self._filters.finish(self._pass_on)
         is_kept = self._working.salvage(self._turn) or not kept_folder()
-        if have_finished and is_kept:
-            self._markers.keep_only(self._filters.spoilt)
+        if is_kept:
+            self._markers.keep_only(lacking & self._markers.files)
 
     def _helpers(self) -> set[int]:
         """The processes that the ranks have started."""

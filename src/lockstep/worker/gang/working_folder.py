@@ -274,6 +274,7 @@ class WorkingFolder:
         changes, start = [], self._gang * self._is_starting
         old = {each.inode for each in before.values()} if names else set()
         moved = [n for n, each in self._seen.items() if n not in before and each.inode in old]
+        filled = _folders_of(moved)
         for name in names:
             to, target = self._shape.get(name), kept / name
             if to and not (to := self._lasting(name, to)):
@@ -287,7 +288,7 @@ class WorkingFolder:
                 if target.is_file():
                     self._set_aside(target)
                 target.mkdir(parents=True, exist_ok=True)
-                changes.append(Change(name, to, step, start, _has_any(name, moved)))
+                changes.append(Change(name, to, step, start, name in filled))
             elif to:
                 if not start:  # Each start makes its own again.
                     self._clear(target)
@@ -303,11 +304,12 @@ class WorkingFolder:
         self, names: list[str], shape: Shape, step: int, before: dict[str, _Version]
     ) -> Iterator[Change]:
         assert self._kept
+        emptied = _folders_of(before) if names else set()
         for name in reversed(names):
             if shape.get(name) == FOLDER:
                 with contextlib.suppress(OSError):  # It has another node's files.
                     (self._kept / name).rmdir()
-                    yield Change(name, None, step, is_final=_has_any(name, before))
+                    yield Change(name, None, step, is_final=name in emptied)
 
     def _restore(self, step: int) -> None:
         """Adds what earlier launches had made before that step, and these ranks have not."""
@@ -425,8 +427,13 @@ def _parent_of(name: str) -> str:
     return name.rpartition("/")[0]
 
 
-def _has_any(folder: str, files: Iterable[str]) -> bool:
-    return any(name.startswith(f"{folder}/") for name in files)
+def _folders_of(files: Iterable[str]) -> set[str]:
+    """At any height above them."""
+    return {
+        str(folder)
+        for name in {*map(_parent_of, files)}
+        for folder in (Path(name), *Path(name).parents)
+    }
 
 
 def _give(path: Path, to: str | None) -> None:
