@@ -79,12 +79,14 @@ def test_tasks_that_are_sampled_in_every_step_still_go_to_a_healed_node():
     assert longest_wait_s(world) < 20
 
 
-def healed(victims, phase_s, restarts=False, nodes=3, costs_s=(14, 4), steps=60, policy="auto"):
+def healed(
+    victims, phase_s, restarts=False, nodes=3, costs_s=(14, 4), steps=60, policy="auto", after=1
+):
     """Nodes are cut off for 6 s. The first of them may restart meanwhile."""
     world = World(victims[0], [2] * nodes, controllers=1)
     program = Program(nodes, steps, lambda side, *_: costs_s[side], tasks=1)
     world.submit(RUN, program, policy, nodes_min=nodes)
-    world.run_until(lambda: world.audit.published[RUN] >= 1, limit_s=300, every_s=0.2)
+    world.run_until(lambda: world.audit.published[RUN] >= after, limit_s=300, every_s=0.2)
     world.clock.run_for(phase_s)
     hosts = [world.hosts[each] for each in victims]
     for host in hosts:
@@ -122,6 +124,11 @@ def test_and_is_found_out_before_its_step_is_saved():
 )
 def test_two_healed_nodes_both_work_in_time(victims, phase_s, restarts):
     assert misses(healed(victims, phase_s, restarts)) == []
+
+
+@pytest.mark.parametrize(("victims", "phase_s"), [([1, 0], 4), ([2, 1], 10)])
+def test_a_healed_owner_of_two_partitions_gives_a_task_to_another_healed_node(victims, phase_s):
+    assert misses(healed(victims, phase_s, restarts=True, after=2)) == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="their tasks follow each other")
