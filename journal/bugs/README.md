@@ -19,6 +19,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`submit --from` ran another user's code in the operator's command](checkpoints-program-ran-in-the-command.md)
 - [A `Cluster` from a relative access file broke after `os.chdir`](client-broke-after-chdir.md)
 - [A client's upload never got a new session key](client-keeps-session-key.md)
+- [Commands that copy results ended with 0 over steps in doubt](commands-ended-with-0-over-steps-in-doubt.md)
 - [A copy of an output folder overwrote the original's frames](copied-folder-overwrites-linked-frames.md)
 - [Copies of a folder shared the nodes' data](copied-folder-shares-data.md)
 - [A copy of a sweep's member took the original's run](copied-member-took-the-originals-run.md)
@@ -53,6 +54,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A gap withheld the last snapshot](gap-withholds-last-snapshot.md)
 - [An interrupted order could arrive after the next one](interrupted-order-could-arrive-late.md)
 - [A killed sweep went on with its old code](killed-sweep-ran-its-old-code.md)
+- [Members that were listed but had not begun ran another program](listed-members-ran-another-program.md)
 - [`logs`, `trace` and `costs` ignored a folder's access file](logs-ignore-the-folders-access-file.md)
 - [`logs` was empty for a local run](logs-of-local-run-are-empty.md)
 - [`logs`, `trace` and `costs` left a silent node out, and did not say so](logs-omit-silent-nodes.md)
@@ -82,6 +84,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A resume changed steps that were already saved](resume-changes-steps-already-saved.md)
 - [A resume ignored that an input had been made executable](resume-ignored-chmod-of-an-input.md)
 - [A resumed member got the default parameters](resumed-member-got-default-parameters.md)
+- [Steps that were computed again took the user's files in whole/ with them](rewind-moved-the-users-files-in-whole.md)
 - [`run` in a sweep's folder deleted the saved steps of all members](run-erased-a-sweeps-saved-steps.md)
 - [`lockstep run` called a folder with a gap complete](run-exits-0-with-a-gap.md)
 - [`run.json` credited steps to the wrong version](run-json-credits-wrong-version.md)
@@ -100,6 +103,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A sweep gave other values than it was given](sweep-changed-its-parameters.md)
 - [A sweep whose file was edited ran two programs](sweep-mixed-an-edited-program.md)
 - [A sweep over variants of a module was taken for an edit](sweep-of-variants-was-taken-for-an-edit.md)
+- [A sweep took further values from a factory with other bound arguments](sweep-took-a-factorys-other-arguments.md)
 - [A parameter named `step` was missing from `sweep.csv`](swept-step-had-no-column.md)
 - [Two runs whose `frames/` led to one place overwrote each other](two-folders-share-linked-frames.md)
 - [A request that could not be sent blamed the cluster](unsendable-request-blames-the-cluster.md)
@@ -119,6 +123,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [The export of a spread script lacked its molecule ids](export-of-spread-script-drops-molecules.md)
 - [An export dropped zero tilts, or came from after the script's error](export-of-zero-tilts-and-of-a-lost-atom.md)
 - [One further column `xu` moved the atoms of a tilted dump](extra-unwrapped-column-spoils-a-tilted-dump.md)
+- [`md` refused a slab's dump with `x y z xu yu`](md-refuses-a-slabs-dump.md)
 - [An atom that was missing from a frame began its displacement again](msd-forgets-absent-atoms.md)
 - [Types named A and B were written as elements](names-of-types-are-dumped-as-elements.md)
 - [Species that are numbers were sorted as text](numeric-species-sort-as-text.md)
@@ -135,14 +140,19 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 ## Gangs
 
 - [`partitions = 2 * lockstep.rank_count()` failed the run](arithmetic-on-the-rank-count.md)
+- [A program's barrier was answered by a rank that had left](barrier-met-the-end-of-a-turn.md)
 - [`system()` before `lockstep_init` hung ranks that share a core](child-takes-the-baton.md)
 - [A rank's children died too early, or never](children-of-ranks.md)
+- [On a cluster, a compressed log from the top of a gang's file reached the node's log compressed](compressed-log-is-printed-compressed.md)
 - [`MPI_Win_allocate_shared` failed on a confined cluster](confined-shared-windows.md)
+- [A stop lost what most kinds of C++ streams held](cpp-streams-stayed-in-buffers.md)
 - [Debian's MPICH could not cross hosts, and then hung in `MPI_Finalize`](debians-mpich.md)
 - [Files in a rank's working folder were hidden, and then deleted](files-of-ranks-vanish.md)
 - [The first fix for ranks' files broke four sound programs, and missed five losses](first-fix-of-ranks-files.md)
+- [Later ranks found the folders and links of steps that were not saved](folders-and-links-had-no-step.md)
 - [Fortran's `lockstep_get(name, x)` copied nothing](fortran-get-without-room.md)
 - [Ranks that started again had forgotten that they had left, or were idle](gang-forgets-that-it-has-ended.md)
+- [A gang with steps of 26 s published nothing for 90 s](gang-starved-its-analysis-on-one-core.md)
 - [A gang waited for ever, or failed, after a reset of MPI's connections](gang-waits-after-a-reset.md)
 - [An independent gang with MPI hung if it had more ranks than cores](independent-ranks-hang-in-mpi.md)
 - [An inline run failed while its last rank was still at work](inline-rank-at-work-is-taken-for-waiting.md)
@@ -167,14 +177,15 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [With a container's 64 MB of /dev/shm, `md` died of a bus error](small-dev-shm.md)
 - [A stop lost what some of a rank's files held](some-files-of-ranks-stayed-in-buffers.md)
 - [A rank could not open `/dev/stderr`, and `> /dev/stdout` erased the log](standard-streams-of-ranks.md)
+- [A stop lost what a rank had sent through a pipe](stop-kills-a-ranks-compressor.md)
 - [The trial called replays exact without comparing anything, or failed a healthy run](trial-of-replays-proved-nothing.md)
 - [A resume emptied a rank's open zip archive, or its flushed gzip file](unclosed-archives-lose-saved-steps.md)
 
 ## LAMMPS scripts
 
-- [A line that was not reached cannot read another file](unreached-line-cannot-read-another-file.md)
 - [An array of a petabyte counted as the machine's fault](absurd-allocation-stops-all-replicas.md)
 - [An added atom took the starting point of a lost one](added-atom-inherits-an-origin.md)
+- [An added `compute reaxff/atom` counted no bonds](added-compute-reads-no-bonds.md)
 - [An analysed `random()` shifted the script's own random numbers](analysed-variable-draws-random-numbers.md)
 - [An appended file lost its start after `shell cd` or `shell mv`](append-in-another-folder-loses-its-start.md)
 - [An appended file lacked its earlier lines](appended-file-loses-its-start.md)
@@ -184,6 +195,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A bath heated the atoms that its group had only later](bath-on-later-group.md)
 - [Charges that were set between runs were written as zero](charge-set-between-runs.md)
 - [A valid script with `fix ave/chunk` was refused](chunk-averages-refused.md)
+- [A YAML average lacked its closing line, or had it twice](closing-line-after-an-undone-step.md)
 - [A step published the thermo columns of an earlier timestep](columns-of-another-timestep.md)
 - [A compressed dump was now and then deleted](compressed-dump-is-deleted.md)
 - [A compute that was defined between two turns of one run was said not to exist](compute-between-two-turns.md)
@@ -196,10 +208,13 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Names of dump files pushed results out of values.csv](dump-names-fill-the-table.md)
 - [A dump of a selection can outgrow the result (open)](dump-outgrows-the-result.md)
 - [A file that a script emptied kept its old contents](emptied-file-keeps-old-contents.md)
+- [A spread script that a result had ended could not go on](ended-spread-script-cannot-go-on.md)
 - [Our `compute pe/atom` crashed a hybrid with `smd/tlsph`](energies-crash-a-hybrid-of-smd.md)
 - [`export` crashed where `lj/cut` mixes its coefficients](export-crashes-on-mixed-coefficients.md)
+- [`export` left out what a script did after its last run](export-lacks-the-last-commands.md)
 - [`export` wrote zeros as the coefficients of `lj/long/coul/long`](export-writes-zero-coefficients.md)
 - [A full folder cut a script's files in silence](failed-writes-cut-files.md)
+- [An unread file named `300` kept a script from resuming](file-named-like-a-number-travels.md)
 - [A script's `defects.dump` failed a run with the view `defects`](file-named-like-a-views-dump.md)
 - [Long headers, YAML averages and .lzma dumps were damaged](files-damaged-by-steps.md)
 - [A finished `lj/cut` script counted as another program](finished-script-is-refused.md)
@@ -211,6 +226,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [The step in which `fix halt` ended a run had the columns of an earlier line](halted-script-publishes-stale-columns.md)
 - [The latest run could not grow in an included file](included-run-cannot-grow.md)
 - [`is_file` missed a file two folders down](is-file-after-shell-cd.md)
+- [Killing a script's gzip failed its run](killed-gzip-fails-a-script.md)
 - [`kinetic_energy` failed for a script in `units real`](kinetic-energy-fails-in-real-units.md)
 - [A thermostat on moved atoms got past the trial of a large system](large-late-group-untried.md)
 - [A run that had been made longer could not be made shorter](lengthened-run-cannot-be-shortened.md)
@@ -229,11 +245,14 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`msd` began again when it was switched on at a resume](msd-restarts-after-a-resume.md)
 - [A script's `msd` began again after `delete_atoms` in a tilted box](msd-restarts-after-a-tilt.md)
 - [A file whose name had a number in `%E` did not travel](number-with-a-capital-e.md)
+- [With Open MPI, each start of LAMMPS left a file in shared memory](open-mpi-leaves-segments.md)
 - [`msd` jumped in a branch that opened a face](opened-branch-msd-jumps.md)
 - [A script could not read back files that it wrote with `fileper`](parts-of-other-ranks-cannot-be-read.md)
+- [PPPM crashed with conda-forge's LAMMPS](pppm-crashes-with-fftw-threads.md)
 - [What a script printed after `log none` was lost](printed-results-vanish-without-a-log.md)
 - [A dump of `fix property/atom` had only zeros](property-atom-dumped-as-zero.md)
 - [A script that had failed by `quit 1` could not be corrected](quit-cannot-be-corrected.md)
+- [A run could be made longer under a ramp that a restart file had set](ramp-within-a-restored-hybrid.md)
 - [A slab at a periodic face got other atoms after a run](region-group-after-run.md)
 - [The rehearsal refused scripts that the dynamics make valid](rehearsal-guesses-are-binding.md)
 - [A script's start hung in a client with other threads](rehearsal-hung-beside-a-thread.md)
@@ -248,6 +267,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [An energy that was taken after `run 0` ignored `thermo_modify norm`](run-0-then-energy.md)
 - [A result that was taken after `run 0` came from before it](run-0-then-force.md)
 - [A one-node script's analysis used other masses than LAMMPS](script-analysis-uses-first-masses.md)
+- [With Open MPI, a script's start hung after an inline gang](script-hangs-after-an-inline-gang.md)
 - [A script's `msd` jumped where no atom moved](script-msd-jumps.md)
 - [A script's `msd` began again beside an `s` face, and late after `clear`](script-msd-restarts.md)
 - [A script on one node is not always saved step by step](script-steps-follow-the-rehearsal.md)
@@ -262,6 +282,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`shell mv` of a folder failed](shell-mv-of-a-folder.md)
 - [A script's snapshot was checked only in the first step of a run](snapshot-is-checked-only-once.md)
 - [The analysis of a spread script had the forces without the fixes](spread-analysis-force-lacks-fixes.md)
+- [A spread script published an average within its period](spread-average-within-its-period.md)
 - [The log of a spread script lacked LAMMPS's warnings](spread-log-lacks-warnings.md)
 - [A spread script stopped at a random command between its runs](spread-random-command-lacks-definitions.md)
 - [A spread script's `v_name` was NaN in some of its runs](spread-value-is-nan-in-a-later-run.md)
@@ -277,6 +298,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A thermostat's energy was printed as 0](thermostat-energy-printed-as-zero.md)
 - [A dump's threshold did not count among what its last frame had computed](thresh-frame-then-velocity.md)
 - [A dump whose `thresh` used a kept result stopped the run](thresh-on-kept-result-stops.md)
+- [A dump's `thresh` was never tried](threshold-was-never-tried.md)
 - [`run ... every` went on otherwise than LAMMPS after a `minimize` or a `run` among its commands](time-after-minimize-in-run-every.md)
 - [The time was wrong after a `minimize` between runs](time-after-minimize.md)
 - [The time counted the iterations of a first `minimize`](time-counts-first-minimize.md)
@@ -285,6 +307,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A script read a stale file, or two of its files became one](two-names-for-one-file.md)
 - [A large system stopped at its second run, where two thermostats overlap](two-thermostats-stop-midway.md)
 - [Typographic quotes froze what `fix print` wrote](typographic-quotes-freeze-values.md)
+- [A line that was not reached could not read another file](unreached-line-cannot-read-another-file.md)
 - [A branch restarted `msd` in silence](upgrade-branch-restarts-msd.md)
 - [A `#` in a variable's value cut its command](values-are-parsed-twice.md)
 - [A dump with full precision failed its run in the last step](wide-dump-lacks-steps.md)
@@ -349,6 +372,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Changed code got the steps that the nodes had finished](changed-code-gets-old-steps.md)
 - [More kinds of a module's setting could be changed unnoticed](changed-number-or-default-is-ignored.md)
 - [A factory's task that held a handle was taken for another, or never shipped](closure-with-a-handle-is-mistaken.md)
+- [A library's counter, and the namesake of an attribute, are taken for settings](counters-and-namesakes-were-settings.md)
 - [A run that had ended early accepted a changed program, and exited with 0](ended-run-accepts-changed-program.md)
 - [An inline run printed "Error in sys.excepthook" at its exit](error-at-the-exit-of-an-inline-run.md)
 - [A factory drew from the script's `random.seed`](factory-drew-from-the-scripts-random-seed.md)
@@ -402,6 +426,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A script's own CSV dialect refused its factory](scripts-own-csv-dialect-refused-its-factory.md)
 - [The check's import of a module went otherwise than the user's own](second-import-differs-from-the-first.md)
 - [A setting in a library's variable, a cached singleton or a view still went to a copy](settings-in-libraries-caches-and-views-went-to-a-copy.md)
+- [Settings that a library's method or property keeps are lost](settings-that-methods-keep-were-lost.md)
 - [A module that only the script imported changed a setting, and the nodes ignored it](setup-module-is-not-imported-on-nodes.md)
 - [Shipping kept dead blocks, and failed a run that fits](shipped-inputs-stay-held.md)
 - [A shipped task ran another closure](shipped-task-runs-another-closure.md)
@@ -412,6 +437,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A sweep dropped the script's settings of libraries](sweep-dropped-library-settings.md)
 - [A run imported the researcher's live module](sys-path-beats-the-bundled-module.md)
 - [A task of the same name in another module got the old run's results](task-of-the-same-name-gets-old-results.md)
+- [A confined task could read the account's private files below /etc](tasks-read-keys-below-etc.md)
 - [Inline runs in two threads got each other's blocks](threaded-inline-runs-swap-inputs.md)
 - [A bad byte in a node's unpacked program gave wrong results](unpacked-input-rots-in-silence.md)
 - [A variable that only the nodes had changed the results](variable-only-on-nodes.md)
@@ -419,7 +445,6 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Saving, recovery and sick nodes
 
-- [A third machine without partitions did not judge](third-machine-did-not-judge.md)
 - [After a restore, a checkpoint of the abandoned steps stayed the newest](abandoned-checkpoint-stayed-the-newest.md)
 - [A failure of the program pardoned a node's wrong numbers](acquittal-pardoned-wrong-numbers.md)
 - [One bad sector in an archive kept its node down](bad-sector-in-archive-kills-node.md)
@@ -447,15 +472,19 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A run from the time of two machines waited for either one for ever](grown-cluster-waits-for-one-host.md)
 - [A node whose loss cost no recovery dropped its program when it healed](healed-guest-loaded-again.md)
 - [A healed node ran the long tasks of all others, one after the other](healed-node-collected-long-tasks.md)
+- [A healed node with a gang's only rank gave its analysis away](healed-node-gave-its-analysis-away.md)
 - [A healed node did nothing for over 30 s](healed-node-idle-with-wide-tasks.md)
 - [A healed node missed a step while it loaded the program again](healed-node-misses-step-while-loading.md)
 - [A healed node got no work from a run with one wide task](healed-node-of-one-partition-run-waits.md)
+- [A healed node's wait left no time for a gang's launch and replay](healed-node-waited-for-a-launch-or-replay.md)
 - [A wide task that hangs once holds its run up for good](hung-wide-task-holds-a-run.md)
 - [A link was closed as idle with bytes still unsent](idle-link-drops-unsent-bytes.md)
+- [Kills on the only machine with cores failed the run](kills-on-the-only-machine-failed-a-run.md)
 - [A large result on a slow disk could not be read](large-result-on-a-slow-disk.md)
 - [A crowded node ran tasks of a step that was saved](late-guests-simulate-a-saved-step.md)
 - [A run's later steps filled the disk for good](later-steps-take-the-oldest-steps-room.md)
 - [Only 32 names of tasks were compared](later-task-names-were-not-compared.md)
+- [A program that did not load on one machine failed its run](load-error-of-one-node-fails-the-run.md)
 - [Dying workers on the only machine that was up failed the run](lone-machine-failed-a-run.md)
 - [Results that readers had seen were taken back](lone-machine-takes-results-back.md)
 - [No cluster took a checkpoint with very many blocks](long-manifest-refuses-a-checkpoint.md)
@@ -475,28 +504,38 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A passing read error cost a copy, even the last](read-error-drops-last-copy.md)
 - [A recovery gave partitions to a node that was still loading](recovery-waited-for-a-loading-node.md)
 - [Nodes that went in turn put off a stopped run's repair](repair-put-off-node-by-node.md)
+- [With one of three machines dead and another restarted, a run may wait](restart-beside-a-death-needs-a-witness.md)
+- [A node that restarted during a cut got no real task for up to 70 s](restarted-node-missed-the-heal.md)
 - [A disk's rest kept a healed node from working within 30 s](resting-disk-delays-a-heal.md)
 - [Restoring step 0 deleted the run](restoring-step-0-deletes-run.md)
 - [A recovery could publish a result that came from another node's bad file](result-from-another-nodes-bad-file.md)
 - [A run stops for a result that was never published](result-stored-before-its-state.md)
 - [A resume after any failure let a seen result be replaced](resume-gave-up-a-pledged-result.md)
+- [A load that was to be tried again on the same node hung the run](retried-load-hung-the-run.md)
 - [Steps were saved on a block that had rotted](reused-state-block-has-rotted.md)
 - [A reused file of a gang's state came back with two names](reused-state-file-with-two-names.md)
 - [One bad bit in an archive's index lost all its results](rotten-index-hides-good-rows.md)
 - [A run that ended in its first step was never searched](run-ended-before-first-step-never-rests.md)
+- [Tasks that were kept for a sample never reached a healed node](sampled-tasks-never-reached-a-healed-node.md)
+- [A second change of leader forgot results that only a silent machine had heard of](second-failover-denies-results.md)
 - [A healthy run was called short of copies](short-of-copies-flickers.md)
 - [A node with a slow link holds its runs up](slow-link-holds-runs-up.md)
 - [A link that was slow for half a minute hung the run for good](slow-link-loses-a-vouch.md)
 - [After one lost result, no snapshot was deleted again](snapshots-never-freed-after-lost-result.md)
 - [A space hid that a script's length depends on a result](space-hides-a-result.md)
 - [A folder's note named silent nodes after they were back](stale-note-of-a-lost-snapshot.md)
+- [Under `static:K`, the first result after a heal took up to 41 s](static-policy-delayed-a-heal.md)
 - [The status called a sound result lost](status-calls-a-sound-result-lost.md)
+- [The status of a run that had lost a piece named no checkpoint](status-names-no-checkpoint.md)
 - [A steer leaked memory](steer-leaked-notes.md)
+- [`steer` loaded another user's program without `--trust`](steer-loaded-anothers-program.md)
 - [A suspended run waited for a leader, and looked idle to one](suspended-runs-are-forgotten.md)
 - [One swallowed handshake between two vaults holds a run up for good](swallowed-handshake-holds-a-run.md)
 - [A task that met a full disk failed its run](task-on-a-full-disk-failed-the-run.md)
 - [A machine that woke from a freeze was set aside for hanging tasks](thawed-machine-is-set-aside.md)
+- [A third machine without partitions did not judge](third-machine-did-not-judge.md)
 - [Two machines with other numbers gave a run that succeeded](two-machines-differed-and-succeeded.md)
+- [Two machines that differed in some arrays, or in plain floats, gave a run that succeeded](two-machines-differed-in-plain-floats.md)
 - [Two resets during one large copy rolled the run back](two-resets-roll-a-run-back.md)
 - [A run on two machines waited for the dead one after a change of leader](two-voters-wait-for-one-machine.md)
 - [Between its upgrade and its restart, a host computed under the old release's name](upgraded-host-computed-under-the-old-name.md)
@@ -523,7 +562,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`checkpoint --no-pause` paused a queued run](no-pause-checkpoint-pauses-queued-run.md)
 - [Passing a node to another run killed its tasks](node-handover-kills-running-tasks.md)
 - [A queued run that could never fit kept every sick node in service](oversized-run-kept-sick-nodes.md)
-- [A hung run can hold up the whole queue](queue-waits-behind-a-hung-run.md)
+- [A hung run held up the whole queue](queue-waits-behind-a-hung-run.md)
 - [A queued run failed for good while nodes were away](queued-run-fails-while-nodes-return.md)
 - [A queued run waited for nodes that had long been replaced](queued-run-keeps-dead-voters.md)
 - [A task's read-only folder was never removed](read-only-folder-blocks-erase.md)
@@ -539,14 +578,19 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Slurm jobs
 
-- [A result that failed its run did not get the earlier job's snapshots](failing-result-lost-earlier-jobs-snapshots.md)
+- [A copy of a job's folders took the hosts' copies from its renamed original](copied-job-shares-the-hosts-copies.md)
 - [`stop --slurm --erase` after a plain stop erased nothing, with exit status 0](erase-after-a-stop-in-slurm.md)
 - [A takeover that failed forgot the hosts to which it had moved the run](failed-takeover-forgets-hosts.md)
+- [A result that failed its run did not get the earlier job's snapshots](failing-result-lost-earlier-jobs-snapshots.md)
 - [A batch job called a folder complete that lacked the last snapshot](job-complete-without-last-snapshot.md)
 - [A job for another program went on from the folder's checkpoint](job-continues-another-program.md)
 - [After a requeue, a job kept fewer snapshots than a result asked for](job-drops-requested-snapshots.md)
 - [A job deleted all that its tasks had printed](job-erases-what-tasks-print.md)
 - [A requeued job went past a result that fails the run](job-goes-past-a-failing-result.md)
+- [A run that failed in a Slurm job left no last snapshot](job-leaves-no-snapshot-of-its-stop.md)
+- [A job failed under `sbatch --export=NONE`](job-without-a-path.md)
+- [Requested snapshots of an earlier job never reached the output folder](last-job-forgets-requested-snapshots.md)
+- [A job began at step 0 in an output folder that had moved](moved-job-folder-began-again.md)
 - [A result that was lost long ago made a takeover go back to its checkpoint](old-gap-costs-a-takeover.md)
 - [A job with some of the hosts spoiled the copies for the job that got all](partial-takeover-spoils-copies.md)
 - [After an error in the analysis, the next Slurm job discarded saved steps](slurm-analysis-error-discards-saved-steps.md)
@@ -643,6 +687,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A run of short tasks got a third of a shared core](short-tasks-get-a-third-of-a-core.md)
 - [The dashboard died when `results.jsonl` was cut](sigbus.md)
 - [A stall also gave memory to a sender that nobody waited for](stall-widens-other-piles.md)
+- [A task's standard output no longer served as a file, and long lines tore](standard-output-is-no-file.md)
 - [A sweep stood still for seconds at each partition](sweep-stalls-for-each-partition.md)
 - [A coarse time stamp put a healthy run in doubt](time-stamp-accuses-a-node.md)
 - [Returning free pages made tasks fail for lack of memory](trim-refuses-memory.md)
@@ -650,7 +695,9 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Tests and measurements
 
+- [The simulation expected a healed node to work for a run that was bound to fail](test-awaited-work-for-a-doomed-run.md)
 - [A test counted on three voters in every probe](test-counted-on-three-voters.md)
+- [A test raced with TCP's acknowledgement](test-raced-with-an-acknowledgement.md)
 - [Two tests could be given the same ports](tests-share-ports.md)
 - [Unequal collective calls in `simulate` paired up wrongly](unequal-collectives-in-simulate.md)
 
@@ -670,6 +717,8 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A backup of the ledger called a run finished that a resume had extended](backup-calls-extended-run-finished.md)
 - [A cancel during the upload was undone](cancel-during-upload-is-undone.md)
 - [Lockstep dropped the history of other programs' keys in an existing etcd](compaction-dropped-others-history.md)
+- [The controller grew with each deleted run](controller-keeps-deleted-runs.md)
+- [Clocks chose between a drain and its undoing](dates-ranked-two-drains.md)
 - [`stop --erase` left every run in an existing etcd](erase-leaves-runs-in-existing-etcd.md)
 - [No new leader could load a large ledger](etcd-large-ledger-never-loads.md)
 - [Two living control hosts could wait for each other for good](etcd-rejoin-strands-the-ledger.md)
@@ -695,6 +744,8 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A run was resumed without its program](resume-of-a-killed-upload.md)
 - [A node's retry wrote an old term over a newer one](retried-term-replaces-a-newer-one.md)
 - [A machine that returned brought back a drain that had been undone](returned-machine-brought-back-a-drain.md)
+- [One rotten bit in a local ledger's header stopped each start](rot-in-the-ledgers-format-stopped-each-start.md)
+- [Rot in the name of a ledger key went unnoticed](rotten-key-hides-a-plan.md)
 - [A bit that rotted in the ledger was believed](rotten-ledger-was-believed.md)
 - [A leader whose clock was behind reordered the queue](set-clock-reorders-the-queue.md)
 - [After a restore, a later steer hid a confirmed one](steer-hidden-by-a-later-one.md)
