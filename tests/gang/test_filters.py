@@ -300,3 +300,12 @@ def test_what_a_library_holds_in_a_buffer_of_its_own_is_noticed(cluster, tmp_pat
     with contextlib.suppress(lockstep.RunFailed):
         stopped_and_resumed(cluster, tmp_path, code)
         assert steps_in(tmp_path / "log.gz") == {0, 1, 2, 3}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no file to mark")
+def test_a_killed_filter_that_had_yet_to_open_its_file_is_noticed(cluster, tmp_path):
+    fault = "child.kill(), os.kill(os.getppid(), 9), time.sleep(999)"
+    command = f"exec {sys.executable} -c \"t = open(0).read(); open('log', 'a').write(t)\""
+    with contextlib.suppress(lockstep.RunFailed):
+        struck(cluster, tmp_path, fault, command).wait()
+        assert (tmp_path / "log").read_text().split() == [*"0123"]
