@@ -34,7 +34,9 @@ Before Linux 6.15, a filter that is killed counts as finished if its rank has wa
 | A file that awk opened late was lost. | Only the files known before were kept. | The whole folder is looked at again, under its lock. |
 | A step's own gzip was torn. | Filters were listed only after a turn. | A stop lists them again. |
 | A killed gzip below a shell was forgotten. | Its marker went with it. | A failed compressor's stays. |
+| A filter whose messages were captured lost its lines. | It was taken for one that answers. | A stop gives those 4 s too. |
+| A worker's .xz grew larger than its text. | Each message ended a stream. | A worker flushes only plain files. |
 | A confined run failed over a marker. | The working folder's path had a link. | It is resolved. |
 
-**Still open.** A worker that is spawned, not forked, and a library's own buffer within the rank, such as a `gzFile`. So too a node's kill, for a filter that has no file open yet or was started in the unfinished step.
+**Still open.** A worker that is spawned, or writes a compressed file, and a library's own buffer within the rank, such as a `gzFile`. So too a node's kill, for a filter that has no file open yet or was started in the unfinished step.
 To a launcher, such a file looks like one that is written with plain system calls. Standing in for zlib's calls would need a lock around each of a dozen, and would serve one library.

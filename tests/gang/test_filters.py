@@ -89,7 +89,9 @@ def test_a_filter_that_could_not_finish_fails_the_run(cluster, tmp_path, fault):
 
 
 def test_a_filter_that_is_killed_alone_fails_the_run(cluster, tmp_path):
-    run = struck(cluster, tmp_path, "child.kill(), time.sleep(0.2)")
+    run = struck(
+        cluster, tmp_path, "child.kill(), os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT)"
+    )
     with pytest.raises(lockstep.RunFailed, match=r"log\.gz"):
         run.wait()
 
@@ -148,6 +150,19 @@ def test_a_helper_that_never_ends_spoils_no_other_filter_s_file(cluster, tmp_pat
     """
     stopped_and_resumed(cluster, tmp_path, code)
     assert steps_in(tmp_path / "log.gz") == {0, 1, 2, 3}
+
+
+def test_a_filter_whose_messages_are_captured_finishes_too(cluster, tmp_path):
+    code = """
+    def main(rank):
+        command = ["awk", '{print >> "log"}']
+        with subprocess.Popen(command, stdin=-1, stdout=-1, text=True, cwd=HERE) as child:
+            for step in rank.steps():
+                time.sleep(999 * (step.number == 3 and not rank.first_step))
+                print(step.number, file=child.stdin), step.save("x", 0)
+    """
+    stopped_and_resumed(cluster, tmp_path, code)
+    assert (tmp_path / "log").read_text().split() == [*"0123"]
 
 
 def test_a_filter_s_exit_code_may_be_its_answer(cluster, tmp_path):

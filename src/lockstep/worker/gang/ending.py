@@ -120,7 +120,7 @@ class OpenFiles:
     def _become_worker(self) -> None:
         """In a child of `multiprocessing`, which is killed with its rank.
 
-        It flushes the files that it opens itself whenever it asks for its next message.
+        It flushes the plain files that it opens itself whenever it asks for its next message.
         """
         self._of_parent |= self._written().items()
         self._descriptors, self._files, self._inherited = {}, [], []
@@ -134,16 +134,18 @@ class OpenFiles:
             with contextlib.suppress(OSError):  # The file keeps its bytes, and raises again.
                 before, self._listing = self._listing, os.listdir("/proc/self/fd")  # noqa: PTH208
                 if self._files or before != self._listing:
-                    self._flush_objects()
+                    self._flush_objects(only_plain=True)
             return wait(*arguments, **options)
 
         return call
 
-    def _flush_objects(self) -> None:
+    def _flush_objects(self, only_plain: bool = False) -> None:
         have_closed = not all(_is_open(each()) for each in self._files)
         if have_closed or self._written() != self._descriptors:
             self._search()
         files = [*_open_among(self._inherited + self._files)]
+        if only_plain:  # A stream for each message would be larger than the text.
+            files = [each for each in files if isinstance(_innermost(each), io.FileIO)]
         # Nobody can append to a compressed archive, and its readers may stop at a stream's end.
         archives = {id(each.fileobj) for each in files if _name_of(type(each)) == _TAR}
         threads = [each for each in threading.enumerate() if each.name != switchboard.THREAD_NAME]

@@ -125,7 +125,7 @@ class Filters:
     def look_again(self, roots: Collection[int], programs: Collection[int]) -> None:
         """Just before the ranks are killed. Their last turn may have started further ones."""
         now = Filters(self._markers, self._kept_as)
-        now._look(roots, programs)
+        now._look(roots, programs, is_stop=True)
         for pid, each in now._filters.items():
             if pid in self._filters:
                 each.close()
@@ -160,20 +160,24 @@ class Filters:
         paths = (path for each in found for path in each.files.values())
         return {*filter(None, map(self._kept_as, paths))}
 
-    def _look(self, roots: Collection[int], programs: Collection[int]) -> bool:
+    def _look(
+        self, roots: Collection[int], programs: Collection[int], is_stop: bool = False
+    ) -> bool:
         """Returns whether all have shown what they are, and those without buffers are at rest."""
         before, self._filters, is_settled = self._filters, {}, True
         helpers = _helpers(roots, programs)
         theirs = (os.getpid(), *programs) if helpers else ()
         inherited = {each for pid in theirs for each, _ in _descriptors(pid)}
-        # A helper whose output goes back to its rank only answers that.
+        # A helper whose output goes back to its rank may only answer that, so it gets no marker.
         answers = {each[1:] for each in inherited if each.fd > 2} - {*map(_pipe_at, helpers)}
         for pid in helpers:
             is_busy = _is_busy(pid)
             own = {each.fd: mode for each, mode in _descriptors(pid) if each not in inherited}
             known = before.pop(pid) if pid in before and before[pid].is_alive() else None
             is_fed = any(_is_input(pid, *each) for each in own.items())
-            if not (known or (is_fed and (1 not in own or _pipe_at(pid, 1) not in answers))):
+            if not (
+                known or (is_fed and (is_stop or 1 not in own or _pipe_at(pid, 1) not in answers))
+            ):
                 continue
             each = self._filters[pid] = known or _Filter(pid)
             each.name = _read(pid, "comm").strip()
