@@ -2,6 +2,7 @@
 
 import contextlib
 import gzip
+import os
 import re
 import signal
 import subprocess
@@ -108,16 +109,21 @@ def test_another_run_may_start_from_a_step_of_one_whose_filter_still_works(tmp_p
     owner.keep_only(set())
 
 
-def test_a_helper_that_answers_its_rank_is_no_filter(cluster, tmp_path):
-    code = """
+@pytest.mark.parametrize(
+    ("command", "pipes"),
+    [("exec sort 5>> log", "stdin=-1, stdout=-1"), ("exec sort <> fifo >> log", "")],
+    ids=["answers its rank", "can see no end of its input"],
+)
+def test_some_helpers_are_no_filters(cluster, tmp_path, command, pipes):
+    os.mkfifo(tmp_path / "fifo")
+    code = f"""
     def main(rank):
-        command = f"exec sort 5>> {HERE}/log"
-        child = subprocess.Popen(command, shell=True, stdin=-1, stdout=-1)
+        child = subprocess.Popen({command!r}, shell=True, cwd=HERE, {pipes})
         for step in rank.steps():
             if step.number == 2 and not rank.first_step:
                 eventually_saved(), os.kill(os.getppid(), 9), time.sleep(999)
             step.save("x", 0)
-        child.communicate()
+        child.communicate() if child.stdin else child.kill()
     def eventually_saved():
         while not (HERE / "saved").exists():
             time.sleep(0.01)

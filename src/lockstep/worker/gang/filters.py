@@ -214,11 +214,11 @@ def _descriptors(pid: int) -> Iterator[tuple[_Open, int]]:
 
 
 def _is_input(pid: int, fd: int, mode: int) -> bool:
-    """Whether it is a pipe as the standard input, or a pipe with a name."""
+    """Whether it is a pipe that can end: as the standard input, or one with a name."""
     with contextlib.suppress(OSError):
         link = Path(f"/proc/{pid}/fd/{fd}")
-        is_read = stat.S_ISFIFO(mode) and bool(link.lstat().st_mode & stat.S_IRUSR)
-        return is_read and (fd == 0 or link.readlink().is_absolute())
+        is_only_read = stat.S_ISFIFO(mode) and not link.lstat().st_mode & stat.S_IWUSR
+        return is_only_read and (fd == 0 or link.readlink().is_absolute())
     return False
 
 
