@@ -5,10 +5,12 @@ import os
 import socket
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from lockstep import landlock
+from tests.waiting import eventually
 
 pytestmark = pytest.mark.skipif(not landlock.is_available(), reason="Linux has no Landlock")
 versions = pytest.mark.parametrize("version", [1, 5, 8, 99])
@@ -115,6 +117,19 @@ def test_below_etc_a_task_reads_only_what_everybody_may(may, tmp_path):
         (path := tmp_path / "etc" / name).parent.mkdir(parents=True, exist_ok=True)
         path.touch(), path.chmod(mode)
     assert [name for name in modes if "/" in name and may(f"open('etc/{name}')", 99)] == ["a/open"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a right belongs to an inode")
+def test_beside_a_private_file_it_reads_one_that_is_replaced(may, tmp_path):
+    (etc := tmp_path / "etc").mkdir()
+    (etc / "key").touch(0o600), (etc / "hosts").touch(), (etc / "hosts").chmod(0o644)
+    deed = "open('scratch/began', 'w')\nwhile not os.stat('etc/hosts').st_size: os.sched_yield()\n"
+    with ThreadPoolExecutor() as pool:
+        may_read = pool.submit(may, deed + "open('etc/hosts')", 99)
+        eventually(lambda: may_read.done() or (tmp_path / "scratch/began").exists())
+        (etc / "new").write_text("::1 localhost"), (etc / "new").chmod(0o644)
+        (etc / "new").replace(etc / "hosts")
+        assert may_read.result()
 
 
 def test_a_task_signals_no_process_of_the_account(may):
