@@ -37,6 +37,8 @@ Before Linux 6.15, a filter that is killed counts as finished if its rank has wa
 | A filter whose messages were captured lost its lines. | It was taken for one that answers. | A stop gives those 4 s too. |
 | A worker's .xz grew larger than its text. | Each message ended a stream. | A worker flushes only plain files. |
 | A server on a named pipe blocked a resume. | It held that pipe open for writing too, so it could see no end. | Such a pipe is no filter's input. |
+| A spared calculator wrote into its step's next try, on another node. | A stop spared each new reader of a pipe. | Of the unfinished step's, it spares only compressors. One that is older still has its 4 s. |
+| A named pipe in `rank.scratch` was not flushed. | Nothing in scratch was. | That holds only for regular files. |
 | A confined run failed over a marker. | The working folder's path had a link. | It is resolved. |
 
 **Still open.** A worker that is spawned, or writes a compressed file, and a library's own buffer within the rank, such as a `gzFile`. So too a node's kill, for a filter that has no file open yet or was started in the unfinished step.

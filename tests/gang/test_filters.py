@@ -171,6 +171,37 @@ def test_a_filter_whose_messages_are_captured_finishes_too(cluster, tmp_path):
     assert (tmp_path / "log").read_text().split() == [*"0123"]
 
 
+def test_a_named_pipe_in_scratch_is_flushed(cluster, tmp_path):
+    code = """
+    def main(rank):
+        os.mkfifo(fifo := Path(rank.scratch) / "fifo")
+        with subprocess.Popen(f"exec gzip < {fifo} >> {HERE}/log.gz", shell=True):
+            with open(fifo, "w") as pipe:
+                for step in rank.steps():
+                    time.sleep(999 * (step.number == 3 and not rank.first_step))
+                    print(step.number, file=pipe), step.save("x", 0)
+    """
+    stopped_and_resumed(cluster, tmp_path, code)
+    assert steps_in(tmp_path / "log.gz") == {0, 1, 2, 3}
+
+
+def test_a_stop_spares_no_calculator_of_the_unfinished_step(cluster, tmp_path):
+    code = """
+    def main(rank):
+        for step in rank.steps():
+            if step.number == 1 and not (HERE / "struck").exists():
+                calculator = "import os; open('struck', 'w'); open(0).read(); os.mkdir('late')"
+                subprocess.Popen([sys.executable, "-c", calculator], stdin=-1, cwd=HERE).wait()
+            step.save("x", 0)
+    """
+    run = cluster.submit(gang(tmp_path, code, ranks=1, mpi=False))
+    eventually((tmp_path / "struck").exists)
+    run.cancel()
+    run.resume()
+    run.wait()
+    assert not (tmp_path / "late").exists()
+
+
 def test_a_filter_s_exit_code_may_be_its_answer(cluster, tmp_path):
     struck(cluster, tmp_path, "os.kill(os.getpid(), 9)", "exec grep 3 >> log").wait()
     assert (tmp_path / "log").read_text() == "3\n"

@@ -204,13 +204,13 @@ class OpenFiles:
         for fd in map(int, os.listdir("/proc/self/fd")):  # noqa: PTH208
             with contextlib.suppress(OSError):  # The listing's own is closed by now.
                 file = os.fstat(fd)
-                lasts = stat.S_ISFIFO(file.st_mode) or (
-                    stat.S_ISREG(file.st_mode) and file.st_nlink
-                )
+                is_pipe = stat.S_ISFIFO(file.st_mode)
+                lasts = is_pipe or (stat.S_ISREG(file.st_mode) and file.st_nlink)
                 if fd > 2 and lasts and fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_ACCMODE:
-                    found[fd] = os.readlink(f"/proc/self/fd/{fd}")  # noqa: PTH115
-        own = found.items() - self._of_parent
-        return {fd: path for fd, path in own if not path.startswith(self._scratch)}
+                    path = os.readlink(f"/proc/self/fd/{fd}")  # noqa: PTH115
+                    if is_pipe or not path.startswith(self._scratch):
+                        found[fd] = path
+        return dict(found.items() - self._of_parent)
 
 
 def _name_of(kind: type) -> tuple[str, str]:

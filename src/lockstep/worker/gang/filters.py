@@ -90,6 +90,7 @@ class Filters:
         self._filters: dict[int, _Filter] = {}
         self._spoilt: set[Path] = set()  # Those of compressors that have failed stay marked.
         self._cut_off: set[Path] = set()  # The files of those that have failed.
+        self._helpers: set[int] = set()  # All, as of the last look.
 
     @property
     def known(self) -> Collection[int]:
@@ -123,11 +124,15 @@ class Filters:
         self._markers.keep_only(self._spoilt | self._files_behind(holding))
 
     def look_again(self, roots: Collection[int], programs: Collection[int]) -> None:
-        """Just before the ranks are killed. Their last turn may have started further ones."""
+        """Just before the ranks are killed. Their last turn may have started further ones.
+
+        Of those, only a compressor may end its stream. Others could write into the step's next try.
+        """
         now = Filters(self._markers, self._kept_as)
         now._look(roots, programs, is_stop=True)
+        compressing = now._behind(f for f in now._filters.values() if f.name in _COMPRESSORS)
         for pid, each in now._filters.items():
-            if pid in self._filters:
+            if pid in self._filters or not (pid in self._helpers or each in compressing):
                 each.close()
             else:
                 each.is_new, self._filters[pid] = True, each
@@ -150,22 +155,25 @@ class Filters:
         )
 
     def _files_behind(self, filters: Iterable[_Filter]) -> set[Path]:
-        """Their own, and those further down their pipelines. A shell shares its command's input."""
+        paths = (path for each in self._behind(filters) for path in each.files.values())
+        return {*filter(None, map(self._kept_as, paths))}
+
+    def _behind(self, filters: Iterable[_Filter]) -> list[_Filter]:
+        """These, and those further down their pipelines. A shell shares its command's input."""
         found, others = [*filters], {*self._filters.values()}
         for each in found:
             others.discard(each)
             next_ones = {f for f in others if f.input and f.input in (each.input, each.output)}
             others -= next_ones
             found += next_ones
-        paths = (path for each in found for path in each.files.values())
-        return {*filter(None, map(self._kept_as, paths))}
+        return found
 
     def _look(
         self, roots: Collection[int], programs: Collection[int], is_stop: bool = False
     ) -> bool:
         """Returns whether all have shown what they are, and those without buffers are at rest."""
         before, self._filters, is_settled = self._filters, {}, True
-        helpers = _helpers(roots, programs)
+        helpers = self._helpers = _helpers(roots, programs)
         theirs = (os.getpid(), *programs) if helpers else ()
         inherited = {each for pid in theirs for each, _ in _descriptors(pid)}
         # A helper whose output goes back to its rank may only answer that, so it gets no marker.
