@@ -12,3 +12,6 @@ Each of the other keys stands alone, so a ledger without it is like a backup. SQ
 **Rejected.** To take unknown keys for damage would empty a ledger for the keys of another cluster whose namespace lies within it. A list of all keys would be one more key for every submit to write.
 
 **Test.** `tests/ledger/test_damaged_ledger.py`. The fault tests' observer of the ledger passed over a damaged record. It now fails, unless the test itself has damaged one.
+
+**Still open.** An independent test of this fix flipped a bit in the name of a plan's newest revision in etcd's file. etcd then showed the revision before, whose checksum is right, and the run failed as if it had two histories.
+The record would have to name its plan's digest. `test_an_older_plan_that_etcd_shows_for_a_rotten_one_is_noticed` is expected to fail.

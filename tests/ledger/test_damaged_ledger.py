@@ -77,6 +77,20 @@ def test_a_key_whose_name_has_rotted_is_missed_by_the_one_written_with_it(place,
     using(place, scenario)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing ties the two")
+def test_an_older_plan_that_etcd_shows_for_a_rotten_one_is_noticed(place):
+    async def scenario(raw):
+        ledger = CheckedLedger(raw)
+        for saved, plan in enumerate([OLD, NEW]):
+            record = msgspec.msgpack.encode({"format": 4, "saved": saved})
+            await ledger.swap({}, {"runs/a": record, "plans/a": plan})
+        await raw.swap({}, {"plans/a": wrap("plans/a", OLD)})
+        with pytest.raises(Unavailable, match="was damaged"):
+            await ledger.read("")
+
+    using(place, scenario)
+
+
 def test_keys_that_are_written_between_two_pages_of_a_read_are_no_damage(place):
     async def scenario(raw):
         async def without_the_first_page(prefix):

@@ -68,6 +68,17 @@ def test_a_drain_holds_against_an_undo_until_one_knows_of_it(first, orders, skew
     assert "node-0" not in draining(story)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only clocks could tell the later")
+@pytest.mark.parametrize("first", [3, 2], ids=["given up after its order", "before it"])
+def test_a_machine_that_was_given_up_brings_back_no_older_order(first):
+    story = StoryWithRightClocks(nodes=5, nodes_min=6)
+    story.wait(10)
+    two_groups_disagree(story, (story.hosts[:first], story.hosts[first:]), (DRAIN, UNDO), 0)
+    leave_on(story, story.hosts)
+    story.wait(20)
+    assert "node-0" not in draining(story)
+
+
 @pytest.mark.parametrize("skew_s", [0, 1e6], ids=["right clocks", "the first ones are ahead"])
 def test_a_dead_node_that_only_one_of_two_groups_gave_up_is_still_waited_for(skew_s):
     story = StoryWithRightClocks(nodes=7, nodes_min=8)
