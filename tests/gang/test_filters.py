@@ -102,6 +102,12 @@ def test_a_filter_without_a_buffer_may_be_killed(cluster, tmp_path):
     assert (tmp_path / "log").read_text().split() == [*"0123"]
 
 
+@pytest.mark.xfail(strict=True, raises=lockstep.RunFailed, reason="only its name could show that")
+def test_and_so_may_one_that_flushes_each_line(cluster, tmp_path):
+    fault = "child.kill(), os.kill(os.getppid(), 9), time.sleep(999)"
+    struck(cluster, tmp_path, fault, "exec sed -u '' >> log").wait()
+
+
 def test_another_run_may_start_from_a_step_of_one_whose_filter_still_works(tmp_path):
     (owner := Markers("one", "launcher", tmp_path)).keep_only({tmp_path / "log.gz"})
     assert owner.listed

@@ -6,7 +6,8 @@ from collections import Counter
 import pytest
 
 from lockstep.node.core.gang.schedule import REPLAY_S_MAX
-from lockstep.protocol.record import Phase
+from lockstep.protocol.record import Kind, Phase
+from tests.promises.history import Healed
 from tests.simulation import faults
 from tests.simulation.faults.script import cut_links, links_between
 from tests.simulation.gangs import GangProgram
@@ -235,5 +236,17 @@ def test_on_one_core_a_gang_that_lends_none_still_lets_each_step_be_analysed(pol
     world.run_until(lambda: world.audit.published[RUN] >= 1, limit_s=40, every_s=1)
 
 
-def test_a_healed_node_is_not_awaited_for_a_run_that_was_bound_to_fail():
+@pytest.mark.parametrize("is_ruined_first", [True, False])
+def test_a_healed_node_is_not_awaited_for_a_run_that_was_bound_to_fail(is_ruined_first):
+    story = Story(costs_s=(0.4, 30))
+    story.run_until(lambda: RUN in story.audit.records and story.record.saved >= 1)
+    story.begin(faults.ruin_piece, 0, story.record.key(Kind.PIECE, 1, 3))
+    story.wait(0.01)
+    healed = Healed(story.clock.now - (0 if is_ruined_first else 1), "node-0", [RUN])
+    story.owed_by.append((healed, {RUN}))
+    story.run_until(lambda: story.record.phase is Phase.FAILED)
+    assert healed.runs == ([] if is_ruined_first else [RUN])
+
+
+def test_a_seed_with_gangs_heals_in_time():
     assert gangs(940064, like=heal)[1] == []

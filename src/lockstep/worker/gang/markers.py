@@ -20,8 +20,9 @@ _POLL_S, _SLACK_S = 0.01, 1.0
 
 _UNFINISHED = (
     "{file} may lack output of saved steps. A program that a rank fed through a pipe was writing "
-    "it, and did not end in order when the ranks stopped. It may end in half a stream. To go on "
-    "all the same, move the file away, remove {marker} and resume"
+    "it, and did not end in order when the ranks stopped. If its node only hung, resume once that "
+    "is back. Otherwise the file may end in half a stream: to go on all the same, move it away, "
+    "remove {marker} and resume"
 )
 
 
