@@ -15,6 +15,16 @@ __all__ = ["place"]
 OLD, NEW = (msgspec.msgpack.encode({"saved": step}) for step in (15, 16))
 
 
+def from_empty(place, scenario):
+    """The tests share a ledger, in any order."""
+
+    async def afresh(raw):
+        await raw.swap({}, dict.fromkeys(await raw.read("")))
+        await scenario(raw)
+
+    using(place, afresh)
+
+
 def test_every_changed_byte_and_every_cut_is_noticed():
     stored = wrap("runs/a", OLD)
     assert unwrap("runs/a", stored) == OLD and unwrap("runs/b", stored) is None
@@ -43,7 +53,7 @@ def test_a_bare_value_is_read_and_replaced(place):
             assert await ledger.swap({"settings": before}, {"settings": after})
             assert await raw.read("settings") == {"settings": wrap("settings", after)}
 
-    using(place, scenario)
+    from_empty(place, scenario)
 
 
 def test_damage_empties_this_clusters_ledger_and_no_other(place):
@@ -59,7 +69,7 @@ def test_damage_empties_this_clusters_ledger_and_no_other(place):
             await ledger.read("")
         assert await raw.read("") == inner
 
-    using(place, scenario)
+    from_empty(place, scenario)
 
 
 @pytest.mark.parametrize("hidden", ["lead/term", "lead/lease", "runs/a", "plans/a"])
@@ -74,7 +84,7 @@ def test_a_key_whose_name_has_rotted_is_missed_by_the_one_written_with_it(place,
             await ledger.read("")
         assert await ledger.read("") == {}
 
-    using(place, scenario)
+    from_empty(place, scenario)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing ties the two")
@@ -88,7 +98,7 @@ def test_an_older_plan_that_etcd_shows_for_a_rotten_one_is_noticed(place):
         with pytest.raises(Unavailable, match="was damaged"):
             await ledger.read("")
 
-    using(place, scenario)
+    from_empty(place, scenario)
 
 
 def test_keys_that_are_written_between_two_pages_of_a_read_are_no_damage(place):
@@ -105,7 +115,7 @@ def test_keys_that_are_written_between_two_pages_of_a_read_are_no_damage(place):
         raw.read = whole
         assert await ledger.read("") == own
 
-    using(place, scenario)
+    from_empty(place, scenario)
 
 
 @pytest.mark.parametrize("place_in_file", [0, 1], ids=["table", "index"])

@@ -209,10 +209,9 @@ class _HastyOperator(_Operator):
         return states
 
     def _judge(self, states):
-        """Of a drain and its undoing that knew not of each other, the drain holds."""
-        for host in self._world.hosts:
-            if self._standing(host.name) == {True, False}:
-                self._allowed[host.name] = {True}
+        """Only the dates rank two drains that knew not of each other."""
+        for host in () if self._world.has_right_clocks else self._world.hosts:
+            self._allowed[host.name] |= self._standing(host.name)
         return super()._judge(states)
 
     def _standing(self, subject):

@@ -32,78 +32,25 @@ def fail_over_often(story):
         story.wait(6)
 
 
-def two_groups_disagree(story, groups, orders, skew_s):
-    """The second is on a ledger that has forgotten the first, whose clocks were `skew_s` ahead."""
+def two_groups_disagree(story, first, second):
+    """The first drains node-0. The second, on a ledger that has forgotten that, takes it back."""
     backup = dict(story.ledger.keys)
-    for group, order in zip(groups, orders, strict=True):
+    for group in (first, second):
         leave_on(story, group)
         restore(story, dict(backup))
-        fail_over_often(story) if group is groups[0] else story.wait(10)
-        for each in story.controllers.values() if group is groups[0] else ():
-            each.core._unix_offset_s += skew_s
-        story.begin(faults.kill_leader, 5)
-        story.wait(10)
+        fail_over_often(story) if group is first else story.wait(10)
         for host in story.hosts if 2 * len(group) < len(story.hosts) else ():
             assert host in group or call(story, client.Drain(host.name, give_up=True), 10)
-        assert call(story, order)
-
-
-DRAIN, UNDO = client.Drain("node-0"), client.Drain("node-0", draining=False)
-
-
-@pytest.mark.parametrize("skew_s", [0, 1e6], ids=["right clocks", "the first ones are ahead"])
-@pytest.mark.parametrize("orders", [(DRAIN, UNDO), (UNDO, DRAIN)], ids=["drain", "undo"])
-@pytest.mark.parametrize("first", [3, 2], ids=["given up after its order", "before it"])
-def test_a_drain_holds_against_an_undo_until_one_knows_of_it(first, orders, skew_s):
-    story = StoryWithRightClocks(nodes=5, nodes_min=6)
-    story.wait(10)
-    two_groups_disagree(story, (story.hosts[:first], story.hosts[first:]), orders, skew_s)
+        assert call(story, client.Drain("node-0", draining=group is first))
     leave_on(story, story.hosts)
     story.wait(20)
-    assert "node-0" in draining(story)
-    backup = dict(story.ledger.keys)
-    assert call(story, UNDO) and "node-0" not in draining(story)
-    restore(story, backup)
-    story.wait(20)
-    assert "node-0" not in draining(story)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only clocks could tell the later")
 @pytest.mark.parametrize("first", [3, 2], ids=["given up after its order", "before it"])
 def test_a_machine_that_was_given_up_brings_back_no_older_order(first):
     story = StoryWithRightClocks(nodes=5, nodes_min=6)
     story.wait(10)
-    two_groups_disagree(story, (story.hosts[:first], story.hosts[first:]), (DRAIN, UNDO), 0)
-    leave_on(story, story.hosts)
-    story.wait(20)
-    assert "node-0" not in draining(story)
-
-
-@pytest.mark.parametrize("skew_s", [0, 1e6], ids=["right clocks", "the first ones are ahead"])
-def test_a_dead_node_that_only_one_of_two_groups_gave_up_is_still_waited_for(skew_s):
-    story = StoryWithRightClocks(nodes=7, nodes_min=8)
-    story.wait(10)
-    orders = (DRAIN, client.Drain("node-0", give_up=True))
-    two_groups_disagree(story, (story.hosts[1:5], story.hosts[5:]), orders, skew_s)
-    leave_on(story, story.hosts[1:])
-    story.wait(20)
-    membership = story.leader.core.leader.membership
-    assert "node-0" in membership.draining - membership.given_up
-
-
-def test_a_machine_that_was_given_up_brings_back_no_order_that_was_known():
-    story = StoryWithRightClocks(nodes=5, nodes_min=6)
-    story.wait(10)
-    assert call(story, DRAIN)
-    backup = dict(story.ledger.keys)
-    leave_on(story, story.hosts[:2])
-    story.wait(10)
-    for host in story.hosts[2:]:
-        assert call(story, client.Drain(host.name, give_up=True), 10)
-    assert call(story, UNDO)
-    leave_on(story, story.hosts)
-    restore(story, backup)
-    story.wait(20)
+    two_groups_disagree(story, story.hosts[:first], story.hosts[first:])
     assert "node-0" not in draining(story)
 
 
@@ -204,5 +151,26 @@ def test_nodes_that_missed_a_stop_see_just_what_they_see_after_a_power_cut():
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_wrong_dates_decide_nothing(seed):
+def test_wrong_dates_decide_nothing_but_drains_that_knew_nothing_of_each_other(seed):
     assert give_orders_with_wrong_dates(seed)[1] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the dates rank the two")
+def test_a_drain_from_a_clock_in_the_future_does_not_outrank_another_group_s_later_order():
+    story = StoryWithRightClocks(nodes=5, nodes_min=6)
+    story.wait(10)
+    backup, gone = dict(story.ledger.keys), story.hosts[2:]
+    leave_on(story, gone)
+    for each in story.controllers.values():
+        each.core._unix_offset_s += 1e6
+    story.begin(faults.kill_leader, 5)
+    call(story, client.Drain("node-0"), 10)
+    leave_on(story, story.hosts[:2])
+    restore(story, backup)
+    fail_over_often(story)
+    for host in gone:
+        call(story, client.Drain(host.name, give_up=True), 10)
+    call(story, client.Drain("node-0", draining=False))
+    leave_on(story, story.hosts)
+    story.wait(20)
+    assert "node-0" not in draining(story)

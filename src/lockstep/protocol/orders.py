@@ -5,12 +5,12 @@ The ledger and every node keep it. Each entry has a version or only grows, so an
 """
 
 from collections.abc import Callable
-from typing import Generic, TypeVar
+from typing import TypeVar
 
 from msgspec import Struct, structs
 
 from lockstep.protocol.deletions import Deletions, Serial
-from lockstep.protocol.drains import Drains, Service
+from lockstep.protocol.drains import Drains
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -35,27 +35,13 @@ class Ballot(Struct, frozen=True, array_like=True, order=True):
         return self.number << 32 | count
 
 
-class Stance(Struct, Generic[V], frozen=True, array_like=True, order=True, gc=False):
-    """One leader's last order for a run or a node."""
+class Stance(Struct, frozen=True, array_like=True, order=True, gc=False):
+    """One leader's last pause, cancel or resume of a run."""
 
     version: int
     is_overruled: bool  # A leader that knew of it has taken another such order.
-    wish: V  # Whether the run is to stop, or the node's service.
+    stops: bool
     is_apart: bool  # Machines had been given up, so its quorum need not meet every other.
-
-
-Stances = dict[str, Stance[V]]
-"""By `Term.holder`, so that no order hides one that its leader did not know."""
-
-
-def standing(stances: Stances[V]) -> Stances[V]:
-    return {holder: each for holder, each in stances.items() if not each.is_overruled}
-
-
-def clash(stances: Stances[V]) -> bool:
-    """Whether only the controllers' dates could say which of two wishes holds."""
-    rivals = standing(stances).values()
-    return len({each.wish for each in rivals}) > 1 and any(each.is_apart for each in rivals)
 
 
 class RunOrders(Struct, frozen=True, array_like=True, gc=False):
@@ -66,8 +52,9 @@ class RunOrders(Struct, frozen=True, array_like=True, gc=False):
     paused: int = 0
     cancelled: int = 0
     steered: int = 0  # Or resumed with another spec, which no later resume may hide.
-    changes: dict[str, int] = {}  # As `steered`, and by `Term.holder` like the stances.
-    stances: Stances[bool] = {}  # Only the register has them.
+    # Both are by `Term.holder`, so that no order hides one that its leader did not know.
+    changes: dict[str, int] = {}  # As `steered`.
+    stances: dict[str, Stance] = {}  # Only the register has them.
 
     @property
     def latest(self) -> int:
@@ -78,8 +65,14 @@ class RunOrders(Struct, frozen=True, array_like=True, gc=False):
         return RunOrders(steered=self.steered, changes=self.changes)
 
     @property
+    def standing(self) -> dict[str, Stance]:
+        return {holder: each for holder, each in self.stances.items() if not each.is_overruled}
+
+    @property
     def cannot_be_ranked(self) -> bool:
-        return clash(self.stances)
+        """Whether only the controllers' dates could say if the run is to stop or to go on."""
+        standing = self.standing.values()
+        return len({each.stops for each in standing}) > 1 and any(e.is_apart for e in standing)
 
     def has_change_beyond(self, other: "RunOrders") -> bool:
         unknown = (at > other.changes.get(holder, 0) for holder, at in self.changes.items())
@@ -92,7 +85,7 @@ class RunOrders(Struct, frozen=True, array_like=True, gc=False):
             cancelled=max(self.cancelled, other.cancelled),
             steered=max(self.steered, other.steered),
             changes=_merged(self.changes, other.changes, max),
-            stances=_all_stances(self.stances, other.stances),
+            stances=_merged(self.stances, other.stances, max),
         )
 
 
@@ -110,18 +103,6 @@ class OrderRegister(Struct, frozen=True):
     voters: Voters = Voters()
     ballot: Ballot = Ballot()  # The highest that a leader has claimed.
     has_struck_off: bool = False  # Some machine was once given up or unlisted.
-    drain_stances: dict[str, Stances[Service]] = {}  # By node.
-
-    @property
-    def services(self) -> dict[str, Service]:
-        """A node whose orders clash is drained, and not given up.
-
-        So it gets no copies after it was called free, and runs still wait for those that it has.
-        """
-        return {
-            node: Service.DRAINING if clash(self.drain_stances.get(node, {})) else each.in_force
-            for node, each in self.drains.items()
-        }
 
     def __or__(self, other: "OrderRegister") -> "OrderRegister":
         return OrderRegister(
@@ -131,7 +112,6 @@ class OrderRegister(Struct, frozen=True):
             max(self.voters, other.voters),
             max(self.ballot, other.ballot),
             self.has_struck_off or other.has_struck_off,
-            _merged(self.drain_stances, other.drain_stances, _all_stances),
         )
 
     def since(self, old: "OrderRegister") -> "OrderRegister":
@@ -143,16 +123,11 @@ class OrderRegister(Struct, frozen=True):
             self.voters,
             self.ballot,
             self.has_struck_off,
-            _changed(self.drain_stances, old.drain_stances),
         )
 
     def without(self, deleted: Deletions) -> "OrderRegister":
         runs = {serial: each for serial, each in self.runs.items() if serial not in deleted}
         return self if len(runs) == len(self.runs) else structs.replace(self, runs=runs)
-
-
-def _all_stances(ours: Stances[V], theirs: Stances[V]) -> Stances[V]:
-    return _merged(ours, theirs, max)
 
 
 def _changed(new: dict[K, V], old: dict[K, V]) -> dict[K, V]:

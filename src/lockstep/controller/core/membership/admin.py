@@ -8,7 +8,6 @@ stored that. So its versions are above those of every earlier order, confirmed o
 
 import itertools
 from collections.abc import Callable, Iterable, Mapping, Set
-from typing import TypeVar
 
 import msgspec
 from msgspec import Struct, structs
@@ -22,20 +21,10 @@ from lockstep.protocol.client import Drain
 from lockstep.protocol.control import Hello, KeepOrders, KeptOrders, Revoked
 from lockstep.protocol.deletions import Deletions, Serial
 from lockstep.protocol.drains import Decision, Service
-from lockstep.protocol.orders import (
-    Ballot,
-    OrderRegister,
-    RunOrders,
-    Stance,
-    Stances,
-    Voters,
-    standing,
-)
-
-T = TypeVar("T")
+from lockstep.protocol.orders import Ballot, OrderRegister, RunOrders, Stance, Voters
 
 SETTINGS_KEY = "settings"
-SETTINGS_FORMAT = 5
+SETTINGS_FORMAT = 4
 _CHOOSE_EVERY_S = 1.0
 
 Confirmed = Callable[[list[str], float], None]
@@ -131,8 +120,13 @@ class Registrar:
 
     def take_stance(self, run: Serial, stops: bool) -> None:
         """Enters that a run was last told to stop, or to go on, whatever else is known of it."""
-        if stances := self._overruling(self.runs.get(run, RunOrders()).stances, stops):
-            self.enter(OrderRegister(runs={run: RunOrders(stances=stances)}))
+        holder, standing = self._term.holder, self.runs.get(run, RunOrders()).standing
+        if {name: each.stops for name, each in standing.items()} == {holder: stops}:
+            return
+        stances = {n: structs.replace(each, is_overruled=True) for n, each in standing.items()}
+        is_apart = self._known.has_struck_off or bool(self._gone())
+        stances[holder] = Stance(self.next_version(), False, stops, is_apart)
+        self.enter(OrderRegister(runs={run: RunOrders(stances=stances)}))
 
     def drain(self, request: Drain) -> None:
         gone = request.give_up and not self._membership.is_linked(request.node)
@@ -284,17 +278,6 @@ class Registrar:
         count, last = next(self._counts), self._known.drains.get(node)
         if last is None or (last.ballot, last.in_force) != (self._ballot.number, service):
             self.enter(OrderRegister(drains={node: Decision(self._ballot.number, count, service)}))
-        if stances := self._overruling(self._known.drain_stances.get(node, {}), service):
-            self.enter(OrderRegister(drain_stances={node: stances}))
-
-    def _overruling(self, stances: Stances[T], wish: T) -> Stances[T]:
-        """What to enter so that only this leader's wish stands."""
-        holder, old = self._term.holder, standing(stances)
-        if {name: each.wish for name, each in old.items()} == {holder: wish}:
-            return {}
-        is_apart = self._known.has_struck_off or bool(self._gone())
-        overruled = {name: structs.replace(each, is_overruled=True) for name, each in old.items()}
-        return overruled | {holder: Stance(self.next_version(), False, wish, is_apart)}
 
     def _change_voters(self, now: float) -> None:
         """Both sets vote until both know of it, or a later leader could ask only the old one."""
@@ -323,7 +306,7 @@ class Registrar:
         self._entry.write(structs.asdict(head) | structs.asdict(stored), landed)
 
     def _apply_drains(self) -> None:
-        services = self._stored.services
+        services = {name: each.in_force for name, each in self._stored.drains.items()}
         services |= {name: service for name, (service, _) in self._head.provisional.items()}
         draining = {name for name, each in services.items() if each is not Service.IN_SERVICE}
         given_up = {name for name, each in services.items() if each is Service.GIVEN_UP}
