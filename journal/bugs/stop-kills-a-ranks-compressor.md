@@ -34,10 +34,10 @@ Before Linux 6.15, a filter that is killed counts as finished if its rank has wa
 | A file that awk opened late was lost. | Only the files known before were kept. | The whole folder is looked at again, under its lock. |
 | A step's own gzip was torn. | Filters were listed only after a turn. | A stop lists them again. |
 | A killed gzip below a shell was forgotten. | Its marker went with it. | A failed compressor's stays. |
-| A filter whose messages were captured lost its lines. | It was taken for one that answers. | A stop gives those 4 s too. |
+| A filter whose messages were captured lost its lines. | It was taken for one that answers. | A stop gave those 4 s too. That was undone for all but compressors: see the calculator below. |
 | A worker's .xz grew larger than its text. | Each message ended a stream. | A worker flushes only plain files. |
 | A server on a named pipe blocked a resume. | It held that pipe open for writing too, so it could see no end. | Such a pipe is no filter's input. |
-| A spared calculator wrote into its step's next try, on another node. | A stop spared each new reader of a pipe. | Of the unfinished step's, it spares only compressors. One that is older still has its 4 s. |
+| A spared calculator wrote into its step's next try, on another node. | A stop spared each new reader of a pipe. | It spares only compressors. Sparing older helpers too let a long-lived calculator do the same. |
 | A named pipe in `rank.scratch` was not flushed. | Nothing in scratch was. | That holds only for regular files. |
 | A confined run failed over a marker. | The working folder's path had a link. | It is resolved. |
 

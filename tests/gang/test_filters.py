@@ -164,6 +164,7 @@ def test_a_helper_that_never_ends_spoils_no_other_filter_s_file(cluster, tmp_pat
     assert steps_in(tmp_path / "log.gz") == {0, 1, 2, 3}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a calculator")
 def test_a_filter_whose_messages_are_captured_finishes_too(cluster, tmp_path):
     code = """
     def main(rank):
@@ -191,13 +192,16 @@ def test_a_named_pipe_in_scratch_is_flushed(cluster, tmp_path):
     assert steps_in(tmp_path / "log.gz") == {0, 1, 2, 3}
 
 
-def test_a_stop_spares_no_calculator_of_the_unfinished_step(cluster, tmp_path):
-    code = """
+@pytest.mark.parametrize("started_in", [0, 1])
+def test_a_stop_spares_no_calculator(cluster, tmp_path, started_in):
+    code = f"""
     def main(rank):
+        command = [sys.executable, "-c", "import os; open(0).read(); os.mkdir('late')"]
         for step in rank.steps():
+            if step.number == {started_in} and not (HERE / "struck").exists():
+                child = subprocess.Popen(command, stdin=-1, stdout=-1, cwd=HERE)
             if step.number == 1 and not (HERE / "struck").exists():
-                calculator = "import os; open('struck', 'w'); open(0).read(); os.mkdir('late')"
-                subprocess.Popen([sys.executable, "-c", calculator], stdin=-1, cwd=HERE).wait()
+                (HERE / "struck").touch(), child.wait()
             step.save("x", 0)
     """
     run = cluster.submit(gang(tmp_path, code, ranks=1, mpi=False))

@@ -24,7 +24,10 @@ from lockstep.worker import orphans
 from lockstep.worker.gang.markers import Markers
 
 _UNBUFFERED = {b"cat", b"tee", b"sh", b"dash", b"bash"}
-_COMPRESSORS = {b"gzip", b"pigz", b"bzip2", b"pbzip2", b"xz", b"lzma", b"zstd", b"lz4"}
+_COMPRESSORS = {
+    *(b"gzip", b"pigz", b"bgzip", b"bzip2", b"pbzip2", b"lbzip2", b"xz", b"pixz", b"lzma"),
+    *(b"zstd", b"zstdmt", b"pzstd", b"lz4", b"lzip", b"plzip", b"lzop", b"brotli", b"ffmpeg"),
+}
 _BRIEFLY_S = 4.0  # For one that has no saved step's bytes, or sleeps and has no file open.
 _FULL_BYTES = 1 << 20
 _SETTLING_S, _NAP_S, _POLL_S = 1.0, 0.0005, 0.01
@@ -90,7 +93,6 @@ class Filters:
         self._filters: dict[int, _Filter] = {}
         self._spoilt: set[Path] = set()  # Those of compressors that have failed stay marked.
         self._cut_off: set[Path] = set()  # The files of those that have failed.
-        self._helpers: set[int] = set()  # All, as of the last look.
 
     @property
     def known(self) -> Collection[int]:
@@ -124,15 +126,15 @@ class Filters:
         self._markers.keep_only(self._spoilt | self._files_behind(holding))
 
     def look_again(self, roots: Collection[int], programs: Collection[int]) -> None:
-        """Just before the ranks are killed. Their last turn may have started further ones.
+        """Just before the ranks are killed. Finds further compressors, to end their streams.
 
-        Of those, only a compressor may end its stream. Others could write into the step's next try.
+        Other helpers without a marker are not spared, or they could write into the step's next try.
         """
         now = Filters(self._markers, self._kept_as)
         now._look(roots, programs, is_stop=True)
         compressing = now._behind(f for f in now._filters.values() if f.name in _COMPRESSORS)
         for pid, each in now._filters.items():
-            if pid in self._filters or not (pid in self._helpers or each in compressing):
+            if pid in self._filters or each not in compressing:
                 each.close()
             else:
                 each.is_new, self._filters[pid] = True, each
@@ -173,7 +175,7 @@ class Filters:
     ) -> bool:
         """Returns whether all have shown what they are, and those without buffers are at rest."""
         before, self._filters, is_settled = self._filters, {}, True
-        helpers = self._helpers = _helpers(roots, programs)
+        helpers = _helpers(roots, programs)
         theirs = (os.getpid(), *programs) if helpers else ()
         inherited = {each for pid in theirs for each, _ in _descriptors(pid)}
         # A helper whose output goes back to its rank may only answer that, so it gets no marker.
