@@ -718,7 +718,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A cancel during the upload was undone](cancel-during-upload-is-undone.md)
 - [Lockstep dropped the history of other programs' keys in an existing etcd](compaction-dropped-others-history.md)
 - [The controller grew with each deleted run](controller-keeps-deleted-runs.md)
-- [Clocks chose between a drain and its undoing](dates-ranked-two-drains.md)
+- [Clocks choose between a drain and its undoing](dates-ranked-two-drains.md)
 - [`stop --erase` left every run in an existing etcd](erase-leaves-runs-in-existing-etcd.md)
 - [No new leader could load a large ledger](etcd-large-ledger-never-loads.md)
 - [Two living control hosts could wait for each other for good](etcd-rejoin-strands-the-ledger.md)
