@@ -477,6 +477,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A healed node missed a step while it loaded the program again](healed-node-misses-step-while-loading.md)
 - [A healed node got no work from a run with one wide task](healed-node-of-one-partition-run-waits.md)
 - [A healed node's wait left no time for a gang's launch and replay](healed-node-waited-for-a-launch-or-replay.md)
+- [A healed node that a gang shares with another run gets no rank](healed-shared-node-gets-no-rank.md)
 - [A wide task that hangs once holds its run up for good](hung-wide-task-holds-a-run.md)
 - [A link was closed as idle with bytes still unsent](idle-link-drops-unsent-bytes.md)
 - [Kills on the only machine with cores failed the run](kills-on-the-only-machine-failed-a-run.md)
