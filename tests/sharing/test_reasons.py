@@ -1,21 +1,22 @@
 """Each answer to "why is my run slow?", in the situation that calls for it.
 
-Where a bottleneck is planted, the first verdict must name it and give it most of the lost time,
-and following its advice must help.
+Where a bottleneck is planted, the status must name it and give it most of the lost time. While
+the machine itself is slow the status rightly says that instead, so a test waits for its verdict.
+That it is the first, and that its advice helps, is in tests/simulation/test_first_verdicts.py.
 """
 
 import os
 import random
 import re
-from typing import NamedTuple
 
 import psutil
 import pytest
 
 from benchmarks.sharing.lab import running_lab
+from lockstep import memory_folder
 from tests.sharing.waiting import until
-
-STARTING = ("starting", "loading the program on", "measuring its first steps")
+from tests.simulation.test_first_verdicts import Verdict
+from tests.waiting import eventually
 
 pytestmark = pytest.mark.xdist_group("reasons")
 
@@ -51,8 +52,8 @@ ANALYSIS = """
 import lockstep
 
 @lockstep.task
-def measure(before, seconds):
-    lockstep.sleep(seconds)
+def measure(before):
+    lockstep.sleep(0.7)
 
 @lockstep.task
 def join(*parts):
@@ -60,8 +61,7 @@ def join(*parts):
 
 def analyse(step):
     if step.partition == 0:
-        before = step.carried("x")
-        step.carry("x", join(*[measure(before, 0.7 / {tasks}) for _ in range({tasks})]))
+        step.carry("x", join(measure(step.carried("x"))))
 
 program = lockstep.Program(
     start=lambda step: step.save("x", 0), simulate=lambda step: step.save("x", join()),
@@ -70,23 +70,14 @@ program = lockstep.Program(
 """
 
 
-class Verdict(NamedTuple):
-    line: str
-    step_s: float
-
-    @property
-    def efficiency(self):
-        return int(re.search(r"efficiency now (\d+)%", self.line)[1])
-
-    def blames(self, start):
-        share = re.search(r"\((\d+)% of the lost time\); \w", self.line)
-        assert self.line.startswith(start) and share and int(share[1]) > 50, self.line
-        return self
+def lab_of(cores, **options):
+    """Its files are in memory, so that no disk is slow but the one that a test makes so."""
+    return running_lab(2, cores, memory_folder.root(), **options)
 
 
 @pytest.fixture(scope="module")
 def lab():
-    with running_lab(2, 2) as lab:
+    with lab_of(2) as lab:
         yield lab
 
 
@@ -96,16 +87,25 @@ def submit(lab, text, user="ada", **options):
     return lab.user(user).submit(path, **{"nodes_min": 2} | options)
 
 
-def first_verdict(run):
-    """Whatever it says before that must only be that it does not know yet."""
+def await_verdict(run, holds):
+    def look():
+        status = run.status()
+        steps = max(1, status.record.published - first.published)
+        return Verdict(status.reason, (status.record.totals.wall_s - first.totals.wall_s) / steps)
+
     try:
         first = until(run.status, lambda status: status.record.published >= 0).record
-        status = until(run.status, lambda status: not status.reason.startswith(STARTING))
+        return until(look, lambda verdict: "efficiency now" in verdict.line and holds(verdict))
     finally:
         run.cancel()
-    print(status.reason)
-    steps = status.record.published - first.published
-    return Verdict(status.reason, (status.record.totals.wall_s - first.totals.wall_s) / steps)
+
+
+def await_line(run, start):
+    return await_verdict(run, lambda verdict: verdict.line.startswith(start)).line
+
+
+def await_blame(run, start):
+    return await_verdict(run, lambda verdict: verdict.is_against(start)).line
 
 
 @pytest.mark.parametrize(
@@ -118,35 +118,24 @@ def first_verdict(run):
     ids=["even", "analysis", "simulation"],
 )
 def test_busy_cores_are_no_bottleneck(lab, text, expected):
-    line = first_verdict(submit(lab, text)).line
-    assert line.startswith(expected) and "lost time" not in line, line
+    assert "lost time" not in await_line(submit(lab, text), expected)
 
 
 @pytest.mark.parametrize(
-    ("expected", "planted", "advised"),
+    ("expected", "text"),
     [
-        ("too few partitions: 1 for 4 cores", costs(1, 0.8, 0.04), costs(4, 0.2, 0.01)),
-        (
-            "hot partition: 2 on",
-            costs(4, 0.05, 0.01, HOT),
-            costs(4, 0.05, 0.01, HOT + "task_s = 0.05"),
-        ),
-        (
-            "serial task: cores wait for serial",
-            costs(8, 0.02, 0.01, "serial = 0.7"),
-            costs(8, 0.02 + 0.7 / 8, 0.01),
-        ),
+        ("too few partitions: 1 for 4 cores", costs(1, 0.8, 0.04)),
+        ("hot partition: 2 on", costs(4, 0.05, 0.01, HOT)),
+        ("serial task: cores wait for serial", costs(8, 0.02, 0.01, "serial = 0.7")),
         (
             "analysis-bound: the simulation waits for the analysis, most for its task measure",
-            ANALYSIS.format(tasks=1),
-            ANALYSIS.format(tasks=8),
+            ANALYSIS,
         ),
     ],
     ids=["few partitions", "hot partition", "serial task", "slow analysis"],
 )
-def test_the_same_work_goes_faster_as_advised(lab, expected, planted, advised):
-    before = first_verdict(submit(lab, planted)).blames(expected)
-    assert first_verdict(submit(lab, advised)).step_s < 0.75 * before.step_s
+def test_work_that_leaves_cores_idle(lab, expected, text):
+    await_blame(submit(lab, text), expected)
 
 
 @pytest.mark.parametrize(
@@ -159,22 +148,22 @@ def test_the_same_work_goes_faster_as_advised(lab, expected, planted, advised):
     ids=["few partitions", "hot partition", "static split"],
 )
 def test_a_milder_bottleneck_is_named_too(lab, expected, text, policy):
-    line = first_verdict(submit(lab, text, policy=policy, nodes_min=1)).line
-    assert line.startswith(expected), line
+    await_line(submit(lab, text, policy=policy, nodes_min=1), expected)
 
 
 def test_a_split_that_starves_the_analysis(lab):
-    text = costs(8, 0.01, 0.2)
-    before = first_verdict(submit(lab, text, policy="static:1")).blames("policy static:1 leaves")
-    assert first_verdict(submit(lab, text)).step_s < 0.75 * before.step_s
+    await_blame(submit(lab, costs(8, 0.01, 0.2), policy="static:1"), "policy static:1 leaves")
 
 
 def test_near_empty_steps(lab):
     """On a busy machine they take so long that one part of the runtime is named instead."""
-    verdict = first_verdict(submit(lab, costs(4, 0, 0)))
-    if verdict.step_s < 0.03:
-        verdict.blames("short steps")
-    assert not verdict.line.startswith(("slow node", "hot", "serial", "too few")), verdict.line
+
+    def is_right(verdict):
+        if verdict.step_s < 0.03:
+            return verdict.is_against("short steps")
+        return not verdict.line.startswith(("slow node", "hot", "serial", "too few"))
+
+    await_verdict(submit(lab, costs(4, 0, 0)), is_right)
 
 
 @pytest.mark.parametrize(
@@ -185,25 +174,25 @@ def test_near_empty_steps(lab):
     ],
 )
 def test_a_program_that_waits_by_itself(lab, expected, task, unfolding):
-    first_verdict(submit(lab, PROGRAM.format(task=task, unfolding=unfolding))).blames(expected)
+    await_blame(submit(lab, PROGRAM.format(task=task, unfolding=unfolding)), expected)
 
 
 def test_a_slow_node():
-    with running_lab(2, 2, slow={1: 4}) as lab:
-        first_verdict(submit(lab, EVEN)).blames("slow node: node-001 runs at 2")
+    with lab_of(2, slow={1: 4}) as lab:
+        await_blame(submit(lab, EVEN), "slow node: node-001 runs at 2")
 
 
 def test_runs_that_share_a_core():
     """The queue gives each run a core of its own for as long as it can."""
-    with running_lab(2, 1) as lab:
+    with lab_of(1) as lab:
         text = costs(4, 0.1, 0.1)
         others = [submit(lab, text, user, nodes_min=1) for user in ("bob", "cy", "di")]
         until(lambda: all(run.status().record.published >= 0 for run in others))
-        verdict = first_verdict(submit(lab, text, nodes_min=1)).blames("shared cores: ")
-        assert any(f"while run {run.id} has the cores of node-" in verdict.line for run in others)
-        for run in others:
-            run.cancel()
-        assert first_verdict(submit(lab, text)).step_s < 0.75 * verdict.step_s
+        named = [f"while run {run.id} has the cores of node-" for run in others]
+        await_verdict(
+            submit(lab, text, nodes_min=1),
+            lambda seen: seen.is_against("shared cores: ") and any(n in seen.line for n in named),
+        )
 
 
 def test_a_cpu_that_other_processes_use():
@@ -211,10 +200,10 @@ def test_a_cpu_that_other_processes_use():
     allowed = os.sched_getaffinity(0)
     os.sched_setaffinity(0, {random.choice(sorted(allowed))})
     try:
-        with running_lab(2, 2) as lab:
+        with lab_of(2) as lab:
             os.sched_setaffinity(0, allowed)
             run = submit(lab, costs(8, 0.04, 0.04).replace("sleep", "burn"), policy="lend")
-            first_verdict(run).blames(("other processes", "slow node"))
+            await_blame(run, ("other processes", "slow node"))
     finally:
         os.sched_setaffinity(0, allowed)
 
@@ -224,16 +213,14 @@ def test_a_slow_disk(tmp_path, monkeypatch):
         "import os, time\nos.fdatasync = lambda fd, sync=os.fdatasync: time.sleep(0.15) or sync(fd)"
     )
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
-    with running_lab(2, 2) as lab:
-        first_verdict(submit(lab, costs(4, 0.01, 0.01))).blames("disk-bound: node-")
+    with lab_of(2) as lab:
+        await_blame(submit(lab, costs(4, 0.01, 0.01)), "disk-bound: node-")
 
 
-def test_a_wide_task_loses_nothing_on_fewer_nodes(lab):
+def test_a_wide_task_that_leaves_a_node_idle(lab):
     text = PROGRAM.format(task="lockstep.sleep(0.5)", unfolding="pass")
     text = text.replace(".task", ".task(wide=True)").replace("partitions=4", "partitions=1")
-    before = first_verdict(submit(lab, text)).blames("wide task: advance runs on one node")
-    after = first_verdict(submit(lab, text, nodes_min=1, nodes_max=1))
-    assert after.efficiency > 1.5 * before.efficiency
+    await_blame(submit(lab, text), "wide task: advance runs on one node")
 
 
 def test_a_uniform_melt_has_no_hot_partition(lab):
@@ -243,6 +230,7 @@ def test_a_uniform_melt_has_no_hot_partition(lab):
         "[analysis]\nwidth = 320\nheight = 240\n"
     )
     run, lines = submit(lab, text), []
+    eventually(lambda: run.status().record.published >= 0, 400)  # Its kernels are compiled first.
 
     def look():
         if "efficiency" in (line := run.status().reason):
@@ -256,7 +244,7 @@ def test_a_uniform_melt_has_no_hot_partition(lab):
 
 
 def test_a_machine_that_is_missing():
-    with running_lab(2, 2) as lab:
+    with lab_of(2) as lab:
         run = submit(lab, EVEN)
         until(lambda: run.status().record.published >= 0)
         node = psutil.Process(lab.local.pids()["node-001"])
