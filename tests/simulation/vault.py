@@ -11,6 +11,7 @@ from lockstep.node.core import events
 from lockstep.protocol import vault as messages
 from lockstep.protocol.arena import aligned
 from lockstep.vault.service import Service
+from lockstep.vault.transfer import dispatch, sender
 from lockstep.vault.util.threads import SCHEDULER
 from tests.simulation.bulk_links import Network
 from tests.simulation.clock import Process
@@ -19,6 +20,9 @@ from tests.simulation.file_system import FileSystem
 from tests.simulation.threads import Scheduler
 
 _PIPE_S = 0.0001
+
+# A real vault has more lanes on more CPUs, and a seed must play alike on every machine.
+dispatch.BULK_LANES = sender.BULK_LANES = 8
 
 
 class Arena(bytearray):
