@@ -13,5 +13,5 @@ Each of the other keys stands alone, so a ledger without it is like a backup. SQ
 
 **Test.** `tests/ledger/test_damaged_ledger.py`. The fault tests' observer of the ledger passed over a damaged record. It now fails, unless the test itself has damaged one.
 
-**Still open.** An independent test of this fix flipped a bit in the name of a plan's newest revision in etcd's file. etcd then showed the revision before, whose checksum is right, and the run failed as if it had two histories.
-The record would have to name its plan's digest. `test_an_older_plan_that_etcd_shows_for_a_rotten_one_is_noticed` is expected to fail.
+**An older revision.** An independent test of this fix flipped a bit in the name of a plan's newest revision in etcd's file. etcd then showed the revision before, whose checksum is right, and the run failed as if it had two histories.
+[The record now names its plan's digest](rot-brought-back-an-older-plan.md).

@@ -5,9 +5,12 @@ import pytest
 
 from lockstep.controller import checked_ledger
 from lockstep.controller.checked_ledger import CheckedLedger, unwrap, wrap
+from lockstep.controller.core.consensus.fenced_key import LeaderContext
+from lockstep.controller.core.runs.stored import RecordEntry
 from lockstep.errors import LockstepError
 from lockstep.ledger.interface import Unavailable
 from lockstep.ledger.sqlite import set_aside_if_damaged, try_to_put
+from lockstep.protocol.record import Phase, Plan, RunRecord, RunSpec, Term
 from tests.ledger.test_ledger_contract import place, using
 
 __all__ = ["place"]
@@ -23,6 +26,20 @@ def from_empty(place, scenario):
         await scenario(raw)
 
     using(place, afresh)
+
+
+def commits(*serials):
+    """What a leader writes for records with these plans."""
+    context = LeaderContext(Term(), [], print, 0.0)
+    entry, spec = (
+        RecordEntry(context, "a", None),
+        RunSpec(name="a", bundle=b"", partitions=1, steps=9),
+    )
+    first = RunRecord(id="a", user="u", submitted_at=0.0, spec=spec, phase=Phase.RUNNING)
+    for revision, serial in enumerate(serials):
+        entry.commit(msgspec.structs.replace(first, revision=revision, plan=Plan(serial)), float)
+        context.out[-1].then(True, 0.0)
+    return [each.put for each in context.out]
 
 
 def test_every_changed_byte_and_every_cut_is_noticed():
@@ -87,16 +104,34 @@ def test_a_key_whose_name_has_rotted_is_missed_by_the_one_written_with_it(place,
     from_empty(place, scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing ties the two")
-def test_an_older_plan_that_etcd_shows_for_a_rotten_one_is_noticed(place):
+@pytest.mark.parametrize("rotten", ["plans/a", "runs/a"])
+def test_an_older_revision_that_etcd_shows_for_a_rotten_one_is_noticed(place, rotten):
     async def scenario(raw):
-        ledger = CheckedLedger(raw)
-        for saved, plan in enumerate([OLD, NEW]):
-            record = msgspec.msgpack.encode({"format": 4, "saved": saved})
-            await ledger.swap({}, {"runs/a": record, "plans/a": plan})
-        await raw.swap({}, {"plans/a": wrap("plans/a", OLD)})
+        ledger, writes = CheckedLedger(raw), commits(1, 1, 2, 2)
+        assert ["plans/a" in each for each in writes] == [True, False, True, False]
+        for each in writes:
+            await ledger.swap({}, each)
+            assert (await ledger.read("")).items() >= each.items()
+        await ledger.swap({}, {rotten: writes[0][rotten]})
         with pytest.raises(Unavailable, match="was damaged"):
             await ledger.read("")
+        assert await raw.read("") == {}
+
+    from_empty(place, scenario)
+
+
+def test_a_plan_that_changes_between_two_pages_of_a_read_is_no_damage(place):
+    async def scenario(raw):
+        async def with_an_old_first_page(prefix):
+            return await whole(prefix) | {"plans/a": wrap("plans/a", old["plans/a"])}
+
+        ledger, whole, (old, new) = CheckedLedger(raw), raw.read, commits(1, 2)
+        await ledger.swap({}, new)
+        raw.read = with_an_old_first_page
+        with pytest.raises(Unavailable, match="changed while"):
+            await ledger.read("")
+        raw.read = whole
+        assert await ledger.read("") == new
 
     from_empty(place, scenario)
 

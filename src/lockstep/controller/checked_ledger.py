@@ -1,8 +1,8 @@
 """Gives each of the ledger's values a checksum, since neither etcd nor SQLite notices rot.
 
 A damaged ledger is emptied in one transaction. It is then a lost one, which the nodes rebuild.
-Rot in a key's name can hide it. A ledger without one key is like a backup, which leaders allow for,
-unless that key is always written together with another. So that other key gives the damage away.
+Rot in a key's name can hide it, or bring back its revision before. That is like a backup, which
+leaders allow for, unless the key is written together with another. That one gives the damage away.
 """
 
 from collections.abc import Iterator, Mapping
@@ -16,7 +16,7 @@ from lockstep.controller.core.consensus.election import LEAD_PREFIX, LEASE_KEY, 
 from lockstep.controller.core.membership.admin import SETTINGS_KEY
 from lockstep.controller.core.membership.health_key import HEALTH_KEY
 from lockstep.controller.core.membership.known_nodes import CENSUS_KEY
-from lockstep.controller.core.runs.stored import PLANS_PREFIX, RUNS_PREFIX, has_plan_beside
+from lockstep.controller.core.runs.stored import PLANS_PREFIX, RUNS_PREFIX, fits_plan
 from lockstep.errors import LockstepError
 from lockstep.ledger.interface import Ledger, Unavailable
 
@@ -67,9 +67,9 @@ class CheckedLedger:
             self._bare.pop(key, None)
             if value == stored:
                 self._bare[key] = value
-        for key, companion in _companions(found):
-            if companion not in found and companion.startswith(prefix):
-                if await self.swap({key: found[key], companion: None}, {}):
+        for key, companion in _mismatches(found):
+            if companion.startswith(prefix):
+                if await self.swap({key: found[key], companion: found.get(companion)}, {}):
                     await self._empty(companion)
                 raise Unavailable("it changed while it was read")
         return found
@@ -95,15 +95,22 @@ class CheckedLedger:
         raise Unavailable(f"its key {damaged} was damaged, so it is rebuilt from the nodes")
 
 
-def _companions(found: Mapping[str, bytes]) -> Iterator[tuple[str, str]]:
-    """Keys, each with one that must exist beside it."""
+def _mismatches(found: Mapping[str, bytes]) -> Iterator[tuple[str, str]]:
+    """Keys, each with one that belongs beside it, but is missing or of another revision."""
     for key, value in found.items():
         if key in (TERM_KEY, LEASE_KEY):
-            yield key, LEASE_KEY if key == TERM_KEY else TERM_KEY
+            companion = LEASE_KEY if key == TERM_KEY else TERM_KEY
+            fits = companion in found
         elif key.startswith(PLANS_PREFIX):
-            yield key, RUNS_PREFIX + key.removeprefix(PLANS_PREFIX)
-        elif key.startswith(RUNS_PREFIX) and has_plan_beside(value):
-            yield key, PLANS_PREFIX + key.removeprefix(RUNS_PREFIX)
+            companion = RUNS_PREFIX + key.removeprefix(PLANS_PREFIX)
+            fits = companion in found
+        elif key.startswith(RUNS_PREFIX):
+            companion = PLANS_PREFIX + key.removeprefix(RUNS_PREFIX)
+            fits = fits_plan(value, found.get(companion))
+        else:
+            continue
+        if not fits:
+            yield key, companion
 
 
 def _wrapped(values: Mapping[str, bytes | None]) -> dict[str, bytes | None]:

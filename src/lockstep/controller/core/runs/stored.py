@@ -3,6 +3,7 @@
 from collections.abc import Callable, Mapping
 
 import msgspec
+import xxhash
 from msgspec import Struct, structs
 
 from lockstep.controller.core.consensus.fenced_key import Entry, LeaderContext
@@ -14,10 +15,15 @@ RUNS_PREFIX, PLANS_PREFIX = "runs/", "plans/"
 
 class _Head(Struct):
     format: int = 1
+    plan_digest: bytes = b""  # Only the ledger's copy has it, from format 10 on.
 
 
-def has_plan_beside(record: bytes) -> bool:
-    return msgspec.msgpack.decode(record, type=_Head).format >= 4
+def fits_plan(record: bytes, plan: bytes | None) -> bool:
+    """Whether that is the plan which the record was written beside."""
+    head = msgspec.msgpack.decode(record, type=_Head)
+    if plan is None:
+        return head.format < 4
+    return not head.plan_digest or head.plan_digest == xxhash.xxh3_64_digest(plan)
 
 
 def read_record(ledger: Mapping[str, bytes], run: str) -> RunRecord:
@@ -39,12 +45,18 @@ class RecordEntry(Entry):
         super().__init__(context, RUNS_PREFIX + run, value)
         self._plan_key = PLANS_PREFIX + run
         self._plan: Plan | None = None  # The last that this leader wrote.
+        self._plan_digest = b""
 
     def commit(self, record: RunRecord, landed: Callable[[float], None]) -> None:
         before, self._plan = self._plan, record.plan
         self._can_wait = not record.phase.active
-        beside = {} if record.plan == before else {self._plan_key: record.plan}
-        self.write(structs.replace(record, plan=Plan()), landed, beside)
+        beside = {}
+        if record.plan != before:
+            plan = msgspec.msgpack.encode(record.plan)
+            beside[self._plan_key] = msgspec.Raw(plan)
+            self._plan_digest = xxhash.xxh3_64_digest(plan)
+        fields = structs.asdict(record) | {"plan": Plan(), "plan_digest": self._plan_digest}
+        self.write(fields, landed, beside)
 
     def erase(self, landed: Callable[[float], None]) -> None:
         self._plan = None
