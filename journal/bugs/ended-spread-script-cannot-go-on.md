@@ -5,4 +5,4 @@
 - **Cause.** Only more steps than at first undo that end, and a spread script's program never has more than the script.
 - **Fix.** Its identity names the `steps` that were asked for, if those are more. That entry may always change, and a larger number undoes the end too.
 - **Test.** `test_one_that_a_result_has_ended_goes_on_with_more_steps` in `tests/apps/lammps/test_lammps_spread_rules.py`.
-- **Still open.** A run of `app = "dump"` has no `steps` to raise, so its remaining frames need a new folder. `test_a_run_that_a_result_has_ended_can_go_on` in `tests/apps/dump/test_existing_dumps.py` is expected to fail.
+- **The same elsewhere:** [a run of a dump](ended-dump-cannot-go-on.md).

@@ -72,12 +72,20 @@ def test_render_draws_one_frame_as_the_run_of_the_dump_does(live, tmp_path):
     assert (tmp_path / "frame-000001.png").read_bytes() == frame
 
 
-@pytest.mark.xfail(strict=True, raises=lockstep.LockstepError, reason="it cannot have more steps")
 def test_a_run_that_a_result_has_ended_can_go_on(tmp_path):
     (tmp_path / "a.dump").write_text(frame_of(np.eye(3), (9, 9, 9)) * 7)
     (tmp_path / "mine.py").write_text("def f(step): return {'run_ended': step == 0}")
     path, out = tmp_path / "run.toml", tmp_path / "out"
-    for more, steps in (("measure = 'mine.py:f'", 5), ("", 7)):
-        path.write_text(f"app = 'dump'\ninput = 'a.dump'\nunits = 'lj'\n{TABLE}{more}")
+    head = "app = 'dump'\ninput = 'a.dump'\nunits = 'lj'\n"
+    for more, steps in (("", 5), ("steps = 8\n", 7)):
+        path.write_text(f"{head}{more}{TABLE}measure = 'mine.py:f'")
         lockstep.run(path, out=out, nodes=2, cores=1, virtual_cores=True).wait()
         assert len((out / "results.jsonl").read_text().splitlines()) == steps
+
+
+def test_fewer_steps_than_frames_take_the_first(live):
+    file = live[0] / "first.toml"
+    file.write_text(f'app = "dump"\ninput = "plain.dump"\nunits = "lj"\nsteps = 2\n{TABLE}')
+    assert [each["msd"] for each in lockstep.run_inline(file)] == [
+        each["msd"] for each in measure(live[0], "plain")[:2]
+    ]

@@ -4,11 +4,11 @@ import dataclasses
 import operator
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 import numpy as np
-from msgspec import Struct, field
+from msgspec import Meta, Struct, field
 
 import lockstep
 from lockstep import ProgramError
@@ -29,6 +29,7 @@ _ATOMS_OF_A_PARTITION = 50_000
 _CUTOFF_SPACINGS = 2.4
 _SEARCHED_BYTES = 100 << 20  # For the types in the picture of one frame.
 _TYPES = "highest type"  # In the identity, so that nodes and resumes need not search again.
+_STEPS_ASKED = "steps asked for"  # In the identity. A larger number undoes a `run_ended`.
 _OPTIONAL = {snapshot.VELOCITIES, snapshot.FORCES, snapshot.ENERGIES, snapshot.VIRIALS, "masses"}
 _NO_IMAGES = "need the columns xu yu zu, or ix iy iz"
 
@@ -41,6 +42,7 @@ class Settings(Struct, forbid_unknown_fields=True):
     type_names: list[str] = []
     analysis: AnalysisSettings = field(default_factory=AnalysisSettings)
     dimensions: Literal[2, 3] | None = None
+    steps: Annotated[int, Meta(ge=1)] | None = None
 
 
 class _Dump:
@@ -169,7 +171,11 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
     analysis = CheckingAnalysis(
         system, chosen, arrays=dump.names, saved=dump.names, workshop=dump.workshop
     )
-    analysis.check_length(len(dump.frames))
+    asked = settings.steps or len(dump.frames)
+    steps, identity = min(asked, len(dump.frames)), _identity(settings, system)
+    if asked > steps:
+        identity[_STEPS_ASKED] = str(asked)
+    analysis.check_length(steps)
     if any(any(each.box["tilts"]) for each in dump.frames):
         analysis.check_for_tilts()
 
@@ -198,9 +204,9 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
         check_steering=analysis.steered,
         partitions=dump.system.grid.size,
         neighbours=dump.system.grid,
-        steps=len(dump.frames),
+        steps=steps,
         warm_up=analysis.warm_up,
-        identity=_identity(settings, system),
+        identity=identity,
         description="\n".join([description, *analysis.notes()]),
         snapshot_bytes=max(each.atoms for each in dump.frames) * 8 * (len(columns) + 2),
     )
@@ -220,7 +226,7 @@ def _identity(settings: Settings, system: System) -> dict[str, str]:
 def render(path: Path, run_file: Mapping[str, Any], step: int) -> tuple[int, dict[str, Any]]:
     """A frame's number, and its views. The run file may be that of any program."""
     table = {key: each for key, each in run_file.items() if key in Settings.__struct_fields__}
-    dump = _Dump(path, lockstep.read_settings(table | {"input": ""}, Settings), step)
+    dump = _Dump(path, lockstep.read_settings(table | {"input": "", "steps": None}, Settings), step)
     if not -len(dump.frames) <= step < len(dump.frames):
         raise ProgramError(f"{path.name} has the frames 0 to {len(dump.frames) - 1}")
     now = dump.moment(step := step % len(dump.frames))
