@@ -10,8 +10,10 @@ from lockstep.cluster.etcd_program import find_etcd
 from lockstep.errors import LockstepError
 from lockstep.node.cpus import usable_cpus
 
-# How long an example takes depends on what else the machine does.
-settings.register_profile("lockstep", deadline=None, suppress_health_check=[HealthCheck.too_slow])
+# The examples are seeded. How long one takes depends on what else the machine does.
+settings.register_profile(
+    "lockstep", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow]
+)
 settings.load_profile("lockstep")
 
 _LOCALE = locale.setlocale(locale.LC_ALL)

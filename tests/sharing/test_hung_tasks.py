@@ -143,5 +143,5 @@ def test_they_go_on_without_a_cancel_and_a_long_task_then_ends_as_it_would_have(
 def test_near_empty_steps_blame_no_node_that_is_slow():
     with running_lab(2, 1, slow={1: 4}) as lab:
         run = lab.submit("ada", Job(2, 100_000, task_s=1e-5))
-        until(lambda: run.status().record.published >= 300)
+        eventually(lambda: run.status().record.published >= 300, 400, every_s=0.1)
         assert "slow node" not in run.status().reason

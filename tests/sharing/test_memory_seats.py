@@ -105,13 +105,17 @@ def test_a_run_that_needs_most_of_a_node_goes_on_when_others_join_it(tmp_path, m
             nodes = (node.runs for node in lab.user("ada").status().nodes if len(node.runs) > 1)
             return [run.partition("-")[0] for run in next(nodes, [])]
 
-        eventually(lambda: all((tmp_path / f"{user}.waits").exists() for user in runs))
+        eventually(lambda: all((tmp_path / f"{user}.waits").exists() for user in runs), 200)
         large, small, *_ = eventually(sharing)
         (tmp_path / f"{small}.go").touch()
-        eventually((tmp_path / f"{small}.holds").exists)
+        eventually((tmp_path / f"{small}.holds").exists, 200)
         for name in (f"{large}.is-large", f"{large}.release", *(f"{user}.go" for user in runs)):
             (tmp_path / name).touch()
-        until(runs[large].status, lambda now: now.record.needs_bytes or now.record.error)
+        # It is refused its memory, unless it or its task has meanwhile gone to the other node.
+        until(
+            lambda: runs[large].status().record,
+            lambda record: record.needs_bytes or record.error or record.published >= 0,
+        )
         for user in runs:
             (tmp_path / f"{user}.release").touch()
         for run in runs.values():

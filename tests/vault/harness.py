@@ -5,6 +5,7 @@ import io
 import itertools
 import queue
 import random
+import re
 import socket
 import subprocess
 import sys
@@ -14,6 +15,7 @@ from concurrent.futures import Future
 from pathlib import Path
 
 import msgspec
+import psutil
 import xxhash
 
 from lockstep.board import bytes_of
@@ -37,6 +39,7 @@ from lockstep.protocol.record import (
     RunSpec,
     SavedStep,
 )
+from tests import processes
 from tests.waiting import eventually
 
 PATIENCE_S = 60
@@ -106,12 +109,15 @@ def until(condition):
 
 def flip(folder, needle):
     """Changes one byte wherever `needle` lies under `folder`."""
-    hits = [path for path in folder.rglob("*") if path.is_file() and needle in path.read_bytes()]
+    hits = 0
+    for path in [each for each in folder.rglob("*") if each.is_file()]:
+        # Its vault may be at work, so a file may go, and no other byte is written back.
+        with contextlib.suppress(FileNotFoundError):
+            for found in re.finditer(re.escape(needle), path.read_bytes()):
+                with path.open("r+b") as file:
+                    file.seek(found.start())
+                    hits += file.write(bytes([needle[0] ^ 1]))
     assert hits
-    for path in hits:
-        data = path.read_bytes()
-        with path.open("r+b") as file:
-            file.write(data.replace(needle, bytes([needle[0] ^ 1]) + needle[1:]))
 
 
 class Node:
@@ -154,6 +160,10 @@ class Node:
         if hasattr(self, "_reader"):
             self._reader.join()
         self.channel.close()
+
+    def freeze(self):
+        """Returns once no thread of it runs."""
+        processes.freeze([psutil.Process(self.process.pid)])
 
     def restart(self):
         self.kill()

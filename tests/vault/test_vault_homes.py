@@ -1,7 +1,5 @@
 """Results and kept pieces on their way to their homes, and deleted runs on their way out."""
 
-import signal
-
 import pytest
 
 from lockstep.errors import LockstepError
@@ -75,7 +73,7 @@ def test_keepers_hand_old_results_over_and_still_serve_them(nodes):
     until(lambda: all(node.disk.filled == {RUN: (1, STEPS - 1)} for node in nodes))
     assert a.restart().opened.disk.archived == {RUN: STEPS - 1}
     assert everything(a)
-    c.process.send_signal(signal.SIGSTOP)
+    c.freeze()
     assert everything(b)
     c.kill()
     d.kill()
@@ -150,7 +148,7 @@ def test_a_program_travels_down_a_tree_of_workers(lab):
     with keeper.client() as client:
         client.upload_bundle(RUN, lab.file("bundle.zip", BUNDLE))
     assert isinstance(workers[0].call(v.Unpack(RUN, BUNDLE_DIGEST)), v.Unpacked)
-    keeper.process.send_signal(signal.SIGSTOP)
+    keeper.freeze()
     with workers[4].client() as client:
         assert isinstance(workers[4].call(v.Unpack(RUN, BUNDLE_DIGEST)), v.Unpacked)
         assert b"".join(client.open_bundle(RUN, BUNDLE_DIGEST, patient=True)) == BUNDLE

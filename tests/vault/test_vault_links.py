@@ -52,7 +52,7 @@ def test_dead_cut_off_and_wrong_targets_are_unreachable(lab):
 def test_a_slow_disk_and_a_slow_handshake_are_not_unreachable(lab):
     here, slow, frozen = lab.node(), lab.node(faulty=True), lab.node()
     slow.fault("slow").touch()
-    frozen.process.send_signal(signal.SIGSTOP)
+    frozen.freeze()
     blobs = here.blobs(a=noise(30_000_000))
     sends = [here.ask(v.Send(key(0), 1, node.member, blobs)) for node in (slow, frozen)]
     with pytest.raises(TimeoutError):
@@ -66,7 +66,7 @@ def test_a_new_generation_ends_sends_to_a_frozen_node(lab):
     here, frozen, spare = lab.node(), lab.node(), lab.node()
     blobs = here.blobs(a=noise(10_000_000))
     here.do(v.Send(key(0), 1, frozen.member, blobs))
-    frozen.process.send_signal(signal.SIGSTOP)
+    frozen.freeze()
     sends = [here.ask(v.Send(key(1, p), 1, frozen.member, blobs)) for p in range(12)]
     here.keep(generation=2)
     assert all(send.done() and send.result().cause is v.Cause.FENCED for send in sends)
@@ -118,7 +118,7 @@ def test_a_vault_without_an_openssl_library_sends_takes_and_is_fenced(lab):
     for step, (here, there) in enumerate([(plain, usual), (usual, plain)]):
         here.do(v.Send(key(step), 1, there.member, here.blobs(a=data)))
         assert there.load(there.arrived.get(timeout=PATIENCE_S)) == {"a": data}
-    usual.process.send_signal(signal.SIGSTOP)
+    usual.freeze()
     send = plain.ask(v.Send(key(2), 1, usual.member, plain.blobs(a=data)))
     plain.keep(generation=2)
     assert send.result(PATIENCE_S).cause is v.Cause.FENCED

@@ -7,18 +7,22 @@ import lockstep
 
 @lockstep.task
 def draw():
-    time.sleep(0.2)  # Or one worker could take them all.
+    os.makedirs(f"{folder}/{{os.getpid()}}", exist_ok=True)
+    for _ in range(300):  # Until a third has come, or one on each node could take them all.
+        time.sleep(0.2)
+        if len(os.listdir("{folder}")) > 2:
+            break
     return os.getpid(), numpy.random.random()
 
 def analyse(step):
     step.publish("draws", step.gather(draw()))
 
-program = lockstep.Program(simulate=lambda step: None, analyse=analyse, partitions={}, steps=1)
+program = lockstep.Program(simulate=lambda step: None, analyse=analyse, partitions={count}, steps=1)
 """
 
 
 def draws(folder, cores):
-    (folder / "program.py").write_text(PROGRAM.format(2 * cores))
+    (folder / "program.py").write_text(PROGRAM.format(count=2 * cores, folder=folder / "workers"))
     options = {"nodes": 2, "cores": cores, "virtual_cores": True}
     [result] = lockstep.run(folder / "program.py", out=folder / "out", **options)
     return result["draws"]

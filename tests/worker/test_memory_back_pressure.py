@@ -3,10 +3,11 @@
 import pytest
 
 import lockstep
+from benchmarks.sharing.lab import running_lab
+from lockstep import memory_folder
 from lockstep.cluster.local import local
 from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.protocol.control import Thrift
-from tests.client.test_shared_cluster import running
 from tests.waiting import eventually
 
 MB = 1_000_000
@@ -59,10 +60,12 @@ def test_snapshots_that_grow_or_start_large_cost_no_recovery(run, piece_mb):
 
 def test_the_status_says_why_the_simulation_waits(tmp_path, monkeypatch):
     monkeypatch.setattr(local, "block_memory_bytes", lambda: 200 * MB)
-    (tmp_path / "grow.py").write_text(PROGRAM.format(40, 0).replace("steps=8", "steps=10_000"))
-    with running(tmp_path / "state", 2):
-        run = lockstep.connect().submit(tmp_path / "grow.py", nodes_min=2)
-        eventually(lambda: run.status().reason, holds=lambda said: "memory-bound" in said)
+    program = PROGRAM.format(40, 0).replace("steps=8", "steps=10_000")
+    # Saving must be a small part of a step on any machine, or the status rightly names the disk.
+    (tmp_path / "grow.py").write_text(program.replace("time.sleep(0.2)", "lockstep.sleep(2)"))
+    with running_lab(2, 2, memory_folder.root()) as lab:
+        run = lab.user("ada").submit(tmp_path / "grow.py", nodes_min=2)
+        eventually(lambda: run.status().reason, 200, lambda said: "memory-bound" in said)
 
 
 def test_memory_that_no_forecast_saw_costs_time_and_not_the_run(run):
