@@ -10,6 +10,7 @@ from typing import Any, Self
 import click
 
 from lockstep.cli.readout import Readout
+from lockstep.cli.terminal import tell
 from lockstep.client.collect import Progress
 from lockstep.protocol.record import Phase
 from lockstep.words import count
@@ -49,18 +50,18 @@ class LiveLine:
         line = self._line(progress)
         if line != self._shown and self._terminal:
             # Wrapping is off meanwhile, so that a narrow terminal cuts the line short.
-            click.echo(f"{self._erasure()}\x1b[?7l{line}\x1b[?7h", nl=False, err=True)
+            tell(f"{self._erasure()}\x1b[?7l{line}\x1b[?7h", nl=False)
         elif line != self._shown:
-            click.echo(line, err=True)
+            tell(line)
         self._shown, self._shown_at = line, now
 
     def print_above(self, node: str, line: str) -> None:
         self._erase()
-        click.echo(f"{node}: {line}", err=True)
+        tell(f"{node}: {line}")
 
     def _erase(self) -> None:
         if self._terminal and self._shown:
-            click.echo(self._erasure(), nl=False, err=True)
+            tell(self._erasure(), nl=False)
             self._shown = ""
 
     def _erasure(self) -> str:

@@ -26,6 +26,7 @@ from lockstep.cli.options import (
     virtual_option,
 )
 from lockstep.cli.readout import loading
+from lockstep.cli.terminal import on_hang_up, tell
 from lockstep.client.collect import Progress
 from lockstep.client.packing import run_name
 from lockstep.cluster.local.run import Options, run_local
@@ -135,11 +136,12 @@ def _run(file: Path, out: Path, options: Options, as_json: bool) -> None:
         if not under_way.is_set():
             under_way.set()
             waiting.close()
-            click.echo(_opening(progress, out, options), err=True)
+            tell(_opening(progress, out, options))
         live(progress)
 
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, interrupt)
+    on_hang_up(lambda: None if stop.is_set() else interrupt())
     with LiveLine() as live, contextlib.ExitStack() as waiting:
         waiting.enter_context(loading(file))
         summary = run_local(file, out, options, observe, live.print_above, stop)
@@ -148,7 +150,7 @@ def _run(file: Path, out: Path, options: Options, as_json: bool) -> None:
     provenance = folder.read_provenance(out)
     if provenance and summary["steps"] < provenance.steps:
         done = count(summary["steps"], "step")
-        click.echo(f"Stopped with {done} published. The same command resumes.", err=True)
+        tell(f"Stopped with {done} published. The same command resumes.")
         raise SystemExit(INTERRUPTED)
     if not as_json:
         click.echo(sum_up(summary))

@@ -8,6 +8,7 @@ import click
 
 from lockstep.cli.live import plain
 from lockstep.cli.options import changed_inputs_option, parse_setting, virtual_option
+from lockstep.cli.terminal import on_hang_up, tell
 from lockstep.client.packing import run_name
 from lockstep.cluster.local import sweep as sweeps
 from lockstep.errors import LockstepError
@@ -42,6 +43,7 @@ def sweep(
         raise click.UsageError("a key is given twice")
     out = out or Path("out") / f"{run_name(file)}-sweep"
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    on_hang_up(lambda: signal.raise_signal(signal.SIGTERM))
     members = sweeps.sweep(file, values, out=out, virtual_cores=virtual, ended=_show, **choices)
     click.echo(f"The results of all members are in {out / TABLE}")
     if failed := [each.out.name for each in members if each.error]:
@@ -52,4 +54,4 @@ def sweep(
 
 def _show(member: sweeps.SweepMember) -> None:
     error = "\n  ".join(map(plain, member.error.splitlines()))
-    click.echo(f"{member.out.name}: {error or 'finished'}", err=True)
+    tell(f"{member.out.name}: {error or 'finished'}")

@@ -15,7 +15,7 @@ def deferring_interrupts() -> Iterator[None]:
     came: list[int] = []
     try:
         with ExitStack() as handlers:
-            for number in (signal.SIGINT, signal.SIGTERM):
+            for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
                 if callable(handler := signal.getsignal(number)):
                     handlers.callback(signal.signal, number, handler)
                     signal.signal(number, lambda each, _: came.append(each))
