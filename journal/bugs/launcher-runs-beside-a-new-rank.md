@@ -16,4 +16,4 @@ No garbage collection ran in those threads, which was our first guess.
 
 **Test.** `test_a_task_never_finds_a_rank_or_its_launcher_at_work` in `tests/worker/test_runnable_threads.py`, for the first two.
 
-**Still open.** A launcher that looks at ranks which never yield, or kills its ranks, and a thread that mends a link, hold no core for their millisecond. Stopping a rank for that time would interrupt the user's system calls.
+**Still open.** A launcher that looks at ranks which never yield, or kills its ranks, and a thread that mends a link, hold no core for their millisecond. Stopping a rank for that time would interrupt the user's system calls. `test_a_launcher_does_no_work_beside_a_rank_that_never_yields` shows the first, and is expected to fail.

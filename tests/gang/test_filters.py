@@ -3,17 +3,23 @@
 import contextlib
 import gzip
 import os
+import pty
 import re
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 
 import lockstep
+from lockstep.cli import INTERRUPTED
+from lockstep.cli.terminal import on_hang_up
+from lockstep.worker import orphans
 from lockstep.worker.gang.markers import Markers
 from tests.gang.programs import compiled, gang
+from tests.signals import heed_signals
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.xdist_group("filters")
@@ -168,7 +174,8 @@ def test_a_helper_that_never_ends_spoils_no_other_filter_s_file(cluster, tmp_pat
 def test_a_filter_whose_messages_are_captured_finishes_too(cluster, tmp_path):
     code = """
     def main(rank):
-        command = ["awk", '{print >> "log"}']
+        slowly = 0 if rank.first_step else 10  # So that it cannot finish between two kills.
+        command = ["sh", "-c", f"exec 3>> log; text=$(cat); sleep {slowly}; echo $text >&3"]
         with subprocess.Popen(command, stdin=-1, stdout=-1, text=True, cwd=HERE) as child:
             for step in rank.steps():
                 time.sleep(999 * (step.number == 3 and not rank.first_step))
@@ -209,6 +216,21 @@ def test_a_stop_spares_no_calculator(cluster, tmp_path, started_in):
     run.cancel()
     run.resume()
     run.wait()
+    assert not (tmp_path / "late").exists()
+
+
+def test_no_helper_outlives_its_rank_for_a_moment(tmp_path, monkeypatch):
+    """However slowly the signals follow each other, it must not act on the end of its input."""
+    kill, pipeline = os.kill, "sleep 999 | { echo ready; read line; mkdir late; }"
+
+    def kill_slowly(pid, number):
+        kill(pid, number), time.sleep(0.1)
+
+    with subprocess.Popen(pipeline, shell=True, stdout=subprocess.PIPE, cwd=tmp_path) as rank:
+        rank.stdout.readline()
+        monkeypatch.setattr(os, "kill", kill_slowly)
+        orphans.signal_trees([rank.pid], signal.SIGKILL)
+        rank.stdout.read()
     assert not (tmp_path / "late").exists()
 
 
@@ -293,6 +315,51 @@ def test_ctrl_c_lets_a_filter_in_the_working_folder_finish(tmp_path):
     assert not [*out.rglob(".lockstep-unfinished-*")]
 
 
+@pytest.mark.parametrize("words", ["run --nodes 2 --cores 1", "sweep n=[1]"], ids=["run", "sweep"])
+def test_a_closed_terminal_lets_a_filter_finish(tmp_path, words):
+    code = """
+    lockstep.parameter("n", 0)
+    def main(rank):
+        ending = "while [ -e hold ]; do touch ending; sleep 0.05; done"
+        with os.popen(f"cd {HERE}; (sort; {ending}) | gzip >> log.gz", "w") as pipe:
+            for step in rank.steps():
+                print(step.number, file=pipe), time.sleep(0.05), step.save("x", 0)
+    """
+    (verb, *options), (window, terminal) = words.split(), pty.openpty()
+    command = [sys.executable, "-m", "lockstep", verb, gang(tmp_path, code, 1, 9999, mpi=False)]
+    command += [*options, "--out", out := tmp_path / "out", "--virtual-cores"]
+    process = subprocess.Popen(command, stdout=terminal, stderr=terminal, preexec_fn=heed_signals)
+
+    def published():
+        results = (*out.glob("results.jsonl"), *out.glob("n*/results.jsonl"))
+        return sum(each.read_text().count("\n") for each in results)
+
+    try:
+        eventually(published)
+        os.close(window)
+        before = published()
+        eventually(lambda: published() > before + 10 or process.poll())  # It redraws meanwhile.
+        (tmp_path / "hold").touch()
+        process.send_signal(signal.SIGHUP)  # The shell's.
+        eventually(lambda: (tmp_path / "ending").exists() or process.poll())
+        process.send_signal(signal.SIGHUP)  # The kernel's, when the shell has gone.
+        (tmp_path / "hold").unlink()
+        assert process.wait(90) == INTERRUPTED
+    finally:
+        os.close(terminal), process.kill(), process.wait()
+    assert steps_in(tmp_path / "log.gz") >= {*range(published())}
+    assert not [*out.rglob(".lockstep-unfinished-*")]
+
+
+def test_nohup_keeps_a_run_going():
+    before = signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    try:
+        on_hang_up(lambda: pytest.fail("it has stopped"))
+        signal.raise_signal(signal.SIGHUP)
+    finally:
+        signal.signal(signal.SIGHUP, before)
+
+
 QUEUES = """
 import multiprocessing
 def write(queue):
@@ -345,6 +412,52 @@ def test_a_spawned_worker_s_buffer_is_noticed(cluster, tmp_path):
     with contextlib.suppress(lockstep.RunFailed):
         stopped_and_resumed(cluster, tmp_path, code)
         assert (tmp_path / "log").read_text() == "0123"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it flushes only those that it opens")
+def test_a_worker_flushes_a_file_that_its_rank_has_handed_to_it(cluster, tmp_path):
+    code = """
+    import multiprocessing
+    def write(link, log):
+        for text in iter(link.recv, None):
+            link.send(log.write(text))
+        log.close()
+    def main(rank):
+        (link, its_end), log = multiprocessing.Pipe(), open(HERE / "log", "a")
+        (child := multiprocessing.Process(target=write, args=[its_end, log])).start()
+        for step in rank.steps():
+            time.sleep(999 * (step.number == 3 and not rank.first_step))
+            link.send(str(step.number)), link.recv(), step.save("x", 0)
+        link.send(None), child.join()
+    """
+    with contextlib.suppress(lockstep.RunFailed):
+        stopped_and_resumed(cluster, tmp_path, code)
+        assert (tmp_path / "log").read_text() == "0123"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a saved step marks its file")
+def test_half_a_stream_of_a_step_s_own_compressor_is_noticed(cluster, tmp_path):
+    code = """
+    COMPRESSES = '''if True:
+        import gzip, pathlib, time
+        with gzip.open("log.gz", "at") as log:
+            print(number := input(), file=log, flush=True)
+            if number == "1" and not (struck := pathlib.Path("struck")).exists():
+                struck.touch(), time.sleep(999)
+    '''
+    def main(rank):
+        for step in rank.steps():
+            command = [sys.executable, "-c", COMPRESSES]
+            subprocess.run(command, input=str(step.number), text=True, cwd=HERE, check=True)
+            step.save("x", 0)
+    """
+    run = cluster.submit(gang(tmp_path, code, ranks=1, mpi=False))
+    eventually((tmp_path / "struck").exists)
+    run.cancel()
+    with contextlib.suppress(lockstep.RunFailed):
+        run.resume()
+        run.wait()
+        assert subprocess.run(["gzip", "--test", tmp_path / "log.gz"]).returncode == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing lists its buffers")

@@ -177,3 +177,20 @@ def test_a_task_never_finds_a_rank_or_its_launcher_at_work(tmp_path, dawdler):
     path = gang(tmp_path, code, ranks=1, mpi=False)
     results = lockstep.run(path, out=tmp_path / "out", nodes=2, cores=1, virtual_cores=True)
     assert [each["x"] for each in results] == [False] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks at its ranks each second")
+def test_a_launcher_does_no_work_beside_a_rank_that_never_yields(tmp_path):
+    code = """
+    from lockstep.linux import cpu_time_s
+    def main(rank):
+        for step in rank.steps():
+            before_s, until = cpu_time_s(os.getppid()), time.monotonic() + 60
+            while (used_s := cpu_time_s(os.getppid()) - before_s) < 0.001:
+                if time.monotonic() > until:
+                    break
+            step.save("x", used_s)
+    """
+    path = gang(tmp_path, code, ranks=1, steps=1, mpi=False)
+    [result] = lockstep.run(path, out=tmp_path / "out", nodes=2, cores=1, virtual_cores=True)
+    assert result["x"][0] < 0.001

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import itertools
 import os
 import signal
 import time
@@ -43,9 +44,12 @@ def signal_trees(pids: Iterable[int], number: int, spared: Iterable[int] = ()) -
     """Signals some processes and all that they have started, but not the `spared` trees."""
     threads = [thread for pid in pids for thread in linux.threads_below(pid)]
     others = {thread for pid in spared for thread in linux.threads_below(pid)}
-    for thread in (each for each in threads if each not in others):
+    chosen = [each for each in threads if each not in others]
+    # None may act on another's death, such as on the end of its input.
+    numbers = (signal.SIGSTOP, number) if number == signal.SIGKILL else (number,)
+    for each, thread in itertools.product(numbers, chosen):
         with contextlib.suppress(ProcessLookupError, PermissionError):
-            os.kill(thread, number)
+            os.kill(thread, each)
 
 
 def kill_children(pids: Collection[int], spared: Iterable[int] = ()) -> None:
