@@ -258,3 +258,29 @@ def test_a_finished_script_with_an_input_from_elsewhere_can_be_moved(tmp_path):
     summary = lockstep.run(home / "in.test", out=tmp_path / "out", **CLUSTER).wait()
     moved = home.rename(tmp_path / "moved")
     assert lockstep.run(moved / "in.test", out=tmp_path / "out", **CLUSTER).wait() == summary
+
+
+@pytest.mark.parametrize(
+    ("is_included", "edited", "rest"),
+    [
+        (False, "print a; label end; run 1", ["run 1"]),
+        (False, "label end; print b; run 1", None),
+        (False, "print a; print b; print c; label end; run 1", None),
+        (True, "print a; label end; run 1", None),
+    ],
+    ids=["added", "removed", "inserted", "added to an included file"],
+)
+def test_lines_before_a_final_label_have_been_passed(is_included, edited, rest):
+    def lines(text):
+        texts = f"jump SELF end; {text}".split("; ")
+        return [Line("in.a", number, each) for number, each in enumerate(texts, 1)]
+
+    past = Past({"in.a": lines("print a; label end")}, furthest={"in.a": 1})
+    past.files, past.left = (["in.main"], ["in.a"]) if is_included else (["in.a"], [])
+    cursor = Cursor([[]], past=past)
+    if rest is None:
+        with pytest.raises(lockstep.LockstepError, match="has passed this"):
+            edits.take_on(cursor, {"in.a": lines(edited)})
+    else:
+        edits.take_on(cursor, {"in.a": lines(edited)})
+        assert [each.text for each in cursor.lines_left()] == rest

@@ -97,7 +97,7 @@ def _reenter(cursor: Cursor, name: str) -> None:
 
 
 def _replace(cursor: Cursor, past: Past, name: str, old: list[Line], new: list[Line]) -> None:
-    reached = sum(line.number <= past.furthest.get(name, 0) for line in old)
+    reached = _count_passed(cursor, name, old)
     pairs = [*itertools.zip_longest(old, new)][: reached + (name in past.left)]
     sequel = None
     for at, (was, now) in enumerate(pairs):
@@ -113,7 +113,7 @@ def _replace(cursor: Cursor, past: Past, name: str, old: list[Line], new: list[L
     moved = {was.number: now for was, now in zip(old[:reached], new, strict=False)}
     for file, lines in zip(past.files, cursor.pending, strict=False):
         if file == name:
-            left = sum(a == b for a, b in zip(lines, reversed(old), strict=False))
+            left = _count_left(lines, old)
             begun = [
                 e._replace(number=moved[e.number].number) if e.file == name else e
                 for e in lines[left:]
@@ -127,6 +127,20 @@ def _replace(cursor: Cursor, past: Past, name: str, old: list[Line], new: list[L
         for file, number in past.includes
     ]
     past.scripts[name], past.furthest[name] = new, new[reached - 1].number if reached else 0
+
+
+def _count_passed(cursor: Cursor, name: str, script: list[Line]) -> int:
+    """The lines that were executed or jumped over. After a jump to the end, none is executed."""
+    past = cursor.past
+    if name in past.left:
+        return len(script)
+    places = (e for file, e in zip(past.files, cursor.pending, strict=False) if file == name)
+    executed = sum(line.number <= past.furthest.get(name, 0) for line in script)
+    return max([executed, *(len(script) - _count_left(each, script) for each in places)])
+
+
+def _count_left(pending: list[Line], script: list[Line]) -> int:
+    return sum(a == b for a, b in zip(pending, reversed(script), strict=False))
 
 
 def _shortened(cursor: Cursor, was: Line, now: Line) -> Run | None:
