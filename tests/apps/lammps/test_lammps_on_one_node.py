@@ -116,6 +116,30 @@ def test_default_distances_do_not_depend_on_steps(tmp_path):
     assert first["rdf_r"] == whole["rdf_r"]
 
 
+RELAXES = "fix r all box/relax iso 0 vmax 0.01; minimize 0 1e-8 200 999; unfix r"
+SCALES = "run 0; change_box all x scale 1.205 y scale 1.205 z scale 1.205 remap"
+
+
+@pytest.mark.parametrize(
+    ("before", "preparation"),
+    [("", RELAXES), ("", SCALES), (f"{COPPER.format(2, 'Cu_u3.eam')}; clear; ", SCALES)],
+    ids=["minimised", "scaled", "after clear"],
+)
+def test_the_neighbour_distance_is_that_of_the_first_run(before, preparation, tmp_path):
+    squeezed = COPPER.format(3, "Cu_u3.eam").replace("3.615", "3")
+    script = before + squeezed.replace("run 2", f"{preparation}; run 2")
+    *_, last = lockstep.run_inline(comparing.load(tmp_path, script))
+    assert (last["neighbour_distance"], last["mean_coordination"]) == (3.06, 12)
+
+
+def test_the_neighbour_distance_stays_once_the_first_run_has_begun(tmp_path):
+    script = COPPER.format(3, "Cu_u3.eam").replace("run 2", "minimize 0 0 1 1; run 2")
+    script += "; change_box all x scale 1.1 y scale 1.1 z scale 1.1 remap; minimize 0 0 1 1; run 2"
+    script += "; write_restart a; clear; read_restart a; pair_style eam; pair_coeff * * Cu_u3.eam"
+    results = lockstep.run_inline(comparing.load(tmp_path, f"{script}; minimize 0 0 1 1; run 2"))
+    assert len({each["neighbour_distance"] for each in results}) == 1
+
+
 @pytest.mark.parametrize("more", ["", "boundary p p p", "remap x scale 1.1"])
 def test_msd_has_a_stretch_that_moves_the_atoms(more, tmp_path):
     script = f"{LIQUID}; compute m all msd; thermo_style custom c_m[4]; run 10"

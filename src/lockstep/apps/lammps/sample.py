@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from lockstep.apps.analysis.measures.shells import find_gap
 from lockstep.apps.lammps import atoms
@@ -57,6 +57,7 @@ class Succession(Struct):
     latest: Counted | None = None
     kinds: atoms.Kinds | None = None  # Of the system that ran last.
     is_due: bool = False
+    is_provisional: bool = False  # The sample is of a `minimize` or `run 0` before the first run.
 
     def note_command(self, name: str, lammps: Any) -> None:
         if name == "clear":
@@ -64,9 +65,18 @@ class Succession(Struct):
         elif name == "read_restart" and repr(atoms.read_kinds(lammps)) == repr(self.kinds):
             self.is_due = False  # The same material goes on.
 
-    def note_run(self, lammps: Any, is_preparing: bool) -> None:
+    def note_run(self, lammps: Any, is_preparing: bool, is_dynamics: bool) -> None:
         """A unit cell that is relaxed and then replicated is sampled again."""
+        self.is_provisional |= is_preparing and not is_dynamics and (self.is_due or not self.kinds)
         self.kinds, count = atoms.read_kinds(lammps), lammps.get_natoms()
         has_grown = is_preparing and self.latest is not None and count > self.latest[1]
         if (self.is_due or has_grown) and not atoms.obstacle_to_analysis(lammps):
             self.latest, self.is_due = (Sample.read(lammps, True), count), False
+
+    def note_first_run(self, lammps: Any, rehearsed: Counted) -> None:
+        """The preparation may have moved the first shell. The box stays, and so do pictures."""
+        was_provisional, self.is_provisional = self.is_provisional, False
+        if was_provisional and not atoms.obstacle_to_analysis(lammps):
+            sample, count = self.latest or rehearsed
+            if (gap := Sample.read(lammps, True).gap) not in (None, sample.gap):
+                self.latest = structs.replace(sample, gap=gap), count

@@ -122,12 +122,12 @@ class _Live(Interpreter):
 
     def begin(self, run: Run) -> None:
         self._latest = run
-        self._note_system()
+        self._note_system(is_dynamics=run.last > run.first and not run.minimize)
         super().begin(run)
 
-    def _note_system(self) -> None:
+    def _note_system(self, is_dynamics: bool = False) -> None:
         if self.lammps.extract_setting("box_exist"):
-            self.cursor.systems.note_run(self.lammps, self.cursor.is_preparing)
+            self.cursor.systems.note_run(self.lammps, self.cursor.is_preparing, is_dynamics)
 
     def run(self, timesteps: int, prints_thermo: bool = False) -> None:
         run, now = self.cursor.run, self.instance.timestep
@@ -600,6 +600,9 @@ def _run_one_step(live: _Live, replica: Replica, ahead: list[float] | None) -> N
             live.seen[1].values[_MINIMISING] = True
             break
         if live.cursor.is_preparing:
+            if sample := replica.survey.sample:
+                rehearsed = sample, replica.survey.sampled_atoms
+                live.cursor.systems.note_first_run(live.lammps, rehearsed)
             live.starts, live.follows_atoms = atoms.read_starts(live.lammps), True
             live.first_box = first_box(atoms.read_box(live.lammps).prism, live.instance.timestep)
             live.cursor.is_preparing = False
