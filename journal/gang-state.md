@@ -59,3 +59,14 @@ No cost shows at these sizes. Large states were not timed again.
 |---|---|---|---|
 | 0.8.0 | 16.0, 31.6, 22.0 s | 28.5, 46.4, 43.2 s | 25, 136, 79 s |
 | 0.9.0 | 16.0, 38.1, 19.8 s | 115.8, 62.6, 39.9 s | 363, 215, 58 s |
+
+0.9.1 against 0.8.0, in the same way on a quiet host, whose CPUs waited under 2 s in each run. `md` has 256,000 LJ atoms and 20 steps of 300 timesteps. The script has 32,768 charges of ±1 on a simple cubic lattice of density 0.6, `pppm 1e-4`, and 15 steps of 100.
+
+| Release | `md` | The script |
+|---|---|---|
+| 0.8.0 | 22.4, 20.7, 22.3 s | 87.9, 85.4, 80.2 s |
+| 0.9.1 | 23.6, 23.6, 21.8 s | 89.8, 88.9, 77.6 s |
+
+The medians are 6% and 4% longer, and the ranges overlap. So the fixes cost a few percent at most at these sizes. States of millions of atoms were not timed.
+
+Against `mpiexec`, with the start, 0.8.0 had 0.83, 0.77, 0.84 and 0.78 for charges, shear, the indenter and ReaxFF, in one or two runs on another day. The [manual](../docs/reference/performance.md#scripts-as-gangs) has 0.9.1's figures. Its worst runs all fell in one round, in which the CPUs waited 65 s for their host, against 14 and 5 s.
