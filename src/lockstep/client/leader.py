@@ -3,6 +3,7 @@
 import copy
 import logging
 import queue
+import secrets
 import socket
 import ssl
 import struct
@@ -20,11 +21,15 @@ from lockstep.net import tls
 from lockstep.net.credentials import Role
 from lockstep.net.frames import REQUEST_BYTES_MAX, Channel, Codec
 from lockstep.protocol.client import (
+    NO_TICKET,
+    Cancel,
     ClusterStatus,
     NotNow,
+    Pause,
     Refused,
     Reply,
     Request,
+    Resume,
     RunStatus,
     Survey,
     Watch,
@@ -37,7 +42,7 @@ PATIENCE_S = 20.0
 _ANSWER_S = 10.0
 _SILENCE_S = 1.0  # A leader sends a watcher several statuses in this time.
 _RETRY_S = (0.02, 0.25)
-_NO_LINGER = struct.pack("ii", 1, 0)
+_RESET_AT_CLOSE, _CLOSE_IN_ORDER = (struct.pack("ii", is_set, 0) for is_set in (1, 0))
 
 _REPLIES: Codec[Reply] = Codec(Reply)
 
@@ -76,6 +81,8 @@ class Leader:
         return _expect(self.call(Survey()), ClusterStatus)
 
     def call(self, request: Request) -> RunStatus | ClusterStatus:
+        if isinstance(request, Pause | Cancel | Resume):
+            request = msgspec.structs.replace(request, ticket=secrets.token_bytes(len(NO_TICKET)))
         channel, reply = self._race(request)
         channel.close()
         return reply
@@ -207,8 +214,9 @@ class _Race:
                 channel.close()
 
     def _exchange(self, channel: Channel[Reply]) -> Reply | None:
-        """A late copy could undo the next request. The kernel would send one even after `close`."""
-        link, reply = channel.socket, None
+        """A late copy could undo the next request. The kernel would send one even after a kill."""
+        link = channel.socket
+        link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_AT_CLOSE)
         with self._ending:
             if self._over.is_set():
                 return None
@@ -219,6 +227,5 @@ class _Race:
         finally:
             with self._ending:
                 self._unanswered.remove(link)
-            if reply is None:
-                link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
+        link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _CLOSE_IN_ORDER)
         return reply

@@ -336,16 +336,10 @@ class Run:
             self._require_uploaded(record)
         if not changes:
             return self._resume_unchanged(record)
-        old = record.spec
-        spec = structs.replace(old, policy=Policy.parse(policy) if policy else old.policy)
-        packed = None
+        chosen, packed = Policy.parse(policy) if policy else None, None
         if program is not None:
             packed = self._next_program(program, record, accept_changed_inputs)
-        if packed:
-            kept = ("policy", "trace", "nodes_min", "nodes_max")
-            spec = packed.spec(**{name: getattr(spec, name) for name in kept})
-            spec = structs.replace(spec, name=old.name)
-        # Packing takes time, in which someone else may have stopped or resumed the run.
+        # Packing takes time, in which someone else may have stopped, resumed or changed the run.
         found = self._leader.ask(ask.Inspect(self.id, to_change=True)).record
         was_under_way, halted = not found.phase.stopped, None
         try:
@@ -353,14 +347,25 @@ class Run:
             halted = self._leader.ask(ask.Cancel(self.id, to_change=True)).record
             was_under_way |= halted.obeyed.resumed != found.obeyed.resumed
             was_under_way &= halted.phase is Phase.CANCELLED
-            return self.restart(packed, spec)
+            old = halted.spec
+            spec = structs.replace(old, policy=chosen or old.policy)
+            if packed:
+                kept = ("policy", "trace", "nodes_min", "nodes_max")
+                spec = packed.spec(**{name: getattr(spec, name) for name in kept})
+                spec = structs.replace(spec, name=old.name)
+            bundle = record.spec.bundle if packed else old.bundle  # It was checked against that.
+            return self._go_on(
+                halted, packed, ask.Resume(self.id, spec, replaces=(bundle, old.policy))
+            )
         except BaseException as error:
             is_refusal = isinstance(error, LockstepError) and not isinstance(error, Unreachable)
             leader = self._leader if is_refusal else Leader(self._leader.access, _UNDO_S)
             may_be_halted = halted is not None or isinstance(error, KeyboardInterrupt)
             if was_under_way and may_be_halted:  # No refusal or Ctrl-C leaves the run cancelled.
                 with suppress(LockstepError):
-                    leader.ask(ask.Resume(self.id))
+                    now = leader.ask(ask.Inspect(self.id)).record
+                    if halted is None or now.obeyed.resumed <= halted.obeyed.resumed:
+                        leader.ask(ask.Resume(self.id))
             raise
 
     def delete(self) -> None:
@@ -456,10 +461,14 @@ class Run:
         """The steps of `resume`, for a program that is already packed."""
         if not (record := self.status().record).phase.stopped:
             self._leader.ask(ask.Cancel(self.id, to_change=spec.after(record.spec) != record.spec))
+        return self._go_on(record, packed, ask.Resume(self.id, spec))
+
+    def _go_on(self, record: RunRecord, packed: Packed | None, order: ask.Resume) -> RunStatus:
         if packed:
             warn_of_steering(record)
             stores.upload(self._leader, self._leader.ask(ask.Prepare(self.id)), packed)
-        return self._leader.ask(ask.Resume(self.id, spec, packed.topology if packed else None))
+            order = structs.replace(order, topology=packed.topology)
+        return self._leader.ask(order)
 
     def _resume_unchanged(self, record: RunRecord) -> RunStatus:
         """A run that is about to stop ignores a resume. A restored ledger shows that only late."""

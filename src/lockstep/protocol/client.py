@@ -8,11 +8,15 @@ from msgspec import Struct
 
 from lockstep.protocol.doubts import Doubt
 from lockstep.protocol.layout import Topology
+from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Member, RunRecord, RunSpec
 from lockstep.protocol.steering import Change
 
 WITH_SPARES = "+spares"
 """Ends the name of a `Hold` that includes the snapshots for which the next result may ask."""
+
+NO_TICKET = bytes(8)
+"""An order's `ticket` is random, and the same in each repeat, so that none undoes a later order."""
 
 
 class Message(Struct, tag=True, frozen=True):
@@ -53,12 +57,15 @@ class Resume(Message, frozen=True):
     topology: Topology | None = None  # It comes with every program.
     first: bool = False  # It ends a submission, and so undoes no `Cancel` that came meanwhile.
     to_publish: bool = False  # The run pauses again once it has published what it has saved.
+    replaces: tuple[bytes, Policy] | None = None  # The bundle and policy that `spec` is made from.
+    ticket: bytes = NO_TICKET
 
 
 class Pause(Message, frozen=True):
     """Stops the run once every step that may have begun is published: at most four more."""
 
     run: str
+    ticket: bytes = NO_TICKET
 
 
 class Cancel(Message, frozen=True):
@@ -66,6 +73,7 @@ class Cancel(Message, frozen=True):
 
     run: str
     to_change: bool = False  # A `Resume` with another spec follows. Both wait for silent nodes.
+    ticket: bytes = NO_TICKET
 
 
 class Steer(Message, frozen=True):

@@ -321,6 +321,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     error: str = ""
     revision: int = 0
     obeyed: RunOrders = RunOrders()  # The register may have later ones, if this is a backup.
+    tickets: tuple[tuple[bytes, int], ...] = ()  # Of its last orders, each with its version.
     orders: int = 0  # How many it had from users before format 7.
     generation: int = 0  # Every recovery raises it.
     attempt: int = 0  # The last generation that got to run.

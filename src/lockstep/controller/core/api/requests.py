@@ -159,13 +159,15 @@ class ClientApi:
 
         def edit(committed: RunRecord) -> RunRecord | str:
             record = orders.obey(run.orders, committed)
+            known = run.orders | record.obeyed
+            if refusal := orders.late_repeat(order, known, record):
+                return refusal
             lacks_program = isinstance(order, client.Resume) and order.topology is None
             lacks_program = lacks_program or isinstance(order, client.Steer)
             if lacks_program and orders.lacks_change(run.orders, record):
                 return orders.LOST_CHANGE
             if isinstance(steered := edits.apply(order, record), str):
                 return steered
-            known = run.orders | record.obeyed
             again = orders.entered(order, known.latest)
             is_repeat = steered == record and known | again == known
             # To stop a run loses nothing, so that need not wait for a version.
@@ -175,6 +177,7 @@ class ClientApi:
                     changes = known.changes | {self._context.term.holder: version}
                     new = structs.replace(new, steered=version, changes=changes)
                 steered = structs.replace(steered, obeyed=record.obeyed | new)
+                steered = orders.with_ticket(order, version, steered)
             return committed if steered == committed else steered
 
         def enter() -> None:

@@ -76,6 +76,8 @@ def apply(request: client.Request, record: RunRecord) -> RunRecord | str:
     if phase is Phase.DELETED:
         return record if isinstance(request, client.Delete) else f"run {record.id} was deleted"
     match request:
+        case client.Resume() if _is_outdated(request, record.spec):
+            return f"run {record.id} got another program or policy meanwhile, and keeps that"
         case client.Resume():
             resumed = _resume(record, (request.spec or record.spec).after(record.spec))
             if isinstance(resumed, str) or resumed is record:
@@ -130,6 +132,13 @@ def give_up(error: str, record: RunRecord) -> RunRecord:
     """An earlier error is the likelier cause, unless results that it let through are lost."""
     first = record.error if record.published + 1 not in record.pledged else ""
     return structs.replace(record, phase=Phase.FAILED, error=first or error)
+
+
+def _is_outdated(resume: client.Resume, now: RunSpec) -> bool:
+    if resume.spec is None or resume.replaces is None:
+        return False
+    own = resume.spec.bundle, resume.spec.policy  # A repeat finds that.
+    return (now.bundle, now.policy) not in (resume.replaces, own)
 
 
 def _resume(record: RunRecord, spec: RunSpec) -> RunRecord | str:

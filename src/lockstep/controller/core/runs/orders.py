@@ -6,11 +6,13 @@ from msgspec import structs
 
 from lockstep.controller.core.recovery.freshness import side_with_arbiter
 from lockstep.controller.core.runs import edits
-from lockstep.protocol.client import Cancel, Pause, Resume, Steer
+from lockstep.protocol.client import NO_TICKET, Cancel, Pause, Resume, Steer
 from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.record import Phase, RunRecord
 
 Order = Pause | Cancel | Resume | Steer
+
+_TICKETS_MAX = 8
 
 LOST_CHANGE = (
     "the run was steered, or resumed with another program or policy, which the ledger has lost: "
@@ -29,6 +31,29 @@ def entered(order: Order, version: int) -> RunOrders:
     if isinstance(order, Steer):
         return RunOrders(steered=version)
     return RunOrders(paused=version) if isinstance(order, Pause) else RunOrders(cancelled=version)
+
+
+def with_ticket(order: Order, version: int, record: RunRecord) -> RunRecord:
+    if isinstance(order, Steer) or order.ticket == NO_TICKET:
+        return record
+    tickets = (
+        *(each for each in record.tickets if each[0] != order.ticket),
+        (order.ticket, version),
+    )
+    return structs.replace(record, tickets=tickets[-_TICKETS_MAX:])
+
+
+def late_repeat(order: Order, known: RunOrders, record: RunRecord) -> str:
+    """The refusal of an order that has taken effect before, and would undo what came after it."""
+    if isinstance(order, Steer) or not (version := dict(record.tickets).get(order.ticket)):
+        return ""
+    if not isinstance(order, Resume):
+        since = "was resumed" if known.resumed > version else ""
+    elif max(known.paused, known.cancelled) > version:
+        since = "was stopped"
+    else:
+        since = "has failed" if record.phase is Phase.FAILED else ""
+    return since and f"the order took effect, but run {record.id} {since} since"
 
 
 def is_change(order: Order, orders: RunOrders, before: RunRecord, after: RunRecord) -> bool:

@@ -1,0 +1,87 @@
+"""A command that is slow, or has lost an answer, undoes no order that was confirmed meanwhile."""
+
+import contextlib
+
+import pytest
+
+import lockstep
+from lockstep.client import remote
+from lockstep.client.leader import Leader
+from lockstep.protocol import client as ask
+from lockstep.protocol.policy import Policy
+from lockstep.protocol.record import Phase
+from tests.client.programs import model
+from tests.client.test_fetching_truly import at_gate, cluster, shared, state
+
+__all__ = ["cluster", "shared", "state"]
+
+TURNS = Policy.parse("turns")
+
+
+def meanwhile(monkeypatch, kind, other, is_repeated=False):
+    """Runs the `other` command just before the next request of this kind, or before its repeat."""
+    race = Leader._race
+
+    def racing(self, request):
+        if isinstance(request, kind):
+            monkeypatch.setattr(Leader, "_race", race)
+            if is_repeated:
+                race(self, request)[0].close()
+            other()
+        return race(self, request)
+
+    monkeypatch.setattr(Leader, "_race", racing)
+
+
+def test_a_new_policy_leaves_the_program_that_came_meanwhile(cluster, tmp_path, monkeypatch):
+    run = at_gate(cluster, tmp_path, 5)
+    meanwhile(monkeypatch, ask.Cancel, lambda: run.resume(model(tmp_path, 2, 7, gated=3)))
+    spec = run.resume(policy="turns").record.spec
+    assert (spec.steps, spec.policy) == (7, TURNS)
+
+
+def test_a_new_program_leaves_the_policy_that_came_meanwhile(cluster, tmp_path, monkeypatch):
+    run, pack = at_gate(cluster, tmp_path, 5), remote.pack
+    monkeypatch.setattr(remote, "pack", lambda *each: run.resume(policy="turns") and pack(*each))
+    spec = run.resume(model(tmp_path, 2, 7, gated=3)).record.spec
+    assert (spec.steps, spec.policy) == (7, TURNS)
+
+
+@pytest.mark.parametrize("before", [ask.Cancel, ask.Resume])
+def test_a_program_replaces_only_the_one_that_it_was_checked_with(
+    cluster, tmp_path, monkeypatch, before
+):
+    run = at_gate(cluster, tmp_path, 5)
+    meanwhile(monkeypatch, before, lambda: run.resume(model(tmp_path, 2, 7, gated=3)))
+    with pytest.raises(lockstep.LockstepError, match="another program or policy meanwhile"):
+        run.resume(model(tmp_path, 3, 9, gated=3))
+    assert (record := run.status().record).spec.steps == 7 and not record.phase.stopped
+
+
+@pytest.mark.parametrize("choices", [{}, {"policy": "turns"}], ids=["plain", "with a policy"])
+def test_a_repeated_resume_undoes_no_cancel(cluster, tmp_path, monkeypatch, choices):
+    run = at_gate(cluster, tmp_path, 5)
+    if not choices:
+        run.cancel()
+    meanwhile(monkeypatch, ask.Resume, run.cancel, is_repeated=True)
+    with pytest.raises(lockstep.LockstepError, match="took effect, but"):
+        run.resume(**choices)
+    assert run.status().record.phase is Phase.CANCELLED
+
+
+def test_a_repeat_alone_is_harmless(cluster, tmp_path, monkeypatch):
+    run = at_gate(cluster, tmp_path, 5)
+    meanwhile(monkeypatch, ask.Resume, run.status, is_repeated=True)
+    record = run.resume(model(tmp_path, 2, 7, gated=3), policy="turns").record
+    assert (record.spec.steps, record.spec.policy, record.phase.stopped) == (7, TURNS, False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drain has no ticket")
+def test_a_repeated_drain_undoes_no_later_undo(cluster, monkeypatch):
+    leader, drain, undo = cluster._leader, ask.Drain("node-000"), ask.Drain("node-000", False)
+    meanwhile(monkeypatch, ask.Drain, lambda: leader.call(undo), is_repeated=True)
+    with contextlib.suppress(lockstep.LockstepError):
+        leader.call(drain)
+    nodes = leader.survey().nodes
+    leader.call(undo)
+    assert [each.state for each in nodes] == ["up", "up"]
