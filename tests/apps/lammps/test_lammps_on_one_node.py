@@ -404,3 +404,11 @@ def test_an_added_atom_counts_anew_although_it_has_the_id_of_one_that_has_gone(
     theirs = differential.unbroken(tmp_path / "in.test").files
     assert len(written) == 10 * (restart != "0")
     assert written == {name: theirs[name] for name in written}
+
+
+@pytest.mark.parametrize("append", ["yes", "no"])
+def test_a_dump_that_has_had_no_run_leaves_its_file_alone(append, tmp_path):
+    system = f"atom_style charge; {LIQUID}; dump 1 all custom 1 a.dump id x"
+    system += f"; dump_modify 1 append {append}"
+    script = f"{system}; run 0; clear; {system}; clear; {LIQUID}; run 2"
+    assert comparing.differences(tmp_path, comparing.load(tmp_path, script)) == []

@@ -36,7 +36,7 @@ def read(instance: Instance, features: Collection[str]) -> dict[str, Any] | None
     write = f"write_data {_NAME}.{_DATA} pair ij" if as_data else f"write_restart {_NAME}.%"
     undo = instance.undoer()
     try:
-        with instance.files.unwritten(), instance.files.passing():
+        with instance.files.unwritten(), instance.files.passing(_NAME):
             lammps.command(write)
             return {
                 e.name.partition(".")[2]: e.read_bytes() for e in sorted(Path().glob(f"{_NAME}.*"))

@@ -102,7 +102,8 @@ class Files:
         self.visited: set[str] = set()  # The folders that have been entered.
         self._lent: dict[str, Path] = {}  # Copies of other ranks' files, within `lending`.
         self.wanted: set[str] = set()  # Those that LAMMPS has tried to read.
-        self._passing: set[str] | None = None  # What has been opened within `passing`.
+        self._passing: str | None = None  # How the names of the files of `passing` begin.
+        self._passed: set[str] = set()
         self._failure: str | None = None  # Of the first write that has failed.
         self._misread: str | None = None  # Another rank's file that this one has tried to read.
         self._missed: set[str] = set()  # Dropped files that it has tried to read.
@@ -116,6 +117,8 @@ class Files:
         if mode.startswith("r"):
             self.to_read(name)
             return self._open_at(address, Stream(name, mode, program), mode)
+        if self._passing is not None and not name.startswith(self._passing):
+            return self._open_at(address, Stream(os.devnull, mode), mode)
         try:
             self._prepare_to_write(name, appends=mode.startswith("a"))
         except OSError as error:
@@ -131,7 +134,7 @@ class Files:
         local, self._has_news = self._places.claim(name), True
         self._missed.discard(local)  # LAMMPS has only looked whether it can write there.
         if self._passing is not None:
-            self._passing.add(name)
+            self._passed.add(name)
         Path(local).parent.mkdir(parents=True, exist_ok=True)
         if not appends or local in self._forgotten:
             self._taken.pop(local, None)
@@ -477,16 +480,19 @@ class Files:
                     libc.ftruncate(libc.fileno(handle), ctypes.c_int64(place))
 
     @contextlib.contextmanager
-    def passing(self) -> Iterator[None]:
-        """Closes and removes the files that are opened meanwhile, so that none is published."""
-        streams, self._passing = {*self._streams}, (opened := set[str]())
+    def passing(self, prefix: str) -> Iterator[None]:
+        """The files that are written meanwhile under that `prefix` are removed, and not published.
+
+        Any other that is opened, as by a dump that LAMMPS sets up, stays as it is.
+        """
+        streams, self._passing, self._passed = {*self._streams}, prefix, set()
         with self.at_home():
             try:
                 yield
             finally:
                 for address in self._streams.keys() - streams:
                     self.close(address)
-                for name in opened:
+                for name in self._passed:
                     self.remove(name)
                 self._passing = None
 
