@@ -626,3 +626,69 @@ def test_any_log_opened_while_loading_is_whole(tmp_path, monkeypatch, handler, d
     logs = run_locally(tmp_path, code, 4, ranks=(ranks := 2 if "Rotating" in handler else 4))
     lines = b"".join(decode(each.read_bytes()) for each in logs.glob("log*")).decode().split()
     assert {*lines} == {"loaded", *(f"{r}-{step}" for r in range(ranks) for step in range(4))}
+
+
+def test_a_file_is_flushed_although_the_rank_freezes_its_objects(tmp_path):
+    code = """
+    import gc
+    def main(rank):
+        log = open(HERE / "log", "w")
+        gc.freeze()
+        for step in rank.steps():
+            step.save("x", os.path.getsize(log.name))
+            further = open(HERE / str(step.number), "w")
+            log.write("x")
+    """
+    results = lockstep.run_inline(gang(tmp_path, code, ranks=1, mpi=False))
+    assert [each["x"] for each in results] == [[0], [1], [2]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a descriptor starts a search")
+def test_a_wrapper_around_a_file_of_an_earlier_step_is_flushed(tmp_path):
+    code = """
+    import io
+    def main(rank):
+        raw = open(HERE / "log", "wb")
+        for step in rank.steps():
+            step.save("x", os.path.getsize(raw.name))
+            if step.number == 1:
+                (log := io.TextIOWrapper(raw)).write("x")
+    """
+    *_, last = lockstep.run_inline(gang(tmp_path, code, ranks=1, mpi=False))
+    assert last["x"] == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ranks know only the program's steps")
+def test_ranks_come_to_their_end_when_a_result_ends_the_run(cluster, tmp_path):
+    code = """
+    def main(rank):
+        for step in rank.steps():
+            step.save("x", 0)
+        (HERE / "ended").touch()
+    def analyse(step):
+        step.publish("run_ended", True)
+    """
+    cluster.submit(gang(tmp_path, code, ranks=1, steps=10**6, mpi=False)).wait()
+    assert (tmp_path / "ended").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=lockstep.ProgramError, reason="the search holds all objects")
+def test_the_search_for_files_does_not_disturb_a_thread_that_builds_a_tuple(tmp_path):
+    code = """
+    import io, threading
+    from concurrent.futures import ThreadPoolExecutor, wait
+    class Slow(io.RawIOBase):
+        def fileno(self):  # The search asks this.
+            may_end.set(), wait([builder])
+    def main(rank):
+        global builder, may_end
+        has_begun, may_end = threading.Event(), threading.Event()
+        items = (has_begun.set() or may_end.wait() for _ in range(1))
+        builder = ThreadPoolExecutor().submit(tuple, items)
+        has_begun.wait()
+        with Slow() as slow, open(HERE / "log", "w"):
+            for step in rank.steps():
+                step.save("x", 0)
+        may_end.set(), builder.result()
+    """
+    assert len([*lockstep.run_inline(gang(tmp_path, code, ranks=1, mpi=False))]) == 3

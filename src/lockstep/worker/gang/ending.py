@@ -95,6 +95,7 @@ class OpenFiles:
         native.lockstep_cpp_watch()
         compressed.add_locks()
         self._has_locks = True
+        gc.freeze = self._searching(gc.freeze)
         multiprocessing.util.register_after_fork(self, OpenFiles._become_worker)
         for file in _open_among(self._inherited):
             compressed.share(file)
@@ -136,6 +137,19 @@ class OpenFiles:
                 if self._files or before != self._listing:
                     self._flush_objects(only_plain=True)
             return wait(*arguments, **options)
+
+        return call
+
+    def _searching(self, freeze: Callable[[], None]) -> Callable[[], None]:
+        """No search finds an object once it is frozen."""
+        rank = os.getpid()
+
+        @functools.wraps(freeze)
+        def call() -> None:
+            if os.getpid() == rank:  # A fork's child may freeze so that nothing is collected.
+                self._search()
+                self._descriptors = {}  # The next flush searches again, for later wrappers.
+            freeze()
 
         return call
 
@@ -184,12 +198,14 @@ class OpenFiles:
         paths = mpi.loaded(r"libgfortran(?:-[-\w]+)?") if self._descriptors else ()
         self._fortran = [ctypes.CDLL(path, os.RTLD_NOLOAD) for path in paths]
         objects = gc.get_objects() if self._descriptors else []
+        objects += _open_among(self._files) if self._descriptors else ()  # They may be frozen.
         kinds = {*filter(_is_file_type, {*map(type, objects)})}
+        found = {id(each): each for each in objects if type(each) in kinds}
         inherited = {id(each()) for each in self._inherited}
         self._files = [
             weakref.ref(each)
-            for each in objects
-            if type(each) in kinds and id(each) not in inherited and self._may_write(each)
+            for each in found.values()
+            if id(each) not in inherited and self._may_write(each)
         ]
 
     def _may_write(self, file: Any) -> bool:
