@@ -63,11 +63,13 @@ def test_shear_goes_on_counting_through_flips():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the boxes are compared")
 def test_a_small_shear_of_a_tall_box_is_no_flip():
-    sites, lengths = crystal((4, 4, 32)), (6.4, 6.4, 51.2)
-    before = system_of(lengths, (1, 1, 2), len(sites))
+    sites = np.random.default_rng(0).normal(crystal((4, 4, 32)), 0.05)
+    before = system_of((6.4, 6.4, 51.2), (1, 1, 2), len(sites))
     after = dataclasses.replace(before, tilts=(0.0, 0.07 * 51.2, 0.0))
     snapshots = [(before, sites), (after, sites + 0.07 * sites[:, 2:] * [1, 0, 0])]
-    assert follow(snapshots, vacancies=True)[1]["vacancies"] == 0
+    found = follow(snapshots, ["strains[5]"], strain=True, vacancies=True)[1]
+    assert found["vacancies"] == 0
+    assert columns(found) == pytest.approx(0.035)
 
 
 @pytest.mark.parametrize("box", BOXES)
