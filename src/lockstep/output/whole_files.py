@@ -22,7 +22,7 @@ import msgspec
 from msgspec import Struct
 
 from lockstep import durable
-from lockstep.output import folder
+from lockstep.output import folder, gzip_file
 
 log = logging.getLogger(__name__)
 
@@ -132,9 +132,10 @@ class WholeFiles:
         target = self._target(path)
         parts, void = _parts_of(self._out, of, self._lines(self._progress.step))
         is_whole = target.is_file() and target.stat().st_size == sizes.get(path)
-        if parts[0].continues and is_whole and not void:
+        needs_bytes = path.endswith(".gz") and not _is_merged(path, parts)
+        if parts[0].continues and is_whole and not (void or needs_bytes):
             with target.open("r+b") as file:
-                self._append(parts, file)
+                self._append(path, parts, file)
         else:
             if parts[0].continues and path in self._warned:  # It would only fail again.
                 return
@@ -154,8 +155,8 @@ class WholeFiles:
         self._make_room(path)
         target.parent.mkdir(parents=True, exist_ok=True)
         try:
-            with draft.open("wb") as file:
-                self._append(parts, file)
+            with draft.open("w+b") as file:
+                self._append(path, parts, file)
             draft.replace(target)
         finally:
             draft.unlink(missing_ok=True)
@@ -171,8 +172,13 @@ class WholeFiles:
             names = (each.with_name(f"{each.name}.removed{n or ''}") for n in itertools.count())
             each.rename(next(name for name in names if not name.exists()))
 
-    def _append(self, parts: list[_Part], file: BinaryIO) -> None:
+    def _append(self, path: str, parts: list[_Part], file: BinaryIO) -> None:
+        is_merged = _is_merged(path, parts)
         for part in parts:
+            if is_merged:
+                data = (self._out / part.file).read_bytes()
+                if gzip_file.extend(file, data[: len(data) - part.cut]):
+                    continue
             file.seek(0, os.SEEK_END)
             with (self._out / part.file).open("rb") as source:
                 shutil.copyfileobj(source, file, 1 << 20)
@@ -208,6 +214,11 @@ def joined_in(out: Path) -> set[str]:
 
 def names_of_parts(line: dict[str, Any]) -> set[str]:
     return {file.prefix + file.latest_name for _, file in _files_in(line)}
+
+
+def _is_merged(path: str, parts: list[_Part]) -> bool:
+    """Into one gzip member. A new start fits only the parts' own bytes."""
+    return path.endswith(".gz") and not any(each.head for each in parts)
 
 
 def _files_in(line: dict[str, Any]) -> Iterator[tuple[str, _File]]:
