@@ -13,7 +13,7 @@ them. And while a host that was not searched may have them, no step is replaced:
 
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -23,6 +23,7 @@ from lockstep.client.continuing import Verdict
 from lockstep.client.leader import Leader, Unreachable
 from lockstep.client.packing import Packed, pack
 from lockstep.client.remote import Cluster, Run
+from lockstep.client.steering import note as note_steering
 from lockstep.cluster import launch
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.hosts import remote
@@ -238,24 +239,26 @@ class Job:
                 try:
                     record = monitor.accompany(self.observe, self.checkpoint_every_s, on_claim)
                 except RunFailed:  # With saved steps that it cannot publish.
-                    self._fetch_snapshot_of_stop(run, packed)
+                    self._fetch_snapshot_of_stop(leader, run, packed)
                     raise
             erase = record.reach == record.published  # A lone machine may have further steps.
             if erase:
                 state.hold(())
             if record.phase is not Phase.FINISHED:
-                self._fetch_snapshot_of_stop(run, packed)
+                self._fetch_snapshot_of_stop(leader, run, packed)
             return record
         finally:
             if erase:
                 state.hold(())
             self._stop(step, erase)
 
-    def _fetch_snapshot_of_stop(self, run: Run, packed: Packed) -> None:
+    def _fetch_snapshot_of_stop(self, leader: Leader, run: Run, packed: Packed) -> None:
         """After the last checkpoint, which has the first call on the time that is left."""
         try:
             if packed.spec().keep_last and not self.ending.preempted:  # Or it must requeue soon.
                 run.fetch(self.out, snapshot_of_stop=True)
+                with suppress(Unreachable):  # It may have been steered during that download.
+                    note_steering(leader, run.status().record, self.out, racing=True)
         except (LockstepError, OSError) as error:
             self.say(f"The output folder gets no snapshot of the stop: {error}")
 

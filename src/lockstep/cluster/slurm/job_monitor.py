@@ -195,5 +195,5 @@ class _Follower(threading.Thread):
 
 def urge_pause(operator: Access, run: str) -> None:
     """For a loop that asks again. The pause's confirmation may need it to give up a host first."""
-    with suppress(Unreachable):
+    with suppress(LockstepError):  # Also the refusal of a repeat, if someone has resumed the run.
         Leader(operator, patience_s=1).ask(Pause(run))
