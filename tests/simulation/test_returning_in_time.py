@@ -5,6 +5,7 @@ from msgspec import structs
 
 from lockstep.controller.core.placement.planner import Planner
 from lockstep.controller.core.runs.readiness import Muster
+from lockstep.protocol.graph import Side
 from tests.promises.checkers import RESUME_S, first_results, p5_cut_off, resumptions
 from tests.promises.history import Healed
 from tests.simulation import faults
@@ -96,6 +97,20 @@ def test_a_full_crew_makes_way_for_a_healed_node_on_probation(kind):
     cut(world, host, 6)
     assert longest_wait_s(world) < 25
     assert len(plan_of(world).crew) == 3
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_node_returns_that_is_cut_off_while_it_passes_to_another_run(kind):
+    world = running(kind, 4, 4, (5, 0.5))
+    host = world.hosts[-1]
+    world.submit("other", Program(4, 10_000, lambda *_: 5, 1))
+    world.run_until(lambda: host.name not in plan_of(world).crew)
+    assert host.name in plan_of(world).owners
+    cut(world, host, 6)
+    world.clock.run_for(3)
+    host.reported.clear()  # It may have ended work of the attempt from which it was cut off.
+    world.run_until(lambda: {(RUN, side) for side in Side} <= host.reported, RESUME_S - 3)
+    world.run_until(lambda: len(plan_of(world).owners) == 2, limit_s=120, every_s=1)
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -420,9 +420,12 @@ class Coordinator:
             quiescent=record.at_rest,
             needs_bytes=max(record.needs_bytes, self._generation.needs_bytes) * record.phase.active,
         )
-        return self.planner.amend(
-            record, finishing={}, **crews.changes(record, self.crew, self._membership)
-        )
+        changes = crews.changes(record, self.crew, self._membership, self.accounts.admitted)
+        return self.planner.amend(record, finishing={}, **changes)
+
+    def _following_crew(self, record: RunRecord) -> RunRecord:
+        has_begun = self.accounts.admitted
+        return crews.follow(record, self.crew, self._membership, self.planner, has_begun)
 
     def _recover(self, record: RunRecord, now: float) -> RunRecord:
         membership, crew = self._membership, crews.present(self.crew, self._membership)
@@ -430,9 +433,7 @@ class Coordinator:
             return self._recovering(record)
         if self._checked != membership.changes or crew != record.plan.crew:
             self._checked = membership.changes
-            if (
-                followed := crews.follow(record, self.crew, self._membership, self.planner)
-            ) is not record:
+            if (followed := self._following_crew(record)) is not record:
                 return followed
         if engines.was_upgraded_whole(record, membership, now):
             return structs.replace(record, engine="")
@@ -494,7 +495,7 @@ class Coordinator:
             if not record.degraded and self.planner.must_replace_keepers(record):
                 # The members first, or a node that has restarted stays listed as its old process.
                 record = self.planner.with_keepers(self.planner.amend(record), record.plan.crew)
-            record = crews.follow(record, self.crew, self._membership, self.planner)
+            record = self._following_crew(record)
         record = crews.let_finish(
             self.record, record, self._membership, self.accounts, self.planner
         )

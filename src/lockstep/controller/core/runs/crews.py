@@ -45,21 +45,29 @@ def _is_due(name: str, record: RunRecord, membership: Membership, now: float) ->
 
 
 def follow(
-    record: RunRecord, wanted: Sequence[str], membership: Membership, planner: Planner
+    record: RunRecord,
+    wanted: Sequence[str],
+    membership: Membership,
+    planner: Planner,
+    has_begun: bool,
 ) -> RunRecord:
     """Also replaces a running run's homes, which must not wait for a step that may take hours."""
-    same = present(wanted, membership) == record.plan.crew
-    record = planner.amend(record, **({} if same else changes(record, wanted, membership)))
+    new = changes(record, wanted, membership, has_begun)
+    same = (new["crew"], new["away"]) == (record.plan.crew, record.plan.away)
+    record = planner.amend(record, **({} if same else new))
     return planner.with_homes(record) if record.phase is Phase.RUNNING else record
 
 
 def changes(
-    record: RunRecord, wanted: Sequence[str], membership: Membership
+    record: RunRecord, wanted: Sequence[str], membership: Membership, has_begun: bool
 ) -> dict[str, tuple[str, ...]]:
+    """Until a resumed run `has_begun`, the owners of its partitions only store them."""
     plan, crew = record.plan, present(wanted, membership)
     # A node that leaves for a drain may be cut off too, and is then owed its seat.
     draining = membership.draining if plan.layouts else ()
-    lost = (name for name in plan.crew if name not in membership.up or name in draining)
+    lost = {name for name in plan.crew if name not in membership.up or name in draining}
+    if has_begun:  # A node that has left the crew works on until its partitions have left too.
+        lost |= plan.owners.difference(membership.up)
     return {"crew": crew, "away": tuple(sorted({*plan.away, *lost}.difference(crew)))}
 
 
