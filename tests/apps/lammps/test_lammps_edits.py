@@ -236,6 +236,18 @@ def test_a_run_that_was_made_longer_can_be_shortened(run):
     assert run(f"{START}; run 45; run 3") == [10, 20, 30, 40, 45, 48]
 
 
+def test_a_run_forgets_that_it_was_shorter_once(run):
+    for steps, length in enumerate((50, 40, 70), 1):
+        run(f"{START}; run {length}; run 3", steps=steps)
+    assert run(f"{START}; run 55; run 3") == [10, 20, 30, 40, 50, 55, 58]
+
+
+def test_a_longer_run_can_be_shortened_just_at_its_former_end(run):
+    for steps, length in enumerate((20, 50), 1):
+        run(f"{START}; run {length}; run 3", steps=steps)
+    assert run(f"{START}; run 25; run 3") == [10, 20, 25, 28]
+
+
 @pytest.mark.parametrize(
     ("fix", "is_steady"),
     [

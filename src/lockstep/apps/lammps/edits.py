@@ -23,6 +23,7 @@ _SET_UP = "script before its first run"
 _REST = f"script from step {2**40}"  # An entry of that form may change. `take_on` judges it.
 _RUN = re.compile(r"run\s+(\d+)(\s+upto)?(?:\s+(?:pre|post)\s+\w+)*")
 _ANY_RUN = re.compile(rf"{_RUN.pattern}(?:\s+start\s+(\d+)\s+stop\s+(\d+))?")
+_SEQUEL = re.compile(r"run (\d+) start \d+")
 _ONLY_WRITES = re.compile(r"(write_\w+|print)\b(?!.*\bappend\b).*", re.DOTALL)
 _OF_THE_RUN = re.compile(r"\b(ramp\s*\(|elapsed\b)")
 _MOVES_FILES = re.compile(r"\bshell\s+(cd|cp|mv)\b")
@@ -103,8 +104,7 @@ def _replace(cursor: Cursor, past: Past, name: str, old: list[Line], new: list[L
     for at, (was, now) in enumerate(pairs):
         if was and now and words_of(was.text) == words_of(now.text):
             continue
-        if now and at == reached - 1 and (cut := _shortened(cursor, old[at], now)):
-            cursor.run = cut
+        if now and at == reached - 1 and _shorten(cursor, old[at], now):
             continue
         if not (was and now and (sequel := _sequel(past, old[at:reached], now))):
             raise InDoubt(f"{was or now}: the run has passed this, and it has changed. {_ADVICE}")
@@ -143,23 +143,24 @@ def _count_left(pending: list[Line], script: list[Line]) -> int:
     return sum(a == b for a, b in zip(pending, reversed(script), strict=False))
 
 
-def _shortened(cursor: Cursor, was: Line, now: Line) -> Run | None:
-    """The run that is under way, if it `was` that line, and is `now` shorter."""
+def _shorten(cursor: Cursor, was: Line, now: Line) -> bool:
+    """Whether the run that is under way `was` that line, and has `now` been made shorter."""
     run, past = cursor.run, cursor.past
     before, after = _ANY_RUN.fullmatch(was.text), _ANY_RUN.fullmatch(now.text)
-    if not (run and past.run and past.run[0] == was and before and after):
-        return None
+    if not (past.run and past.run[0] == was and before and after):
+        return False
+    own = (each for each in cursor.lines_left() if each[:2] == was[:2])
+    if sequels := [int(found[1]) for each in own if (found := _SEQUEL.fullmatch(each.text))]:
+        if not (less := _growth(now, was)):
+            return False
+        more, lines = sum(sequels) - less, cursor.pending[-1]
+        rest = was._replace(text=f"run {more} start {past.run[1]}")
+        lines[:] = [each for each in lines if each[:2] != was[:2]] + [rest] * (more > 0)
+        if more >= 0:
+            return True
     end = int(after[1]) + (0 if after[2] else past.run[1])
-    if any(each[:2] == was[:2] for each in cursor.lines_left()):  # Sequels have made it longer.
-        if not _growth(now, was):
-            return None
-        rest = was._replace(text=f"run {end - run.last} start {past.run[1]}")
-        lines = cursor.pending[-1]
-        lines[:] = [each for each in lines if each[:2] != was[:2]] + [rest] * (end > run.last)
-        if end >= run.last:
-            return run
-    if end >= run.last:
-        return None
+    if not run or end >= run.last:
+        return False
     *_, start, stop = run.span
     keeps_ramps = after.group(3, 4) == (str(start), str(stop))
     if not keeps_ramps and (before[3] or after[3] or _ramps(past)):
@@ -167,7 +168,8 @@ def _shortened(cursor: Cursor, was: Line, now: Line) -> Run | None:
             f"{now}: this is shorter, and a fix may ramp over its length. "
             f"Add `start {start} stop {stop}`, which keeps what has run"
         )
-    return structs.replace(run, line=now, cut_at=end)
+    cursor.run = structs.replace(run, line=now, cut_at=end)
+    return True
 
 
 def check_cut(run: Run, timestep: int) -> None:
