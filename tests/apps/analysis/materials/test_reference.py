@@ -5,6 +5,8 @@ import dataclasses
 import numpy as np
 import pytest
 
+from lockstep.apps.analysis.materials import flips
+from lockstep.apps.atoms.prism import Prism
 from tests.apps.analysis.materials.crystals import (
     BOXES,
     by_ovito,
@@ -61,7 +63,6 @@ def test_shear_goes_on_counting_through_flips():
     assert found["vacancies"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the boxes are compared")
 def test_a_small_shear_of_a_tall_box_is_no_flip():
     sites = np.random.default_rng(0).normal(crystal((4, 4, 32)), 0.05)
     before = system_of((6.4, 6.4, 51.2), (1, 1, 2), len(sites))
@@ -70,6 +71,28 @@ def test_a_small_shear_of_a_tall_box_is_no_flip():
     found = follow(snapshots, ["strains[5]"], strain=True, vacancies=True)[1]
     assert found["vacancies"] == 0
     assert columns(found) == pytest.approx(0.035)
+
+
+@pytest.mark.parametrize(("along", "edge"), [(0, 1), (0, 2), (1, 2)])
+def test_a_tall_box_that_flips_in_each_step_is_followed(along, edge):
+    cells = np.where(np.arange(3) == edge, 24, 3)
+    sites, snapshots = np.random.default_rng(0).normal(crystal(tuple(cells)), 0.05), []
+    for shear in (0, 0.09, 0.3, 0.2):
+        atoms, tilts = sites.copy(), [0.0] * 3
+        atoms[:, along] += shear * sites[:, edge]
+        tilts[along + edge - 1] = 4.8 * (8 * shear - round(8 * shear))
+        snapshots.append((system_of(1.6 * cells, (2, 1, 2), len(sites), tilts=tuple(tilts)), atoms))
+    found = follow(snapshots, ["strains[4]", "strains[5]", "strains[6]"], strain=True)
+    assert [columns(each).max() for each in found] == pytest.approx([0, 0.045, 0.15, 0.1], abs=1e-5)
+
+
+@pytest.mark.parametrize("count", [0, 5, 30, 1000])
+def test_atoms_that_have_lost_their_places_never_overrule_the_box(count):
+    then = Prism((0.0, 0.0, 0.0), (4.0, 4.0, 32.0), (0.0, 1.8, 0.0))
+    now, random = then._replace(tilts=(0.0, -1.8, 0.0)), np.random.default_rng(0)
+    for _ in range(30):
+        seen = [flips.witnesses(np.arange(count), 32 * random.random((count, 3))) for _ in range(2)]
+        assert flips.unflipped(now, then, (True,) * 3, seen).tilts == (0.0, 2.2, 0.0)
 
 
 @pytest.mark.parametrize("box", BOXES)

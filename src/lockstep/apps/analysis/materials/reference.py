@@ -12,7 +12,7 @@ import numpy as np
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.analysis import routing
-from lockstep.apps.analysis.materials import tiles
+from lockstep.apps.analysis.materials import flips, tiles
 from lockstep.apps.analysis.materials.tiles import Tiling
 from lockstep.apps.analysis.quantities import Values
 from lockstep.apps.atoms.prism import Prism
@@ -30,8 +30,8 @@ from lockstep.apps.kernels.kernel import Array
 PRESENT_IDS = "reference's present ids"
 """Carried, and an array of a tile: what each atom is called now. Its `IDS` name its site."""
 GONE = np.iinfo(np.int64).min
-_BOX, _LATEST = "reference's box", "box without flips"
-CARRIED = ("reference's ids", "reference's positions", PRESENT_IDS, _BOX, _LATEST)
+_BOX, _LATEST, _WITNESSES = "reference's box", "box without flips", "witnesses of flips"
+CARRIED = ("reference's ids", "reference's positions", PRESENT_IDS, _BOX, _WITNESSES, _LATEST)
 
 RENEWED = {_BOX: ()}
 """In place of what was carried, this makes the next snapshot the reference."""
@@ -52,8 +52,9 @@ def declare(
     clock, box = (values["step"], values["timestep"]), (system.true_box, system.imaged)
     saved = values | {name: step.snapshot(name) for name in step.unlisted}
     first = [saved.get(FIRST_ATOMS, saved.get(STARTS)), *map(saved.get, (FIRST_BOX, FIRST_IDS_NOW))]
-    *kept, box_now, published = choose_reference(before, atoms, first, *box, clock, wanted)
-    for name, block in zip(CARRIED, kept, strict=True):
+    *kept, box_then, seen, published = choose_reference(before, atoms, first, box[0], clock, wanted)
+    box_now, latest = undo_flips(*box, box_then, step.allreduce(flips.merge, seen))
+    for name, block in zip(CARRIED, [*kept, latest], strict=True):
         step.carry(name, block)
     step.publish_all(step.reduce(operator.or_, published))
     tiling = tile_reference(kept[3], system.imaged, system.grid.shape, depth)
@@ -80,7 +81,6 @@ def choose_reference(
     atoms: list[Array],
     first: list[Any],
     prism: Prism,
-    periodic: tuple[bool, ...],
     clock: tuple[int, int],
     wanted: int | None,
 ) -> tuple[Any, ...]:
@@ -89,7 +89,7 @@ def choose_reference(
     The reference's has a fourth, with its step and timestep, and whether it only stands in.
     Unless a step is `wanted`, it takes the `first` atoms and box, if the snapshot has them.
     """
-    (number, timestep), (*sites, box, latest) = clock, before
+    (number, timestep), (*sites, box, earlier, latest) = clock, before
     is_renewed = box is not None and (not len(box) or box[3, 2])
     if is_renewed or box is None or wanted not in (None, box[3, 0]):
         if wanted is not None and wanted < number:
@@ -108,8 +108,17 @@ def choose_reference(
             present = ids if ids_now is None else ids_now
             box[3, 0] = -1  # No step's snapshot.
         sites, latest = [ids.astype(np.int64), positions.copy(), present.astype(np.int64)], box
-    now = unflipped(prism, _prism_of(latest), periodic)
-    return *sites, box, np.array(now, float), now, {"reference_timestep": int(box[3, 1])}
+        earlier = flips.witnesses(present, positions)
+    seen = flips.NOBODY if earlier is None else earlier, flips.witnesses(*atoms)
+    return *sites, box, seen[1], _prism_of(latest), seen, {"reference_timestep": int(box[3, 1])}
+
+
+@lockstep.task(outputs=2)
+def undo_flips(
+    prism: Prism, periodic: tuple[bool, ...], then: Prism, seen: flips.Witnesses
+) -> tuple[Prism, Array]:
+    now = flips.unflipped(prism, then, periodic, seen)
+    return now, np.array(now, float)
 
 
 def _prism_of(box: Array) -> Prism:
@@ -121,17 +130,6 @@ def tile_reference(
     box: Array, periodic: tuple[bool, ...], shape: tuple[int, ...], depth: float
 ) -> Tiling:
     return Tiling(_prism_of(box), periodic, shape, depth)
-
-
-def unflipped(now: Prism, then: Prism, periodic: tuple[bool, ...]) -> Prism:
-    """The same periodic lattice, with the edges that are sheared least against the earlier ones."""
-    (lx, ly, _), (xy, xz, yz) = now.lengths, now.tilts
-    was_xy, was_xz, was_yz = np.divide(then.tilts, np.take(then.lengths, [0, 0, 1])).tolist()
-    laps = round(yz / ly - was_yz) * periodic[1]
-    yz, xz = yz - laps * ly, xz - laps * xy
-    xy -= round(xy / lx - was_xy) * periodic[0] * lx
-    xz -= round(xz / lx - was_xz) * periodic[0] * lx
-    return now._replace(tilts=(xy, xz, yz))
 
 
 def follow_box(points: Array, old: Prism, new: Prism, periodic: tuple[bool, ...]) -> Array:
