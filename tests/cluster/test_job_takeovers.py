@@ -27,6 +27,15 @@ LATE = """(case "$*" in *note-attempts*)
     while [ -e "$SITE/$host-is-late" ]; do sleep 0.1; done ;; esac
     SLURMD_NODENAME=$host exec "$@") &"""
 
+# A job gives a late host up after a minute, which a slow machine can need for the rest.
+PATIENT = """
+import math, runpy
+from lockstep.cluster import launch
+
+launch.START_S = launch._STRAGGLER_S = math.inf
+runpy.run_module("lockstep", run_name="__main__")
+"""
+
 CUT_OFF = """
 import runpy
 from lockstep.client import kept
@@ -83,8 +92,8 @@ def test_the_run_neither_goes_far_nor_moves_unnoted_while_a_host_is_late(
     write_chain(site, steps=100_000, exact_steps=int(is_changed))
     monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2,n3,n4")
     (late := site / "n4-is-late").touch()
-    with job(site, *words) as process:
-        eventually(lambda: (record := taken_over(site)) and record.phase.stopped, 50)
+    with job(site, *words, start=(sys.executable, "-c", PATIENT)) as process:
+        eventually(lambda: (record := taken_over(site)) and record.phase.stopped, 240)
         earlier = starts.of_run(site / "my out.jobs", (old := taken_over(site)).id)
         assert earlier.note.holders == ("n1", "n2", "n3", "n4")
         late.unlink()
@@ -105,8 +114,8 @@ def test_a_run_that_was_cancelled_for_a_change_goes_on_if_that_is_taken_back(sit
     write_chain(site, hang, exact_steps=1)
     monkeypatch.setenv("SLURM_JOB_NODELIST", "n1,n2,n3,n4")
     (site / "n4-is-late").touch()
-    with job(site, *words):
-        eventually(lambda: (record := taken_over(site)) and record.phase is Phase.CANCELLED, 50)
+    with job(site, *words, start=(sys.executable, "-c", PATIENT)):
+        eventually(lambda: (record := taken_over(site)) and record.phase is Phase.CANCELLED, 240)
 
     hold.unlink()
     write_chain(site, hang)

@@ -98,15 +98,17 @@ class NodeWatch:
     def look_at_threads(self):
         """Counts the threads that never slept in one short window, and used a CPU in it.
 
-        One glance would also count a worker that has replied and has yet to go to sleep.
+        One glance would also count a worker that has replied and has yet to go to sleep. A look
+        can take long, so all CPU times are read between the two looks at the threads' states.
         """
-        threads = list(self._worker_threads())
-        before = [_activity(thread) for thread in threads]
+        sleeps = {thread: _sleeps(thread) for thread in self._worker_threads()}
+        before = {thread: _cpu_ns(thread) for thread in sleeps if sleeps[thread] is not None}
         time.sleep(_WINDOW_S)
+        used = {thread: _cpu_ns(thread) - cpu_ns for thread, cpu_ns in before.items()}
         running = {
-            thread: new[1] - old[1]
-            for thread, old, new in zip(threads, before, map(_activity, threads), strict=True)
-            if old and new and old[0] == new[0] and new[1] - old[1] >= _WORKING_NS
+            thread: cpu_ns
+            for thread, cpu_ns in used.items()
+            if cpu_ns >= _WORKING_NS and _sleeps(thread) == sleeps[thread]
         }
         if running:
             which = f": {_describe(running)}" if len(running) > self.cores else ""
@@ -126,14 +128,19 @@ class NodeWatch:
                 yield from Path(f"/proc/{pid}/task").iterdir()
 
 
-def _activity(thread):
-    """For a runnable thread: how often it has slept, and its nanoseconds on a CPU."""
+def _sleeps(thread):
+    """For a runnable thread: how often it has slept."""
     with contextlib.suppress(OSError):
-        cpu_ns = int((thread / "schedstat").read_text().split()[0])
         status = dict(line.split(":", 1) for line in (thread / "status").read_text().splitlines())
         if status["State"].split()[0] == "R" and "VmSize" in status:  # Else it is exiting.
-            return status["voluntary_ctxt_switches"], cpu_ns
+            return status["voluntary_ctxt_switches"]
     return None
+
+
+def _cpu_ns(thread):
+    with contextlib.suppress(OSError):  # It has ended.
+        return int((thread / "schedstat").read_text().split()[0])
+    return 0
 
 
 def _describe(running):

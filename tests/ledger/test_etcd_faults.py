@@ -9,6 +9,7 @@ import pytest
 
 from lockstep.ledger.interface import Unavailable
 from tests.cluster.rig import free_ports
+from tests.folders import in_memory
 from tests.ledger.rig import Etcd, patiently, statuses
 from tests.waiting import eventually
 
@@ -224,11 +225,11 @@ def test_a_full_ledger_mends_itself(tmp_path, etcd_program):
         assert await patiently(ledger.swap, {"kept": b"1"}, {"record": b"small"})
         assert int((await statuses(ledger))[0]["dbSize"]) < 1_000_000
 
-    with Etcd(tmp_path, 1, small) as etcd:
+    with in_memory() as folder, Etcd(folder, 1, small) as etcd:
         using(etcd, scenario)
 
 
-def test_upkeep_drops_history_and_namespaces_are_apart(tmp_path, etcd_program):
+def test_upkeep_drops_history_and_namespaces_are_apart(etcd_program):
     async def scenario(ledger):
         await ledger.swap({}, {"kept": b"2"})
         await ledger.tidy()
@@ -240,7 +241,7 @@ def test_upkeep_drops_history_and_namespaces_are_apart(tmp_path, etcd_program):
             assert await other.read("") == {}
         assert await ledger.read("") == {"kept": b"2"}
 
-    with Etcd(tmp_path, 1, etcd_program) as etcd:
+    with in_memory() as folder, Etcd(folder, 1, etcd_program) as etcd:
         using(etcd, scenario)
 
 

@@ -15,6 +15,7 @@ from lockstep.ledger.gateway import encode
 from lockstep.ledger.interface import Unavailable
 from lockstep.net.credentials import Credential, Role
 from tests.cluster.rig import free_ports
+from tests.folders import in_memory
 from tests.ledger.rig import Etcd, patiently, statuses
 from tests.ledger.test_etcd_faults import using
 from tests.waiting import eventually
@@ -28,7 +29,7 @@ def etcd(tmp_path, etcd_program):
     flags = f"--quota-backend-bytes={QUOTA} --auto-compaction-retention=0"
     small.write_text(f'#!/bin/sh\nexec {etcd_program} "$@" {flags}\n')
     small.chmod(0o755)
-    with Etcd(tmp_path, 1, small) as members:
+    with in_memory() as folder, Etcd(folder, 1, small) as members:
         yield members
 
 
@@ -47,7 +48,7 @@ def await_status(etcd, words):
             return str(error)
 
     with Supervisor([Service("controller", Tier.CONTROLLER, command)], etcd.folder / "logs"):
-        eventually(lambda: words in status(), 90)
+        eventually(status, holds=lambda said: words in said)
 
 
 @pytest.mark.parametrize("deleted", [False, True])
@@ -85,12 +86,11 @@ def test_two_clusters_that_have_an_etcd_to_themselves_compact_it(etcd):
 def test_a_shared_etcd_does_not_fill_up_in_silence(etcd, share, words):
     async def fill(ledger):
         await patiently(ledger.gateway.call, "kv/put", {"key": "YQ==", "value": "MQ=="}, True)
-        while True:
-            [status] = await statuses(ledger)
-            if status.get("errors") or int(status["dbSizeInUse"]) > share * QUOTA:
-                return
+        written = 0  # The size that etcd reports also counts pages that it is about to free.
+        while written <= share * QUOTA and not (await statuses(ledger))[0].get("errors"):
             try:
-                await ledger.swap({}, {"record": os.urandom(100_000)})
+                await ledger.swap({}, {"record": (record := os.urandom(100_000))})
+                written += len(record)
                 await ledger.swap({}, {"record": None})  # A deletion reaches the file at once.
             except Unavailable:
                 continue

@@ -20,6 +20,7 @@ from lockstep.net import tls
 from lockstep.net.authority import Authority
 from lockstep.net.credentials import Credential, Role
 from lockstep.net.tls import format_address
+from tests.folders import in_memory
 from tests.ledger.rig import Etcd, closing, patiently
 
 pytestmark = pytest.mark.xdist_group("ledger-contract")
@@ -41,16 +42,17 @@ def served(folder):
 
 
 @pytest.fixture(scope="module", params=["sqlite", "served", "etcd"])
-def place(request, tmp_path_factory):
-    folder = tmp_path_factory.mktemp(request.param)
-    if request.param == "sqlite":
-        yield f"sqlite:{folder}/ledger.sqlite", Authority(folder / "authority")
-    elif request.param == "served":
-        with served(folder) as found:
-            yield found
-    else:
-        with Etcd(folder, 1, request.getfixturevalue("etcd_program")) as etcd:
-            yield etcd.url, etcd.authority
+def place(request):
+    """Each call is made once, and a slow disk would rightly fail it after 3 s."""
+    with in_memory() as folder:
+        if request.param == "sqlite":
+            yield f"sqlite:{folder}/ledger.sqlite", Authority(folder / "authority")
+        elif request.param == "served":
+            with served(folder) as found:
+                yield found
+        else:
+            with Etcd(folder, 1, request.getfixturevalue("etcd_program")) as etcd:
+                yield etcd.url, etcd.authority
 
 
 def opened(place, role=Role.CONTROLLER):
@@ -141,9 +143,9 @@ def write_for_ever(place, started):
     using((place[0], Authority(place[1])), scenario)
 
 
-def test_a_paused_writer_blocks_nobody(tmp_path):
+def test_a_paused_writer_blocks_nobody():
     spawn = multiprocessing.get_context("fork")
-    with served(tmp_path) as place:
+    with in_memory() as folder, served(folder) as place:
         started = spawn.Event()
         writer = spawn.Process(target=write_for_ever, args=((place[0], place[1].folder), started))
         writer.start()

@@ -19,6 +19,7 @@ from lockstep.controller.core.consensus.election import (
 from lockstep.controller.core.runs.stored import PLANS_PREFIX, RUNS_PREFIX, read_record
 from lockstep.ledger.sqlite import SqliteLedger
 from lockstep.node.core.scheduling import chores
+from tests.folders import in_memory
 from tests.simulation import faults
 from tests.simulation.stories import RUN, Story
 
@@ -34,9 +35,9 @@ def elected(now):
     return election, swap.put
 
 
-def test_the_lease_is_renewed_during_a_long_turn(tmp_path):
+def test_the_lease_is_renewed_during_a_long_turn():
     def connect():
-        return SqliteLedger(tmp_path / "ledger")
+        return SqliteLedger(folder / "ledger")
 
     async def leases_seen():
         ledger, seen, deadline = connect(), set(), time.monotonic() + TURN_MAX_S
@@ -58,7 +59,7 @@ def test_the_lease_is_renewed_during_a_long_turn(tmp_path):
         keeping.cancel()
         return seen
 
-    with ThreadPoolExecutor(1) as pool:
+    with in_memory() as folder, ThreadPoolExecutor(1) as pool:
         assert len(asyncio.run(lead(pool))) == 3
 
 

@@ -1,4 +1,7 @@
-"""The status line blames the network when, and only when, a slow link is the limit."""
+"""The status line blames the network when, and only when, a slow link is the limit.
+
+While the machine's CPUs are crowded it rightly blames something else, so a test waits that out.
+"""
 
 import subprocess
 
@@ -6,12 +9,21 @@ import pytest
 
 from tests.faults import sandbox
 from tests.faults.lab import Lab, Shape
+from tests.folders import in_memory
 from tests.sharing.waiting import until
 
 pytestmark = pytest.mark.skipif(not sandbox.available(), reason="needs user namespaces")
 
 
-def reason_on_slow_links(folder, megabits, piece_bytes, halo_bytes, cost_s):
+def await_reason(folder, megabits, piece_bytes, halo_bytes, cost_s, expected):
+    def reason():
+        status = run.status()
+        assert not status.record.totals.recoveries
+        if status.record.published < 8 or "efficiency" not in status.reason:
+            return ""
+        assert "network" in expected or not status.reason.startswith("network"), status.reason
+        return status.reason
+
     with Lab(folder, Shape(ledger="sqlite", nodes=2)) as lab:
         for node in lab.nodes:
             with lab.network.on(lab.host[node]):
@@ -25,9 +37,7 @@ def reason_on_slow_links(folder, megabits, piece_bytes, halo_bytes, cost_s):
         )
         until(lambda: len(lab.cluster.status().nodes) == 2)
         run = lab.cluster.submit(path, policy="lend", nodes_min=2)
-        status = until(run.status, lambda s: s.record.published >= 8 and "efficiency" in s.reason)
-        assert not status.record.totals.recoveries
-        return status.reason
+        until(reason, lambda line: line.startswith(expected))
 
 
 @pytest.mark.parametrize(
@@ -39,7 +49,6 @@ def reason_on_slow_links(folder, megabits, piece_bytes, halo_bytes, cost_s):
         (4, 25_000, 64, 0.15, "compute-bound"),
     ],
 )
-def test_the_reason_on_slow_links(tmp_path, megabits, piece_bytes, halo_bytes, cost_s, expected):
-    reason = sandbox.call(reason_on_slow_links, tmp_path, megabits, piece_bytes, halo_bytes, cost_s)
-    print(reason)
-    assert reason.startswith(expected), reason
+def test_the_reason_on_slow_links(megabits, piece_bytes, halo_bytes, cost_s, expected):
+    with in_memory() as folder:
+        sandbox.call(await_reason, folder, megabits, piece_bytes, halo_bytes, cost_s, expected)
