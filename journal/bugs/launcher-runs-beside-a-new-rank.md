@@ -12,6 +12,8 @@
 | Its look at its ranks each second, for up to 2.4 ms. | It reads `/proc` only for a rank that has not yielded since the last look. |
 | A dismissed launcher beside a worker, for 9 to 14 ms. | The janitor removes the ranks' shared memory, and an `rm` their working folder. That one must not outlive the run, since it may work in the output folder. |
 
+The check itself could also explain it. It read each thread's CPU time and state in turn, and such a round took up to 0.26 s on crowded CPUs. So it could count work that a thread had done before the other one woke. It now counts only CPU time during which both were runnable. `tests/faults/test_observers.py` shows the difference.
+
 No garbage collection ran in those threads, which was our first guess.
 
 **Test.** `test_a_task_never_finds_a_rank_or_its_launcher_at_work` in `tests/worker/test_runnable_threads.py`, for the first two.
