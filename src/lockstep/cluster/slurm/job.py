@@ -43,6 +43,7 @@ from lockstep.protocol.record import Phase, RunRecord
 from lockstep.words import count, few, span
 
 _ASK_SLURM_EVERY_S = 60.0
+_LAST_LOOK_S = 5.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -239,26 +240,35 @@ class Job:
                 try:
                     record = monitor.accompany(self.observe, self.checkpoint_every_s, on_claim)
                 except RunFailed:  # With saved steps that it cannot publish.
-                    self._fetch_snapshot_of_stop(leader, run, packed)
+                    self._fetch_snapshot_of_stop(run, packed)
                     raise
             erase = record.reach == record.published  # A lone machine may have further steps.
             if erase:
                 state.hold(())
             if record.phase is not Phase.FINISHED:
-                self._fetch_snapshot_of_stop(leader, run, packed)
+                self._fetch_snapshot_of_stop(run, packed)
+            # That download can take minutes, in which the run still takes orders.
+            with suppress(LockstepError, OSError):
+                hasty = Leader(leader.access, _LAST_LOOK_S)
+                last = Run(hasty, run.id).status().record
+                if erase and (not last.phase.stopped or last.reach > self.checkpoints.last_step):
+                    erase = False
+                    state.hold(hosts.cluster.hosts)
+                    state.note_progress(last)
+                    self.say("The run was resumed meanwhile, so its copies stay for the next job.")
+                if last.spec.steering != record.spec.steering:
+                    note_steering(hasty, last, self.out, racing=True)
             return record
         finally:
             if erase:
                 state.hold(())
             self._stop(step, erase)
 
-    def _fetch_snapshot_of_stop(self, leader: Leader, run: Run, packed: Packed) -> None:
+    def _fetch_snapshot_of_stop(self, run: Run, packed: Packed) -> None:
         """After the last checkpoint, which has the first call on the time that is left."""
         try:
             if packed.spec().keep_last and not self.ending.preempted:  # Or it must requeue soon.
                 run.fetch(self.out, snapshot_of_stop=True)
-                with suppress(Unreachable):  # It may have been steered during that download.
-                    note_steering(leader, run.status().record, self.out, racing=True)
         except (LockstepError, OSError) as error:
             self.say(f"The output folder gets no snapshot of the stop: {error}")
 
