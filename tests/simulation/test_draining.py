@@ -8,6 +8,7 @@ from lockstep.protocol.record import Phase
 from tests.simulation import faults, resting
 from tests.simulation.program import Program
 from tests.simulation.stories import RUN, Story
+from tests.simulation.test_draining_after_losses import ask, drain
 from tests.simulation.verdict import judge
 from tests.simulation.world import World
 
@@ -120,3 +121,25 @@ def test_a_run_that_is_losing_a_node_says_so_and_does_not_blame_its_program():
     assert story.reason.startswith(f"handing {leaving} over")
     story.run_until(lambda: "efficiency" in story.reason, limit_s=300, every_s=0.5)
     assert leaving not in story.record.plan.owners and leaving not in story.reason
+
+
+@pytest.mark.parametrize("fills_first", [True, False])
+def test_a_drain_frees_a_run_from_a_full_disk(fills_first):
+    story = Story(policy="auto", steps=20).reach(2)
+    host = story.holders()[0]
+    if not fills_first:
+        ask(story, host)
+        story.run_until(lambda: host.name not in story.record.plan.crew)
+    story.begin(faults.fill_disk, 1000, host, -1)
+    story.wait(3 * fills_first)
+    drain(story, host)
+    story.reach(19)
+    assert story.record.totals.recoveries == 1
+
+
+def test_but_costs_no_recovery_if_the_copies_have_nowhere_to_go():
+    story = Story(nodes=2, policy="auto", steps=20).reach(2)
+    story.begin(faults.fill_disk, 10, story.hosts[0], -1)
+    ask(story, story.hosts[0])
+    story.finish()
+    assert story.record.totals.recoveries == 0

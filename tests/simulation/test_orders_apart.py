@@ -174,3 +174,31 @@ def test_a_drain_from_a_clock_in_the_future_does_not_outrank_another_group_s_lat
     leave_on(story, story.hosts)
     story.wait(20)
     assert "node-0" not in draining(story)
+
+
+_STRUCK_OFF = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="after any give-up, it may be another group's"
+)
+
+
+@pytest.mark.parametrize("was_given_up", [False, pytest.param(True, marks=_STRUCK_OFF)])
+def test_a_stop_that_no_quorum_confirmed_does_not_halt_a_run_that_was_resumed_since(was_given_up):
+    story = StoryWithRightClocks(nodes=5, nodes_min=6)
+    story.wait(10)
+    if was_given_up:
+        leave_on(story, story.hosts[:4])
+        story.wait(5)
+        call(story, client.Drain("node-4", give_up=True), 10)
+        leave_on(story, story.hosts)
+        story.wait(5)
+        call(story, client.Drain("node-4", draining=False))
+    story.owners[RUN].holds, backup = 1, dict(story.ledger.keys)
+    leave_on(story, story.hosts[:1])
+    call(story, client.Cancel(RUN))
+    leave_on(story, story.hosts[1:])
+    restore(story, backup)
+    story.wait(10)
+    call(story, client.Resume(RUN))
+    leave_on(story, story.hosts)
+    story.wait(20)
+    assert status_of(story).record.phase is Phase.QUEUED

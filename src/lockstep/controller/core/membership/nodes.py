@@ -154,6 +154,11 @@ class Membership:
         usable = {n: node for n, node in self.up.items() if node.cores and n not in self.aside}
         return {name: node for name, node in usable.items() if name not in self.unwilling} or usable
 
+    def draining_while_full(self) -> list[str]:
+        """Those whose copies have two other machines to go to."""
+        full = [n for n in sorted(self.draining) if n in self.up and self.up[n].report.disk.full]
+        return [name for name in full if name not in self.stores()]
+
     def barred(self, run: str, memory_bytes: int = 0) -> dict[str, Case]:
         """The nodes that get none of a run's tasks. It keeps the memory that it needs."""
         if not (cases := self.health.on_probation(run)):
@@ -257,6 +262,8 @@ class Membership:
             node.late_s += (late_s - node.late_s) / 8
         node.reported_at = now
         self.heard(node, now)
+        if report.disk.full and not old.disk.full and node.member.name in self.draining:
+            self._stale = True
         if report.is_leaving != old.is_leaving:
             self._changed(f"{node.member.name} {'is leaving' if report.is_leaving else 'stays'}")
         if report.disk_failing != old.disk_failing:

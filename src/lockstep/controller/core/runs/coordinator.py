@@ -518,10 +518,14 @@ class Coordinator:
         for name in sorted(record.plan.holders.union(record.writes_to)):
             if self._membership.is_lost(record.plan.member[name], now):
                 return f"{name} is gone or has restarted"
+        holders = frozenset[str]().union(*(layout.all_holders for layout in record.plan.layouts))
         for name, case in self._membership.aside.items():
-            holds = any(name in layout.all_holders for layout in record.plan.layouts)
-            if case.is_grave and (holds or name in record.writes_to):
+            if case.is_grave and (name in holders or name in record.writes_to):
                 return f"{name} is set aside"
+        # Partitions leave a draining node between steps, and a full disk lets no step end.
+        for name in self._membership.draining_while_full():
+            if name in holders and name not in self.crew:
+                return f"{name} is draining, and its disk is full"
         if record.degraded and machines(self._membership.stores().values()) > 1:
             return "a second machine is there"
         return ""
