@@ -1,5 +1,7 @@
 """P5 where one task fills most of a step of 15 s. Only such a task counts as work here."""
 
+import itertools
+
 import pytest
 
 from tests.promises.checkers import RESUME_S, p5_cut_off
@@ -140,3 +142,9 @@ def test_also_if_only_one_task_of_the_step_is_left_to_compute():
 @pytest.mark.parametrize(("victim", "phase_s"), [(0, 0), (1, 2)])
 def test_a_healed_node_relieves_the_fullest_owner_if_no_other_will(victim, phase_s):
     assert misses(healed([victim], phase_s, nodes=4, costs_s=(14, 11), policy="static:1")) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="three long tasks follow each other")
+def test_a_result_comes_in_time_if_both_programs_have_long_tasks_on_all_cores():
+    for phase_s, victim in itertools.product([2, 1, 3], range(4)):
+        assert misses(healed([victim], phase_s, nodes=4, costs_s=(14, 12))) == []
