@@ -79,7 +79,7 @@ class _Operator:
 
     def play(self):
         world, random = self._world, self._world.random
-        world.owners[RUN].holds = 1
+        world.owners[RUN].holds, world.owners[RUN].has_submitted = 1, True
         orders = [self._stop, self._resume, self._change, self._drain, self._drain, self._revoke]
         mishaps = [self._switch, self._switch, self._restore, self._fail_over, self._empty_disk]
         problems = []

@@ -108,6 +108,7 @@ class Owner(Client):
         self.status = None
         self.refusal = ""  # The leader's last answer, if that was no status.
         self.holds = 0  # While above 0, a stopped run is left so.
+        self.has_submitted = False  # For good, although the run may not have saved a step.
         self._spec = spec
         self.spawn(self._see_through())
 
@@ -119,7 +120,7 @@ class Owner(Client):
             if isinstance(status, client.Refused) and self.run in self._world.audit.tombstones:
                 return
             unknown = isinstance(status, client.Refused) or status.record.phase is Phase.UPLOADING
-            if unknown and self._has_saved():
+            if unknown and (self.has_submitted or self._has_saved()):
                 yield 0.7  # Submitting it again would make another run under the same name.
                 continue
             if unknown:
