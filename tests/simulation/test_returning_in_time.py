@@ -184,3 +184,15 @@ def test_a_healed_node_does_not_wait_for_the_end_of_a_long_replay():
         host.clock = 0.2
     cut(world, world.hosts[-1])
     world.run_until(lambda: world.hosts[-1].name in plan_of(world).layouts[-1].nodes, 10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an evicted node is owed ranks")
+def test_a_node_that_has_just_joined_a_gang_simulates_in_time_after_a_cut_of_a_second():
+    world = World(0, [1] * 2, controllers=1)
+    program = GangProgram(3, 10_000, lambda side, *_: (6, 0.5)[side], 1, state_bytes=1000)
+    world.submit(RUN, program, nodes_min=2, nodes_max=3)
+    world.run_until(lambda: world.audit.published[RUN] >= 2, limit_s=300, every_s=0.1)
+    host = world.add_node("machine-2", 1)
+    world.run_until(lambda: host.name in plan_of(world).crew)
+    cut(world, host, 1)
+    assert longest_wait_s(world) < RESUME_S
