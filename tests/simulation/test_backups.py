@@ -422,6 +422,34 @@ def test_no_result_is_denied_of_which_only_a_silent_machine_has_heard(nodes, fai
     assert not status_of(story).incomplete
 
 
+@pytest.mark.parametrize("is_old", [False, True], ids=["fresh backup", "old backup"])
+@pytest.mark.parametrize("recovers", [False, True], ids=["at once", "after the recovery"])
+def test_nor_after_a_cancel(is_old, recovers):
+    story = Story(4, steps=999, deterministic=True).reach(1)
+    old = dict(story.ledger.keys)
+    story.reach(3).wait(0.05)
+    backup = old if is_old else dict(story.ledger.keys)
+    informed = story.host(story.record.keepers[0])
+    for host in (each for each in story.hosts if each is not informed):
+        story.begin(faults.cut_from_controllers, 1.5, host, "in")
+    story.wait(1.2)
+    seen, attempt = story.record.published, story.record.attempt
+    informed.stop()
+    restore(story, backup)
+    story.run_until(lambda: story.record.published < seen)
+    story.run_until(lambda: not recovers or story.record.attempt > attempt, every_s=0.001)
+    story.owners[RUN].holds = 1
+    story.spawn(story.request(client.Cancel(RUN)))
+    story.run_until(lambda: story.record.phase is Phase.CANCELLED)
+    for _ in range(100):
+        status = status_of(story)
+        assert status.record.published >= seen or status.incomplete
+        story.wait(0.1)
+    assert call(story, client.Drain(informed.name, give_up=True))
+    story.wait(8)
+    assert not status_of(story).incomplete
+
+
 @pytest.mark.parametrize("key", [SETTINGS_KEY, CENSUS_KEY, DELETIONS_KEY])
 def test_the_nodes_bring_back_a_key_that_rot_has_hidden(key):
     story = Story(nodes=4, steps=999).reach(3)

@@ -244,6 +244,9 @@ class ClientApi:
                     record = structs.replace(record, confirmed_in=epoch)  # It cannot have run.
                 if record.phase.active:
                     return record
+                if run.has_yet_to_search():  # Which needs the keepers as they were.
+                    why = f"run {record.id} cannot be changed yet, since {run.unsearched}"
+                    return edits.NotYet(why)
                 refusing = request.refusing if isinstance(request, client.Prepare) else ()
                 return self._with_live_keepers(run, record, refusing)
             case client.Resume() if record.phase is Phase.CANCELLED:

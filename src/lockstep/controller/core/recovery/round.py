@@ -247,6 +247,10 @@ def describe(record: RunRecord, gap: Missing) -> str:
     return f"{_LOST}{piece} is lost: it was on {where}"
 
 
-def failed_of_a_loss(record: RunRecord) -> bool:
+def is_loss(words: str) -> bool:
     """A record stores only the words of `describe`."""
-    return record.phase is Phase.FAILED and record.error.startswith(_LOST)
+    return words.startswith(_LOST)
+
+
+def failed_of_a_loss(record: RunRecord) -> bool:
+    return record.phase is Phase.FAILED and is_loss(record.error)

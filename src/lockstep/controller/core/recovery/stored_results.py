@@ -16,7 +16,8 @@ from lockstep.protocol.record import RunRecord, Term, Unheard
 class StoredResults:
     """Of one run, under one leader."""
 
-    def __init__(self, membership: Membership, term: Term) -> None:
+    def __init__(self, membership: Membership, term: Term, record: RunRecord) -> None:
+        self._was_active = record.phase.active  # To stop it since then rules out no result.
         self._membership = membership
         self._term = term
         self._last: int | None = None  # Once a keeper has answered.
@@ -39,7 +40,7 @@ class StoredResults:
 
     def may_be_known_to(self, record: RunRecord) -> list[str]:
         """The holders that this leader has never heard, until those results are published."""
-        is_due = record.phase.active and record.published < record.last_step
+        is_due = record.published < record.last_step
         holders = set(self.unheard(record).nodes if is_due else ())
         if self._last is None and self._is_inherited(record):
             holders |= record.plan.holders
@@ -49,5 +50,5 @@ class StoredResults:
         return tuple(sorted(names - self._membership.nodes.keys() - self._membership.given_up))
 
     def _is_inherited(self, record: RunRecord) -> bool:
-        was_under_way = record.phase.active and not record.at_rest
+        was_under_way = (self._was_active or record.phase.active) and not record.at_rest
         return was_under_way and freshness.of(record, self._term) is Freshness.INHERITED

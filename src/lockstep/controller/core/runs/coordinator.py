@@ -20,7 +20,7 @@ from lockstep.controller.core.metrics.totals import Accounts
 from lockstep.controller.core.placement.planner import Planner
 from lockstep.controller.core.recovery import degraded, freshness, search, split_brain
 from lockstep.controller.core.recovery.freshness import Freshness
-from lockstep.controller.core.recovery.round import InventoryRound, describe
+from lockstep.controller.core.recovery.round import InventoryRound, describe, is_loss
 from lockstep.controller.core.recovery.stored_results import StoredResults
 from lockstep.controller.core.recovery.suspension import Suspension
 from lockstep.controller.core.repair import checkpoints, retention, shortage
@@ -114,7 +114,7 @@ class Coordinator:
         self._edits: deque[tuple[Edit, Callable[[str, float], None]]] = deque()
         self._stalls = StallWatch()
         self._retrials = Retrials(membership)
-        self._stored_results = StoredResults(membership, context.term)
+        self._stored_results = StoredResults(membership, context.term, record)
         self._checked = -1  # The membership's changes, when the run's members were last found well.
         self._generation = self._new_generation(now)
         if record.phase.active:
@@ -152,8 +152,11 @@ class Coordinator:
         if nodes := nodes or self._stored_results.may_be_known_to(record):
             why = f"{few(nodes)} may know of later results, if the ledger is a backup"
             return f"{why}: start them, or `lockstep drain --give-up` those that are gone for good"
-        if record.published >= record.spec.steps - 1 or record.phase.stopped:
+        if record.published >= record.spec.steps - 1:
             return ""
+        if record.phase.stopped:
+            is_cancelled = record.phase is Phase.CANCELLED
+            return self.unsearched if is_cancelled and self.has_yet_to_search() else ""
         if record.published + 1 in record.pledged:
             return f"result {record.published + 1} was lost, and has yet to be computed again"
         return self.unsearched
@@ -165,6 +168,10 @@ class Coordinator:
         if not record.at_rest and freshness.of(record, self._context.term) is Freshness.STALE:
             return "the ledger was lost, and the run's latest results are still being looked for"
         return ""
+
+    def has_yet_to_search(self) -> bool:
+        """For a run that was stopped before a recovery had looked for a lost ledger's results."""
+        return bool(self.unsearched) and not (self.record.rivals or is_loss(self.unmended))
 
     def may_be_old(self) -> bool:
         """Whether a node may yet bring a later record."""
@@ -391,7 +398,10 @@ class Coordinator:
 
     def _preserve(self, record: RunRecord, now: float) -> RunRecord:
         mender = self._mender()
-        if (tended := mender.tend(record, now)) is not record:
+        # That search must know which keepers can have served results, so none is replaced before.
+        waits = self.has_yet_to_search()
+        tended = self.planner.amend(record) if waits else mender.tend(record, now)
+        if tended is not record:
             return tended
         if mender.is_due(record, now):
             return mender.begin(self._next_generation(record), now)
