@@ -6,7 +6,9 @@
 
 **Cause.** Partitions leave a draining node at a later step, and no step could be saved.
 
-**Fix.** A run recovers without a draining node whose disk is full, if the node holds some of its partitions and two other machines are in service.
+**Fix.** A run recovers without a draining node whose disk has been full for 20 s, if the node holds some of its partitions and two other machines are in service.
+
+**Tried first.** The recovery came at once. A test of moves then showed that a disk which is full for a few seconds cost a drain work that it would have kept.
 
 **Cost.** That drain repeats the steps that were not saved.
 

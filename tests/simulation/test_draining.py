@@ -131,7 +131,7 @@ def test_a_drain_frees_a_run_from_a_full_disk(fills_first):
         ask(story, host)
         story.run_until(lambda: host.name not in story.record.plan.crew)
     story.begin(faults.fill_disk, 1000, host, -1)
-    story.wait(3 * fills_first)
+    story.wait(25 * fills_first)
     drain(story, host)
     story.reach(19)
     assert story.record.totals.recoveries == 1
@@ -139,7 +139,7 @@ def test_a_drain_frees_a_run_from_a_full_disk(fills_first):
 
 def test_but_costs_no_recovery_if_the_copies_have_nowhere_to_go():
     story = Story(nodes=2, policy="auto", steps=20).reach(2)
-    story.begin(faults.fill_disk, 10, story.hosts[0], -1)
+    story.begin(faults.fill_disk, 30, story.hosts[0], -1)
     ask(story, story.hosts[0])
     story.finish()
     assert story.record.totals.recoveries == 0

@@ -21,6 +21,7 @@ _STRIKE_MEMORY_S = 30.0
 _RETURNS_KEPT = 2
 _DISK_STRIKES = 3
 _DISK_REST_S = 20.0  # A run on two machines waits for it, and has 30 s to go on after a heal.
+_FULL_PATIENCE_S = 20.0  # A write may only be waiting until older copies are deleted.
 _PROBE_EVERY_S = 0.5
 _ASIDE_SHARE = 3  # One in so many nodes. If more seem sick, the cause is not theirs.
 
@@ -47,6 +48,8 @@ class NodeState:
     probed: set[tuple[str, str]] = field(default_factory=set)  # Who has reached whom since then.
     may_swap: bool = False  # Nothing says that it is more to blame for the cut than that peer.
     resting_until: float = 0.0  # It is set aside because its disk keeps failing.
+    roomy_at: float = 0.0  # When it last had no write that waited for space.
+    stays_full: bool = False
     strikes: list[float] = field(default_factory=list)
     disk_strikes: list[float] = field(default_factory=list)
 
@@ -156,7 +159,7 @@ class Membership:
 
     def draining_while_full(self) -> list[str]:
         """Those whose copies have two other machines to go to."""
-        full = [n for n in sorted(self.draining) if n in self.up and self.up[n].report.disk.full]
+        full = [n for n in sorted(self.draining) if n in self.up and self.up[n].stays_full]
         return [name for name in full if name not in self.stores()]
 
     def barred(self, run: str, memory_bytes: int = 0) -> dict[str, Case]:
@@ -262,8 +265,9 @@ class Membership:
             node.late_s += (late_s - node.late_s) / 8
         node.reported_at = now
         self.heard(node, now)
-        if report.disk.full and not old.disk.full and node.member.name in self.draining:
-            self._stale = True
+        node.roomy_at = max(node.roomy_at, node.greeted_at) if report.disk.full else now
+        was_full, node.stays_full = node.stays_full, now - node.roomy_at > _FULL_PATIENCE_S
+        self._stale |= node.stays_full and not was_full and node.member.name in self.draining
         if report.is_leaving != old.is_leaving:
             self._changed(f"{node.member.name} {'is leaving' if report.is_leaving else 'stays'}")
         if report.disk_failing != old.disk_failing:
