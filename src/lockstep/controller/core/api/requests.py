@@ -98,6 +98,9 @@ class ClientApi:
             self._update(link, watcher, self._status(run, now))
         elif user.name != run.record.user and not user.admin:
             self._reply(link, Refused(f"run {request.run} belongs to {run.record.user}"))
+        elif isinstance(request, client.Prepare) and run.has_yet_to_search():
+            why = f"run {request.run} cannot be changed yet, since {run.unsearched}"
+            self._reply(link, NotNow(why, leads=True))  # It would replace a silent keeper.
         elif isinstance(request, client.Prepare | client.Submit) and not self._can_keep(
             run.record, now
         ):
@@ -244,9 +247,6 @@ class ClientApi:
                     record = structs.replace(record, confirmed_in=epoch)  # It cannot have run.
                 if record.phase.active:
                     return record
-                if run.has_yet_to_search():  # Which needs the keepers as they were.
-                    why = f"run {record.id} cannot be changed yet, since {run.unsearched}"
-                    return edits.NotYet(why)
                 refusing = request.refusing if isinstance(request, client.Prepare) else ()
                 return self._with_live_keepers(run, record, refusing)
             case client.Resume() if record.phase is Phase.CANCELLED:

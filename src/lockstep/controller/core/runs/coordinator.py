@@ -171,7 +171,9 @@ class Coordinator:
 
     def has_yet_to_search(self) -> bool:
         """For a run that was stopped before a recovery had looked for a lost ledger's results."""
-        return bool(self.unsearched) and not (self.record.rivals or is_loss(self.unmended))
+        record = self.record
+        is_searching = not (record.phase.active or record.rivals or is_loss(self.unmended))
+        return is_searching and bool(self.unsearched)
 
     def may_be_old(self) -> bool:
         """Whether a node may yet bring a later record."""
