@@ -15,5 +15,6 @@
 **Cost.** A new leader cannot tell a backup from an ordinary failover. So if a holder dies with the leader, and the run is cancelled before its stored results are published, `fetch` names that holder and fails until it is back or given up, or the run is resumed.
 
 **Left as it is.** `steer` of such a cancelled run is accepted for a step that a reader has seen. The run stops with two histories if the holder returns.
+By the code, a run that has failed shows no doubt in the seconds before the search, nor about results after the step in which it failed. Neither was tried.
 
 **Test.** `test_nor_after_a_cancel` in `tests/simulation/test_backups.py`.
