@@ -12,6 +12,7 @@ from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase
 from tests.client.programs import model
 from tests.client.test_fetching_truly import at_gate, cluster, shared, state
+from tests.waiting import eventually
 
 __all__ = ["cluster", "shared", "state"]
 
@@ -78,6 +79,7 @@ def test_a_repeat_alone_is_harmless(cluster, tmp_path, monkeypatch):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drain has no ticket")
 def test_a_repeated_drain_undoes_no_later_undo(cluster, monkeypatch):
+    eventually(lambda: [each.state for each in cluster.status().nodes] == ["up", "up"])
     leader, drain, undo = cluster._leader, ask.Drain("node-000"), ask.Drain("node-000", False)
     meanwhile(monkeypatch, ask.Drain, lambda: leader.call(undo), is_repeated=True)
     with contextlib.suppress(lockstep.LockstepError):
