@@ -12,6 +12,9 @@
 
 **Cost.** Whoever fetches compresses the text again, at gzip's level 1, which also makes the file larger than LAMMPS's.
 
-**Tests.** The last five in `tests/client/test_whole_files.py`.
+**Tests.** `test_a_gzip_file_has_one_member_however_it_was_joined` and those after it in `tests/client/test_whole_files.py`.
 
 **Still open.** If a step's files exceed their share of a result, a member is cut in two parts, and stays a member of its own. `test_and_joins_the_first` is expected to fail. The parts in `files/` are unchanged.
+An independent test of this fix found two more cases, which have the last two tests as expected failures. Neither was attempted.
+A `.zst` file has a frame for each step, and Lockstep has no library with which to merge them.
+A `.gz` file that an earlier release began keeps its members. To join it again needs all its parts, and a note that this was done, or a file with a cut member would be joined again in every step.

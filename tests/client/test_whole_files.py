@@ -191,3 +191,18 @@ def test_a_new_start_is_that_of_the_parts(tmp_path):
 def test_a_file_that_is_only_named_like_one_keeps_its_bytes(tmp_path):
     append(tmp_path, b"1:one", path="a.gz")
     assert append(tmp_path, b"two", path="a.gz", head=b"2".hex()).read_bytes() == b"2:onetwo"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its members stay")
+def test_a_gzip_file_that_an_earlier_release_began_gets_one_member(tmp_path):
+    with mock.patch("lockstep.output.gzip_file.extend", return_value=False):
+        append(tmp_path, gzip.compress(b"one"), path="a.gz")
+    assert first_member(append(tmp_path, gzip.compress(b"two"), path="a.gz")) == b"onetwo"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only gzip's members are merged")
+def test_a_zstandard_file_has_one_frame(tmp_path):
+    magic, start_of_three_bytes = b"\x28\xb5\x2f\xfd", b"\x20\x03\x19\0\0"
+    for text in (b"one", b"two"):
+        whole = append(tmp_path, magic + start_of_three_bytes + text, path="a.zst")
+    assert whole.read_bytes().count(magic) == 1
