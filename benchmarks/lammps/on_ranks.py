@@ -59,7 +59,9 @@ def run(script: Path, ranks: int, restarts: int = 4, **settings: Any) -> list[di
     """Also those of a run that fails. No LAMMPS may have run in this process, for ranks fork."""
     table = {"input": str(script), "ranks": ranks, "analysis": {"frame_every": 0}} | settings
     results: list[dict[str, Any]] = []
-    with mock.patch.object(inline_gang, "snapshots", lambda *given: _snapshots(*given, restarts)):
+    with mock.patch.object(
+        inline_gang, "snapshots", lambda *given: _snapshots(*given[:2], restarts)
+    ):
         try:
             results += lockstep.run_inline(build(table))
         except lockstep.LockstepError:

@@ -658,18 +658,22 @@ def test_a_wrapper_around_a_file_of_an_earlier_step_is_flushed(tmp_path):
     assert last["x"] == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ranks know only the program's steps")
-def test_ranks_come_to_their_end_when_a_result_ends_the_run(cluster, tmp_path):
+@pytest.mark.parametrize("where", ["cluster", "inline", "inline thread"])
+def test_ranks_come_to_their_end_when_a_result_ends_the_run(cluster, tmp_path, where):
     code = """
     def main(rank):
         for step in rank.steps():
-            step.save("x", 0)
-        (HERE / "ended").touch()
+            for partition in rank.partitions:
+                step.save("x", 0, partition=partition)
+        (HERE / "ended").write_text(str(step.number))
     def analyse(step):
         step.publish("run_ended", True)
     """
-    cluster.submit(gang(tmp_path, code, ranks=1, steps=10**6, mpi=False)).wait()
-    assert (tmp_path / "ended").exists()
+    ranks, options = (1, {"ranks_max": 1}) if "thread" in where else (3, {})
+    path = gang(tmp_path, code, ranks, steps=99, mpi=False, **options)
+    results = cluster.submit(path).results() if where == "cluster" else lockstep.run_inline(path)
+    assert len([*results]) == 5
+    assert (tmp_path / "ended").read_text() == "4"
 
 
 @pytest.mark.xfail(strict=True, raises=lockstep.ProgramError, reason="the search holds all objects")

@@ -175,7 +175,7 @@ class _Runner(context.Context):
         """A program that `is_loaded` as on a node also names its code as there."""
         self._program, self._is_loaded, self._symbols = program, is_loaded, symbols.Table()
         program.require_steerable(tables_from(steering, 0))
-        self._steering = steering
+        self._steering, self._steps = steering, program.steps
         self._board = shared_board(rank_count.inline(program) or 1)
         self._board.limit(memory_bytes())
         self._seat = WorkerHandle(self._board.seat(0))
@@ -189,15 +189,20 @@ class _Runner(context.Context):
         with contextlib.closing(self._snapshots()) as simulated:
             yield from self._results(simulated)
 
+    def _is_last(self, step: int) -> bool:
+        return step == self._steps - 1
+
     def _snapshots(self) -> Generator[Pieces, None, None]:
         if isinstance(gang := self._program.simulate, Gang):
             from lockstep.client import inline_gang, inline_rank  # They load a library.
 
             count = rank_count.inline(self._program)
             if gang.ranks_max and count == 1 and not gang.mpi:
-                yield from inline_rank.snapshots(self._program, self._board, self._seat)
+                yield from inline_rank.snapshots(
+                    self._program, self._board, self._seat, self._is_last
+                )
             else:
-                yield from inline_gang.snapshots(self._program, self._board)
+                yield from inline_gang.snapshots(self._program, self._board, self._is_last)
             return
         pieces: Pieces = {partition: {} for partition in range(self._program.partitions)}
         pieces = self._step(Side.SIMULATION, START, pieces, {})
@@ -216,9 +221,8 @@ class _Runner(context.Context):
             if self._is_loaded:
                 self._symbols = sealing.table_of(self._program)
         libraries = threadpoolctl.ThreadpoolController()
-        steps = self._program.steps
         for step in range(self._program.steps):
-            if step == steps:
+            if step == self._steps:
                 return
             with libraries.limit(limits=1), watch():
                 try:
@@ -233,7 +237,7 @@ class _Runner(context.Context):
             if failure := failure_in(result.line):
                 raise ProgramError(failure)
             if asks_to_end(result.line):
-                steps = min(steps, steps_if_ended_by(step))
+                self._steps = min(self._steps, steps_if_ended_by(step))
 
     def write_pieces(self, step: int, writer: snapshots.Writer) -> None:
         """Of a step that the last result could ask to keep."""

@@ -2,7 +2,7 @@
 
 import contextlib
 import secrets
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 
 from lockstep.board import Board
 from lockstep.client import rank_count
@@ -15,7 +15,9 @@ from lockstep.worker.gang.launcher import Launcher
 from lockstep.worker.gang.pmix import Pmix
 
 
-def snapshots(program: Program, board: Board) -> Generator[dict[int, Piece], None, None]:
+def snapshots(
+    program: Program, board: Board, is_last: Callable[[int], bool]
+) -> Generator[dict[int, Piece], None, None]:
     """Each step's pieces. The board has a row for each rank."""
     name, ranks = secrets.token_hex(8), [*range(rank_count.inline(program))]
     states: list[Piece] = [{}] * program.partitions
@@ -28,6 +30,7 @@ def snapshots(program: Program, board: Board) -> Generator[dict[int, Piece], Non
         launcher = Launcher(lambda: program, attach, turn, bytes)
         stack.callback(launcher.close)
         for turn.step in range(-1, program.steps):
+            turn.is_last = is_last(turn.step)
             if isinstance(reply := launcher.turn(turn), work.Raised):
                 raise ProgramError(f"the gang failed in step {max(turn.step, 0)}:\n{reply.error}")
             turn.all_are_idle = all(each.is_idle for each in reply.reports)

@@ -24,7 +24,7 @@ class _Over(BaseException):
 
 
 def snapshots(
-    program: Program, board: Board, seat: WorkerHandle
+    program: Program, board: Board, seat: WorkerHandle, is_last: Callable[[int], bool]
 ) -> Generator[dict[int, Piece], None, None]:
     """Each step's pieces. The rank and the caller never run at once."""
     with contextlib.ExitStack() as stack:
@@ -33,6 +33,7 @@ def snapshots(
         threading.Thread(target=rank.run, name="rank 0", daemon=True).start()
         try:
             for step in range(-1, program.steps):
+                rank.is_last = step >= 0 and is_last(step)
                 rank.orders.put(True)
                 if isinstance(made := rank.made.get(), BaseException):
                     made.add_note(f"in the gang's step {max(step, 0)}")
@@ -56,7 +57,7 @@ class _RankThread(Rank):
         self._board = board  # It must stay mapped while an interrupted run's step goes on.
         self._step: RankStep | None = None
         self._saved: dict[int, Piece] = {}
-        self._ended = 0
+        self._ended, self.is_last = 0, False
 
     def run(self) -> None:
         gang = self._program.simulate
@@ -84,7 +85,7 @@ class _RankThread(Rank):
     def begin_step(self) -> RankStep | None:
         if self._step is not None:
             raise ProgramError(f"step {self._step.number} has not ended: call end_step() first")
-        if self._ended == self._program.steps:
+        if self.is_last or self._ended == self._program.steps:
             return None
         self.made.put(self._saved)
         self._saved = {each: {} for each in self.partitions}

@@ -75,6 +75,7 @@ class Turn(Message):
     all_are_idle: bool = False
     is_retry: bool = True
     is_probed: bool = False
+    is_last: bool = False  # Of the run, which a result may have ended early.
 
 
 class Fenced(Message):

@@ -370,6 +370,7 @@ class Launcher:
                         all_are_idle=turn.all_are_idle,
                         is_probed=turn.is_probed,
                         is_retry=turn.is_retry,
+                        is_last=turn.is_last,
                     )
                 )
         except ConnectionError:

@@ -41,6 +41,7 @@ class Begin(Struct, array_like=True):
     all_are_idle: bool
     is_retry: bool
     is_probed: bool
+    is_last: bool
 
 
 class Parked(Struct, tag=True, array_like=True):
@@ -224,6 +225,8 @@ class RankProcess(Rank):
             return None
         self._files.flush()
         begin = self._park()
+        if begin.is_last:
+            self._steps_left = 1
         self.all_are_idle, self.is_retry = begin.all_are_idle, begin.is_retry
         self._probe_due = begin.step if begin.is_probed else None
         self._heap.begin(WorkerHandle(begin.seat))

@@ -335,6 +335,7 @@ class Gang:
         launch = self._launch(stint, order) if order.is_launch else None
         turn = work.Turn(name, order.step, order.wants_state, order.is_replay, launch)
         turn.all_are_idle = not (figures.trial_has_work if order.is_trial else figures.has_work)
+        turn.is_last = order.is_new and order.step == self.record.spec.steps - 1
         turn.is_retry = order.is_replay or order.step in self.failed_steps
         end = self.record.spec.steps if order.is_new else stint.step
         if not {*stint.layout.nodes} <= {*self.record.plan.placement(stint.step + 1).nodes}:
