@@ -5,7 +5,6 @@ A table of them has a row for each, with its id and position.
 """
 
 import itertools
-import math
 
 import numpy as np
 
@@ -16,8 +15,8 @@ NOBODY = np.empty((0, 4))
 _WITNESSES = 128
 _SCATTER = np.uint64(0x9E3779B97F4A7C15)  # Spreads consecutive ids evenly.
 _SHEAR_MAX, _LAPS_MAX = 0.5, 8  # In one step.
-_LEAD = 0.5  # Of one box's agreement over another's, which settles it.
-_BY_CHANCE = 4  # Standard deviations. Few atoms need that lead too.
+_KEPT, _LOST = 0.95, 0.5  # Agreements. Slip by one side, on up to five planes, stays between.
+_WITNESSES_MIN = 16  # Fewer could agree by chance.
 
 Witnesses = tuple[Array, Array]
 """Those of the step before, and of this one."""
@@ -43,7 +42,7 @@ def unflipped(now: Prism, then: Prism, periodic: tuple[bool, ...], seen: Witness
     """
     nearest = _nearest(now, then, periodic)
     ids, earlier, later = np.intersect1d(seen[0][:, 0], seen[1][:, 0], return_indices=True)
-    if not len(ids) or np.allclose(_leans(nearest), _leans(then)):
+    if len(ids) < _WITNESSES_MIN or np.allclose(_leans(nearest), _leans(then)):
         return nearest
     was = _shares(then, seen[0][earlier, 1:])
 
@@ -52,9 +51,10 @@ def unflipped(now: Prism, then: Prism, periodic: tuple[bool, ...], seen: Witness
         moves = (_shares(box, seen[1][later, 1:]) - was)[:, np.flatnonzero(periodic)]
         return float(np.abs(np.exp(2j * np.pi * moves).mean(axis=0))[:2].min(initial=1))
 
+    if agreement(nearest) > _LOST:
+        return nearest
     best = max(_equals(nearest, periodic), key=agreement)
-    lead = max(_LEAD, _BY_CHANCE / math.sqrt(len(ids)))
-    return best if agreement(best) > agreement(nearest) + lead else nearest
+    return best if agreement(best) > _KEPT else nearest
 
 
 def _nearest(now: Prism, then: Prism, periodic: tuple[bool, ...]) -> Prism:
