@@ -17,8 +17,10 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A checkpoint and a batch job succeeded without a kept snapshot](checkpoint-succeeds-without-kept-snapshots.md)
 - [A run from a checkpoint lost a confirmed change, or kept one that its file lacked](checkpoint-went-on-with-other-steering.md)
 - [`submit --from` ran another user's code in the operator's command](checkpoints-program-ran-in-the-command.md)
+- [A `clear` removed the frames of a dump](clear-removes-a-dumps-frames.md)
 - [A `Cluster` from a relative access file broke after `os.chdir`](client-broke-after-chdir.md)
 - [A client's upload never got a new session key](client-keeps-session-key.md)
+- [A closed terminal killed a local run](closed-terminal-kills-a-local-run.md)
 - [Commands that copy results ended with 0 over steps in doubt](commands-ended-with-0-over-steps-in-doubt.md)
 - [A copy of an output folder overwrote the original's frames](copied-folder-overwrites-linked-frames.md)
 - [Copies of a folder shared the nodes' data](copied-folder-shares-data.md)
@@ -29,7 +31,9 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [One damaged line hid half of the results](damaged-line.md)
 - [A file that was deleted from `whole/` came back only with its next part](deleted-whole-file-stays-away.md)
 - [`submit --from --out` dropped a later change, and deleted its record](earlier-checkpoint-erased-steering.md)
+- [An edit was misplaced in a script that had jumped to its last line](edit-before-a-final-label.md)
 - [An emptied sweep kept its old runs for good](emptied-sweep-kept-its-runs.md)
+- [A dump's run that a result had ended could not go on](ended-dump-cannot-go-on.md)
 - [A run that had asked to end accepted changed code](ended-run-accepted-changed-code.md)
 - [`status` and `logs` failed for the members of a sweep that had ended](ended-sweep-had-no-status-or-logs.md)
 - [An existing state folder stayed readable](existing-state-folder-stays-readable.md)
@@ -40,6 +44,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`fetch RUN A --out B` ignored B](fetch-ignored-its-second-folder.md)
 - [`fetch` said finished with steps missing](fetch-says-finished-but-lacks-steps.md)
 - [`run --steering` exited with 0 on a folder that was steered otherwise](finished-run-ignored-steering.md)
+- [The flush missed a rank's frozen files, and late wrappers](flush-misses-frozen-and-wrapped-files.md)
 - [A folder that took a removed file's name was missing from whole/](folder-in-place-of-a-file.md)
 - [The advised repair stranded a folder that two runs had filled](folder-of-two-runs-cannot-be-repaired.md)
 - [A folder's page stayed on a run that was gone](folder-stuck-on-old-run.md)
@@ -52,7 +57,9 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Further values of a sweep could come from another program](further-values-mixed-two-programs.md)
 - [A gap could not be filled once a run from a checkpoint had continued the folder](gap-stayed-after-a-checkpoint.md)
 - [A gap withheld the last snapshot](gap-withholds-last-snapshot.md)
+- [A rank's helper could act between its rank's kill and its own](helper-acts-between-two-kills.md)
 - [An interrupted order could arrive after the next one](interrupted-order-could-arrive-late.md)
+- [The order of a killed command arrived after a later one](killed-cancel-undid-a-resume.md)
 - [A killed sweep went on with its old code](killed-sweep-ran-its-old-code.md)
 - [Members that were listed but had not begun ran another program](listed-members-ran-another-program.md)
 - [`logs`, `trace` and `costs` ignored a folder's access file](logs-ignore-the-folders-access-file.md)
@@ -67,11 +74,13 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`movie` took hidden files for frames](movie-counts-hidden-files.md)
 - [`movie` lost 16-bit and transparent frames](movie-loses-16-bit-and-alpha.md)
 - [A run whose name ends in a date was not found by it](name-with-a-date-was-not-found.md)
+- [A script's neighbour distance was that of its unrelaxed atoms](neighbour-distance-of-unrelaxed-atoms.md)
 - [A new run kept the old run's snapshot](new-run-keeps-old-snapshot.md)
 - [`checkpoint --no-pause` lost its step](no-pause-checkpoint-loses-its-step.md)
 - [Odd file names gave tracebacks](odd-file-names-give-tracebacks.md)
 - [The follower of a moved folder wrote into another](old-follower-overwrites-new-folder.md)
 - [An old member's missing input held back further values](old-member-held-back-further-values.md)
+- [OVITO read only the start of a compressed dump in whole/](ovito-read-only-the-start-of-a-gz-dump.md)
 - [`run` deleted a user's own `steering.json`](own-steering-file-was-deleted.md)
 - [A file in whole/ had another file's contents](parts-joined-by-name.md)
 - [The Python client raised `OSError`](python-client-raises-oserror.md)
@@ -81,16 +90,23 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A refused steering file left its first changes in the run](refused-steering-stayed-in-the-run.md)
 - [A `submit` that was refused for its folder left a run going](refused-submit-leaves-a-run.md)
 - [Repairing a folder wrote steps twice into whole/](repair-doubles-whole-files.md)
+- [A repeated resume undid a later cancel](repeated-resume-undid-a-cancel.md)
+- [A resume brought back the program or policy that another had replaced](resume-brought-back-an-older-program.md)
 - [A resume changed steps that were already saved](resume-changes-steps-already-saved.md)
 - [A resume ignored that an input had been made executable](resume-ignored-chmod-of-an-input.md)
 - [A resumed member got the default parameters](resumed-member-got-default-parameters.md)
 - [Steps that were computed again took the user's files in whole/ with them](rewind-moved-the-users-files-in-whole.md)
+- [Rot in the name of a plan brought back the plan before it](rot-brought-back-an-older-plan.md)
 - [`run` in a sweep's folder deleted the saved steps of all members](run-erased-a-sweeps-saved-steps.md)
 - [`lockstep run` called a folder with a gap complete](run-exits-0-with-a-gap.md)
 - [`run.json` credited steps to the wrong version](run-json-credits-wrong-version.md)
+- [A run that had once been shorter ended early](run-that-was-once-shorter-ends-early.md)
 - [`run` took over a Slurm job's folder that had no result yet](run-took-over-a-jobs-folder.md)
 - [A second change kept parts of the first](second-steer-kept-the-first-selection.md)
+- [A seed of the simulation played differently on another number of CPUs](seeds-followed-the-number-of-cpus.md)
+- [A small shear of a tall box counts as a flip](shear-of-a-tall-box-counts-as-a-flip.md)
 - [`shell` and folders](shell-and-folders.md)
+- [The simulation's owner made a second run under the same id](simulated-owner-submitted-a-run-twice.md)
 - [A Slurm job dropped the steps that a gang had saved before its first result](slurm-dropped-a-gangs-first-saved-steps.md)
 - [A snapshot could run code in `export`, `render` or a branch](snapshot-runs-code.md)
 - [A status blamed a run that held no core](status-blames-a-suspended-run.md)
@@ -105,7 +121,12 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A sweep over variants of a module was taken for an edit](sweep-of-variants-was-taken-for-an-edit.md)
 - [A sweep took further values from a factory with other bound arguments](sweep-took-a-factorys-other-arguments.md)
 - [A parameter named `step` was missing from `sweep.csv`](swept-step-had-no-column.md)
+- [More tests counted on a quiet machine](tests-counted-on-a-quiet-machine.md)
+- [Tests of ledgers, slow links and late hosts failed on a slow machine](tests-judge-a-slow-machine.md)
+- [The tests of the status's verdicts judged the machine's speed](tests-judged-speed.md)
+- [A run waits for a dead machine, although its third machine has just returned](third-machine-returns-too-late-to-vote.md)
 - [Two runs whose `frames/` led to one place overwrote each other](two-folders-share-linked-frames.md)
+- [After any give-up, an unconfirmed stop can halt a run that was resumed since](unconfirmed-stop-halts-a-resumed-run.md)
 - [A request that could not be sent blamed the cluster](unsendable-request-blames-the-cluster.md)
 - [A script's run failed in silence](unwatched-run-fails-in-silence.md)
 - [`verify` ignored the snapshot of a stop](verify-ignores-stopped-snapshot.md)
@@ -162,6 +183,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Behind a firewall with the documented ports, `md` hung in step 0](md-behind-a-firewall.md)
 - [A gang with `replay=True` repeated saved steps when it moved](move-replays-saved-steps.md)
 - [`MPI_Comm_create_from_group` hung with Open MPI, and `MPI_Publish_name` crashed](mpi-calls-that-hung.md)
+- [A node that has just joined a gang gets no rank in time after a brief cut](newcomer-waits-for-ranks-after-a-brief-cut.md)
 - [Intel MPI's sums changed after a fault, and MPICH 3.3 crashed](other-mpi-libraries.md)
 - [With its own name as 127.0.1.1, a host failed `md` and hung scripts](own-name-on-loopback.md)
 - [A site that gave MPICH or Intel MPI a range of ports was refused](port-ranges-of-mpich-were-ignored.md)
@@ -169,6 +191,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [What a rank had written to an open file was lost](ranks-files-were-never-flushed.md)
 - [Ranks on two builds of LAMMPS hung](ranks-on-two-builds.md)
 - [`render` failed for a whole sweep, and reordered a gang's dump](render-of-sweeps-and-gangs.md)
+- [A result's `run_ended` skipped what follows the ranks' loop](run-ended-skips-the-ranks-end.md)
 - [A gang's saved step had no state, and the run could not go on](saved-step-without-a-state.md)
 - [The check's import of a module repeats what compiled code writes](second-import-repeats-compiled-writes.md)
 - [A seed at the top of a gang's file was dropped](seed-at-the-top-was-dropped-in-ranks.md)
@@ -477,7 +500,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A healed node missed a step while it loaded the program again](healed-node-misses-step-while-loading.md)
 - [A healed node got no work from a run with one wide task](healed-node-of-one-partition-run-waits.md)
 - [A healed node's wait left no time for a gang's launch and replay](healed-node-waited-for-a-launch-or-replay.md)
-- [A healed node that a gang shares with another run gets no rank](healed-shared-node-gets-no-rank.md)
+- [A healed node that a gang shares with another run got no rank](healed-shared-node-gets-no-rank.md)
 - [A wide task that hangs once holds its run up for good](hung-wide-task-holds-a-run.md)
 - [A link was closed as idle with bytes still unsent](idle-link-drops-unsent-bytes.md)
 - [Kills on the only machine with cores failed the run](kills-on-the-only-machine-failed-a-run.md)
@@ -489,6 +512,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Dying workers on the only machine that was up failed the run](lone-machine-failed-a-run.md)
 - [Results that readers had seen were taken back](lone-machine-takes-results-back.md)
 - [No cluster took a checkpoint with very many blocks](long-manifest-refuses-a-checkpoint.md)
+- [With long tasks in both programs, a heal's first result can be late](long-simulation-and-analysis-miss-a-heal.md)
 - [A run whose program was lost waited without saying why](lost-program-hangs.md)
 - [Hundreds of stopped runs jammed the leader, and were left out of its list](many-stopped-runs-jam-the-leader.md)
 - [When more nodes returned than a gang has ranks, some never simulated](more-nodes-returned-than-ranks.md)
@@ -586,6 +610,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A batch job called a folder complete that lacked the last snapshot](job-complete-without-last-snapshot.md)
 - [A job for another program went on from the folder's checkpoint](job-continues-another-program.md)
 - [After a requeue, a job kept fewer snapshots than a result asked for](job-drops-requested-snapshots.md)
+- [A Slurm job erased the steps of a run that was resumed after its last checkpoint](job-erased-a-resumed-runs-steps.md)
 - [A job deleted all that its tasks had printed](job-erases-what-tasks-print.md)
 - [A requeued job went past a result that fails the run](job-goes-past-a-failing-result.md)
 - [A run that failed in a Slurm job left no last snapshot](job-leaves-no-snapshot-of-its-stop.md)
@@ -616,6 +641,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A takeover gave up on steps of a few minutes](slurm-takeover-gives-up-on-long-steps.md)
 - [A takeover went past missing results](slurm-takeover-leaves-gaps.md)
 - [`status` failed for the folder of a Slurm job that had ended](status-of-ended-job.md)
+- [A steer by id was lost as a Slurm job ended](steer-was-lost-as-a-job-ended.md)
 - [Three tests could fail by chance](tests-race-with-processes.md)
 - [Variables for a user's own `srun` stopped a job](users-srun-variables-stop-a-job.md)
 
@@ -717,9 +743,11 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 - [A backup of the ledger called a run finished that a resume had extended](backup-calls-extended-run-finished.md)
 - [A cancel during the upload was undone](cancel-during-upload-is-undone.md)
+- [A cancel after the loss of the ledger forgot results that readers had seen](cancel-forgot-a-lost-ledgers-results.md)
 - [Lockstep dropped the history of other programs' keys in an existing etcd](compaction-dropped-others-history.md)
 - [The controller grew with each deleted run](controller-keeps-deleted-runs.md)
 - [Clocks choose between a drain and its undoing](dates-ranked-two-drains.md)
+- [The drain of a node with a full disk never ended](drain-of-a-full-disk-never-ended.md)
 - [`stop --erase` left every run in an existing etcd](erase-leaves-runs-in-existing-etcd.md)
 - [No new leader could load a large ledger](etcd-large-ledger-never-loads.md)
 - [Two living control hosts could wait for each other for good](etcd-rejoin-strands-the-ledger.md)

@@ -175,7 +175,7 @@ def test_a_file_that_was_not_kept_is_never_taken_for_missing(tmp_path):
 
 def test_a_file_that_appears_beside_a_passing_one_stays(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    with (files := Files(0, {}, tmp_path / "potentials")).passing():
+    with (files := Files(0, {}, tmp_path / "potentials")).passing("a"):
         Path("a.gz").touch()  # As by a gzip that LAMMPS has started before.
     assert files.names() == ["a.gz"]
 
