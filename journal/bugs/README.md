@@ -17,7 +17,6 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A checkpoint and a batch job succeeded without a kept snapshot](checkpoint-succeeds-without-kept-snapshots.md)
 - [A run from a checkpoint lost a confirmed change, or kept one that its file lacked](checkpoint-went-on-with-other-steering.md)
 - [`submit --from` ran another user's code in the operator's command](checkpoints-program-ran-in-the-command.md)
-- [A `clear` removed the frames of a dump](clear-removes-a-dumps-frames.md)
 - [A `Cluster` from a relative access file broke after `os.chdir`](client-broke-after-chdir.md)
 - [A client's upload never got a new session key](client-keeps-session-key.md)
 - [A closed terminal killed a local run](closed-terminal-kills-a-local-run.md)
@@ -31,9 +30,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [One damaged line hid half of the results](damaged-line.md)
 - [A file that was deleted from `whole/` came back only with its next part](deleted-whole-file-stays-away.md)
 - [`submit --from --out` dropped a later change, and deleted its record](earlier-checkpoint-erased-steering.md)
-- [An edit was misplaced in a script that had jumped to its last line](edit-before-a-final-label.md)
 - [An emptied sweep kept its old runs for good](emptied-sweep-kept-its-runs.md)
-- [A dump's run that a result had ended could not go on](ended-dump-cannot-go-on.md)
 - [A run that had asked to end accepted changed code](ended-run-accepted-changed-code.md)
 - [`status` and `logs` failed for the members of a sweep that had ended](ended-sweep-had-no-status-or-logs.md)
 - [An existing state folder stayed readable](existing-state-folder-stays-readable.md)
@@ -44,7 +41,6 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`fetch RUN A --out B` ignored B](fetch-ignored-its-second-folder.md)
 - [`fetch` said finished with steps missing](fetch-says-finished-but-lacks-steps.md)
 - [`run --steering` exited with 0 on a folder that was steered otherwise](finished-run-ignored-steering.md)
-- [The flush missed a rank's frozen files, and late wrappers](flush-misses-frozen-and-wrapped-files.md)
 - [A folder that took a removed file's name was missing from whole/](folder-in-place-of-a-file.md)
 - [The advised repair stranded a folder that two runs had filled](folder-of-two-runs-cannot-be-repaired.md)
 - [A folder's page stayed on a run that was gone](folder-stuck-on-old-run.md)
@@ -57,9 +53,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Further values of a sweep could come from another program](further-values-mixed-two-programs.md)
 - [A gap could not be filled once a run from a checkpoint had continued the folder](gap-stayed-after-a-checkpoint.md)
 - [A gap withheld the last snapshot](gap-withholds-last-snapshot.md)
-- [A rank's helper could act between its rank's kill and its own](helper-acts-between-two-kills.md)
 - [An interrupted order could arrive after the next one](interrupted-order-could-arrive-late.md)
-- [The order of a killed command arrived after a later one](killed-cancel-undid-a-resume.md)
 - [A killed sweep went on with its old code](killed-sweep-ran-its-old-code.md)
 - [Members that were listed but had not begun ran another program](listed-members-ran-another-program.md)
 - [`logs`, `trace` and `costs` ignored a folder's access file](logs-ignore-the-folders-access-file.md)
@@ -74,7 +68,6 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`movie` took hidden files for frames](movie-counts-hidden-files.md)
 - [`movie` lost 16-bit and transparent frames](movie-loses-16-bit-and-alpha.md)
 - [A run whose name ends in a date was not found by it](name-with-a-date-was-not-found.md)
-- [A script's neighbour distance was that of its unrelaxed atoms](neighbour-distance-of-unrelaxed-atoms.md)
 - [A new run kept the old run's snapshot](new-run-keeps-old-snapshot.md)
 - [`checkpoint --no-pause` lost its step](no-pause-checkpoint-loses-its-step.md)
 - [Odd file names gave tracebacks](odd-file-names-give-tracebacks.md)
@@ -90,23 +83,16 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A refused steering file left its first changes in the run](refused-steering-stayed-in-the-run.md)
 - [A `submit` that was refused for its folder left a run going](refused-submit-leaves-a-run.md)
 - [Repairing a folder wrote steps twice into whole/](repair-doubles-whole-files.md)
-- [A repeated resume undid a later cancel](repeated-resume-undid-a-cancel.md)
-- [A resume brought back the program or policy that another had replaced](resume-brought-back-an-older-program.md)
 - [A resume changed steps that were already saved](resume-changes-steps-already-saved.md)
 - [A resume ignored that an input had been made executable](resume-ignored-chmod-of-an-input.md)
 - [A resumed member got the default parameters](resumed-member-got-default-parameters.md)
 - [Steps that were computed again took the user's files in whole/ with them](rewind-moved-the-users-files-in-whole.md)
-- [Rot in the name of a plan brought back the plan before it](rot-brought-back-an-older-plan.md)
 - [`run` in a sweep's folder deleted the saved steps of all members](run-erased-a-sweeps-saved-steps.md)
 - [`lockstep run` called a folder with a gap complete](run-exits-0-with-a-gap.md)
 - [`run.json` credited steps to the wrong version](run-json-credits-wrong-version.md)
-- [A run that had once been shorter ended early](run-that-was-once-shorter-ends-early.md)
 - [`run` took over a Slurm job's folder that had no result yet](run-took-over-a-jobs-folder.md)
 - [A second change kept parts of the first](second-steer-kept-the-first-selection.md)
-- [A seed of the simulation played differently on another number of CPUs](seeds-followed-the-number-of-cpus.md)
-- [A small shear of a tall box counts as a flip](shear-of-a-tall-box-counts-as-a-flip.md)
 - [`shell` and folders](shell-and-folders.md)
-- [The simulation's owner made a second run under the same id](simulated-owner-submitted-a-run-twice.md)
 - [A Slurm job dropped the steps that a gang had saved before its first result](slurm-dropped-a-gangs-first-saved-steps.md)
 - [A snapshot could run code in `export`, `render` or a branch](snapshot-runs-code.md)
 - [A status blamed a run that held no core](status-blames-a-suspended-run.md)
@@ -121,12 +107,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A sweep over variants of a module was taken for an edit](sweep-of-variants-was-taken-for-an-edit.md)
 - [A sweep took further values from a factory with other bound arguments](sweep-took-a-factorys-other-arguments.md)
 - [A parameter named `step` was missing from `sweep.csv`](swept-step-had-no-column.md)
-- [More tests counted on a quiet machine](tests-counted-on-a-quiet-machine.md)
-- [Tests of ledgers, slow links and late hosts failed on a slow machine](tests-judge-a-slow-machine.md)
-- [The tests of the status's verdicts judged the machine's speed](tests-judged-speed.md)
-- [A run waits for a dead machine, although its third machine has just returned](third-machine-returns-too-late-to-vote.md)
 - [Two runs whose `frames/` led to one place overwrote each other](two-folders-share-linked-frames.md)
-- [After any give-up, an unconfirmed stop can halt a run that was resumed since](unconfirmed-stop-halts-a-resumed-run.md)
 - [A request that could not be sent blamed the cluster](unsendable-request-blames-the-cluster.md)
 - [A script's run failed in silence](unwatched-run-fails-in-silence.md)
 - [`verify` ignored the snapshot of a stop](verify-ignores-stopped-snapshot.md)
@@ -138,6 +119,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A dump in `real` units was read as `metal`](dump-units-are-not-compared.md)
 - [`eam` ignored a file's `UNITS`](eam-ignores-the-files-units.md)
 - [A reference without atoms gave -1 vacancies](empty-reference-gives-minus-one-vacancy.md)
+- [A dump's run that a result had ended could not go on](ended-dump-cannot-go-on.md)
 - [`export` dropped the coefficients under a mixing rule](export-drops-coefficients-with-mix.md)
 - [`export` dropped a data file's pair coefficients](export-drops-pair-coefficients.md)
 - [LAMMPS could not read the export of a script with an `s` face](export-of-shrink-wrapped-script-unreadable.md)
@@ -170,11 +152,13 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Debian's MPICH could not cross hosts, and then hung in `MPI_Finalize`](debians-mpich.md)
 - [Files in a rank's working folder were hidden, and then deleted](files-of-ranks-vanish.md)
 - [The first fix for ranks' files broke four sound programs, and missed five losses](first-fix-of-ranks-files.md)
+- [The flush missed a rank's frozen files, and late wrappers](flush-misses-frozen-and-wrapped-files.md)
 - [Later ranks found the folders and links of steps that were not saved](folders-and-links-had-no-step.md)
 - [Fortran's `lockstep_get(name, x)` copied nothing](fortran-get-without-room.md)
 - [Ranks that started again had forgotten that they had left, or were idle](gang-forgets-that-it-has-ended.md)
 - [A gang with steps of 26 s published nothing for 90 s](gang-starved-its-analysis-on-one-core.md)
 - [A gang waited for ever, or failed, after a reset of MPI's connections](gang-waits-after-a-reset.md)
+- [A rank's helper could act between its rank's kill and its own](helper-acts-between-two-kills.md)
 - [An independent gang with MPI hung if it had more ranks than cores](independent-ranks-hang-in-mpi.md)
 - [An inline run failed while its last rank was still at work](inline-rank-at-work-is-taken-for-waiting.md)
 - [A rank's exit was blamed on the network, or on other ranks](innocent-ranks-are-blamed.md)
@@ -218,6 +202,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A bath heated the atoms that its group had only later](bath-on-later-group.md)
 - [Charges that were set between runs were written as zero](charge-set-between-runs.md)
 - [A valid script with `fix ave/chunk` was refused](chunk-averages-refused.md)
+- [A `clear` removed the frames of a dump](clear-removes-a-dumps-frames.md)
 - [A YAML average lacked its closing line, or had it twice](closing-line-after-an-undone-step.md)
 - [A step published the thermo columns of an earlier timestep](columns-of-another-timestep.md)
 - [A compressed dump was now and then deleted](compressed-dump-is-deleted.md)
@@ -230,6 +215,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A dump that LAMMPS wrote on the way forgot `thermo_modify`](dump-by-lammps-lacks-thermo-modify.md)
 - [Names of dump files pushed results out of values.csv](dump-names-fill-the-table.md)
 - [A dump of a selection can outgrow the result (open)](dump-outgrows-the-result.md)
+- [An edit was misplaced in a script that had jumped to its last line](edit-before-a-final-label.md)
 - [A file that a script emptied kept its old contents](emptied-file-keeps-old-contents.md)
 - [A spread script that a result had ended could not go on](ended-spread-script-cannot-go-on.md)
 - [Our `compute pe/atom` crashed a hybrid with `smd/tlsph`](energies-crash-a-hybrid-of-smd.md)
@@ -267,6 +253,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [On one node, `msd` counted from the end of step 0](msd-origin-on-one-node.md)
 - [`msd` began again when it was switched on at a resume](msd-restarts-after-a-resume.md)
 - [A script's `msd` began again after `delete_atoms` in a tilted box](msd-restarts-after-a-tilt.md)
+- [A script's neighbour distance was that of its unrelaxed atoms](neighbour-distance-of-unrelaxed-atoms.md)
 - [A file whose name had a number in `%E` did not travel](number-with-a-capital-e.md)
 - [With Open MPI, each start of LAMMPS left a file in shared memory](open-mpi-leaves-segments.md)
 - [`msd` jumped in a branch that opened a face](opened-branch-msd-jumps.md)
@@ -289,6 +276,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [An `&` within triple quotes joined nothing](rows-in-triple-quotes.md)
 - [An energy that was taken after `run 0` ignored `thermo_modify norm`](run-0-then-energy.md)
 - [A result that was taken after `run 0` came from before it](run-0-then-force.md)
+- [A run that had once been shorter ended early](run-that-was-once-shorter-ends-early.md)
 - [A one-node script's analysis used other masses than LAMMPS](script-analysis-uses-first-masses.md)
 - [With Open MPI, a script's start hung after an inline gang](script-hangs-after-an-inline-gang.md)
 - [A script's `msd` jumped where no atom moved](script-msd-jumps.md)
@@ -722,9 +710,14 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Tests and measurements
 
+- [A seed of the simulation played differently on another number of CPUs](seeds-followed-the-number-of-cpus.md)
+- [The simulation's owner made a second run under the same id](simulated-owner-submitted-a-run-twice.md)
 - [The simulation expected a healed node to work for a run that was bound to fail](test-awaited-work-for-a-doomed-run.md)
 - [A test counted on three voters in every probe](test-counted-on-three-voters.md)
 - [A test raced with TCP's acknowledgement](test-raced-with-an-acknowledgement.md)
+- [More tests counted on a quiet machine](tests-counted-on-a-quiet-machine.md)
+- [Tests of ledgers, slow links and late hosts failed on a slow machine](tests-judge-a-slow-machine.md)
+- [The tests of the status's verdicts judged the machine's speed](tests-judged-speed.md)
 - [Two tests could be given the same ports](tests-share-ports.md)
 - [Unequal collective calls in `simulate` paired up wrongly](unequal-collectives-in-simulate.md)
 
@@ -757,9 +750,11 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A node accepted a grant of a replaced ledger's leader](grant-of-a-replaced-ledger.md)
 - [`cluster host stop` waited until the runs' rest was over](host-stop-outlasts-the-rest.md)
 - [Ctrl-C on `checkpoint` left a cancelled run running](interrupted-checkpoint-restarted-a-cancelled-run.md)
+- [The order of a killed command arrived after a later one](killed-cancel-undid-a-resume.md)
 - [After the loss of the ledger, `fetch` went past results on silent nodes](lost-ledger-forgets-silent-homes.md)
 - [A drain after a restore lost to an older order](older-drain-order-wins.md)
 - [A pause during the upload was confirmed and ignored](pause-during-upload-is-ignored.md)
+- [A repeated resume undid a later cancel](repeated-resume-undid-a-cancel.md)
 - [A restored ledger repeated a stop from before its backup](restore-repeats-an-old-stop.md)
 - [A restored ledger took orders before it had heard any node](restored-ledger-answers-before-nodes.md)
 - [A restored ledger let a running run be deleted](restored-ledger-deletes-a-running-run.md)
@@ -768,11 +763,13 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A restored ledger undid a cancel and a resume](restored-ledger-overrides-later-orders.md)
 - [A plain `resume` on a restored ledger brought back the old program](restored-resume-undoes-a-queued-change.md)
 - [The dashboard took results back while no controller led](results-go-back.md)
+- [A resume brought back the program or policy that another had replaced](resume-brought-back-an-older-program.md)
 - [`resume` could leave a run stopped](resume-leaves-run-stopped.md)
 - [A resume could succeed and leave its run to pause](resume-met-an-older-pause.md)
 - [A run was resumed without its program](resume-of-a-killed-upload.md)
 - [A node's retry wrote an old term over a newer one](retried-term-replaces-a-newer-one.md)
 - [A machine that returned brought back a drain that had been undone](returned-machine-brought-back-a-drain.md)
+- [Rot in the name of a plan brought back the plan before it](rot-brought-back-an-older-plan.md)
 - [One rotten bit in a local ledger's header stopped each start](rot-in-the-ledgers-format-stopped-each-start.md)
 - [Rot in the name of a ledger key went unnoticed](rotten-key-hides-a-plan.md)
 - [A bit that rotted in the ledger was believed](rotten-ledger-was-believed.md)
@@ -780,6 +777,8 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [After a restore, a later steer hid a confirmed one](steer-hidden-by-a-later-one.md)
 - [A steered run failed when given-up machines returned, and asked for nodes that were up](steered-run-failed-when-machines-returned.md)
 - [The ledger's own recovery took longer than a heal may](stranded-ledger-outlasted-a-heal.md)
+- [A run waits for a dead machine, although its third machine has just returned](third-machine-returns-too-late-to-vote.md)
+- [After any give-up, an unconfirmed stop can halt a run that was resumed since](unconfirmed-stop-halts-a-resumed-run.md)
 - [Results that left no trace were replaced in silence](untraced-results-replaced.md)
 - [A waiting `drain` undid a later `drain --undo`](waiting-drain-overrides-its-undo.md)
 - [A resume that waited for a pause undid a later cancel](waiting-resume-undid-a-later-cancel.md)
@@ -806,6 +805,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`render` did not find the modules beside a run file](render-misses-own-modules.md)
 - [`render` overwrote a run's frames](render-overwrites-frames.md)
 - [`save_atoms` lost atoms in a program without `neighbours`](save-atoms-drops-migrating-atoms.md)
+- [A small shear of a tall box counts as a flip](shear-of-a-tall-box-counts-as-a-flip.md)
 - [A sheet between `s` faces had no neighbours, and a slab's export had too much room](sheet-between-open-faces.md)
 - [A single sheet got numbers for its strain and its surface](sheet-gets-strain-and-surface.md)
 - [Three small differences from OVITO did not come again](small-differences-from-ovito.md)

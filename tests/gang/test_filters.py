@@ -334,8 +334,14 @@ def test_a_closed_terminal_lets_a_filter_finish(tmp_path, words):
         results = (*out.glob("results.jsonl"), *out.glob("n*/results.jsonl"))
         return sum(each.read_text().count("\n") for each in results)
 
+    def shown():
+        with contextlib.suppress(BlockingIOError):
+            os.read(window, 1 << 16)  # A full terminal would hold the run up.
+        return published()
+
     try:
-        eventually(published)
+        os.set_blocking(window, False)
+        eventually(shown)
         os.close(window)
         before = published()
         eventually(lambda: published() > before + 10 or process.poll())  # It redraws meanwhile.

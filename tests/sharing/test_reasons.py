@@ -157,13 +157,14 @@ def test_a_split_that_starves_the_analysis(lab):
 
 def test_near_empty_steps(lab):
     """On a busy machine they take so long that one part of the runtime is named instead."""
+    lines = []
 
     def is_right(verdict):
-        if verdict.step_s < 0.03:
-            return verdict.is_against("short steps")
-        return not verdict.line.startswith(("slow node", "hot", "serial", "too few"))
+        lines.append(verdict.line)
+        return verdict.step_s >= 0.03 or verdict.is_against("short steps")
 
     await_verdict(submit(lab, costs(4, 0, 0)), is_right)
+    assert not lines[0].startswith(("slow node", "hot", "serial", "too few")), lines[0]
 
 
 @pytest.mark.parametrize(
