@@ -14,6 +14,8 @@
 
 **Cost.** A new leader cannot tell a backup from an ordinary failover. So if a holder dies with the leader, and the run is cancelled before its stored results are published, `fetch` names that holder and fails until it is back or given up, or the run is resumed.
 
+**A regression of the fix.** An independent test found that the doubt came back under each later leader, even if the holder had returned meanwhile, since only a new result cleared `unheard`. A stopped or queued run now drops a holder from it once that was heard or given up. The test after the one below shows it.
+
 **Left as it is.** `steer` of such a cancelled run is accepted for a step that a reader has seen. The run stops with two histories if the holder returns.
 By the code, a run that has failed shows no doubt in the seconds before the search, nor about results after the step in which it failed. Neither was tried.
 

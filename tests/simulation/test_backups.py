@@ -450,6 +450,23 @@ def test_nor_after_a_cancel(is_old, recovers):
     assert not status_of(story).incomplete
 
 
+def test_a_cancelled_run_s_doubt_ends_for_good_once_the_silent_holder_was_heard():
+    story = Story(4, steps=999, deterministic=True).reach(3)
+    story.owners[RUN].holds, silent = 1, story.hosts[-1]
+    story.begin(faults.kill_controllers, 2)
+    story.wait(1.5)
+    silent.stop()
+    story.spawn(story.request(client.Cancel(RUN)))
+    story.wait(15)
+    assert silent.name in status_of(story).incomplete
+    silent.restart()
+    story.wait(8)
+    silent.stop()
+    story.begin(faults.kill_leader, 1)
+    story.wait(10)
+    assert not status_of(story).incomplete
+
+
 @pytest.mark.parametrize("key", [SETTINGS_KEY, CENSUS_KEY, DELETIONS_KEY])
 def test_the_nodes_bring_back_a_key_that_rot_has_hidden(key):
     story = Story(nodes=4, steps=999).reach(3)

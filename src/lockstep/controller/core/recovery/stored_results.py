@@ -6,6 +6,8 @@ backup, while one that is silent has heard of more.
 
 from collections.abc import Set
 
+from msgspec import structs
+
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.recovery import freshness
 from lockstep.controller.core.recovery.freshness import Freshness
@@ -37,6 +39,16 @@ class StoredResults:
         ]
         nodes = {name for each in due for name in each.nodes}
         return Unheard(max((each.last for each in due), default=-1), tuple(sorted(nodes)))
+
+    def without_heard(self, record: RunRecord) -> RunRecord:
+        """For a run that publishes nothing, so that later leaders do not ask these nodes again."""
+        nodes, known = record.unheard.nodes, self._membership.nodes
+        marks = {name: known[name].hello.marks.get(record.id) for name in nodes if name in known}
+        ahead = (name for name, mark in marks.items() if mark and mark > record.mark)
+        left = tuple(sorted({*self._unknown({*nodes}), *ahead}))
+        if left == nodes:
+            return record
+        return structs.replace(record, unheard=Unheard(record.unheard.last, left))
 
     def may_be_known_to(self, record: RunRecord) -> list[str]:
         """The holders that this leader has never heard, until those results are published."""

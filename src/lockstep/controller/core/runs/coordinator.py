@@ -399,6 +399,8 @@ class Coordinator:
         return self.mender
 
     def _preserve(self, record: RunRecord, now: float) -> RunRecord:
+        if (heard := self._stored_results.without_heard(record)) is not record:
+            return heard
         mender = self._mender()
         # That search must know which keepers can have served results, so none is replaced before.
         waits = self.has_yet_to_search()
