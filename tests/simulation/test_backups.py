@@ -450,6 +450,41 @@ def test_nor_after_a_cancel(is_old, recovers):
     assert not status_of(story).incomplete
 
 
+def restored_without_the_informed_keeper():
+    """It only cannot reach the controllers, so no broken link begins a recovery."""
+    story = Story(4, steps=999, deterministic=True).reach(3)
+    story.wait(0.05)
+    backup, informed = dict(story.ledger.keys), story.host(story.record.keepers[0])
+    for host in (each for each in story.hosts if each is not informed):
+        story.begin(faults.cut_from_controllers, 1.5, host, "in")
+    story.wait(1.2)
+    seen = story.record.published
+    story.begin(faults.cut_from_controllers, 100, informed, "both")
+    restore(story, backup)
+    story.run_until(lambda: story.record.published < seen)
+    story.run_until(lambda: story.leader and story.leader.core.leader)
+    story.run_until(lambda: len(story.leader.core.leader.membership.nodes) == 3)
+    return story, seen
+
+
+def test_a_keeper_s_inventory_from_before_the_attempt_ends_no_doubt():
+    story, seen = restored_without_the_informed_keeper()
+    while story.record.published < seen:
+        assert status_of(story).incomplete
+        story.wait(0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its leader knew that it ran")
+def test_nor_does_another_leader_if_the_run_was_cancelled_before_its_recovery():
+    story, seen = restored_without_the_informed_keeper()
+    story.owners[RUN].holds = 1
+    story.spawn(story.request(client.Cancel(RUN)))
+    story.run_until(lambda: story.record.phase is Phase.CANCELLED)
+    story.begin(faults.kill_leader, 1)
+    story.wait(15)
+    assert story.record.published >= seen or status_of(story).incomplete
+
+
 def test_a_cancelled_run_s_doubt_ends_for_good_once_the_silent_holder_was_heard():
     story = Story(4, steps=999, deterministic=True).reach(3)
     story.owners[RUN].holds, silent = 1, story.hosts[-1]

@@ -26,7 +26,9 @@ class StoredResults:
         self._holders = frozenset[str]()  # At that time.
 
     def add(self, node: str, inventory: Inventory, record: RunRecord) -> None:
-        if node in record.keepers and self._is_inherited(record):
+        # A node repeats to each new leader the inventory from which its attempt began.
+        is_new = inventory.generation > record.attempt
+        if is_new and node in record.keepers and self._is_inherited(record):
             made = (e.receipt.step for e in inventory.results if e.generation == record.attempt)
             self._last = max([-1 if self._last is None else self._last, *made])
             self._holders = record.plan.holders
