@@ -72,6 +72,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`checkpoint --no-pause` lost its step](no-pause-checkpoint-loses-its-step.md)
 - [Odd file names gave tracebacks](odd-file-names-give-tracebacks.md)
 - [The follower of a moved folder wrote into another](old-follower-overwrites-new-folder.md)
+- [A keeper's old inventory let the first reader after a restore miss a result](old-inventory-ended-a-readers-doubt.md)
 - [An old member's missing input held back further values](old-member-held-back-further-values.md)
 - [OVITO read only the start of a compressed dump in whole/](ovito-read-only-the-start-of-a-gz-dump.md)
 - [`run` deleted a user's own `steering.json`](own-steering-file-was-deleted.md)
