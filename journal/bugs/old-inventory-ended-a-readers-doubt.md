@@ -6,8 +6,6 @@
 
 **Cause.** A node repeats to each new leader the inventory from which its attempt began. That lists none of the attempt's results, and was taken for the keeper's answer.
 
-**Fix.** Only an inventory of a later generation than the attempt counts.
+**Fix.** Only an inventory of a later generation than the attempt counts. And a new leader doubts a cancelled record that is not yet settled, like an active one. Only the first leader used to know that such a run had been active.
 
-**Still open.** If the run is cancelled in those seconds and the leader changes again, the next leader has no doubt, since only the first knew that the run was active. An unsettled record could say as much. That was not tried, for lack of time.
-
-**Test.** `test_a_keeper_s_inventory_from_before_the_attempt_ends_no_doubt` in `tests/simulation/test_backups.py`. The test after it is expected to fail.
+**Test.** `test_a_keeper_s_inventory_from_before_the_attempt_ends_no_doubt` in `tests/simulation/test_backups.py`. The test after it has the cancel.

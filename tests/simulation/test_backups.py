@@ -474,7 +474,6 @@ def test_a_keeper_s_inventory_from_before_the_attempt_ends_no_doubt():
         story.wait(0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its leader knew that it ran")
 def test_nor_does_another_leader_if_the_run_was_cancelled_before_its_recovery():
     story, seen = restored_without_the_informed_keeper()
     story.owners[RUN].holds = 1

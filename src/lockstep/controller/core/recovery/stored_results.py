@@ -12,14 +12,15 @@ from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.recovery import freshness
 from lockstep.controller.core.recovery.freshness import Freshness
 from lockstep.protocol.control import Inventory
-from lockstep.protocol.record import RunRecord, Term, Unheard
+from lockstep.protocol.record import Phase, RunRecord, Term, Unheard
 
 
 class StoredResults:
     """Of one run, under one leader."""
 
     def __init__(self, membership: Membership, term: Term, record: RunRecord) -> None:
-        self._was_active = record.phase.active  # To stop it since then rules out no result.
+        # To stop it rules out no result, under this leader or the one before.
+        self._was_active = record.phase.active or record.phase is Phase.CANCELLED
         self._membership = membership
         self._term = term
         self._last: int | None = None  # Once a keeper has answered.
