@@ -514,3 +514,19 @@ def test_the_nodes_bring_back_a_key_that_rot_has_hidden(key):
     status = resting.cluster_status(story)
     assert key in story.ledger.keys and [run.record.id for run in status.runs] == [RUN]
     assert [each.state.startswith("drain") for each in status.nodes] == [False] * 3 + [True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a stale record pledges results")
+def test_a_result_of_which_only_a_silent_keeper_has_heard_is_not_replaced():
+    story = Story(4, steps=999, deterministic=False).reach(3)
+    story.wait(0.05)
+    backup, informed = dict(story.ledger.keys), story.host(story.record.keepers[0])
+    for host in (each for each in story.hosts if each is not informed):
+        story.begin(faults.cut_from_controllers, 1.5, host, "in")
+    story.wait(1.2)
+    seen, attempt = story.record.published, story.record.attempt
+    informed.stop()
+    restore(story, backup)
+    story.run_until(lambda: story.record.published < seen)
+    story.run_until(lambda: story.record.attempt > attempt, every_s=0.001)
+    assert story.record.published >= seen or seen in story.record.pledged
