@@ -762,6 +762,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A new reader could be denied a result that others had seen](restored-ledger-denies-results.md)
 - [An order that a restored ledger had confirmed was dropped](restored-ledger-drops-orders.md)
 - [A restored ledger undid a cancel and a resume](restored-ledger-overrides-later-orders.md)
+- [A restored ledger replaces a result that a reader has seen](restored-ledger-replaces-a-seen-result.md)
 - [A plain `resume` on a restored ledger brought back the old program](restored-resume-undoes-a-queued-change.md)
 - [The dashboard took results back while no controller led](results-go-back.md)
 - [A resume brought back the program or policy that another had replaced](resume-brought-back-an-older-program.md)
