@@ -8,7 +8,7 @@ requirements=$2
 stamp="$venv/.installed-$(basename "$requirements" .txt)"
 board=src/lockstep/board
 wanted=$( (pwd && cat pyproject.toml "$requirements" $board/*.pyx $board/*.pxi $board/*.h \
-    src/lockstep/apps/lammps/image/*.c src/lockstep/worker/gang/*.[ch]) | sha256sum)
+    src/lockstep/apps/lammps/image/*.c src/lockstep/worker/gang/preloaded/*.[ch]) | sha256sum)
 if [ -x "$venv/bin/lockstep" ] && ls $board/native.*.so >/dev/null 2>&1 && [ "$(cat "$stamp" 2>/dev/null)" = "$wanted" ]; then
     exit 0
 fi

@@ -4,7 +4,7 @@ import contextlib
 import tempfile
 from pathlib import Path
 
-from lockstep import memory_folder
+from lockstep.linux import memory_folder
 
 
 @contextlib.contextmanager

@@ -20,7 +20,8 @@ from types import SimpleNamespace
 from typing import Any, NamedTuple
 
 import lockstep
-from lockstep.apps.lammps import build, columns, interpreter, library, outputs
+from lockstep.apps.lammps import build, library
+from lockstep.apps.lammps.driver import columns, interpreter, outputs
 from lockstep.errors import Ended
 
 _M_PERTURB = -6

@@ -19,7 +19,8 @@ from typing import Any
 
 from benchmarks.lammps import differential, on_ranks
 from lockstep import ProgramError
-from lockstep.apps.lammps import build, failures
+from lockstep.apps.lammps import build
+from lockstep.apps.lammps.driver import failures
 
 _SHORT = 30
 _STEPS = 5

@@ -17,12 +17,13 @@ from unittest import mock
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import build, failures, library
+from lockstep.apps.lammps import build, library
+from lockstep.apps.lammps.driver import failures
 from lockstep.client import inline_gang
 from lockstep.protocol import gang, work
 from lockstep.protocol.layout import pack_indices
-from lockstep.worker.gang import mpi
 from lockstep.worker.gang.launcher import Launcher
+from lockstep.worker.gang.mpi import mpi_library
 
 _BIN = Path(sys.executable).parent
 
@@ -48,7 +49,7 @@ def mpiexec(folder: Path, script: str, ranks: int, *options: str, **variables: s
 
 def unbroken(script: Path, ranks: int, seconds: float = 300) -> differential.Outcome:
     """With a gang's order of sums, and as there with memory that begins as zeros."""
-    settings = mpi.settings(["localhost"], "localhost") | {"MALLOC_PERTURB_": "255"}
+    settings = mpi_library.settings(["localhost"], "localhost") | {"MALLOC_PERTURB_": "255"}
     with tempfile.TemporaryDirectory() as scratch:
         folder = differential.copy_of(script.parent, Path(scratch))
         mpiexec(folder, script.name, ranks, MPIEXEC_TIMEOUT=str(round(seconds)), **settings)

@@ -24,8 +24,8 @@ from unittest import mock
 import lockstep
 from benchmarks.lammps import differential
 from benchmarks.lammps.examples import REACHES_OUT, shortened
-from lockstep.apps.lammps import rehearsal
 from lockstep.apps.lammps.spread import translator
+from lockstep.apps.lammps.start import rehearsal
 from lockstep.apps.md.forces.pair_style import styles
 from lockstep.bundle import loading
 

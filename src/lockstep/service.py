@@ -11,8 +11,8 @@ from typing import Any
 
 import uvloop
 
-from lockstep import linux
 from lockstep.errors import LockstepError
+from lockstep.linux import syscalls
 
 _LONG_TURN_S = 0.2
 
@@ -20,8 +20,8 @@ log = logging.getLogger(__name__)
 
 
 def run(main: Callable[[], Coroutine[Any, Any, None]]) -> None:
-    linux.allow_all_descriptors()
-    linux.ask_for_short_slices()
+    syscalls.allow_all_descriptors()
+    syscalls.ask_for_short_slices()
     try:
         uvloop.run(_until_signalled(main))
     except* LockstepError as group:

@@ -8,8 +8,8 @@ import sysconfig
 import pytest
 
 import lockstep
-from lockstep import landlock
 from lockstep.client.packing import pack
+from lockstep.linux import landlock
 from tests.bundle.test_same_program_everywhere import python
 
 BOND = """

@@ -13,10 +13,10 @@ import msgspec
 import pytest
 
 import lockstep as api
-from lockstep import landlock
 from lockstep.cluster import launch
 from lockstep.cluster.hosts import host, hosts, probe, remote
 from lockstep.errors import LockstepError, RunFailed
+from lockstep.linux import landlock
 from tests.cluster.rig import free_ports, lockstep
 from tests.waiting import eventually
 

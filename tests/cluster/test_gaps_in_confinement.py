@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from lockstep import landlock
+from lockstep.linux import landlock
 from tests.waiting import eventually
 
 pytestmark = pytest.mark.skipif(not landlock.is_available(), reason="Linux has no Landlock")
@@ -18,7 +18,7 @@ versions = pytest.mark.parametrize("version", [1, 5, 8, 99])
 # A kernel that is asked only for an older version's rights does what that version did.
 ENTER = """
 import os, sys
-from lockstep import landlock
+from lockstep.linux import landlock
 from lockstep.protocol.confinement import Allowance, Confinement
 from lockstep.worker import confine
 version = min(int(sys.argv[1]), landlock._version())

@@ -15,7 +15,7 @@ import tempfile
 import traceback
 from pathlib import Path
 
-from lockstep.linux import die_with_parent
+from lockstep.linux.syscalls import die_with_parent
 
 _ROOT = Path(__file__).parents[2]
 _UNSHARE = ["unshare", "--map-root-user", "--net", "--mount-proc", "--pid", "--kill-child"]

@@ -7,9 +7,9 @@ import subprocess
 import pytest
 
 import lockstep
-from lockstep import landlock
 from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster
+from lockstep.linux import landlock
 from tests.cluster.rig import synthetic
 from tests.faults import sandbox
 from tests.gang.programs import gang, values

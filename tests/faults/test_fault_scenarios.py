@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from lockstep import landlock
+from lockstep.linux import landlock
 from tests.faults import sandbox
 from tests.faults.catalogue import FAULTS, MOMENTS
 from tests.faults.scenario import Scenario, play

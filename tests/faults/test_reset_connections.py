@@ -90,7 +90,7 @@ def reset_only_the_sender(folder):
     def main(rank):
         from mpi4py import MPI
         # So the message below stands for the last one of the barrier that ends a turn.
-        sys.modules['lockstep.worker.gang.mpi'].drain = lambda library: None
+        sys.modules['lockstep.worker.gang.mpi.mpi_library'].drain = lambda library: None
         MPI.COMM_WORLD.Barrier(), MPI.COMM_WORLD.Barrier()
         for step in rank.steps():
             if rank.number == 0:

@@ -17,7 +17,7 @@ from lockstep.cluster import admin
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.durable import replace_file
 from lockstep.errors import LockstepError
-from lockstep.linux import die_with_parent
+from lockstep.linux.syscalls import die_with_parent
 from lockstep.net.credentials import Credential, Role
 from lockstep.output.folder import values_of
 from lockstep.protocol.record import Kind, Phase

@@ -1,9 +1,9 @@
 import pytest
 
 import lockstep
-from lockstep import landlock
 from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster
+from lockstep.linux import landlock
 from tests.cluster import rig
 from tests.gang.programs import OPEN_MPI
 from tests.waiting import eventually

@@ -16,7 +16,7 @@ import pytest
 import lockstep
 from lockstep.protocol.gang import WRITTEN_VARIABLE, Launch
 from lockstep.protocol.work import Turn
-from lockstep.worker.gang import torn, working_folder
+from lockstep.worker.gang.files import torn, working_folder
 from tests.gang.programs import compiled, gang, values
 from tests.waiting import eventually
 
@@ -255,7 +255,7 @@ def test_a_thread_may_write_to_a_compressed_file_through_a_buffer(cluster, tmp_p
 
 def test_a_late_node_does_not_empty_a_file_that_all_ranks_open(tmp_path):
     code = """
-    from lockstep.worker.gang.working_folder import WorkingFolder
+    from lockstep.worker.gang.files.working_folder import WorkingFolder
     def late(self, bundle, gang, launch, *more, start=WorkingFolder.__init__):
         while launch.owners[:1] != bytes([launch.node]) and not (HERE / "out/written/top").exists():
             time.sleep(0.01)

@@ -17,7 +17,7 @@ import lockstep
 from lockstep.cli import INTERRUPTED
 from lockstep.cli.terminal import on_hang_up
 from lockstep.worker import orphans
-from lockstep.worker.gang.markers import Markers
+from lockstep.worker.gang.files.markers import Markers
 from tests.gang.programs import compiled, gang
 from tests.signals import heed_signals
 from tests.waiting import eventually

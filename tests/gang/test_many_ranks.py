@@ -10,7 +10,7 @@ from lockstep.node.core.gang.fences import Fences
 from lockstep.protocol.gang import Figures, with_spares
 from lockstep.protocol.peer import Fence
 from lockstep.protocol.policy import Policy
-from lockstep.worker.gang.pmi import _mapping
+from lockstep.worker.gang.mpi.pmi import _mapping
 
 NODES = [f"n{at}" for at in range(1000)]
 

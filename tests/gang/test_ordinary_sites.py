@@ -7,7 +7,7 @@ import pytest
 
 import lockstep
 from lockstep.cluster import doctor
-from lockstep.worker.gang import mpi
+from lockstep.worker.gang.mpi import mpi_library
 from tests.faults import sandbox
 from tests.faults.lab import Lab, Shape
 from tests.gang.programs import compiled, gang, values
@@ -65,7 +65,10 @@ def interfaces(folder):
     subprocess.run(["mount", "--bind", folder / "hosts", "/etc/hosts"], check=True)
     with network.on("near"):
         subprocess.run(["ip", "address", "add", "192.0.2.99/24", "dev", "wire"], check=True)
-        return [mpi.settings([own, "far"], own)["FI_TCP_IFACE"] for own in ("near", "192.0.2.99")]
+        return [
+            mpi_library.settings([own, "far"], own)["FI_TCP_IFACE"]
+            for own in ("near", "192.0.2.99")
+        ]
 
 
 def test_mpi_finds_the_wire_of_a_host_named_by_loopback_or_by_a_second_address(tmp_path):
@@ -102,12 +105,12 @@ def test_an_mpich_with_only_ucx_may_use_tcp_between_hosts(tmp_path):
 
 
 def test_the_sums_of_intel_mpi_are_made_independent_of_the_hosts():
-    assert mpi.settings(["localhost"], "localhost")["I_MPI_CBWR"] == "1"
+    assert mpi_library.settings(["localhost"], "localhost")["I_MPI_CBWR"] == "1"
 
 
 @pytest.mark.parametrize(
     "name", ["MPIR_CVAR_CH3_PORT_RANGE", "MPICH_PORT_RANGE", "I_MPI_PORT_RANGE"]
 )
 def test_a_site_s_range_of_ports_is_recognised(name, monkeypatch):
-    monkeypatch.setitem(mpi._of_node, name, "50000:50100")
-    assert not mpi.takes_any_port()
+    monkeypatch.setitem(mpi_library._of_node, name, "50000:50100")
+    assert not mpi_library.takes_any_port()

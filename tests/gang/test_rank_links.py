@@ -14,9 +14,9 @@ import pytest
 from lockstep.net.authority import Authority
 from lockstep.net.credentials import Role
 from lockstep.worker.gang import baton
-from lockstep.worker.gang.stream import Stream
-from lockstep.worker.gang.switchboard import Address, Switchboard
-from lockstep.worker.gang.tls_link import Context, TlsLink
+from lockstep.worker.gang.links.stream import Stream
+from lockstep.worker.gang.links.switchboard import Address, Switchboard
+from lockstep.worker.gang.links.tls_link import Context, TlsLink
 
 
 def link_on(connection, key, calls):
@@ -104,7 +104,7 @@ def test_a_rank_that_makes_no_more_calls_still_sends_its_last_message_again():
 
 @pytest.mark.parametrize("to", [0, 1])
 def test_a_message_that_a_connection_has_swallowed_is_sent_again(to, monkeypatch):
-    monkeypatch.setattr("lockstep.worker.gang.switchboard.OVERDUE_S", 0.1)
+    monkeypatch.setattr("lockstep.worker.gang.links.switchboard.OVERDUE_S", 0.1)
     links = linked(*(ranks := (Rank(0), Rank(1))))
     assert links[1 - to].send(b"lost")
     select.select([path := ranks[to].switchboard._lines[1 - to, 0].connection], [], [])

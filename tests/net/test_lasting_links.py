@@ -11,8 +11,8 @@ from types import SimpleNamespace
 import pytest
 import uvloop
 
-from lockstep import linux
 from lockstep.board import bytes_of
+from lockstep.linux import syscalls
 from lockstep.net import resending, streams
 from lockstep.net.authority import Authority
 from lockstep.net.credentials import Credential, Role
@@ -228,7 +228,7 @@ def test_a_connection_outlives_a_generation(play, monkeypatch):
 
     def is_fit(spare):
         """A link takes no connection whose last bytes TCP has yet to acknowledge."""
-        return not linux.unconfirmed_bytes(spare.socket)
+        return not syscalls.unconfirmed_bytes(spare.socket)
 
     async def story(giver, taker):
         for _ in range(3):

@@ -13,7 +13,7 @@ import psutil
 import pytest
 
 from benchmarks.sharing.lab import running_lab
-from lockstep import memory_folder
+from lockstep.linux import memory_folder
 from tests.sharing.waiting import until
 from tests.simulation.test_first_verdicts import Verdict
 from tests.waiting import eventually

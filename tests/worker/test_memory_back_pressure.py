@@ -4,8 +4,8 @@ import pytest
 
 import lockstep
 from benchmarks.sharing.lab import running_lab
-from lockstep import memory_folder
 from lockstep.cluster.local import local
+from lockstep.linux import memory_folder
 from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.protocol.control import Thrift
 from tests.waiting import eventually

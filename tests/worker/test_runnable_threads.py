@@ -182,7 +182,7 @@ def test_a_task_never_finds_a_rank_or_its_launcher_at_work(tmp_path, dawdler):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks at its ranks each second")
 def test_a_launcher_does_no_work_beside_a_rank_that_never_yields(tmp_path):
     code = """
-    from lockstep.linux import cpu_time_s
+    from lockstep.linux.syscalls import cpu_time_s
     def main(rank):
         for step in rank.steps():
             before_s, until = cpu_time_s(os.getppid()), time.monotonic() + 60

@@ -9,7 +9,7 @@ import sys
 import pytest
 
 import lockstep
-from lockstep import linux
+from lockstep.linux import syscalls
 from lockstep.net.frames import Channel, Codec
 from lockstep.protocol import work
 from lockstep.release import release
@@ -81,7 +81,7 @@ def test_a_thread_that_waits_for_a_cpu_on_which_to_end_prevents_no_fork(monkeypa
     monkeypatch.setattr(threads, "_others", lambda: {0})
     monkeypatch.setattr(threads, "_others_cpu_s", lambda: 0.0)
     monkeypatch.setattr(threads, "exist", lambda: next(looks) < 1000)
-    monkeypatch.setattr(linux.Thread, "is_runnable", lambda _: next(looks) < 1000)
+    monkeypatch.setattr(syscalls.Thread, "is_runnable", lambda _: next(looks) < 1000)
     assert not threads.prevent_forking()
 
 

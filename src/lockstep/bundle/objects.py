@@ -20,11 +20,11 @@ from typing import IO, Any
 import msgspec
 import xxhash
 
-from lockstep import landlock
 from lockstep.bundle import bundle, library_settings, loading, sending, stored, variables
 from lockstep.bundle.manifest import EARLIER_NAME, MANIFEST_NAME, TOPOLOGY_NAME, read_manifest
 from lockstep.bundle.reach import UNREADABLE, Reach, State
 from lockstep.errors import LockstepError, ProgramError
+from lockstep.linux import landlock
 from lockstep.model.pickling import SCRIPT
 from lockstep.model.program import Program
 

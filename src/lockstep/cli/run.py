@@ -13,7 +13,6 @@ from typing import Any
 
 import click
 
-from lockstep import linux
 from lockstep.cli import INTERRUPTED
 from lockstep.cli.live import LiveLine, sum_up
 from lockstep.cli.options import (
@@ -31,6 +30,7 @@ from lockstep.client.collect import Progress
 from lockstep.client.packing import run_name
 from lockstep.cluster.local.run import Options, run_local
 from lockstep.errors import ProgramError
+from lockstep.linux import syscalls
 from lockstep.model import tracebacks
 from lockstep.node.cpus import usable_cpus
 from lockstep.output import folder, steering
@@ -178,7 +178,7 @@ def _run_inline(file: Path, out: Path | None, changes: Steering) -> None:
     click.echo(f"Loading {file}", err=True)
     from lockstep.client import inline  # It imports NumPy.
 
-    linux.keep_freed_memory()  # As in a worker, so that a profile shows the same.
+    syscalls.keep_freed_memory()  # As in a worker, so that a profile shows the same.
     try:
         for result in (
             inline.write_inline(file, out, changes) if out else inline.inline_results(file, changes)

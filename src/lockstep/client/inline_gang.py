@@ -12,7 +12,7 @@ from lockstep.protocol import work
 from lockstep.protocol.gang import Launch, Piece, joined
 from lockstep.protocol.layout import pack_indices
 from lockstep.worker.gang.launcher import Launcher
-from lockstep.worker.gang.pmix import Pmix
+from lockstep.worker.gang.mpi.pmix import Pmix
 
 
 def snapshots(

@@ -17,7 +17,6 @@ from typing import Literal
 
 import msgspec
 
-from lockstep import linux, memory_folder
 from lockstep.client.access import Access
 from lockstep.client.leader import Leader
 from lockstep.cluster.etcd_program import find_etcd
@@ -28,6 +27,7 @@ from lockstep.cluster.machine import machine_name
 from lockstep.errors import LockstepError
 from lockstep.ledger.interface import Unavailable
 from lockstep.ledger.opening import open_ledger
+from lockstep.linux import memory_folder, syscalls
 from lockstep.net import tls
 from lockstep.net.credentials import Credential, Role
 from lockstep.protocol.gang import MPI_PORTS
@@ -142,7 +142,7 @@ def _cores() -> Finding:
 def _shared_memory() -> Finding:
     try:
         nbytes = _trial_bytes()
-        with os.fdopen(linux.shared_memory("lockstep-doctor", nbytes), "rb") as file:
+        with os.fdopen(syscalls.shared_memory("lockstep-doctor", nbytes), "rb") as file:
             os.posix_fallocate(file.fileno(), 0, nbytes)
             mmap.mmap(file.fileno(), nbytes).close()
     except (OSError, ValueError) as error:

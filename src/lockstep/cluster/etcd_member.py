@@ -42,7 +42,7 @@ from lockstep.errors import LockstepError
 from lockstep.ledger.etcd import EtcdLedger
 from lockstep.ledger.gateway import Gateway
 from lockstep.ledger.interface import Unavailable
-from lockstep.linux import die_with_parent
+from lockstep.linux.syscalls import die_with_parent
 from lockstep.net.credentials import Credential, Role, identity_of
 from lockstep.net.tls import Address, format_address
 

@@ -15,7 +15,7 @@ from enum import IntEnum
 from pathlib import Path
 
 from lockstep.errors import LockstepError
-from lockstep.linux import PARENT_VARIABLE, children_of
+from lockstep.linux.syscalls import PARENT_VARIABLE, children_of
 from lockstep.protocol.gang import FINISHING_S
 
 _POLL_S = 0.1

@@ -11,8 +11,8 @@ from concurrent.futures import Future, ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from typing import Any, TypeVar
 
-from lockstep import linux
 from lockstep.errors import LockstepError
+from lockstep.linux import syscalls
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -72,8 +72,8 @@ def _forked(function: Callable[[T], R], items: Sequence[T], processes: int) -> I
 
 def _adopt(parent: int, function: Callable[[Any], Any], items: Sequence[Any]) -> None:
     global _work, processes_max
-    linux.die_with_parent(parent)
-    linux.keep_freed_memory()
+    syscalls.die_with_parent(parent)
+    syscalls.keep_freed_memory()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     _work, processes_max = (function, items), 1
 

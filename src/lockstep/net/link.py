@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from typing import Generic, TypeVar
 
-from lockstep import linux
+from lockstep.linux import syscalls
 from lockstep.net import tls
 from lockstep.net.frames import HEADER, Codec, ProtocolError, frame
 
@@ -62,7 +62,7 @@ class Link(asyncio.Protocol, Generic[T]):
             return bool(self._outbox)
         connection = self._transport.get_extra_info("socket")
         unsent = self._transport.get_write_buffer_size()
-        return bool(unsent or (connection and linux.unconfirmed_bytes(connection)))
+        return bool(unsent or (connection and syscalls.unconfirmed_bytes(connection)))
 
     @property
     def worn(self) -> bool:

@@ -12,9 +12,10 @@ import socket
 import time
 from collections.abc import Collection
 
-from lockstep import landlock, linux, service
+from lockstep import service
 from lockstep.board import Board
 from lockstep.errors import LockstepError
+from lockstep.linux import landlock, syscalls
 from lockstep.net import dial
 from lockstep.net.credentials import Credential, Role
 from lockstep.net.frames import Codec
@@ -73,7 +74,7 @@ def serve(config: NodeConfig) -> None:
 class Agent:
     def __init__(self, config: NodeConfig, rows: tuple[int, ...], core_locks: list[int]) -> None:
         if crowded := config.virtual and os.nice(0) > 0:  # One of hundreds on this machine.
-            linux.wait_in_turn()
+            syscalls.wait_in_turn()
         self._config = config
         self._release = release()
         self._rows = rows
@@ -89,7 +90,7 @@ class Agent:
         self._controllers: dict[str, Link[control.ToNode]] = {}
         self._pools: dict[str, Pool] = {}
         self._private_bytes: dict[str, int] = {}
-        self._oom_kills = linux.oom_kills()
+        self._oom_kills = syscalls.oom_kills()
         self._is_ending = False
 
     async def run(self) -> None:
@@ -152,7 +153,7 @@ class Agent:
 
     def _services_cpu_s(self) -> tuple[float, float, float]:
         agent_s = time.thread_time()
-        return agent_s, time.process_time() - agent_s, linux.cpu_time_s(self._vault.process.pid)
+        return agent_s, time.process_time() - agent_s, syscalls.cpu_time_s(self._vault.process.pid)
 
     def _keep_to(self, rows: Collection[int]) -> None:
         """Or to all. Every rank waits for one that a service preempts. The vault follows."""
@@ -297,4 +298,4 @@ class Agent:
             watchdog.check([self._vault.process.pid, *pids], now)
             self._peers.watch(now)
             self._boards.trim()
-            self._oom_kills = linux.oom_kills()
+            self._oom_kills = syscalls.oom_kills()

@@ -8,8 +8,8 @@ import weakref
 from collections.abc import Collection
 from pathlib import Path
 
-from lockstep import linux
 from lockstep.board import BOARD_BYTES_MAX, Board
+from lockstep.linux import syscalls
 from lockstep.protocol.arena import Source
 
 _ARENA_BYTES_MAX = 1 << 41  # A page costs memory only once it is written.
@@ -26,9 +26,9 @@ def arena_bytes_max() -> int:
 
 
 def shared_board(rows: int) -> Board:
-    board = linux.shared_memory("lockstep-board", _allowed(BOARD_BYTES_MAX, _BOARD_SHARE))
+    board = syscalls.shared_memory("lockstep-board", _allowed(BOARD_BYTES_MAX, _BOARD_SHARE))
     try:
-        arena = linux.shared_memory("lockstep-arena", arena_bytes_max())
+        arena = syscalls.shared_memory("lockstep-arena", arena_bytes_max())
     except OSError:
         os.close(board)
         raise

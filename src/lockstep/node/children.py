@@ -11,7 +11,7 @@ import sys
 from collections.abc import Coroutine, Sequence
 from typing import Any, Protocol
 
-from lockstep import linux
+from lockstep.linux import syscalls
 from lockstep.net.link import Link
 
 STOPPED_FOR_S = 2.0
@@ -38,10 +38,10 @@ def spawn(
             pass_fds=[theirs.fileno(), *fds],
             stdin=subprocess.DEVNULL,
             process_group=0,
-            preexec_fn=functools.partial(linux.die_with_parent, os.getpid()),
+            preexec_fn=functools.partial(syscalls.die_with_parent, os.getpid()),
             **options,
         )
-    linux.kill_group_with(process, process.pid)
+    syscalls.kill_group_with(process, process.pid)
     return process, ours
 
 
@@ -64,7 +64,7 @@ class Watchdog:
 
     def check(self, pids: Sequence[int], now: float) -> None:
         since = self._stopped_since
-        stopped = [pid for pid in pids if linux.Thread(pid).is_stopped()]
+        stopped = [pid for pid in pids if syscalls.Thread(pid).is_stopped()]
         self._stopped_since = {pid: since.get(pid, now) for pid in stopped}
         for pid, stopped_at in self._stopped_since.items():
             if now - stopped_at >= STOPPED_FOR_S:

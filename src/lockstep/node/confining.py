@@ -10,8 +10,9 @@ from pathlib import Path
 import msgspec
 from msgspec import structs
 
-from lockstep import locks, memory_folder
+from lockstep import locks
 from lockstep.folders import resolved
+from lockstep.linux import memory_folder
 from lockstep.node.config import NodeConfig
 from lockstep.node.core.effects import StartProgram
 from lockstep.protocol.confinement import Confinement

@@ -4,7 +4,7 @@ import contextlib
 import shutil
 from pathlib import Path
 
-from lockstep import linux
+from lockstep.linux import syscalls
 from lockstep.protocol.vault import floor_bytes
 
 _SHARE_MAX = 0.25  # Several nodes may share a disk, and the run may be filling it from each.
@@ -21,7 +21,7 @@ class DiskUse:
         with contextlib.suppress(OSError):
             total, _, free = shutil.disk_usage(self._folder)
             if free >= floor_bytes(total):
-                self._had_room = free, linux.written_bytes(self._pid)
+                self._had_room = free, syscalls.written_bytes(self._pid)
 
     def is_slight(self) -> bool:
         """Whether they are known to have taken little of the last room that the disk had."""
@@ -29,6 +29,6 @@ class DiskUse:
             return False
         free, written = self._had_room
         try:
-            return 0 <= linux.written_bytes(self._pid) - written < _SHARE_MAX * free
+            return 0 <= syscalls.written_bytes(self._pid) - written < _SHARE_MAX * free
         except OSError:
             return False

@@ -22,8 +22,8 @@ import time
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 
-from lockstep import linux
 from lockstep.board import Board, Broken, Receiver, Sender
+from lockstep.linux import syscalls
 from lockstep.net import resending, streams, tls
 from lockstep.net.credentials import Credential, Role, WrongPeer
 from lockstep.net.dial import HANDSHAKE_S, SIDE_DOOR, SILENCE_S
@@ -109,7 +109,7 @@ class HaloLinks:
         nudges, self._nudge = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         self._loop.add_reader(nudges, self._on_nudge, nudges)
         threading.stack_size(_STACK_BYTES)
-        linux.share_one_heap()
+        syscalls.share_one_heap()
 
     def follow(self, boards: Mapping[_Generation, Board]) -> None:
         """Ends the links of every generation but these."""
@@ -140,7 +140,7 @@ class HaloLinks:
         def run() -> None:
             signal.pthread_sigmask(signal.SIG_BLOCK, (signal.SIGTERM, signal.SIGINT))
             if self._urgent:
-                linux.ask_for_short_slices()
+                syscalls.ask_for_short_slices()
             work()
 
         try:
@@ -233,7 +233,7 @@ class HaloLinks:
         with self._changed:
             for spare in [each for each, member in self._spare.items() if member == peer]:
                 del self._spare[spare]
-                if not (_has_ended(spare.socket) or linux.unconfirmed_bytes(spare.socket)):
+                if not (_has_ended(spare.socket) or syscalls.unconfirmed_bytes(spare.socket)):
                     return spare
                 spare.close()
         return None
@@ -266,7 +266,7 @@ class HaloLinks:
                 number = connection.socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
                 raise OSError(number, "the connection has ended")
             waits = sender.confirmed < sender.written
-            has_arrived = waits and not linux.unconfirmed_bytes(connection.socket)
+            has_arrived = waits and not syscalls.unconfirmed_bytes(connection.socket)
             if end.patience.is_overdue(has_arrived, time.monotonic()):
                 raise ConnectionAbortedError("no receipt has come")
             if sender.backlogs > _BACKLOGS_MAX:
@@ -297,7 +297,7 @@ class HaloLinks:
         ):
             connection.stream.write(_RECEIPT.pack(~end.received))
             connection.stream.flush()
-            latency_s = linux.least_round_trip_s(connection.socket) / 2
+            latency_s = syscalls.least_round_trip_s(connection.socket) / 2
             with contextlib.suppress(Broken):
                 receiver = Receiver(connection.stream, served.board)
                 receiver.received = end.received

@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from lockstep import linux, preload
+from lockstep.linux import preload, syscalls
 from lockstep.net.frames import Codec, frame
 from lockstep.net.link import Link
 from lockstep.node import children, confining, output_log, silence
@@ -83,7 +83,7 @@ class Worker:
         self.memory = memory  # It carries the descriptors of each board.
         memory.setblocking(False)
         self.pid = 0
-        self.thread: linux.Thread | None = None  # Once it is forked.
+        self.thread: syscalls.Thread | None = None  # Once it is forked.
         self.fate: str | None = None
         self.rows: deque[int] = deque()  # Of the tasks that it has been given, in order.
         self.hosts: list[str] = []  # Of a launcher: those of its gang's nodes.
@@ -101,9 +101,9 @@ class Worker:
         """Its ranks may also have started one in this turn."""
         if not (self.pid and isinstance(self.place, str)):
             return False
-        ranks = linux.children_of(self.pid)
-        helpers = (pid for rank in ranks for pid in linux.children_of(rank))
-        inputs = (f"/proc/{each}/fd/0" for pid in helpers for each in linux.threads_below(pid))
+        ranks = syscalls.children_of(self.pid)
+        helpers = (pid for rank in ranks for pid in syscalls.children_of(rank))
+        inputs = (f"/proc/{each}/fd/0" for pid in helpers for each in syscalls.threads_below(pid))
         with contextlib.suppress(OSError):
             return self.has_filters or any(Path(each).is_fifo() for each in inputs)
         return False
@@ -114,7 +114,7 @@ class Worker:
         while self.thread is None or self.thread.is_runnable():
             if time.monotonic() > deadline:
                 return False
-            if self.cpu == linux.current_cpu():
+            if self.cpu == syscalls.current_cpu():
                 os.sched_yield()
         return True
 
@@ -241,7 +241,7 @@ class Pool:
                 os.killpg(self._server.pid, signal.SIGSTOP if suspended else signal.SIGCONT)
 
     def private_bytes(self) -> int:
-        return linux.private_bytes(self._server.pid)
+        return syscalls.private_bytes(self._server.pid)
 
     def watched(self, now: float) -> Iterator[int]:
         """The processes that hold up a task if they are stopped."""
@@ -310,12 +310,12 @@ class Pool:
             case work.Forked(number, pid):
                 worker = self._workers[number]
                 worker.pid = pid
-                worker.thread = linux.Thread(pid) if self._awaits_sleep else None
+                worker.thread = syscalls.Thread(pid) if self._awaits_sleep else None
                 self._forks_asked -= 1
                 self._ask_for_forks()
             case work.Exited(number, code):
                 worker = self._workers[number]
-                worker.fate, worker.pid = linux.describe_exit(code), 0
+                worker.fate, worker.pid = syscalls.describe_exit(code), 0
                 worker.link.close()
                 self._bury(worker)
         self._host.wake()
@@ -331,7 +331,7 @@ class Pool:
         self._is_over.set()
         self._forks.close()
         self._ask_for_forks()  # In vain, which closes their sockets.
-        self._server_fate = linux.describe_exit(await children.reap(self._server))
+        self._server_fate = syscalls.describe_exit(await children.reap(self._server))
         if not self._stopping:
             self._tell(events.ProgramDied(self._run, self._server_fate + self._last_words))
         for worker in list(self._workers.values()):

@@ -9,9 +9,9 @@ from collections.abc import Callable
 
 from msgspec import structs
 
-from lockstep import linux
 from lockstep.board import Board, board_of
 from lockstep.errors import LockstepError
+from lockstep.linux import syscalls
 from lockstep.net.frames import Codec
 from lockstep.net.link import Link
 from lockstep.node import children
@@ -54,7 +54,7 @@ class VaultLink:
         """A node without its vault can keep no promise, so it ends, to be started afresh."""
         await self._closed.wait()
         code = await children.reap(self.process)
-        trouble = f"this node's vault {linux.describe_exit(code)}"
+        trouble = f"this node's vault {syscalls.describe_exit(code)}"
         if code == -signal.SIGKILL:  # From outside, so a supervisor must not blame the node.
             log.error("%s", trouble)
             signal.raise_signal(signal.SIGKILL)

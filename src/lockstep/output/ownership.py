@@ -11,8 +11,9 @@ from contextlib import suppress
 from enum import Enum
 from pathlib import Path
 
-from lockstep import durable, linux
+from lockstep import durable
 from lockstep.errors import LockstepError
+from lockstep.linux import syscalls
 from lockstep.locks import flock, open_lock
 from lockstep.output import aside, data_link, doubts, folder, linked_files
 
@@ -153,7 +154,7 @@ def mark_copy(out: Path) -> None:
 def is_younger(out: Path, unix_time: float) -> bool:
     """Nothing writes to the lock. A move keeps the time of its inode, and no copy can."""
     with suppress(FileNotFoundError):
-        return linux.made_at(out / _LOCK) > unix_time + _CLOCKS_DIFFER_S
+        return syscalls.made_at(out / _LOCK) > unix_time + _CLOCKS_DIFFER_S
     return True
 
 

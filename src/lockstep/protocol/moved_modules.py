@@ -1,4 +1,4 @@
-"""Finds the modules that stored pickles name: blocks and programs of 0.7.0 and earlier."""
+"""Finds the modules that stored pickles name: blocks and programs of earlier releases."""
 
 _MOVES = {
     ("apps.md.analysis", "apps.analysis"): (
@@ -26,6 +26,17 @@ _MOVES = {
     ),
     ("apps.md.inputs", "apps.md.forces"): ("eam_files"),
     ("apps.md.inputs", "apps.md.config"): ("lattice"),
+    ("apps.lammps", "apps.lammps.driver"): (
+        "columns edits failures interpreter outputs past ramps replay single_columns stepping "
+        "upgrade"
+    ),
+    ("apps.lammps", "apps.lammps.start"): "inputs rehearsal",
+    ("apps.lammps", "apps.lammps.system"): (
+        "atoms changes final_state jumps newcomers per_atom renumbering sample whole_state"
+    ),
+    ("apps.lammps", "apps.lammps.text"): (
+        "commands file_names mistakes result_dependence script shell sizes"
+    ),
     ("client", "output"): (
         "aside data_link file_errors folder histories inert linked_files meter movie output "
         "snapshots spending table timeline verify versions"

@@ -10,9 +10,9 @@ import threading
 from pathlib import Path
 from typing import NoReturn
 
-from lockstep import linux
 from lockstep.errors import LockstepError
 from lockstep.file_system import LOCAL
+from lockstep.linux import syscalls
 from lockstep.net.credentials import Credential
 from lockstep.vault.exporter import Exporter
 from lockstep.vault.process import Process
@@ -36,10 +36,10 @@ def main(arguments: list[str]) -> NoReturn:
     logging.basicConfig(format=f"%(asctime)s vault of {node.replace('%', '%%')}: %(message)s")
     threading.excepthook = lambda failure: die(failure.exc_value)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The agent decides when to stop.
-    linux.allow_all_descriptors()
+    syscalls.allow_all_descriptors()
     with contextlib.suppress(OSError):  # A thread that wakes then interrupts no task or sibling.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-    linux.share_one_heap()
+    syscalls.share_one_heap()
     # Freeing a large block teaches glibc to keep smaller ones, instead of faulting them in anew.
     bytes(4 << 20)
     try:

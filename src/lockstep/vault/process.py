@@ -6,8 +6,8 @@ import socket
 
 from msgspec import structs
 
-from lockstep import linux
 from lockstep.board import Window
+from lockstep.linux import syscalls
 from lockstep.net.frames import Channel, Codec
 from lockstep.protocol import vault as messages
 from lockstep.protocol.record import Plan
@@ -51,7 +51,7 @@ class Process:
     def rest(self, runs_forgotten: bool) -> None:
         if runs_forgotten:
             gc.collect()  # A run's parts refer to each other.
-        linux.return_freed_memory()
+        syscalls.return_freed_memory()
 
     def _with_plan(self, request: messages.KeepRecord) -> messages.KeepRecord:
         record, plan = request.record, self._plans.pop(request.record.id, None)

@@ -20,8 +20,8 @@ import traceback
 from collections.abc import Sequence
 from pathlib import Path
 
-from lockstep import landlock, linux, seccomp
-from lockstep.seccomp import Argument, Rule
+from lockstep.linux import landlock, seccomp, syscalls
+from lockstep.linux.seccomp import Argument, Rule
 
 _VARIABLE = "LOCKSTEP_BROKER"  # Its abstract address, and then its password.
 _REQUEST, _CONNECT, _WORD_BYTES = struct.Struct("32sii"), 0, 16  # As in `brokered.c`.
@@ -146,7 +146,7 @@ def _fork(broker: _Broker) -> socket.socket:
         os.closerange(3, theirs.fileno())
         os.closerange(theirs.fileno() + 1, max(map(int, os.listdir("/proc/self/fd"))) + 1)  # noqa: PTH208
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-        linux.kill_group_with(broker, group)  # The run's processes cannot do without it.
+        syscalls.kill_group_with(broker, group)  # The run's processes cannot do without it.
         broker.serve(theirs)
     except BaseException:
         traceback.print_exc()

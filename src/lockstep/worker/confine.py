@@ -15,8 +15,9 @@ from pathlib import Path
 
 import msgspec
 
-from lockstep import landlock, linux, locks, preload
+from lockstep import locks
 from lockstep.folders import resolved
+from lockstep.linux import landlock, preload, syscalls
 from lockstep.protocol.confinement import MEMORY_VARIABLE, Confinement
 from lockstep.worker import broker
 
@@ -50,7 +51,7 @@ def enter(confinement: Confinement) -> None:
     ):
         for path in set(map(resolved, names)):
             rules += _around(closed, path, rights)
-    linux.die_first_without_memory()
+    syscalls.die_first_without_memory()
     landlock.confine(rules)
     broker.close_gaps(rules)
     _redirect(home, scratch, memory)

@@ -8,7 +8,7 @@ import signal
 import time
 from collections.abc import Collection, Iterable
 
-from lockstep import linux
+from lockstep.linux import syscalls
 
 _PR_SET_CHILD_SUBREAPER = 36
 _ENDING_S = 2.0
@@ -19,11 +19,11 @@ class Orphans:
 
     def __init__(self) -> None:
         ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
-        self._earlier = linux.children_of(os.getpid())
+        self._earlier = syscalls.children_of(os.getpid())
 
     def beside(self, own: Collection[int]) -> set[int]:
         """The living children that are not this process's `own`. Ended ones are reaped."""
-        adopted = linux.children_of(os.getpid()).difference(self._earlier, own)
+        adopted = syscalls.children_of(os.getpid()).difference(self._earlier, own)
         return {pid for pid in adopted if not os.waitpid(pid, os.WNOHANG)[0]}
 
     def kill(self, own: Collection[int] = (), spared: Collection[int] = ()) -> None:
@@ -42,8 +42,8 @@ def has_children() -> bool:
 
 def signal_trees(pids: Iterable[int], number: int, spared: Iterable[int] = ()) -> None:
     """Signals some processes and all that they have started, but not the `spared` trees."""
-    threads = [thread for pid in pids for thread in linux.threads_below(pid)]
-    others = {thread for pid in spared for thread in linux.threads_below(pid)}
+    threads = [thread for pid in pids for thread in syscalls.threads_below(pid)]
+    others = {thread for pid in spared for thread in syscalls.threads_below(pid)}
     chosen = [each for each in threads if each not in others]
     # None may act on another's death, such as on the end of its input.
     numbers = (signal.SIGSTOP, number) if number == signal.SIGKILL else (number,)
@@ -57,6 +57,6 @@ def kill_children(pids: Collection[int], spared: Iterable[int] = ()) -> None:
     signal_trees(pids, signal.SIGKILL, spared)
     until = time.monotonic() + _ENDING_S
     while pids := [pid for pid in pids if not os.waitpid(pid, os.WNOHANG)[0]]:
-        if time.monotonic() > until and not any(linux.Thread(n).is_runnable() for n in pids):
+        if time.monotonic() > until and not any(syscalls.Thread(n).is_runnable() for n in pids):
             return
         time.sleep(0.002)

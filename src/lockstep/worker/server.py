@@ -16,9 +16,9 @@ import time
 import traceback
 from pathlib import Path
 
-from lockstep import linux
 from lockstep.bundle import bundle, sealing, seeds, stored
 from lockstep.errors import LockstepError
+from lockstep.linux import syscalls
 from lockstep.model import symbols
 from lockstep.model.gang import Gang
 from lockstep.model.program import Program
@@ -38,8 +38,8 @@ def serve(agent: socket.socket, folder: Path, mode: str, ranks_max: int | None) 
 
     `ranks_max` is None at first. A server that starts again without the program is told it.
     """
-    linux.die_first_without_memory()
-    linux.keep_freed_memory()
+    syscalls.die_first_without_memory()
+    syscalls.keep_freed_memory()
     prints.take_over()
     environment = dict(os.environ)  # The program may change it.
     program = None
@@ -83,7 +83,7 @@ def _wait_for_room(folder: Path) -> bool:
 
 def _prepare_launches() -> None:
     """Does once what each launch of a gang would do again."""
-    from lockstep.worker.gang.ending import OpenFiles  # It loads a library.
+    from lockstep.worker.gang.files.ending import OpenFiles  # It loads a library.
 
     for name in ("lockstep.worker.gang.service", "encodings.idna", "gzip"):
         importlib.import_module(name)
@@ -148,7 +148,7 @@ class _Server:
             self._agent.sendall(frame(Forked(request.worker, pid)))
             return
         try:
-            linux.die_with_parent(server)
+            syscalls.die_with_parent(server)
             signal.set_wakeup_fd(-1)
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             for inherited in (self._agent, self._signals, self._signal_sink):

@@ -8,7 +8,7 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from lockstep import linux
+from lockstep.linux import syscalls
 
 _NAP_S = 50e-6
 _SPIN_S_MAX = 0.25
@@ -74,7 +74,7 @@ def _limit_pools(threads: int) -> None:
 
 
 def _wait_until_asleep(ids: set[int]) -> None:
-    others = [linux.Thread(each) for each in ids]
+    others = [syscalls.Thread(each) for each in ids]
     limit_s = _others_cpu_s() + _SPIN_S_MAX * len(others)
     while any(each.is_runnable() for each in others) and _others_cpu_s() < limit_s:
         time.sleep(_NAP_S)

@@ -8,7 +8,8 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import atoms, build
+from lockstep.apps.lammps import build
+from lockstep.apps.lammps.system import atoms
 from tests.apps.lammps.test_lammps_export import WATER, WATER_STYLES
 from tests.apps.lammps.test_lammps_on_one_node import LIQUID
 

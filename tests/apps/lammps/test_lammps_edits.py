@@ -7,10 +7,10 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential, on_ranks
-from lockstep.apps.lammps import edits, ramps
-from lockstep.apps.lammps.interpreter import Cursor, Interpreter
-from lockstep.apps.lammps.past import Past
-from lockstep.apps.lammps.script import Line, read_lines
+from lockstep.apps.lammps.driver import edits, ramps
+from lockstep.apps.lammps.driver.interpreter import Cursor, Interpreter
+from lockstep.apps.lammps.driver.past import Past
+from lockstep.apps.lammps.text.script import Line, read_lines
 from tests.apps.lammps.rarer_styles import RARER
 from tests.apps.lammps.styles import NVE
 from tests.apps.lammps.test_lammps_on_one_node import CLUSTER, command

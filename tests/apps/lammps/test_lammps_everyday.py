@@ -7,7 +7,8 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import build, image, outputs, stepping
+from lockstep.apps.lammps import build, image
+from lockstep.apps.lammps.driver import outputs, stepping
 from lockstep.client import rank_count
 from tests.apps.lammps.styles import FLUID, NVE, SLAB
 

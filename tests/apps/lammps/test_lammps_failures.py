@@ -9,7 +9,7 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import stepping
+from lockstep.apps.lammps.driver import stepping
 from lockstep.apps.lammps.image import hooks
 from lockstep.apps.lammps.spread import translator
 from tests.apps.lammps import comparing

@@ -12,7 +12,8 @@ pytest.importorskip("lammps")
 SHARED = Path("/dev/shm")
 WORKER = """
 import os
-from lockstep.apps.lammps import image, interpreter
+from lockstep.apps.lammps import image
+from lockstep.apps.lammps.driver import interpreter
 input()
 with image.session({}) as instance:
     interpreter.start(instance, {}, has_omp=False)

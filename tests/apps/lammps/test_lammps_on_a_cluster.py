@@ -10,7 +10,8 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import atoms, library
+from lockstep.apps.lammps import library
+from lockstep.apps.lammps.system import atoms
 from lockstep.bundle import loading
 from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster

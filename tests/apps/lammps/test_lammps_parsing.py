@@ -6,7 +6,8 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import build, columns
+from lockstep.apps.lammps import build
+from lockstep.apps.lammps.driver import columns
 from lockstep.apps.lammps.spread import translator, trial
 from lockstep.bundle import parameters
 from tests.apps.lammps import comparing

@@ -4,7 +4,9 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import build, interpreter, outputs, rehearsal
+from lockstep.apps.lammps import build
+from lockstep.apps.lammps.driver import interpreter, outputs
+from lockstep.apps.lammps.start import rehearsal
 from tests.apps.lammps import comparing
 from tests.apps.lammps.styles import NVE
 

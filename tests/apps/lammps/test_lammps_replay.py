@@ -7,7 +7,8 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import build, image, program, replay, stepping
+from lockstep.apps.lammps import build, image, program
+from lockstep.apps.lammps.driver import replay, stepping
 from tests.apps.lammps import comparing, styles
 
 pytest.importorskip("lammps")

@@ -12,7 +12,7 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import spreading
-from lockstep.apps.lammps import outputs
+from lockstep.apps.lammps.driver import outputs
 from lockstep.apps.lammps.spread import fixes, translator, trial, vocabulary
 from lockstep.apps.md.config import sizing
 from lockstep.bundle import loading

@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from lockstep import preload
+from lockstep.linux import preload
 from lockstep.protocol.confinement import MEMORY_VARIABLE
 
 pytest.importorskip("lammps")

@@ -7,7 +7,8 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import build, stepping
+from lockstep.apps.lammps import build
+from lockstep.apps.lammps.driver import stepping
 from lockstep.apps.lammps.spread import translator
 from tests.apps.lammps import comparing
 from tests.apps.lammps.styles import FLUID, IONS, NVE

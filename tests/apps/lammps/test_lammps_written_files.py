@@ -11,7 +11,7 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import differential
-from lockstep.apps.lammps import outputs
+from lockstep.apps.lammps.driver import outputs
 from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.image.files import Files
 from lockstep.apps.lammps.spread import translator

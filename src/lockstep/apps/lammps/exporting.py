@@ -17,10 +17,11 @@ from lockstep import LockstepError
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.formats.kept import HEADER, Header
 from lockstep.apps.atoms.prism import Prism
-from lockstep.apps.lammps import atoms, children, final_state, whole_state
-from lockstep.apps.lammps.failures import FAILED
+from lockstep.apps.lammps import children
+from lockstep.apps.lammps.driver.failures import FAILED
+from lockstep.apps.lammps.driver.stepping import Report
 from lockstep.apps.lammps.gang import pieces
-from lockstep.apps.lammps.stepping import Report
+from lockstep.apps.lammps.system import atoms, final_state, whole_state
 from lockstep.apps.md import exporting
 
 _TOO_OLD = (

@@ -20,28 +20,17 @@ from lockstep.apps.analysis.materials import reference
 from lockstep.apps.analysis.measures.displacement import CHANGES, ORIGINS, carried_origins
 from lockstep.apps.analysis.measures.shells import with_gap
 from lockstep.apps.atoms.snapshot import ENERGIES, STARTS, VELOCITIES, VIRIALS, System
-from lockstep.apps.lammps import (
-    atoms,
-    columns,
-    edits,
-    failures,
-    image,
-    inputs,
-    jumps,
-    newcomers,
-    outputs,
-    per_atom,
-    renumbering,
-    spread,
-    stepping,
-)
+from lockstep.apps.lammps import image, spread
+from lockstep.apps.lammps.driver import columns, edits, failures, outputs, stepping
+from lockstep.apps.lammps.driver.stepping import Replica, Report
 from lockstep.apps.lammps.gang import program as gang
 from lockstep.apps.lammps.gang.pieces import GRID, IS_IDLE, WAS_SKIPPED
-from lockstep.apps.lammps.rehearsal import Request, Survey, survey_all
-from lockstep.apps.lammps.sample import Counted, Sample
-from lockstep.apps.lammps.script import read_lines
 from lockstep.apps.lammps.single_partition import Solo
-from lockstep.apps.lammps.stepping import Replica, Report
+from lockstep.apps.lammps.start import inputs
+from lockstep.apps.lammps.start.rehearsal import Request, Survey, survey_all
+from lockstep.apps.lammps.system import atoms, jumps, newcomers, per_atom, renumbering
+from lockstep.apps.lammps.system.sample import Counted, Sample
+from lockstep.apps.lammps.text.script import read_lines
 from lockstep.apps.md import remedies
 
 Value = str | int | float

@@ -9,12 +9,12 @@ import msgspec
 import lockstep
 from lockstep.apps.analysis.again import read_table, render_again
 from lockstep.apps.analysis.view import Moment
-from lockstep.apps.lammps import atoms
+from lockstep.apps.lammps.driver.stepping import Report
 from lockstep.apps.lammps.exporting import why_no_atoms
 from lockstep.apps.lammps.gang import pieces
 from lockstep.apps.lammps.program import analysed_as, as_reported
-from lockstep.apps.lammps.sample import Sample
-from lockstep.apps.lammps.stepping import Report
+from lockstep.apps.lammps.system import atoms
+from lockstep.apps.lammps.system.sample import Sample
 
 _NOT_RENDERED = "not_rendered"
 

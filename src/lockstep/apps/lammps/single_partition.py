@@ -5,7 +5,7 @@ from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any
 
 import lockstep
-from lockstep.apps.lammps import failures
+from lockstep.apps.lammps.driver import failures
 
 
 class Solo:

@@ -8,13 +8,13 @@ import time
 from collections.abc import Mapping
 from pathlib import Path
 
-from lockstep import landlock
 from lockstep.client.access import Access
 from lockstep.cluster.daemon import claim
 from lockstep.cluster.supervisor import Service, Supervisor, Tier, arguments
 from lockstep.controller.core.consensus.election import VACANT_KEY
 from lockstep.errors import LockstepError
 from lockstep.ledger.sqlite import try_to_put
+from lockstep.linux import landlock
 from lockstep.locks import remove_unheld
 from lockstep.net.authority import NAME, Authority
 from lockstep.net.credentials import Credential, Role

@@ -1,4 +1,10 @@
 """The processes of a gang on one node: a launcher, and the ranks that it forks.
 
-In reading order: service, launcher, rank, baton, mpi, pmi, pmix, executable, scratch.
+In reading order:
+
+    The launcher        service, launcher, scratch, departures, stragglers
+    A rank              rank, baton, executable, probe
+    Its connections     mpi/, links/
+    Its output          files/
+    Its C library       preloaded/
 """

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from lockstep import linux, preload
+from lockstep.linux import preload, syscalls
 
 _FIELDS = ["may_run", "is_parked", "next", "is_pinned", "process", "is_asleep", "giver", "broken"]
 _FIELDS += ["waits", "waited_ns", "was_hung_up_on"]  # As in `native.c`.
@@ -23,7 +23,7 @@ class Batons:
     """The launcher's side: a seat for each of the node's ranks."""
 
     def __init__(self, count: int) -> None:
-        self.fd = linux.shared_memory("lockstep-batons", count * _SEAT.itemsize)
+        self.fd = syscalls.shared_memory("lockstep-batons", count * _SEAT.itemsize)
         self._seats = np.frombuffer(mmap.mmap(self.fd, 0), _SEAT)
         self._address = self._seats.ctypes.data
 

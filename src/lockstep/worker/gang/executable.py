@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from lockstep import linux, preload
+from lockstep.linux import preload, syscalls
 from lockstep.model.gang import Rank, RankStep
 from lockstep.worker.gang import baton
 
@@ -43,7 +43,7 @@ def execute(
         variables = (
             os.environ | preload.environment() | {"LOCKSTEP_RANK": " ".join(map(str, given))}
         )
-        follow = functools.partial(linux.die_with_parent, os.getpid())
+        follow = functools.partial(syscalls.die_with_parent, os.getpid())
         child = subprocess.Popen(command, close_fds=False, env=variables, preexec_fn=follow)
         theirs.close()
         request = ours.recv(_REQUEST.size)
@@ -70,7 +70,7 @@ class _Exchange:
     """A file in memory for the arrays, and a folder for the restart files."""
 
     def __init__(self, rank: Rank) -> None:
-        self.fd = linux.shared_memory("lockstep-arrays", 0)
+        self.fd = syscalls.shared_memory("lockstep-arrays", 0)
         self.folder = rank.scratch / f"files-{rank.number}"
         self.folder.mkdir()
         self._restored = rank.restored

@@ -16,9 +16,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple, NoReturn, TypeVar
 
-from lockstep import linux
 from lockstep.bundle import seeds
 from lockstep.errors import ProgramError
+from lockstep.linux import syscalls
 from lockstep.model.program import Program
 from lockstep.net.frames import Channel, Codec
 from lockstep.protocol import work
@@ -27,13 +27,15 @@ from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, orphans
 from lockstep.worker.gang import baton
 from lockstep.worker.gang.departures import Departures
-from lockstep.worker.gang.door import Door, Doorway
-from lockstep.worker.gang.ending import OpenFiles
-from lockstep.worker.gang.filters import Filters
-from lockstep.worker.gang.history import notes_of
-from lockstep.worker.gang.markers import Markers
-from lockstep.worker.gang.pmi import Aborted
-from lockstep.worker.gang.printed import Printed
+from lockstep.worker.gang.files.ending import OpenFiles
+from lockstep.worker.gang.files.filters import Filters
+from lockstep.worker.gang.files.history import notes_of
+from lockstep.worker.gang.files.markers import Markers
+from lockstep.worker.gang.files.printed import Printed
+from lockstep.worker.gang.files.working_folder import Clash, WorkingFolder, kept_folder
+from lockstep.worker.gang.links.door import Door, Doorway
+from lockstep.worker.gang.mpi.pmi import Aborted
+from lockstep.worker.gang.mpi.wiring import ALL_SEATS, PathClosed, Wiring
 from lockstep.worker.gang.rank import (
     Begin,
     Closing,
@@ -46,8 +48,6 @@ from lockstep.worker.gang.rank import (
 )
 from lockstep.worker.gang.scratch import Scratch, remove_segments
 from lockstep.worker.gang.stragglers import Stragglers, await_helpers, is_in_own_code
-from lockstep.worker.gang.wiring import ALL_SEATS, PathClosed, Wiring
-from lockstep.worker.gang.working_folder import Clash, WorkingFolder, kept_folder
 
 T = TypeVar("T")
 
@@ -248,7 +248,7 @@ class Launcher:
     def _helpers(self) -> set[int]:
         """The processes that the ranks have started."""
         adopted = self._orphans.beside(self._pids()) if self._orphans else set()
-        return adopted.union(*map(linux.children_of, self._pids()))
+        return adopted.union(*map(syscalls.children_of, self._pids()))
 
     def _close_links(self) -> None:
         for child in self._children:
@@ -284,7 +284,7 @@ class Launcher:
                     waiting.recv(1)
                 return pid
             try:
-                linux.die_with_parent(parent)
+                syscalls.die_with_parent(parent)
                 os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
                 baton.join(self._batons.fd, len(self._children))
             except BaseException:
@@ -342,7 +342,7 @@ class Launcher:
             for seat in ring:
                 self._prepare(self._children[seat], row)
         # The rank on this process's own core may take it, and would then wait for unwoken ones.
-        here = linux.current_cpu()
+        here = syscalls.current_cpu()
         in_turn = sorted(zip(turn.cpus, sharing, strict=True), key=lambda each: each[0] == here)
         self._batons.start([ring for _, ring in in_turn], turn.is_pinned)
 
@@ -356,7 +356,7 @@ class Launcher:
         try:
             if turn.is_pinned and child.cpu != turn.cpus[row]:
                 child.cpu = turn.cpus[row]
-                for thread in linux.threads_below(child.pid):
+                for thread in syscalls.threads_below(child.pid):
                     with contextlib.suppress(ProcessLookupError):
                         os.sched_setaffinity(thread, {child.cpu})
             if turn.launch is None:
@@ -396,7 +396,7 @@ class Launcher:
 
     def _await_sleep(self) -> None:
         """A rank reports before it sleeps, and this process often takes its core in between."""
-        for rank in map(linux.Thread, self._pids()):
+        for rank in map(syscalls.Thread, self._pids()):
             while rank.is_runnable():
                 time.sleep(_NAP_S)
 
@@ -473,8 +473,8 @@ class Launcher:
         """A rank that a signal has stopped holds up all. A dead one's child may keep its link."""
         for child, waits in zip(self._children, self._batons.waits(), strict=True):
             # Reading /proc takes milliseconds of the ranks' cores, so a sign of life spares it.
-            threads = linux.threads_below(child.pid) if waits == child.waits else ()
-            stopped, child.waits = any(linux.Thread(n).is_stopped() for n in threads), waits
+            threads = syscalls.threads_below(child.pid) if waits == child.waits else ()
+            stopped, child.waits = any(syscalls.Thread(n).is_stopped() for n in threads), waits
             child.stopped_looks = (child.stopped_looks + 1) * stopped
             has_ended = os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
             if has_ended or child.stopped_looks == _STOPPED_LOOKS_MAX:
@@ -543,4 +543,6 @@ def receive(link: socket.socket, codec: Codec[T]) -> T:
 
 def _death_of(rank: int, code: int) -> work.Raised:
     tries = work.KILLS_MAX if -code in (signal.SIGKILL, signal.SIGTERM) else work.CRASHES_MAX
-    return work.Raised(f"rank {rank} {linux.describe_exit(code)}", tries=tries if code < 0 else 2)
+    return work.Raised(
+        f"rank {rank} {syscalls.describe_exit(code)}", tries=tries if code < 0 else 2
+    )

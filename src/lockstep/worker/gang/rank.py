@@ -23,10 +23,11 @@ from lockstep.protocol.gang import HIDDEN, IDLE, Launch, Piece, RankReport, deal
 from lockstep.protocol.graph import digest_of
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, orphans, prints
-from lockstep.worker.gang import baton, executable, mpi, probe
-from lockstep.worker.gang.door import Doorway
-from lockstep.worker.gang.ending import ExitHandlers, OpenFiles
-from lockstep.worker.gang.mesh import Mesh
+from lockstep.worker.gang import baton, executable, probe
+from lockstep.worker.gang.files.ending import ExitHandlers, OpenFiles
+from lockstep.worker.gang.links.door import Doorway
+from lockstep.worker.gang.links.mesh import Mesh
+from lockstep.worker.gang.mpi import mpi_library
 from lockstep.worker.values import Heap
 
 
@@ -171,10 +172,12 @@ class RankProcess(Rank):
 
         def main() -> None:
             if gang.mpi:
-                if mpi.in_use():
+                if mpi_library.in_use():
                     raise ProgramError(_TOO_EARLY)
-                mpi.set_up(mpi.settings(self._hosts, self._hosts[self._node]) | wiring)
-                self._join_pmix(mpi.pmix_for())
+                mpi_library.set_up(
+                    mpi_library.settings(self._hosts, self._hosts[self._node]) | wiring
+                )
+                self._join_pmix(mpi_library.pmix_for())
             gang.main(self)
 
         self.finish(main)
@@ -264,8 +267,8 @@ class RankProcess(Rank):
             raise ProgramError("execute() takes a list: the program, and then its arguments")
         if (program := shutil.which(command[0])) is None:
             raise ProgramError(f"there is no executable file {command[0]} on this node")
-        self._join_pmix(mpi.pmix_for(str(program)))
-        mpi.adapt_to(str(program))
+        self._join_pmix(mpi_library.pmix_for(str(program)))
+        mpi_library.adapt_to(str(program))
         self._has_executed = True
         executable.execute(self, [*map(str, command)], self._baton, self._on_child)
 
@@ -293,9 +296,9 @@ class RankProcess(Rank):
             piece.is_open = False
         self._heap.end()
         if self._checks_mpi and not (self._mpi or self._child):
-            self._mpi = mpi.in_use()
+            self._mpi = mpi_library.in_use()
         if self._mpi and failure is None:
-            mpi.drain(self._mpi)
+            mpi_library.drain(self._mpi)
         if self._probe_due is not None and failure is None:
             self._report.probed = probe.run(self._probe, self._probe_due)
         prints.flush()

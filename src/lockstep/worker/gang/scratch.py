@@ -7,8 +7,9 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from lockstep import locks, memory_folder
+from lockstep import locks
 from lockstep.folders import remove_tree
+from lockstep.linux import memory_folder
 from lockstep.protocol.confinement import MEMORY_VARIABLE
 
 _ROOT, _PREFIX = Path(os.environ.get(MEMORY_VARIABLE) or memory_folder.root()), "lockstep-gang-"

@@ -5,7 +5,7 @@ import socket
 from collections.abc import Callable
 from pathlib import Path
 
-from lockstep import linux
+from lockstep.linux import syscalls
 from lockstep.model.program import Program
 from lockstep.net.frames import Codec, frame
 from lockstep.protocol import work
@@ -31,7 +31,7 @@ class Service:
         self._launcher: Launcher | None = None
 
     def run(self) -> None:
-        linux.ask_for_short_slices()  # Ranks wait for it, on cores that other ranks keep busy.
+        syscalls.ask_for_short_slices()  # Ranks wait for it, on cores that other ranks keep busy.
         try:
             attach = self._next()
             assert isinstance(attach, work.Attach)

@@ -9,8 +9,8 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
-from lockstep import linux
 from lockstep.errors import ProgramError
+from lockstep.linux import syscalls
 from lockstep.protocol.gang import IN_DOUBT
 from lockstep.protocol.work import Straggling
 
@@ -116,14 +116,16 @@ def is_in_own_code(pid: int) -> bool:
 
 def _is_active(pid: int) -> bool:
     """Whether one of its threads wants a core, or waits for a disk."""
-    states = (_read(thread, "stat").rpartition(b") ")[2][:1] for thread in linux.threads_below(pid))
+    states = (
+        _read(thread, "stat").rpartition(b") ")[2][:1] for thread in syscalls.threads_below(pid)
+    )
     return any(state in (b"R", b"D") for state in states)
 
 
 def _activity(pid: int) -> _Activity:
     """Of a process and all that it has started."""
     cpu_ns, traffic, sleeps = 0, list[bytes](), False
-    for thread in linux.threads_below(pid):
+    for thread in syscalls.threads_below(pid):
         running_ns, waiting_ns, *_ = map(int, _read(thread, "schedstat").split() or (b"0", b"0"))
         cpu_ns += running_ns + int(_WAITING * waiting_ns)
         traffic += (line for line in _read(thread, "io").splitlines() if b"sysc" not in line)

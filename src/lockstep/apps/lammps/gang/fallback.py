@@ -7,7 +7,7 @@ from typing import Any
 
 from msgspec import Struct
 
-from lockstep.apps.lammps import edits
+from lockstep.apps.lammps.driver import edits
 
 BLOCK = "before the failure"
 

@@ -8,7 +8,7 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.atoms.snapshot import STARTS
-from lockstep.apps.lammps import atoms, final_state, whole_state
+from lockstep.apps.lammps.system import atoms, final_state, whole_state
 
 GRID = "grid of ranks"
 """A block of a gang's pieces: how many of the replica's ranks lie along each axis."""

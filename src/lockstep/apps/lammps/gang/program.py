@@ -5,13 +5,13 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 import lockstep
-from lockstep.apps.lammps import failures, stepping
+from lockstep.apps.lammps.driver import failures, stepping
+from lockstep.apps.lammps.driver.outputs import names_of_views, of_ranks, taking_back
+from lockstep.apps.lammps.driver.stepping import PIECES, Replica
 from lockstep.apps.lammps.gang import rank, teams
 from lockstep.apps.lammps.gang.pieces import GOES_BACK
 from lockstep.apps.lammps.image import Piece
-from lockstep.apps.lammps.outputs import names_of_views, of_ranks, taking_back
 from lockstep.apps.lammps.single_partition import Solo
-from lockstep.apps.lammps.stepping import PIECES, Replica
 
 RANKS = "ranks of a replica"
 """In the identity, if it has several."""

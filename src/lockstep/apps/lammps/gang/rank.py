@@ -11,11 +11,13 @@ import numpy as np
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.lammps import failures, final_state, image, replay, stepping
+from lockstep.apps.lammps import image
+from lockstep.apps.lammps.driver import failures, replay, stepping
+from lockstep.apps.lammps.driver.stepping import PIECES, Replica, Report, Stepper
 from lockstep.apps.lammps.gang import fallback, pieces
 from lockstep.apps.lammps.gang.fallback import Fallback
 from lockstep.apps.lammps.image import crashes, ranks
-from lockstep.apps.lammps.stepping import PIECES, Replica, Report, Stepper
+from lockstep.apps.lammps.system import final_state
 
 _LAST = (*stepping.SEEN, *final_state.BLOCKS, "report", "last report")
 _RESTORED = (*stepping.STATE, *_LAST)

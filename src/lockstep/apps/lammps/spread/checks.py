@@ -3,8 +3,8 @@
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from lockstep.apps.lammps.script import Line
 from lockstep.apps.lammps.spread.plan import Data, Formula, Frame, Run, Text
+from lockstep.apps.lammps.text.script import Line
 
 
 class Probe(NamedTuple):

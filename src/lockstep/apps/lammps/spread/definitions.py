@@ -3,15 +3,15 @@
 from pathlib import Path
 from typing import Any
 
-from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.image import Instance
-from lockstep.apps.lammps.script import Line
 from lockstep.apps.lammps.spread import fixes, reports
 from lockstep.apps.lammps.spread.fixes import Fix, Unfit, keywords, options
 from lockstep.apps.lammps.spread.membership import Groups, Regions
 from lockstep.apps.lammps.spread.potential import Potential
 from lockstep.apps.lammps.spread.reports import Dump, Marks, Thermo
 from lockstep.apps.lammps.spread.vocabulary import Defined, Vocabulary
+from lockstep.apps.lammps.system import atoms
+from lockstep.apps.lammps.text.script import Line
 
 _LISTS = dict.fromkeys(("every", "delay", "check", "one", "page", "binsize", "once"), 1)
 _PLACING = ("displace_atoms", "minimize", "change_box", "read_dump", "create_atoms", "replicate")

@@ -12,8 +12,8 @@ from typing import Any
 import numpy as np
 
 from lockstep.apps.atoms.units import UNITS
-from lockstep.apps.lammps.atoms import Box
 from lockstep.apps.lammps.spread.fixes import YES, Spacing, Stage, Unfit, region_of
+from lockstep.apps.lammps.system.atoms import Box
 from lockstep.apps.md.config.conditions import Stretch
 
 WHY = (

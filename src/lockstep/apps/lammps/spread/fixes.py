@@ -7,8 +7,8 @@ thermostats never stand in for a script's.
 from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 
-from lockstep.apps.lammps.script import Line
 from lockstep.apps.lammps.spread.plan import Obstacle
+from lockstep.apps.lammps.text.script import Line
 
 Stage = dict[str, Any]
 Spacing = tuple[float, float, float]

@@ -3,14 +3,7 @@
 import re
 from typing import Any
 
-from lockstep.apps.lammps.interpreter import Interpreter
-from lockstep.apps.lammps.script import (
-    Line,
-    Substitution,
-    substitutions,
-    unquoted,
-    words_of,
-)
+from lockstep.apps.lammps.driver.interpreter import Interpreter
 from lockstep.apps.lammps.spread import (
     fixes,
     formulas,
@@ -24,6 +17,13 @@ from lockstep.apps.lammps.spread.definitions import Definitions
 from lockstep.apps.lammps.spread.fixes import Spacing, Unfit, options
 from lockstep.apps.lammps.spread.plan import Data, Kept, Text
 from lockstep.apps.lammps.spread.reports import Dump
+from lockstep.apps.lammps.text.script import (
+    Line,
+    Substitution,
+    substitutions,
+    unquoted,
+    words_of,
+)
 
 CHANGING, WRITING = ("velocity", "group"), ("write_data", "write_dump")
 _INHERITED_BYTES_MAX = 1 << 20  # They become part of the plan.

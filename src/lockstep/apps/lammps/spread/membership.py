@@ -6,8 +6,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.spread.fixes import Spacing, Unfit, region_of
+from lockstep.apps.lammps.system import atoms
 
 Flags = NDArray[np.bool_]
 Regions = dict[str, tuple[list[str], Spacing]]

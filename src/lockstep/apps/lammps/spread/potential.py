@@ -9,9 +9,9 @@ from pathlib import Path
 from typing import Any
 
 from lockstep.apps.lammps import library
-from lockstep.apps.lammps.script import Line
 from lockstep.apps.lammps.spread.fixes import Unfit, options
 from lockstep.apps.lammps.spread.plan import Obstacle
+from lockstep.apps.lammps.text.script import Line
 from lockstep.apps.md.forces.pair_style import styles
 
 NO_KERNEL = "md has no kernel of its own for this potential"

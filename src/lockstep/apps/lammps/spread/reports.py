@@ -6,13 +6,13 @@ import re
 from dataclasses import dataclass, field
 
 from lockstep.apps.lammps.image import local_name
-from lockstep.apps.lammps.script import Line, substitutions
 from lockstep.apps.lammps.spread import formulas
 from lockstep.apps.lammps.spread.atom_files import WHOLE
 from lockstep.apps.lammps.spread.checks import Shot
 from lockstep.apps.lammps.spread.fixes import YES, Fix, Unfit, keywords, number, options
 from lockstep.apps.lammps.spread.plan import Average, Formula, Frame, Periodic, Text
 from lockstep.apps.lammps.spread.vocabulary import TIMINGS, WHOLE_NUMBERS, Vocabulary
+from lockstep.apps.lammps.text.script import Line, substitutions
 
 MARK = "@lockstep:{}@"
 _FORMAT = r"%[-+ 0]*\d*(?:\.\d+)?[deEfgGs]"

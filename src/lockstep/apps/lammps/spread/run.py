@@ -11,7 +11,7 @@ import msgspec
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.lammps import columns
+from lockstep.apps.lammps.driver import columns
 from lockstep.apps.lammps.spread import program
 from lockstep.apps.lammps.spread.plan import FORMAT, Job, Obstacle, Plan
 from lockstep.apps.lammps.spread.translation import make_plan

@@ -16,11 +16,11 @@ from lockstep.apps.atoms.formats.table import Places
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels.kernel import Indices
-from lockstep.apps.lammps import atoms
 from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.spread.membership import Groups
 from lockstep.apps.lammps.spread.plan import Start
 from lockstep.apps.lammps.spread.vocabulary import EVERY_ATOM
+from lockstep.apps.lammps.system import atoms
 
 _MEMBER = np.dtype("<i8")
 

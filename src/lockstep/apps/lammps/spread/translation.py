@@ -10,13 +10,14 @@ from pathlib import Path, PurePath
 from typing import Any, TypeVar
 
 from lockstep import LockstepError
-from lockstep.apps.lammps import children, image, interpreter, outputs
-from lockstep.apps.lammps.inputs import Inputs, in_lab
+from lockstep.apps.lammps import children, image
+from lockstep.apps.lammps.driver import interpreter, outputs
 from lockstep.apps.lammps.spread import comparison, fixes, formulas, start, trial
 from lockstep.apps.lammps.spread.plan import Frame, Handover, Job, Obstacle, Plan
 from lockstep.apps.lammps.spread.translator import Translator
 from lockstep.apps.lammps.spread.trial import Trial
 from lockstep.apps.lammps.spread.vocabulary import EVERY_ATOM
+from lockstep.apps.lammps.start.inputs import Inputs, in_lab
 
 T = TypeVar("T")
 

@@ -9,10 +9,8 @@ import re
 from collections.abc import Iterable
 
 from lockstep.apps.atoms.prism import is_tilt
-from lockstep.apps.lammps import atoms
+from lockstep.apps.lammps.driver.interpreter import Cursor, Interpreter, Run, blamed_on
 from lockstep.apps.lammps.image import Image, Instance, Piece
-from lockstep.apps.lammps.interpreter import Cursor, Interpreter, Run, blamed_on
-from lockstep.apps.lammps.script import Line, unquoted
 from lockstep.apps.lammps.spread import (
     averages,
     fixes,
@@ -29,6 +27,8 @@ from lockstep.apps.lammps.spread.faces import Faces
 from lockstep.apps.lammps.spread.fixes import Unfit
 from lockstep.apps.lammps.spread.formulas import Unknown
 from lockstep.apps.lammps.spread.plan import Obstacle, Periodic, Text
+from lockstep.apps.lammps.system import atoms
+from lockstep.apps.lammps.text.script import Line, unquoted
 
 ATOMS_MIN = 2_000
 COSTLY = (250, 0.02)

@@ -11,10 +11,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from lockstep.apps.lammps import atoms, interpreter
+from lockstep.apps.lammps.driver import interpreter
+from lockstep.apps.lammps.driver.interpreter import Interpreter
 from lockstep.apps.lammps.image import Instance
-from lockstep.apps.lammps.interpreter import Interpreter
-from lockstep.apps.lammps.script import Line, unquoted
 from lockstep.apps.lammps.spread import fixes, start
 from lockstep.apps.lammps.spread.checks import Probe, Shot, Tables, Watched, dollars
 from lockstep.apps.lammps.spread.plan import (
@@ -31,6 +30,8 @@ from lockstep.apps.lammps.spread.plan import (
 )
 from lockstep.apps.lammps.spread.translator import Translator
 from lockstep.apps.lammps.spread.vocabulary import TIMINGS, WHOLE_NUMBERS
+from lockstep.apps.lammps.system import atoms
+from lockstep.apps.lammps.text.script import Line, unquoted
 
 _TIMESTEPS, _FULL_RUNS = 5, 10  # Later runs get one timestep, or chaos would begin to show.
 _TIMESTEP_S, _ATOMS = 0.1, (400, 40_000)

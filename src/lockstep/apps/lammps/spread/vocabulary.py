@@ -8,14 +8,14 @@ from typing import Any, NamedTuple
 
 from lockstep.apps.atoms.snapshot import NET_FORCES
 from lockstep.apps.atoms.units import UNITS
-from lockstep.apps.lammps.per_atom import AnyName, defined_in
-from lockstep.apps.lammps.result_dependence import FORESEEN, NAME
 from lockstep.apps.lammps.spread import formulas
 from lockstep.apps.lammps.spread.faces import Faces
 from lockstep.apps.lammps.spread.fixes import Unfit
 from lockstep.apps.lammps.spread.formulas import Unknown
 from lockstep.apps.lammps.spread.per_atom import PLAIN, are_the_atoms_own
 from lockstep.apps.lammps.spread.plan import Formula, Reduction
+from lockstep.apps.lammps.system.per_atom import AnyName, defined_in
+from lockstep.apps.lammps.text.result_dependence import FORESEEN, NAME
 
 WHOLE_NUMBERS = {"step": "timestep", "elapsed": "elapsed", "atoms": "atoms"}
 TIMINGS = ("cpu", "tpcpu", "spcpu", "cpuuse", "cpuremain", "timeremain")

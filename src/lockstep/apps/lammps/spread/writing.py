@@ -13,7 +13,7 @@ import lockstep
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.box import Box
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.lammps import failures, outputs
+from lockstep.apps.lammps.driver import failures, outputs
 from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.spread import (
     atom_files,

@@ -12,15 +12,17 @@ import numpy as np
 
 from lockstep import ProgramError
 from lockstep.apps.atoms import snapshot
-from lockstep.apps.lammps import atoms, image, interpreter
+from lockstep.apps.lammps import image
+from lockstep.apps.lammps.driver import interpreter
 from lockstep.apps.lammps.image import Instance, Piece
-from lockstep.apps.lammps.script import Line
 from lockstep.apps.lammps.spread import timings
 from lockstep.apps.lammps.spread.earlier import rebuilds
 from lockstep.apps.lammps.spread.formulas import Values
 from lockstep.apps.lammps.spread.per_atom import Blocks, Constants
 from lockstep.apps.lammps.spread.plan import Handover
 from lockstep.apps.lammps.spread.vocabulary import EVERY_ATOM
+from lockstep.apps.lammps.system import atoms
+from lockstep.apps.lammps.text.script import Line
 from lockstep.apps.md.timestep.pieces import STATE
 
 _CLEARANCE = 1e-4  # LAMMPS keeps an `s` face off the atoms by so much of the box's first length.

@@ -1,0 +1,115 @@
+"""Publishes what the script wrote, over several steps if one result cannot hold it."""
+
+import itertools
+import re
+from collections.abc import Iterable, Mapping
+from pathlib import PurePath
+from typing import Any
+
+from msgspec import structs
+
+import lockstep
+from lockstep.apps.lammps.image import Piece, local_name
+from lockstep.apps.lammps.text.file_names import FileNames
+
+CONTINUED, HEADS, TAKEN_BACK, WHOLE_FILES = "continued", "heads", "taken_back", "whole_files"
+"""The values by which an output folder joins the parts of each file."""
+_OF_A_VIEW = ("frame", "dump", "shown", "colour_range")
+
+
+def bytes_per_step(replicas: int) -> int:
+    """The other half of a result is for frames and for the analysis's own dump."""
+    return lockstep.RESULT_BYTES_MAX // 2 // replicas
+
+
+def paths_in(names: FileNames) -> list[str]:
+    """Those that the script may write, as far as their published names could be equal."""
+    return [local_name(each) for each in names.written().examples() if re.search("[./]", each)]
+
+
+def names_of_views(views: Iterable[str], steering: Mapping[str, Any]) -> list[str]:
+    """The values of the analysis that have a dot in their names, as files do."""
+    return [
+        f"{view}.{each}" for view in (*views, *(steering.get("views") or ())) for each in _OF_A_VIEW
+    ]
+
+
+def take(
+    backlog: list[Piece], size: int, others: list[str], reserved: Iterable[str] = ()
+) -> tuple[dict[str, Any], list[Piece]]:
+    """The values that publish the first `size` bytes, and the pieces that must wait.
+
+    With the `others` that the script may write, most files have the same name in every step.
+    Only `whole_files` tells for sure which file a name stands for.
+    """
+    queue = _merged(backlog)
+    names = published_names(sorted({*queue, *others}), reserved)
+    values: dict[str, Any] = {CONTINUED: []}
+    waiting = []
+    for piece in sorted(queue.values(), key=lambda each: len(each.data)):
+        if size > 0:
+            name, suffix = names[piece.name]
+            values[name] = lockstep.File(piece.data[:size], suffix)
+            values[CONTINUED] += [name] * piece.continues
+            values.setdefault(WHOLE_FILES, {})[name] = piece.name
+            if piece.head:
+                values.setdefault(HEADS, {})[name] = piece.head.hex()
+            if piece.takes_back:
+                values.setdefault(TAKEN_BACK, {})[name] = piece.takes_back
+        if len(piece.data) > size:
+            continues = piece.continues or size > 0
+            void = 0 if size > 0 else piece.takes_back
+            waiting.append(Piece(piece.name, piece.data[size:], continues, piece.head, void))
+        size = max(0, size - len(piece.data))
+    values[CONTINUED].sort()
+    for key in values.keys() & {HEADS, TAKEN_BACK, WHOLE_FILES}:
+        values[key] = dict(sorted(values[key].items()))
+    return dict(sorted(values.items())), waiting
+
+
+def of_ranks(pieces: list[list[Piece]]) -> list[Piece]:
+    """A piece for each file of a step. Some styles open a file on every rank, and write on one."""
+    merged = [*itertools.chain(*(_merged(each).values() for each in pieces))]
+    filled = {each.name for each in merged if each.data}
+    return [each for each in merged if each.data or each.name not in filled]
+
+
+def taking_back(failed: list[Piece], backlog: list[Piece]) -> list[Piece]:
+    """The pieces that undo those of a step which has `failed`, with this `backlog` before it."""
+    waiting, undoing = _merged(backlog), []
+    for name, piece in _merged(failed).items():
+        undoing.append(Piece(name, b"", True, takes_back=len(piece.data)))
+        if name in waiting and not piece.continues:  # That was never published.
+            undoing.append(structs.replace(waiting[name], takes_back=0))
+    return undoing
+
+
+def _merged(pieces: Iterable[Piece]) -> dict[str, Piece]:
+    found: dict[str, Piece] = {}
+    for piece in pieces:
+        found[piece.name] = _joined(found[piece.name], piece) if piece.name in found else piece
+    return found
+
+
+def _joined(earlier: Piece, later: Piece) -> Piece:
+    if not later.continues:  # What is void must stay so, in case the later is taken back too.
+        return structs.replace(later, takes_back=earlier.takes_back + later.takes_back)
+    head = later.head + earlier.head[len(later.head) :]
+    kept = len(earlier.data) - later.takes_back
+    data, void = earlier.data[: max(0, kept)] + later.data, earlier.takes_back + max(0, -kept)
+    is_void = later.takes_back > 0 and kept <= 0
+    return Piece(earlier.name, data, earlier.continues or is_void, head, void)
+
+
+def published_names(paths: list[str], reserved: Iterable[str] = ()) -> dict[str, tuple[str, str]]:
+    names, taken = {}, {*reserved}
+    for path in paths:
+        suffix = PurePath(path).suffix
+        suffix = suffix if re.fullmatch(r"\.\w{1,16}", suffix) else ".txt"
+        name = re.sub(r"^\W|[^\w .-]", "_", path)[-80:]
+        name += "" if "." in name else suffix
+        while name in taken:  # They differed only in what was replaced or cut.
+            name = f"_{name}"
+        taken.add(name)
+        names[path] = (name, suffix)
+    return names

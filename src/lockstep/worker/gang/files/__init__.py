@@ -1,0 +1,4 @@
+"""What ranks write and print.
+
+In reading order: working_folder, ending, compressed, filters, markers, torn, history, printed.
+"""
