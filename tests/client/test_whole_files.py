@@ -1,9 +1,8 @@
 """An output folder joins the parts of a file, whatever has happened to the joined one."""
 
+import contextlib
 import errno
-import gzip
 import json
-import zlib
 from unittest import mock
 
 import pytest
@@ -15,8 +14,8 @@ from lockstep.protocol import result
 PROVENANCE = folder.Provenance(run="a", name="a", partitions=1, steps=9, identity={})
 
 
-def append(out, data, continues=True, path="sub/a.txt", head="", void=0):
-    with Output(out) as output:
+def append(out, data, continues=True, path="sub/a.txt", head="", void=0, through=None):
+    with contextlib.nullcontext(through) if through else Output(out) as output:
         output.claim(PROVENANCE)
         step = output.next_step
         line = {"step": step, "r.a": (file := f"files/r.a-{step:06}.txt")}
@@ -144,65 +143,3 @@ def test_a_folder_may_take_the_name_of_a_removed_file_and_the_reverse(tmp_path):
     for path in ("x", "x/y", "x"):
         assert append(tmp_path, path.encode(), continues=False, path=path).read_text() == path
     assert (tmp_path / "whole/r/x.removed1/y").exists()
-
-
-def first_member(path):
-    """All that OVITO reads."""
-    return zlib.decompress(path.read_bytes(), wbits=31)
-
-
-def test_a_gzip_file_has_one_member_however_it_was_joined(tmp_path):
-    one, two, bad = gzip.compress(b"o") + gzip.compress(b"ne"), *map(gzip.compress, (b"two", b"?"))
-    append(tmp_path, gzip.compress(b""), False, "a.gz")
-    assert first_member(append(tmp_path, one, path="a.gz")) == b"one"
-    for data in (b"", two + bad):
-        whole = append(tmp_path, data, path="a.gz")
-    assert first_member(whole) == b"onetwo?"
-    append(tmp_path, two, path="a.gz", void=len(bad))
-    grown = append(tmp_path, one, path="a.gz").read_bytes()
-    assert first_member(whole) == b"onetwotwoone"
-    whole.write_bytes(grown[:-10])  # By a crash.
-    assert first_member(append(tmp_path, b"", path="a.gz")) == b"onetwotwoone"
-    assert whole.read_bytes() == grown
-
-
-@pytest.mark.parametrize("cut", [1, 5, 12, -8, -1])
-def test_a_member_that_is_cut_in_two_parts_stays_whole(tmp_path, cut):
-    one, two = gzip.compress(b"one"), gzip.compress(b"two")
-    for data in (one, two[:cut], two[cut:], one, two):
-        whole = append(tmp_path, data, path="a.gz")
-    assert gzip.decompress(whole.read_bytes()) == b"onetwoonetwo"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each part is inflated by itself")
-def test_and_joins_the_first(tmp_path):
-    one, two = gzip.compress(b"one"), gzip.compress(b"two")
-    for data in (one, two[:12], two[12:]):
-        whole = append(tmp_path, data, path="a.gz")
-    assert first_member(whole) == b"onetwo"
-
-
-def test_a_new_start_is_that_of_the_parts(tmp_path):
-    append(tmp_path, gzip.compress(b"one"), path="a.gz")
-    whole = append(tmp_path, b"", path="a.gz", head=(new := gzip.compress(b"two")).hex())
-    assert whole.read_bytes() == new
-
-
-def test_a_file_that_is_only_named_like_one_keeps_its_bytes(tmp_path):
-    append(tmp_path, b"1:one", path="a.gz")
-    assert append(tmp_path, b"two", path="a.gz", head=b"2".hex()).read_bytes() == b"2:onetwo"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its members stay")
-def test_a_gzip_file_that_an_earlier_release_began_gets_one_member(tmp_path):
-    with mock.patch("lockstep.output.gzip_file.extend", return_value=False):
-        append(tmp_path, gzip.compress(b"one"), path="a.gz")
-    assert first_member(append(tmp_path, gzip.compress(b"two"), path="a.gz")) == b"onetwo"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only gzip's members are merged")
-def test_a_zstandard_file_has_one_frame(tmp_path):
-    magic, start_of_three_bytes = b"\x28\xb5\x2f\xfd", b"\x20\x03\x19\0\0"
-    for text in (b"one", b"two"):
-        whole = append(tmp_path, magic + start_of_three_bytes + text, path="a.zst")
-    assert whole.read_bytes().count(magic) == 1

@@ -7,6 +7,7 @@ noted one is joined again, and so is one that is missing when the folder is open
 See journal/whole-files.md.
 """
 
+import contextlib
 import errno
 import itertools
 import json
@@ -14,7 +15,7 @@ import logging
 import os
 import re
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path, PurePath
 from typing import Any, BinaryIO, NamedTuple
 
@@ -22,7 +23,8 @@ import msgspec
 from msgspec import Struct
 
 from lockstep import durable
-from lockstep.output import folder, gzip_file
+from lockstep.output import folder
+from lockstep.output.compressed import Merger, Unmergeable, chunks_of
 
 log = logging.getLogger(__name__)
 
@@ -30,11 +32,13 @@ _PATHS, _CONTINUED, _HEADS, _TAKEN_BACK = "whole_files", "continued", "heads", "
 _QUIT = "quit"  # A failure, although the step's parts are not named so.
 _OF_A_FAILED_STEP = re.compile(r".*-\d+\.failed\.\w+")
 _OF_THE_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO)
+_FORMAT = 2  # Up to 1, a compressed file could have several streams.
 
 
 class _Progress(Struct):
     step: int = -1
     sizes: dict[str, int] = {}  # Of the files that have several parts.
+    format: int = 1
 
 
 class _File(NamedTuple):
@@ -62,14 +66,17 @@ class WholeFiles:
         self._out = out
         self._warned: set[str] = set()
         self._has_restored = False
+        self._unfinished: dict[str, Merger] = {}  # Of the files whose last part ends in a stream.
         try:
             self._progress = msgspec.json.decode((out / folder.JOINED).read_bytes(), type=_Progress)
         except (OSError, ValueError):
-            self._progress = _Progress()
+            self._progress = _Progress(format=_FORMAT)
+        if self._progress.format < _FORMAT:
+            self._upgrade()
 
     def catch_up(self, again: bool = False) -> None:
         """With results.jsonl. `again` is for when that has changed other than at its end."""
-        before = self._progress = _Progress() if again else self._progress
+        before = self._progress = _Progress(format=_FORMAT) if again else self._progress
         last = folder.last_step(self._out)
         was_cut = last < before.step  # The files then have parts that will come again.
         files: dict[str, _File] = {}
@@ -86,12 +93,40 @@ class WholeFiles:
                 if path not in self._warned:
                     log.warning("%s/%s lacks the latest parts: %s", folder.WHOLE, path, error)
                 self._warned.add(path)
-        self._progress = _Progress(last, sizes)
+        self._progress = _Progress(last, sizes, before.format)
         if files or was_cut or (again and (self._out / folder.JOINED).exists()):
-            durable.replace_file(self._out / folder.JOINED, msgspec.json.encode(self._progress))
+            self._note_progress()
         if not self._has_restored and before.step >= 0 and self._is_wanted():
             self._restore()
         self._has_restored = True
+
+    def _note_progress(self) -> None:
+        durable.replace_file(self._out / folder.JOINED, msgspec.json.encode(self._progress))
+
+    def _upgrade(self) -> None:
+        """Merges the streams of what an earlier release has joined. That needs no parts."""
+        sizes = self._progress.sizes
+        for path in sorted(joined_in(self._out)):
+            target = self._target(path)
+            try:
+                if target.is_file() and sizes.get(path) in (None, target.stat().st_size):
+                    with contextlib.suppress(Unmergeable):
+                        self._merge_streams(path)
+                    if path in sizes:
+                        sizes[path] = target.stat().st_size
+            except OSError as error:  # The next opening of the folder tries again.
+                log.warning("OVITO may read only the start of %s: %s", target, error)
+                return
+        self._progress.format = _FORMAT
+        self._note_progress()
+
+    def _merge_streams(self, path: str) -> None:
+        with (target := self._target(path)).open("rb") as old:
+            if (counter := Merger.of(path, old)) and counter.has_several_streams(old):
+                log.info("compressing %s again, so that OVITO reads all of it", target)
+                with _replacing(target) as new:
+                    old.seek(0)
+                    self._merge(path, [chunks_of(old)], new)
 
     def _restore(self) -> None:
         """Brings deleted files back, unless they were deleted for lack of room."""
@@ -132,11 +167,7 @@ class WholeFiles:
         target = self._target(path)
         parts, void = _parts_of(self._out, of, self._lines(self._progress.step))
         is_whole = target.is_file() and target.stat().st_size == sizes.get(path)
-        needs_bytes = path.endswith(".gz") and not _is_merged(path, parts)
-        if parts[0].continues and is_whole and not (void or needs_bytes):
-            with target.open("r+b") as file:
-                self._append(path, parts, file)
-        else:
+        if not (parts[0].continues and is_whole and not void and self._extend(path, parts)):
             if parts[0].continues and path in self._warned:  # It would only fail again.
                 return
             parts, _ = _parts_of(self._out, of, self._unbroken_lines())
@@ -145,21 +176,30 @@ class WholeFiles:
         if parts[-1].continues and target.exists():
             sizes[path] = target.stat().st_size
 
+    def _extend(self, path: str, parts: list[_Part]) -> bool:
+        """Returns False if the file must be joined again instead."""
+        with contextlib.suppress(Unmergeable), self._target(path).open("r+b") as file:
+            self._append(path, parts, file)
+            _sync(file)
+            return True
+        return False
+
     def _target(self, path: str) -> Path:
         if PurePath(path).is_absolute() or ".." in PurePath(path).parts or path == ".":
             raise ValueError("its path leads out of the folder")
         return self._out / folder.WHOLE / path
 
     def _write(self, path: str, parts: list[_Part]) -> Path:
-        draft = (target := self._target(path)).with_name(".partial")
+        target = self._target(path)
+        self._unfinished.pop(path, None)
         self._make_room(path)
         target.parent.mkdir(parents=True, exist_ok=True)
-        try:
-            with draft.open("w+b") as file:
+        with _replacing(target) as file:
+            try:
                 self._append(path, parts, file)
-            draft.replace(target)
-        finally:
-            draft.unlink(missing_ok=True)
+            except Unmergeable:  # It is only named like a compressed file.
+                file.truncate(0)
+                self._copy(parts, file)
         if parts[0].continues and not target.stat().st_size:  # Even its start was taken back.
             target.unlink()
         return target
@@ -173,12 +213,27 @@ class WholeFiles:
             each.rename(next(name for name in names if not name.exists()))
 
     def _append(self, path: str, parts: list[_Part], file: BinaryIO) -> None:
-        is_merged = _is_merged(path, parts)
+        if not Merger.of(path, file):
+            self._copy(parts, file)
+        elif any(each.head for each in parts):  # A new start fits only the parts' own bytes.
+            raise Unmergeable
+        else:
+            self._merge(path, map(self._read, parts), file)
+
+    def _merge(self, path: str, parts: Iterable[Iterator[bytes]], file: BinaryIO) -> None:
+        merger = self._unfinished.pop(path, None) or Merger.of(path, file)
+        assert merger is not None
+        for chunks in parts:
+            merger.extend(file, chunks)
+        if merger.is_within_a_stream:  # Another process has to join the file again.
+            self._unfinished[path] = merger
+
+    def _read(self, part: _Part) -> Iterator[bytes]:
+        with (self._out / part.file).open("rb") as source:
+            yield from chunks_of(source, part.cut)
+
+    def _copy(self, parts: list[_Part], file: BinaryIO) -> None:
         for part in parts:
-            if is_merged:
-                data = (self._out / part.file).read_bytes()
-                if gzip_file.extend(file, data[: len(data) - part.cut]):
-                    continue
             file.seek(0, os.SEEK_END)
             with (self._out / part.file).open("rb") as source:
                 shutil.copyfileobj(source, file, 1 << 20)
@@ -186,8 +241,6 @@ class WholeFiles:
                 file.truncate(file.tell() - part.cut)
             file.seek(0)
             file.write(part.head)
-        file.flush()
-        os.fdatasync(file.fileno())
 
     def _lines(self, after: int = -1) -> Iterator[dict[str, Any]]:
         """From the last one back."""
@@ -216,9 +269,21 @@ def names_of_parts(line: dict[str, Any]) -> set[str]:
     return {file.prefix + file.latest_name for _, file in _files_in(line)}
 
 
-def _is_merged(path: str, parts: list[_Part]) -> bool:
-    """Into one gzip member. A new start fits only the parts' own bytes."""
-    return path.endswith(".gz") and not any(each.head for each in parts)
+@contextlib.contextmanager
+def _replacing(target: Path) -> Iterator[BinaryIO]:
+    draft = target.with_name(".partial")
+    try:
+        with draft.open("w+b") as file:
+            yield file
+            _sync(file)
+        draft.replace(target)
+    finally:
+        draft.unlink(missing_ok=True)
+
+
+def _sync(file: BinaryIO) -> None:
+    file.flush()
+    os.fdatasync(file.fileno())
 
 
 def _files_in(line: dict[str, Any]) -> Iterator[tuple[str, _File]]:
