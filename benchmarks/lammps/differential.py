@@ -79,7 +79,8 @@ def written_in(folder: Path) -> dict[str, bytes]:
 
 def _run_plain(script: Path, answer: Any) -> None:
     os.chdir(script.parent)
-    os.environ["OMP_NUM_THREADS"] = "1"
+    # Without it LAMMPS takes one thread. With it, as many as OpenMP chose when it was loaded.
+    os.environ.pop("OMP_NUM_THREADS", None)
     os.environ["LAMMPS_POTENTIALS"] = str(library.shared_folder() / "potentials")
     # A few styles read memory that they have not set. In Lockstep it is zero, so it is here too.
     ctypes.CDLL(None).mallopt(_M_PERTURB, 255)
