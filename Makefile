@@ -1,9 +1,8 @@
 VENV ?= .venv
 BIN := $(VENV)/bin
-# Most tests start a cluster of a dozen processes, so each gets about two cores.
-JOBS ?= $(shell echo $$(( $$(nproc) / 2 + 1 )))
+JOBS ?= $(shell nproc)
 
-.PHONY: setup setup-dev etcd demo check test lint pins
+.PHONY: setup setup-dev etcd demo check test ready dev-etcd kernels lint durations pins
 
 setup:
 	@scripts/setup.sh $(VENV) requirements.txt
@@ -17,9 +16,22 @@ etcd: setup
 demo: setup
 	$(BIN)/lockstep demo
 
-test: lint
-	@$(BIN)/lockstep install-etcd
+test: ready
 	$(BIN)/pytest --numprocesses $(JOBS) --dist loadgroup $(TESTS)
+
+# All that comes before the tests.
+ready:
+	@$(MAKE) --no-print-directory --jobs 3 lint dev-etcd kernels
+
+dev-etcd: setup-dev
+	@$(BIN)/lockstep install-etcd
+
+kernels: setup-dev
+	$(BIN)/python -m tests.harness.compile_kernels
+
+# Records how long the tests took in the last run, so that the longest start first.
+durations:
+	$(BIN)/python -m tests.harness.durations
 
 # The parts that decide, on their own and in the simulation of a whole cluster.
 check: lint

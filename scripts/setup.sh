@@ -10,6 +10,8 @@ board=src/lockstep/board
 wanted=$( (pwd && cat pyproject.toml "$requirements" $board/*.pyx $board/*.pxi $board/*.h \
     src/lockstep/apps/lammps/image/*.c src/lockstep/worker/gang/preloaded/*.[ch]) | sha256sum)
 if [ -x "$venv/bin/lockstep" ] && ls $board/native.*.so >/dev/null 2>&1 && [ "$(cat "$stamp" 2>/dev/null)" = "$wanted" ]; then
+    # Under PYTHONDONTWRITEBYTECODE, every process would compile each edited module again.
+    "$venv/bin/python" -m compileall -qq src || true
     exit 0
 fi
 
@@ -35,9 +37,11 @@ fi
 # pip, because it follows the site's settings for mirrors and certificates.
 echo "Installing $requirements into $venv"
 pip="$venv/bin/python -m pip --disable-pip-version-check install --quiet --no-deps"
-$pip --no-compile --require-hashes --requirement "$requirements"
 rm -f $board/native.c
-$pip --editable .
+$pip --editable . &
+building=$!
+$pip --no-compile --require-hashes --requirement "$requirements" || { wait; exit 1; }
+wait $building
 # One process for each core, where pip would compile on one. Some packages ship broken examples.
 "$venv/bin/python" -m compileall -qq -j 0 "$venv/lib" src >/dev/null 2>&1 || true
 echo "$wanted" >"$stamp"

@@ -1,4 +1,3 @@
-import itertools
 import locale
 import os
 
@@ -8,7 +7,11 @@ from hypothesis import HealthCheck, settings
 from lockstep.client import seeded
 from lockstep.cluster.etcd_program import find_etcd
 from lockstep.errors import LockstepError
-from lockstep.node.cpus import usable_cpus
+
+pytest_plugins = ["tests.harness.scheduling"]
+
+# Or each process that imports NumPy and SciPy has two threads spin on every core.
+os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "4")
 
 # The examples are seeded. How long one takes depends on what else the machine does.
 settings.register_profile(
@@ -17,30 +20,6 @@ settings.register_profile(
 settings.load_profile("lockstep")
 
 _LOCALE = locale.setlocale(locale.LC_ALL)
-_CPUS = usable_cpus()
-_LANES = [_CPUS[at : at + 4] for at in range(0, len(_CPUS) - 3, 4)] or [_CPUS]
-_LANE = pytest.StashKey[list[int]]()
-
-
-def pytest_configure(config):
-    config.addinivalue_line("markers", "real_cores: its nodes lock up to four cores")
-
-
-@pytest.hookimpl(tryfirst=True)  # Before xdist reads the groups.
-def pytest_collection_modifyitems(items):
-    """Deals the tests that lock cores out to lanes of CPUs, each of which runs one at a time."""
-    locking = (item for item in items if item.get_closest_marker("real_cores"))
-    for item, lane in zip(locking, itertools.cycle(_LANES)):
-        item.stash[_LANE] = lane
-        item.add_marker(pytest.mark.xdist_group(f"cpu-{lane[0]}"))
-
-
-@pytest.fixture(autouse=True)
-def _in_its_lane(request):
-    allowed = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, request.node.stash.get(_LANE, allowed))
-    yield
-    os.sched_setaffinity(0, allowed)
 
 
 @pytest.fixture(autouse=True)

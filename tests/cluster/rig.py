@@ -23,7 +23,8 @@ def refusal(*arguments, **options):
     """The one line with which a command fails."""
     done = lockstep(*arguments, check=False, **options)
     assert done.returncode == 1, done.stdout + done.stderr
-    (line,) = done.stderr.splitlines()
+    # `.ci/run` keeps the tests' files in memory, of which a cluster warns.
+    (line,) = (each for each in done.stderr.splitlines() if "is only in memory" not in each)
     return line
 
 

@@ -22,8 +22,6 @@ from lockstep.protocol.record import Term
 from tests.cluster.rig import lockstep, refusal, synthetic
 from tests.waiting import eventually
 
-pytestmark = pytest.mark.xdist_group("access-rules")
-
 
 @pytest.fixture(scope="module")
 def lab(tmp_path_factory):

@@ -21,7 +21,6 @@ from tests.cluster.rig import free_ports, lockstep
 from tests.waiting import eventually
 
 pytestmark = [
-    pytest.mark.xdist_group("confinement"),
     pytest.mark.skipif(not landlock.is_available(), reason="Linux has no Landlock"),
 ]
 

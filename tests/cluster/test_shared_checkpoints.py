@@ -20,8 +20,6 @@ from tests.cluster.rig import free_ports, lockstep
 from tests.processes import kill
 from tests.waiting import eventually
 
-pytestmark = pytest.mark.xdist_group("shared-checkpoints")
-
 HEAD = """
 import time
 import lockstep

@@ -14,7 +14,7 @@ from tests.waiting import eventually
 pytestmark = [
     pytest.mark.skipif(not is_possible(), reason="needs Slurm, munge, root and namespaces"),
     pytest.mark.skipif(len(usable_cpus()) < 2, reason="needs two cores"),
-    pytest.mark.xdist_group("slurm"),  # Its hosts have core locks of their own.
+    pytest.mark.real_cores,
 ]
 
 

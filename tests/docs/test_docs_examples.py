@@ -9,8 +9,6 @@ import lockstep
 from tests.docs.pages import PAGES, ROOT, examples_of
 from tests.docs.reader import Reader, furnish, shell
 
-pytestmark = pytest.mark.xdist_group("docs")
-
 
 @contextmanager
 def account(home):

@@ -23,8 +23,6 @@ from lockstep.net.tls import format_address
 from tests.folders import in_memory
 from tests.ledger.rig import Etcd, closing, patiently
 
-pytestmark = pytest.mark.xdist_group("ledger-contract")
-
 
 @contextlib.contextmanager
 def served(folder):

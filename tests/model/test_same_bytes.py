@@ -11,8 +11,6 @@ from lockstep.client.packing import pack
 from lockstep.cluster.local.local import LocalCluster
 from lockstep.protocol.policy import Policy
 
-pytestmark = pytest.mark.xdist_group("same-bytes")
-
 PROGRAM = Path(__file__).with_name("everything.py")
 EXAMPLES = Path(__file__).parents[2] / "examples"
 

@@ -73,8 +73,6 @@ def values(n):
     return Values(n=n)
 """
 
-pytestmark = pytest.mark.xdist_group("hung tasks")
-
 
 @pytest.fixture(scope="module")
 def lab():

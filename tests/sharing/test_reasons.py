@@ -18,8 +18,6 @@ from tests.sharing.waiting import until
 from tests.simulation.test_first_verdicts import Verdict
 from tests.waiting import eventually
 
-pytestmark = pytest.mark.xdist_group("reasons")
-
 
 def costs(partitions, simulation, analysis, more=""):
     return (

@@ -98,14 +98,12 @@ def cluster(tmp_path_factory):
         assert nodes.items() <= local.pids().items()
 
 
-@pytest.mark.xdist_group("careless")
 @pytest.mark.parametrize("careless", HARMLESS.values(), ids=HARMLESS)
 def test_the_results_stay_right(cluster, tmp_path, careless):
     runs = [cluster.submit(write(tmp_path, each)) for each in (careless, "pass")]
     assert [list(run.results()) for run in runs] == [RIGHT, RIGHT]
 
 
-@pytest.mark.xdist_group("careless")
 @pytest.mark.parametrize(("careless", "cause"), FATAL.items())
 def test_only_its_own_run_fails(cluster, tmp_path, careless, cause):
     bad, good = (cluster.submit(write(tmp_path, each)) for each in (careless, "pass"))
@@ -114,7 +112,6 @@ def test_only_its_own_run_fails(cluster, tmp_path, careless, cause):
     assert list(good.results()) == RIGHT
 
 
-@pytest.mark.xdist_group("careless")
 def test_a_worker_has_no_other_runs_memory(cluster, tmp_path):
     looks = """
         time.sleep(0.05)
@@ -152,13 +149,11 @@ def test_a_run_works_within_a_ulimit_and_names_it_beyond(tmp_path, kind, nbytes)
     assert "ulimit" in run("lockstep.empty(1 << 28)", "large").stderr
 
 
-@pytest.mark.xdist_group("careless")
 def test_a_program_starts_with_over_a_thousand_descriptors_open(cluster, tmp_path):
     text = PROGRAM + "FILES = [os.dup(2) for _ in range(1100 * ('worker' in sys.argv[0]))]"
     assert list(cluster.submit(write(tmp_path, "assert FILES", text)).results()) == RIGHT
 
 
-@pytest.mark.xdist_group("careless")
 def test_a_graph_that_is_posted_in_many_slices_runs_whole(cluster, tmp_path):
     simulate = """
 @lockstep.task

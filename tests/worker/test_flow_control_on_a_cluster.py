@@ -9,8 +9,6 @@ import lockstep
 from lockstep.cluster.local import local
 from tests.worker.test_careless_tasks import command
 
-pytestmark = pytest.mark.xdist_group("flow control")  # Groups start first, and these wait long.
-
 PROGRAM = """
 import time
 import numpy as np, lockstep

@@ -97,6 +97,7 @@ def after_a_wide_task(script):
 @pytest.mark.skipif(len(usable_cpus()) < 2, reason="two nodes need two cores")
 def test_a_task_never_finds_another_worker_awake_on_its_core(tmp_path, monkeypatch):
     monkeypatch.setenv("WORKERS", str(tmp_path))
+    monkeypatch.delenv("OPENBLAS_THREAD_TIMEOUT")  # The node must set it, and not the tests.
     (tmp_path / "program.py").write_text(PROGRAM)
     eventually(free_cpus, holds=lambda free: len(free) >= 2)
     results = lockstep.run(tmp_path / "program.py", out=tmp_path / "out", nodes=2, cores=1)
