@@ -1,5 +1,6 @@
 """Who is blamed for lost time, with amounts that do not depend on the machine."""
 
+import re
 from types import SimpleNamespace
 
 import pytest
@@ -25,11 +26,11 @@ def test_a_node_without_a_partition_is_not_blamed_on_what_delays_another():
     assert lost[Use.SIMULATION] == pytest.approx(5)
 
 
-def judge(core_s, width=32, step_s=1.0, remedies=FOR_MD, before=""):
+def judge(core_s, width=32, step_s=1.0, remedies=FOR_MD, before="", costs_s=(1, 0)):
     """Two like nodes of 8 cores. The amounts are percentages, most of them from real runs."""
     nodes = dict.fromkeys("ab", amounts(**core_s))
     works = [Work(0, b"", 0, 0, [], [], [], width)]
-    window = Window([_Period(0, step_s, 1, (1, 0), nodes, works=works)])
+    window = Window([_Period(0, step_s, 1, costs_s, nodes, works=works)])
     return Bottleneck(record_with(remedies), window, {}, 16).verdict(Verdict(before))
 
 
@@ -57,6 +58,19 @@ MELT = {"simulation": 24, "analysis": 33, "worker_overhead": 11, "unfolding": 9,
 def test_a_program_is_advised_in_its_own_keys(core_s, width, kind, ending):
     verdict = judge(core_s, width, remedies=FOR_MD | {"tasks": "set chunks = {n}"})
     assert verdict.kind == kind and verdict.line.endswith(ending), verdict.line
+
+
+@pytest.mark.parametrize(
+    ("analysis", "line"),
+    [
+        (60, "analysis-bound, with 86% of the work; a cheaper analysis would make it up to 2.5 "),
+        (20, "waiting ranks: .*; a cheaper analysis would make it up to 1.2 "),
+        (5, "waiting ranks: .*; no one change would gain much"),
+    ],
+)
+def test_a_costly_analysis_is_named_where_the_lost_time_has_no_remedy(analysis, line):
+    core_s = {"simulation": 70 - analysis, "analysis": analysis, "wait_ranks": 30}
+    assert re.match(line, judge(core_s, costs_s=(70 - analysis, analysis)).line)
 
 
 def test_a_script_is_not_advised_to_set_a_key_that_it_lacks():

@@ -44,6 +44,10 @@ class Cause(NamedTuple):
 _FINE_GRAIN = Cause("short tasks", "the work around them and the waits for them add up", "")
 
 
+def _gain_without(part_s: float, whole_s: float) -> float:
+    return whole_s / max(whole_s - part_s, 0.001 * whole_s)
+
+
 class Bottleneck:
     def __init__(
         self, record: RunRecord, window: Window, nodes: Mapping[str, NodeState], cores: int
@@ -84,12 +88,24 @@ class Bottleneck:
         if is_well and cause.kind != "slow node":
             return Verdict("", self._full_speed())
         share = causes[cause.kind] / (sum(causes.values()) or 1)
-        gain = cause.gain or whole_s / max(whole_s - causes[cause.kind], 0.001 * whole_s)
-        advice = f"to be about {gain:.1f} times as fast, {cause.remedy}"
-        if not cause.remedy or gain < grain.WORTHWHILE:
-            advice = "no one change would gain much"
-        line = f"{cause.kind}: {cause.detail} ({share:.0%} of the lost time); {advice}"
-        return Verdict(cause.kind, line)
+        gain = cause.gain or _gain_without(causes[cause.kind], whole_s)
+        line = f"{cause.kind}: {cause.detail} ({share:.0%} of the lost time)"
+        if cause.remedy and gain >= grain.WORTHWHILE:
+            advice = f"to be about {gain:.1f} times as fast, {cause.remedy}"
+            return Verdict(cause.kind, f"{line}; {advice}")
+        return self._without_remedy(Verdict(cause.kind, line), lost)
+
+    def _without_remedy(self, loss: Verdict, lost: list[float]) -> Verdict:
+        """The analysis's own time is no loss, but it is a cost that the user can cut."""
+        total = self._window.total
+        analysis_s = total[Use.ANALYSIS] + lost[Use.ANALYSIS] + lost[Use.WAIT_ANALYSIS]
+        gain = _gain_without(analysis_s, sum(total))
+        if gain < grain.WORTHWHILE:
+            return Verdict(loss.kind, f"{loss.line}; no one change would gain much")
+        advice = f"a cheaper analysis would make it up to {gain:.1f} times as fast"
+        if total[Use.ANALYSIS] > _LOPSIDED * (total[Use.SIMULATION] + total[Use.ANALYSIS]):
+            return Verdict("analysis-bound", f"{self._full_speed()}; {advice}")
+        return Verdict(loss.kind, f"{loss.line}; {advice}")
 
     def _causes(self, lost: list[float]) -> dict[Use, Cause]:
         """Uses that have the same remedy are one cause."""
