@@ -31,8 +31,9 @@ def test_runs_are_found_by_name_and_compared(page, start_dashboard, tmp_path):
     with running_lab(2, 2) as lab:
         ada, runs = lab.user("ada"), {}
         for name, slope, steps in (("Cold <b>", 1, 3), ("hot", 10, 5)):
+            more = f"'rdf': [{slope}] * 5, 'calm': np.nan if {slope} > 1 and n == 1 else 0"
             (path := tmp_path / "program.py").write_text(
-                PROGRAM.format(values=f"{{'heat': {slope} * n}}", steps=steps)
+                PROGRAM.format(values=f"{{'heat': {slope} * n, {more}}}", steps=steps)
             )
             runs[name] = ada.submit(path, name=name)
             assert len(list(ada.run(name))) == steps
@@ -44,9 +45,13 @@ def test_runs_are_found_by_name_and_compared(page, start_dashboard, tmp_path):
         (compare := page.locator(f'tr[data-run="{hot}"] button')).click()
         expect(plot(page, "heat").locator(".line")).to_have_count(2)
         expect(page.locator("#compared")).to_have_text(f"Cold <b> ({cold[-8:]})hot ({hot[-8:]})")
+        expect(plot(page, "rdf").locator(".line")).to_have_count(2)
+        expect(plot(page, "calm").locator(".null")).to_have_count(0)
         point_at_the_end(plot(page, "heat"))
         said = f"hot ({hot[-8:]}): 40 at step 4\nCold <b> ({cold[-8:]}): 2 at step 2"
         expect(page.locator("#tip")).to_have_text(said)
+        plot(page, "heat").locator(".chart").hover(position={"x": 1, "y": 30})
+        assert page.locator("#tip").bounding_box()["x"] >= 0
         compare.click()
         expect(plot(page, "heat").locator(".line")).to_have_count(1)
 

@@ -1,12 +1,14 @@
 """However long the run, its plots show every extreme, every NaN and every sparse value."""
 
+import math
+
 import pytest
 
 from lockstep.dashboard.history import POINTS_MAX, History
 
 
 def values_of(step):
-    values = {"step": step, "energy": None if step == 77 else 50 if step == 333 else step % 7}
+    values = {"step": step, "energy": math.nan if step == 77 else 50 if step == 333 else step % 7}
     return values | ({"sparse": step, "frame": "frames/a.png"} if step % 10 == 9 else {})
 
 
@@ -21,7 +23,7 @@ def test_nothing_is_missed_and_the_plots_stay_small(first, steps):
     energy, sparse = history.plots()
     points = dict(zip(energy.xs, energy.ys, strict=True))
     assert (points[77], points[333], energy.nulls) == (None, 50, 1)
-    assert all(values_of(step)["energy"] == value for step, value in points.items())
+    assert all(values_of(step)["energy"] == value for step, value in points.items() if step != 77)
     assert len(points) <= POINTS_MAX + 3 and (steps > POINTS_MAX or len(points) == steps)
     assert (sparse.xs[0], sparse.xs[-1]) == (19 if first else 9, steps // 10 * 10 - 1)
     assert len(sparse.xs) >= min(steps // 10 - 1, POINTS_MAX / 2) and not sparse.nulls

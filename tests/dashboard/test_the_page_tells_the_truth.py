@@ -82,6 +82,10 @@ def test_a_long_run_that_fails_stays_and_no_other_stands_in(page):
         expect(page.locator("#older")).to_have_text("50 older runs")
         expect(page.locator("#queue tr.chosen")).to_contain_text("failed")
 
+        page.locator("#find").fill("BOB short-7")
+        expect(page.locator("#queue tr")).to_have_attribute("data-run", "short-7")
+        page.locator("#find").fill("")
+
         page.locator("#queue tr", has_text="bob").first.click()
         expect(page.locator("#phase")).to_have_text("finished")
         page.go_back()

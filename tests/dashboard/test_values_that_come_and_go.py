@@ -3,13 +3,16 @@
 import json
 
 import pytest
+from msgspec import structs
 
 import lockstep
 from lockstep.client.inline import write_inline
 from lockstep.client.steering import change_of
-from lockstep.dashboard import offline
+from lockstep.dashboard import documents, offline
+from lockstep.dashboard.history import History
 from tests.client import growing
 from tests.client.test_shared_cluster import running
+from tests.dashboard import crowded
 from tests.dashboard.test_plots_and_images import PROGRAM, expect, plot, publish
 from tests.fixtures.test_stored_sweeps import unpack
 
@@ -22,6 +25,37 @@ def test_only_what_was_measured_is_plotted(page, start_dashboard, tmp_path):
     expect(page.locator("#plots figcaption span")).to_have_text(["x", "v[0]", "v[1]"])
     assert plot(page, "x").locator(".dots").get_attribute("d").count("M") == 4
     expect(page.locator("#values")).to_have_text("")
+
+
+def test_none_is_no_nan_and_hides_none(page, start_dashboard, tmp_path):
+    values = (
+        "{'x': np.nan if n == 20 else None if n % 10 else n, 'top': -np.inf if n else 0,"
+        " 'curve': [1, None, 3, 4, np.nan, 6]}"
+    )
+    page.goto(start_dashboard(publish(tmp_path, values, 35))[1])
+    captions = ["xNaN in 1 step30 (step 30)", "topNaN in 34 steps-∞", "curveat step 34"]
+    expect(page.locator("#plots figcaption")).to_have_text(captions)
+    for name in ("x", "curve"):
+        expect(plot(page, name).locator(".null")).to_have_count(1)
+    assert plot(page, "curve").locator(".line").get_attribute("d").count("M") == 3
+    page.locator("#slider").fill("25")
+    expect(plot(page, "x").locator("b")).to_have_text("NaN (step 20)")
+
+
+def test_the_nulls_of_an_earlier_release_may_be_either(page, start_dashboard, tmp_path):
+    out = publish(tmp_path, "{'x': None if n % 2 else n, 'never': None}", 5)
+    seals = out / ".lockstep/seals.jsonl"
+    seals.write_text(seals.read_text().replace(',"format":2', ""))
+    page.goto(start_dashboard(out)[1])
+    expect(page.locator("#plots figcaption")).to_have_text(["xNaN or None in 2 steps4"])
+
+
+def test_a_members_name_shortens_long_values():
+    record = (status := crowded.Crowded(1).status).record
+    spec = structs.replace(record.spec, name="cool", parameters=json.dumps({"at": [*range(99)]}))
+    status = structs.replace(status, record=structs.replace(record, spec=spec))
+    name = documents.run_view(status, {}, History(0), False)["name"]
+    assert name == "cool at=[0, 1, 2, 3, 4, …95, 96, 97, 98]"
 
 
 def test_a_view_that_is_steered_away_leaves_the_page(page, start_dashboard, tmp_path):

@@ -1,4 +1,5 @@
 import io
+import math
 import operator
 
 import msgspec
@@ -264,7 +265,7 @@ def test_each_kind_of_value_is_published_in_its_own_way():
 
     [result] = results(analyse)
     assert (np.array(Image.open(io.BytesIO(result.pop("image")))) == pixels).all()
-    plain = {"array": [[1, 0], [0, 1]], "nan": None, "one": 1}
+    plain = {"array": [[1, 0], [0, 1]], "nan": math.nan, "one": 1}
     assert result == {"step": 0, "table": b"a,b", "raw": b"\0"} | plain
 
 

@@ -41,7 +41,7 @@ class Unconfirmed(LockstepError):
 
 
 def unpack(packed: bytes) -> Result:
-    if (found := result.unpack(packed)).format != RESULT_FORMAT:
+    if (found := result.unpack(packed)).format > RESULT_FORMAT:
         raise LockstepError(f"the results have format {found.format}: upgrade Lockstep")
     return found
 

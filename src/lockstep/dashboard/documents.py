@@ -18,6 +18,7 @@ from lockstep.protocol.client import ClusterStatus, RunStatus, StepStats
 from lockstep.protocol.record import Phase
 
 _STOPPED_RUNS_MAX = 30
+_VALUE_CHARS_MAX = 32
 
 
 class Document:
@@ -32,9 +33,10 @@ class Document:
 
 
 def cluster_view(
-    status: ClusterStatus, trouble: str, age_s: float, is_folder: bool
+    status: ClusterStatus, trouble: str, age_s: float, is_folder: bool, find: str = ""
 ) -> dict[str, Any]:
     listed = _listed(status.runs)
+    listed += _found(status.runs, listed, find.lower().split()) if find else []
     return {
         "folder": is_folder,
         "leader": status.leader,
@@ -114,6 +116,31 @@ def _listed(runs: list[RunStatus]) -> list[RunStatus]:
     return [run for run in runs if not run.record.phase.stopped] + shown
 
 
+def _found(runs: list[RunStatus], listed: list[RunStatus], words: list[str]) -> list[RunStatus]:
+    """The latest of the other runs whose name, id, user and phase have all the words."""
+
+    def matches(run: RunStatus) -> bool:
+        text = " ".join([_name(run), run.record.id, run.record.user, run.record.phase]).lower()
+        return all(word in text for word in words)
+
+    shown = {run.record.id for run in listed}
+    found = [run for run in runs if run.record.id not in shown and matches(run)]
+    return sorted(found, key=_stopped_at, reverse=True)[:_STOPPED_RUNS_MAX]
+
+
+def _name(status: RunStatus) -> str:
+    swept = _parameters(status.record.spec.parameters)
+    return " ".join(
+        [status.record.spec.name, *(f"{key}={_cut(each)}" for key, each in swept.items())]
+    )
+
+
+def _cut(value: object) -> str:
+    """Keeps both ends, since the members of a sweep may differ in either."""
+    text, half = str(value), _VALUE_CHARS_MAX // 2
+    return text if len(text) <= _VALUE_CHARS_MAX else f"{text[:half]}…{text[1 - half :]}"
+
+
 def _stopped_at(status: RunStatus) -> float:
     record = status.record
     return max(record.submitted_at, record.totals.admitted_at + record.totals.wall_s)
@@ -131,12 +158,11 @@ def _summary(status: RunStatus) -> dict[str, Any]:
     phase = status.phase if isinstance(status, Offline) else record.phase
     if phase == Phase.RECOVERING and not record.attempt:  # It has nothing to recover yet.
         phase = "loading"
-    swept = _parameters(record.spec.parameters)
     return outline(status) | {
         "phase": phase,
         "policy": status.policy if isinstance(status, Offline) else str(record.spec.policy),
         "cores": status.cores,
-        "name": " ".join([record.spec.name, *(f"{key}={each}" for key, each in swept.items())]),
+        "name": _name(status),
         "virtual": isinstance(status, Offline) and status.is_virtual,
         "submitted": record.submitted_at,
     }

@@ -19,7 +19,7 @@ _EARLIER_MAX = 64  # Of the steps that stand in for anything but images.
 _GOLDEN = (5**0.5 - 1) / 2
 
 Point = tuple[int, float | None]
-"""A step and its value. NaN and infinity are published as null."""
+"""A step and its value. None stands for NaN and infinity."""
 
 
 def stride(steps: int) -> int:
@@ -32,13 +32,14 @@ class Plot(Struct):
     xs: list[int]
     ys: list[float | None]
     nulls: int
+    vague: int  # Steps with a null that may stand for NaN or for no value.
     is_sparse: bool  # Some steps between its points have no such value.
 
 
 class _Series:
     def __init__(self, first: int) -> None:
         self._first = first
-        self.nulls = self._count = 0
+        self.nulls = self.vague = self._count = 0
         self._width = 1
         self._ends: list[Point] = []
         self._stretches: dict[int, list[Point]] = {}
@@ -60,7 +61,8 @@ class _Series:
             points.update(stretch)
         steps = sorted(points)
         read = added.count(True, steps[0] - self._first, steps[-1] + 1 - self._first)
-        return Plot(name, steps, [points[step] for step in steps], self.nulls, read > self._count)
+        ys = [points[step] for step in steps]
+        return Plot(name, steps, ys, self.nulls, self.vague, read > self._count)
 
     def _merge(self, points: list[Point]) -> None:
         """Keeps a stretch's lowest and highest number, and its first and last null."""
@@ -95,27 +97,24 @@ class _Name:
     """Which steps have published a name, and as what."""
 
     def __init__(self, first: int) -> None:
-        self.has_numbers = self.has_others = self.has_images = False
+        self.has_numbers = self.has_images = False
         self.series = _Series(first)
-        self._nulls, self._values = _Steps(), _Steps()
+        self.steps = _Steps()
+        self._first = first
 
-    @property
-    def is_plotted(self) -> bool:
-        """Among numbers a null is a NaN. Among images, lists or texts it is a step without one."""
-        return self.has_numbers or not self.has_others
-
-    def add(self, index: int, value: Any) -> None:
-        (self._nulls if value is None else self._values).add(index)
-        self.has_numbers |= _is_number(value)
-        self.has_others |= value is not None and not _is_number(value)
+    def add(self, step: int, value: Any, is_vague: bool) -> None:
+        if value is None:
+            self.series.vague += is_vague
+            return
+        self.steps.add(step - self._first)
         self.has_images |= _is_image(value)
-
-    def last(self, index: int) -> int:
-        return max(self._values.last(index), self._nulls.last(index) if self.is_plotted else -1)
+        if _is_number(value):
+            self.has_numbers = True
+            self.series.add((step, value if abs(value) <= sys.float_info.max else None))
 
 
 class History:
-    """Takes a byte for each step, two bits more for each name, and a bounded plot for each."""
+    """Takes a byte for each step, a bit more for each name, and a bounded plot for each."""
 
     def __init__(self, first: int) -> None:
         self.count = 0  # Of the steps that have been added.
@@ -143,7 +142,8 @@ class History:
             jump += 1
         return filter(self.lacks, (start + turn * jump % length for turn in range(length)))
 
-    def add(self, step: int, values: Mapping[str, Any]) -> None:
+    def add(self, step: int, values: Mapping[str, Any], is_vague: bool = False) -> None:
+        """`is_vague` says that the step's result was stored with NaN and `None` alike."""
         if not self.lacks(step):
             return
         index = step - self.first
@@ -158,10 +158,7 @@ class History:
                     self.has_more_names = True
                     continue
                 self._names[name] = _Name(self.first)
-            self._names[name].add(index, value)
-            if self._names[name].is_plotted and (value is None or _is_number(value)):
-                fits = value is not None and abs(value) <= sys.float_info.max
-                self._names[name].series.add((step, value if fits else None))
+            self._names[name].add(step, value, is_vague)
 
     def plots(self) -> list[Plot]:
         return [
@@ -169,17 +166,12 @@ class History:
         ]
 
     def plotted(self) -> list[str]:
-        return [n for n, each in self._names.items() if each.is_plotted and not self._is_absence(n)]
-
-    def _is_absence(self, name: str) -> bool:
-        """Whether its nulls only stand for steps without a dictionary or vector of that name."""
-        parts = (each for each in self._names if each.startswith((f"{name}.", f"{name}[")))
-        return not self._names[name].has_numbers and any(parts)
+        return [name for name, each in self._names.items() if each.has_numbers]
 
     def earlier(self, step: int) -> list[int]:
         """For each value that a step lacks, the nearest earlier step with it. Nearest first."""
         index = step - self.first
-        places = [(each.last(index), each.has_images) for each in self._names.values()]
+        places = [(each.steps.last(index), each.has_images) for each in self._names.values()]
         lacking = sorted({at for at, _ in places} - {-1, index}, reverse=True)
         images = {at for at, is_image in places if is_image}
         kept = (at for rank, at in enumerate(lacking) if rank < _EARLIER_MAX or at in images)

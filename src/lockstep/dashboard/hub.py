@@ -37,13 +37,19 @@ class Hub:
             self._document, self._metrics = None, b""
             self._tracks = {run: each for run, each in self._tracks.items() if not each.ended}
 
-    def document(self) -> documents.Document:
+    def document(self, find: str = "") -> documents.Document:
+        """With `find`, it also lists older runs that have those words."""
+        if find:
+            return self._view(find)
         if self._document is None or self._document.age_s > SURVEY_EVERY_S:
-            age_s = time.monotonic() - self._surveyed_at
-            is_folder = isinstance(self._source, FolderSource)
-            view = documents.cluster_view(self.status, self._trouble, age_s, is_folder)
-            self._document = documents.Document(view)
+            self._document = self._view("")
         return self._document
+
+    def _view(self, find: str) -> documents.Document:
+        age_s = time.monotonic() - self._surveyed_at
+        is_folder = isinstance(self._source, FolderSource)
+        view = documents.cluster_view(self.status, self._trouble, age_s, is_folder, find)
+        return documents.Document(view)
 
     def metrics(self) -> bytes:
         if not self._metrics:

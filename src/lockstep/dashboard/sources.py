@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Protocol
 
+import msgspec
 from msgspec import structs
 
 from lockstep.client import access
@@ -42,6 +43,8 @@ class Results(Protocol):
         """It changes if this step, or an earlier one, is computed again with another result."""
 
     def line(self, status: RunStatus, step: int) -> bytes: ...
+
+    def format(self, status: RunStatus, step: int) -> int: ...
 
     def file(self, status: RunStatus, step: int, path: str) -> bytes: ...
 
@@ -98,6 +101,9 @@ class _Stores:
     def line(self, status: RunStatus, step: int) -> bytes:
         return self._result(status, step).line
 
+    def format(self, status: RunStatus, step: int) -> int:
+        return self._result(status, step).format
+
     def file(self, status: RunStatus, step: int, path: str) -> bytes:
         if (data := self._result(status, step).files.get(path)) is None:
             raise Unavailable(f"step {step} has no such file")
@@ -152,6 +158,13 @@ class _Files:
         if (line := folder.line_of(self._path, step)) is None:
             raise Unavailable(f"the folder lacks step {step}")
         return self._if_of(status, line)
+
+    def format(self, status: RunStatus, step: int) -> int:
+        try:
+            seal = folder.line_of(self._path, step, folder.SEALS) or b""
+            return msgspec.json.decode(seal, type=folder.Seal).format
+        except msgspec.DecodeError:
+            raise Unavailable(f"the folder lacks the seal of step {step}") from None
 
     def file(self, status: RunStatus, step: int, path: str) -> bytes:
         if not (folder.FILE_NAME.fullmatch(path) and (self._path / path).is_file()):

@@ -13,6 +13,7 @@ from lockstep.dashboard.history import History, stride
 from lockstep.dashboard.sources import Source, identity, untimed
 from lockstep.dashboard.values import named_values
 from lockstep.errors import LockstepError
+from lockstep.protocol import not_finite
 from lockstep.protocol.client import RunStatus, StepStats
 
 _LOOK_BACK_STEPS = 32
@@ -140,8 +141,11 @@ class Track:
             # A store may be just behind the leader, so the step stays in the backlog.
             with suppress(LockstepError):
                 values = self.values(step)
+                is_vague = None in values.values() and (
+                    self.results.format(self.status, step) < not_finite.FROM_RESULT_FORMAT
+                )
                 with self._lock:
-                    history.add(step, values)
+                    history.add(step, values, is_vague)
 
 
 def _thinned(by_step: dict[int, StepStats]) -> dict[int, StepStats]:

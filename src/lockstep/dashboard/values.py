@@ -4,6 +4,8 @@ from typing import Any
 
 import msgspec
 
+from lockstep.protocol import not_finite
+
 _ENTRIES_MAX = 16
 _COMPONENTS_MAX = 4  # A longer list is a curve.
 _OF_FILES = ("whole_files", "continued", "heads", "taken_back")  # How to join a script's files.
@@ -12,7 +14,7 @@ _OF_FILES = ("whole_files", "continued", "heads", "taken_back")  # How to join a
 def named_values(line: bytes) -> dict[str, Any]:
     """Of a line of results. What was published by itself comes first, and keeps its name."""
     values: dict[str, Any] = {}
-    published = msgspec.json.decode(line, type=dict[str, Any])
+    published = not_finite.restored(msgspec.json.decode(line, type=dict[str, Any]))
     notes = _OF_FILES if isinstance(published.get("continued"), list) else ()
     waiting = [(name, value) for name, value in published.items() if name not in notes]
     for name, value in waiting:

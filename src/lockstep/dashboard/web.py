@@ -19,6 +19,7 @@ from lockstep.dashboard.hub import Hub
 from lockstep.dashboard.passes import Denied, Gate
 from lockstep.dashboard.track import Track
 from lockstep.errors import LockstepError
+from lockstep.protocol.not_finite import marked
 
 _HEADERS = {
     "Cache-Control": "no-store",
@@ -92,7 +93,7 @@ class _Routes:
         return web.json_response(self._admit(request))
 
     async def cluster(self, request: web.Request) -> web.Response:
-        return _send(request, self._hub.document())
+        return _send(request, self._hub.document(request.query.get("find", "")))
 
     async def metrics(self, _: web.Request) -> web.Response:
         return web.Response(body=self._hub.metrics(), headers={"Content-Type": CONTENT_TYPE_LATEST})
@@ -102,7 +103,7 @@ class _Routes:
 
     async def values(self, request: web.Request) -> web.Response:
         track, step = self._step(request)
-        line = await self._read(lambda: Document(track.values(step)).plain)
+        line = await self._read(lambda: Document(marked(track.values(step))).plain)
         return web.Response(body=line, content_type="application/json")
 
     async def earlier(self, request: web.Request) -> web.Response:

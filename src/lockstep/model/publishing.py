@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from lockstep.errors import ProgramError
-from lockstep.protocol import result
+from lockstep.protocol import not_finite, result
 from lockstep.protocol.result import RESULT_BYTES_MAX, Receipt, Result
 
 _FILE_NAME_BYTES_MAX = 255
@@ -34,13 +34,18 @@ def pack_result(
 ) -> tuple[bytes, Receipt]:
     values: dict[str, Any] = {"step": step}
     files: dict[str, bytes] = {}
+    marks: dict[str, not_finite.Marks] = {}
     for name, value in _entries(published):
-        if name in values:
+        if name in values or name == not_finite.NAME:
             raise ProgramError(f"the result already has a value named {name!r}")
         if (file := _as_file(value)) is not None:
             value = _path(name, step, file.suffix)
             files[value] = bytes(file.data)
         values[name] = _json(name, value)
+        if b"null" in bytes(values[name]) and (found := _marks(value)):
+            marks[name] = found
+    if marks:
+        values[not_finite.NAME] = marks
     previous = before.hash if before else b""
     line = msgspec.json.encode(values)
     packed = result.pack(Result(step, snapshot, previous, line, files))
@@ -102,6 +107,10 @@ def _json(name: str, value: Any) -> msgspec.Raw:
         return msgspec.Raw(msgspec.json.encode(value, enc_hook=_plain))
     except TypeError as error:
         raise ProgramError(f"{name!r} cannot be published as JSON: {error}") from None
+
+
+def _marks(value: Any) -> not_finite.Marks:
+    return not_finite.marks_of(msgspec.to_builtins(value, enc_hook=_plain, str_keys=True))
 
 
 def _plain(value: Any) -> Any:

@@ -16,7 +16,7 @@ from msgspec import Struct
 
 from lockstep.bundle.manifest import Manifest
 from lockstep.errors import LockstepError, check_format
-from lockstep.protocol import result
+from lockstep.protocol import not_finite, result
 from lockstep.protocol.result import Result
 from lockstep.protocol.steering import Steering
 from lockstep.words import few, span
@@ -101,12 +101,13 @@ class Seal(Struct, frozen=True):
     hash: str
     line: str
     files: dict[str, str]
+    format: int = 1  # Of the result.
 
     @classmethod
     def of(cls, sealed: Result, hash: bytes) -> "Seal":
         files = {name: checksum(data) for name, data in sealed.files.items()}
         digests = sealed.snapshot.hex(), sealed.previous.hex(), hash.hex()
-        return cls(sealed.step, *digests, checksum(sealed.line), files)
+        return cls(sealed.step, *digests, checksum(sealed.line), files, sealed.format)
 
 
 class NamedGap(Struct, frozen=True, omit_defaults=True):
@@ -140,7 +141,7 @@ def values_of(published: Result) -> dict[str, Any]:
     """A step's values, with each file's bytes in place of its path."""
     return {
         name: published.files.get(value, value) if isinstance(value, str) else value
-        for name, value in json.loads(published.line).items()
+        for name, value in not_finite.restored(json.loads(published.line)).items()
     }
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any, TextIO
 
 from lockstep.output import folder, whole_files
+from lockstep.protocol import not_finite
 
 log = logging.getLogger(__name__)
 
@@ -64,7 +65,7 @@ def rows(out: Path) -> Iterator[Row]:
 
 def _scalars(line: bytes) -> Row:
     """Without the parts of files in whole/, since each step may bring new names of those."""
-    values = json.loads(line)
+    values = not_finite.restored(json.loads(line))
     parts = whole_files.names_of_parts(values)
     return {k: v for k, v in values.items() if k not in parts and not isinstance(v, list | dict)}
 

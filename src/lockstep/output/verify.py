@@ -123,7 +123,7 @@ def _damage(out: Path, line: bytes, seal: Seal) -> Iterator[str]:
         if folder.checksum(files[name]) != checksum:
             found.append(f"{name} is damaged")
     digests = bytes.fromhex(seal.snapshot), bytes.fromhex(seal.previous)
-    whole = result.pack(Result(seal.step, *digests, line, files))
+    whole = result.pack(Result(seal.step, *digests, line, files, seal.format))
     if not found and folder.checksum(whole) != seal.hash:
         found.append(f"step {seal.step} is not the result that was published")
     yield from found

@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from lockstep.errors import KEEP_SNAPSHOTS, RUN_ENDED, RUN_FAILED
 
-RESULT_FORMAT = 1
+RESULT_FORMAT = 2
 RESULT_BYTES_MAX = 512 << 20
 UNKNOWN_HASH = b""
 """In a record's `pledged` and `replaced`: of a result that may have been seen, and is gone."""

@@ -1,5 +1,6 @@
 """Sheared, flat and molecular systems get the measurements that LAMMPS's own computes give."""
 
+import math
 import shutil
 from pathlib import Path
 
@@ -93,7 +94,7 @@ def test_msd_is_nan_if_an_earlier_release_did_not_note_the_start(tmp_path, monke
     with monkeypatch.context() as earlier:
         earlier.setattr(atoms, "obstacle_to_analysis", lambda _: "the system has two dimensions")
         assert "msd" not in next(results)
-    assert [each["msd"] for each in results] == [None, None]
+    assert [each["msd"] for each in results] == [math.nan] * 2
 
 
 @pytest.mark.parametrize("newton", ["on", "off"])

@@ -5,6 +5,8 @@ const DIGITS_MIN = 5, DIGITS_MAX = 17, SPAN_MIN = 1e-300;
 const halfSpan = (low, high) => high / 2 - low / 2;
 const finite = (value) => Math.min(Math.max(value, -Number.MAX_VALUE), Number.MAX_VALUE);
 
+export const isNotFinite = (value) => typeof value === "number" && !Number.isFinite(value);
+
 // Where a value lies between two others, from 0 to 1.
 export const share = (value, low, high) => halfSpan(low, value) / (halfSpan(low, high) || 1);
 
@@ -28,14 +30,14 @@ export function digitsFor(low, high) {
   return Math.min(Math.max(digits, DIGITS_MIN), DIGITS_MAX);
 }
 
-// The indices of the points to draw: the ends, and each stretch's extremes and its first and last null.
+// The indices of the points to draw: the ends, and each stretch's extremes and its first and last NaN and gap.
 export function extremes(ys, stretches) {
   const width = Math.ceil(ys.length / stretches), kept = new Set([0, ys.length - 1]);
   for (let start = 0; start < ys.length; start += width) {
     const all = Array.from(ys.slice(start, start + width), (_, index) => start + index);
-    const numbers = all.filter((at) => ys[at] !== null).sort((a, b) => ys[a] - ys[b]);
-    const nulls = all.filter((at) => ys[at] === null);
-    for (const at of [numbers[0], numbers.at(-1), nulls[0], nulls.at(-1)]) kept.add(at ?? 0);
+    const numbers = all.filter((at) => Number.isFinite(ys[at])).sort((a, b) => ys[a] - ys[b]);
+    const kinds = [numbers, all.filter((at) => isNotFinite(ys[at])), all.filter((at) => ys[at] === null)];
+    for (const some of kinds) kept.add(some[0] ?? 0).add(some.at(-1) ?? 0);
   }
   return [...kept].sort((a, b) => a - b);
 }

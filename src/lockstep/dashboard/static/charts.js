@@ -1,4 +1,4 @@
-import { digitsFor, share, ticks } from "./axis.js";
+import { digitsFor, isNotFinite, share, ticks } from "./axis.js";
 import { html, number, show, svg, tip } from "./dom.js";
 
 const TOP = 6, BOTTOM = 16, DIGIT_WIDTH = 6.2, NULL_WIDTH_MIN = 2, TIP_DIGITS = 10;
@@ -22,7 +22,7 @@ function explain(box, layers, place, label) {
     const pointer = event.clientX - box.getBoundingClientRect().left;
     const lines = layers.filter(({ name, xs }) => name && xs.length).map(({ name, xs, ys }) => {
       const distances = xs.map((at) => Math.abs(place(at) - pointer)), index = distances.indexOf(Math.min(...distances));
-      return `${name}: ${ys[index] === null ? "NaN" : number(ys[index], TIP_DIGITS)} at ${label(xs[index])}`;
+      return `${name}: ${number(ys[index], TIP_DIGITS)} at ${label(xs[index])}`;
     });
     tip(event, lines.join("\n"));
   };
@@ -33,8 +33,8 @@ function explain(box, layers, place, label) {
 
 // Each layer is {ys, kind}, and may have a `name`, its own `xs`, or an `area` down to the axis.
 // A line that `is_sparse` passes steps without a value, so its points are marked.
-// A null, which is how NaN and infinity are published, breaks the line and is marked.
-// A value that is undefined, because nobody knows it, only breaks the line.
+// NaN and infinity break the line and are marked, unless the layer is `beneath` the run's own.
+// A value that is null or undefined only breaks the line.
 export function draw(box, common, given, { cursor, floor, label = number } = {}) {
   const layers = given.map((layer) => ({ xs: common, ...layer }));
   const xs = layers.flatMap((layer) => layer.xs).sort((a, b) => a - b);
@@ -50,8 +50,8 @@ export function draw(box, common, given, { cursor, floor, label = number } = {})
     svg("line", { class: "grid", x1: left, x2: width, y1: y(level), y2: y(level) }),
     svg("text", { x: left - 6, y: y(level), dy: 3, "text-anchor": "end" }, names[index]),
   ]);
-  for (const { xs, ys, kind, area, is_sparse } of layers) {
-    for (const nulls of stretches(ys, (value) => value === null)) {
+  for (const { xs, ys, kind, area, is_sparse, beneath } of layers) {
+    for (const nulls of beneath ? [] : stretches(ys, isNotFinite)) {
       const [from, to] = [x(xs[nulls[0]]), x(xs[nulls.at(-1)])];
       const band = { x: from - NULL_WIDTH_MIN / 2, width: to - from + NULL_WIDTH_MIN, y: TOP, height: base - TOP };
       parts.push(svg("rect", { class: "null", ...band }));
@@ -86,6 +86,6 @@ export function drawAll(parent, plots) {
     const [caption, box] = parent.children[index].children;
     const warning = plot.warning ? html("em", {}, plot.warning) : "";
     show(caption, html("span", { title: plot.name }, plot.name), warning, html("b", {}, plot.value));
-    draw(box, plot.xs, [...(plot.others ?? []), { name: plot.legend ?? plot.name, ys: plot.ys, kind: "line", is_sparse: plot.is_sparse }], plot);
+    draw(box, plot.xs, [...(plot.others ?? []).map((other) => ({ ...other, beneath: true })), { name: plot.legend ?? plot.name, ys: plot.ys, kind: "line", is_sparse: plot.is_sparse }], plot);
   });
 }

@@ -39,14 +39,18 @@ function update(old, node) {
   patch(old, [...node.childNodes]);
 }
 
+const TIP_MARGIN = 12;
+
 export function tip(event, text) {
   $("tip").hidden = !text;
   $("tip").textContent = text;
-  Object.assign($("tip").style, { left: `${event.clientX}px`, top: `${event.clientY}px` });
+  const left = Math.max(event.clientX, $("tip").offsetWidth + TIP_MARGIN); // It lies to the left of that.
+  Object.assign($("tip").style, { left: `${left}px`, top: `${event.clientY}px` });
 }
 
 export function number(value, digits = 5) {
   if (typeof value !== "number") return "–";
+  if (!Number.isFinite(value)) return value.toLocaleString("en");
   const size = Math.abs(value);
   if (size >= 10 ** Math.max(9, digits) || (size && size < 1e-3)) {
     return value.toLocaleString("en", { notation: "scientific", maximumSignificantDigits: digits }).toLowerCase();

@@ -52,7 +52,8 @@ function showAge() {
 
 async function refresh() {
   user ??= await getJson("user");
-  const cluster = await getJson("cluster"), surveyedAt = Date.now() - 1000 * cluster.age_s;
+  const find = $("find").value.trim();
+  const cluster = await getJson(find ? `cluster?find=${encodeURIComponent(find)}` : "cluster"), surveyedAt = Date.now() - 1000 * cluster.age_s;
   const chosen = choose(cluster);
   const run = chosen && (await getRun(chosen));
   const others = await Promise.all(comparedRuns().filter((id) => id !== chosen).map(getRun));
@@ -82,6 +83,7 @@ function showDenial({ message, isFolder }) {
   show($("cluster"));
 }
 
+$("find").addEventListener("input", () => wake());
 addEventListener("hashchange", () => wake());
 document.addEventListener("visibilitychange", () => wake());
 setInterval(showAge, POLL_MS);

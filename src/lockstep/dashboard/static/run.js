@@ -78,7 +78,7 @@ function showPlots(run) {
   const layers = [
     { kind: "analysis", area: true, ys: held },
     { kind: "simulation", area: true, ys: stats.map((each, index) => held[index] && each.simulation_cores) },
-    { kind: "cost", ys: costs.map((share, index) => share * held[index]) },
+    { kind: "cost", ys: costs.map((share, index) => share * held[index]).map((each) => (Number.isNaN(each) ? null : each)) },
   ];
   draw($("cores"), steps, layers, { ...byStep, floor: 0 });
   const shown = Math.max(0, steps.findLastIndex((step) => step <= (viewer.step ?? Infinity)));
@@ -90,18 +90,23 @@ function showPlots(run) {
   drawAll($("delays"), [delay("lag, in steps", "lag"), delay("computed to published, s", "latency_s")]);
 
   const title = ({ name, id }) => `${name} (${id.split("-").at(-1)})`;
-  const compared = run.others.map((other, index) => ({ name: title(other), kind: `line other-${index}`, series: other.series }));
+  const compared = run.others.map((other, index) => ({ name: title(other), kind: `line other-${index}`, run: other }));
   const legend = compared.length ? [{ name: title(run), kind: "line" }, ...compared] : [];
-  show($("compared"), ...legend.map(({ name, kind }) => html("span", {}, html("i", { class: kind }), name)));
-  const plots = run.series.map(({ name, xs, ys, nulls, is_sparse }) => {
-    const warning = nulls && `NaN in ${count(nulls, "step")}`, value = viewer.values.get(name);
+  show($("compared"), ...legend.map(({ name, kind }) => html("span", { title: name }, html("i", { class: kind }), name)));
+  const beneath = (find) => compared.flatMap(({ run: other, ...look }) => find(other).map((each) => ({ ...each, ...look })));
+  const plots = run.series.map(withNaN).map(({ name, xs, ys, nulls, vague, is_sparse }) => {
+    const warnings = [nulls && `NaN in ${count(nulls, "step")}`, vague && `NaN or None in ${count(vague, "step")}`];
     const numbers = ys.filter(Number.isFinite), digits = digitsFor(Math.min(...numbers), Math.max(...numbers));
-    const others = compared.flatMap((other) => other.series.filter((each) => each.name === name).map((each) => ({ ...each, ...other })));
-    const shown = (value === null ? "NaN" : number(value, digits)) + viewer.age(name);
-    return { ...byStep, name, warning, value: shown, xs, ys, is_sparse, others, legend: others.length ? title(run) : name };
+    const others = beneath((other) => other.series.filter((each) => each.name === name).map(withNaN));
+    const value = number(viewer.values.get(name), digits) + viewer.age(name), warning = warnings.filter(Boolean).join(", ");
+    return { ...byStep, name, warning, value, xs, ys, is_sparse, others, legend: others.length ? title(run) : name };
   });
-  const lists = curves([...viewer.values].filter(([, value]) => isCurve(value)));
-  plots.push(...lists.slice(0, CURVES_MAX).map(plotCurve));
+  const lists = curves(viewer.values);
+  for (const list of lists.slice(0, CURVES_MAX)) {
+    const [name] = list, same = (other) => curves(viewer.valuesOf(other)).filter(([each]) => each === name);
+    const others = beneath((other) => same(other).map(points));
+    plots.push({ name, value: `at step ${number(viewer.stepOf(name))}`, ...points(list), others, legend: others.length ? title(run) : name });
+  }
   showCoverage(run, [...run.unplotted, ...lists.slice(CURVES_MAX).map(([name]) => name)]);
   // Without images, the plots take their place.
   const home = $("frames").hidden ? $("stage") : $("measurements");
@@ -110,6 +115,9 @@ function showPlots(run) {
   $("measurements").hidden = !plots.length || home !== $("measurements");
   drawAll($("plots"), plots);
 }
+
+// A series has only the steps with a number, so its nulls are NaN or infinity.
+const withNaN = (series) => ({ ...series, ys: series.ys.map((each) => each ?? NaN) });
 
 // The last few steps of a running run are always on their way, which is not worth a note.
 function showCoverage({ first, published, phase, newest, read, spent, uncounted }, unplotted) {
@@ -128,17 +136,18 @@ function showCoverage({ first, published, phase, newest, read, spent, uncounted 
 }
 
 // "rdf_r" is the x axis of "rdf". Any other suffix may as well be a measurement.
-function curves(lists) {
+function curves(values) {
+  const lists = [...values].filter(([, value]) => isCurve(value));
   const isAxis = ([axis, xs], [name, ys]) =>
     axis === `${name}_r` && xs.length === ys.length && xs.every((x, i) => !i || x > xs[i - 1]);
   const plotted = lists.filter((list) => !lists.some((other) => isAxis(list, other)));
   return plotted.map((list) => [...list, lists.find((other) => isAxis(other, list))?.[1]]);
 }
 
-function plotCurve([name, list, axis]) {
+function points([, list, axis]) {
   const [xs, ys] = Array.isArray(list[0])
     ? [0, 1].map((at) => list.toSorted(([a], [b]) => a - b).map((point) => point[at]))
     : [axis ?? [...list.keys()], list];
   const kept = extremes(ys, CURVE_STRETCHES), thin = (all) => kept.map((at) => all[at]);
-  return { name, value: `at step ${number(viewer.stepOf(name))}`, xs: thin(xs), ys: thin(ys) };
+  return { xs: thin(xs), ys: thin(ys) };
 }

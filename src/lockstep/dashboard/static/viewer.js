@@ -1,5 +1,6 @@
 // One step of the chosen run: the newest, or the one that the slider is on.
 
+import { isNotFinite } from "./axis.js";
 import { get, getJson } from "./api.js";
 import { $, html, number, show } from "./dom.js";
 
@@ -19,6 +20,7 @@ export class Viewer {
   #steps = new Map(); // By name: the step that its value is from.
   #lines = new Map(); // By step, and #images by path: those on the screen, which need no new request.
   #images = new Map();
+  #compared = new Map(); // By the id of another run: the request that was made for it, and its values.
   #view = null; // The name of the one image to show, or null for all.
   #shown = "";
   #run = null;
@@ -49,6 +51,22 @@ export class Viewer {
     }
     Object.assign($("slider"), { min: run.first, max: run.newest ?? run.first, disabled: run.newest === null });
     this.#setLive(this.#live || changed);
+  }
+
+  // Another run's values at the step on the screen, or at its own nearest. They arrive later.
+  valuesOf({ id, edition, first, newest }) {
+    const step = Math.max(first, Math.min(this.step, newest)), wanted = `${edition} ${step}`;
+    const known = this.#compared.get(id) ?? { values: new Map() };
+    if (newest !== null && known.wanted !== wanted && !known.loading) {
+      this.#compared.set(id, Object.assign(known, { loading: true }));
+      const path = (each, part = "") => `runs/${id}/steps/${each}${part}?edition=${edition}`;
+      getJson(path(step, "/earlier"))
+        .then((earlier) => Promise.all([...earlier.reverse(), step].map((each) => getJson(path(each)))))
+        .then((lines) => Object.assign(known, { wanted, values: merge(lines)[0] }))
+        .then(this.#onChange, () => {}) // The next refresh asks again.
+        .finally(() => (known.loading = false));
+    }
+    return known.values;
   }
 
   stepOf(name) {
@@ -118,7 +136,7 @@ export class Viewer {
     show($("step"), this.step === null ? "" : `step ${number(this.step)}${older}`);
     const texts = [...this.values]
       .filter(([, value]) => !isNumber(value) && !isCurve(value) && !isFrame(value))
-      .map(([name, value]) => [name, typeof value === "string" ? value : JSON.stringify(value)]);
+      .map(([name, value]) => [name, typeof value === "string" ? value : JSON.stringify(value, (_, each) => (isNotFinite(each) ? number(each) : each))]);
     const cut = (text) => (text.length > TEXT_LENGTH_MAX ? `${text.slice(0, TEXT_LENGTH_MAX)}…` : text);
     const row = ([name, text]) => html("div", {}, html("dt", {}, name), html("dd", {}, cut(text) + this.age(name)));
     const more = texts.length > TEXTS_MAX ? `and ${number(texts.length - TEXTS_MAX)} more` : "";
@@ -126,17 +144,24 @@ export class Viewer {
   }
 }
 
-// Each name's latest value, and its step. After an image, a list or a text, a null is no value.
+// Each name's latest value, and its step. A null is no value.
 function merge(lines) {
   const values = new Map(), from = new Map();
-  for (const line of lines) {
-    for (const [name, value] of Object.entries(line)) {
-      if (value === null && !isNumber(values.get(name) ?? null)) continue;
+  for (const { $not_finite, ...line } of lines) {
+    for (const [name, value] of Object.entries(restored(line, $not_finite))) {
+      if (value === null) continue;
       values.set(name, value);
       from.set(name, line.step);
     }
   }
   return [values, from];
+}
+
+// Puts NaN and infinity back where JSON has a null, as protocol/not_finite.py describes.
+function restored(value, marks) {
+  if (typeof marks !== "object") return marks ? Number(marks.replace("inf", "Infinity")) : value;
+  const parts = Object.entries(value).map(([key, part]) => [key, Object.hasOwn(marks, key) ? restored(part, marks[key]) : part]);
+  return Array.isArray(value) ? parts.map(([, part]) => part) : Object.fromEntries(parts);
 }
 
 async function image(path, step, name) {

@@ -140,5 +140,5 @@ def test_a_step_without_atoms_to_analyse_hands_the_reference_on(wanted, expected
 def test_atoms_without_neighbours_have_no_strain():
     atoms = np.array([[1.0, 1, 1], [2, 1, 1]])
     found = analyse(system_of(12, (2, 2, 1), 2), atoms, atoms, strain=True, vacancies=True)[1]
-    assert found["mean_shear_strain"] is None
+    assert np.isnan(found["mean_shear_strain"])
     assert found["vacancies"] == 0

@@ -30,4 +30,4 @@ def test_a_sheet_says_why_it_has_no_strain_and_no_surface(ripple):
     _, found = analyse(*sheet(ripple), sheet(ripple, 1)[1], **QUIET, strain=True, surface=True)
     assert "sheet" in found["strain_not_measured"]
     assert "sheet" in found["surface_not_measured"]
-    assert all(found[key] is None for key in ("mean_shear_strain", "surface_area", "porosity"))
+    assert all(np.isnan(found[key]) for key in ("mean_shear_strain", "surface_area", "porosity"))
