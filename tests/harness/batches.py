@@ -32,6 +32,20 @@ def of_neighbours(seconds, workers):
     return batches
 
 
+def mixed(kinds):
+    """All kinds advance at the same pace, each from its longest batch.
+
+    A kind's tests tend to want the same thing at the same moment, such as five cores or the disk.
+    """
+    placed = []
+    for batches in kinds:
+        total_s, done_s = sum(batch.seconds for batch in batches) or 1, 0.0
+        for batch in sorted(batches, key=lambda batch: batch.seconds, reverse=True):
+            placed.append((done_s / total_s, -batch.seconds, batch))
+            done_s += batch.seconds
+    return [batch for *_, batch in sorted(placed, key=lambda place: place[:2])]
+
+
 def evenly(seconds, count):
     """So many batches, of about the same length."""
     batches = [Batch() for _ in range(count)]

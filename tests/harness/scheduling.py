@@ -1,5 +1,6 @@
 """The plugin of pytest that decides when each test runs, on which CPUs, and where its files are."""
 
+import collections
 import contextlib
 import os
 import sys
@@ -61,8 +62,10 @@ def pytest_collection_modifyitems(config, items):
             item.add_marker("timed")
     if not hasattr(config, "workerinput"):
         return
-    dealt = in_lanes + batches.of_neighbours(seconds, config.workerinput["workercount"])
-    dealt.sort(key=lambda batch: batch.seconds, reverse=True)
+    by_folder = collections.defaultdict(list)
+    for batch in batches.of_neighbours(seconds, config.workerinput["workercount"]):
+        by_folder[batch.tests[0].path.parent].append(batch)
+    dealt = in_lanes + batches.mixed(by_folder.values())
     items[:] = [item for batch in dealt for item in batch.tests]
     for number, batch in enumerate(dealt):
         for item in batch.tests:

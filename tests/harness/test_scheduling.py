@@ -30,6 +30,13 @@ def test_batches_keep_to_one_file_and_stay_short():
     assert [len(batch.tests) for batch in dealt] == [2, 2, 1, 40, 10, 1, 1]
 
 
+def test_no_kind_of_test_takes_all_workers_at_once():
+    faults = [batches.Batch(["fault"], 50) for _ in range(3)]
+    others = [batches.Batch(["other"], seconds) for seconds in (5, 40, 40, 40, 40, 40)]
+    order = [batch.seconds for batch in batches.mixed([others, faults])]
+    assert order == [50, 40, 40, 50, 40, 40, 50, 40, 5]
+
+
 def test_lanes_get_about_the_same_work():
     dealt = batches.evenly(dict(enumerate([10, 10, 10, 30, 60])), 2)
     assert [batch.seconds for batch in dealt] == [60, 60]
