@@ -1,5 +1,6 @@
 import locale
 import os
+import pkgutil
 
 import pytest
 from hypothesis import HealthCheck, settings
@@ -20,6 +21,9 @@ settings.register_profile(
 settings.load_profile("lockstep")
 
 _LOCALE = locale.setlocale(locale.LC_ALL)
+
+# Tests share this process, and what one has done with a library is no setting for the next.
+__per_process__ = [each.name for each in pkgutil.iter_modules()]
 
 
 @pytest.fixture(autouse=True)

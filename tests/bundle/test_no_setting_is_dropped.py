@@ -2,7 +2,6 @@
 
 import pytest
 
-from lockstep.bundle.manifest import MANIFEST_NAME
 from tests.bundle.test_same_program_everywhere import on_a_node, python
 
 LAB = """
@@ -141,48 +140,54 @@ def test_a_file_of_code_may_be_named_in_a_text(tmp_path):
     assert found(tmp_path, script, "ORIGIN = f'f at {__file__}:3'") == "lab.py:3"  # As JAX does.
 
 
-def test_matplotlibs_settings_arrive(tmp_path):
-    script = "import matplotlib as m; m.rc('figure', dpi=50, figsize=(1, 2))\n"
-    script += "m.rc('axes', prop_cycle=m.cycler(color=['r']))\nkeys = 'figure.dpi', "
-    script += "'figure.figsize', 'axes.prop_cycle'\n"
-    script += "send(program(lambda _: [str(m.rcParams[each]) for each in keys]))"
-    assert found(tmp_path, script) == ["50.0", "[1.0, 2.0]", "cycler('color', ['r'])"]
-
-
-OTHER = """
-import sys, threading
-UNIT, _options, _local, _exact, _is_ready, _seen = 1, {"a": {"b": 1}}, threading.local(), 1, 0, {}
-getdepth, setdepth = sys.getrecursionlimit, sys.setrecursionlimit  # As if it were compiled.
-def get_config(): return vars(_local).setdefault("config", {"chosen": 1, "before": 1})
-def set_config(value): _options["a"]["b"] = get_config()["chosen"] = value
-def enable_exact():
-    global _exact
-    _exact = 2
-def state(n):
-    global _is_ready
-    was, _is_ready, _seen[str(n)] = [_is_ready, len(_seen), len(vars(_local))], 1, 1
-    _local.is_open, _local.handle = True, object()
-    return [UNIT, _options["a"]["b"], get_config()["chosen"], _exact, getdepth(), *was]
+NUMERICAL = """
+import numba, scipy.constants, scipy.special, scipy.sparse, scipy.stats
+scipy.stats.norm.fit([1, 2]), numba.njit(lambda: 1)(), scipy.sparse.eye(2) @ np.ones(2)
+def look(_):
+    texts = str(np.ones(1) / 3), str(np.ma.masked), str(np.polynomial.Polynomial([1, 1, 1]))
+    others = np.getbufsize(), scipy.special.geterr()["singular"], numba.config.BOUNDSCHECK
+    return [*texts, *others, scipy.constants.c]
 """
 
 
 @pytest.mark.parametrize("way", ["", "lambda: "])
-def test_so_do_those_of_any_other_library_but_not_its_caches(tmp_path, monkeypatch, way):
-    (installed := tmp_path / "site-packages").mkdir()
-    (installed / "other.py").write_text(OTHER)
-    monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
-    script = "import other; other.UNIT = 2; other.set_config(2), other.enable_exact()\n"
-    script += "other.setdepth(2000), other.state(9)\n"
-    script += "np.set_printoptions(precision=2, threshold=np.inf)\n"
-    script += f"send({way}program(lambda n: [str(np.ones(1) / 3), *other.state(n)]))"
-    assert found(tmp_path, script) == ["[0.33]", 2, 2, 2, 2, 2000, 0, 0, 1]
+def test_the_settings_of_numpy_scipy_and_numba_arrive(tmp_path, way):
+    script = """
+np.set_printoptions(precision=2, threshold=np.inf), np.ma.masked_print_option.set_display("?")
+np.polynomial.set_default_printstyle("ascii"), np.setbufsize(64)
+scipy.special.seterr(singular="raise")
+numba.config.BOUNDSCHECK, scipy.constants.c = 1, 2
+"""
+    there = found(tmp_path, f"{NUMERICAL}{script}send({way}program(look))")
+    assert there == ["[0.33]", "?", "1.0 + 1.0 x + 1.0 x**2", 64, "raise", 1, 2]
+
+
+def test_to_use_them_sets_nothing(tmp_path):
+    found(tmp_path, NUMERICAL + "look(0), send(program(look))")
+    assert "library_settings" not in (tmp_path / "node/manifest.json").read_text()
+
+
+@pytest.mark.parametrize(
+    ("setting", "said"),
+    [
+        ("np.seterrcall(print)", "geterrcall"),
+        ("np.linalg.inv = np.linalg.pinv", "numpy.linalg.inv"),
+        ("scipy.constants.physical_constants['Planck constant'] = 1", "physical_constants"),
+        ("scipy.fft.set_global_backend(Own)", "scipy.fft.backends"),
+        ("os.environ['NUMBA_DISABLE_JIT'] = '1'", "reads NUMBA_DISABLE_JIT from"),
+    ],
+)
+def test_their_other_settings_are_refused(tmp_path, setting, said):
+    script = "import scipy.constants, scipy.fft\nclass Own: __ua_domain__ = 'numpy.scipy.fft'\n"
+    with pytest.raises(AssertionError, match=f"ProgramError: .*{said}"):
+        found(tmp_path, f"{script}{setting}\nsend(program(lambda _: scipy.fft and np.pi))")
 
 
 @pytest.mark.parametrize("way", ["", "lambda: "])
 def test_one_that_cannot_travel_is_refused_unless_the_program_makes_it(tmp_path, way):
     setting = "np.set_printoptions(formatter={'float': lambda x: 'x'})\n"
     script = f"send({way}program(lambda _: str(np.ones(lab.rate()))))"
-    with pytest.raises(AssertionError, match=r"(?s)ProgramError: .*formatter.float.*factory"):
+    with pytest.raises(AssertionError, match=r"(?s)ProgramError: .*formatter.*factory"):
         found(tmp_path, setting + script)
     assert found(tmp_path, script, LAB + setting) == "[x]"
     script = f"build = lambda: program(lambda _: str(np.ones(1)), warm_up=lambda: {setting})\n"
@@ -224,95 +229,3 @@ def test_so_do_its_other_settings_that_change_a_result(tmp_path, setting, use, v
 def test_a_dialect_that_only_the_script_uses_is_no_setting(tmp_path):
     script = "import csv; csv.register_dialect('ours', delimiter=';')\n"
     assert found(tmp_path, script + "send(lambda: program(lambda _: csv.QUOTE_ALL))") == 1
-
-
-HIDING = """
-import ctypes, os
-name = f'lock-{os.getpid()}'
-_held, _table, _memo, _plugins, _in_c = [1], {"x": 1}, {}, {}, ctypes.c_int(1)
-def prefer(x): _held[0] = x
-def echo(x): _held[0] = x; return x
-def swap(name, x):
-    old = _table[name]
-    _table[name] = x
-    return old
-def in_c(x): ctypes.memmove(ctypes.byref(_in_c), ctypes.byref(ctypes.c_int(x)), 4)
-def remembered(x):
-    if (found := _memo.get(x)) is None:
-        found = _memo[x] = object()
-    return found
-def register(plugin):
-    _plugins[plugin.__name__] = plugin
-    return plugin
-class Engine:
-    _scale = _shared = 1
-    def scale(self, x):
-        self._scale = x
-        self._is_open = True
-        return self
-    def hold(self, x): _held[0] = x
-    @classmethod
-    def share(cls, x): cls._shared = x
-engine = Engine()
-class Names:
-    __count = 0
-    @classmethod
-    def new(cls): cls.__count += 1
-def set_names(): Names.new()
-class Base: readers = {"int": int}
-class Loader(Base):
-    @classmethod
-    def add(cls, tag, reader):
-        cls.readers = cls.readers.copy()
-        cls.readers[tag] = reader
-    def __hash__(self): return vars(self).setdefault("_hash", id(self))
-RC = Loader()
-def state():
-    factors = _held[0] * _table["x"] * engine._scale * Engine._shared * _in_c.value
-    return [Loader.readers["int"](factors), len(_memo), hasattr(engine, "_is_open")]
-"""
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a cache")
-
-
-@pytest.fixture
-def hidden(tmp_path, monkeypatch):
-    (installed := tmp_path / "site-packages").mkdir()
-    (installed / "other.py").write_text(HIDING)
-    monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
-    script = "import other; other.remembered('x'), other.register(len), other.{}\n"
-    script += "send(program(lambda _: other.state()))"
-    return lambda setting: found(tmp_path, script.format(setting))
-
-
-LOST = (
-    "echo(2)",
-    "swap('x', 2)",
-    "engine.scale(2)",
-    "Engine().hold(2)",
-    "Engine.share(2)",
-    "in_c(2)",
-    "engine; from other import engine; engine._scale = 2",
-)
-
-
-@pytest.mark.parametrize(
-    "setting", ["prefer(2)", *(pytest.param(each, marks=UNSEEN) for each in LOST)]
-)
-def test_so_does_one_that_a_library_hides(hidden, setting):
-    assert hidden(setting) == [2, 0, False]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a setting")
-@pytest.mark.parametrize("use", ["Names.new()", "engine; send.name = 1"])
-def test_a_counter_and_the_namesake_of_an_attribute_are_no_settings(hidden, tmp_path, use):
-    hidden(use)
-    assert b"library_settings" not in (tmp_path / "node" / MANIFEST_NAME).read_bytes()
-
-
-def test_a_registry_that_a_script_adds_to_is_not_emptied(hidden):
-    assert hidden("Loader.add('own', len)") == [1, 0, False]
-
-
-def test_a_cached_hash_is_no_setting(hidden, tmp_path):
-    hidden("RC in {1}")
-    assert b"_hash" not in (tmp_path / "node" / MANIFEST_NAME).read_bytes()

@@ -109,57 +109,6 @@ def test_the_nodes_get_the_settings_of_libraries(tmp_path):
     assert result == {"step": 0, "found": ["raise", "0." + "3" * 40], "soft": 2, "hard": 7}
 
 
-def test_a_node_imports_no_library_only_to_set_it(tmp_path):
-    change = (
-        "from types import SimpleNamespace as Space\n"
-        "params, sys.modules['mpmath'] = 0, Space(mp=Space(prec=99))"
-    )
-    refusal(tmp_path, change, "")
-    assert '"mpmath":99' in (tmp_path / "node/manifest.json").read_text()
-    assert on_a_node(tmp_path / "node") == {"step": 0}
-
-
-JAX = """
-import os
-class Config:
-    _on = "JAX_ENABLE_X64" in os.environ
-    jax_enable_x64 = property(lambda self: self._on)
-    def update(self, name, value): self._on = value
-config = Config()
-"""
-X64 = "import jax; jax.config.update('jax_enable_x64', True)\n"
-
-
-@pytest.mark.parametrize(
-    ("script", "module", "is_double"),
-    [
-        ("import params", X64, False),
-        (X64 + "import params", X64, True),
-        (X64 + "import params", "", True),
-        ("import params\n" + X64, "", False),
-    ],
-)
-def test_a_modules_array_has_the_precision_that_it_had(tmp_path, script, module, is_double):
-    (tmp_path / "jax.py").write_text(JAX)
-    found = "def analyse(step): step.publish('x64', [_AT_IMPORT, jax.config.jax_enable_x64])"
-    (tmp_path / "params.py").write_text(
-        f"import jax\n_AT_IMPORT = jax.config.jax_enable_x64\n{module}{found}"
-    )
-    python(tmp_path, "-c", script + SUBMIT)
-    assert on_a_node(tmp_path / "node")["x64"] == [is_double, True]
-
-
-def test_a_later_module_keeps_its_precision_beside_an_earlier_ones_value(tmp_path):
-    (tmp_path / "jax.py").write_text(JAX)
-    (tmp_path / "first.py").write_text("import jax, os\nK, PID = jax.config._on, os.getpid()")
-    (tmp_path / "params.py").write_text(
-        "import jax; from first import K\n_MIXED = [K, jax.config._on]\n"
-        "def analyse(step): step.publish('x64', _MIXED)"
-    )
-    python(tmp_path, "-c", f"import first\n{X64}import params{SUBMIT}")
-    assert on_a_node(tmp_path / "node")["x64"] == [False, True]
-
-
 def test_a_module_of_a_class_of_its_own_travels(tmp_path):
     params = "import sys\nsys.modules[__name__].__class__ = type('Own', (type(sys),), {})"
     assert not refusal(tmp_path, "", params).strip()

@@ -4,8 +4,9 @@ In reading order:
 
     Loading             loading, reloading, imports
     Input files         listing, opened, prepared
-    Packing             manifest, bundle, variables
+    Packing             manifest, bundle, variables, command_line, relocation
     From a script       sending, factory, objects, reach, fingerprint
-    Libraries' settings library_state, library_settings
+    Settings that go    library_settings, numerical_settings, earlier_settings
+    Those that cannot   hidden_settings, footprint, libraries
     Naming its code     sealing, places, stored
 """

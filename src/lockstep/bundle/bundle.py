@@ -20,7 +20,7 @@ import msgspec
 import xxhash
 
 from lockstep import __version__
-from lockstep.bundle import library_settings, loading, parameters, variables
+from lockstep.bundle import earlier_settings, library_settings, loading, parameters, variables
 from lockstep.bundle.imports import (
     APP_PACKAGES,
     Imports,
@@ -36,6 +36,8 @@ from lockstep.bundle.manifest import (
     Input,
     Manifest,
     digest_of,
+    meaning_of,
+    other_files,
     read_manifest,
 )
 from lockstep.errors import LockstepError, ProgramError, require_utf8
@@ -60,8 +62,11 @@ class Entry:
     content: bytes
     imports: Imports
     digest: bytes = b""  # It stands for a pickle when versions are compared.
+    placeless_digest: bytes = b""
     library_settings: dict[str, Any] = field(default_factory=dict)
-    # Of a factory, as in the manifest:
+    first_imports: list[str] = field(default_factory=list)
+    environment: set[str] = field(default_factory=set)  # Variables that its libraries may read.
+    # Of a factory, or an object whose script the nodes import, as in the manifest:
     script: Path | None = None
     reached: Collection[str] = ()  # The script's variables that the program can reach.
     read_by_script: dict[str, Input] = field(default_factory=dict)
@@ -74,8 +79,10 @@ class Contents:
     topology: Topology
     entry: bytes
     files: dict[str, Path]  # The others, by their places in the bundle.
+    environment: Collection[str] = ()  # As in its `Entry`.
 
     def _texts(self) -> Iterator[str]:
+        yield from self.environment
         if self.manifest.entry.endswith(".pickle"):
             yield from texts_in(self.entry)
         modules = (path.read_bytes() for name, path in self.files.items() if name.endswith(".py"))
@@ -148,7 +155,7 @@ def load(folder: Path) -> Program:
             )
     parameters.given = manifest.parameters
     parallel.processes_max, environment = 1, dict(os.environ)
-    os.environ.update(library_settings.variables(manifest.library_settings))
+    os.environ.update(earlier_settings.variables(manifest.library_settings))
     homes = dict.fromkeys(map(top_of, manifest.modules), str(Path(manifest.entry).parent))
     import_from(
         {top: folder.resolve() / at for top, at in (homes | manifest.module_folders).items()}
@@ -217,10 +224,6 @@ def pack_loading(entry: Entry, load_it: Callable[[], Program], output: IO[bytes]
     return contents
 
 
-def other_files(meaning: bytes, digests: Mapping[str, str]) -> str:
-    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode([meaning, *digests.items()]))
-
-
 @contextmanager
 def users_errors() -> Iterator[None]:
     """Turns an exception into a `ProgramError` that shows only the user's own frames."""
@@ -279,7 +282,6 @@ def contents_of(
         for name, path in files.items()
         if path.resolve() == first.script and path not in inputs.values()
     }
-    meaning = msgspec.msgpack.encode([first.digest, first.library_settings])
     manifest = Manifest(
         format=BUNDLE_FORMAT,
         entry=inside(entry),
@@ -312,8 +314,11 @@ def contents_of(
         keep_last=bool(program.keep_last),
         readout={str(name): str(unit) for name, unit in program.readout.items()},
         other_files=other_files(first.digest or first.content, digests | script),
-        meaning=xxhash.xxh3_128_hexdigest(meaning) if first.digest else "",
+        meaning=meaning_of(first.digest.hex(), first.library_settings),
+        pickle=first.digest.hex(),
+        placeless_pickle=first.placeless_digest.hex(),
         library_settings=first.library_settings,
+        imports=first.first_imports,
         parameters=dict(sorted(parameters.given.items())),
         script=script,
         with_main_part=other_files(first.digest, digests) if script else "",
@@ -321,7 +326,7 @@ def contents_of(
         copied=first.copied,
     )
     files |= {each.path: Path(file) for each, file in prepared.values() if file}
-    return Contents(manifest, topology_of(program), first.content, files)
+    return Contents(manifest, topology_of(program), first.content, files, first.environment)
 
 
 def _describe(

@@ -1,6 +1,5 @@
 """A factory is a function that returns a program. Every process calls it after a fresh import."""
 
-import ast
 import copy
 import dataclasses
 import functools
@@ -11,19 +10,20 @@ import pickle
 import random
 import re
 import sys
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager, nullcontext
+from collections.abc import Mapping
+from contextlib import nullcontext
 from pathlib import Path
-from types import ModuleType
 from typing import IO, Any
 
 import numpy as np
 
 from lockstep.bundle import (
     bundle,
+    command_line,
+    hidden_settings,
     library_settings,
-    library_state,
     loading,
+    numerical_settings,
     parameters,
     reloading,
     seeds,
@@ -31,7 +31,7 @@ from lockstep.bundle import (
     sharing,
 )
 from lockstep.bundle.fingerprint import fingerprint, is_unseeded
-from lockstep.bundle.imports import MAIN_GUARD, Imports, script_name
+from lockstep.bundle.imports import guarded_script, script_path
 from lockstep.bundle.manifest import Input, Manifest, digest_of
 from lockstep.bundle.reach import NAMES, Reach, State
 from lockstep.bundle.sharing import Variable
@@ -51,14 +51,14 @@ class Factory:
     _is_called = True
 
     def __init__(self, call: functools.partial[Any], name: str) -> None:
-        self.name, script = name, _guarded_script()
+        self.name, script = name, guarded_script()
         inputs = {  # The working directory may have changed since they were named.
             key if loading.expanded(key).resolve() == path.resolve() else str(path): path
             for key, path in loading.script_inputs.items()
         }
         sender = sending.Sender(call, inputs, script)
         self._entry = bundle.Entry(Path.cwd() / loading.PICKLE_NAME, sender.content, sender.imports)
-        self._entry.script = _script_path() if script else None
+        self._entry.script = script_path() if script else None
         self._named = {name: path for name, path in inputs.items() if path.is_file()}
         self._may_change = {path.resolve() for path in inputs.values()} - loading.script_fixed
         _sent_as_paths.update(sender.mentioned.values())
@@ -74,10 +74,14 @@ class Factory:
         self._has_options, self._is_seeded = len(sys.argv) > 1, not is_unseeded()
         self._may_seed_random = bool(_SEEDS_RANDOM.search(library_settings.users_code()))
         gc.collect()  # A notebook's earlier versions of a class may linger.
-        self._state = State.of(sender.imports.files, inputs.values(), script)
-        found = library_settings.found(sender.imports.installed)
+        self._state = State.of(sender.imports, inputs.values(), script)
+        needs = hidden_settings.needs_of(call, reach := Reach(call, self._state))
+        if needs.imports:
+            self._state = needs.add_to(sender.imports, inputs.values(), script)
+            reach = Reach(call, self._state)
+        self._entry.first_imports, self._entry.environment = needs.imports, needs.environment
+        found = library_settings.numerical(sender.imports.installed)
         self._entry.library_settings, self._state.of_libraries = found
-        reach = Reach(call, self._state)
         self._state.digests = {at: each for at, each in reach.digests.items() if at[1] != NAMES}
         libraries = sender.imports.installed
         self._entry.content = sending.Sender(call, inputs, script, reach, libraries).content
@@ -101,9 +105,9 @@ class Factory:
         return bundle.pack_loading(self._entry, lambda: self.load(earlier), output)
 
     def load(self, earlier: Manifest | None = None) -> Program:
-        entry, options = self._entry, _without_options() if self._has_options else nullcontext()
-        undrawn = random.getstate()
-        with options:
+        entry, undrawn = self._entry, random.getstate()
+        options = command_line.refusing_reads("the factory", _ADVICE)
+        with options if self._has_options else nullcontext():
             program = loading.load(entry.path, earlier=earlier, make=self._call)
         if self._may_seed_random and random.getstate() != undrawn and not seeds.seeds_random():
             raise ProgramError(f"the factory draws from random without your seed. {_ADVICE}")
@@ -132,16 +136,20 @@ class Factory:
         sys.path[:], entry, state = self._search, self._entry, self._state
         undrawn = fingerprint(np.random.get_state())
         call = loading.unpickled(
-            entry.content, entry.library_settings, functools.cache(self._shares)
+            entry.content,
+            entry.library_settings,
+            entry.first_imports,
+            functools.cache(self._shares),
         )
         loading.origin.fixed -= self._may_change  # The pickle names each input without its options.
-        entry.digest = sending.digest(call, loading.origin.inputs, entry.content)
+        entry.digest, entry.placeless_digest = sending.digests(
+            call, loading.origin.inputs, entry.content
+        )
         if not self._is_called:
             return Program(simulate=print, analyse=print, partitions=1, steps=1)
         fresh = Reach(call, state).digests
-        state.of_libraries = library_state.missing(
-            state.of_libraries
-        )  # The call may change others.
+        # The call may change the others.
+        state.of_libraries = numerical_settings.missing(state.of_libraries)
 
         def note(name: str) -> None:
             fresh.update(each for each in Reach(None, state).digests.items() if each[0][0] == name)
@@ -187,42 +195,3 @@ def _with_keywords(pickled_call: bytes, encoded: Mapping[str, Any]) -> bytes:
 def _bound(call: functools.partial[Any], encoded: str) -> functools.partial[Any]:
     """Stored bundles name this function."""
     return functools.partial(call, **parameters.decoded(json.loads(encoded)))
-
-
-@contextmanager
-def _without_options() -> Iterator[None]:
-    """The user's code would take the words that started this process for its script's."""
-
-    class Guarded(ModuleType):
-        def __getattribute__(self, name: str) -> Any:
-            if name == "argv":
-                reader = sys._getframe(1)
-                file = reader.f_globals.get("__file__", "")
-                is_ours = reader.f_globals.get("__name__", "").startswith("lockstep.")
-                if "parse_known_args" in reader.f_code.co_name or (
-                    not is_ours and is_own(Path(file))
-                ):
-                    places.append(f"{reader.f_code.co_filename}, line {reader.f_lineno}")
-            return super().__getattribute__(name)
-
-    is_own, places = Imports().is_own, list[str]()
-    sys.modules["sys"].__class__ = Guarded
-    try:
-        yield
-    finally:
-        sys.modules["sys"].__class__ = ModuleType
-        if places:  # Only now, since the reader may catch errors.
-            raise ProgramError(f"the factory reads the command line ({places[0]}). {_ADVICE}")
-
-
-def _script_path() -> Path:
-    return Path(str(sys.modules["__main__"].__file__)).resolve()
-
-
-def _guarded_script() -> str:
-    """The script's name as a module, if an import of it would leave out its main part."""
-    if not (name := script_name()):
-        return ""
-    body = ast.parse(_script_path().read_bytes()).body
-    tests = (ast.unparse(each.test) for each in body if isinstance(each, ast.If))
-    return name if MAIN_GUARD in tests else ""

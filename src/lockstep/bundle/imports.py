@@ -40,12 +40,7 @@ class Imports:
         if name in self.files:
             return
         self.files[name] = path
-        if path.suffix.lower() == ".py":
-            try:
-                tree = _Prune().visit(ast.parse(path.read_bytes()))
-                code = compile(tree, path, "exec", dont_inherit=True)
-            except (SyntaxError, ValueError):
-                return  # It is an error only if something imports it.
+        if path.suffix.lower() == ".py" and (code := code_on_a_node(path)):
             self.add_code(code, ".".join(Path(name).parent.parts))
 
     def add_code(self, code: CodeType, package: str) -> None:
@@ -137,6 +132,30 @@ def script_name() -> str:
     name = script.__spec__.name if script.__spec__ else path.stem
     is_found = name not in ("", *SCRIPT) and path.resolve() in map(Path.resolve, _places(name))
     return name if is_found and Imports().is_own(path) else ""
+
+
+def guarded_script() -> str:
+    """The script's name as a module, if an import of it would leave out its main part."""
+    name = script_name()
+    return name if name and guards_in(script_path()) else ""
+
+
+def script_path() -> Path:
+    return Path(str(sys.modules["__main__"].__file__)).resolve()
+
+
+def guards_in(path: Path) -> list[ast.If]:
+    conditions = (each for each in ast.parse(path.read_bytes()).body if isinstance(each, ast.If))
+    return [each for each in conditions if ast.unparse(each.test) == MAIN_GUARD]
+
+
+def code_on_a_node(path: Path) -> CodeType | None:
+    """None for a file that does not compile, which is an error only if something imports it."""
+    try:
+        tree = _Prune().visit(ast.parse(path.read_bytes()))
+        return compile(tree, path, "exec", dont_inherit=True)
+    except (SyntaxError, ValueError):
+        return None
 
 
 @functools.cache

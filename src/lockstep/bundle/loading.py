@@ -8,14 +8,21 @@ import os
 import re
 import sys
 import tempfile
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
 
-from lockstep.bundle import library_settings, parameters, reloading, seeds, sharing
+from lockstep.bundle import (
+    earlier_settings,
+    library_settings,
+    parameters,
+    reloading,
+    seeds,
+    sharing,
+)
 from lockstep.bundle.imports import Imports
 from lockstep.bundle.manifest import Input, Manifest, digest_of
 from lockstep.bundle.sharing import Variable
@@ -234,24 +241,32 @@ def _load(path: Path) -> Program:
         case ".toml":
             return _from_run_file(path)
         case ".pickle":
-            sent_with = origin.earlier if origin.has_travelled else None
-            settings = sent_with.library_settings if sent_with else {}
-            copied = sent_with.copied if sent_with else []
-            return built(
-                unpickled(path.read_bytes(), settings, lambda at: ".".join(at) not in copied)
+            if not (sent_with := origin.earlier if origin.has_travelled else None):
+                return built(unpickled(path.read_bytes(), {}, (), lambda at: True))
+            settings, imports, copied = (
+                sent_with.library_settings,
+                sent_with.imports,
+                sent_with.copied,
             )
+            data = path.read_bytes()
+            return built(unpickled(data, settings, imports, lambda at: ".".join(at) not in copied))
     if _LAMMPS_COMMAND.search(path.read_bytes()):
         return _of_app("lammps", {"input": path.name, "variables": parameters.put_into({})})
     raise ProgramError(f"{path} is neither a .py program nor a .toml run file nor a LAMMPS script")
 
 
 def unpickled(
-    data: bytes, settings: Mapping[str, Any], is_shared: Callable[[Variable], bool]
+    data: bytes,
+    settings: Mapping[str, Any],
+    imports: Iterable[str],
+    is_shared: Callable[[Variable], bool],
 ) -> Any:
     """A `Program` object, or a factory with its arguments."""
-    library_settings.begin(settings)
+    earlier_settings.begin(settings)
+    for name in imports:
+        importlib.import_module(name)
     sent, origin.functions = load_program(data, is_shared)
-    library_settings.apply_found(settings)
+    library_settings.apply_numerical(settings)
     return sent
 
 

@@ -1,6 +1,7 @@
 """What a bundle holds and needs. Reading it runs no user code."""
 
 import hashlib
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
@@ -56,13 +57,30 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # A digest of all files but the prepared inputs, which tells versions of a program apart.
     other_files: str = ""
     meaning: str = ""  # Of a `Program` object: a finer digest of it, with its `library_settings`.
+    pickle: str = ""  # What stands for its pickle in those two digests.
+    placeless_pickle: str = ""  # The same, without the folders of its inputs.
     library_settings: dict[str, Any] = {}
+    imports: list[str] = []  # They may set something in a library, so they precede the pickle.
     parameters: dict[str, Any] = {}  # From a sweep.
     # The rest is for factories. By its place, a digest of the script without its main part:
     script: dict[str, str] = {}
     with_main_part: str = ""  # What `other_files` was before 0.8.1, if it has a `script`.
     read_by_script: dict[str, Input] = {}  # They do not travel, but it may hold their contents.
     copied: list[str] = []  # The variables of modules whose objects its pickle does not share.
+
+    def place_of(self, module: str) -> str:
+        """Where one of its `modules` lies within the bundle."""
+        top = module.partition("/")[0].partition(".")[0]
+        return f"{self.module_folders.get(top, Path(self.entry).parent)}/{module}"
+
+
+def other_files(code: bytes, digests: Mapping[str, str]) -> str:
+    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode([code, *digests.items()]))
+
+
+def meaning_of(pickle: str, settings: Mapping[str, Any]) -> str:
+    parts = [bytes.fromhex(pickle), settings]
+    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(parts)) if pickle else ""
 
 
 def digest_of(path: Path) -> str:

@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import zipfile
+from contextlib import nullcontext
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO, Any
@@ -20,8 +21,25 @@ from typing import IO, Any
 import msgspec
 import xxhash
 
-from lockstep.bundle import bundle, library_settings, loading, sending, stored, variables
-from lockstep.bundle.manifest import EARLIER_NAME, MANIFEST_NAME, TOPOLOGY_NAME, read_manifest
+from lockstep.bundle import (
+    bundle,
+    command_line,
+    hidden_settings,
+    library_settings,
+    loading,
+    sending,
+    stored,
+    variables,
+)
+from lockstep.bundle.hidden_settings import Needs
+from lockstep.bundle.imports import script_path
+from lockstep.bundle.manifest import (
+    EARLIER_NAME,
+    MANIFEST_NAME,
+    TOPOLOGY_NAME,
+    other_files,
+    read_manifest,
+)
 from lockstep.bundle.reach import UNREADABLE, Reach, State
 from lockstep.errors import LockstepError, ProgramError
 from lockstep.linux import landlock
@@ -38,31 +56,50 @@ def pack(program: Program, output: IO[bytes]) -> None:
     program.check()
     gc.collect()  # A notebook's earlier versions of a class may linger.
     inputs = {name: path for name, path in loading.script_inputs.items() if path.is_file()}
-    sender = sending.Sender(program, inputs)
-    state = State.of(sender.imports.files, inputs.values())
-    state.digests = dict.fromkeys(sender.variables, UNREADABLE)
+    try:
+        sender, state, reach = _survey(program, inputs, Needs())
+    except ProgramError:  # What cannot be pickled may be a library's, which the nodes can make.
+        reach = Reach(program, State.of(None, inputs.values()))
+        if not (needs := hidden_settings.needs_of(program, reach)).script:
+            raise
+    else:
+        needs = hidden_settings.needs_of(program, reach)
+    if needs.imports:
+        sender, state, reach = _survey(program, inputs, needs)
+    # The script may have added to a registry, with its imports or with its own subclasses.
+    modules = [sys.modules[name] for name in state.modules if name != needs.script]
+    settings, state.of_libraries = library_settings.numerical(sender.imports.installed)
+    settings |= library_settings.changed(sender.imports.installed | sender.imports.standard)
+    problems = []
+    for sent in program, _After([*modules, *reach.subclasses], program):
+        sender = sending.Sender(sent, inputs, needs.script, reach, sender.imports.installed)
+        for name in needs.imports:
+            sender.imports.add_module(name)
+        entry = _entry(sent, sender, inputs | sender.mentioned, needs, reach)
+        entry.library_settings = settings
+        contents = _contents(program, entry, sender, inputs | sender.mentioned)
+        problem, read = "", variables.if_named(variables.of_script())
+        if state.modules or sender.copied or state.of_libraries:
+            has_options = len(sys.argv) > 1 and not {*needs.imports}.isdisjoint(state.modules)
+            problem, read = _try(contents, state, has_options)
+        if not problem:
+            return contents.write(output, read)
+        problems.append(problem)
+    why = f"The nodes import the script, since {needs.reason}.\n" if needs.script else ""
+    raise ProgramError(f"{min(problems, key=len)}\n{why}{loading.USE_A_FACTORY}")
+
+
+def _survey(
+    program: Program, inputs: dict[str, Path], needs: Needs
+) -> tuple[sending.Sender, State, Reach]:
+    sender = sending.Sender(program, inputs, needs.script)
+    state = needs.add_to(sender.imports, inputs.values(), needs.script)
+    state.digests |= dict.fromkeys(sender.variables, UNREADABLE)
     state.digests = (reach := Reach(program, state)).digests
     for kind in sender.copied:  # The module's own class would be a second one.
         if kind.__module__ not in SCRIPT and id(kind) in reach.holders:
             state.digests[reach.holders[id(kind)]] = UNREADABLE
-    # The script may have added to a registry, with its imports or with its own subclasses.
-    first = [*map(sys.modules.get, state.modules), *reach.subclasses]
-    settings, state.of_libraries = library_settings.found(sender.imports.installed)
-    settings |= library_settings.changed(sender.imports.installed | sender.imports.standard)
-    ways = [(program, settings), (_After(first, program), settings)]
-    for count in range(len(state.modules) if "jax" in settings else 0):
-        ways.append((ways[1][0], settings | {"jax": [*state.modules][: count + 1]}))
-    problems = []
-    for sent, settings in ways:
-        sender = sending.Sender(sent, inputs, reach=reach, libraries=sender.imports.installed)
-        contents = _contents(program, sent, sender, inputs | sender.mentioned, settings)
-        problem, read = "", variables.if_named(variables.of_script())
-        if state.modules or sender.copied or state.of_libraries:
-            problem, read = _try(contents, state)
-        if not problem:
-            return contents.write(output, read)
-        problems.append(problem)
-    raise ProgramError(f"{min(problems, key=len)}\n{loading.USE_A_FACTORY}")
+    return sender, state, reach
 
 
 def other_files_of(path: Path) -> str:
@@ -72,7 +109,7 @@ def other_files_of(path: Path) -> str:
         names = sorted({*archive.namelist()} - {MANIFEST_NAME, TOPOLOGY_NAME, EARLIER_NAME, entry})
         digests = {name: xxhash.xxh3_128_hexdigest(archive.read(name)) for name in names}
     program, _ = stored.load_program(content)
-    return bundle.other_files(sending.digest(program, loading.script_inputs, content), digests)
+    return other_files(sending.digest(program, loading.script_inputs, content), digests)
 
 
 @dataclass
@@ -86,18 +123,30 @@ class _After:
         return operator.getitem, ((*self.first, self.program), -1)
 
 
+def _entry(
+    sent: object, sender: sending.Sender, inputs: dict[str, Path], needs: Needs, reach: Reach
+) -> bundle.Entry:
+    entry = bundle.Entry(Path.cwd() / loading.PICKLE_NAME, sender.content, sender.imports)
+    entry.digest, entry.placeless_digest = sending.digests(
+        sent, inputs, sender.content, needs.script
+    )
+    entry.first_imports, entry.environment = needs.imports, needs.environment
+    if needs.script:
+        entry.script = script_path()
+        entry.reached = {name for module, name in reach.values if module == needs.script}
+    return entry
+
+
 def _contents(
-    program: Program, sent: object, sender: sending.Sender, inputs: dict[str, Path], settings: Any
+    program: Program, entry: bundle.Entry, sender: sending.Sender, inputs: dict[str, Path]
 ) -> bundle.Contents:
-    path, digest = Path.cwd() / loading.PICKLE_NAME, sending.digest(sent, inputs, sender.content)
-    entry = bundle.Entry(path, sender.content, sender.imports, digest, settings)
     texts = bundle.texts_in(sender.content)
     unheld = {*inputs.values()} - {*sender.mentioned.values()}
     bundle.refuse_paths_as_text(sender.content, unheld, program)
     return bundle.contents_of(program, entry, inputs, loading.script_fixed, {}, {*inputs} - texts)
 
 
-def _try(contents: bundle.Contents, state: State) -> tuple[str, variables.Reads]:
+def _try(contents: bundle.Contents, state: State, has_options: bool) -> tuple[str, variables.Reads]:
     """What is wrong in a child process, if anything, and the environment variables that it read."""
     with tempfile.TemporaryDirectory() as scratch:
         folder, manifest = Path(scratch).resolve(), contents.manifest
@@ -110,7 +159,7 @@ def _try(contents: bundle.Contents, state: State) -> tuple[str, variables.Reads]
             (os.symlink if is_input else shutil.copyfile)(path, folder / name)
         search = [os.path.join(Path.cwd(), each) for each in sys.path]  # noqa: PTH118
         given = pickle.dumps(
-            [state, variables.of_script(), Path.cwd(), answer := folder / "answer"]
+            [state, has_options, variables.of_script(), Path.cwd(), answer := folder / "answer"]
         )
         child = subprocess.run(
             [sys.executable, *["-O"] * sys.flags.optimize, "-B", "-P", "-c", _CHILD],
@@ -126,13 +175,14 @@ def _try(contents: bundle.Contents, state: State) -> tuple[str, variables.Reads]
         return problem, read
 
 
-def _child(state: State, assigned: set[str], home: Path, answer: Path) -> None:
+def _child(state: State, has_options: bool, assigned: set[str], home: Path, answer: Path) -> None:
     variables.of_submitter = assigned
     if landlock.is_available():  # An import must not write the user's files a second time.
         landlock.confine_writes(answer.parent, "/dev", "/proc")
     try:
         noting = variables.noting_reads(str(Path.cwd()), str(home))
-        with bundle.users_errors(), noting as read:
+        options = command_line.refusing_reads("an import") if has_options else nullcontext()
+        with bundle.users_errors(), noting as read, options:
             program = bundle.load(answer.parent)
             with loading.in_progress():
                 state.import_reached()

@@ -17,9 +17,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from lockstep.bundle import library_state
+from lockstep.bundle import numerical_settings
 from lockstep.bundle.fingerprint import Known, Walk, fingerprint
-from lockstep.bundle.imports import imported_by, module_of, own_modules, with_inner
+from lockstep.bundle.imports import Imports, imported_by, module_of, own_modules, with_inner
+from lockstep.bundle.libraries import PLAIN, home_of
 from lockstep.bundle.sharing import Variable
 from lockstep.model import pickling
 from lockstep.model.program import Program
@@ -28,9 +29,10 @@ from lockstep.words import few
 
 UNREADABLE = b""
 
-NAMES, _SUBCLASSES, _PER_PROCESS = "*", "__subclasses__", "__per_process__"
+NAMES, _SUBCLASSES, PER_PROCESS = "*", "__subclasses__", "__per_process__"
 _PROCESS = os.urandom(8)
-_ANY_MODULE = {"modules", "import_module", "__import__", "__globals__", "resolve_name"}
+_IMPORTERS = {"import_module", "__import__", "resolve_name"}
+_ANY_MODULE = {"modules", "__globals__", *_IMPORTERS}
 _STATELESS = (io.IOBase, logging.Handler)
 # Their pickles fail, or also hold scratch memory, paths or what has been compiled so far.
 _ESSENCE: dict[tuple[str, str], Callable[[Any], list[Any]]] = {
@@ -71,23 +73,24 @@ class State:
     hooked: set[str]  # The files whose code an import hook has changed, as pytest's does.
     inputs: set[str]  # Real paths.
     script: str = ""  # The name under which other processes import the script, if they do.
+    installed: Collection[str] = ()  # The packages that the program imports.
+    declared: set[str] = field(default_factory=set)
     digests: dict[Variable, bytes] = field(default_factory=dict)
     leftovers: dict[Variable, Leftover] = field(default_factory=left_inline.copy)
-    of_libraries: library_state.Values = field(default_factory=dict)
+    of_libraries: numerical_settings.Values = field(default_factory=dict)
 
     @classmethod
-    def of(
-        cls, files: Collection[str] | None, inputs: Iterable[PurePath], script: str = ""
-    ) -> "State":
-        """Without digests yet. `files` are those of `Imports`, or None for all."""
+    def of(cls, imports: Imports | None, inputs: Iterable[PurePath], script: str = "") -> "State":
+        """Without digests yet. Without `imports`, it has all modules."""
         own = own_modules(script)
-        names = own.keys() if files is None else {*map(module_of, files)}
+        names = {*map(module_of, imports.files)} if imports else own.keys()
         own = {name: each for name, each in own.items() if name in names}
         others = (
             each for each in own.values() if not isinstance(each.__loader__, SourceFileLoader)
         )
         hooked = {PurePath(str(each.__file__)).name for each in others}
-        return cls([*own], hooked, {*map(os.path.realpath, inputs)}, script)
+        installed = imports.installed if imports else ()
+        return cls([*own], hooked, {*map(os.path.realpath, inputs)}, script, installed, _declared())
 
     def import_reached(self) -> None:
         """For the modules that only a task imports."""
@@ -103,10 +106,10 @@ class State:
             found = {each.get(at) for each in fresh} - {UNREADABLE}
             return digest in found or (is_left and digest != UNREADABLE and before in found)
 
-        if library_state.missing(self.of_libraries):
+        if numerical_settings.missing(self.of_libraries):
             with contextlib.suppress(Exception):
                 program.warm_up()  # It may have made them, in an inline run.
-        if names := library_state.names(library_state.missing(self.of_libraries)):
+        if names := [at.replace(":", ".") for at in numerical_settings.missing(self.of_libraries)]:
             return f"the script has set {few(names)} in a way that does not reach the nodes."
         if not (lost := sorted(at for at, each in self.digests.items() if not arrives(at, each))):
             return ""
@@ -114,7 +117,7 @@ class State:
             f"{few([*map('.'.join, lost)], 20)} changed since the import, or cannot be compared "
             "with a fresh one, but the nodes import your modules from their files. If that is no "
             "setting, but a cache, a handle or a time stamp, say so in its module: "
-            f'{_PER_PROCESS} = ["{lost[-1][1]}"].'
+            f'{PER_PROCESS} = ["{lost[-1][1]}"].'
         )
 
 
@@ -128,8 +131,14 @@ class Reach(Walk):
         self.classes: dict[int, type] = {}
         self.subclasses: list[type] = []  # Of `classes`, if some code asks for any.
         self.holders: dict[int, Variable] = {}  # Of `classes`.
-        self._state, self._left, self._asks = state, [*state.digests], False
-        self._own = {k: m for k, m in own_modules(state.script).items() if k in state.modules}
+        self.codes: set[CodeType] = set()
+        self.homes: set[str] = (
+            set()
+        )  # The modules of all that it has met, and that its code imports.
+        self._named_modules, self._imports_by_name = set[str](), False
+        self.state, self._left, self._asks = state, [*state.digests], False
+        self._users = own_modules(state.script)
+        self._own = {name: each for name, each in self._users.items() if name in state.modules}
         self._homes = {id(vars(each)): name for name, each in self._own.items()}
         self._variable: Variable | None = None
         self._of_libraries: dict[str, set[int]] = {}
@@ -137,7 +146,9 @@ class Reach(Walk):
             self.digest(root)
         except Exception:  # It is too deep to follow, say.
             self._left += [(name, NAMES) for name in self._own]
+            self.homes.update(state.installed)
         self.again()
+        self.homes.update(self._named_modules if self._imports_by_name else ())
         if self._asks:
             below: list[tuple[str, list[type]]]
             below = [(each.__name__, type.__subclasses__(each)) for each in self.classes.values()]
@@ -183,11 +194,15 @@ class Reach(Walk):
             return UNREADABLE
 
     def digest(self, value: Any) -> bytes:
+        if type(value) not in PLAIN:
+            self.homes.add(home_of(value))
+        elif type(value) is str and value in sys.modules:
+            self._named_modules.add(value)
         if type(value) is str and value in pickling.SCRIPT:
-            value = self._state.script
-        elif type(value) is str and value[:1] == "/" and value.isprintable():
-            real = os.path.realpath(value)
-            value = f"{PurePath(value).name} {real}" if real in self._state.inputs else value
+            value = self.state.script
+        is_path = type(value) is str and value[:1] == "/" and value.isprintable()
+        if is_path and (real := os.path.realpath(value)) in self.state.inputs:
+            return super().digest(f"{PurePath(value).name} {real}")
         return super().digest(
             value.replace(f"{self._folder}/", "/") if type(value) is str else value
         )
@@ -205,12 +220,12 @@ class Reach(Walk):
         for base in kind.__mro__:
             if read := _ESSENCE.get((str(base.__module__).partition(".")[0], base.__name__)):
                 return read(value)
-        is_rewritten = kind is CodeType and PurePath(value.co_filename).name in self._state.hooked
+        is_rewritten = kind is CodeType and PurePath(value.co_filename).name in self.state.hooked
         if is_rewritten or isinstance(value, _STATELESS):
             return []
         if isinstance(value, vars(ctypes)["_CFuncPtr"]):
             return [value.__name__, str(value.restype), str(value.argtypes)]
-        is_wrapper = kind in (Task, pickling.CACHED) and self._state.script
+        is_wrapper = kind in (Task, pickling.CACHED) and self.state.script
         if is_wrapper and value.__module__ in pickling.SCRIPT and pickling.is_variable(value):
             return self._named(value, value.__qualname__)  # As where the script is imported.
         if kind is FunctionType and {"dispatch", "registry"} <= vars(value).keys():
@@ -242,7 +257,7 @@ class Reach(Walk):
     def _note(self, value: Any, name: str) -> bool:
         """Whether it is of the user's modules, where a pickle looks it up by that name."""
         module = getattr(value, "__module__", "")
-        module = self._state.script if module in pickling.SCRIPT else module
+        module = self.state.script if module in pickling.SCRIPT else module
         if module in self._own and "<" not in name:
             self._left.append((module, name.partition(".")[0]))
         return module in self._own and not str(self._own[module].__file__).endswith(".so")
@@ -256,7 +271,7 @@ class Reach(Walk):
         """Those of the user's modules count as variables of their own."""
         space, name = function.__globals__, function.__globals__.get("__name__", "")
         is_imported = getattr(sys.modules.get(name), "__dict__", None) is space
-        if is_imported and name not in (*self._own, *pickling.SCRIPT):
+        if is_imported and name not in (*self._users, *pickling.SCRIPT):
             return []
         read = [each for code in with_inner(function.__code__) for each in self._scan(code, space)]
         return [] if id(space) in self._homes else read
@@ -264,7 +279,11 @@ class Reach(Walk):
     def _scan(self, code: CodeType, space: dict[str, Any]) -> Iterable[Any]:
         """`params.RATE` reaches one variable. Any other use of a module reaches all of it."""
         self._asks |= _SUBCLASSES in code.co_names
-        imported = (name for name, _ in imported_by(code, space.get("__package__") or ""))
+        self._imports_by_name |= not _IMPORTERS.isdisjoint(code.co_names)
+        self.codes.add(code)
+        found = [*imported_by(code, space.get("__package__") or "")]
+        imported = [name for name, _ in found]
+        self.homes.update(name for name, is_certain in found if is_certain or "." in name)
         whole = self._own if _ANY_MODULE.intersection(code.co_names) else imported
         self._left += [(each, NAMES) for name in whole for each in (name, name.split(".")[0])]
         value = None
@@ -286,9 +305,17 @@ class Reach(Walk):
     def _read(self, space: dict[str, Any], name: str) -> Any:
         if (home := self._homes.get(id(space))) and not (name.endswith("__") or "@" in name):
             self._left += [(home, name), (home, name if name in space else "__getattr__")]
-        return space.get(name)
+        if isinstance(value := space.get(name), ModuleType):
+            self.homes.add(home_of(value))
+        return value
+
+
+def _declared() -> set[str]:
+    """All that any of the user's modules lists. For a library, it does not matter which."""
+    modules = sys.modules["__main__"], *own_modules().values()
+    return {name for each in modules for name in _per_process(vars(each))}
 
 
 def _per_process(space: dict[str, Any]) -> Collection[str]:
-    names = space.get(_PER_PROCESS, ())
+    names = space.get(PER_PROCESS, ())
     return names.split() if isinstance(names, str) else names

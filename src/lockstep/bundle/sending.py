@@ -10,20 +10,41 @@ from typing import Any
 
 import cloudpickle
 
-from lockstep.bundle import loading, places, sharing
-from lockstep.bundle.fingerprint import closure_of, fingerprint
+from lockstep.bundle import loading, places, relocation, sharing
+from lockstep.bundle.fingerprint import Walk, closure_of, fingerprint
 from lockstep.bundle.imports import Imports, own_modules, with_inner
 from lockstep.bundle.reach import Reach, left_inline
 from lockstep.errors import ProgramError
 from lockstep.model import pickling
 
 
-def digest(value: object, inputs: dict[str, Path], content: bytes) -> bytes:
-    """Tells versions of a program apart. `content` is its pickle."""
+def digest(value: object, inputs: dict[str, Path], content: bytes, script: str = "") -> bytes:
+    """Tells versions of a program apart. `content` is its pickle, which may name the `script`."""
     try:
-        return fingerprint(value, _InputPickler(io.BytesIO(), inputs))
+        walk = _BesideScript if script else Walk
+        return walk(_InputPickler(io.BytesIO(), inputs), {}, "").digest(value)
     except RecursionError:
         return fingerprint(content)
+
+
+def digests(
+    value: object, inputs: dict[str, Path], content: bytes, script: str = ""
+) -> tuple[bytes, bytes]:
+    """Its `digest`, and one that does not change when its inputs move."""
+    whole, names = digest(value, inputs, content, script), relocation.without_places(inputs)
+    renamed = {names[name]: path for name, path in inputs.items()}
+    return whole, whole if renamed == inputs else digest(value, renamed, content, script)
+
+
+class _BesideScript(Walk):
+    """The script's file travels, and so stands for what it defines."""
+
+    def _is_opened(self, value: Any) -> bool:
+        return not pickling.is_variable(value) and super()._is_opened(value)
+
+    def _globals(self, function: FunctionType) -> list[Any]:
+        is_scripts = function.__globals__.get("__name__") in pickling.SCRIPT
+        return [] if is_scripts else super()._globals(function)
 
 
 class _InputPickler(pickling.Pickler):

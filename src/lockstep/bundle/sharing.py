@@ -19,7 +19,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from lockstep.bundle.fingerprint import closure_of, fingerprint
-from lockstep.bundle.library_state import modules_in
+from lockstep.bundle.libraries import modules_in
 from lockstep.errors import ProgramError
 from lockstep.model.pickling import CACHED
 from lockstep.model.task import Task

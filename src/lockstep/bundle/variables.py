@@ -21,6 +21,7 @@ _OF_A_FOLDER = re.compile(r"TE?MP|WORK|LAMMPS_POTENTIALS|.*(DIR|HOME|PATH|ROOT|S
 _OF_A_PLACE = re.compile(
     r"(?<![A-Z])N?(HOST|NODE|RANK|[CG]PU|CORE|THREAD|DEVICE|JOB|PORT|MEM(ORY)?(?![A-Z]))"
 )
+_OF_NUMBERS = re.compile(r"(NPY|NUMPY|SCIPY|NUMBA)_(?!.*(CACHE|THREAD))")  # Those libraries' own.
 # In a manifest of 0.6.0, this stands for every value that is no number other than 0 and 1.
 _NO_NUMBER = "\0"
 _NUMBER = re.compile(r"(?![01]$)[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?")
@@ -116,6 +117,7 @@ def noting_reads(copy: str = "", original: str = "") -> Iterator[Reads]:
 def digests(read: Reads, salt: str, texts: Iterable[str]) -> dict[str, str]:
     """`texts` are the strings in the program's code."""
     unnamed = {name for name in read if isinstance(read[name], _IfNamed)}
+    unnamed -= {name for name in unnamed if _OF_NUMBERS.match(name)}
     unnamed = unnamed and unnamed.difference(texts)
     return {
         name: " ".join(sorted(_digest(name, value, salt) for value in values))
@@ -125,16 +127,22 @@ def digests(read: Reads, salt: str, texts: Iterable[str]) -> dict[str, str]:
     }
 
 
-def require_same(submitted: Mapping[str, str], salt: str, before: Mapping[str, str]) -> None:
-    """Once the program has loaded, which may have set or removed some of those from `before`."""
+def differing(
+    submitted: Mapping[str, str], salt: str, *environments: Mapping[str, str]
+) -> list[str]:
+    """The variables that have their submitted value in none of the `environments`."""
 
     def agrees(name: str, value: str | None) -> bool:
         kinds = [None if _is_folder(name, value) else value]
         kinds += [_NO_NUMBER] if value is not None and not _NUMBER.fullmatch(value) else []
         return any(_digest(name, each, salt) in submitted[name] for each in kinds)
 
-    environments = before, os.environ
-    if other := [n for n in submitted if not any(agrees(n, each.get(n)) for each in environments)]:
+    return [n for n in submitted if not any(agrees(n, each.get(n)) for each in environments)]
+
+
+def require_same(submitted: Mapping[str, str], salt: str, before: Mapping[str, str]) -> None:
+    """Once the program has loaded, which may have set or removed some of those from `before`."""
+    if other := differing(submitted, salt, before, os.environ):
         raise ProgramError(
             f"the program reads {few(other)} from the environment, which differs here from where "
             "it was submitted. Environment variables do not travel: read such values from an "

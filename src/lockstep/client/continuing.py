@@ -268,7 +268,7 @@ def is_same(out: Path | None, version: Version, packed: Packed) -> bool:
     if packed.is_same_program(version.bundle, version.manifest):
         return True
     before, now = version.manifest, packed.manifest
-    if packed.from_file or before is None or before.library_settings != now.library_settings:
+    if packed.from_file or before is None or not packed.is_set_as(before):
         return False
     if out is None or (before.other_files and before.lockstep == now.lockstep):
         return False

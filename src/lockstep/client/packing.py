@@ -22,12 +22,13 @@ from typing import TYPE_CHECKING, Any, TypeAlias
 import msgspec
 from msgspec import structs
 
-from lockstep.bundle import variables
+from lockstep.bundle import relocation, variables
 from lockstep.bundle.manifest import (
     EARLIER_NAME,
     MANIFEST_NAME,
     TOPOLOGY_NAME,
     Manifest,
+    meaning_of,
     read_manifest,
 )
 from lockstep.client import rank_count
@@ -50,7 +51,10 @@ Captured: TypeAlias = "Path | Factory | Packed"
 """A program that no longer depends on the caller's thread, or on what its script does next."""
 
 _PARAMETERS_CHARS_MAX = 4096  # In a run's record. Its manifest always has them.
-_BESIDE_THE_PROGRAM = ("packages", "with_main_part", "read_by_script", "copied")  # Of a manifest.
+_BESIDE_THE_PROGRAM = (  # Of a manifest.
+    *("python", "packages", "with_main_part", "read_by_script", "copied", "imports"),
+    *("pickle", "placeless_pickle"),
+)
 NAMELESS = "program"
 _REFUSED = 65
 _FOREIGN = b"foreign"  # The zip file's comment.
@@ -85,16 +89,12 @@ class Packed:
 
     def code_digests(self) -> dict[str, str]:
         """Of its file or script, and its modules. Empty if a pickle may hold its code."""
-        from lockstep.bundle.imports import top_of  # It is slow to import.
-
         manifest, entries = self.manifest, self._entry_digests()
         has_its_module = self.name in (Path(each).stem for each in manifest.modules)
         if not (self.from_file or manifest.script or has_its_module):
             return {}
         places = {"its file": manifest.entry} if self.from_file else {}
-        for name in manifest.modules:
-            home = manifest.module_folders.get(top_of(name), Path(manifest.entry).parent)
-            places[name] = f"{home}/{name}"
+        places |= {name: manifest.place_of(name) for name in manifest.modules}
         return {name: entries[place] for name, place in places.items()}
 
     def _entry_digests(self) -> dict[str, str]:
@@ -166,7 +166,7 @@ class Packed:
         """Digests alone cannot tell: a bundle names its release, and may lack prepared inputs."""
         if bundle == self.digest.hex() or manifest is None:
             return bundle == self.digest.hex()
-        ours = self._placed_as(manifest)
+        ours = self._as_if_packed_with(manifest)
         if ours.with_main_part and not manifest.with_main_part:
             ours = structs.replace(ours, other_files=ours.with_main_part)
         elif manifest.lockstep == ours.lockstep and manifest.other_files:
@@ -179,23 +179,21 @@ class Packed:
             return is_alike and manifest.other_files == ours.other_files
         return any(self._digest_with(manifest, topology) == bundle for topology in (True, False))
 
-    def _placed_as(self, other: Manifest) -> Manifest:
-        """Its manifest, if its run file still lay where it did for the `other`.
-
-        Beside an input from another folder, a file's place in the bundle is most of its path.
-        """
-        ours = self.manifest
-        is_run_file = not (ours.modules or ours.entry.endswith((".py", ".pickle")))
-        if ours.entry == other.entry or not is_run_file or {*ours.inputs} != {*other.inputs}:
-            return ours
-        from lockstep.bundle.bundle import other_files  # It imports NumPy.
-
-        inputs = {k: structs.replace(v, path=other.inputs[k].path) for k, v in ours.inputs.items()}
-        digests = {each.path: each.xxh3_128 for each in inputs.values() if not each.prepared}
-        digests.pop(other.entry, None)
+    def _as_if_packed_with(self, other: Manifest) -> Manifest:
+        """Its manifest, with the places that the `other` has, and its way to note the settings."""
         with zipfile.ZipFile(self.file) as archive:
-            digest = other_files(archive.read(ours.entry), dict(sorted(digests.items())))
-        return structs.replace(ours, entry=other.entry, inputs=inputs, other_files=digest)
+            ours = relocation.placed_as(self.manifest, other, archive.read)
+        if ours.library_settings == (settings := other.library_settings) or not self.is_set_as(
+            other
+        ):
+            return ours
+        meaning = meaning_of(ours.pickle, settings)
+        return structs.replace(ours, library_settings=settings, meaning=meaning)
+
+    def is_set_as(self, other: Manifest) -> bool:
+        from lockstep.bundle.earlier_settings import are_same  # It imports NumPy.
+
+        return are_same(other.library_settings, self.manifest.library_settings)
 
     def _digest_with(self, manifest: Manifest, topology: bool) -> str:
         """The digest that the release which wrote `manifest` would have given these files."""

@@ -1,0 +1,309 @@
+"""Finds every library that some of the user's code may have touched, without running that code.
+
+Code touches whatever it names, and all that it can get at from there. It does not matter what it
+does with that, so no kind of setting can hide. Only what it hands to Lockstep is not followed.
+"""
+
+import dis
+import gc
+import importlib.util
+import inspect
+import re
+import sys
+from collections import defaultdict, deque
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from types import CodeType, FrameType, FunctionType, ModuleType
+from typing import Any
+
+from lockstep.bundle.fingerprint import closure_of
+from lockstep.bundle.imports import with_inner
+from lockstep.bundle.libraries import PLAIN, home_of, library_of
+from lockstep.model.gang import Gang
+from lockstep.model.program import Program
+from lockstep.model.task import Task
+
+Space = dict[str, Any]
+Position = tuple[int, int]
+
+EVERY = "*"  # In place of a library, for code that can reach any.
+_ANYTHING = {"exec", "eval", "globals", "__import__"}
+_ANY_MODULE = {"import_module", "exec_module", "run_path", "run_module", "modules"}
+_HANDED = Program, Gang, Task
+_CALLS = ("CALL", "CALL_KW", "CALL_FUNCTION_EX")
+
+
+@dataclass(frozen=True)
+class Scope:
+    """What all footprints of one submission know."""
+
+    own: Mapping[int, str]  # The user's modules, by the `id` of their variables.
+    takers: Collection[object]  # Lockstep's calls that are handed functions.
+    entries: set[CodeType]  # The functions that they have been handed.
+    factory: set[CodeType]  # The one that is submitted, if any. The nodes call it too.
+    of_program: set[CodeType]  # All that the program can run.
+    holdings: Mapping[int, tuple[Any, str]]  # Of the libraries that matter.
+
+
+@dataclass
+class Footprint:
+    scope: Scope
+    touched: dict[str, str] = field(default_factory=dict)  # Each library, with a line that does.
+    imports: list[str] = field(default_factory=list)  # In their order.
+    texts: set[str] = field(default_factory=set)
+    variables: set[tuple[str, str]] = field(default_factory=set)  # Of other modules of the user's.
+
+    def __post_init__(self) -> None:
+        self._ends: dict[CodeType, int] = {}  # How far the functions under way can have come.
+        self._spaces: dict[CodeType, Space] = {}  # Of those.
+        self._callers: dict[CodeType, object] = {}  # The one place that calls each.
+        self._bound = defaultdict[object, list[Any]](list)  # Names may be bound anew.
+        self._seen: dict[int, Any] = {}
+        self._scanned: set[CodeType] = {*self.scope.factory}
+        self._left = deque[tuple[Any, Space, str]]()
+
+    def limit(self, frames: Iterable[FrameType]) -> None:
+        """Leaves out what these frames, of which each has called the next, have yet to run."""
+        for frame in frames:
+            self._ends[frame.f_code] = end = _furthest(frame)
+            self._spaces[frame.f_code] = frame.f_globals
+            if end > frame.f_lasti:  # In a loop, the next one may have run to its end before.
+                return
+
+    def add_code(
+        self, code: CodeType, space: Space, counts: Callable[[int], bool] = lambda line: True
+    ) -> None:
+        """Of the lines that it `counts`. The others only bind names."""
+        self._scan(code, space, counts)
+        self._follow()
+
+    def add_values(self, values: Iterable[Any], where: str) -> None:
+        self._left += ((each, {}, where) for each in values if not self._is_handed(each))
+        self._follow()
+
+    def _scan(self, code: CodeType, space: Space, counts: Callable[[int], bool]) -> None:
+        steps = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
+        calls = [_span(each) for each in steps if each.opname in _CALLS]
+        starts, handing = {start for start, _ in calls}, set[Position]()
+        decorating = 0  # The last line that has named something which may call a function.
+        for at, step, made in self._binding(code, space, steps, counts):
+            start, named = _span(step)[0], self._named(code, space, steps, at)
+            is_called, line = start in starts, start[0] or code.co_firstlineno
+            if made:
+                is_stored = _is_stored(steps, at) or decorating < made.co_firstlineno < line
+                is_idle = is_stored or made in self.scope.of_program
+                named = [made] if is_called or _is_class(made) or not is_idle else []
+            elif "FAST" in step.opname or not all(map(_is_passive, named)):
+                decorating = line
+            if any(each is taker for each in named for taker in self.scope.takers):
+                handing.add(start)
+            for each in named:
+                inner = each.__code__ if type(each) is FunctionType else each
+                if type(inner) is CodeType and is_called and self._is_only_call(inner, (code, at)):
+                    self._run(inner, self._spaces[inner], is_only_call=True)
+                elif is_called or not (
+                    self._is_handed(each)
+                    or (type(inner) is CodeType and _call_around(step, calls) in handing)
+                ):
+                    self._left.append((each, space, f"{Path(code.co_filename).name}, line {line}"))
+
+    def _binding(
+        self, code: CodeType, space: Space, steps: list[Any], counts: Callable[[int], bool]
+    ) -> Iterator[tuple[int, dis.Instruction, CodeType | None]]:
+        """Notes imports and definitions. Yields the steps that count, with any code they define."""
+        end, defined, imported = self._ends.get(code, sys.maxsize), list[Any](), list[Any]()
+        for at, step in enumerate(each for each in steps if each.offset <= end):
+            name, is_counted = step.opname, counts(_span(step)[0][0] or code.co_firstlineno)
+            made = step.argval if isinstance(step.argval, CodeType) else None
+            if name == "IMPORT_NAME":
+                module = _absolute(step.argval, steps[at - 2].argval, space)
+                members = steps[at - 1].argval
+                imported = defined = [sys.modules.get(module if members else module.split(".")[0])]
+                self.imports += [module, *(f"{module}.{m}" for m in members or ())] * is_counted
+            elif name == "IMPORT_FROM":
+                defined = self._attribute(imported[0], step.argval, space) if imported else []
+                imported = imported if _stores(steps[at + 1]) else defined
+            elif made:
+                defined = [*with_inner(made)][1:] if _is_class(made) else [made]
+            elif _stores(step):
+                self._bound[_variable(space, step, _names(step)[0])] += defined
+                defined = []
+            elif name == "POP_TOP":
+                defined = []
+            if is_counted and name.startswith(("LOAD_", "STORE_FAST_")):
+                yield at, step, made
+
+    def _is_only_call(self, callee: CodeType, place: object) -> bool:
+        return callee in self._ends and self._callers.setdefault(callee, place) == place
+
+    def _named(self, code: CodeType, space: Space, steps: list[Any], at: int) -> list[Any]:
+        """What a variable may hold. Of `module.name`, only the last part counts."""
+        step, values = steps[at], list[Any]()
+        if step.opname == "LOAD_CONST" and type(step.argval) is str:
+            self.texts.add(step.argval)
+            module, _, name = step.argval.partition(".")  # As `mock.patch` takes it.
+            is_path = library_of(module) and name.partition(".")[0] in _variables(module)
+            return [sys.modules[module]] if is_path else []
+        if step.opname in ("LOAD_GLOBAL", "LOAD_NAME"):
+            values = [space[step.argval]] if step.argval in space else []
+            if step.argval == "get_ipython":
+                return [*self._of_magic(code, space)]
+            if step.argval in _ANYTHING and not values:
+                return [_Anything]
+        elif "FAST" in step.opname and step.argval in (*code.co_cellvars, *code.co_freevars):
+            return []  # It only goes into a closure.
+        elif not ("FAST" in step.opname or "DEREF" in step.opname):
+            return []
+        *others, last = _names(step)
+        values += self._bound[_variable(space, step, last)]
+        values = [*{id(each): each for each in values}.values()]
+        for after in steps[at + 1 :]:
+            if after.opname == "STORE_ATTR":  # `reach` compares the variables of such modules.
+                values = [each for each in values if not self._is_own_module(each)]
+            if after.opname not in ("LOAD_ATTR", "LOAD_METHOD"):
+                break
+            values = [
+                part for each in values for part in self._attribute(each, after.argval, space)
+            ]
+        return values + [
+            each for name in others for each in self._bound[_variable(space, step, name)]
+        ]
+
+    def _attribute(self, holder: Any, name: str, space: Space) -> list[Any]:
+        if type(holder) is Program:
+            return [getattr(holder, name, None)]
+        if type(holder) is CodeType and holder.co_name == "<lambda>":
+            return []  # The variable holds what a call has made of it.
+        if not issubclass(type(holder), ModuleType):
+            return [holder]
+        home, inner = home_of(holder), vars(holder)
+        if name in _ANY_MODULE and home.partition(".")[0] in sys.stdlib_module_names:
+            return [_Anything]
+        value = inner.get(name, holder)
+        if id(inner) in self.scope.own and inner is not space and name in inner:
+            if type(value) in (*PLAIN, list, tuple, dict, set):
+                self.variables.add((self.scope.own[id(inner)], name))
+        elif library_of(home) and not (type(value) in PLAIN or self._is_handed(value)):
+            return [value if issubclass(type(value), ModuleType) else holder]
+        return [value]
+
+    def _of_magic(self, code: CodeType, space: Space) -> Iterator[Any]:
+        """IPython gets the code behind `%time` as a text."""
+        texts = [each for each in code.co_consts if isinstance(each, str)]
+        yield from [_Anything] * ("run" in texts)
+        for word in re.findall(r"[^\W\d]\w*", " ".join(t for t in texts if not t.isidentifier())):
+            yield space.get(word, sys.modules.get(word) if library_of(word) else None)
+
+    def _is_own_module(self, value: Any) -> bool:
+        return issubclass(type(value), ModuleType) and id(vars(value)) in self.scope.own
+
+    def _is_handed(self, value: Any) -> bool:
+        if type(value) is FunctionType:
+            value = value.__code__
+        return type(value) in _HANDED or (type(value) is CodeType and value in self.scope.entries)
+
+    def _follow(self) -> None:
+        while self._left:
+            value, space, where = self._left.popleft()
+            if type(value) is CodeType:
+                self._run(value, space)
+            elif type(value) not in PLAIN and id(value) not in self._seen:
+                self._seen[id(value)] = value
+                held = self.scope.holdings.get(id(value), (None, ""))[1]
+                library = EVERY if value is _Anything else library_of(home_of(value))
+                for each in filter(None, (library, held)):
+                    self.touched.setdefault(each, where)
+                parts = (each for each in self._parts(value) if type(each) not in PLAIN)
+                self._left += ((each, {}, where) for each in parts if type(each) not in _HANDED)
+
+    def _run(self, code: CodeType, space: Space, is_only_call: bool = False) -> None:
+        if code in self._ends and not is_only_call:  # An earlier call may have run all of it.
+            for each in [*self._ends][1:]:
+                del self._ends[each]
+                self._scanned.discard(each)
+                self._left.append((each, self._spaces[each], ""))
+        if space and code not in self._scanned:
+            self._scanned.add(code)
+            self._scan(code, space, lambda line: True)
+
+    def _parts(self, value: Any) -> list[Any]:
+        kind, top = type(value), home_of(value).partition(".")[0]
+        if issubclass(kind, ModuleType):
+            pairs = [*vars(value).items()] if self._is_own_module(value) else []
+            return [each for name, each in pairs if name[:2] != "__"]
+        if kind is FunctionType:
+            if id(value.__globals__) in self.scope.own:
+                self._run(value.__code__, value.__globals__)
+            return [closure_of(value), value.__defaults__, value.__kwdefaults__, vars(value)]
+        if issubclass(kind, type):
+            is_own = top == "__main__" or id(_variables(home_of(value))) in self.scope.own
+            return [*value.__bases__, *vars(value).values()] if is_own else []
+        if kind in _HANDED:
+            return [*vars(value).values()]
+        if top == "numba":  # Its compiler leads to all that is imported.
+            return [getattr(value, "__wrapped__", None)]
+        return [] if top == "lockstep" or kind is FrameType else [kind, *gc.get_referents(value)]
+
+
+class _Anything:
+    """What `exec` and the like can get at."""
+
+
+def _variables(module: str) -> Any:
+    return getattr(sys.modules.get(module), "__dict__", {})
+
+
+def _span(step: dis.Instruction) -> tuple[Position, Position]:
+    """In the source. A call begins where its function is named."""
+    line, last_line, column, last_column = (each or 0 for each in step.positions or [0] * 4)
+    return (line, column), (last_line, last_column)
+
+
+def _call_around(step: dis.Instruction, calls: list[tuple[Position, Position]]) -> Position | None:
+    start, end = _span(step)
+    return max((first for first, last in calls if first <= start and end <= last), default=None)
+
+
+def _variable(space: Space, step: dis.Instruction, name: str) -> object:
+    """All functions of a module count as having the same local variables."""
+    return id(space), step.opname.endswith(("_NAME", "_GLOBAL")), name
+
+
+def _stores(step: dis.Instruction) -> bool:
+    return step.opname.startswith(("STORE_NAME", "STORE_GLOBAL", "STORE_FAST", "STORE_DEREF"))
+
+
+def _is_class(code: CodeType) -> bool:
+    return not code.co_flags & inspect.CO_OPTIMIZED
+
+
+def _is_passive(decorator: Any) -> bool:
+    """Whether it leaves a function uncalled, as `lockstep.task` and `numba.njit` do."""
+    home = home_of(decorator).partition(".")[0] if type(decorator) is not CodeType else ""
+    return home in ("lockstep", "numba", "functools", "builtins")
+
+
+def _names(step: dis.Instruction) -> tuple[str, ...]:
+    return step.argval if isinstance(step.argval, tuple) else (step.argval,)
+
+
+def _is_stored(steps: list[dis.Instruction], at: int) -> bool:
+    """Whether the function that is made there only gets a name. A decorator might call it."""
+    return _stores(next(each for each in steps[at + 1 :] if "FUNCTION" not in each.opname))
+
+
+def _absolute(name: str, level: Any, space: Space) -> str:
+    with suppress(ImportError, TypeError):
+        return importlib.util.resolve_name("." * level + name, space.get("__package__"))
+    return name
+
+
+def _furthest(frame: FrameType) -> int:
+    """The last instruction that can have run: a later one may have jumped back."""
+    end = frame.f_lasti
+    for step in dis.get_instructions(frame.f_code):
+        if step.opcode in dis.hasjrel and step.argval <= end < step.offset:
+            end = step.offset
+    return end

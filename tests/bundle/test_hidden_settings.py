@@ -1,0 +1,269 @@
+"""What may have set something in a library runs on the nodes too, or the program is refused."""
+
+import json
+import subprocess
+
+import pytest
+
+from tests.bundle.test_same_program_everywhere import on_a_node, python
+
+OTHER = """
+import ctypes, itertools, os, base
+table, _held, _in_c, ids = {"inner": {"x": 1}}, [1], ctypes.c_int(1), itertools.count()
+LIGHT = 3
+def echo(x): _held[0] = x; return x
+def in_c(x): ctypes.memmove(ctypes.byref(_in_c), ctypes.byref(ctypes.c_int(x)), 4)
+class Engine:
+    _scale = 1
+    def scale(self, x): self._scale = x; return self
+    @classmethod
+    def share(cls, x): cls._scale = x
+engine = Engine()
+def state():
+    factors = _held[0] * table["inner"]["x"] * engine._scale * _in_c.value * base.factor
+    return factors * int(os.environ.get("OTHER_FACTOR", 1))
+"""
+LIBRARIES = {
+    "other": OTHER,
+    "base": "factor = 1",
+    "sibling": "import base\ndef theme(x): base.factor = x",
+    "plugin": "import other\nother.echo(2)",
+    "apart": "def plot(*_): pass",
+}
+MODEL = """
+import lockstep, other
+from other import engine
+inner = other.table["inner"]
+look = lockstep.task(lambda: other.state())
+def configure(x): other.echo(x)
+def build(steps=1):
+    analyse = lambda step: step.publish("x", look())
+    return lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=steps)
+"""
+HEAD = """\
+import functools, os, sys, zipfile, lockstep, other
+from lockstep.client.packing import pack
+@lockstep.task
+def look(): return other.state()
+def analyse(step): step.publish("x", look())
+def build(steps=1): return lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=steps)
+def unzip(packed): zipfile.ZipFile(packed.file).extractall("node")
+"""
+GUARD = 'if __name__ == "__main__":\n    '
+SOURCES = pytest.mark.parametrize("source", ["build()", "build"], ids=["object", "factory"])
+HIDDEN = (
+    "other.echo(2)",
+    "other.in_c(2)",
+    "other.Engine.share(2)",
+    "from other import engine; engine.scale(2)",
+    "from other import table as t; t['inner']['x'] = 2; del t",
+    "import sibling; sibling.theme(2)",
+    "import model; model.configure(2)",
+    "from model import inner; inner['x'] = 2",
+    "import model; [*map(model.engine.scale, [2])]",
+    "(lambda: other.echo(2))()",
+    "exec('other.echo(2)')",
+    "from unittest import mock; mock.patch('other._held', [2]).start()",
+    "sys.modules['other'].echo(2)",
+)
+
+
+@pytest.fixture
+def study(tmp_path, monkeypatch):
+    """Runs a script, and gives what a node then computes."""
+    (installed := tmp_path / "site-packages").mkdir()
+    for name, text in LIBRARIES.items():
+        (installed / f"{name}.py").write_text(text)
+    monkeypatch.setenv("PYTHONPATH", str(installed), prepend=":")
+    (tmp_path / "model.py").write_text(MODEL)
+
+    def run(text, *words, head=HEAD):
+        (tmp_path / "study.py").write_text(head + text)
+        python(tmp_path, *words or ["study.py"])
+        return on_a_node(tmp_path / "node")["x"]
+
+    return run
+
+
+def refused(said):
+    return pytest.raises(AssertionError, match=f"(?s)ProgramError: .*{said}")
+
+
+@pytest.mark.parametrize("setting", HIDDEN)
+def test_the_nodes_run_the_top_of_a_guarded_script(study, setting):
+    assert study(f"{setting}\n{GUARD}unzip(pack(build()))") == 2
+
+
+@pytest.mark.parametrize("setting", HIDDEN)
+def test_a_setting_in_its_main_part_is_refused(study, setting):
+    with refused(r"uses other.*\.py, line \d+.*Move that above"):
+        study(f"{GUARD}{setting}; unzip(pack(build))")
+
+
+@SOURCES
+def test_so_is_one_in_a_script_without_the_guard(study, source):
+    with refused('study.py, line 8.*under `if __name__ == "__main__":`'):
+        study(f"other.echo(2)\nunzip(pack({source}))")
+
+
+def test_a_library_counts_that_only_a_copied_function_of_a_module_uses(study, tmp_path):
+    (tmp_path / "model.py").write_text(MODEL.replace('"x", look()', '"x", other.state()'))
+    with refused("which the nodes do not run"):
+        study("import model\nother.echo(2)\nunzip(pack(model.build()))")
+
+
+@SOURCES
+def test_the_top_is_run_for_a_program_from_a_module(study, source):
+    assert study(f"import model\nother.echo(2)\n{GUARD}unzip(pack(model.{source}))") == 2
+
+
+@SOURCES
+@pytest.mark.parametrize("imported", ["plugin", "exact", "indirect"])
+def test_the_nodes_repeat_an_import_that_may_set_something(study, tmp_path, source, imported):
+    (tmp_path / "exact.py").write_text("import other\nother.echo(3)\nimport plugin")
+    (tmp_path / "indirect.py").write_text("import plugin")
+    assert study(f"import {imported}\nunzip(pack({source}))") == 2
+
+
+def test_what_such_an_import_has_read_is_compared(study, tmp_path):
+    (tmp_path / "params.py").write_text("X = 1")
+    (tmp_path / "exact.py").write_text("import other, params\nother.echo(params.X)")
+    with refused("params.X changed"):
+        study("import params; params.X = 2\nimport exact\nunzip(pack(build()))")
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "heat = 2 * other.LIGHT\nunzip(pack(build()))\nother.echo(2)",
+        "import apart; apart.plot(1)\nunzip(pack(functools.partial(build, 2)))",
+        "program = build()\n[*lockstep.run_inline(program)], program.steps, unzip(pack(program))",
+        "import model\nfor steps in 1, 2: unzip(pack(model.build(steps)))",
+        "def main():\n    unzip(pack(build))\n    other.echo(2)\n" + GUARD + "main()",
+        "def make():\n    other.echo(1)\n    return build()\nmake(), unzip(pack(make))",
+        "def make():\n    def helper(): return other.state()\n"
+        "    task = lockstep.task(lambda: helper())\n"
+        "    def analyse(step): step.publish('x', task())\n"
+        "    return lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)\n"
+        "unzip(pack(make()))",
+        "__per_process__ = ['other']\nother.echo(2)\nunzip(pack(build()))",
+    ],
+)
+def test_a_script_that_leaves_the_library_to_its_program_is_not_run(study, script):
+    assert study(script) == 1
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "for x in 2, 3:\n    unzip(pack(build))\n    other.echo(x)",
+        "def one(x):\n    x or unzip(pack(build))\n    other.echo(2)\none(1), one(0)",
+        "def one(x):\n    x or unzip(pack(build))\n    other.echo(2)\n[*map(one, [1, 0])]",
+        "def set_up(): other.echo(2)\nset_up()\ndef set_up(): pass\nunzip(pack(build))",
+        "class Setup:\n    def __init__(self): other.echo(2)\nSetup(), unzip(pack(build))",
+        "now = lambda f: f()\n@now\ndef set_up(): other.echo(2)\nunzip(pack(build))",
+        "def main():\n    import other as o\n    o.echo(2)\n    unzip(pack(build))\nmain()",
+        "import threading\nother.echo(2)\nimport concurrent.futures as c\n"
+        "unzip(c.ThreadPoolExecutor().submit(pack, build).result())",
+    ],
+)
+def test_all_that_may_have_run_counts(study, script):
+    with refused("which the nodes do not run"):
+        study(script)
+
+
+def test_so_does_a_variable_of_the_environment_that_a_library_may_read(study):
+    with refused("reads OTHER_FACTOR from"):
+        study("os.environ['OTHER_FACTOR'] = '2'\nunzip(pack(build()))")
+
+
+@pytest.mark.parametrize(
+    ("top", "said"),
+    [
+        ("other.echo(len(sys.argv))", "reads the command line"),
+        ("other.echo(int(open('data').read()))", "No such file.*The nodes import the script"),
+        (
+            "other.echo(2); os.system('sed -i s/echo.2./echo\\\\(3\\\\)/ study.py')",
+            "has changed since",
+        ),
+    ],
+)
+def test_a_top_that_would_run_otherwise_on_a_node_is_refused(study, tmp_path, top, said):
+    (tmp_path / "data").write_text("2")
+    with refused(said):
+        study(f"{top}\n{GUARD}unzip(pack(build()))", "study.py", "--hot")
+
+
+def test_a_version_follows_the_top_and_not_the_librarys_state_or_the_main_part(study, tmp_path):
+    def version(top, main):
+        study(f"{top}\n{GUARD}{main}; unzip(pack(build()))")
+        manifest = json.loads((tmp_path / "node/manifest.json").read_text())
+        return manifest["meaning"], manifest["other_files"]
+
+    counts = "other.name = os.getpid(); next(other.ids)"
+    assert version(counts, "pass") == version(counts, "print(1)") != version("other.echo(2)", "0")
+
+
+NOTEBOOK = """
+import code, sys
+sys.ps1, console = "", code.InteractiveInterpreter(vars(sys.modules["__main__"]))
+console.showtraceback = lambda: sys.exit(f"ProgramError: {sys.exc_info()[1]}")
+get_ipython = lambda: type("Shell", (), {"run_line_magic": lambda _, name, line: eval(line)})()
+for cell in open("study.py").read().split("#%%"):
+    if sys.argv[1] == "history":
+        _ih = [*globals().get("_ih", [""]), cell]
+    console.runcode(compile(cell, "<cell>", "exec"))
+"""
+
+
+@pytest.mark.parametrize(
+    ("cell", "history", "said"),
+    [
+        ("import model", "history", ""),
+        (HEAD.replace("state()", "state() + 0"), "history", ""),
+        ("get_ipython().run_line_magic('time', '1 + 1')", "history", ""),
+        ("other.echo(2)", "history", "cell 2, line 2"),
+        ("get_ipython().run_line_magic('time', 'other.echo(2)')", "history", "cell 2, line 2"),
+        ("", "none", "this session may have set anything in other"),
+    ],
+)
+def test_a_notebooks_cells_count_as_a_script_does(study, cell, history, said):
+    cells = f"#%%\n{cell}\n#%%\nunzip(pack(build()))"
+    if not said:
+        assert study(cells, "-c", NOTEBOOK, history) == 1
+        return
+    with refused(f"{said}.*into a factory"):
+        study(cells, "-c", NOTEBOOK, history)
+
+
+def test_under_a_test_runner_any_other_function_may_have_run(study, tmp_path):
+    words, test = ("-m", "pytest", "-q", "study.py"), "def test(): unzip(pack(build))\n"
+    head = HEAD.replace("def unzip", "from model import build\ndef unzip")
+    head = head.replace("return other.state()", "return 0")
+    assert study(test, *words, head=head) == 1
+    (tmp_path / "conftest.py").write_text("import other\ndef pytest_configure(): other.echo(2)")
+    with pytest.raises(AssertionError):
+        study(test, *words, head=head)
+    (tmp_path / "conftest.py").write_text("__per_process__ = ['other']")
+    assert study(test + "def test_more(): other.echo(2)", *words, head=head) == 1
+
+
+def test_compiled_code_of_the_users_own_is_a_library_too(study, tmp_path):
+    (tmp_path / "k.c").write_text("int k = 1; void set(int x) { k = x; } int get() { return k; }")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", "k.so", "k.c"], cwd=tmp_path, check=True)
+    loads = "import ctypes, lockstep\nK = ctypes.CDLL(lockstep.input_file('k.so'))\n"
+    (tmp_path / "kernel.py").write_text(loads + "state = lambda: K.get()")
+    head = HEAD.replace("other", "kernel")
+    assert study(f"kernel.K.set(2)\n{GUARD}unzip(pack(build()))", head=head) == 2
+    with refused("uses k.so"):
+        study("kernel.K.set(2)\nunzip(pack(build()))", head=head)
+
+
+def test_a_sweep_and_an_inline_run_have_the_setting_too(study, tmp_path):
+    main = """lockstep.run(build(), out="one", nodes=2, cores=1, virtual_cores=True).wait()
+    lockstep.sweep(build, {"steps": [1]}, out="swept", virtual_cores=True)
+    assert [each["x"] for each in lockstep.run_inline(build)] == [2]
+    unzip(pack(build))"""
+    study(f"other.in_c(2)\n{GUARD}{main}")
+    for out in "one", "swept/steps=1":
+        assert json.loads((tmp_path / out / "results.jsonl").read_text())["x"] == 2
