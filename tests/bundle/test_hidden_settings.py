@@ -108,7 +108,7 @@ def test_so_is_one_in_a_script_without_the_guard(study, source):
 
 def test_a_library_counts_that_only_a_copied_function_of_a_module_uses(study, tmp_path):
     (tmp_path / "model.py").write_text(MODEL.replace('"x", look()', '"x", other.state()'))
-    with refused("which the nodes do not run"):
+    with refused("The nodes do not run this"):
         study("import model\nother.echo(2)\nunzip(pack(model.build()))")
 
 
@@ -138,7 +138,7 @@ def test_what_such_an_import_has_read_is_compared(study, tmp_path):
         "heat = 2 * other.LIGHT\nunzip(pack(build()))\nother.echo(2)",
         "import apart; apart.plot(1)\nunzip(pack(functools.partial(build, 2)))",
         "program = build()\n[*lockstep.run_inline(program)], program.steps, unzip(pack(program))",
-        "import model\nfor steps in 1, 2: unzip(pack(model.build(steps)))",
+        "import model\nlook(), model.look()\nfor steps in 1, 2: unzip(pack(model.build(steps)))",
         "def main():\n    unzip(pack(build))\n    other.echo(2)\n" + GUARD + "main()",
         "def make():\n    other.echo(1)\n    return build()\nmake(), unzip(pack(make))",
         "def make():\n    def helper(): return other.state()\n"
@@ -168,7 +168,7 @@ def test_a_script_that_leaves_the_library_to_its_program_is_not_run(study, scrip
     ],
 )
 def test_all_that_may_have_run_counts(study, script):
-    with refused("which the nodes do not run"):
+    with refused("The nodes do not run this"):
         study(script)
 
 

@@ -101,7 +101,7 @@ def apply(settings: Mapping[str, Any], packages: Container[str]) -> None:
 
 def _holds(at: str, text: str) -> bool:
     module, *keys = json.loads(at)
-    value = functools.reduce(_part, keys, sys.modules[module])
+    value: Any = functools.reduce(_part, keys, sys.modules[module])
     value = value() if _is_getter(keys[-1], value) else value
     return isinstance(value, dict) if text == "{}" else repr(value) == text
 

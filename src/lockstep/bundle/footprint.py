@@ -148,6 +148,8 @@ class Footprint:
             return [sys.modules[module]] if is_path else []
         if step.opname in ("LOAD_GLOBAL", "LOAD_NAME"):
             values = [space[step.argval]] if step.argval in space else []
+            if values and type(values[0]) is Task:
+                return []  # It is pure, so to try it out sets nothing.
             if step.argval == "get_ipython":
                 return [*self._of_magic(code, space)]
             if step.argval in _ANYTHING and not values:
@@ -181,7 +183,8 @@ class Footprint:
         home, inner = home_of(holder), vars(holder)
         if name in _ANY_MODULE and home.partition(".")[0] in sys.stdlib_module_names:
             return [_Anything]
-        value = inner.get(name, holder)
+        if type(value := inner.get(name, holder)) is Task:
+            return []
         if id(inner) in self.scope.own and inner is not space and name in inner:
             if type(value) in (*PLAIN, list, tuple, dict, set):
                 self.variables.add((self.scope.own[id(inner)], name))

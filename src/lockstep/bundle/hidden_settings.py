@@ -73,11 +73,11 @@ class _Review:
     def __init__(self, used: set[str], reach: Reach, factory: set[CodeType]) -> None:
         self._used, self._travelling = used, reach.state.modules
         self._declared = declared = reach.state.declared
-        self._beneath = functools.cache(lambda name: libraries.beneath({name}) - declared)
+        self._family = functools.cache(lambda name: libraries.family_of(name, declared))
         self._own, self._main = own_modules(), vars(sys.modules["__main__"])
         names = {id(vars(each)): name for name, each in self._own.items()}
         names[id(self._main)] = guarded_script()
-        held = libraries.holdings({each for name in used for each in self._beneath(name)})
+        held = libraries.holdings({each for name in used for each in self._family(name).all()})
         self._scope = Scope(names, _takers(), _entries(), factory, reach.codes, held)
         self._needs, self._visited = Needs(), set[str]()
 
@@ -146,11 +146,11 @@ class _Review:
         for library, where in code.touched.items():
             if library == EVERY:
                 is_loaded = libraries.is_loaded
-                if loaded := {n for n in self._used if any(map(is_loaded, self._beneath(n)))}:
+                if loaded := {n for n in self._used if any(map(is_loaded, self._family(n).all()))}:
                     return f"{where} may have set anything in {few(sorted(loaded))}", loaded
             elif users := self._users_of(library):
                 if library in users:
-                    return f"{library} is also used by {where}", {library}
+                    return f"{where} uses {library}", {library}
                 return f"{where} uses {library}, which can affect {few(users)}", {library}
         return None
 
@@ -158,14 +158,16 @@ class _Review:
         """Those of the program that a setting by this library can reach."""
         if not library or library in self._declared:
             return []
-        return sorted(name for name in self._used if self._beneath(name) & self._beneath(library))
+        return sorted(
+            name for name in self._used if self._family(name).overlaps(self._family(library))
+        )
 
     def _refuse(self, unrun: Footprint, advice: str) -> None:
         if clash := self._clash(unrun):
             listed = ", ".join(f'"{name}"' for name in sorted(clash[1]))
             raise ProgramError(
-                f"the program uses {few(sorted(self._used))}, whose settings cannot be copied to "
-                f"the nodes, and {clash[0]}, which the nodes do not run. {advice}. If it sets "
+                f"the program uses {few(sorted(self._used))}, whose settings cannot be copied. "
+                f"The nodes do not run this: {clash[0]}. {advice}. If it sets "
                 f"nothing that the program depends on, say so: {PER_PROCESS} = [{listed}]."
             )
         self._needs.environment |= variables.of_script() & unrun.texts

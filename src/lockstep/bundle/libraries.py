@@ -9,10 +9,10 @@ import functools
 import importlib.metadata
 import re
 import sys
-from collections.abc import Collection, Container, Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator, Set
 from pathlib import Path
 from types import BuiltinFunctionType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 from lockstep.bundle import numerical_settings
 from lockstep.bundle.imports import APP_PACKAGES, Imports
@@ -79,15 +79,28 @@ def modules_in(packages: Container[str]) -> Iterator[tuple[str, dict[str, Any]]]
             yield name, dict(vars(module))
 
 
-def beneath(libraries: Collection[str]) -> set[str]:
-    """Those, and the loaded ones that they build on, whose settings they may read or change."""
-    found = {*libraries}
-    left = [each for name in libraries for each in _needed_by(name, with_extras=True)]
+class Family(NamedTuple):
+    """The libraries whose settings one may read or change. Of the others, only the loaded ones."""
+
+    needed: set[str]  # Itself, and all that it builds on.
+    optional: set[str]
+
+    def all(self) -> set[str]:
+        return self.needed | self.optional
+
+    def overlaps(self, other: "Family") -> bool:
+        return bool(self.needed & other.all() or other.needed & self.all())
+
+
+def family_of(library: str, without: Set[str]) -> Family:
+    found, left = set[str](), [library]
     while left:
         if (name := left.pop()) not in found:
             found.add(name)
             left += _needed_by(name, with_extras=False)
-    return {*libraries} | ({*map(library_of, found)} - {""})
+    extras = _needed_by(library, with_extras=True)
+    needed, optional = ({*map(library_of, each)} - {"", *without} for each in (found, extras))
+    return Family({library, *needed}, optional)
 
 
 def holdings(libraries: Container[str]) -> dict[int, tuple[Any, str]]:
