@@ -2,37 +2,50 @@
 
 ## The problem
 
-Nodes never run the script, so `np.set_printoptions` or `pd.set_option` in it changed an inline run's results and not a cluster's. Six settings travelled, from a list, and all others were lost in silence.
+Nodes never ran the script, so `pd.set_option` in it changed an inline run's results and not a cluster's.
+Releases 0.8.0 to 0.9.1 looked for such settings in any library, by the names of variables and the bytecode of setters (`bundle/library_state.py` in ecff92dc).
+That erred both ways. It missed what compiled code, a method or an imported object keeps: pint's registry, Astropy's `default_cosmology`, SymPy's `global_parameters`.
+And it took a counter of networkx for a setting, so a finished run refused its own script. `_ready = True` and `_exact = True` look alike, so no rule about a library's state can tell them apart.
 
 ## The design
 
-`bundle/library_state.py` reads the libraries that the program imports, asks a fresh process for the same places, and takes the difference. It knows no library by name.
+Do not look at the library. Look at the user's code, of which we know what the nodes run.
 
-- A variable counts if it is meant to be set: a context variable, one named for settings, also within a thread-local, one that a setter writes, or one that the user's code assigns. So does `get_x()` where the user's code calls `set_x`, and each property of a configuration object.
-- Plain values travel. Then a child loads the program, and every difference must be there, or the program is refused. That covers functions, and what compiled code keeps.
+**Whatever code may have touched a library of the program, the nodes run it too, or the program is refused** (`bundle/hidden_settings.py`).
 
-With NumPy, SciPy, pandas, scikit-learn, xarray, ASE, SymPy, h5py, Numba, Dask and JAX, ordinary use of each gave no difference. All 11 settings that were then tried were found: 8 can travel, and 3 can only be refused (JAX's, h5py's and `scipy.special.seterr`).
-The fresh process costs 0.2 s with NumPy, 0.5 s with Numba and 4.7 s with all of those. A sweep pays once.
+- *The program's libraries* are those that `reach.py` meets from the object or factory. A library counts with those that it imports or requires, since seaborn sets Matplotlib's options.
+- *Touching* is naming, through any chain of the user's functions and values (`footprint.py`). What the code does with the library is never asked, so a new kind of setting cannot slip through. `exec` and the like touch everything.
+  Not followed: functions that are only handed to Lockstep, tasks, which are pure, the factory itself, and instructions that the running frames have not come to.
+- *What nodes can run* is an import: of a library, of a user's module, or of a script with the `__main__` guard, which is Python's own sign that an import is safe. They repeat only those that lead to one of the program's libraries.
+- NumPy, SciPy and Numba are exempt, since notebooks use them in every cell. Their public variables and their six families of options are compared with a fresh process (`numerical_settings.py`).
+
+A program that uses no other library takes the same path as before, and keeps its digests.
+
+Each of pint, Astropy, SymPy, mpmath, pandas, networkx and ASE was tried with a setting at the top and in the main part, with and without the guard, as an object and as a factory. No node gave a wrong value, and two submissions always had one digest.
+pint's registry also needs `__per_process__`, since its contents follow the hash seed.
 
 ## Options
 
 | Option | Result |
 |---|---|
-| Comparing every variable of a library | Caches and flags differ after any use, and a flag that a library is set up [must not travel](bugs/module-values-do-not-travel.md). Not built. |
-| Refusing every difference | Nearly every program imports NumPy, and many notebooks set its print options for themselves. They follow the manual, and would stop working. Not built. |
+| Nodes run the whole script up to its submission | `shutil.rmtree("out")` above it would run on every node, as would the script's earlier runs. Landlock cannot be lifted again for the tasks. Not built. |
+| Refusing every object that uses another library | Sound and short, but it stops every script whose tasks call ASE, and factories still lose the main part's settings. Not built. |
+| A factory inherits nothing, by definition | `pd.set_option` before `lockstep.run(build)` worked in 0.9.1, and would be dropped in silence. Not built. |
+| Refusing if the library is imported | Every script imports what its tasks use. It remains for the plain prompt, which keeps no source. |
+| Comparing every variable of a library | Caches and flags differ after any use, and compiled state stays unseen. Not built. |
 | Repeating the script's calls on the nodes | `np.save(...)` looks like a setting. Not built. |
-| Visiting each nested value once | NumPy's default options are one dict under two names until they are set, so all of them seemed new. Only whole variables are now skipped. |
-| Sending only the keys of a thread-local that differ | scikit-learn makes its dict on first use, so the load failed. Such variables now travel whole. |
+| Following optional dependencies to their ends | Through the extras for tests, pandas and SymPy shared `packaging` and `pygments`, and a notebook was refused. Extras now count for one step, on one side. |
+| Not comparing a library's objects in the user's modules | It would admit pint's registry, but also atoms that an import rattles at random. Ignoring the order of dicts in such objects did not suffice either. Both were undone. |
 
-## What is left
+## The price
 
-The six listed settings stay: stored bundles name them, and most lie in compiled code, where a comparison could only refuse what the manual promises.
-The rule is wide, but no proof. It cannot see state in compiled code without a getter, nor a private variable that has none of the marks above, since `_ready = True` and `_exact = True` look alike.
+A main part that builds `Atoms` for tasks that use ASE is refused, though it sets nothing. The error names the line, and `__per_process__ = ["ase"]` or a move above the guard mends it.
+An object whose script the nodes now import has that file in its digest. A finished run of 0.9.1 has no record of the script's top, so it cannot be shown to be the same program, and counts as another version.
+
+Stored runs keep what 0.9.1 captured: `earlier_settings.py` writes those values on the nodes, and recognises a finished run if they all hold in the script's process.
 
 ## The standard library
 
-Only its modules for numbers and text are compared, since nearly all that scripts set there describes their own process: logging, start methods, signal handlers.
-Five other settings change a result without an error: the `decimal` context, the locale, the time zone, the first weekday and `csv`'s dialects. Those are listed by name.
+Nearly all that scripts set there describes their own process: logging, start methods, signal handlers. Its modules for numbers and text are compared like NumPy's.
+Five other settings change a result without an error, and are listed by name: the `decimal` context, the locale, the time zone, the first weekday and `csv`'s dialects.
 The locale counts only if the user's code names `setlocale`, because window toolkits set it too, and a plot would otherwise make the program another version.
-
-A value that a library keeps in a private variable is [found by the function that keeps it](bugs/hidden-library-settings-were-lost.md). What stays open is state in compiled code without a getter, and a private variable that only a method, or a function with a result, writes.

@@ -24,8 +24,8 @@ worker that loads for itself fails with advice. A block never holds a local name
 made outside it would be lost in silence, which is the old fault again. So it gets the same comparison as an object: each variable that it can reach must be as a fresh process has it, before or after the call.
 
 **A `Program` object** has one rule. A child loads the real bundle as a node does, and every variable that the program can reach, private
-or not, must have the same digest there (`bundle/reach.py`). If not, a second trial also sends the script's imports and subclasses. Further
-trials move JAX's precision through the order of imports. Each is only a candidate until the comparison accepts it.
+or not, must have the same digest there (`bundle/reach.py`). If not, a second trial also sends the script's imports and subclasses.
+Each is only a candidate until the comparison accepts it.
 
 **What is no setting** is observed or declared, never guessed. An inline run digests those variables before and after each step (`bundle/leftovers.py`), and what it changed itself is excused,
 though what `warm_up` changed only for a program with that `warm_up`. A module lists anything else in `__per_process__`.
@@ -46,7 +46,7 @@ though what `warm_up` changed only for a program with that `warm_up`. A module l
 
 The price: a cache that the script has filled by its own calls must be declared, since `_ready = True` and `_rate = 5` look alike.
 Watching takes up to 2 s of an inline run, and then a tenth: 3,000 empty steps took 4.6 to 4.7 s, against 1.6 to 2.3 s, and 3 steps took no longer.
-The state of installed libraries is not compared, since it is full of caches. Only a list of their settings travels.
+The state of installed libraries is not compared, since it is full of caches: [the code that touches them](library-settings.md) is.
 Sealing takes 0.08 to 0.12 s for the examples of `md` and LAMMPS.
 Packing an object with one small module takes 0.47 to 0.50 s, against 0.31 to 0.37 s in 0.7.0.
 

@@ -4,4 +4,4 @@
 - **It showed** as "another version of this program" for a finished run.
 - **Cause.** The unit `RC` is named like a table of settings, and caches a hash that differs in each process.
 - **Fix.** `_hash` belongs to a process, as a cache does.
-- **Test.** `test_a_cached_hash_is_no_setting` in `tests/bundle/test_no_setting_is_dropped.py`.
+- **In the end,** [no library is searched for settings](../library-settings.md). `tests/bundle/test_hidden_settings.py` has these cases.

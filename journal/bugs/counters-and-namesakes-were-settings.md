@@ -8,4 +8,4 @@
 
 **A failed attempt** left out what a class counts up, and texts that the user's code neither spells nor assigns through the module's name. That lost `lib = other; lib.unit = text` in silence, and stored runs that had the counter became other versions. Each could be patched, by comparing two fresh imports and by looking for a module's loops, but only with further guesses. A refusal is the lesser harm, so it was undone.
 
-**Test.** `test_a_counter_and_the_namesake_of_an_attribute_are_no_settings` in `tests/bundle/test_no_setting_is_dropped.py`, expected to fail.
+**In the end,** [no library is searched for settings](../library-settings.md). `tests/bundle/test_hidden_settings.py` has these cases.

@@ -12,4 +12,4 @@ Still open: a setter that is a method, or that returns the old value, and state 
 
 **A failed attempt** also counted methods, and setters that return their object, an argument or the old value. It passed those cases, and ordinary use of 15 libraries. But such functions also fill registries, whose objects cannot travel. To refuse those stops ordinary scripts, and to send the rest is worse: after PyYAML's `add_constructor`, the nodes got an empty table, and read every number as text. It was undone.
 
-**Test.** `test_so_does_one_that_a_library_hides` in `tests/bundle/test_no_setting_is_dropped.py`. The one before it has the standard library.
+**In the end,** [no library is searched for settings](../library-settings.md). `tests/bundle/test_hidden_settings.py` has these cases.

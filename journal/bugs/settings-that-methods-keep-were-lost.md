@@ -16,4 +16,4 @@ So it was undone. No rule on a library's source tells a setting from half of a c
 
 **Not built.** Having the nodes run the script's statements would reach compiled code too. But nothing tells `np.save(...)`, `torch.set_num_threads(8)` or `wandb.init()` from a setting, nor which branches ran. Comparing a step in the script's process with one in a fresh process would run the user's tasks at each submission, and a step is only a sample.
 
-**Test.** The expected failures of `test_so_does_one_that_a_library_hides` in `tests/bundle/test_no_setting_is_dropped.py`.
+**In the end,** [no library is searched for settings](../library-settings.md). `tests/bundle/test_hidden_settings.py` has these cases.
