@@ -16,8 +16,24 @@ A script that lost atoms after a day could not go on. Its failed step is publish
 
 ## Crashes
 
-A segmentation fault lost its step's files and ended every replica. The handler now raises the ranks' alarm, and the rank's life goes on within it, as it does within MPI after another rank's error. `exit` and `abort` take the same way.
+A segmentation fault lost its step's files and ended every replica. The handler now raises the ranks' alarm, and the rank's life goes on within it, as it does within MPI after another rank's error. `abort`, a failed `assert` and an exception that nothing catches take the same way.
 
 The first design caught every crash. But a bit that flips would then end a replica, where a second try had healed it. So only a step that has crashed before is caught (`rank.is_retry`).
 
 A stack overflow leaves the handler no room, and still stops the run.
+
+## Calls of `exit`
+
+A pair style for active learning calls `exit` when a configuration is too new, and what it has just written is the run's whole purpose. That was first treated as a crash, to be caught in the step's second try. But on one host a rank that exits gets no second try, so the output was lost and every replica ended. The test had used only a segmentation fault.
+
+| Option | Outcome |
+|---|---|
+| Catch it as a crash, in the first try | Not built. The rehearsal and the look-ahead have no way to go on within a handler, so a style that gives up at its first set-up would be refused. |
+| Throw an exception from `exit` | Not built. It is declared `noexcept`, so its callers cannot unwind. |
+| `longjmp` to where the command began (`image/exits.c`) | Chosen. It is then an error of that command like any other, on one rank or on all. No destructor runs, but that instance is only ever replaced by an image. |
+
+`_exit`, `quick_exit` and `MPI_Abort` take the same way, and `MPI_Finalize` does nothing. A library that is not relocated reaches it through a handler of the real `exit`. Status 0 is a failure too, since the script has not come to its end, and Fortran's `stop` gives 0 after an error.
+
+`exit` also destroys static objects, which flushes a global C++ stream. Those handlers had been dropped. They are now a list in the image, and run when a script fails or ends.
+
+The test's plugin showed two more losses. At a script's end, only files that fixes had opened got their last bytes, and a pair style's `ofstream` did not. And a plugin's global stream emptied its file whenever a process loaded the plugin, which after a resume put zeros at the file's start.

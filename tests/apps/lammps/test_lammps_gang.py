@@ -185,13 +185,18 @@ def test_a_column_that_fails_only_between_the_scripts_lines_is_no_error(run):
     assert found == {10: True, 20: False, 30: True, 35: True}
 
 
-@pytest.mark.skipif(not shutil.which("g++"), reason="It compiles a plugin.")
-def test_a_plugin_is_saved_with_lammps(write, apart):
-    path = write("plugin load ./memory.so; fix 2 all memory; run 35")
+def compile_plugin(source, target):
+    if not shutil.which("g++"):
+        pytest.skip("It compiles a plugin.")
     headers = (library.shared_folder().parents[1] / "include/lammps", Path(sys.prefix, "include"))
     build = ["g++", "-shared", "-fPIC", "-DLAMMPS_SMALLBIG", *(f"-I{each}" for each in headers)]
-    source = Path(__file__).with_name("plugin.cpp")
-    subprocess.run([*build, source, "-o", path.with_name("memory.so")], check=True)
+    subprocess.run([*build, Path(__file__).with_name(source), "-o", target], check=True)
+    return target
+
+
+def test_a_plugin_is_saved_with_lammps(write, apart):
+    path = write("plugin load ./memory.so; fix 2 all memory; run 35")
+    compile_plugin("plugin.cpp", path.with_name("memory.so"))
     found = differential.joined(apart(on_ranks.run, path, 2, timesteps_per_step=10))
     assert differential.differences(on_ranks.unbroken(path, 2, 60), found) == []
 

@@ -378,6 +378,7 @@ class Stepper:
         values = last.values | {"timestep": self._instance.timestep, FAILED: str(error)}
         blocks = dict(zip(_LOOKED_AT, _without_atoms(last), strict=True))
         blocks |= {name: seen[name] for name in SEEN if name in seen}
+        self._instance.call_exit_handlers()
         pieces = self._pieces + self._instance.files.take_pieces()
         return blocks | {"report": structs.replace(last, values=values), PIECES: pieces}
 
@@ -408,7 +409,7 @@ class Stepper:
             else:
                 bookmark.go_back()
         final = live.final() if live.cursor.has_ended else {}
-        if live.cursor.has_ended and not live.has_quit:
+        if live.cursor.has_ended:
             pieces += _close_files(live, replica)
         self._cursor = bookmark.cursor()
         blocks = {PIECES: pieces, STARTS: starts, **dict(zip(_LOOKED_AT, seen, strict=True))}
@@ -486,12 +487,15 @@ def _finishes(live: _Live, replica: Replica, is_last: bool) -> bool:
 
 
 def _close_files(live: _Live, replica: Replica) -> list[Piece]:
-    """What fixes write as LAMMPS ends, such as the last line of YAML. A copy of it does that."""
-    if not ranks.anywhere(bool(names := live.instance.files.of_fixes())):
-        return []
+    """What styles write as LAMMPS ends, such as a C++ stream's buffer. A copy of it does that."""
+    instance, compressed = live.instance, live.instance.files.compressed()
     (bookmark := _Bookmark(live, replica)).leave()
-    live.instance.command("clear")
-    pieces = [each for each in live.instance.files.take_pieces() if each.name in names]
+    instance.command("log none")
+    instance.files.take_pieces()  # The echo of that.
+    if not live.has_quit:  # `quit` destroys no style.
+        instance.command("clear")
+    instance.call_exit_handlers()
+    pieces = [each for each in instance.files.take_pieces() if each.name not in compressed]
     bookmark.go_back()
     live.cursor.closing = {each.name: len(each.data) for each in pieces}
     return pieces

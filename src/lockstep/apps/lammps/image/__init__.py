@@ -5,6 +5,7 @@ Its code and its heap lie at fixed addresses, so every pointer in a saved image 
 
 from lockstep.apps.lammps.image.files import LAB, SHORTAGES, Piece
 from lockstep.apps.lammps.image.instance import (
+    EXITED,
     Image,
     Instance,
     fits,
@@ -18,6 +19,7 @@ from lockstep.apps.lammps.image.places import ascii_name, local_name, plain_name
 from lockstep.apps.lammps.image.running import Span
 
 __all__ = [
+    "EXITED",
     "LAB",
     "SHORTAGES",
     "Image",

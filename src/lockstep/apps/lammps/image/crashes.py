@@ -5,16 +5,17 @@ The rank's life goes on within the signal's handler. See journal/correcting-fail
 
 import contextlib
 import ctypes
+import os
 import signal
 from collections.abc import Iterator
 from ctypes import CFUNCTYPE, POINTER, c_int, c_uint64, c_void_p
 
-from lockstep.apps.lammps.image import ranks
+from lockstep.apps.lammps.image import hooks, ranks
 from lockstep.apps.lammps.image.relocated import address_of, libc
 
-_SIGNALS = (signal.SIGSEGV, signal.SIGFPE)  # SIGBUS and SIGILL tell of the machine.
+_SIGNALS = (signal.SIGSEGV, signal.SIGFPE, signal.SIGABRT)  # SIGBUS and SIGILL tell of the machine.
 _SA_SIGINFO, _SA_NODEFER = 4, 0x40000000
-_CODE_AT = 2  # In `siginfo_t`. It is positive unless a process has sent the signal.
+_CODE_AT, _SENDER_AT = 2, 4  # In `siginfo_t`. The code is positive unless a process has sent it.
 
 
 class _Action(ctypes.Structure):
@@ -42,20 +43,11 @@ def stop_catching() -> None:
         libc.sigaction(number, ctypes.byref(action), None)
 
 
-def in_place_of(name: str) -> "ctypes._CFunctionType":
-    """`exit` or `abort`, by which some packages give up."""
-
-    def end(status: int) -> None:
-        if _earlier:
-            ranks.crash(f"LAMMPS has crashed (a call of `{name}`)")
-        getattr(libc, name)(status)
-
-    return CFUNCTYPE(None, c_int)(end)
-
-
 @CFUNCTYPE(None, c_int, POINTER(c_int))  # type: ignore[untyped-decorator]
 def _on_signal(number: int, details: "ctypes._Pointer[c_int]") -> None:
     stop_catching()
-    if details[_CODE_AT] > 0 and ranks.blame:
+    is_own = details[_CODE_AT] > 0 or details[_SENDER_AT] == os.getpid()
+    if is_own and ranks.blame:
+        hooks.hooked().native.drop_exit_handlers()  # A crash calls none.
         ranks.crash(f"LAMMPS has crashed ({signal.strsignal(number)})")
     signal.raise_signal(number)

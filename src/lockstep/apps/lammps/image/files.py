@@ -456,10 +456,9 @@ class Files:
             if stream.writes and stream is not before.get(address):
                 stream.header_bytes = max(0, libc.ftell(ctypes.c_void_p(address)))
 
-    def of_fixes(self) -> set[str]:
-        """The files that fixes hold open."""
-        streams = (each for each in self._streams.values() if each.header_bytes is not None)
-        return {self._places.of(each.name) for each in streams}
+    def compressed(self) -> set[str]:
+        """The open files to which each `flush` adds an empty stream."""
+        return {self._places.of(each.name) for each in self._streams.values() if each.program}
 
     def unjoinable(self) -> list[str]:
         """The open files whose pieces would not make one file."""

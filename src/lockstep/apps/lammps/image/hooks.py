@@ -11,7 +11,7 @@ from typing import Any
 
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
-from lockstep.apps.lammps.image import crashes, mkl, outside, ranks, relocated
+from lockstep.apps.lammps.image import mkl, outside, ranks, relocated
 from lockstep.apps.lammps.image.files import STREAM_BYTES, STREAMS_MAX, Files
 from lockstep.apps.lammps.image.handles import Handles
 from lockstep.apps.lammps.image.mpi import Mpi
@@ -48,7 +48,9 @@ _REPLACED = {
     "scalable_aligned_free": "free",
     **{name: name for name in ("gzwrite", "gzflush")},
     "omp_get_max_threads": "max_threads",
-    **dict.fromkeys(("omp_set_num_threads", "__cxa_atexit", "MPI_Comm_free"), "nothing"),
+    **dict.fromkeys(("omp_set_num_threads", "MPI_Comm_free", "MPI_Finalize"), "nothing"),
+    **dict.fromkeys(("exit", "_exit", "_Exit", "quick_exit"), "exit"),
+    "MPI_Abort": "abort_all",
     # LAMMPS calls it while other plans still use what it frees, and our heap clears that.
     **dict.fromkeys(("fftw_cleanup_threads", "fftwf_cleanup_threads"), "nothing"),
 }
@@ -101,6 +103,7 @@ _CALLED = {
     "_ZN9LAMMPS_NS6FinishC1EPNS_6LAMMPSE": "construct_finish",
     "lammps_extract_global": "extract_global",
     "lammps_eval": "evaluate",
+    "lammps_command": "library_command",
 }
 _OMP_INIT = "_ZN9LAMMPS_NS6FixOMP4initEv"
 _CALLED_OF_OMP = {"_ZN9LAMMPS_NS6FixOMP9pre_forceEi": "omp_clear"}
@@ -133,6 +136,12 @@ class Part(ctypes.Structure):
     )
 
 
+class Ending(ctypes.Structure):
+    """`ending` in exits.c."""
+
+    _fields_ = (("has_exited", c_int), ("status", c_int))
+
+
 class Hooked:
     """Stands in for the `ctypes.CDLL` of LAMMPS."""
 
@@ -148,6 +157,8 @@ class Hooked:
             raise ProgramError("Lockstep's compiled modules are out of date: install it again")
         self.native = ctypes.CDLL(spec.origin)
         self.part = Part.in_dll(self.native, "part")
+        self.ending = Ending.in_dll(self.native, "ending")
+        self.lammps_command = self.native.guarded_command
         relocated.reserve(STREAMS_AT, STREAM_BYTES * STREAMS_MAX)
         copies: list[Relocated] = []
         _, lammps_at = relocated.library_of(self._original.lammps_version)
@@ -236,6 +247,8 @@ class Hooked:
     def _redirect(self, copy: Relocated) -> None:
         for name, hook in _REPLACED.items():
             copy.redirect(name, address_of(self.native[f"hook_{hook}"]))
+        at_exit = self.native.hook_at_exit if copy in self.saved else self.native.hook_nothing
+        copy.redirect("__cxa_atexit", address_of(at_exit))
         for name, hook in _WRAPPED.items():
             self._wrap(copy, name, hook)
         for name, callback in self._callbacks.items():
@@ -317,7 +330,6 @@ class Hooked:
             **dict.fromkeys(("readdir", "readdir64"), self._on_files(Files.next_entry, 0)),
             "dlopen": CFUNCTYPE(c_void_p, c_char_p)(self._open_plugin),
             "dlsym": CFUNCTYPE(c_void_p, c_void_p, c_char_p)(self.plugins.symbol),
-            **{name: crashes.in_place_of(name) for name in ("exit", "abort")},
             **mkl.callbacks(self._original, self.native),
             "dlclose": self.native.hook_nothing,
             "rename": self._on_files(Files.rename, 2, c_int),

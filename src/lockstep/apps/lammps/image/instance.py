@@ -22,6 +22,9 @@ from lockstep.apps.lammps.image import handles, hooks, plugins, ranks, running
 from lockstep.apps.lammps.image.files import LAB, Files, ReadLater, SavedFiles
 from lockstep.apps.lammps.image.relocated import address_of, words_at
 
+EXITED = "LAMMPS has called `exit`"
+"""How the error of a command begins that would have ended the process."""
+
 _PAGE_BYTES = 4096
 _SCRATCH_MAX = 16  # As in native.c.
 _PRESENT_OR_SWAPPED = np.uint64(62)  # The two highest bits of an entry of /proc/self/pagemap.
@@ -186,8 +189,9 @@ class Instance:
         self._reset(contents.threads)
         for each, (changed, values) in zip(self._hooked.saved, contents.variables, strict=True):
             each.variables()[np.frombuffer(changed, np.int64)] = np.frombuffer(values, np.int64)
-        self.files.load(contents.files)
+        # The system's loader constructs a plugin's global streams, which empties their files.
         self._hooked.plugins.load(contents.loaded, self.files.input)
+        self.files.load(contents.files)
         if self._hooked.handles:
             self._hooked.handles.load(contents.recipes)
         self._attach(contents.handle)
@@ -257,6 +261,10 @@ class Instance:
     def _check_reading(self) -> None:
         if misreading := self.files.misreading():
             raise ranks.own_error(misreading)
+
+    def call_exit_handlers(self) -> None:
+        """As the end of LAMMPS's process would. Only `start` or `load` may follow."""
+        self._hooked.native.call_exit_handlers()
 
     def abandon_command(self) -> None:
         """For one that will never return. `start` or `load` must follow."""
@@ -380,4 +388,12 @@ def _interface() -> Any:
             return error
         return Exception(ranks.fail(gist(error.message)))
 
-    return type("lammps", (module.lammps,), {"lib": lib, "_lammps_exception": property(last_error)})
+    def command(lammps: Any, text: str) -> None:
+        (ending := hooks.hooked().ending).has_exited = False
+        module.lammps.command(lammps, text)
+        if ending.has_exited:  # Ranks that have left at different timesteps are out of step.
+            when = f"at timestep {lammps.extract_global('ntimestep')}"
+            raise Exception(ranks.fail(f"{EXITED} with status {ending.status} {when}"))
+
+    members = {"lib": lib, "_lammps_exception": property(last_error), "command": command}
+    return type("lammps", (module.lammps,), members)

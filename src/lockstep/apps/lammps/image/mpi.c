@@ -75,7 +75,7 @@ static int begin_and_wait(Function *begin, uintptr_t *given, const char *kinds) 
         return begin_and_wait(begin_MPI_##name, (uintptr_t[]){TWELVE(REAL)}, kinds); \
     }
 
-MPI(Abort, "h.") MPI(Allgather, "..h..hh") MPI(Allgatherv, "..h...hh") MPI(Allreduce, "...hhh")
+MPI(Allgather, "..h..hh") MPI(Allgatherv, "..h...hh") MPI(Allreduce, "...hhh")
 MPI(Alltoall, "..h..hh") MPI(Alltoallv, "...h...hh") MPI(Barrier, "h") MPI(Bcast, "..h.h")
 MPI(Cart_create, "h.....") MPI(Comm_c2f, "h") MPI(Comm_group, "h.") MPI(Comm_rank, "h.")
 MPI(Comm_size, "h.") MPI(Gather, "..h..h.h") MPI(Gatherv, "..h...h.h") MPI(Get_count, ".h.")

@@ -28,6 +28,7 @@ typedef struct {
     double *direction, *box_direction;  // In which the minimiser searches.
     int box_freedoms;                   // The length of the second.
     void *scratch[SCRATCH_MAX];         // Large arrays that each timestep fills anew.
+    void *exit_handlers;                // See exits.c.
 } Heap;
 
 typedef struct {
@@ -81,6 +82,8 @@ int heap_open(void *address, size_t bytes) {
     heap->used = PAGE;
     return 1;
 }
+
+void **heap_exit_handlers(void) { return heap ? &heap->exit_handlers : NULL; }
 
 static int is_ours(void *p) { return (size_t)((char *)p - (char *)heap) < mapped; }
 

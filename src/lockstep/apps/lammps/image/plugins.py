@@ -60,11 +60,12 @@ class Plugins:
                 raise OSError(f"{path.name} is no plugin of LAMMPS")
             copy = Relocated(path, library_of(entry)[1], base)
             copy.link([*self._libraries, copy])
-            for name in self._lammps.redirected.keys() & {*copy.imports()}:
-                copy.redirect(name, self._lammps.redirected[name])
             self._mapped[base] = copy, copy.variables().tobytes()
         copy, first = self._mapped[base]
         copy.variables()[:] = np.frombuffer(first, np.int64)
+        for name in self._lammps.redirected.keys() & {*copy.imports()}:
+            if copy.redirected.get(name) != (address := self._lammps.redirected[name]):
+                copy.redirect(name, address)  # Some change when the ranks join again.
         return copy
 
     def _outside_function(self, copy: Relocated) -> str | None:

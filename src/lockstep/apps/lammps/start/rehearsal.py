@@ -85,6 +85,7 @@ class Survey(Struct):
     remembers: bool = False  # A compute keeps something of its first evaluation.
     defined: set[str] = set()  # Computes, fixes and variables, as `c_ID`, `f_ID` and `v_name`.
     has_timesteps: bool = False
+    exits_at_once: bool = False  # In its first set-up. It runs, for the sake of what that writes.
     earliest: int | None = None  # No dump can be of a timestep before it, whatever the results.
     reboxed: tuple[Line, int] | None = None
     """The last line that gives atoms other periodic images after a run, and the steps before it."""
@@ -366,9 +367,12 @@ class _Rehearsal(Interpreter):
                 if self.has_atom_energies and mistakes.NO_ATOM_ENERGIES.search(gist(str(error))):
                     survey.lacks_atom_energies_at = self._line
                     raise _BeginAgain from None
+                if image.EXITED in str(error) and not (self._has_skipped or survey.exits_at_once):
+                    survey.exits_at_once = True
+                    raise _BeginAgain from None
                 raise
 
-        if self._has_skipped:
+        if self._has_skipped or survey.exits_at_once:
             self._attempt(set_up, depends=False, undo=True)
         else:
             set_up()
