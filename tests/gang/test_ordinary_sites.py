@@ -34,18 +34,22 @@ def main(rank):
 """
 
 
+def close_ports(lab, *but):
+    nodes = eventually(lambda: lab.cluster.status().nodes, holds=lambda found: len(found) == 2)
+    for member in (each.member for each in nodes):
+        rules = f"""table inet site {{ chain input {{
+            type filter hook input priority 0
+            iifname "lo" accept
+            tcp dport {{ {", ".join(map(str, [member.port, member.vault_port, *but]))} }} accept
+            tcp flags & (syn | ack) == syn drop
+        }}\n}}\n"""
+        with lab.network.on(member.machine):
+            subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+
+
 def behind_a_firewall(folder):
     with Lab(folder, TWO_HOSTS) as lab:
-        nodes = eventually(lambda: lab.cluster.status().nodes, holds=lambda found: len(found) == 2)
-        for member in (each.member for each in nodes):
-            rules = f"""table inet site {{ chain input {{
-                type filter hook input priority 0
-                iifname "lo" accept
-                tcp dport {{ {member.port}, {member.vault_port} }} accept
-                tcp flags & (syn | ack) == syn drop
-            }}\n}}\n"""
-            with lab.network.on(member.machine):
-                subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+        close_ports(lab)
         run = lab.cluster.submit(gang(folder, LINKED, steps=1, mpi=False), nodes_min=2)
         assert values(run) == [[[1, 2], [0, 2]]]
         with pytest.raises(lockstep.RunFailed, match="only Lockstep's own ports"):
@@ -57,6 +61,22 @@ def behind_a_firewall(folder):
 
 def test_links_need_only_the_nodes_ports_and_mpi_names_its_need(tmp_path):
     sandbox.call(behind_a_firewall, tmp_path)
+
+
+def with_a_range(folder, netmod):
+    os.environ |= {"MPICH_PORT_RANGE": "21000:21100", "MPIR_CVAR_CH4_NETMOD": netmod}
+    with Lab(folder, TWO_HOSTS) as lab:
+        close_ports(lab, "21000-21100")
+        assert values(lab.cluster.submit(gang(folder, WITH_MPI), nodes_min=2)) == [[2, 2]] * 3
+        with lab.network.on(lab.cluster.status().nodes[0].member.machine):
+            subprocess.run(["nft", "insert rule inet site input tcp dport 21050-21100 drop"])
+        with pytest.raises(lockstep.RunFailed, match=r"Open the ports .* 21000 to 21100"):
+            lab.cluster.submit(gang(folder, WITH_MPI), nodes_min=2).wait()
+
+
+@pytest.mark.parametrize("netmod", ["ofi", "ucx"])
+def test_mpi_keeps_to_a_site_s_range_which_is_tried_first(netmod, tmp_path):
+    sandbox.call(with_a_range, tmp_path, netmod)
 
 
 def interfaces(folder):
@@ -109,8 +129,19 @@ def test_the_sums_of_intel_mpi_are_made_independent_of_the_hosts():
 
 
 @pytest.mark.parametrize(
-    "name", ["MPIR_CVAR_CH3_PORT_RANGE", "MPICH_PORT_RANGE", "I_MPI_PORT_RANGE"]
+    "variables",
+    [
+        "MPIR_CVAR_CH3_PORT_RANGE=50000:50100",
+        "MPICH_PORT_RANGE=50000:50100",
+        "I_MPI_PORT_RANGE=50000:50100 MPIR_CVAR_CH3_PORT_RANGE=0:0",
+        "UCX_TCP_PORT_RANGE=50000-50100 MPIEXEC_PORT_RANGE=40000:40010",
+        "FI_TCP_PORT_LOW_RANGE=50000 FI_TCP_PORT_HIGH_RANGE=50100",
+        "OMPI_MCA_btl_tcp_port_min_v4=50000 OMPI_MCA_btl_tcp_port_range_v4=101",
+    ],
 )
-def test_a_site_s_range_of_ports_is_recognised(name, monkeypatch):
-    monkeypatch.setitem(mpi_library._of_node, name, "50000:50100")
-    assert not mpi_library.takes_any_port()
+def test_a_site_s_range_of_ports_reaches_every_library(variables, monkeypatch):
+    monkeypatch.setattr(mpi_library, "_of_node", dict(e.split("=") for e in variables.split()))
+    given = mpi_library.settings(["127.0.0.2", "127.0.0.3"], "127.0.0.2")
+    assert (given["FI_TCP_PORT_LOW_RANGE"], given["FI_TCP_PORT_HIGH_RANGE"]) == ("50000", "50100")
+    assert given["UCX_TCP_PORT_RANGE"] == "50000-50100"
+    assert given["OMPI_MCA_btl_tcp_port_range_v4"] == "101"

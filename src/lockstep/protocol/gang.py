@@ -33,7 +33,8 @@ KNOCK = struct.Struct("!32pI")
 
 MPI_PORTS = (
     "MPI, which scripts and users' gangs may use, listens on ports of the kernel's choice. "
-    "Open net.ipv4.ip_local_port_range between the hosts, or submit such runs with --nodes-max 1"
+    "Open net.ipv4.ip_local_port_range between the hosts, or name an open range in the nodes' "
+    "environment, as MPICH_PORT_RANGE=LOW:HIGH, or submit such runs with --nodes-max 1"
 )
 
 STATE = HIDDEN + "state "

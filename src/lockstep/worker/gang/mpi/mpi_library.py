@@ -12,13 +12,10 @@ from pathlib import Path
 
 from lockstep.protocol.confinement import MEMORY_VARIABLE
 from lockstep.worker.gang.baton import native
-from lockstep.worker.gang.mpi import reach
+from lockstep.worker.gang.mpi import ports, reach
 
 _OTHER_LAUNCHERS = re.compile(r"PMI_|PMIX_(?!MCA_)|SLURM_STEP_?ID$")
 _OF_LONE_RANKS = ("MPIR_CVAR_CH4_NETMOD", "UCX_TLS")
-_PORT_RANGE = re.compile(
-    r"(FI|UCX|MPIR|MPICH|I_MPI)_\w*PORT_(LOW_)?RANGE|OMPI_MCA_btl_tcp_port_min"
-)
 
 _ALWAYS = {
     # Sums whose order does not depend on which ranks share a host.
@@ -67,11 +64,12 @@ def settings(hosts: list[str], own: str) -> dict[str, str]:
     if not (interface := interface or _of_node.get("FI_TCP_IFACE")):
         raise OSError(f"no network interface has this node's address, {own}: set FI_TCP_IFACE")
     chosen = dict.fromkeys(("FI_TCP_IFACE", "OMPI_MCA_btl_tcp_if_include"), interface)
-    if interface == "lo" or not _has_infiniband():
+    if interface == "lo" or not has_infiniband():
         chosen |= {"FI_PROVIDER": "tcp", "UCX_TLS": "self,sm"}
         chosen |= {"OMPI_MCA_pml": "ob1", "OMPI_MCA_btl": "self,sm,tcp"}
         if len(set(hosts)) > 1:
             chosen["MPIR_CVAR_CH4_NETMOD"] = "ofi"  # UCX refuses some routes, such as loopback's.
+            chosen |= ports.variables_for(allowed) if (allowed := port_range()) else {}
         if interface != "lo":  # For a build that has only UCX, as Debian's.
             chosen |= {"UCX_TLS": "self,sm,tcp", "UCX_NET_DEVICES": interface}
     if MEMORY_VARIABLE in _of_node and len(set(hosts)) < len(hosts):
@@ -79,12 +77,12 @@ def settings(hosts: list[str], own: str) -> dict[str, str]:
     return {name: _of_node.get(name, value) for name, value in (_ALWAYS | chosen).items()}
 
 
-def takes_any_port() -> bool:
-    """Whether MPI reaches other hosts by TCP, with no range of ports from the site."""
-    return not (_has_infiniband() or any(map(_PORT_RANGE.match, _of_node)))
+def port_range() -> range | None:
+    """The site's. Without one, MPI listens on ports of the kernel's choice."""
+    return ports.range_in(_of_node)
 
 
-def _has_infiniband() -> bool:
+def has_infiniband() -> bool:
     return any(Path("/sys/class/infiniband").glob("*"))
 
 

@@ -42,22 +42,44 @@ def interface_of(own: str, hosts: Sequence[str]) -> str | None:
     return None
 
 
-def closed_path(launch: Launch, fence: Callable[[bytes], bytes], matters: bool) -> str:
-    """Names a host that takes calls on its node's port alone. Each node tries the next."""
+def closed_path(
+    launch: Launch, fence: Callable[[bytes], bytes], ports: range | None, matters: bool
+) -> str:
+    """Names a host that takes no call on a port that MPI may choose. Each node tries the next."""
     following = (launch.node + 1) % len(launch.hosts)
     own, host = launch.hosts[launch.node], launch.hosts[following]
-    family = socket.AF_INET6 if ":" in own else socket.AF_INET
-    with socket.create_server(
-        (own if own.startswith("127.") else "", 0), family=family
-    ) as listener:
-        numbers = [*map(int, fence(b"%d %d " % (launch.node, listener.getsockname()[1])).split())]
+    with _listening(own, ports) as offered:
+        numbers = [*map(int, fence(b"%d %d " % (launch.node, offered)).split())]
         port = numbers[1::2][numbers[::2].index(following)]
-        is_closed = matters and all(
-            not _answers(host, port) and _answers(host, launch.ports[following])
+        is_closed = all(
+            matters
+            and port
+            and not _answers(host, port)
+            and _answers(host, launch.ports[following])
             for _ in range(_TRIES)
         )
         text = f"{own} reaches only Lockstep's own ports on {host}. {MPI_PORTS}\n"
+        if ports:
+            text = (
+                f"{own} cannot reach port {port} on {host}. Open the ports that the nodes' "
+                f"environment gives to MPI, {ports[0]} to {ports[-1]}, between the hosts\n"
+            )
         return fence(text.encode() * is_closed).decode().partition("\n")[0]
+
+
+@contextlib.contextmanager
+def _listening(own: str, ports: range | None) -> Iterator[int]:
+    """Gives the port, or 0 if the ranks have taken all."""
+    family = socket.AF_INET6 if ":" in own else socket.AF_INET
+    for port in reversed(ports or [0]):
+        try:
+            listener = socket.create_server((own * own.startswith("127."), port), family=family)
+        except OSError:
+            continue
+        with listener:
+            yield listener.getsockname()[1]
+        return
+    yield 0
 
 
 def _answers(host: str, port: int) -> bool:

@@ -65,9 +65,7 @@ class Wiring:
         is_first, self._has_fenced = not self._has_fenced, True
         starts_mpi = is_first and (self.pmi.serves_mpi or self._pmix)
         if starts_mpi and not self.is_on_one_host:
-            complaint = reach.closed_path(
-                self._launch, self._plain_fence, mpi_library.takes_any_port()
-            )
-            if complaint:
+            ports, uses_tcp = mpi_library.port_range(), not mpi_library.has_infiniband()
+            if complaint := reach.closed_path(self._launch, self._plain_fence, ports, uses_tcp):
                 raise PathClosed(complaint)
         return self._plain_fence(data)
