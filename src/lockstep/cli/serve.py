@@ -1,5 +1,9 @@
 """The commands that are a cluster's processes. A thousand may start at once, so imports wait."""
 
+import atexit
+import contextlib
+import os
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -89,7 +93,8 @@ def node(
         bind=bind or options["host"],
         **options,
     )
-    serve(with_secrets_hidden(config))
+    with _skipping_finalization():
+        serve(with_secrets_hidden(config))
 
 
 @click.command()
@@ -144,6 +149,15 @@ def etcd(
         **options,
     )
     service.run(member.serve)
+
+
+@contextlib.contextmanager
+def _skipping_finalization() -> Iterator[None]:
+    """Links' threads run on in compiled code, and would crash once Python or OpenSSL is gone."""
+    status = 1
+    atexit.register(lambda: os._exit(status))  # An error has been printed by then.
+    yield
+    status = 0
 
 
 def _begin(name: str, log_level: str) -> None:
