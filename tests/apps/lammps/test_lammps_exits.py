@@ -14,7 +14,6 @@ from tests.apps.lammps import comparing, test_lammps_gang
 from tests.apps.lammps.test_lammps_on_one_node import CLUSTER
 
 pytest.importorskip("lammps")
-pytestmark = pytest.mark.xdist_group("lammps exits")
 apart, run = test_lammps_gang.apart, test_lammps_gang.run
 
 

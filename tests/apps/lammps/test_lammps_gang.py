@@ -201,6 +201,20 @@ def test_a_plugin_is_saved_with_lammps(write, apart):
     assert differential.differences(on_ranks.unbroken(path, 2, 60), found) == []
 
 
+def test_timers_go_on_from_step_to_step(run, tmp_path):
+    script = (
+        f"plugin load {compile_plugin('uneven.cpp', tmp_path / 'uneven.so')}; {GAS.format(6)}; "
+    )
+    script += (
+        f"{WARM}; fix 2 all uneven; fix 3 all balance 10 1.05 shift x 5 1.05 weight time 0.8; "
+    )
+    results = run(f"{script}thermo_style custom step cpu; thermo 1; run 39", 2, restarts=1)
+    log = differential.joined(results).files["log.lammps"]
+    elapsed = [*map(float, re.findall(rb"(?m)^ +\d+ +([-+.\de]+) *$", log))]
+    assert len(elapsed) == 40 and elapsed == sorted(elapsed)
+    assert float(re.findall(rb"(?m)^Pair +\| \S+ +\| (\S+)", log)[-1]) >= 1950
+
+
 def test_a_gang_on_two_nodes_resumes_exports_and_joins_its_files(tmp_path):
     script = f"{SLAB}; dump 1 all dcd 4 sub/a.dcd; run 40; write_data end.data"
     (tmp_path / "sub").mkdir()

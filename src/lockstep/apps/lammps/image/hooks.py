@@ -74,6 +74,9 @@ _METHODS = {
     "6Modify15setup_pre_forceEi": "pre_force",
     "6Finish3endEi": "finish",
     "6Thermo6headerEv": "thermo_header",
+    "5Timer4initEv": "clear_timers",
+    "5Timer13barrier_startEv": "start_clocks",
+    "8platform7cputimeEv": "cpu_time",
     f"12WriteRestart5writeERK{_STRING}": "write_restart",
     f"5Input3oneERK{_STRING}": "command",
     **{
@@ -101,6 +104,9 @@ _WRAPPED_IN_RANKS = {
 _CALLED = {
     "_ZN9LAMMPS_NS6Thermo7computeEi": "thermo_compute",
     "_ZN9LAMMPS_NS6FinishC1EPNS_6LAMMPSE": "construct_finish",
+    "_ZN9LAMMPS_NS5Timer3cpuENS0_5ttypeE": "cpu_since",
+    "_ZN9LAMMPS_NS5Timer7elapsedENS0_5ttypeE": "wall_since",
+    "_ZN9LAMMPS_NS5Timer8set_wallENS0_5ttypeEd": "set_wall",
     "lammps_extract_global": "extract_global",
     "lammps_eval": "evaluate",
     "lammps_command": "library_command",

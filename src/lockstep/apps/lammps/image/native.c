@@ -312,6 +312,27 @@ void hook_init(void *self) {
 void hook_finish(void *self, int flag) { if (cleans_up()) real_finish(self, flag); }
 void hook_thermo_header(void *self) { real_thermo_header(heap->thermo = self); }
 
+// A later part's timers go on from the earlier ones', since `balance ... weight time` takes their
+// differences. A clock holds its start while it runs, and its total in between.
+
+#define TOTAL 0
+void (*real_clear_timers)(void *), (*real_start_clocks)(void *);
+void (*real_set_wall)(void *, int, double);
+double (*real_cpu_time)(void), (*real_cpu_since)(void *, int), (*real_wall_since)(void *, int);
+static double earlier_cpu;
+
+void hook_clear_timers(void *self) { if (sets_up()) real_clear_timers(self); }
+double hook_cpu_time(void) { return real_cpu_time() - earlier_cpu; }
+
+void hook_start_clocks(void *self) {
+    if (sets_up()) return real_start_clocks(self);
+    double start = real_wall_since(self, TOTAL);
+    earlier_cpu = real_cpu_time() - real_cpu_since(self, TOTAL);
+    real_start_clocks(self);
+    earlier_cpu = 0;
+    real_set_wall(self, TOTAL, start);
+}
+
 // A `minimize` in parts, likewise. Conjugate gradients begin by replacing their search direction
 // with the force, whose norm they then take. A later part puts the direction back at that point.
 
