@@ -59,7 +59,7 @@ It may pay on 8 or 64 machines, where it was not timed. All runs of `md` on 28 t
 - **A link broke without a fault,** once, while three machines each sent a copy of 0.7 GB. The recovery repeated 30 s of work. The tunnels may have been silent for 4 s, which we did not check.
 - **A data file passes whole through every node.** Of its time to the first result, parsing is the smallest part.
 - **The last snapshot came at 40 to 70 MB/s,** so fetching 20 GB took longer than the run of 16 steps. We did not find out whether the client or its tunnel limits that.
-  Later, with two of the 30 machines dead, a new run's snapshot of 2 GB had not arrived when its client was stopped after 120 s. The cause is not known, and the data file was therefore timed on three machines only.
+  Later, with two of the 30 machines dead, a new run's snapshot of 2 GB had not arrived when its client was stopped after 120 s. The data file was therefore timed on three machines only. [The cause](bugs/last-snapshot-took-thousands-of-connections.md) was found later.
 - **A node held 600 to 970 TCP connections** among 360.
 - **With 1,000 nodes, no partition left a slow node,** and the efficiency is that of 0.2.0. We did not find out why.
 - A gang cannot have sleeping tasks, so the benchmark of [the lab's whole graph](lab-scale.md) on 512 virtual nodes no longer ran, and was removed. Nothing has run the resident timestep on more than 420 cores.

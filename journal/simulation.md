@@ -126,7 +126,7 @@ The new `--wrong-dates` failed in 2 of the seeds 0 to 249, both by faults of the
 `--sick` 16 and `--gangs --sick` 900280 end as the manual says, and the checker now accepts those two ends. The seeds that missed P5 were not run again here.
 `--elastic` 902323 still fails: the run saves a step every 26 s, but publishes none for 90 s, until the lag limit is reached.
 
-A snapshot of 2 GB arrived in 7 s while two of six nodes on one machine were frozen, so the [one that did not](hundreds-of-machines.md#leads) is still unexplained.
+A snapshot of 2 GB arrived in 7 s while two of six nodes on one machine were frozen, so the [one that did not](bugs/last-snapshot-took-thousands-of-connections.md) had another cause.
 
 ## A lock is a turn of the dice
 

@@ -3,6 +3,7 @@
 import shutil
 from collections import Counter
 from contextlib import suppress
+from unittest import mock
 from unittest.mock import Mock
 
 import psutil
@@ -186,3 +187,26 @@ def test_a_note_no_longer_names_homes_that_are_back_without_the_snapshot(
         monkeypatch.setattr(kept.Downloader, "_copies", lambda *_: iter(()))
         assert run.checkpoint(saved, out).is_dir()
     assert "is gone" in (out / "snapshots/step-000000.lost").read_text()
+
+
+GRID = """
+import lockstep
+
+program = lockstep.Program(
+    simulate=lambda step: step.save("x", step.partition),
+    analyse=id,
+    partitions=24,
+    steps=1,
+    neighbours=lockstep.Grid((4, 6)),
+    keep_last=True,
+)
+"""
+
+
+def test_the_last_snapshot_takes_one_link_to_each_node(tmp_path):
+    """Each row of the grid lies on several."""
+    (path := tmp_path / "grid.py").write_text(GRID)
+    with mock.patch.object(kept, "VaultClient", wraps=kept.VaultClient) as opened:
+        lockstep.run(path, out=tmp_path / "out", nodes=3, cores=1, virtual_cores=True).wait()
+    assert [piece["x"] for piece in lockstep.read_snapshot(tmp_path / "out")] == [*range(24)]
+    assert opened.call_count <= 3

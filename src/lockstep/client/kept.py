@@ -3,7 +3,7 @@
 import itertools
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from lockstep.client import gaps
@@ -20,6 +20,7 @@ from lockstep.protocol.record import Key, Kind, Member, RunRecord
 _RETRY_S = 0.25
 _TIMEOUT_S = 3.0  # It doubles with each round, to pass a frozen node and yet wait for a busy one.
 _KEYS_AT_ONCE = 256
+_LINKS_MAX = 256  # Many accounts may have only 1,024 open files.
 _DENIALS = 8  # A copy that is on its way to a new home may slip past a round.
 
 
@@ -134,9 +135,10 @@ class Downloader:
     def _copies(
         self, member: Member, keys: list[Key], timeout_s: float
     ) -> Iterator[tuple[Manifest, Iterator[Chunk]]]:
-        for copy in read_copies(self._leader, member, keys, timeout_s):
-            yield copy
-            self._ask("")
+        with closing(Links(self._leader)) as links:
+            for copy in links.read(member, keys, timeout_s):
+                yield copy
+                self._ask("")
 
     def _inspect(self) -> RunRecord:
         return self._leader.ask(Inspect(self._run)).record
@@ -148,18 +150,35 @@ class Downloader:
                 raise Stopped
 
 
-def read_copies(
-    leader: Leader, member: Member, keys: list[Key], timeout_s: float
-) -> Iterator[tuple[Manifest, Iterator[Chunk]]]:
-    """Those of `keys` that a node has. It raises `LinkFailed` for any fault of the link."""
+class Links:
+    """To the vaults. They stay open, since a grid's partitions change their node in every row."""
 
-    def watched(chunks: Iterator[Chunk]) -> Iterator[Chunk]:
-        with _link():
-            yield from chunks
+    def __init__(self, leader: Leader) -> None:
+        self._credential = leader.access.credential
+        self._idle: dict[tuple[str, float], VaultClient] = {}  # The least recently used first.
 
-    with _link(), VaultClient(leader.access.credential, member, timeout_s) as vault:
-        for manifest, chunks in vault.open_copies(keys):
-            yield manifest, watched(chunks)
+    def read(
+        self, member: Member, keys: list[Key], timeout_s: float
+    ) -> Iterator[tuple[Manifest, Iterator[Chunk]]]:
+        """Those of `keys` that a node has. It raises `LinkFailed` for any fault of the link."""
+
+        def watched(chunks: Iterator[Chunk]) -> Iterator[Chunk]:
+            with _link():
+                yield from chunks
+
+        with _link(), ExitStack() as unless_read_out:
+            vault = self._idle.pop((member.name, timeout_s), None)
+            vault = vault or VaultClient(self._credential, member, timeout_s)
+            unless_read_out.callback(vault.close)
+            for manifest, chunks in vault.open_copies(keys):
+                yield manifest, watched(chunks)
+            unless_read_out.pop_all()
+        self._idle[member.name, timeout_s] = vault
+        self.close(but=_LINKS_MAX)
+
+    def close(self, but: int = 0) -> None:
+        while len(self._idle) > but:
+            self._idle.pop(next(iter(self._idle))).close()
 
 
 @contextmanager

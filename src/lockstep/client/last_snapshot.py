@@ -6,15 +6,16 @@ The nodes hold that step anyway, for a resume. So keeping it costs the run no ti
 import itertools
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
-from lockstep.client.kept import LinkFailed, read_copies
+from lockstep.client.kept import LinkFailed, Links
 from lockstep.client.leader import PATIENCE_S, Leader
 from lockstep.errors import LockstepError
 from lockstep.output import snapshots
 from lockstep.output.snapshots import Writer
 from lockstep.protocol.bulk import Damaged
+from lockstep.protocol.client import Inspect
 from lockstep.protocol.record import Key, Kind, Member, Phase, RunRecord
 
 _KEYS_AT_ONCE = 256
@@ -39,8 +40,11 @@ def download(leader: Leader, record: RunRecord, out: Path, say: Callable[[str], 
     if snapshots.path_of(out, last.step).exists():  # It was kept, too.
         path, finished = snapshots.path_of(out, last.step), True
     if not snapshots.is_sound(path, last.digest):
-        with snapshots.writing(out, last.step, stopped=not finished) as writer:
-            _fill(leader, record, writer, PATIENCE_S * finished, say)
+        with (
+            snapshots.writing(out, last.step, stopped=not finished) as writer,
+            closing(Links(leader)) as links,
+        ):
+            _fill(leader, links, record, writer, PATIENCE_S * finished, say)
             writer.finish(last.step, last.digest, record.spec.name, record.spec.identity)
     for step, earlier in snapshots.of_stops(out).items():
         if earlier != path and step <= last.step:
@@ -49,15 +53,18 @@ def download(leader: Leader, record: RunRecord, out: Path, say: Callable[[str], 
 
 def _fill(
     leader: Leader,
+    links: Links,
     record: RunRecord,
     writer: Writer,
     patience_s: float,
     say: Callable[[str], object],
 ) -> None:
     step, partitions, moved_at = record.saved, record.spec.partitions, time.monotonic()
+    now = leader.ask(Inspect(record.id)).record  # A follower's record comes without its plan.
+    layout = now.plan.layout(step) if now.plan.layouts and now.saved == step else None
 
     def holders(partition: int) -> tuple[str, ...]:
-        return tuple(record.plan.layout(step).holders(partition)) if record.plan.layouts else ()
+        return tuple(layout.holders(partition)) if layout else ()
 
     members, timeout_s = _members(leader), _TIMEOUT_S
     while (before := writer.pieces) < partitions:
@@ -69,7 +76,7 @@ def _fill(
         for name in dict.fromkeys([*planned, *members]):
             if writer.pieces == before and name in members:
                 try:
-                    _take(leader, members[name], keys, writer, timeout_s)
+                    _take(links, members[name], keys, writer, timeout_s)
                 except LinkFailed:
                     del members[name]
         if writer.pieces > before:
@@ -85,12 +92,10 @@ def _members(leader: Leader) -> dict[str, Member]:
     return {node.member.name: node.member for node in leader.survey().nodes if node.member.host}
 
 
-def _take(
-    leader: Leader, member: Member, keys: list[Key], writer: Writer, timeout_s: float
-) -> None:
+def _take(links: Links, member: Member, keys: list[Key], writer: Writer, timeout_s: float) -> None:
     """As many of `keys` as the node has without a gap."""
     with suppress(Damaged):
-        for manifest, chunks in read_copies(leader, member, keys, timeout_s):
+        for manifest, chunks in links.read(member, keys, timeout_s):
             if manifest.key.partition != writer.pieces:
                 return
             writer.add(manifest, chunks)
