@@ -1,6 +1,7 @@
 """Declares one step's analysis: which measurements run, and what each hands to the next."""
 
 import contextlib
+import dataclasses
 import functools
 import json
 from collections.abc import Collection, Container, Mapping
@@ -203,6 +204,8 @@ class Analysis:
     def _declare(self, step: lockstep.AnalysisStep, now: Moment) -> None:
         system, settings, values = now.system, self._settings, Values(step)
         halo.check_partitions(step, system)
+        if self.is_foreign:
+            system = dataclasses.replace(system, history=None)
         if any(system.tilts):
             self.check_for_tilts()
         prism, box = system.prism, system.true_box
@@ -210,7 +213,8 @@ class Analysis:
         if follows_atoms:
             step.snapshot(snapshot.IMAGES)  # It refuses a piece without them.
         if not now.is_placed:
-            names = sorted(values.keys() & {*_ALWAYS, *self.needs} - {*custom.CONSTANTS})
+            used = {*_ALWAYS, *self.needs, *_UNWRAPPING * self.has_reference}
+            names = sorted(values.keys() & used - {*custom.CONSTANTS})
             blocks = {name: values[name] for name in names}
             if follows_atoms:
                 blocks |= {_AS_SAVED + name: values[name] for name in _UNWRAPPING}
@@ -256,7 +260,8 @@ class Analysis:
             del values["coordination"]
         if settings.partial_rdf:
             partial_pairs.declare(step, system, values, rule)
-        self._survey.declare(step, system, values, self.needs, near_rule, neighbour)
+        has_images = snapshot.IMAGES not in self._workshop.lacking
+        self._survey.declare(step, system, values, self.needs, near_rule, neighbour, has_images)
         if labelled:
             arrays = clusters.declare_clusters(step, around, ids, labelled, ghosts, per_atom)
             values.update(zip(_CLUSTER_ARRAYS, arrays, strict=False))

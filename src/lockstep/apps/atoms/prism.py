@@ -68,7 +68,23 @@ class Prism(NamedTuple):
             return upright
         return np.asarray(self.origin + self.shifts((upright - self.origin) / self.lengths))
 
+    def shares(self, points: Array) -> Array:
+        """So many of each edge lead from the origin to the point."""
+        return np.asarray((self.upright(points) - self.origin) / self.lengths)
+
+    def carry(self, points: Array, to: "Prism", periodic: tuple[bool, ...]) -> Array:
+        """Moves them as the periodic edges move. An open face does not drag atoms along."""
+        shares = self.shares(points) * periodic
+        moved = np.subtract(to.origin, self.origin) * periodic
+        return np.asarray(points + (to.shifts(shares) - self.shifts(shares) + moved))
+
+    def shortest(self, gaps: Array, periodic: tuple[bool, ...]) -> Array:
+        """Their images within half a side along each periodic axis, whatever the tilts."""
+        for axis in np.flatnonzero(periodic)[::-1]:
+            gaps = gaps - np.rint(gaps[..., axis, None] / self.lengths[axis]) * self.vectors[axis]
+        return gaps
+
     def wrap(self, points: Array, periodic: tuple[bool, ...]) -> tuple[Array, Array]:
         """The points inside the periodic faces, to rounding, and the edges taken off each."""
-        laps = np.floor((self.upright(points) - self.origin) / self.lengths) * periodic
+        laps = np.floor(self.shares(points)) * periodic
         return points - self.shifts(laps), laps.astype(np.int32)

@@ -29,7 +29,7 @@ also has `keep_every`, so that a branch can go on with them.
 If strain or vacancies are measured, the step with the first timesteps also has the state before
 them: a `first_box`, and `first atoms` with the columns of `starts`, unless those serve.
 If a script has renumbered them within that step, it also has their present ids.
-The toolkit saves those two unlisted, and its atoms are a pair of ids and positions.
+The toolkit saves those two unlisted, and its atoms are a pair of ids and unwrapped positions.
 
 Pieces of earlier releases have a block `plan`, `domain` or `domains`, and perhaps a fifth sum.
 Those are not read.
@@ -38,13 +38,15 @@ Where a piece has a `box`, its `System` is `Box.enclosing`. A cell may be narrow
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 import lockstep
+from lockstep.apps.atoms.history import History
 from lockstep.apps.atoms.prism import UPRIGHT, Prism
 from lockstep.apps.atoms.prism import Vector as Vector
 
@@ -88,8 +90,32 @@ def periodic_axes(boundary: str) -> tuple[bool, bool, bool]:
     return x, y, z
 
 
-def first_box(prism: Prism, timestep: int) -> NDArray[np.float64]:
-    return np.array([*prism, (0, timestep, 0)], float)
+def first_box(
+    prism: Prism, periodic: tuple[bool, ...], timestep: int, history: History | None
+) -> NDArray[np.float64]:
+    """Rows of three: the prism, the timestep between zeros, the periodic axes and any history.
+
+    Before 0.10.0 it ended with the timestep, and its atoms may have been wrapped.
+    """
+    rows: list[Any] = [*prism, (0, timestep, 0), periodic]
+    if history:
+        rows += [history.flips, (history.reboxings, history.loose_changes, history.reimagings)]
+    return np.array(rows, float)
+
+
+def prism_in(box: NDArray[np.float64]) -> Prism:
+    return Prism._make(map(tuple, box[:3].tolist()))
+
+
+def periodic_in(box: NDArray[np.float64]) -> tuple[bool, ...] | None:
+    return tuple(map(bool, box[4])) if len(box) > 4 else None
+
+
+def history_in(box: NDArray[np.float64]) -> History | None:
+    if len(box) < 7:
+        return None
+    flips, counts = box[5:7].astype(int).tolist()
+    return History(tuple(flips), *counts)
 
 
 class Sum(IntEnum):
@@ -132,6 +158,10 @@ class System:
     """The origin and lengths that the cells divide, if the outermost reach further."""
     faces: tuple[Vector, Vector] | None = None
     """The origin and lengths of the true box, if this one has been widened to hold all cells."""
+    history: History | None = field(default_factory=History)
+    """`None` for a dump and for the user's own code, which tell none."""
+    is_triclinic: bool = False
+    """Without a history: whether the box may have flipped, even if it is upright now."""
 
     @property
     def prism(self) -> Prism:

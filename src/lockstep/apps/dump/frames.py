@@ -201,7 +201,8 @@ def _box_of(head: re.Match[bytes]) -> tuple[dict[str, Any], Axes]:
     if not (np.isfinite(prism).all() and min(prism.lengths) > 0):
         raise ValueError
     sides = (head["sides"] or b"pp pp pp").split()
-    return prism._asdict() | {"boundary": "".join("p" if e == b"pp" else "f" for e in sides)}, axes
+    boundary = "".join("p" if each == b"pp" else "f" for each in sides)
+    return prism._asdict() | {"boundary": boundary, "is_triclinic": width > 2}, axes
 
 
 def _bounded_box(rows: Array) -> Prism:

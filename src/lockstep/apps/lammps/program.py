@@ -245,7 +245,7 @@ def _unless_empty(origins: Any) -> Any:
 def as_reported(first: System, box: atoms.Box, report: Report) -> System:
     """A script may change its atoms and masses between runs, and with `clear` its units too."""
     count = report.values.get("atoms", first.atoms)
-    system = dataclasses.replace(first, **box.as_of_system(), atoms=count)
+    system = dataclasses.replace(first, **box.as_of_system(), atoms=count, history=report.history)
     if (kinds := report.kinds) is None:
         return system
     masses = kinds.masses + first.masses[len(kinds.masses) :]
@@ -369,7 +369,8 @@ def _check(survey: Survey, settings: Settings) -> None:
             f"strain and vacancies count from the first timesteps, and {settings.input} runs none. "
             "Put `run 1` where they should begin"
         )
-    if survey.reboxed and (settings.analysis.reference or 0) < survey.reboxed[1]:
+    is_new = not lockstep.earlier_identity()  # Else it goes on, and its steps say what they lack.
+    if is_new and survey.reboxed and (settings.analysis.reference or 0) < survey.reboxed[1]:
         raise ProgramError(
             f"{survey.reboxed[0]}: this changes the periodic box without its atoms, so strain and "
             f"vacancies need a reference after it. Set reference = {survey.reboxed[1]} or later"

@@ -261,7 +261,7 @@ def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> 
     for name, block in zip(names, blocks, strict=True):
         step.save(name, block)
     atoms = [blocks[names.index(name)] for name in (snapshot.IDS, snapshot.POSITIONS)]
-    _save_first_state(step, system, *atoms)
+    _save_first_state(step, system, *atoms, blocks[names.index(snapshot.IMAGES)])
     # An earlier release's run goes on as it began: without it, or with it among the names.
     if system.units != "lj" and (has_gap(step) or not before or step.when(lambda n: n == 0)):
         step.save(GAP, declare_gap(step, system, *atoms), listed=GAP in step.names)
@@ -270,7 +270,7 @@ def save_atoms(step: lockstep.SimulationStep, system: System, **arrays: Any) -> 
 def _save_first_state(step: lockstep.SimulationStep, system: System, *atoms: Any) -> None:
     """Shows the atoms of `start` to the analysis of step 0, as its reference."""
     if step.when(lambda n: n < 0):
-        table, count = tabulate(*atoms)
+        table, count = tabulate(*atoms, system)
         box = box_unless_empty(system, step.allreduce(operator.add, count))
         step.save(snapshot.FIRST_ATOMS, table, listed=False)
         step.save(snapshot.FIRST_BOX, box, listed=False)
@@ -279,14 +279,16 @@ def _save_first_state(step: lockstep.SimulationStep, system: System, *atoms: Any
 
 
 @lockstep.task(outputs=2)
-def tabulate(ids: Array, positions: Array) -> tuple[tuple[Array, Array], int]:
+def tabulate(
+    ids: Array, positions: Array, images: Array, system: System
+) -> tuple[tuple[Array, Array], int]:
     """Not as one array of floats, which could round the ids."""
-    return (ids, positions), len(ids)
+    return (ids, positions + system.true_box.shifts(images)), len(ids)
 
 
 @lockstep.task
 def box_unless_empty(system: System, atoms: int) -> Array | None:
-    return snapshot.first_box(system.true_box, 0) if atoms else None
+    return snapshot.first_box(system.true_box, system.imaged, 0, None) if atoms else None
 
 
 @lockstep.task

@@ -7,8 +7,10 @@ from scipy.spatial import KDTree
 from scipy.spatial.transform import Rotation
 
 import lockstep
-from lockstep.apps.analysis import Analysis, AnalysisSettings
+from lockstep.apps.analysis import AnalysisSettings
+from lockstep.apps.analysis.custom import Workshop
 from lockstep.apps.analysis.materials import library, reference
+from lockstep.apps.md.toolkit import CheckingAnalysis
 from tests.apps.analysis.scenes import atoms_of, system_of
 
 FCC = np.array([[0, 0, 0], [0, 1, 1], [1, 0, 1], [1, 1, 0]]) / 2
@@ -82,11 +84,14 @@ def divided(system, grid):
     return dataclasses.replace(system, grid=lockstep.Grid(grid))
 
 
-def follow(snapshots, dumped=(), skipped=(), **table):
+def follow(snapshots, dumped=(), skipped=(), has_images=True, **table):
     """Each snapshot has its own box, and deals out its atoms regardless of the cells."""
     table = QUIET | {"dump_every": 1, "dump_columns": ["id", *dumped]} | table
     first = snapshots[0][0]
-    analysis = Analysis(first, lockstep.read_settings(table, AnalysisSettings))
+    own = Workshop((), {} if has_images else {"images": "which are unknown"})
+    analysis = CheckingAnalysis(
+        first, lockstep.read_settings(table, AnalysisSettings), workshop=own
+    )
 
     def simulate(step):
         for name, values in atoms_of(*snapshots[step.number]).items():

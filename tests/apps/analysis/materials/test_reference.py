@@ -5,8 +5,6 @@ import dataclasses
 import numpy as np
 import pytest
 
-from lockstep.apps.analysis.materials import flips
-from lockstep.apps.atoms.prism import Prism
 from tests.apps.analysis.materials.crystals import (
     BOXES,
     by_ovito,
@@ -84,24 +82,6 @@ def test_a_tall_box_that_flips_in_each_step_is_followed(along, edge):
         snapshots.append((system_of(1.6 * cells, (2, 1, 2), len(sites), tilts=tuple(tilts)), atoms))
     found = follow(snapshots, ["strains[4]", "strains[5]", "strains[6]"], strain=True)
     assert [columns(each).max() for each in found] == pytest.approx([0, 0.045, 0.15, 0.1], abs=1e-5)
-
-
-@pytest.mark.parametrize("planes", [2, 3, 4])
-def test_slip_in_a_box_that_only_trembles_is_no_shear(planes):
-    then, sites = Prism((0.0, 0.0, 0.0), (19.2, 4.8, 38.4)), crystal((12, 3, 24))
-    now, slipped = then._replace(tilts=(0.0, 0.01, 0.0)), sites.copy()
-    slipped[:, 0] += sites[:, 2] // (38.4 / planes) * 19.2 / planes
-    seen = [flips.witnesses(np.arange(len(sites)), each) for each in (sites, slipped)]
-    assert flips.unflipped(now, then, (True,) * 3, seen) == now
-
-
-@pytest.mark.parametrize("count", [0, 5, 30, 1000])
-def test_atoms_that_have_lost_their_places_never_overrule_the_box(count):
-    then = Prism((0.0, 0.0, 0.0), (4.0, 4.0, 32.0), (0.0, 1.8, 0.0))
-    now, random = then._replace(tilts=(0.0, -1.8, 0.0)), np.random.default_rng(0)
-    for _ in range(30):
-        seen = [flips.witnesses(np.arange(count), 32 * random.random((count, 3))) for _ in range(2)]
-        assert flips.unflipped(now, then, (True,) * 3, seen).tilts == (0.0, 2.2, 0.0)
 
 
 @pytest.mark.parametrize("box", BOXES)

@@ -3,7 +3,7 @@
 In reading order:
 
     Which of them run           survey
-    What they work on           tiles, library, reference
+    What they work on           tiles, library
     With OVITO on each tile     templates, grains, rotations, surface, dislocations, stitching
-    Against a reference         strain, sites
+    Against a reference         reference, bearings, witnesses, following, strain, sites
 """

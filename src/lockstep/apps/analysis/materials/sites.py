@@ -10,11 +10,11 @@ import numpy as np
 
 import lockstep
 from lockstep.apps.analysis import routing
-from lockstep.apps.analysis.materials.reference import Reference, follow_box
+from lockstep.apps.analysis.materials.bearings import Bearing
+from lockstep.apps.analysis.materials.reference import Reference
 from lockstep.apps.analysis.materials.rotations import dot
 from lockstep.apps.analysis.materials.tiles import OWNER, SENDER, Tile, Tiling
 from lockstep.apps.analysis.routing import Arrays, Parcel
-from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.atoms.snapshot import IDS, POSITIONS
 from lockstep.apps.kernels.kernel import Array
 
@@ -24,19 +24,23 @@ _NUDGE = np.array([1.0, 0.618034, 0.414214]) * 1e-9
 
 def declare(step: lockstep.AnalysisStep, atoms: list[Any], then: Reference) -> Any:
     """Publishes the counts, and returns a parcel with the occupancy of each atom's site."""
-    sent = map_to_reference(*atoms, then.box_now, then.tiling, step.partition)
+    sent = map_to_reference(*atoms, then.bearing, then.tiling, step.partition)
     settled, strays = find_sites(then.tile, routing.route(step, sent))
     strays = step.allreduce(_join, strays)
     strays = step.allreduce(_nearer, find_far_sites(then.tile, strays))
     claims = routing.route(step, claim_sites(settled, strays, step.partition))
     parcel, counts = count_occupants(then.tile, claims)
-    step.publish_all(name_defects(step.reduce(np.add, counts)))
+    step.publish_all(name_defects(step.reduce(np.add, counts), then.bearing))
     return parcel
 
 
 @lockstep.task
-def map_to_reference(ids: Array, positions: Array, box: Prism, then: Tiling, sender: int) -> Parcel:
-    points = follow_box(positions.reshape(-1, 3), box, then.prism, then.periodic)
+def map_to_reference(
+    ids: Array, positions: Array, bearing: Bearing, then: Tiling, sender: int
+) -> Parcel:
+    if bearing.no_vacancies:
+        ids, positions = ids[:0], positions[:0]
+    points = bearing.box.carry(positions.reshape(-1, 3), then.prism, then.periodic)
     homes, points = then.locate(points + _NUDGE * then.prism.lengths)
     return Parcel(homes, {IDS: ids, POSITIONS: points, SENDER: np.full(len(ids), sender, np.int32)})
 
@@ -102,5 +106,7 @@ def count_occupants(tile: Tile, parcels: list[Parcel]) -> tuple[Parcel, Array]:
 
 
 @lockstep.task
-def name_defects(counts: Array) -> dict[str, int]:
+def name_defects(counts: Array, bearing: Bearing) -> dict[str, Any]:
+    if why := bearing.no_vacancies:
+        return {"vacancies": np.nan, "interstitials": np.nan, "vacancies_not_measured": why}
     return {"vacancies": int(counts[0]), "interstitials": int(counts[1])}

@@ -19,11 +19,12 @@ from lockstep.apps.analysis.materials import (
     templates,
     tiles,
 )
+from lockstep.apps.analysis.materials.bearings import Given
 from lockstep.apps.analysis.materials.tiles import Tiling
 from lockstep.apps.analysis.measures.pairs import PairRule
 from lockstep.apps.analysis.quantities import Values
 from lockstep.apps.analysis.settings import AnalysisSettings, Distances
-from lockstep.apps.atoms.snapshot import IDS, POSITIONS, System
+from lockstep.apps.atoms.snapshot import IDS, IMAGES, POSITIONS, System
 
 TILE_ATOMS = (30_000, 120_000)
 """The fewest and the most. Small tiles keep more cores busy, and large ones have fewer ghosts."""
@@ -32,6 +33,7 @@ LINE_TILE_ATOMS = 200_000
 """Dislocations in a grain boundary depend on the cuts, so these are as few as memory allows."""
 _TEMPLATE_DEPTH, LINE_DEPTH, _SITE_DEPTH = 3.0, 10.0, 1.5  # In atomic spacings.
 _PROBE_MAX, _LINE_SIDE_MIN = 10, 14  # Likewise.
+_STAYS = 0.4  # Likewise. The faces of a Wigner-Seitz cell lie further from its site.
 _SPARSEST = 3  # Templates have no scale, so they also fit a gas that begins as a lattice.
 
 
@@ -77,7 +79,7 @@ class Survey:
                 importlib.import_module(name)
         if settings.strain:
             one = np.zeros((1, 9)), np.ones(1, bool)
-            strain.sum_neighbours(*one, system.prism, system.periodic, 1.0)
+            strain.sum_neighbours(*one, (0, 0, 0), 1.0)
 
     def declare(
         self,
@@ -87,6 +89,7 @@ class Survey:
         needs: set[str],
         rule: Any,
         neighbour_max: float,
+        has_images: bool,
     ) -> None:
         """Adds the per-atom arrays among `needs` to `values`.
 
@@ -130,12 +133,15 @@ class Survey:
         if settings.has_reference:
             cutoff = settings.strain_distance or _neighbour_distance(rule)
             depth = max(settings.strain_distance or neighbour_max, _SITE_DEPTH * spacing)
-            then = reference.declare(step, system, values, settings.reference, depth)
-            now = step, [*atoms.values()], then
+            tolerance = _STAYS * min(system.spacing, _spacing_max(system, neighbour_max))
+            given = Given(system, has_images and IMAGES in values, tolerance)
+            then = reference.declare(
+                step, given, values, settings.reference, depth, follows_atoms=settings.strain
+            )
             if settings.strain:
-                hand_back([strain.declare(*now, system.dimensions, cutoff)], strain.BLANKS)
+                hand_back([strain.declare(step, then, system.dimensions, cutoff)], strain.BLANKS)
             if settings.vacancies:
-                hand_back([sites.declare(*now)], {"occupancy": 0})
+                hand_back([sites.declare(step, [*atoms.values()], then)], {"occupancy": 0})
 
 
 def _spacing_max(system: System, neighbour: float) -> float:

@@ -18,6 +18,7 @@ from lockstep.apps.lammps.driver.failures import InDoubt
 from lockstep.apps.lammps.driver.past import Past
 from lockstep.apps.lammps.image import Instance, Span, ascii_name, gist, plain_name, ranks
 from lockstep.apps.lammps.system import atoms
+from lockstep.apps.lammps.system.boxes import BoxWatch
 from lockstep.apps.lammps.system.sample import Succession
 from lockstep.apps.lammps.text import commands, shell
 from lockstep.apps.lammps.text.script import (
@@ -88,6 +89,7 @@ class Cursor(Struct):
     unseen: bytes = b""  # The `Changes` to the atoms since the analysis last saw them.
     lacks_scratch: bool = False  # Its image, so ReaxFF has no bonds until it computes forces again.
     idle_reader: Line | None = None  # A compute that would read them meanwhile.
+    boxes: BoxWatch = field(default_factory=BoxWatch)
 
     @property
     def has_ended(self) -> bool:
@@ -108,7 +110,7 @@ class Interpreter:
     status = 0  # With which the script has quit.
     has_quit = False
     has_atom_energies = True  # Some styles refuse to tally them.
-    _code = ""  # Of the line that is being executed.
+    _line = Line("", 0, "")  # The one that is being executed.
 
     def __init__(self, instance: Instance, cursor: Cursor, allowed: Collection[str]) -> None:
         self.instance, self.cursor, self.allowed = instance, cursor, allowed
@@ -165,10 +167,11 @@ class Interpreter:
             is_cg = bool(run.minimize) and style == "cg"
             if goes_on_leaping := run.minimize and now > run.first and style == LEAPFROG:
                 self._integrate_by("eulerimplicit")
-            if self.instance.run_part(
-                command, span, timesteps, prints_thermo, is_cg, run.is_unflagged
-            ):
-                self.cursor.run = None
+            with self.cursor.boxes.running(self.instance, run.line):
+                if self.instance.run_part(
+                    command, span, timesteps, prints_thermo, is_cg, run.is_unflagged
+                ):
+                    self.cursor.run = None
             if goes_on_leaping:
                 self._integrate_by("leapfrog")
         if self.cursor.run and self.instance.timestep == run.cut_at:
@@ -182,8 +185,8 @@ class Interpreter:
             self.instance.command(f"min_modify integrator {name}")
 
     def interpret(self, line: Line) -> None:
-        self._code = line.code
-        cursor, words = self.cursor, words_of(self.instance.expand(self._code, self._amid))
+        self._line = line
+        cursor, words = self.cursor, words_of(self.instance.expand(line.code, self._amid))
         plain = [unquoted(word) for word in words]
         words[:1] = plain[:1]
         self.check(plain)
@@ -248,11 +251,15 @@ class Interpreter:
         if words[0] in ("minimize", "clear"):
             self._leave_runs()
         amid = None if words[0] == "run" else self._amid
-        with self.instance.files.noting_headers(words[0] == "fix"), self._parts_for(words):
+        plain = [unquoted(word) for word in words]
+        with (
+            self.cursor.boxes.executing(self.instance, self._line, plain),
+            self.instance.files.noting_headers(words[0] == "fix"),
+            self._parts_for(words),
+        ):
             self.instance.command(" ".join([words[0], *self._passable(words[1:])]), amid)
         if words[0] in ("min_style", "clear"):
             self.cursor.min_style = unquoted(words[1]) if words[1:] else "cg"
-        plain = [unquoted(word) for word in words]
         for key, value in itertools.pairwise(plain) if plain[0] == "min_modify" else ():
             if key == "integrator" and self.cursor.min_style in _FIRE:
                 self.cursor.min_style = _FIRE[value == "leapfrog"]
@@ -284,7 +291,7 @@ class Interpreter:
         """What makes LAMMPS arrive at these words, although it parses them a second time."""
         words = [*map(self._with_ascii_name, words)]
         # LAMMPS garbles what is not ASCII in a line, but not in the value of a variable.
-        is_garbled = any(not c.isascii() and c not in self._code for c in "".join(words))
+        is_garbled = any(not c.isascii() and c not in self._line.code for c in "".join(words))
         if all(map(survives_parsing, words)) and not is_garbled:
             return words
         with self.instance.files.unwritten():

@@ -11,6 +11,7 @@ import numpy as np
 from msgspec import Struct, msgpack, structs
 
 from lockstep import ProgramError
+from lockstep.apps.atoms.history import History
 from lockstep.apps.atoms.snapshot import FIRST_ATOMS, FIRST_BOX, FIRST_IDS_NOW, STARTS, first_box
 from lockstep.apps.lammps import image
 from lockstep.apps.lammps.driver import (
@@ -38,10 +39,10 @@ from lockstep.apps.lammps.system import (
 )
 from lockstep.apps.lammps.system.changes import Changes
 from lockstep.apps.lammps.system.sample import Counted
-from lockstep.apps.lammps.text.script import Line, unquoted
+from lockstep.apps.lammps.text.script import unquoted
 
-FORMAT = 7
-_ONLY_ADDED_FIELDS = ((2, 7), (3, 7), (4, 7), (5, 7), (6, 7))
+FORMAT = 8
+_ONLY_ADDED_FIELDS = tuple((earlier, 8) for earlier in range(2, 8))
 STATE = ("pages", "state")
 SEEN = (*atoms.BLOCKS, "per_atom", whole_state.BLOCK)
 _LOOKED_AT = ("renumbered", "report", *SEEN, "jumps")
@@ -84,6 +85,7 @@ class Report(Struct, frozen=True):
     kinds: atoms.Kinds | None = None
     original_names: dict[str, str] = {}  # Of the columns that the script has renamed.
     sample: Counted | None = None  # If a `clear` has ended the first system.
+    history: History | None = None  # Not noted before format 8.
 
     def idle(self) -> "Report":
         """For a later step in which the script computes nothing, and so has no thermo line."""
@@ -141,10 +143,6 @@ class _Live(Interpreter):
         if may_halt and self.instance.timestep > now:
             has_ended_early = self.cursor.run is None and run and self.instance.timestep < run.last
             self.halted_run = run if has_ended_early or self.has_halted else None
-
-    def interpret(self, line: Line) -> None:
-        self._line = line
-        super().interpret(line)
 
     def execute(self, words: list[str]) -> None:
         is_cut = self.cuts_minimize and words[0] == "minimize" and len(words) == 5
@@ -250,9 +248,10 @@ class _Live(Interpreter):
             box = atoms.read_box(lammps)
             span = self._latest.span if self._latest else Span(*[timestep] * 4)
             time, kinds = atoms.read_time(lammps), atoms.read_kinds(lammps)
+            sample, history = self.cursor.systems.latest, self.cursor.boxes.history
             self.seen = [
                 self.changes.renumbered,
-                Report(box, timestep, values, time, kinds, renamed, self.cursor.systems.latest),
+                Report(box, timestep, values, time, kinds, renamed, sample, history),
                 *atoms.read_atoms(lammps, box),
                 atoms.read_energies(lammps),
                 atoms.read_more(lammps)
@@ -610,7 +609,8 @@ def _run_one_step(live: _Live, replica: Replica, ahead: list[float] | None) -> N
                 rehearsed = sample, replica.survey.sampled_atoms
                 live.cursor.systems.note_first_run(live.lammps, rehearsed)
             live.starts, live.follows_atoms = atoms.read_starts(live.lammps), True
-            live.first_box = first_box(atoms.read_box(live.lammps).prism, live.instance.timestep)
+            box, history = atoms.read_box(live.lammps), live.cursor.boxes.history
+            live.first_box = first_box(box.prism, box.imaged, live.instance.timestep, history)
             live.cursor.is_preparing = False
             # Starts replace an earlier system's origins. Without any, those must be dropped.
             live.changes = Changes(np.empty((2, 0), np.int64) if live.starts is None else None)

@@ -87,7 +87,7 @@ def _earliest(before: list[Any] | None, now: list[Any]) -> list[Any]:
 
 @lockstep.task
 def _item(blocks: list[Any], at: int) -> Any:
-    return blocks[at]
+    return blocks[at] if at < len(blocks) else None  # An earlier release carried fewer.
 
 
 @lockstep.task

@@ -116,12 +116,13 @@ _CALLED_OF_OMP = {"_ZN9LAMMPS_NS6FixOMP9pre_forceEi": "omp_clear"}
 _CANNOT_CARRY = (
     "LAMMPS calls `{}` here, and a snapshot cannot carry what that does. Run it in plain LAMMPS"
 )
+_IMAGE_FLIP = "_ZN9LAMMPS_NS6Domain10image_flipEiii"  # Each fix that flips the box calls it.
 _CONSTRUCT_STREAMS = "_ZNSt8ios_base4InitC1Ev"
 
 
 def require_symbols(lammps: ctypes.CDLL) -> None:
     """A method whose name or arguments have changed in another release has another symbol."""
-    symbols = [*(f"_ZN9LAMMPS_NS{method}" for method in _METHODS), *_CALLED]
+    symbols = [*(f"_ZN9LAMMPS_NS{method}" for method in _METHODS), *_CALLED, _IMAGE_FLIP]
     if lammps.lammps_config_has_package(b"OPENMP"):
         symbols += [_OMP_INIT, *_CALLED_OF_OMP]
     if missing := [each for each in symbols if not hasattr(lammps, each)]:
@@ -184,6 +185,7 @@ class Hooked:
             copy.link(copies)
             self._redirect(copy)
         self._wrap_methods()
+        self.flips: list[tuple[int, int, int]] = []  # Of the box, until somebody takes them.
         self._outer_callbacks = self._make_outer_callbacks()
         for name, callback in self._outer_callbacks.items():
             self._lammps.redirect(name, address_of(callback))
@@ -326,7 +328,15 @@ class Hooked:
                 ctypes.string_at(self.part.timestep, 8) if self.part.timestep else b""
             )
 
+        flipping = CFUNCTYPE(None, c_void_p, c_int, c_int, c_int)
+        flip_images = flipping(address_of(self._lammps.function(self._original[_IMAGE_FLIP])))
+
+        def flip(domain: int, m: int, n: int, p: int) -> None:
+            self.flips.append((m, n, p))
+            flip_images(domain, m, n, p)
+
         return {
+            _IMAGE_FLIP: flipping(flip),
             **{
                 name: self._refusing(name, failure)
                 for name, failure in outside.refused(self._lammps.imports()).items()

@@ -235,6 +235,11 @@ class Instance:
             slot.value = None
             del callback
 
+    def take_flips(self) -> list[tuple[int, int, int]]:
+        """The box's flips since the last call, as the arguments of `Domain::image_flip`."""
+        flips, self._hooked.flips = self._hooked.flips, []
+        return flips
+
     def expand(self, text: str, amid: running.Span | None = None) -> str:
         """Substitutes variables, as if the run `amid` were still going on."""
         if not any(sign in text for sign in "$'\""):  # LAMMPS also checks the quotes.

@@ -32,7 +32,6 @@ RUNS_MAX, COMMANDS_MAX = 100_000, 100_000
 """After so many runs, or so many commands since the last, it leaves the script's length open."""
 _TURNS_MAX = 20
 """Of a loop that only a result can end. It is then taken to end there."""
-_REBOXING = ("change_box", "read_data", "replicate")
 _MINIMISED_MAX = 2_000_000
 """Atoms times iterations, where the length of a later `run ... upto` depends on them."""
 _GROWTH = 4  # Of a written file, once its numbers are no longer those of a lattice at rest.
@@ -88,7 +87,7 @@ class Survey(Struct):
     exits_at_once: bool = False  # In its first set-up. It runs, for the sake of what that writes.
     earliest: int | None = None  # No dump can be of a timestep before it, whatever the results.
     reboxed: tuple[Line, int] | None = None
-    """The last line that gives atoms other periodic images after a run, and the steps before it."""
+    """The last line that is sure to rebox atoms after a run, and the steps before it."""
 
     @property
     def sampled_atoms(self) -> int:
@@ -300,23 +299,15 @@ class _Rehearsal(Interpreter):
             case ["run", *_]:
                 self._set_up(words)
             case _:
-                is_watched = self._has_moved and words[0] in _REBOXING
-                images = is_watched and self._images(words)
+                before = self.cursor.boxes.history.reboxings
                 super().execute(words)
-                if is_watched and self._images(words) != images:
+                is_sure = not (self._has_branched or self._may_have_branched)
+                if self._has_moved and is_sure and self.cursor.boxes.history.reboxings > before:
                     self._reboxed = self._line, self._survey.steps
                 self._has_moved &= words[0] != "clear"
                 self._note_outputs([unquoted(word) for word in words])
                 if words[0] == "read_restart":
                     self._note_restored_styles()
-
-    def _images(self, words: list[str]) -> list[object]:
-        """The periodic edges. If the command takes the atoms along, only which there are."""
-        if not self.lammps.extract_setting("box_exist"):
-            return []
-        edges, periodic = atoms.read_box(self.lammps).prism.vectors, self.lammps.extract_box()[5]
-        sizes = [True] * 3 if "remap" in words[2:] else edges.tolist()
-        return [each and size for each, size in zip(periodic, sizes, strict=True)]
 
     def _skip(self, run: Run) -> None:
         request, survey = self._request, self._survey

@@ -39,6 +39,11 @@ class Box(Struct, frozen=True):
     def boundary(self) -> str:
         return "".join("p" if each else "f" for each in self.periodic)
 
+    @property
+    def imaged(self) -> tuple[bool, ...]:
+        """The axes along which atoms have images. LAMMPS calls z periodic in two dimensions."""
+        return (*self.periodic[:2], self.periodic[2] and self.dimensions == 3)
+
     def spacing(self, count: int) -> float:
         """The mean distance between so many atoms."""
         volume = math.prod(self.lengths[: self.dimensions])

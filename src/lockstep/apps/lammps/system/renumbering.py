@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 import lockstep
-from lockstep.apps.analysis.materials.reference import GONE
+from lockstep.apps.analysis.materials.following import GONE
 from lockstep.apps.lammps.system import atoms
 
 COMMANDS = frozenset({"delete_atoms", "reset_atoms", "reset_atom_ids", "reset_ids", "clear"})

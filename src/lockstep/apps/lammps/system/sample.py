@@ -28,9 +28,8 @@ class Sample(Struct, frozen=True):
         units, dt = lammps.extract_global("units"), lammps.extract_global("dt")
         box, gap = atoms.read_box(lammps), None
         if is_analysed and units != "lj":
-            imaged = (*box.periodic[:2], box.periodic[2] and box.dimensions == 3)
             positions, ids = (atoms.read_all(lammps, name) for name in ("x", "id"))
-            gap = None if ranks.number() else find_gap(positions, ids, box.prism, imaged)
+            gap = None if ranks.number() else find_gap(positions, ids, box.prism, box.imaged)
         bonded = set[int]().union(*ranks.gather(atoms.read_bonded_types(lammps)))
         masses = atoms.read_masses(lammps)
         return ranks.broadcast(cls(box, masses, units, dt, gap, tuple(sorted(bonded))))

@@ -40,12 +40,13 @@ class Job(NamedTuple):
         piece: Piece = dict(zip(STATE, atoms, strict=True))
         if source.groups:
             piece[snapshot.GROUPS] = source.groups_of(system, partition)
+        unwrapped = atoms.positions + atoms.images * system.lengths
         if self.has_starts:
             if (starts := source.starts_of(atoms.ids)) is None:
-                starts = atoms.positions + atoms.images * system.lengths
+                starts = unwrapped
             piece[snapshot.STARTS] = np.column_stack([atoms.ids, starts])
         if self.has_reference:
-            piece[snapshot.FIRST_ATOMS] = np.column_stack([atoms.ids, atoms.positions])
+            piece[snapshot.FIRST_ATOMS] = np.column_stack([atoms.ids, unwrapped])
         return piece
 
     def is_first_of_installation(self) -> bool:

@@ -249,9 +249,8 @@ class Simulation:
             if self._job.has_reference and not step.number:
                 piece[FIRST_ATOMS] = np.load(self._rank.scratch / f"{FIRST_ATOMS} {partition}.npy")
                 end = observer.clock(0)[0] if observer else stage.timestep(0)
-                piece[FIRST_BOX] = first_box(
-                    system.prism, end - stage.timestep(0) + stage.timestep(-1)
-                )
+                began = end - stage.timestep(0) + stage.timestep(-1)
+                piece[FIRST_BOX] = first_box(system.prism, system.imaged, began, system.history)
             if observer:
                 piece |= observer.per_atom(step.number, system, stage, piece)
                 piece[FAILURE] = failure and tuple(failure)
