@@ -7,4 +7,5 @@
 - **Tried.** At first a lead of 0.5 in agreement was enough. An independent test then let half a crystal slip by half a side, which agrees to 0.64 with a shear by a whole side. Now the other box needs 0.95, so slip or flow beside such a shear leaves the nearest box too.
 - **Not used.** The reference's atoms mislead: a crystal that has slipped by a whole side matches the unsheared box. Trusting a tilt beyond half a side would mend only boxes that never flip.
 - **Cost.** One more `allreduce` of 8 kB in each step that measures strain or vacancies.
-- **Tests.** `test_a_small_shear_of_a_tall_box_is_no_flip` and the three after it in `tests/apps/analysis/materials/test_reference.py`.
+- **Replaced** by [asking LAMMPS](../following-the-reference.md). ecff92dc has this design last.
+- **Tests.** `test_a_small_shear_of_a_tall_box_is_no_flip` and the next in `tests/apps/analysis/materials/test_reference.py`.

@@ -50,12 +50,17 @@ def render(out: Path, file: Path, step: int | None, output: Path) -> None:
         step, values = draw()
     for name, value in values.items():
         if isinstance(value, bytes):
-            path = output / f"{name}-{step:06d}{_SUFFIXES[name.rpartition('.')[2]]}"
+            path = output / f"{name}-{step:06d}{_suffix(name, value)}"
             durable.replace_file(path, value)
             click.echo(f"Wrote {path}")
-        elif name.rpartition(".")[2] in ("structures", "shown", "colour_range", "not_rendered"):
+        elif name.rpartition(".")[2] != "step":
             click.echo(f"{name}: {json.dumps(value)}")
     doubts.require_none_in(source, step)
+
+
+def _suffix(name: str, data: bytes) -> str:
+    """A file of the user's own function has only its contents to tell its kind."""
+    return _SUFFIXES.get(name.rpartition(".")[2], ".png" if data.startswith(b"\x89PNG") else ".bin")
 
 
 def _open(

@@ -58,6 +58,21 @@ def test_dislocations_are_written_beside_their_frame(folder, tmp_path):
     assert made == {"dislocation_lines-000002.json", "frame-000002.png"}
 
 
+def test_it_prints_what_it_measures_and_names_what_it_cannot(folder, tmp_path):
+    (folder / "sums.py").write_text(
+        "def count(ids): return {'counted': len(ids), 'raw': b'1'}\n"
+        "def gone(displacement): return displacement.max()"
+    )
+    table = (
+        '[analysis]\ngrains = true\nvacancies = true\nmeasure = ["sums.py:gone", "sums.py:count"]'
+    )
+    lines = render(folder, table, "-o", tmp_path).output.splitlines()
+    said = dict(line.split(": ", 1) for line in lines if ": " in line)
+    assert said["counted"] == "864" and (tmp_path / "raw-000002.bin").read_bytes() == b"1"
+    assert {"grains", "gone_not_measured", "vacancies_not_measured"} <= said.keys()
+    assert "vacancies" not in said
+
+
 def test_a_kept_step_gives_the_files_of_the_run_even_where_none_were_due(folder, tmp_path):
     table = VIEWS.replace("dump_every = 1", "dump_every = 5, frame_every = 2")
     assert render(folder, table, "--step", 1, "-o", tmp_path).exit_code == 0

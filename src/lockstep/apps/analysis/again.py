@@ -1,17 +1,27 @@
-"""Makes the frames and dumps of a kept snapshot, in this process, without simulating."""
+"""Makes the views and measurements of a kept snapshot, in this process, without simulating."""
 
+import re
 from collections.abc import Callable, Container, Mapping
 from typing import Any
 
 import msgspec
 
 import lockstep
-from lockstep.apps.analysis.analysis import Analysis
+from lockstep.apps.analysis.analysis import Analysis, listed
 from lockstep.apps.analysis.custom import Workshop
 from lockstep.apps.analysis.quantities import MEASURED_BY
 from lockstep.apps.analysis.settings import AnalysisSettings
 from lockstep.apps.analysis.view import Moment
 from lockstep.apps.atoms.snapshot import FORCES, NET_FORCES, VIRIALS, System
+
+_NO_START = "one snapshot does not say where its atoms began"
+_OF_THE_REFERENCE = re.compile(
+    r"reference_timestep|vacancies|interstitials|(mean_shear|mean_volumetric|atoms_without)_strain"
+)
+_LEFT_OUT = {
+    **dict.fromkeys(("strain", "vacancies"), _NO_START),
+    **dict.fromkeys(("surface", "partial_rdf"), "no view shows it"),
+}
 
 
 class _RunFile(msgspec.Struct):
@@ -34,8 +44,11 @@ def render_again(
 ) -> dict[str, Any]:
     """What the step would publish of its views, each of which is made whether it is due or not.
 
-    `first` is the system as the run began.
+    It measures too, and has a `NAME_not_measured` for what it cannot. `first` is the system as the
+    run began.
     """
+    left_out = {key: why for key, why in _LEFT_OUT.items() if getattr(settings, key)}
+    functions = {key: listed(getattr(settings, key)) for key in ("measure", "total")}
     settings = msgspec.structs.replace(
         settings,
         views={name: table | _due(table) for name, table in settings.views.items()},
@@ -50,17 +63,23 @@ def render_again(
         measure=[],
         total=[],
     )
-    analysis = Analysis(first, settings, arrays=arrays, shells=shells, workshop=workshop)
-    for name in ("displacement", *MEASURED_BY["strain"], *MEASURED_BY["vacancies"]):
-        if name in analysis.needs and name not in arrays:
-            raise lockstep.ProgramError(
-                f"one snapshot does not say where its atoms began, so it has no {name}"
-            )
-    for block, what in ((VIRIALS, "stresses"), (FORCES, "forces")):
-        if block in analysis.needs and block not in piece(0):
-            raise lockstep.ProgramError(
-                f"this snapshot has no {what}: it has them only if its run's [analysis] used them"
-            )
+    own, saved = workshop or Workshop(arrays), {*piece(0)}
+
+    def checked(chosen: AnalysisSettings) -> Analysis:
+        analysis = Analysis(first, chosen, arrays=arrays, shells=shells, workshop=own)
+        if any(now.system.tilts):
+            analysis.check_for_tilts()
+        _require_saved(analysis.needs, arrays, saved)
+        return analysis
+
+    analysis = checked(settings)
+    for key, name in ((key, name) for key, names in functions.items() for name in names):
+        more = msgspec.structs.replace(settings, **{key: [*getattr(settings, key), name]})
+        before = [*own.functions]
+        try:
+            analysis, settings = checked(more), more
+        except lockstep.ProgramError as error:
+            left_out[name.rpartition(":")[2]], own.functions[:] = str(error), before
 
     def restore(step: lockstep.SimulationStep) -> None:
         lockstep.show_progress("Reading the snapshot", step.partition / step.partitions)
@@ -77,7 +96,20 @@ def render_again(
             simulate=restore, analyse=analyse, partitions=grid.size, steps=1, neighbours=grid
         )
     )
-    return values
+    if analysis.has_reference:  # It has compared the snapshot with itself.
+        values = {key: each for key, each in values.items() if not _OF_THE_REFERENCE.fullmatch(key)}
+    return values | {f"{name}_not_measured": why for name, why in left_out.items()}
+
+
+def _require_saved(needs: set[str], arrays: Container[str], piece: Container[str]) -> None:
+    for name in ("displacement", *MEASURED_BY["strain"], *MEASURED_BY["vacancies"]):
+        if name in needs and name not in arrays:
+            raise lockstep.ProgramError(f"{_NO_START}, so it has no {name}")
+    for block, what in ((VIRIALS, "stresses"), (FORCES, "forces")):
+        if block in needs and block not in piece:
+            raise lockstep.ProgramError(
+                f"this snapshot has no {what}: it has them only if its run's [analysis] used them"
+            )
 
 
 def _due(table: Mapping[str, Any]) -> dict[str, Any]:

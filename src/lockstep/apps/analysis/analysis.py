@@ -100,8 +100,8 @@ class Analysis:
         self._workshop = own = workshop or Workshop(arrays)
         own.measured = measured
         self._replicas, self._shells, self._saved = replicas, shells, saved
-        self._measures = [UserFunction("measure", each, own) for each in _list(settings.measure)]
-        self._totals = [UserFunction("total", each, own) for each in _list(settings.total)]
+        self._measures = [UserFunction("measure", each, own) for each in listed(settings.measure)]
+        self._totals = [UserFunction("total", each, own) for each in listed(settings.total)]
         self._views = []
         for name, chosen in views.items():
             try:
@@ -362,5 +362,5 @@ def masses_of(types: Array, masses: tuple[float, ...]) -> Array:
     return np.take(masses, types - 1)
 
 
-def _list(names: str | list[str]) -> list[str]:
+def listed(names: str | list[str]) -> list[str]:
     return [names] if isinstance(names, str) else names

@@ -1,4 +1,4 @@
-"""Strain and vacancies through flips, far slip and changes of the box, for scripts and their dumps."""
+"""Strain and vacancies through flips, slip and changes of the box, for scripts and their dumps."""
 
 import numpy as np
 import pytest
@@ -131,7 +131,8 @@ def test_a_dump_that_leaves_a_flip_open_has_no_numbers_from_there_on(columns, tm
 @pytest.mark.parametrize("planes", [2, 3, 4])
 @pytest.mark.parametrize("shape", ["block", "prism"])
 def test_slip_in_a_box_at_rest_is_never_taken_for_a_shear(shape, planes, tmp_path):
-    slip = f"variable x atom floor(y/ly*{planes})*lx/{planes}; displace_atoms all move v_x 0 0 units box"
+    slip = f"variable x atom floor(y/ly*{planes})*lx/{planes}"
+    slip += "; displace_atoms all move v_x 0 0 units box"
     results = of_script(
         tmp_path, f"{solid('12 24 2', shape)}; {dumped(WRAPPED)}; run 5; {slip}; run 5"
     )

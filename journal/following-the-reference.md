@@ -1,0 +1,53 @@
+# Following the reference through flips, slip and changes of the box
+
+## The problem
+
+Strain and vacancies need three facts that a snapshot lacks, and 0.9.1 guessed each. Model testers broke all three guesses.
+
+| Fact | The guess | What it gave |
+|---|---|---|
+| Has the box flipped? | The least change of the tilt, unless 128 atoms clearly said otherwise | 152 vacancies for 184, in a tall box with `flip no` |
+| Which image is a neighbour's? | The nearest to where the box would carry it | A mean strain below the true 0.424, once neighbours had slid half a side |
+| Did the atoms go with the box? | Yes, if the rehearsed line had the word `remap` | 212 vacancies in a perfect crystal |
+
+## Flips
+
+| Option | Outcome |
+|---|---|
+| Read the box after each timestep | Needs a hook in every timestep, and still takes a jump of half a side for a flip. Not built. |
+| Infer them from the image flags | Only atoms that have crossed a face show them. Not built. |
+| Hook `Domain::image_flip` | `fix deform`, `fix nh` and its relatives, and `fix press/langevin` all call it with the three integers. It costs one Python call for each flip. **Chosen.** |
+
+The product of the flips lies in the script's cursor, so it is saved, thrown away after a look ahead, and restored, with no code of its own.
+`History` has only running totals, and the reference keeps its own copy. So steps without atoms, a later `reference` and a corrected script need no care.
+`fix nvt/uef` chooses other edges without that call, and so ends the numbers. `md` has no tilts, and remaps all atoms, so its history is empty.
+
+## Images
+
+An atom's unwrapped move, less what the box has carried it, is the same for all its images. The partition that holds the atom's site computes it, and the tiles add it to each ghost. The kernel no longer folds anything.
+The mean is now 0.42391, as OVITO has it for unwrapped atoms. OVITO's default gives 0.788.
+
+Without flags, the first idea was to fold pairs as before, and to give up once one is a quarter of a side astray. That fails ordinary dumps with much slip, and needs a global latch.
+Following each atom from frame to frame costs 12 carried bytes, and gives the true strain for any slip in small steps. An atom that is lost stays NaN, which spreads to exactly its neighbours.
+
+## Remaps
+
+A command is judged exactly: all atoms' places in the box before it, against those after it. The rehearsal and the run share that code. The rehearsal refuses only if no result decides whether the line is reached.
+
+Within a run the dynamics blur that. `remap v` is the usual way to shear a glass, so it must keep its strain. A fix's words therefore only decide how strictly the atoms are asked, and the atoms decide.
+
+| Option for asking them | Outcome |
+|---|---|
+| Compare the local deformation with the box's | Any plastic flow fails it. Not built. |
+| Let sites stay where the atoms were left | Gives numbers beside new vacuum, but a cut throws half a layer across the box, and each site would need its own box. Not built. |
+| Fit their moves by shares of the box's change | Finds a gap at the box's face, and passes slip and cracks within the box. **Chosen.** |
+
+That fit also runs where all atoms were remapped, since a stretched slab springs back and then misses its sites. It uses 512 atoms, and can only withhold a number.
+A crack within a tenth of the box from its face looks like added vacuum in a dump, and costs it the means.
+
+## Dumps
+
+A wrong guess of ours: that atoms which have kept their places settle a flip. Without flags, a slip by one side on one plane looks exactly like a shear by one side, and a tall box stores that much strain before it yields.
+So the box and the atoms must agree, or the dump has no numbers from that frame on. Flags tell the two apart, unless the plane is the box's face.
+
+OVITO's Wigner-Seitz analysis counted 504 vacancies in a perfect crystal whose atoms were given unwrapped, several boxes away. The tests wrap them first.
