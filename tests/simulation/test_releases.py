@@ -136,3 +136,27 @@ def test_a_node_whose_installation_was_replaced_under_it_computes_nothing(monkey
     monkeypatch.setattr(workers.Pool, "_on_loaded", on_loaded)
     story = Story(steps=6).reach(5)
     assert not story.host("node-3").reported
+
+
+@pytest.mark.parametrize("kind", ["tasks", "gang"])
+@pytest.mark.parametrize("together", [True, False])
+def test_a_run_waits_for_the_restart_after_an_installation(monkeypatch, kind, together):
+    def on_loaded(pool):
+        if not pool._stopped:
+            pool._agent.tell(events.ProgramLoaded(RUN, 0, OTHER_PHYSICS))
+            pool._agent.wake()
+
+    monkeypatch.setattr(controller, "VERSION", OLD)
+    monkeypatch.setattr(workers.Pool, "_on_loaded", on_loaded)
+    story = Story(nodes=4, steps=6) if kind == "tasks" else GangStory(ranks=4, nodes=4, steps=6)
+    story.wait(60)
+    assert story.record.phase.active and story.record.published < 0
+    assert "restart its host" in status_of(story).reason
+    generation = story.record.generation
+    story.wait(60)
+    assert story.record.generation == generation  # Or it would fail for recovering too often.
+    monkeypatch.setattr(controller, "VERSION", OTHER_PHYSICS)
+    for host in story.hosts:
+        story.begin(faults.kill_node, 2, host)
+        story.wait(0 if together else 5)
+    assert story.reach(5).record.engine == "new"

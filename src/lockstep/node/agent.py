@@ -37,7 +37,7 @@ from lockstep.protocol import control, vault
 from lockstep.protocol.confinement import NO_LANDLOCK
 from lockstep.protocol.gang import KNOCK
 from lockstep.protocol.record import Member
-from lockstep.protocol.releases import work_together
+from lockstep.protocol.releases import ONE_OFF_VARIABLE, work_together
 from lockstep.release import release
 
 _PRESENT_EVERY_S = 1.0
@@ -131,8 +131,14 @@ class Agent:
         )
         offset_s = time.time() - time.monotonic()
         parts = (self._rows, self._boards.memory_bytes, self._release, config.virtual, offset_s)
+        is_one_off = bool(os.environ.get(ONE_OFF_VARIABLE) or os.environ.get("SLURM_JOB_ID"))
         hardware = Hardware(
-            *parts, self._boards.make, cpus.processor_type(), config.rack, config.checkpoints
+            *parts,
+            self._boards.make,
+            cpus.processor_type(),
+            config.rack,
+            config.checkpoints,
+            is_one_off,
         )
         return Node(me, hardware, opened)
 

@@ -3,6 +3,11 @@
 import functools
 import re
 
+ONE_OFF_VARIABLE = "LOCKSTEP_ONE_OFF"
+"""Set for the nodes of a cluster that ends with its command, and which nobody will restart."""
+AWAITS_RESTART = "the node's release"
+"""The `Fatal.retry` of a node whose installation was replaced under it."""
+
 _NAME = re.compile(r"(?P<series>\d+\.\d+)\..*\+\w+\.(?P<messages>\w+)\.(?P<engine>\w+)")
 
 

@@ -23,6 +23,7 @@ from lockstep.node.cpus import block_memory_bytes, free_cpus, usable_cpus
 from lockstep.output.folder import LocalShape
 from lockstep.protocol.confinement import NO_LANDLOCK, Allowance
 from lockstep.protocol.gang import WORKING_PREFIX, WRITTEN_VARIABLE
+from lockstep.protocol.releases import ONE_OFF_VARIABLE
 
 LOOPBACK = "127.0.0.1"
 NODES_MAX = 4096
@@ -58,6 +59,7 @@ class LocalCluster:
         last_cores: int | None = None,
         confine: bool = False,
         written: Path | None = None,
+        is_one_off: bool = False,
     ) -> None:
         if confine and not landlock.is_available():
             raise LockstepError(NO_LANDLOCK)
@@ -86,6 +88,7 @@ class LocalCluster:
         self._ledger = ledger
         self._ports = ports
         self._variables = {WRITTEN_VARIABLE: str(written.absolute()) if written else ""}
+        self._variables[ONE_OFF_VARIABLE] = "1" if is_one_off else ""
         self._held = contextlib.ExitStack()
 
     def __enter__(self) -> "LocalCluster":

@@ -116,6 +116,7 @@ def run_local(
                 ledger=options.ledger,
                 last_cores=shape.last_cores,
                 written=out / "written",
+                is_one_off=True,
             ) as cluster,
         ):
             own = cluster.credential.path.read_bytes()  # So that a dashboard can find it.

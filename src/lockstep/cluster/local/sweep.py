@@ -291,7 +291,7 @@ def _leader(out: Path, cluster: Place | None, members: int, virtual: bool) -> It
     usable = len(usable_cpus())
     nodes = max(usable // max(usable // members, 1), 2)
     cores, state = max(usable // nodes, 1), out / folder.CLUSTER
-    with LocalCluster(state, nodes, cores, virtual or usable < 2) as local:
+    with LocalCluster(state, nodes, cores, virtual or usable < 2, is_one_off=True) as local:
         access.write(state / ACCESS_FILE, local.controllers, local.credential.path.read_bytes())
         # The members' folders note this file, by which `lockstep steer` finds the cluster.
         leader = Leader(access.find(state / ACCESS_FILE), single.START_S, local.check)

@@ -18,3 +18,4 @@ class Hardware:
     processor: str = ""  # Its type, for people.
     rack: str = ""
     checkpoints: SharedFolder | None = None
+    is_one_off: bool = False  # Its cluster ends with a command or a Slurm job.

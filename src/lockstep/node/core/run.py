@@ -64,7 +64,7 @@ from lockstep.protocol.graph import START, Side
 from lockstep.protocol.knots import Waits
 from lockstep.protocol.peer import PeerMessage, Returned
 from lockstep.protocol.record import Copy, Key, Member, Phase, RunRecord
-from lockstep.protocol.releases import engine_of
+from lockstep.protocol.releases import AWAITS_RESTART, engine_of
 from lockstep.protocol.work import CRASHES_MAX, KILLS_MAX, Dismiss, Fenced, Straggling, Unanswered
 
 TRIES_MAX = 4
@@ -366,9 +366,13 @@ class Run:
         if self.program != "loading":  # The shell has yet to stop it.
             return
         if release and engine_of(release) != engine_of(self._hardware.version):
-            error = f"Lockstep {release} was installed after the node had started: restart its host"
+            error = f"Lockstep {release} was installed after the node had started"
+            if self._hardware.is_one_off:
+                error, retry = f"{error}: repeat the command", "the release"
+            else:
+                error, retry = f"{error}: restart its host", AWAITS_RESTART
             self._stop_program()
-            self.on_program_failed(error, "cannot run", "the release")
+            self.on_program_failed(error, "cannot run", retry)
         elif ranks_max and not self.record.spec.is_gang:
             self._recast = ranks_max
             self._manage_program()

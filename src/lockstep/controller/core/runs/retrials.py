@@ -6,7 +6,8 @@ from lockstep.controller.core.membership.health import Symptom
 from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.runs.hung_ranks import HungRanks
 from lockstep.protocol.control import Fatal, Mishap, Straggler
-from lockstep.protocol.record import RunRecord
+from lockstep.protocol.record import Member, RunRecord
+from lockstep.protocol.releases import AWAITS_RESTART
 from lockstep.words import few
 
 _FAILURES_MAX = 3  # In one step. A program may kill its workers in every partition.
@@ -26,6 +27,7 @@ class Retrials:
         self._hung = HungRanks()
         self._untried: Fatal | None = None  # It came while no other machine was up.
         self._killed: tuple[Fatal, float] | None = None  # With the time for the next attempt.
+        self._outdated: tuple[Fatal, set[Member]] | None = None  # With the nodes that were up.
         self._oom_kills: dict[str, int] = {}  # By node: at the first such kill in this step.
 
     def awaited(self) -> str:
@@ -33,6 +35,9 @@ class Retrials:
         if self._killed and self._membership.ticked_at < self._killed[1]:
             failure = self._killed[0].error
             return f"waiting to try again, since {' '.join(failure.splitlines()[:2]):.300}"
+        if self._outdated and self._members() <= self._outdated[1]:
+            return f"waiting, since {self._outdated[0].error}"
+        self._outdated = None
         if self._untried is None or not self._is_alone():
             self._untried = None
             return ""
@@ -64,6 +69,11 @@ class Retrials:
         in_step = {at: each for at, each in self._failures.items() if each.step == step}
         tried = {at[1] for at, each in in_step.items() if each.retry == failure.retry} | {machine}
         counts = len(tried) > 1 or len(in_step) >= _FAILURES_MAX or others <= {machine}
+        if counts and failure.retry == AWAITS_RESTART:  # An upgrade is under way.
+            self._acquit(record)
+            self._failures.clear()
+            self._outdated = failure, self._members()
+            return None
         if counts and not self._gang_has_tries(failure.generation):
             self._acquit(record)
             also = f"\nIt also failed on machine {few(sorted(tried - {machine}))}."
@@ -108,7 +118,7 @@ class Retrials:
             self._failures.clear()
             self._deaths.clear()
         if not record.phase.active:
-            self._untried = None
+            self._untried = self._outdated = None
         if self._killed and not (record.phase.active and self._killed[0].step > record.published):
             self._killed, self._oom_kills = None, {}
         for name in [name for name, step in self._barred.items() if step <= record.published]:
@@ -123,6 +133,9 @@ class Retrials:
         """A kill is no fault of the program, unless the kernel's lack of memory explains it."""
         count = self._membership.nodes[node].report.oom_kills
         return failure.is_kill and self._oom_kills.setdefault(node, count) == count
+
+    def _members(self) -> set[Member]:
+        return {node.member for node in self._membership.up.values()}
 
     def _is_alone(self) -> bool:
         return machines(node.member for node in self._membership.up.values()) < 2
