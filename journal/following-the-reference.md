@@ -43,6 +43,7 @@ Within a run the dynamics blur that. `remap v` is the usual way to shear a glass
 | Fit their moves by shares of the box's change | Finds a gap at the box's face, and passes slip and cracks within the box. **Chosen.** |
 
 That fit also runs where all atoms were remapped, since a stretched slab springs back and then misses its sites. It uses 512 atoms, and can only withhold a number.
+It failed in real copper under `remap none`, where the break took over a tenth of the atoms across the face: a dump again had 282 vacancies. So vacancies also end where the atoms span the width that they had, wherever the gap lies.
 A crack within a tenth of the box from its face looks like added vacuum in a dump, and costs it the means.
 
 ## Dumps

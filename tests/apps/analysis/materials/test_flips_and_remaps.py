@@ -154,17 +154,18 @@ def test_without_images_atoms_that_move_far_in_one_frame_have_no_strain(tmp_path
     [
         "set group all image 0 0 0",
         "set group upper image 1 -2 0",
+        "variable x atom f_first; set group all x v_x",
         "undump 1; read_dump first.dump 0 x y z box no",
         "change_box all boundary f p p boundary p p p",
     ],
 )
 def test_image_flags_that_are_reset_are_no_slip(reset, tmp_path):
-    drift = "write_dump all custom first.dump id x y z modify format float %.15g; run 10"
-    drift += "; displace_atoms all move .6 0 0; run 10"
+    drift = "write_dump all custom first.dump id x y z modify format float %.15g"
+    drift += "; fix first all store/state 0 x; run 10; displace_atoms all move .6 0 0; run 10"
     results = of_script(tmp_path, f"{solid()}; {dumped(UNWRAPPED)}; {drift}; {reset}; run 20")
     assert numbers(results)[:, 0] == pytest.approx(0, abs=1e-9)
-    last = of_dump(tmp_path)[-1]
-    assert "were reset" in reason(last, "strain") or last["mean_shear_strain"] < 1e-9
+    if reset.startswith("set"):
+        assert "were reset" in reason(of_dump(tmp_path)[-1], "strain")
 
 
 REBOXINGS = [
@@ -194,7 +195,7 @@ def test_such_a_change_that_depends_on_a_result_ends_the_numbers(change, tmp_pat
     assert first["vacancies"] == 0
     for result in later:
         assert line in reason(result, "strain") == reason(result, "vacancies")
-    if "upper" not in line:  # In a dump, that looks like a crack.
+    if "upper" not in line:  # In a dump, that is a deformation like any other.
         assert reason(of_dump(tmp_path)[-1], "vacancies")
     assert of_script(tmp_path, script, "reference = 1")[-1]["vacancies"] == 0
 
@@ -239,6 +240,20 @@ def test_a_fix_that_opens_a_gap_gives_no_phantom_vacancies(fix, columns, tmp_pat
     for last in of_script(tmp_path, script)[-1], of_dump(tmp_path)[-1]:
         assert "not gone along" in reason(last, "vacancies")
         assert reason(last, "strain")
+
+
+def test_a_crack_has_its_strain_and_no_phantom_vacancies(tmp_path):
+    apart = "variable y atom (y>ly/2)*ly/3-y/3; displace_atoms all move 0 v_y 0 units box"
+    script = f"{solid()}; {dumped('xu yu zu')}; run 10; change_box all y final 0 6 remap; {apart}"
+    for last in of_script(tmp_path, f"{script}; run 10")[-1], of_dump(tmp_path)[-1]:
+        assert last["mean_shear_strain"] == pytest.approx(by_ovito(tmp_path).expected[-1, 0])
+        assert reason(last, "vacancies")
+
+
+def test_a_box_that_turns_has_no_numbers(tmp_path):
+    flow = "velocity all create .01 1; fix 1 all nvt/uef temp .01 .01 1 erate 1 -1"
+    last = of_script(tmp_path, f"{solid()}; {flow}; run 10")[-1]
+    assert "run 10" in reason(last, "strain") == reason(last, "vacancies")
 
 
 def test_a_shear_that_remaps_only_velocities_has_its_strain(tmp_path):

@@ -80,9 +80,11 @@ def take_bearing(
     is_remapped = bool(history and was and not is_loose)
     # Even atoms that were taken along spring back, where there is vacuum beside them.
     are_left = moves.are_left_behind(box, tolerance, by_tilts=not is_remapped)
-    if are_left.any() or (is_loose and moves.are_astray(box, tolerance).any()):
+    has_gap = moves.keep_their_width(box, tolerance)
+    if (are_left | has_gap).any() or (is_loose and moves.are_astray(box, tolerance).any()):
         bearing = bearing._replace(no_vacancies=LEFT)
     if not is_remapped:
+        are_left |= has_gap & is_loose  # In a dump that may be a crack, whose strain is true.
         gaps = np.abs(np.subtract(box.lengths, then.lengths)) * are_left
         bearing = bearing._replace(gaps=tuple(gaps.tolist()))
     return bearing, np.array(box, float), flips

@@ -94,6 +94,22 @@ class Moves(NamedTuple):
             is_astray[axis] = 2 * self._size(rest) < self._size(astray[:, axis])
         return is_astray
 
+    def keep_their_width(self, box: Prism, tolerance: float) -> Array:
+        """For each axis: whether they are astray, and span what they did before the box changed.
+
+        So there is a gap, wherever in the box it lies.
+        """
+        is_astray = self.are_astray(box, tolerance)
+        for axis in np.flatnonzero(is_astray):
+            old, new = self.box.lengths[axis], box.lengths[axis]
+            was, now = (
+                _width(b.shares(e)[:, axis]) for b, e in ((self.box, self.was), (box, self.now))
+            )
+            stretch = abs(was * (new - old))
+            is_kept = 3 * abs(now * new - was * old) < stretch
+            is_astray[axis] = self.periodic[axis] and stretch > tolerance and is_kept
+        return is_astray
+
     @property
     def _inside(self) -> Array:
         return self.box.wrap(self.was, self.periodic)[0]
@@ -107,6 +123,13 @@ class Moves(NamedTuple):
     @staticmethod
     def _size(moves: Array) -> Array:
         return np.asarray(np.quantile(np.abs(moves), _BULK, axis=0) if len(moves) else 0)
+
+
+def _width(shares: Array) -> float:
+    """The shortest part of a periodic side that holds the bulk."""
+    shares = np.sort(shares % 1)
+    ends = np.append(shares, shares + 1)[int(_BULK * len(shares)) :][: len(shares)]
+    return float((ends - shares).min())
 
 
 def _unexplained(values: Array, parts: Array) -> Array:

@@ -61,6 +61,8 @@ class BoxWatch(Struct):
                 self._note(line, is_loose=True, reimages=True)
                 if command == "clear":
                     self.loose_fixes, self.turning_fixes, self.has_run = set(), set(), False
+            case ["set", _, _, *keywords] if {*"xyz"} & {*keywords}:  # The flags stay as they were.
+                self._note(line, reimages=True)
             case ["unfix", name]:
                 self.loose_fixes.discard(name)
                 self.turning_fixes.discard(name)
