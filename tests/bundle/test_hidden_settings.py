@@ -146,6 +146,8 @@ def test_what_such_an_import_has_read_is_compared(study, tmp_path):
         "    def analyse(step): step.publish('x', task())\n"
         "    return lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1)\n"
         "unzip(pack(make()))",
+        "import dataclasses as d\nprogram = d.replace(build(), warm_up=lambda: other.echo(1))\n"
+        "[*lockstep.run_inline(program)], unzip(pack(program))",
         "__per_process__ = ['other']\nother.echo(2)\nunzip(pack(build()))",
     ],
 )
@@ -159,6 +161,11 @@ def test_a_script_that_leaves_the_library_to_its_program_is_not_run(study, scrip
         "for x in 2, 3:\n    unzip(pack(build))\n    other.echo(x)",
         "def one(x):\n    x or unzip(pack(build))\n    other.echo(2)\none(1), one(0)",
         "def one(x):\n    x or unzip(pack(build))\n    other.echo(2)\n[*map(one, [1, 0])]",
+        "def one(x):\n    x or unzip(pack(build))\n    x and (other.echo(2), one(0))\none(1)",
+        "import dataclasses as d\nanother = d.replace(build(), warm_up=lambda: other.echo(2))\n"
+        "[*lockstep.run_inline(another)], unzip(pack(build()))",
+        "import unittest\nclass Case(unittest.TestCase):\n    def setUp(self): other.echo(2)\n"
+        "    def test(self): unzip(pack(build))\nunittest.main()",
         "def set_up(): other.echo(2)\nset_up()\ndef set_up(): pass\nunzip(pack(build))",
         "class Setup:\n    def __init__(self): other.echo(2)\nSetup(), unzip(pack(build))",
         "now = lambda f: f()\n@now\ndef set_up(): other.echo(2)\nunzip(pack(build))",

@@ -67,7 +67,8 @@ class Footprint:
     def limit(self, frames: Iterable[FrameType]) -> None:
         """Leaves out what these frames, of which each has called the next, have yet to run."""
         for frame in frames:
-            self._ends[frame.f_code] = end = _furthest(frame)
+            is_recursive = frame.f_code in self._ends
+            self._ends[frame.f_code] = end = sys.maxsize if is_recursive else _furthest(frame)
             self._spaces[frame.f_code] = frame.f_globals
             if end > frame.f_lasti:  # In a loop, the next one may have run to its end before.
                 return
@@ -80,8 +81,17 @@ class Footprint:
         self._follow()
 
     def add_values(self, values: Iterable[Any], where: str) -> None:
-        self._left += ((each, {}, where) for each in values if not self._is_handed(each))
+        """Any of them may have been called."""
+        self._left += ((each, {}, where) for each in values)
         self._follow()
+
+    def has_run(self, code: CodeType) -> bool:
+        return code in self._scanned
+
+    def is_handed(self, value: Any) -> bool:
+        if type(value) is FunctionType:
+            value = value.__code__
+        return type(value) in _HANDED or (type(value) is CodeType and value in self.scope.entries)
 
     def _scan(self, code: CodeType, space: Space, counts: Callable[[int], bool]) -> None:
         steps = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
@@ -104,7 +114,7 @@ class Footprint:
                 if type(inner) is CodeType and is_called and self._is_only_call(inner, (code, at)):
                     self._run(inner, self._spaces[inner], is_only_call=True)
                 elif is_called or not (
-                    self._is_handed(each)
+                    self.is_handed(each)
                     or (type(inner) is CodeType and _call_around(step, calls) in handing)
                 ):
                     self._left.append((each, space, f"{Path(code.co_filename).name}, line {line}"))
@@ -188,7 +198,7 @@ class Footprint:
         if id(inner) in self.scope.own and inner is not space and name in inner:
             if type(value) in (*PLAIN, list, tuple, dict, set):
                 self.variables.add((self.scope.own[id(inner)], name))
-        elif library_of(home) and not (type(value) in PLAIN or self._is_handed(value)):
+        elif library_of(home) and not (type(value) in PLAIN or self.is_handed(value)):
             return [value if issubclass(type(value), ModuleType) else holder]
         return [value]
 
@@ -201,11 +211,6 @@ class Footprint:
 
     def _is_own_module(self, value: Any) -> bool:
         return issubclass(type(value), ModuleType) and id(vars(value)) in self.scope.own
-
-    def _is_handed(self, value: Any) -> bool:
-        if type(value) is FunctionType:
-            value = value.__code__
-        return type(value) in _HANDED or (type(value) is CodeType and value in self.scope.entries)
 
     def _follow(self) -> None:
         while self._left:

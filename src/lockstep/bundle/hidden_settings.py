@@ -20,7 +20,7 @@ from types import CodeType, FrameType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 from lockstep.bundle import libraries, variables
-from lockstep.bundle.footprint import EVERY, Footprint, Scope
+from lockstep.bundle.footprint import EVERY, Footprint, Scope, Space
 from lockstep.bundle.imports import (
     Imports,
     code_on_a_node,
@@ -29,7 +29,7 @@ from lockstep.bundle.imports import (
     own_modules,
     with_inner,
 )
-from lockstep.bundle.reach import PER_PROCESS, UNREADABLE, Reach, State
+from lockstep.bundle.reach import PER_PROCESS, UNREADABLE, Reach, State, warmed_up
 from lockstep.errors import ProgramError
 from lockstep.model.gang import Gang
 from lockstep.model.program import Program
@@ -92,6 +92,7 @@ class _Review:
             return self._of_script(frames)
         else:
             self._add_called_by_others(unrun, frames)
+        self._add_others(unrun, warmed_up.values(), "another program's warm_up")
         self._refuse(unrun, f"Move that {_ELSEWHERE}")
         self._repeat(unrun)
         return self._needs
@@ -102,6 +103,9 @@ class _Review:
         is_main = _main_lines(self._main["__file__"]) if name else lambda line: True
         main.limit(frames)
         main.add_code(code, self._main, is_main)
+        if not all(main.has_run(each.f_code) for each in frames[1:]):  # As after `unittest.main()`.
+            self._add_functions(main, self._main, frames[1:])
+        self._add_others(main, warmed_up.values(), "another program's warm_up")
         advice = f"Move that above {_GUARD}, or into a factory"
         if not name:
             advice = (
@@ -137,9 +141,19 @@ class _Review:
                 unrun.imports.append(name)
             elif code := _code_of(module):
                 unrun.add_code(code, space)
-            defined = (v for v in [*space.values()] if libraries.home_of(v) == space["__name__"])
-            others = [v for v in defined if self._scope.of_program.isdisjoint(_codes_of([v]))]
-            unrun.add_values(others, name)
+            self._add_functions(unrun, space, [f for f in frames if f.f_globals is space])
+
+    def _add_functions(self, unrun: Footprint, space: Space, frames: list[FrameType]) -> None:
+        """All that a module defines, and those of its functions that are under way."""
+        for frame in (each for each in frames if each.f_code.co_name != "<module>"):
+            unrun.add_code(frame.f_code, frame.f_globals)
+        defined = (v for v in [*space.values()] if libraries.home_of(v) == space["__name__"])
+        self._add_others(unrun, (v for v in defined if not unrun.is_handed(v)), space["__name__"])
+
+    def _add_others(self, unrun: Footprint, values: Iterable[Any], where: str) -> None:
+        """Those that are no part of the program."""
+        of_program = self._scope.of_program
+        unrun.add_values([v for v in values if of_program.isdisjoint(_codes_of([v]))], where)
 
     def _clash(self, code: Footprint) -> tuple[str, set[str]] | None:
         """Says how the code may have changed a library of the program, and names the libraries."""

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from lockstep.bundle import loading, variables
-from lockstep.bundle.reach import Leftover, Reach, State, code_of, left_inline
+from lockstep.bundle.reach import Leftover, Reach, State, code_of, left_inline, warmed_up
 from lockstep.model.program import Program
 
 _FREE_S = 2.0
@@ -29,6 +29,8 @@ class Watch:
     @contextmanager
     def __call__(self, warms_up: bool = False) -> Iterator[None]:
         is_watched, environment = self._spare_s > 0, dict(os.environ)
+        if warms_up:
+            warmed_up[code_of(self._program.warm_up)] = self._program.warm_up
         before, began = self._look() if is_watched else {}, time.thread_time()
         try:
             yield

@@ -61,6 +61,8 @@ class Leftover(NamedTuple):
 
 
 left_inline: dict[Variable, Leftover] = {}
+warmed_up: dict[bytes, object] = {}
+"""Each `warm_up` that an inline run has called in this process, by its `code_of`."""
 
 
 def code_of(function: Any) -> bytes:
