@@ -28,10 +28,18 @@ def slurm(etcd_program):
 def lost_to_slurm(slurm, job):
     script = "from lockstep.cluster.hosts import remote; "
     script += "print([*remote.lost_to_slurm({'n1', 'n3'})])"
-    return slurm("env", f"SLURM_JOB_ID={job}", sys.executable, "-c", script)
+    return slurm("env", f"SLURM_JOB_ID={job}", "SQUEUE_STATES=PENDING", sys.executable, "-c", script)
 
 
-@pytest.mark.parametrize("users_variables", [[], ["SLURM_EXACT=1", "SLURM_LABELIO=1"]], ids=len)
+DEFAULTS = [
+    *("SLURM_EXACT=1", "SLURM_LABELIO=1", "SLURM_STDOUTMODE=none", "SLURM_GRES=gpu:8"),
+    *("SLURM_TASK_PROLOG=/bin/false", "SLURM_SRUN_MULTI=1", "SLURM_THREADS_PER_CORE=4"),
+    *("SLURM_DISTRIBUTION=arbitrary", "SLURM_HOSTFILE=/none", "SLURM_CLUSTERS=other"),
+    *("SLURM_MEM_PER_GPU=1", "SLURM_CPUS_PER_GPU=9", "SINFO_PARTITION=none"),
+]
+
+
+@pytest.mark.parametrize("users_variables", [[], DEFAULTS], ids=len)
 def test_the_racks_are_the_leaf_switches(slurm, users_variables):
     script = "from lockstep.cluster.slurm.allocation import describe; "
     script += f"found = describe('{slurm.disk}', False, None, len); "

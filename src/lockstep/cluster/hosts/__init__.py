@@ -3,6 +3,6 @@
 In reading order:
 
     The cluster file    hosts
-    Reaching the hosts  remote, probe
+    Reaching the hosts  remote, slurm_variables, probe
     On each host        host, left_data
 """

@@ -13,18 +13,12 @@ import msgspec
 
 from lockstep.cluster import daemon
 from lockstep.cluster.hosts.hosts import ClusterFile, Host, is_loopback
+from lockstep.cluster.hosts.slurm_variables import without_defaults
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.errors import LockstepError
 from lockstep.words import few
 
 _AT_ONCE = 32
-_FOR_USERS_STEPS = (
-    *("SLURM_EXACT", "SLURM_EXCLUSIVE", "SLURM_NTASKS_PER_GPU", "SLURM_NTASKS_PER_TRES"),
-    *("SRUN_CPUS_PER_TASK", "SLURM_LABELIO", "SLURM_UNBUFFEREDIO"),
-    *("SLURM_STDINMODE", "SLURM_STDOUTMODE", "SLURM_STDERRMODE"),
-)
-"""Variables that `srun` reads, which conflict with our options or spoil what a host answers."""
-
 _ACTION_S = 90.0
 
 Outcome = tuple[bool, str]
@@ -79,9 +73,9 @@ def begin_slurm_step(
     script = f'exec {shlex.join(command)} {shlex.quote(str(shares))}/"$SLURMD_NODENAME".json'
     outlast_a_host = ["--no-kill", "--kill-on-bad-exit=0", "--wait=0"]
     # Under OOMKillStep, one worker's death would end every host. Only a new srun has the option.
-    if "--oom-kill-step" in call(["srun", "--help"])[1]:
+    if "--oom-kill-step" in ask_slurm(["srun", "--help"])[1]:
         outlast_a_host.append("--oom-kill-step=0")
-    srun = ["env", "SLURM_OOM_KILL_STEP=0", *_srun(names), *outlast_a_host]
+    srun = without_defaults(["SLURM_OOM_KILL_STEP=0", *_srun(names), *outlast_a_host])
     return daemon.spawn([*srun, "/bin/sh", "-c", script], log)  # The job may have no PATH.
 
 
@@ -105,12 +99,12 @@ def slurm_data(data: str | None, start: str) -> str:
 def read_allocation(data: str | None) -> ClusterFile:
     """The hosts have no addresses where `PrivateData=nodes` hides them."""
     job, nodes = slurm_job(), os.environ["SLURM_JOB_NODELIST"]
-    worked, output = call(["sinfo", "--noheader", "--Node", "--all", "-n", nodes, "-o", "%N %o"])
+    worked, output = ask_slurm(["sinfo", "--noheader", "--Node", "--all", "-n", nodes, "-o", "%N %o"])
     if worked and output.strip():
         lines = map(str.split, output.splitlines())
         hosts = {name: Host(address=address) for name, address in lines}
     else:
-        worked, output = call(["scontrol", "show", "hostnames", nodes])  # It only expands them.
+        worked, output = ask_slurm(["scontrol", "show", "hostnames", nodes])  # It only expands them.
         if not worked:
             raise LockstepError(f"cannot read the allocation: {output}")
         hosts = {name: Host() for name in output.split()}
@@ -125,9 +119,9 @@ def read_allocation(data: str | None) -> ClusterFile:
 
 def lost_to_slurm(names: set[str]) -> set[str]:
     """Those hosts that Slurm has taken out of the job. If it does not answer, there are none."""
-    worked, nodes = call(["squeue", "--noheader", f"--jobs={slurm_job()}", "--format=%N"])
+    worked, nodes = ask_slurm(["squeue", "--noheader", f"--jobs={slurm_job()}", "--format=%N"])
     if worked and nodes.strip():
-        worked, left = call(["scontrol", "show", "hostnames", nodes.strip()])
+        worked, left = ask_slurm(["scontrol", "show", "hostnames", nodes.strip()])
         if worked and left.strip():
             return names.difference(left.split())
     return set()
@@ -135,8 +129,6 @@ def lost_to_slurm(names: set[str]) -> set[str]:
 
 def _srun(names: list[str]) -> list[str]:
     return [
-        "env",
-        *(f"--unset={name}" for name in _FOR_USERS_STEPS),
         "srun",
         f"--nodelist={','.join(names)}",
         f"--nodes={len(names)}",
@@ -154,12 +146,17 @@ def _srun(names: list[str]) -> list[str]:
 
 def _srun_beside(name: str) -> list[str]:
     """Before 22.05, a step with GPUs and the long step would wait for each other."""
-    return _srun([name]) + ["--gres=none"] * ("SLURM_JOB_GPUS" in os.environ)
+    no_devices = ["--gres=none"] if "SLURM_JOB_GPUS" in os.environ else []
+    return without_defaults([*_srun([name]), *no_devices])
 
 
 def _on_each(requests: Sequence[Request], act: Callable[[Request], Outcome]) -> dict[str, Outcome]:
     with ThreadPoolExecutor(_AT_ONCE) as pool:
         return dict(zip((each.name for each in requests), pool.map(act, requests), strict=True))
+
+
+def ask_slurm(command: list[str], timeout_s: float = _ACTION_S) -> Outcome:
+    return call(without_defaults(command), timeout_s=timeout_s)
 
 
 def call(command: list[str], given: bytes = b"", timeout_s: float = _ACTION_S) -> Outcome:

@@ -79,36 +79,36 @@ class Start(Struct, frozen=True):
 
         While a job ends, `NodeList` has only the hosts that are still busy, and the details all.
         """
-        worked, text = remote.call(["scontrol", "--details", "show", "job", self.job])
+        worked, text = remote.ask_slurm(["scontrol", "--details", "show", "job", self.job])
         lists = re.findall(r"^ +Nodes=(\S+)", text, re.M) or re.findall(r" NodeList=(\S+)", text)
         if worked and lists:
-            worked, names = remote.call(["scontrol", "show", "hostnames", ",".join(lists)])
+            worked, names = remote.ask_slurm(["scontrol", "show", "hostnames", ",".join(lists)])
             return worked and host not in names.split()
         return False
 
     def requeue(self, hosts: Collection[str] | None = None) -> bool:
         """`hosts` replace its `--nodelist`. Slurm allows that as soon as the job is requeued."""
         if hosts is None:
-            return remote.call(["scontrol", "requeue", self.job])[0]
+            return remote.ask_slurm(["scontrol", "requeue", self.job])[0]
         handler = signal.signal(signal.SIGTERM, signal.SIG_IGN)
         wish = ["scontrol", "update", f"JobId={self.job}", f"ReqNodeList={','.join(hosts)}"]
         if not self.requeue():
             signal.signal(signal.SIGTERM, handler)
             return False
-        if not remote.call(wish)[0]:
+        if not remote.ask_slurm(wish)[0]:
             # After the loss of a host, Slurm may refuse until the job's last process has ended.
             # It keeps a request for 5 s, so the caller leaves one behind, and exits.
-            remote.call(wish, timeout_s=1)
+            remote.ask_slurm(wish, timeout_s=1)
         return True
 
     def cancel(self) -> bool:
-        return remote.call(["scancel", self.job])[0]
+        return remote.ask_slurm(["scancel", self.job])[0]
 
     def _fields(self) -> dict[str, str] | None:
         """Empty for a job that Slurm has forgotten."""
         if self.cluster != Start.this().cluster:
             return None
-        worked, text = remote.call(["scontrol", "show", "job", self.job])
+        worked, text = remote.ask_slurm(["scontrol", "show", "job", self.job])
         if not worked:
             return {} if "Invalid job id" in text else None
         # The job's name has the first line. Its comment and its paths follow Slurm's own fields.
@@ -126,7 +126,7 @@ class Start(Struct, frozen=True):
 def use_own_ids() -> None:
     """A job inherits these variables from a job that submits it, and Slurm never clears them."""
     job = str(remote.slurm_job())
-    worked, text = remote.call(["scontrol", "show", "job", job])
+    worked, text = remote.ask_slurm(["scontrol", "show", "job", job])
     for record in re.split(r"^(?=JobId=)", text, flags=re.M) if worked else ():
         ids = re.match(rf"JobId={job} (?:ArrayJobId=(\d+) ArrayTaskId=(\d+) )?", record)
         if ids and (restarts := re.search(r"\bRestarts=(\d+)", record.partition("\n")[2])):
@@ -137,13 +137,13 @@ def use_own_ids() -> None:
 def in_service(hosts: Collection[str], job: State | None = None) -> list[str]:
     """Those that Slurm may give to a job, or to this one. If it hides their states, none."""
     if job and job.excluded:
-        worked, names = remote.call(["scontrol", "show", "hostnames", job.excluded])
+        worked, names = remote.ask_slurm(["scontrol", "show", "hostnames", job.excluded])
         if not (worked and (hosts := set(hosts).difference(names.split()))):
             return []
     states = "--states=idle,allocated,mixed,completing"
     ask = ["sinfo", "--noheader", "--Node", "--responding", states, "-n", ",".join(hosts)]
     ask += [f"--partition={job.partition}"] if job and job.partition else []
-    worked, text = remote.call([*ask, "-o", "%N %T"])
+    worked, text = remote.ask_slurm([*ask, "-o", "%N %T"])
     lines = map(str.split, text.splitlines() if worked else ())
     return sorted({each[0] for each in lines if each[0] in hosts and "drain" not in each[-1]})
 
