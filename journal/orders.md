@@ -74,6 +74,21 @@ These rules were thought through, and not built:
 The clock no longer decides for runs, and the digest of the spec is gone. The register keeps each leader's last change of a run, and its last stop or resume with whether a later one knew of it.
 See [the lost steer](bugs/steer-hidden-by-a-later-one.md), [the run that asked for nodes that were up](bugs/steered-run-failed-when-machines-returned.md) and [the wrong clock](bugs/wrong-clock-chose-an-order.md).
 
+## Orders in a batch job
+
+A job's cluster confirmed a `steer` or a `resume` like any other, and was then erased. Each last look by the job only narrowed the gap. The same held for a second run that a user submitted there.
+The rule now is that such a cluster confirms only what the next job will honour. Its controllers are started with a folder in `OUT.jobs`.
+
+- **`steer`.** The leader writes the run's steering there, and then replies. The job, or the next one, brings that into `steering.json` and removes the folder.
+  The removal is also the fence: a cluster that lives on, cut off from Slurm, can write no further note, and so confirms nothing. A takeover refuses hosts that lack a change while others are absent.
+- **`resume` and `submit`** are refused unless the job sends them. The next job takes its program from its own command line, so it could not honour another one anyway.
+
+| Option | Outcome |
+|---|---|
+| The job's own process writes the change, and tells the leader | Not built. An existing test steers while that process is frozen, and the hosts can outlive it by minutes. |
+| The command writes the folder | That was the first fix. A user's machine need not see the folder. |
+| One run across all jobs, with its generation in `OUT.jobs` | Not built. It would replace the takeover, but needs a second home for the record and a migration of every job folder. It closes no fault that the rule above leaves. |
+
 ## Tests
 
 `python -m tests.simulation --ordering` gives orders while random sets of machines are off, and restores any earlier ledger, also of an abandoned history.

@@ -6,10 +6,8 @@
 
 **Cause.** The job decided to erase before that download, which can take minutes.
 
-**Fix.** It looks at the run again just before it stops the cluster. Unless the run is stopped, with no step beyond the checkpoint, the copies stay for the next job to take over.
+**A first fix** looked at the run again just before the stop. That missed a job that was killed first, and steps that came after the look.
 
-**Rejected.** To count the hosts as holders throughout the download would make the next job wait for them whenever the time limit cuts that download short.
+**Fix.** Only the job resumes its run. See [orders in a batch job](../orders.md#orders-in-a-batch-job).
 
-**Test.** `test_a_run_that_is_resumed_after_the_last_checkpoint_keeps_its_copies` in `tests/cluster/test_job_copies.py`.
-
-**Still open.** Steps of such a resume are lost if the job is killed before it looks again, or if they are saved between that look and the hosts' end. The test's second case shows that, and is expected to fail.
+**Test.** `tests/cluster/test_job_orders.py`.

@@ -6,10 +6,8 @@
 
 **Cause.** The next job knows only the checkpoint and the folder's `steering.json`. The command wrote that file only if it was given the folder, and the job had made its last fetch.
 
-**Fix.** The access file lies within `OUT.jobs`, so the command finds the folder, and writes the file as if it had been given that. The job also looks again after it has downloaded the snapshot of its stop, which can take minutes.
+**A first fix** had the command find the folder from the place of its access file, and had the job look again before it stopped. A copy of that file names no folder, and a killed job does not look.
 
-**Rejected.** To close the gap on its own side, the job would have to end all steering by an order, which needs a quorum of hosts that may be gone.
+**Fix.** The leader stores the change in `OUT.jobs` before it confirms it. See [orders in a batch job](../orders.md#orders-in-a-batch-job).
 
-**Test.** `tests/client/test_steering_a_job.py`.
-
-**Still open.** A copy of the access file in another place names no folder, so its steer is lost in the moment before the cluster stops. That case of the test is expected to fail.
+**Test.** `tests/cluster/test_job_orders.py` and `tests/simulation/test_batch_jobs.py`.

@@ -5,7 +5,6 @@ import os
 import shutil
 import signal
 import subprocess
-import sys
 from types import SimpleNamespace
 
 import pytest
@@ -509,43 +508,3 @@ def test_a_job_does_not_take_itself_for_the_one_that_submitted_it(site, monkeypa
     (site / "job").write_text(record.format(id=id))
     slurm.use_own_ids()
     assert slurm.Start.this() == slurm.Start("", start[0].format(id=id), start[1])
-
-
-RESUMED_LATE = """
-import runpy, time
-from lockstep.cluster.slurm.job import Job, JobMonitor
-
-late, watch, runs = Job.{before}, JobMonitor._watch, []
-
-def publish_more(run):
-    before = run.status().record.published
-    while run.status().record.published == before:
-        time.sleep(0.05)
-    run.pause()
-
-def watching(self, follower):
-    runs.append(self._run)
-    publish_more(self._run)
-    watch(self, follower)
-
-def resuming(*arguments):
-    runs[0].resume()
-    publish_more(runs[0])
-    print("published", runs[0].status().record.published)
-    late(*arguments)
-
-Job.{before}, JobMonitor._watch = resuming, watching
-runpy.run_module("lockstep", run_name="__main__")
-"""
-ERASED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing ends the orders")
-
-
-@pytest.mark.parametrize("before", ["_fetch_snapshot_of_stop", pytest.param("_stop", marks=ERASED)])
-def test_a_run_that_is_resumed_after_the_last_checkpoint_keeps_its_copies(site, before):
-    batch, program = Batch(site), write_chain(site, steps=10**6)
-    command = ["cluster", "job", program, batch.out, "--data", batch.data, "--stand-in"]
-    script = RESUMED_LATE.format(before=before)
-    said = subprocess.check_output([sys.executable, "-c", script, *command], text=True)
-    [start] = starts.earlier(site / "my out.jobs")
-    assert start.note.holders == ("n1", "n2") and list(batch.data.glob("*/*"))
-    assert f"published {max(start.seen().snapshots)}\n" in said

@@ -28,7 +28,9 @@ def slurm(etcd_program):
 def lost_to_slurm(slurm, job):
     script = "from lockstep.cluster.hosts import remote; "
     script += "print([*remote.lost_to_slurm({'n1', 'n3'})])"
-    return slurm("env", f"SLURM_JOB_ID={job}", "SQUEUE_STATES=PENDING", sys.executable, "-c", script)
+    return slurm(
+        "env", f"SLURM_JOB_ID={job}", "SQUEUE_STATES=PENDING", sys.executable, "-c", script
+    )
 
 
 DEFAULTS = [

@@ -18,7 +18,9 @@ class ControllerProcess(Shell):
         super().__init__(world.clock, name)
         offset_s = _UNIX_S - self.offset_s if world.has_right_clocks else 0.0
         random = self.clock.random
-        self.core = Controller(name, VERSION, lambda: f"{random.getrandbits(64):x}", offset_s)
+        self.core = Controller(
+            name, VERSION, lambda: f"{random.getrandbits(64):x}", offset_s, world.is_jobs
+        )
         self._world = world
         self._links = {}
         self._renewals = []
@@ -51,11 +53,17 @@ class ControllerProcess(Shell):
                     end.close()
                 case effects.Read() | effects.Swap():
                     world.ledger.call(self, effect)
+                case effects.HandOn():
+                    self.after(0.1, self._hand_on, effect)
                 case effects.Note():
                     world.log(f"{self.machine}: {effect.text}")
         if self._ticked:
             self._ticked = False
             self.core.validate()
+
+    def _hand_on(self, effect):
+        effect.then(self._world.hand_on(effect.note))
+        self.wake()
 
     def _scramble(self, end, grant):
         """Delivers a grant late, twice and out of order, as no single link would."""

@@ -16,6 +16,7 @@ from tests.simulation.users import BUNDLE_DIGEST, Client, Owner, Reader
 
 
 class World:
+    is_jobs = False  # If so, it needs `hand_on`.
     has_right_clocks = False  # If not, each controller starts with a date that is hours off.
 
     def __init__(self, seed, cores, controllers=3, racks=None):

@@ -17,7 +17,7 @@ from lockstep.client import access
 from lockstep.cluster import admin, launch
 from lockstep.cluster.hosts import host, probe
 from lockstep.cluster.hosts.hosts import read_cluster_file, read_share
-from lockstep.cluster.slurm import allocation, attempts, sentinel
+from lockstep.cluster.slurm import allocation, attempts, sentinel, steering_notes
 from lockstep.cluster.slurm.slurm import use_own_ids
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.net.credentials import Role
@@ -271,7 +271,7 @@ def one_host(action: str, share: BinaryIO, state: Path | None, adopt: bool) -> N
     elif action == "revoked":
         click.echo(" ".join(sorted(host.revoked(own))))
     elif action == "run":
-        host.run(own, adopt)
+        host.run(own, adopt, state and state / steering_notes.FOLDER)
     elif action == "runs":
         click.echo("yes" if host.runs(own) else "no")
     else:

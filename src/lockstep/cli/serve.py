@@ -101,16 +101,16 @@ def node(
 @click.option("--name", required=True, help="The name in its credential.")
 @_listen
 @click.option("--ledger", required=True, metavar="URL", help="Such as etcd://HOST:PORT,...")
+@click.option("--steering-notes", type=Path, hidden=True)
 @_credential
 @_log_level
-def controller(name: str, listen: str, ledger: str, credential: Path, log_level: str) -> None:
+def controller(name: str, listen: str, log_level: str, **options: Any) -> None:
     """Run one controller. Of those that share a ledger, one leads and the others stand by."""
     _begin(name, log_level)
     from lockstep.controller.server import ControllerConfig, serve
 
     bind, port = parse_address(listen)
-    config = ControllerConfig(name=name, bind=bind, port=port, credential=credential, ledger=ledger)
-    serve(config)
+    serve(ControllerConfig(name=name, bind=bind, port=port, **options))
 
 
 @click.command()

@@ -25,6 +25,7 @@ VARIABLE = "LOCKSTEP_CLUSTER"
 class Access:
     controllers: tuple[Address, ...]
     credential: Credential
+    is_jobs: bool = False  # It is used by the batch job that the cluster belongs to.
 
 
 def default_path() -> Path:

@@ -24,6 +24,8 @@ from lockstep.protocol.client import (
     NO_TICKET,
     Cancel,
     ClusterStatus,
+    FromJob,
+    JobsOwn,
     NotNow,
     Pause,
     Refused,
@@ -31,6 +33,7 @@ from lockstep.protocol.client import (
     Request,
     Resume,
     RunStatus,
+    Sent,
     Survey,
     Watch,
 )
@@ -122,7 +125,7 @@ def _expect(reply: object, kind: type[T]) -> T:
     return reply
 
 
-def _sendable(request: Request) -> Request:
+def _sendable(request: Sent) -> Sent:
     """A controller drops the link for one that it cannot read, which looks like no leader."""
     try:
         msgspec.msgpack.decode(sent := msgspec.msgpack.encode(request), type=type(request))
@@ -141,7 +144,9 @@ class _Race:
 
     def __init__(self, access: Access, request: Request) -> None:
         self._access = access
-        self._request = _sendable(request)
+        self._request = _sendable(
+            FromJob(request) if access.is_jobs and isinstance(request, JobsOwn) else request
+        )
         self._over = threading.Event()
         self._deciding = threading.Lock()
         self._winner: queue.SimpleQueue[tuple[Channel[Reply], RunStatus | ClusterStatus | Refused]]

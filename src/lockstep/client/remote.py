@@ -295,21 +295,11 @@ class Run:
                 return self.steer(settings, trust=trust)  # It now follows that change.
             raise
         try:
-            # Whoever fetches may be gone first, and a later job goes by this file.
-            if out := self._out or self._folder_of_job():
-                note_steering(self._leader, record, out, racing=True)
+            if self._out:
+                note_steering(self._leader, record, self._out, racing=True)
         except (OSError, LockstepError) as error:
-            where = self._out or "The output folder"
-            log.warning("%s gets this change only with its next fetch: %s", where, error)
+            log.warning("%s gets this change only with its next fetch: %s", self._out, error)
         return record.spec.steering[known].step
-
-    def _folder_of_job(self) -> Path | None:
-        """The access file of a batch job lies within OUT.jobs."""
-        for jobs in self._leader.access.credential.path.resolve().parents:
-            made = folder.read_provenance(jobs.with_suffix("")) if jobs.suffix == ".jobs" else None
-            if made and made.run == self.id:
-                return jobs.with_suffix("")
-        return None
 
     def pause(self, wait: bool = True) -> RunStatus:
         """Stops the run once the steps under way are published."""

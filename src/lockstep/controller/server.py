@@ -9,13 +9,15 @@ import logging
 import secrets
 import time
 from collections import deque
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import msgspec
 from msgspec import structs
 
-from lockstep import service
+from lockstep import durable, service
 from lockstep.controller import lease
 from lockstep.controller.checked_ledger import CheckedLedger
 from lockstep.controller.core import effects
@@ -32,7 +34,7 @@ from lockstep.protocol.record import Member
 from lockstep.release import release
 
 _FROM_NODE: Codec[Any] = Codec(control.FromNode)
-_FROM_USER: Codec[Any] = Codec(client.Request, REQUEST_BYTES_MAX)
+_FROM_USER: Codec[Any] = Codec(client.Sent, REQUEST_BYTES_MAX)
 _UNREAD_MAX = 2000
 _MAINTAIN_EVERY_S = 5.0
 _RESIGN_S = 1.0
@@ -50,6 +52,7 @@ class ControllerConfig:
     port: int
     credential: Path
     ledger: str
+    steering_notes: Path | None = None  # In a batch job's cluster: where they go.
 
 
 def serve(config: ControllerConfig) -> None:
@@ -62,7 +65,9 @@ class _Server:
         self._credential = Credential(config.credential)
         self._ledger = self._connect()
         token = functools.partial(secrets.token_hex, 8)
-        self._core = Controller(config.name, release(), token, time.time() - time.monotonic())
+        unix_offset_s, is_jobs = time.time() - time.monotonic(), bool(config.steering_notes)
+        self._core = Controller(config.name, release(), token, unix_offset_s, is_jobs)
+        self._note_writer = ThreadPoolExecutor(1)  # A shared file system may hang.
         self._wake = service.waker(self._settle)
         self._tasks = asyncio.TaskGroup()
         self._links: dict[effects.LinkId, Link[Any]] = {}
@@ -145,7 +150,7 @@ class _Server:
         self._core.on_node(link, message, time.monotonic())
         self._wake()
 
-    def _on_request(self, link: effects.LinkId, user: User, request: client.Request) -> None:
+    def _on_request(self, link: effects.LinkId, user: User, request: client.Sent) -> None:
         self._core.on_request(link, user, request, time.monotonic())
         self._wake()
 
@@ -160,6 +165,8 @@ class _Server:
                     self._unsent.append(effect)
                 case effects.Read() | effects.Swap():
                     self._tasks.create_task(self._consult(effect))
+                case effects.HandOn():
+                    self._tasks.create_task(self._hand_on(effect))
                 case effects.Note():
                     log.info("%s", effect.text)
         self._send()
@@ -176,6 +183,22 @@ class _Server:
                     link.close()
         if self._unsent:
             self._wake()
+
+    async def _hand_on(self, effect: effects.HandOn) -> None:
+        assert self._config.steering_notes
+        path = self._config.steering_notes / f"{effect.note.run}.{len(effect.note.steering)}"
+        text = msgspec.json.encode(effect.note)
+        try:
+            await asyncio.wrap_future(
+                self._note_writer.submit(durable.replace_file, path, text, racing=True)
+            )
+        except FileNotFoundError:
+            effect.then("the job does not hold the output folder now")
+        except OSError as error:
+            effect.then(f"{path} cannot be written ({error.strerror})")
+        else:
+            effect.then("")
+        self._wake()
 
     async def _consult(self, effect: effects.Read | effects.Swap) -> None:
         outcome: Any = None

@@ -63,6 +63,11 @@ def has_more(out: Path, steering: Steering) -> bool:
     return steering[: len(written)] != written
 
 
+def begins_with(out: Path, steering: Steering) -> bool:
+    """Whether the folder's file has these changes, and perhaps later ones. It must be readable."""
+    return in_folder(out)[: len(steering)] == steering
+
+
 def set_aside(out: Path) -> None:
     """For a file that `has_more` than its run: the user's own, or that of an earlier run."""
     (home := out / folder.SUPERSEDED).mkdir(exist_ok=True)

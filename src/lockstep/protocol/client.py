@@ -143,6 +143,15 @@ class Revoke(Message, frozen=True):
     others: list[str] = []  # More serials.
 
 
+JobsOwn = Submit | Prepare | Resume | Cancel
+
+
+class FromJob(Message, frozen=True):
+    """A request of the batch job that the cluster belongs to, which its users may not make."""
+
+    request: JobsOwn
+
+
 Administration = Drain | Suspend | Unlist | Revoke
 Request = (
     Submit
@@ -158,6 +167,7 @@ Request = (
     | Survey
     | Administration
 )
+Sent = Request | FromJob
 
 
 class StepStats(Struct, frozen=True):

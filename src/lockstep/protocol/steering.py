@@ -7,6 +7,7 @@ from typing import Any
 
 from msgspec import Struct
 
+NOTE_FORMAT = 1
 CHARS_MAX = 16_384
 """Of all changes of a run, which travel with its record."""
 _CHARS_OF_A_STEP = 16
@@ -19,6 +20,14 @@ class Change(Struct, frozen=True, array_like=True):
 
 Steering = tuple[Change, ...]
 """In the order in which they were made. Of two for one step, the later wins."""
+
+
+class SteeringNote(Struct, frozen=True, kw_only=True):
+    """What the leader of a batch job's cluster stores for the next job."""
+
+    format: int = NOTE_FORMAT
+    run: str
+    steering: Steering
 
 
 class Settings(dict[str, Any]):

@@ -50,10 +50,11 @@ def cluster_in(folder: Path) -> str | None:
         return None
 
 
-def run(share: Share, adopt: bool = False) -> None:
+def run(share: Share, adopt: bool = False, steering_notes: Path | None = None) -> None:
     """Keeps the share's processes running until SIGTERM or Ctrl-C.
 
     With `adopt`, it goes on with the folder's data whichever cluster has left that.
+    Only a batch job's cluster has a folder for `steering_notes`.
     """
     folder, share = folder_of(share), _with_earlier_files(share)
     if not adopt:
@@ -62,7 +63,7 @@ def run(share: Share, adopt: bool = False) -> None:
         ensure_private(folder / "share.json", msgspec.json.encode(share))
         if Role.NODE in share.credentials:
             revocations.plant(folder / "node", share.revoked)
-        with Supervisor(_services(share, folder), folder / "logs") as supervisor:
+        with Supervisor(_services(share, folder, steering_notes), folder / "logs") as supervisor:
             daemon.watch(folder, supervisor.check)
 
 
@@ -195,7 +196,7 @@ def _has_data(share: Share) -> bool:
     return (folder_of(share) / "share.json").exists()
 
 
-def _services(share: Share, folder: Path) -> list[Service]:
+def _services(share: Share, folder: Path, steering_notes: Path | None = None) -> list[Service]:
     services = []
 
     def add(role: Role, tier: Tier, options: dict[str, object]) -> None:
@@ -223,6 +224,7 @@ def _services(share: Share, folder: Path) -> list[Service]:
                 "name": share.name,
                 "listen": format_address(share.bind, share.port + CONTROLLER_PORT),
                 "ledger": share.ledger + "?upkeep=on" * bool(share.etcd_members),  # Its own etcd.
+                "steering-notes": steering_notes,
             },
         )
     if Role.NODE in share.credentials:

@@ -99,12 +99,16 @@ def slurm_data(data: str | None, start: str) -> str:
 def read_allocation(data: str | None) -> ClusterFile:
     """The hosts have no addresses where `PrivateData=nodes` hides them."""
     job, nodes = slurm_job(), os.environ["SLURM_JOB_NODELIST"]
-    worked, output = ask_slurm(["sinfo", "--noheader", "--Node", "--all", "-n", nodes, "-o", "%N %o"])
+    worked, output = ask_slurm(
+        ["sinfo", "--noheader", "--Node", "--all", "-n", nodes, "-o", "%N %o"]
+    )
     if worked and output.strip():
         lines = map(str.split, output.splitlines())
         hosts = {name: Host(address=address) for name, address in lines}
     else:
-        worked, output = ask_slurm(["scontrol", "show", "hostnames", nodes])  # It only expands them.
+        worked, output = ask_slurm(
+            ["scontrol", "show", "hostnames", nodes]
+        )  # It only expands them.
         if not worked:
             raise LockstepError(f"cannot read the allocation: {output}")
         hosts = {name: Host() for name in output.split()}

@@ -4,5 +4,5 @@ In reading order:
 
     Slurm             slurm, allocation, step
     A job             job, job_lock, job_monitor, ending, sentinel
-    The job after it  origins, starts, attempts, takeover, absent_hosts
+    The job after it  origins, starts, attempts, steering_notes, takeover, absent_hosts
 """

@@ -18,17 +18,17 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from lockstep.client import access, continuing, rewind
-from lockstep.client.collect import Observer, require_finished, require_unowned
+from lockstep.client.access import Access
+from lockstep.client.collect import Observer, adopt, require_finished, require_unowned
 from lockstep.client.continuing import Verdict
 from lockstep.client.leader import Leader, Unreachable
 from lockstep.client.packing import Packed, pack
 from lockstep.client.remote import Cluster, Run
-from lockstep.client.steering import note as note_steering
 from lockstep.cluster import launch
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.hosts import remote
 from lockstep.cluster.hosts.left_data import LeftData
-from lockstep.cluster.slurm import job_lock, origins, prints, starts, takeover
+from lockstep.cluster.slurm import job_lock, origins, prints, starts, steering_notes, takeover
 from lockstep.cluster.slurm.absent_hosts import Elsewhere
 from lockstep.cluster.slurm.allocation import Allocation
 from lockstep.cluster.slurm.ending import Ending
@@ -38,12 +38,12 @@ from lockstep.cluster.slurm.slurm import Start
 from lockstep.cluster.slurm.step import Step
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.output import doubts, folder, snapshots, steering
+from lockstep.output.output import Output
 from lockstep.protocol.client import ClusterStatus
 from lockstep.protocol.record import Phase, RunRecord
 from lockstep.words import count, few, span
 
 _ASK_SLURM_EVERY_S = 60.0
-_LAST_LOOK_S = 5.0
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -117,6 +117,7 @@ class Job:
 
     def _go_on(self, path: Path) -> bool:
         """Returns whether the run is paused, for another job to go on with."""
+        steering_notes.take(path.parent, self.out)
         packed, unfinished = self._program()
         jobs, has_lines = path.parent, self._has_all_lines(packed)
         if not self.give_up_copies:
@@ -162,6 +163,7 @@ class Job:
             return False
         if hosts.holders and (has_lines or not (elsewhere and elsewhere.may_have_gone_on_unseen)):
             hosts = self._take_over(unfinished, packed, hosts, path / starts.TAKEOVER, earlier)
+            steering_notes.take(jobs, self.out)
             self._report_failure(packed, jobs)
         lacks_results = earlier and earlier.note.holders and folder.read_gaps(self.out)
         if not self._has_all_lines(packed) or self._lacks_last_snapshot(packed) or lacks_results:
@@ -217,7 +219,7 @@ class Job:
             self.announce(status, state.path)
             if len({node.member.machine for node in status.nodes}) < 2:
                 raise LockstepError("the job needs two machines, as each step is saved on two")
-            leader = Leader(access.find(state.path / ACCESS_FILE))
+            leader = Leader(_own_access(state.path))
             run, origin, unused = self.checkpoints.submit(
                 Cluster(leader),
                 self.file,
@@ -235,6 +237,9 @@ class Job:
             for path, why in unused.items():
                 origins.set_aside(path, why)
             erase = False  # Until the last checkpoint, only the hosts have the last steps.
+            with Output(self.out) as output:
+                adopt(leader, output, run.status())
+            steering_notes.invite(state.path)  # Whoever sees a result can steer.
             monitor = JobMonitor(run, state, self.checkpoints, self.ending, self.say)
             with prints.relayed(leader, run.id, self.say):
                 try:
@@ -247,22 +252,13 @@ class Job:
                 state.hold(())
             if record.phase is not Phase.FINISHED:
                 self._fetch_snapshot_of_stop(run, packed)
-            # That download can take minutes, in which the run still takes orders.
-            with suppress(LockstepError, OSError):
-                hasty = Leader(leader.access, _LAST_LOOK_S)
-                last = Run(hasty, run.id).status().record
-                if erase and (not last.phase.stopped or last.reach > self.checkpoints.last_step):
-                    erase = False
-                    state.hold(hosts.cluster.hosts)
-                    state.note_progress(last)
-                    self.say("The run was resumed meanwhile, so its copies stay for the next job.")
-                if last.spec.steering != record.spec.steering:
-                    note_steering(hasty, last, self.out, racing=True)
             return record
         finally:
             if erase:
                 state.hold(())
             self._stop(step, erase)
+            with suppress(LockstepError, OSError):  # Or the next job does.
+                steering_notes.take(state.path.parent, self.out)
 
     def _fetch_snapshot_of_stop(self, run: Run, packed: Packed) -> None:
         """After the last checkpoint, which has the first call on the time that is left."""
@@ -344,7 +340,8 @@ class Job:
             try:
                 started = set(cluster.hosts).difference(step.failed)
                 seen = earlier.seen() if earlier and holders - hosts.searched else None
-                operator = access.find(state / ACCESS_FILE)
+                steering_notes.invite(state)
+                operator = _own_access(state)
                 run = takeover.bring_to_rest(operator, id, packed, self.out, started, seen, note)
                 choices = (self.checkpoints, started, seen, self.give_up_copies)
                 self.say(f"Wrote {takeover.save(operator, run, *choices)}")
@@ -381,3 +378,7 @@ class Job:
             launch.stop(step.state, erase, self.say, rest)
         except LockstepError as error:
             self.say(f"Slurm will end the hosts' processes, as Lockstep {error}.")
+
+
+def _own_access(state: Path) -> Access:
+    return replace(access.find(state / ACCESS_FILE), is_jobs=True)

@@ -29,7 +29,7 @@ from lockstep.cluster.slurm.origins import Checkpoints
 from lockstep.cluster.slurm.starts import Seen
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.net.vault_client import Unavailable, VaultClient
-from lockstep.output import folder, snapshots
+from lockstep.output import folder, snapshots, steering
 from lockstep.output.output import Output
 from lockstep.protocol.client import Cancel, Inspect, Pause, RunStatus
 from lockstep.protocol.record import Member, Phase, RunRecord
@@ -90,6 +90,8 @@ def bring_to_rest(
             raise Lacking(_OUT_OF_DATE)
         if seen and last > record.published and hosts.isdisjoint(record.keepers):
             raise Lacking(f"only {few(list(record.keepers))} can have result {last}")
+        if seen and steering.has_more(out, record.spec.steering):
+            raise Lacking(f"they lack some of {out / steering.NAME}")
         on_record(record)
         present = {node.member.name for node in cluster.status().nodes if node.state != "silent"}
         for name in sorted(gone({*record.plan.member, *record.plan.away} - present - given_up)):

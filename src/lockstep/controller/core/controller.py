@@ -18,7 +18,12 @@ _REACH_WINDOW_S = 2.5
 
 class Controller:
     def __init__(
-        self, name: str, version: str, token: Callable[[], str], unix_offset_s: float = 0.0
+        self,
+        name: str,
+        version: str,
+        token: Callable[[], str],
+        unix_offset_s: float = 0.0,
+        is_jobs: bool = False,
     ) -> None:
         """`token` gives a fresh random string each time."""
         self._out: list[Effect] = []
@@ -27,6 +32,7 @@ class Controller:
         self._name = name
         self._version = version
         self._unix_offset_s = unix_offset_s
+        self._is_jobs = is_jobs
         self._nodes: dict[LinkId, tuple[str, float]] = {}  # With when each was last present.
         self._present_at: dict[str, float] = {}
         self._strangers: set[str] = set()  # The nodes that run another release.
@@ -85,7 +91,7 @@ class Controller:
         elif self.leader is not None:
             self.leader.on_node(link, message, self.election.may_grant(now), now)
 
-    def on_request(self, link: LinkId, user: User, request: client.Request, now: float) -> None:
+    def on_request(self, link: LinkId, user: User, request: client.Sent, now: float) -> None:
         self._users[link] = user
         if self.leader is None:
             self._out.append(Tell(link, client.NotNow(f"{self._name} is a standby")))
@@ -103,7 +109,9 @@ class Controller:
     def _on_loaded(self, term: Term, ledger: dict[str, bytes] | None, now: float) -> None:
         self._loading = None
         if ledger is not None and term == self.election.term:
-            context = LeaderContext(term, self._out, self.election.deposed, self._unix_offset_s)
+            context = LeaderContext(
+                term, self._out, self.election.deposed, self._unix_offset_s, self._is_jobs
+            )
             links = (self._users, self._present_at)
             self.leader = Leader(self._name, self._version, context, *links, ledger, now)
             self._out += [Tell(link, control.Leading(term, self._version)) for link in self._nodes]

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from lockstep.protocol.client import Reply
 from lockstep.protocol.control import ToNode
+from lockstep.protocol.steering import SteeringNote
 
 LinkId = int
 
@@ -39,10 +40,18 @@ class Swap:
 
 
 @dataclass(slots=True)
+class HandOn:
+    """The shell stores it for the next batch job, and calls `then` with why it could not, if so."""
+
+    note: SteeringNote
+    then: Callable[[str], None]
+
+
+@dataclass(slots=True)
 class Note:
     """Something that an operator should find in the log."""
 
     text: str
 
 
-Effect = Tell | Close | Read | Swap | Note
+Effect = Tell | Close | Read | Swap | HandOn | Note

@@ -1,4 +1,4 @@
 """Answers users' requests.
 
-In reading order: requests, statuses, tombstones.
+In reading order: requests, batch_job, statuses, tombstones.
 """

@@ -8,10 +8,10 @@ from dataclasses import dataclass
 
 from msgspec import structs
 
-from lockstep.controller.core.api import statuses
+from lockstep.controller.core.api import batch_job, statuses
 from lockstep.controller.core.api.tombstones import Tombstones
 from lockstep.controller.core.consensus.fenced_key import LeaderContext
-from lockstep.controller.core.effects import Close, LinkId, Tell
+from lockstep.controller.core.effects import Close, HandOn, LinkId, Tell
 from lockstep.controller.core.membership.admin import Registrar
 from lockstep.controller.core.membership.known_nodes import Known, KnownNodes
 from lockstep.controller.core.membership.nodes import Membership, machines
@@ -22,6 +22,7 @@ from lockstep.protocol import client, serials
 from lockstep.protocol.client import Delete, NotNow, Refused, RunStatus
 from lockstep.protocol.orders import SUBMITTED, OrderRegister
 from lockstep.protocol.record import Phase, RunRecord
+from lockstep.protocol.steering import SteeringNote
 from lockstep.words import few
 
 _STATUS_EVERY_S = 0.2
@@ -65,10 +66,18 @@ class ClientApi:
         self._status_at = 0.0
         self._survey: tuple[float, client.ClusterStatus] | None = None
 
-    def on_request(self, link: LinkId, user: User, request: client.Request, now: float) -> None:
+    def on_request(self, link: LinkId, user: User, sent: client.Sent, now: float) -> None:
         if self._is_revoked(user):
             self._reply(link, Refused("this credential has been revoked"))
-        elif self._registry.may_be_behind(now):
+        elif isinstance(sent, client.FromJob):
+            self._answer(link, user, sent.request, now)
+        elif self._context.is_jobs and (refusal := batch_job.refusal(sent)):
+            self._reply(link, Refused(refusal))
+        else:
+            self._answer(link, user, sent, now)
+
+    def _answer(self, link: LinkId, user: User, request: client.Request, now: float) -> None:
+        if self._registry.may_be_behind(now):
             self._reply(link, NotNow("the nodes have yet to say which runs they know", leads=True))
         elif not self._membership.nodes and not isinstance(request, _HARMLESS):
             reason = "no node is up to say whether the ledger is out of date"
@@ -194,10 +203,21 @@ class ClientApi:
             unaware = self._would_miss(run.record, order)
             if absent := unheard or absent or ([] if _stops(order) else unaware):
                 self._reply(link, _unconfirmed(absent))
+            elif self._context.is_jobs and isinstance(order, client.Steer):
+                self._hand_on(link, self._status(run, now))
             else:
                 self._reply(link, structs.replace(self._status(run, now), unaware=unaware))
 
         self._edit(link, run, edit, enter)
+
+    def _hand_on(self, link: LinkId, status: RunStatus) -> None:
+        """Replies once the run's steering will outlast the batch job."""
+
+        def stored(trouble: str) -> None:
+            self._reply(link, batch_job.unnoted(trouble) if trouble else status)
+
+        note = SteeringNote(run=status.record.id, steering=status.record.spec.steering)
+        self._context.out.append(HandOn(note, stored))
 
     def _submit(self, link: LinkId, user: User, request: client.Submit, now: float) -> None:
         if not re.fullmatch(r"[a-z0-9-]{1,64}", request.run):

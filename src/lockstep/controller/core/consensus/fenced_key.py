@@ -21,6 +21,7 @@ class LeaderContext:
     out: list[Effect]
     deposed: Callable[[Term], None]
     unix_offset_s: float  # Turns the controller's clock into Unix time, for people.
+    is_jobs: bool = False  # The cluster belongs to a batch job.
 
 
 class Entry:
