@@ -30,7 +30,7 @@ One register holds every run's latest resume, pause and cancel, the drains, the 
 
 | Option | Outcome |
 |---|---|
-| Rank by Unix time, or by each order's ancestry | A wrong clock would undo orders. Ancestry shows that two orders are concurrent, and not which was later. The clock now [breaks only such ties](#groups-of-machines-that-never-met). |
+| Rank by Unix time, or by each order's ancestry | A wrong clock would undo orders. Ancestry shows that two orders are concurrent, and not which was later. For a time the clock [broke such ties](#groups-of-machines-that-never-met), and now [nothing does](#no-clock-at-all). |
 | A register in each run's record, with the run's voters | A run's write quorum has a holder of every piece, so a run with a silent pair could not be cancelled. Drains would need a second mechanism. Not built. |
 | The whole spec in the register | Up to 16 kB for each run in every hello, and the program would still lie on keepers that the backup does not name. Not built. |
 | No run recovers until the register is read | One line, but the loss of half a cluster with its leader would stop the small runs on the other half. Instead a new spec waits while silent nodes would be enough to run the old one. |
@@ -55,7 +55,7 @@ It does not fail, since to cancel a run whose machines are dead is a common need
 
 **A machine that was given up brought back an older order.** One group confirms an order. The ledger is restored, the other group gives the first up, and confirms another.
 In the mirror image the give-up comes first. Each group sees the same in both, so only a clock can tell which order was later. Ancestry would only have shown the conflict, and left it to an operator.
-A version now begins with a *ballot*: one above all that the leader has read, and at least its Unix time. Where quorums meet, the clock cannot change the outcome. Where they do not, it is all that there is.
+A version begins with a *ballot*: one above all that the leader has read. From 0.8.0 to 0.9.1 it was also at least the Unix time, which changed nothing where quorums meet, and decided where they do not.
 
 A clock in the version alone would have been a new fault: an unconfirmed order from a leader with a fast clock could lie on a minority, and later outrank a confirmed one. So half of the voters store the ballot before it is used,
 which shares the write that already ended the read. A clock in the epoch needs no such write, but would have hidden restores, which nodes give away by their higher epoch.
@@ -73,6 +73,38 @@ These rules were thought through, and not built:
 
 The clock no longer decides for runs, and the digest of the spec is gone. The register keeps each leader's last change of a run, and its last stop or resume with whether a later one knew of it.
 See [the lost steer](bugs/steer-hidden-by-a-later-one.md), [the run that asked for nodes that were up](bugs/steered-run-failed-when-machines-returned.md) and [the wrong clock](bugs/wrong-clock-chose-an-order.md).
+
+## No clock at all
+
+Dates still ranked the drains of two such groups, in silence. And a flag, set for good by the first give-up, made any stop that no quorum had confirmed look like another group's.
+
+A ballot now records the last ballots that its leader knew (`protocol/ballots.py`). Terms do not overlap, so that *lineage* proves which of two leaders came later, also for an order that the later one never saw.
+Drains are kept by leader, as stops are. An order is overruled by one that knew of it, or whose ballot descends from its own. What is left is truly unordered.
+
+| Two such orders are | What happens |
+|---|---|
+| a stop and a resume | The run halts and asks, as before, but no longer because of the flag. |
+| a drain and an undo | The node stays as the ledger had it, and `status`, `doctor` and the log name it until its next order. |
+
+| Option | Outcome |
+|---|---|
+| A give-up without a quorum founds a new cluster identity, and the old machines are refused | Not built. Half of the machines are a quorum for a write, so two halves need no such give-up to part. And a Slurm takeover gives hosts up and meets them again in a later job: refusing them would cost their saved steps. `missed_changes.py` therefore stays. It never used dates. |
+| A version vector, with a new line for each give-up | Not built. A change of voters that give-ups have confirmed forks a line too, and so does an emptied disk. The lineage needs no argument about quorums. |
+| A disputed node is always drained, or always in service | Either undoes, in one of two mirror images, the order that the operator has just seen confirmed. |
+
+Wrong guesses:
+
+- **Any two different decisions are a dispute.** One seed in 100 named a node that both groups had given up, since one had heard it again.
+- **A leader need not enter a repeated stop.** After it has claimed a second ballot, the lineage would rank its order by the first one, and the version by the second.
+- **Ballots differ.** Without dates, two groups reach the same number, so each leader's count begins at a hash of its term.
+
+The lineage has the last 32 ballots, about 1 kB in a hello. An unconfirmed order that turns up after more leaders than that counts as unordered.
+
+### A drain that is sent again
+
+Each drain has a ticket, and a node's decision has the last eight, so they reach the same quorum as the order. A repeat whose ticket is not the last changes nothing.
+The command also reads how many orders the node has had, and is refused if more have come since than the tickets cover.
+A compare-and-set alone would be shorter, but would refuse a fresh command whenever a restored ledger catches up under it.
 
 ## Orders in a batch job
 
@@ -99,6 +131,7 @@ It also demands that a run publishes nothing new after a stop without a warning.
 `--giving-up` has right clocks, and gives up whatever is off. In 2 of its 120 seeds the other group's record had got further, and the run failed and asked for its file, sooner than use the older program. Those are seeds 62 and 88, and count as failures.
 In 3 of 400 further seeds it went on with the older program in silence. A group that had given the others up confirmed a plain resume, which entered its own spec as the latest.
 A resume that changes the spec now has a version apart, as steering has, and no later resume covers it. The price: a change that was never confirmed, and that a minority brings back after a restore, can fail the run too.
+A node may be disputed only if the operator's own model has two opposite orders that knew nothing of each other.
 A restore used to hand the ledger the backup itself, so a second restore of one backup was none. It is now a copy.
 
 Two tries at the pause and the cancel passed on the old code. A cancel of a paused run was not counted, so the restored run must be admitted first.

@@ -77,7 +77,6 @@ def test_a_repeat_alone_is_harmless(cluster, tmp_path, monkeypatch):
     assert (record.spec.steps, record.spec.policy, record.phase.stopped) == (7, TURNS, False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drain has no ticket")
 def test_a_repeated_drain_undoes_no_later_undo(cluster, monkeypatch):
     eventually(lambda: [each.state for each in cluster.status().nodes] == ["up", "up"])
     leader, drain, undo = cluster._leader, ask.Drain("node-000"), ask.Drain("node-000", False)

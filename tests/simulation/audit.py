@@ -64,8 +64,8 @@ class Audit:
         if key == TERM_KEY:
             self._elected(before.get(key) and _TERM.decode(before[key]), _TERM.decode(after[key]))
         elif key == SETTINGS_KEY:
-            drains = msgspec.msgpack.decode(after[key])["drains"].values()
-            self.given_up |= any(service == Service.GIVEN_UP for _, _, service, *_ in drains)
+            decisions = msgspec.msgpack.decode(after[key])["decisions"].values()
+            self.given_up |= any(d[2] == Service.GIVEN_UP for ds in decisions for d in ds.values())
         elif key.startswith(RUNS_PREFIX):
             record = read_record(after, key.removeprefix(RUNS_PREFIX))
             if key in before:

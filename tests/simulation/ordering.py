@@ -103,7 +103,15 @@ class _Operator:
         states = dict.fromkeys(sorted(self._allowed.keys() - {"stopped", "steps"}), False)
         states |= dict.fromkeys(status.revoked, True)
         states |= {each.member.name: each.state.startswith("drain") for each in status.nodes}
+        for name in status.disputed:
+            assert self._may_be_disputed(name), (
+                f"{name} is disputed, although its last order is known"
+            )
+            del states[name]
         return states | self._of_run(record)
+
+    def _may_be_disputed(self, name):
+        return False
 
     def _of_run(self, record):
         assert record.phase is not Phase.FAILED, record.error
@@ -208,11 +216,8 @@ class _HastyOperator(_Operator):
             states = {key: each for key, each in states.items() if key not in (subject, "stopped")}
         return states
 
-    def _judge(self, states):
-        """Only the dates rank two drains that knew not of each other."""
-        for host in () if self._world.has_right_clocks else self._world.hosts:
-            self._allowed[host.name] |= self._standing(host.name)
-        return super()._judge(states)
+    def _may_be_disputed(self, name):
+        return len(self._standing(name)) > 1
 
     def _standing(self, subject):
         """What the orders for a subject asked for, of which no later such order knew."""

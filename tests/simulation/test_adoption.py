@@ -98,7 +98,7 @@ def test_a_drain_gives_a_silent_node_up_only_if_it_says_so(keeps):
     silent, partner = story.holders()
     story.spawn(story.request(first := client.Drain(silent.name)))
     story.run_until(
-        lambda: msgpack.decode(story.ledger.keys[SETTINGS_KEY])["drains"], every_s=0.0001
+        lambda: msgpack.decode(story.ledger.keys[SETTINGS_KEY])["decisions"], every_s=0.0001
     )
     story.run_until(lambda: keeps or silent.name not in story.record.keepers, every_s=0.001)
     story.ledger.outages += keeps

@@ -3,6 +3,7 @@
 import pytest
 from msgspec import structs
 
+from lockstep.cli.views import cluster_text
 from lockstep.controller.core.runs.orders import LOST_CHANGE
 from lockstep.protocol import client, control
 from lockstep.protocol.layout import Topology
@@ -14,7 +15,7 @@ from tests.simulation.ordering import (
     give_orders_apart,
     give_orders_with_wrong_dates,
 )
-from tests.simulation.stories import RUN
+from tests.simulation.stories import RUN, Story
 from tests.simulation.test_backups import restore, status_of
 from tests.simulation.test_orders import draining, held
 from tests.simulation.test_steering import steer
@@ -32,7 +33,7 @@ def fail_over_often(story):
         story.wait(6)
 
 
-def two_groups_disagree(story, first, second):
+def two_groups_disagree(story, first, second, drains_first=True):
     """The first drains node-0. The second, on a ledger that has forgotten that, takes it back."""
     backup = dict(story.ledger.keys)
     for group in (first, second):
@@ -41,7 +42,7 @@ def two_groups_disagree(story, first, second):
         fail_over_often(story) if group is first else story.wait(10)
         for host in story.hosts if 2 * len(group) < len(story.hosts) else ():
             assert host in group or call(story, client.Drain(host.name, give_up=True), 10)
-        assert call(story, client.Drain("node-0", draining=group is first))
+        assert call(story, client.Drain("node-0", draining=(group is first) == drains_first))
     leave_on(story, story.hosts)
     story.wait(20)
 
@@ -52,6 +53,23 @@ def test_a_machine_that_was_given_up_brings_back_no_older_order(first):
     story.wait(10)
     two_groups_disagree(story, story.hosts[:first], story.hosts[first:])
     assert "node-0" not in draining(story)
+
+
+@pytest.mark.parametrize("drains_first", [True, False])
+@pytest.mark.parametrize("last", [True, False], ids=["drain", "undo"])
+def test_opposite_drains_are_named_and_change_nothing_until_the_next_one(drains_first, last):
+    story = Story(nodes=5, nodes_min=6, seed=2 * drains_first + last)
+    story.wait(10)
+    two_groups_disagree(story, story.hosts[:3], story.hosts[3:], drains_first)
+    for _ in range(2):
+        assert call(story, client.Survey(), 10).disputed == ["node-0"]
+        assert ("node-0" in draining(story)) != drains_first
+        story.begin(faults.kill_leader, 1)
+    assert "node-0 got opposite orders" in cluster_text(call(story, client.Survey(), 10))
+    assert call(story, client.Drain("node-0", last), 10).disputed == []
+    restore(story, {})
+    story.wait(10)
+    assert not call(story, client.Survey()).disputed and ("node-0" in draining(story)) == last
 
 
 def test_an_order_outranks_one_that_a_returned_machine_has_from_a_clock_in_the_future():
@@ -151,11 +169,10 @@ def test_nodes_that_missed_a_stop_see_just_what_they_see_after_a_power_cut():
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_wrong_dates_decide_nothing_but_drains_that_knew_nothing_of_each_other(seed):
+def test_wrong_dates_decide_nothing(seed):
     assert give_orders_with_wrong_dates(seed)[1] == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the dates rank the two")
 def test_a_drain_from_a_clock_in_the_future_does_not_outrank_another_group_s_later_order():
     story = StoryWithRightClocks(nodes=5, nodes_min=6)
     story.wait(10)
@@ -176,12 +193,7 @@ def test_a_drain_from_a_clock_in_the_future_does_not_outrank_another_group_s_lat
     assert "node-0" not in draining(story)
 
 
-_STRUCK_OFF = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="after any give-up, it may be another group's"
-)
-
-
-@pytest.mark.parametrize("was_given_up", [False, pytest.param(True, marks=_STRUCK_OFF)])
+@pytest.mark.parametrize("was_given_up", [False, True])
 def test_a_stop_that_no_quorum_confirmed_does_not_halt_a_run_that_was_resumed_since(was_given_up):
     story = StoryWithRightClocks(nodes=5, nodes_min=6)
     story.wait(10)

@@ -8,6 +8,7 @@ from msgspec import structs
 from lockstep.cli.live import plain
 from lockstep.client.outline import outline
 from lockstep.protocol.client import ClusterStatus, NodeStatus, RunStatus
+from lockstep.protocol.drains import dispute
 from lockstep.words import count
 
 _NODE_ROWS_MAX = 32
@@ -29,6 +30,7 @@ def cluster_fields(status: ClusterStatus) -> dict[str, Any]:
         "leader": status.leader,
         "epoch": status.epoch,
         "ledger": status.ledger,
+        "disputed": status.disputed,
         "nodes": [_node_fields(node) for node in status.nodes],
         "runs": [run_fields(run) for run in status.runs],
     }
@@ -95,6 +97,7 @@ def cluster_text(status: ClusterStatus) -> str:
     if refused := [node for node in status.nodes if node.state == "refused"]:
         lines.append(plain(f"{refused[0].member.name} is refused, since {refused[0].reason}."))
     lines += [plain(f"{n.member.name} is {each}.") for n in status.nodes for each in n.aside]
+    lines += [plain(f"{dispute(node)}.") for node in status.disputed]
     if status.ledger:
         lines.append(plain(f"The ledger: {status.ledger}."))
     live = [run for run in status.runs if not run.record.phase.stopped]

@@ -24,6 +24,7 @@ from lockstep.protocol.client import (
     NO_TICKET,
     Cancel,
     ClusterStatus,
+    Drain,
     FromJob,
     JobsOwn,
     NotNow,
@@ -84,7 +85,10 @@ class Leader:
         return _expect(self.call(Survey()), ClusterStatus)
 
     def call(self, request: Request) -> RunStatus | ClusterStatus:
-        if isinstance(request, Pause | Cancel | Resume):
+        if isinstance(request, Drain):
+            known = _expect(self.call(Survey(request.node)), ClusterStatus)
+            request = msgspec.structs.replace(request, after=known.orders_about_node)
+        if isinstance(request, Pause | Cancel | Resume | Drain):
             request = msgspec.structs.replace(request, ticket=secrets.token_bytes(len(NO_TICKET)))
         channel, reply = self._race(request)
         channel.close()

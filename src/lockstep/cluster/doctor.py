@@ -30,6 +30,7 @@ from lockstep.ledger.opening import open_ledger
 from lockstep.linux import memory_folder, syscalls
 from lockstep.net import tls
 from lockstep.net.credentials import Credential, Role
+from lockstep.protocol.drains import dispute
 from lockstep.protocol.gang import MPI_PORTS
 from lockstep.words import count
 
@@ -112,6 +113,9 @@ def examine_cluster(access: Access) -> list[Finding]:
     findings.append(Finding("leader", "ok", f"{status.leader}, in epoch {status.epoch}"))
     if status.ledger:
         findings.append(Finding("ledger", "warning", status.ledger, "Read logs/controller.log"))
+    for name in status.disputed:
+        found, _, mend = dispute(name).partition(": ")
+        findings.append(Finding("nodes", "problem", found, mend[0].upper() + mend[1:]))
     lost = [node for node in status.nodes if node.state in ("silent", "cut off")]
     for node in lost:
         mend = "Run `lockstep cluster start` again, or read logs/node.log on that host"

@@ -124,6 +124,8 @@ class Drain(Message, frozen=True):
     node: str
     draining: bool = True
     give_up: bool = False  # It is gone for good, with whatever only it holds.
+    ticket: bytes = NO_TICKET
+    after: int | None = None  # `ClusterStatus.orders_about_node`, from before it was first sent.
 
 
 class Suspend(Message, frozen=True):
@@ -225,6 +227,8 @@ class ClusterStatus(Message, frozen=True):
     revoked: list[str]
     absent_voters: list[str] = []  # No order can be confirmed for lack of these nodes.
     ledger: str = ""  # What is wrong with it, if anything.
+    disputed: list[str] = []  # The nodes for which no drain or undo is known to be the last.
+    orders_about_node: int = 0  # How many drains and undos `Survey.node` has had.
 
 
 class Refused(Message, frozen=True):

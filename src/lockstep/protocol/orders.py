@@ -2,46 +2,42 @@
 
 The ledger and every node keep it. Each entry has a version or only grows, so any two copies merge.
 `controller/core/membership/admin.py` sees to it that a later order has a higher version.
+That fails among machines that have given each other up, so each leader's last order is kept too.
 """
 
-from collections.abc import Callable
+import functools
+from collections.abc import Callable, Mapping
 from typing import TypeVar
 
 from msgspec import Struct, structs
 
+from lockstep.protocol import ballots
+from lockstep.protocol.ballots import Ballot, Lineage, Ruling
 from lockstep.protocol.deletions import Deletions, Serial
-from lockstep.protocol.drains import Drains
+from lockstep.protocol.drains import DATED, Decision, Drains
 
 K = TypeVar("K")
 V = TypeVar("V")
+R = TypeVar("R", bound=Ruling)
 
 SUBMITTED = 1
 """The version of the resume that ends an upload. No order for its run is older."""
 
-_UNIX_S_MAX = 15 << 28  # Leaves room for later ballots in the 32 bits that a version has for them.
 
+class Stance(Ruling, frozen=True):
+    """A pause, cancel or resume of a run."""
 
-class Ballot(Struct, frozen=True, array_like=True, order=True):
-    """What one leader begins its orders' versions with."""
-
-    number: int = 0
-    holder: str = ""  # That of its term.
-
-    def successor(self, holder: str, epoch: int, unix_s: float) -> "Ballot":
-        """The clock orders two leaders if no voter knows both. Before 0.8.0, epochs did."""
-        return Ballot(max(self.number + 1, epoch, min(int(unix_s), _UNIX_S_MAX)), holder)
-
-    def version(self, count: int) -> int:
-        return self.number << 32 | count
-
-
-class Stance(Struct, frozen=True, array_like=True, order=True, gc=False):
-    """One leader's last pause, cancel or resume of a run."""
-
-    version: int
-    is_overruled: bool  # A leader that knew of it has taken another such order.
     stops: bool
-    is_apart: bool  # Machines had been given up, so its quorum need not meet every other.
+    # Until 0.9.1 there was no lineage, and this was False if no machine had ever been given up.
+    needs_lineage: bool = True
+
+
+def standing(rulings: Mapping[str, R]) -> dict[str, R]:
+    return {holder: each for holder, each in rulings.items() if not each.is_overruled}
+
+
+def overruled(rulings: Mapping[str, R]) -> dict[str, R]:
+    return {holder: structs.replace(each, is_overruled=True) for holder, each in rulings.items()}
 
 
 class RunOrders(Struct, frozen=True, array_like=True, gc=False):
@@ -65,14 +61,9 @@ class RunOrders(Struct, frozen=True, array_like=True, gc=False):
         return RunOrders(steered=self.steered, changes=self.changes)
 
     @property
-    def standing(self) -> dict[str, Stance]:
-        return {holder: each for holder, each in self.stances.items() if not each.is_overruled}
-
-    @property
     def cannot_be_ranked(self) -> bool:
-        """Whether only the controllers' dates could say if the run is to stop or to go on."""
-        standing = self.standing.values()
-        return len({each.stops for each in standing}) > 1 and any(e.is_apart for e in standing)
+        """Whether nothing says if the run is to stop or to go on."""
+        return len({each.stops for each in standing(self.stances).values()}) > 1
 
     def has_change_beyond(self, other: "RunOrders") -> bool:
         unknown = (at > other.changes.get(holder, 0) for holder, at in self.changes.items())
@@ -98,36 +89,80 @@ class Voters(Struct, frozen=True, array_like=True, order=True):
 
 class OrderRegister(Struct, frozen=True):
     runs: dict[Serial, RunOrders] = {}
-    drains: Drains = {}
+    decisions: dict[str, dict[str, Decision]] = {}  # By node.
     revoked: frozenset[str] = frozenset()
     voters: Voters = Voters()
     ballot: Ballot = Ballot()  # The highest that a leader has claimed.
-    has_struck_off: bool = False  # Some machine was once given up or unlisted.
+    lineage: Lineage = {}
+    drains: Drains = {}  # Only earlier releases have added to these.
 
     def __or__(self, other: "OrderRegister") -> "OrderRegister":
+        each_holders = functools.partial(_merged, later=Decision.__or__)
         return OrderRegister(
             _merged(self.runs, other.runs, RunOrders.__or__),
-            _merged(self.drains, other.drains, max),
+            _merged(self.decisions, other.decisions, each_holders),
             self.revoked | other.revoked,
             max(self.voters, other.voters),
             max(self.ballot, other.ballot),
-            self.has_struck_off or other.has_struck_off,
+            ballots.joined(self.lineage, other.lineage),
+            _merged(self.drains, other.drains, max),
         )
 
     def since(self, old: "OrderRegister") -> "OrderRegister":
         """What a holder of `old` lacks, the voters and the ballot."""
         return OrderRegister(
             _changed(self.runs, old.runs),
-            _changed(self.drains, old.drains),
+            _changed(self.decisions, old.decisions),
             self.revoked - old.revoked,
             self.voters,
             self.ballot,
-            self.has_struck_off,
+            _changed(self.lineage, old.lineage),
         )
+
+    def upgraded(self) -> "OrderRegister":
+        """With its `drains` among the `decisions`."""
+        if not self.drains:
+            return self
+        dated = {node: {DATED: each.upgraded()} for node, each in self.drains.items()}
+        return structs.replace(self, drains={}) | OrderRegister(decisions=dated)
+
+    def ranked(self, old: "OrderRegister") -> "OrderRegister":
+        """Overrules what is known to be outdated, wherever it differs from a ranked register."""
+        runs = {
+            serial: RunOrders(stances=overruled(_outdated_stances(each.stances, self.lineage)))
+            for serial, each in _changed(self.runs, old.runs).items()
+        }
+        decisions = {
+            node: overruled(_outdated_decisions(each, self.lineage))
+            for node, each in _changed(self.decisions, old.decisions).items()
+        }
+        return self | OrderRegister(runs, decisions)
 
     def without(self, deleted: Deletions) -> "OrderRegister":
         runs = {serial: each for serial, each in self.runs.items() if serial not in deleted}
         return self if len(runs) == len(self.runs) else structs.replace(self, runs=runs)
+
+
+def _outdated_decisions(decisions: dict[str, Decision], lineage: Lineage) -> dict[str, Decision]:
+    holders = ballots.outdated(decisions, lineage)
+    if len(decisions) > 1:
+        holders.add(DATED)
+    return {holder: each for holder, each in decisions.items() if holder in holders}
+
+
+def _outdated_stances(stances: dict[str, Stance], lineage: Lineage) -> dict[str, Stance]:
+    holders = ballots.outdated(stances, lineage)
+    # One that needs no lineage is earlier than the later ones of its kind, and than any with one.
+    certain = [
+        each.version
+        for holder, each in stances.items()
+        if not each.needs_lineage or Ballot.of(each.version, holder) in lineage
+    ]
+    return {
+        holder: each
+        for holder, each in stances.items()
+        if holder in holders or (not each.needs_lineage and each.version < max(certain))
+    }
 
 
 def _changed(new: dict[K, V], old: dict[K, V]) -> dict[K, V]:

@@ -297,12 +297,12 @@ class ClientApi:
             revoked = frozenset((request.serial, *request.others))
             self._registrar.enter(OrderRegister(revoked=revoked))
             self._registrar.confirm(functools.partial(self._confirmed, link))
+        elif refusal := self._registrar.drain(request):
+            self._reply(link, Refused(refusal))
         elif request.give_up or request.node in self._membership.given_up:
             # That changes who counts for a quorum, so the reply only names those that one lacks.
-            self._registrar.drain(request)
             self._registrar.confirm(lambda absent, now: self._administered(link, now))
         else:
-            self._registrar.drain(request)
             self._registrar.confirm(functools.partial(self._confirmed, link))
 
     def _listed(self) -> dict[str, Known]:
@@ -347,7 +347,8 @@ class ClientApi:
         return statuses.of_run(run, self._membership, now)
 
     def _listing(self, node: str, now: float) -> client.ClusterStatus:
-        status = self._cluster_status(now)
+        count = self._registrar.orders_about(node)
+        status = structs.replace(self._cluster_status(now), orders_about_node=count)
         if not node or any(each.member.name == node for each in status.nodes):
             return status
         runs = [run for run in self._registry.runs.values() if run.exists]
@@ -369,6 +370,7 @@ class ClientApi:
                 [self._status(run, now) for run in runs],
                 sorted(self._registrar.revoked),
                 self._registrar.absent(),
+                disputed=self._registrar.disputed,
             )
             self._survey = (now, status)
         return self._survey[1]

@@ -4,34 +4,36 @@ Any ledger may be a backup, so a leader first reads the register from a quorum's
 says hello only once the leader's epoch is on its disk, and refuses one that is not the highest.
 The leader then claims a ballot above all that it has read, and numbers orders once a quorum has
 stored that. So its versions are above those of every earlier order, confirmed or not.
+Only leaders whose quorums needed machines to be given up can miss each other: see `ballots`.
 """
 
 import itertools
+import zlib
 from collections.abc import Callable, Iterable, Mapping, Set
 
 import msgspec
 from msgspec import Struct, structs
 
 from lockstep.controller.core.consensus.fenced_key import Entry, LeaderContext
-from lockstep.controller.core.membership import quorum
+from lockstep.controller.core.effects import Note
+from lockstep.controller.core.membership import drain_orders, quorum
+from lockstep.controller.core.membership.drain_orders import Decisions, Proposal
 from lockstep.controller.core.membership.known_nodes import KnownNodes
 from lockstep.controller.core.membership.nodes import Membership
 from lockstep.errors import LockstepError
+from lockstep.protocol.ballots import Ballot, heirless
 from lockstep.protocol.client import Drain
 from lockstep.protocol.control import Hello, KeepOrders, KeptOrders, Revoked
 from lockstep.protocol.deletions import Deletions, Serial
-from lockstep.protocol.drains import Decision, Service
-from lockstep.protocol.orders import Ballot, OrderRegister, RunOrders, Stance, Voters
+from lockstep.protocol.drains import DatedDecision, Decision, Service, Tickets, dispute
+from lockstep.protocol.orders import OrderRegister, RunOrders, Stance, Voters, overruled, standing
 
 SETTINGS_KEY = "settings"
-SETTINGS_FORMAT = 4
+SETTINGS_FORMAT = 5
 _CHOOSE_EVERY_S = 1.0
 
 Confirmed = Callable[[list[str], float], None]
 """Called with no names once a quorum has the register, or with the absent voters that it needs."""
-
-_Provisional = dict[str, tuple[Service, Decision | None]]
-"""By node: a drain that has no version yet, and the decision that it is to replace."""
 
 
 class _Head(Struct, frozen=True):
@@ -40,8 +42,13 @@ class _Head(Struct, frozen=True):
     format: int = SETTINGS_FORMAT
     revision: int = 0
     forgotten: frozenset[str] = frozenset()  # Voters that an operator has struck off the cluster.
-    provisional: _Provisional = {}
-    draining: tuple[str, ...] = ()  # Only in format 1.
+    proposals: dict[str, Proposal] = {}  # By node.
+    upheld: dict[str, Service] = {}  # For the nodes whose standing decisions differ.
+
+
+class _OlderFields(Struct, frozen=True):
+    draining: tuple[str, ...] = ()  # In format 1.
+    provisional: dict[str, tuple[Service, DatedDecision | None]] = {}  # Until format 4.
 
 
 class _Pending(Struct, frozen=True):
@@ -62,15 +69,16 @@ class Registrar:
         self._head, self._stored = _decode(stored) if stored else (_Head(), OrderRegister())
         self._known = self._stored  # With what is not in the ledger yet.
         self._forgotten = self._head.forgotten
-        self._provisional = dict(self._head.provisional)
-        self._own: set[str] = set()  # Those of `_provisional` that this leader was asked for.
+        self._proposals = dict(self._head.proposals)
+        self._own: set[str] = set()  # Those of `_proposals` that this leader was asked for.
         self._is_due = False  # For a write.
         self._term = context.term
-        self._unix_offset_s = context.unix_offset_s
+        self._out = context.out
         self._membership = membership
         self._census = census
         self._entry = Entry(context, SETTINGS_KEY, stored)
-        self._counts = itertools.count(1)
+        # Leaders that know nothing of each other may have the same ballot number.
+        self._counts = itertools.count(1 + zlib.crc32(context.term.holder.encode()) // 2)
         self._remembering: set[str] = set()  # The nodes whose hello had a whole register.
         self._read_in: int | None = None  # The first revision that has all that a quorum knew.
         self._claim = self._ballot = Ballot()  # The first becomes the second by a quorum.
@@ -89,6 +97,15 @@ class Registrar:
     def runs(self) -> Mapping[Serial, RunOrders]:
         """It is replaced when it changes."""
         return self._known.runs
+
+    @property
+    def disputed(self) -> list[str]:
+        differing = sorted(self._head.upheld.keys() - self._head.proposals.keys())
+        return [n for n in differing if drain_orders.is_disputed(self._stored.decisions[n])]
+
+    def orders_about(self, node: str) -> int:
+        """For `Drain.after`."""
+        return drain_orders.tickets(self._decisions(node), self._proposals.get(node)).count
 
     def unheard(self) -> list[str]:
         """The voters for lack of whose word no order can get a version yet."""
@@ -115,33 +132,39 @@ class Registrar:
         return version > self._ballot.version(0)
 
     def enter(self, news: OrderRegister) -> None:
-        if (known := self._known | news) != self._known:
-            self._known, self._is_due = known, True
+        if (known := self._known | news.upgraded()) != self._known:
+            self._known, self._is_due = known.ranked(self._known), True
 
     def take_stance(self, run: Serial, stops: bool) -> None:
         """Enters that a run was last told to stop, or to go on, whatever else is known of it."""
-        holder, standing = self._term.holder, self.runs.get(run, RunOrders()).standing
-        if {name: each.stops for name, each in standing.items()} == {holder: stops}:
-            return
-        stances = {n: structs.replace(each, is_overruled=True) for n, each in standing.items()}
-        is_apart = self._known.has_struck_off or bool(self._gone())
-        stances[holder] = Stance(self.next_version(), False, stops, is_apart)
-        self.enter(OrderRegister(runs={run: RunOrders(stances=stances)}))
+        holder, old = self._term.holder, standing(self.runs.get(run, RunOrders()).stances)
+        if [(self.is_own(each.version), each.stops) for each in old.values()] != [(True, stops)]:
+            stances = overruled(old) | {holder: Stance(self.next_version(), False, stops)}
+            self.enter(OrderRegister(runs={run: RunOrders(stances=stances)}))
 
-    def drain(self, request: Drain) -> None:
-        gone = request.give_up and not self._membership.is_linked(request.node)
-        self.enter(OrderRegister(has_struck_off=gone))
+    def drain(self, request: Drain) -> str:
+        """Returns why it is refused, if so."""
+        node, decisions = request.node, self._decisions(request.node)
+        proposal = self._standing().get(node)
+        if drain_orders.is_late(request, decisions, proposal):
+            services = {proposal.service} if proposal else drain_orders.services(decisions)
+            if {each is not Service.IN_SERVICE for each in services} == {request.draining}:
+                return ""
+            since = "taken back into service" if request.draining else "drained"
+            return f"{node} was {since} by a later order, which holds"
+        gone = request.give_up and not self._membership.is_linked(node)
         drained = Service.GIVEN_UP if gone else Service.DRAINING
         service = drained if request.draining else Service.IN_SERVICE
+        tickets = (proposal.tickets if proposal else Tickets()) + drain_orders.ticket_of(request)
         if self._numbers_from is None:  # To give voters up may be the only way to a quorum.
-            self._own.add(request.node)
-            self._propose(request.node, service)
+            self._own.add(node)
+            self._propose(node, Proposal(service, drain_orders.versions(decisions), tickets))
         else:
-            self._decide(request.node, service)
+            self._decide(node, service, tickets, self._term.holder)
+        return ""
 
     def forget(self, nodes: Iterable[str]) -> None:
         self._forgotten, self._is_due = self._forgotten.union(nodes), True
-        self.enter(OrderRegister(has_struck_off=True))
 
     def confirm(
         self,
@@ -177,17 +200,17 @@ class Registrar:
             return
         for name in filter(self._membership.is_linked, sorted(self._membership.given_up)):
             if self._numbers_from is not None:
-                back = structs.replace(self._known.drains[name], is_back=True)
-                self.enter(OrderRegister(drains={name: back}))
-            elif name in self._provisional:
-                self._propose(name, Service.DRAINING)
+                back = drain_orders.with_return(self._decisions(name))
+                self.enter(OrderRegister(decisions={name: back}))
+            elif proposal := self._proposals.get(name):
+                self._propose(name, structs.replace(proposal, service=Service.DRAINING))
         if self._numbers_from is not None and now >= self._choose_at:
             self._choose_at = now + _CHOOSE_EVERY_S
             self._change_voters(now)
 
     def settle(self, deleted: Deletions, now: float) -> None:
         if self._is_outbid and self._membership.up and not self._unread():
-            self._claim_ballot(now)
+            self._claim_ballot()
         if self._numbers_from is None and self._read_in and self._has_quorum(self._read_in):
             self._begin_numbering()
         if self._is_due and not self._entry.busy:
@@ -246,38 +269,46 @@ class Registrar:
         stored = {name for name in itertools.chain(*voters) if self._kept.get(name, 0) >= revision}
         return not quorum.unstored(voters, stored, self._gone())
 
-    def _claim_ballot(self, now: float) -> None:
-        term, unix_s = self._term, now + self._unix_offset_s
-        self._claim = self._known.ballot.successor(term.holder, term.epoch, unix_s)
-        self.enter(OrderRegister(ballot=self._claim))
+    def _claim_ballot(self) -> None:
+        self._claim = self._known.ballot.successor(self._term.holder, self._term.epoch)
+        lineage = {self._claim: heirless(self._known.lineage)}
+        self.enter(OrderRegister(ballot=self._claim, lineage=lineage))
         self._read_in, self._numbers_from, self._is_outbid = self._next_revision(), None, False
 
     def _begin_numbering(self) -> None:
         self._ballot = self._claim
-        self._is_due |= bool(self._provisional)
-        provisional, self._provisional = self._standing(), {}
-        for node, (service, _) in provisional.items():
-            self._decide(node, service)
+        self._is_due |= bool(self._proposals)
+        proposals, self._proposals = self._standing(), {}
+        for node, each in proposals.items():
+            # An earlier leader's may be of any age, so it gets no place in the lineage.
+            holder = self._term.holder if node in self._own else f"before {self._term.holder}"
+            self._decide(node, each.service, each.tickets, holder)
         self._numbers_from = self._next_revision()
 
-    def _propose(self, node: str, service: Service) -> None:
-        self._provisional[node] = (service, self._known.drains.get(node))
-        self._is_due |= self._entry.busy or self._provisional != self._head.provisional
+    def _decisions(self, node: str) -> Decisions:
+        return self._known.decisions.get(node, {})
 
-    def _standing(self) -> _Provisional:
-        """An earlier leader's drain yields to a decision that it did not know: it may be older."""
+    def _propose(self, node: str, proposal: Proposal) -> None:
+        self._proposals[node] = proposal
+        self._is_due |= self._entry.busy or self._proposals != self._head.proposals
+
+    def _standing(self) -> dict[str, Proposal]:
         return {
-            node: (service, self._known.drains.get(node))
-            for node, (service, replaces) in self._provisional.items()
-            if node in self._own or replaces == self._known.drains.get(node)
+            node: each
+            for node, each in self._proposals.items()
+            if each.still_holds(self._decisions(node), node in self._own)
         }
 
-    def _decide(self, node: str, service: Service) -> None:
-        assert self._ballot.number
-        self._provisional.pop(node, None)
-        count, last = next(self._counts), self._known.drains.get(node)
-        if last is None or (last.ballot, last.in_force) != (self._ballot.number, service):
-            self.enter(OrderRegister(drains={node: Decision(self._ballot.number, count, service)}))
+    def _decide(self, node: str, service: Service, new: Tickets, holder: str) -> None:
+        decisions = self._decisions(node)
+        tickets = drain_orders.tickets(decisions) + new
+        old = [
+            (self.is_own(e.version), e.in_force, e.tickets) for e in standing(decisions).values()
+        ]
+        if old != [(True, service, tickets)] or holder not in standing(decisions):
+            decision = Decision(self.next_version(), False, service, tickets=tickets)
+            news = drain_orders.replacing(decisions, holder, decision)
+            self.enter(OrderRegister(decisions={node: news}))
 
     def _change_voters(self, now: float) -> None:
         """Both sets vote until both know of it, or a later leader could ask only the old one."""
@@ -294,20 +325,36 @@ class Registrar:
 
     def _commit(self) -> None:
         self._forgotten &= self._gone() & {*itertools.chain(*self._voters())}
-        self._provisional = self._standing()
-        head = _Head(SETTINGS_FORMAT, self._head.revision + 1, self._forgotten, self._standing())
+        self._proposals, before = self._standing(), self._services()
+        upheld = {
+            node: drain_orders.upheld(each, before.get(node))
+            for node, each in self._known.decisions.items()
+            if len(drain_orders.services(each)) > 1
+        }
+        revision = self._head.revision + 1
+        head = _Head(SETTINGS_FORMAT, revision, self._forgotten, self._standing(), upheld)
         stored, self._is_due = self._known, False
 
         def landed(now: float) -> None:
+            named = self.disputed
             old, self._head, self._stored = self._stored, head, stored
+            self._out.extend(Note(dispute(node)) for node in self.disputed if node not in named)
             self._apply_drains()
             self._brief(self._membership.nodes, stored.since(old))
 
         self._entry.write(structs.asdict(head) | structs.asdict(stored), landed)
 
+    def _services(self) -> dict[str, Service]:
+        """By the ledger."""
+        head = self._head
+        decided = {
+            node: drain_orders.upheld(each, head.upheld.get(node))
+            for node, each in self._stored.decisions.items()
+        }
+        return decided | {node: each.service for node, each in head.proposals.items()}
+
     def _apply_drains(self) -> None:
-        services = {name: each.in_force for name, each in self._stored.drains.items()}
-        services |= {name: service for name, (service, _) in self._head.provisional.items()}
+        services = self._services()
         draining = {name for name, each in services.items() if each is not Service.IN_SERVICE}
         given_up = {name for name, each in services.items() if each is Service.GIVEN_UP}
         if draining != self._membership.draining or given_up != self._membership.given_up:
@@ -329,5 +376,14 @@ def _decode(value: bytes) -> tuple[_Head, OrderRegister]:
     head = msgspec.msgpack.decode(value, type=_Head)
     if not 1 <= head.format <= SETTINGS_FORMAT:
         raise LockstepError(f"the ledger's settings have format {head.format}: upgrade Lockstep")
-    older = OrderRegister(drains=dict.fromkeys(head.draining, Decision(0, 0, Service.DRAINING)))
-    return head, older | msgspec.msgpack.decode(value, type=OrderRegister)
+    register = msgspec.msgpack.decode(value, type=OrderRegister)
+    if head.format == SETTINGS_FORMAT:
+        return head, register
+    older = msgspec.msgpack.decode(value, type=_OlderFields)
+    proposals = {
+        node: Proposal(service, (last.upgraded().version,) if last else ())
+        for node, (service, last) in older.provisional.items()
+    }
+    drains = dict.fromkeys(older.draining, DatedDecision(0, 0, Service.DRAINING))
+    register = (register | OrderRegister(drains=drains)).upgraded().ranked(OrderRegister())
+    return structs.replace(head, proposals=proposals), register
