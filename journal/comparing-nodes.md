@@ -29,3 +29,18 @@ A comparison held its task's step and the later ones, on the guess that a node m
 in the story of a wrong node that joins later, it stole a task of step 9, and then one of step 8 while the first was being compared.
 The second went back unchecked, and step 8 was saved, wrong, and named as in doubt. The story had passed by its timing until a change in the vault shifted that.
 Now a task of the same name that ends during the comparison extends the hold to its own step.
+
+## What two machines may differ in
+
+Two machines that each repeat their own output, and not the other's, put their steps in doubt. Three rounds tried to tell a fault from a task that names its host, so that only the first would fail the run.
+
+| Rule | What went wrong |
+|---|---|
+| Every such doubt only warns. | Wrong numbers gave exit status 0. |
+| Numeric arrays fail the run. | Plain floats, integers and numbers in text still only warned. |
+| So do floats that are computed anew in each call. | A task's peak memory is such a float. |
+| Mask the host's name before the digest. | Not built. It leaves process ids, folders and times of loading, so it is one more list. |
+| **Any difference fails the run, unless the task says `varies=True`.** | Chosen. No bytes show what a value means, so only the program can say. It deletes both digests of numbers. |
+
+The cost falls on a task that returns its host's name on exactly two machines, which now needs that word. The warning names it, in the run's first step.
+The worker reports the word with its second run, so graphs and shipped tasks carry nothing new. Such a task runs twice only once on each node.

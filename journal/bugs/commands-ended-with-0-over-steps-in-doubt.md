@@ -8,6 +8,6 @@
 
 **Fix.** Each writes all that it was asked for, and then fails if that is in doubt. A snapshot from before the first such step is sound.
 
-**Open.** `fetch --follow` only warns. Two reproducers of earlier bugs use it to collect a spoilt run for `verify`, and give no verdict unless it exits with 0.
+`fetch --follow`, Python's `fetch` and `results(follow=False)`, and a Slurm job that ends with a checkpoint followed later.
 
-**Test.** The last two of `tests/client/test_doubts_in_folders.py`.
+**Test.** `tests/client/test_doubts_in_folders.py`.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/faults/test_two_machines_that_differ.py` and `tests/simulation/test_doubts_without_a_judge.py`.
 
-**Open,** from an independent test of this fix. Within a pickle, no array counts if one holds text or a key looks like a type of text, such as `S11`. Nor does one that is not contiguous. Those differences only warn.
+**Since replaced** by [one rule for all values](../comparing-nodes.md#what-two-machines-may-differ-in).

@@ -10,6 +10,6 @@
 
 **A failed attempt** at floats took one more vote, in which the worker called the task twice and counted each float that was a new object both times, and no date. Independent tests broke it both ways. A task that reports its peak memory in MB failed on sound hardware. And with a million floats the vote came too late, which passed for agreement. It was undone: a float that describes the process looks just like one that a faulty processor has computed.
 
-**Open.** Plain floats only warn.
+**The final fix** tells no kinds of value apart: see [what two machines may differ in](../comparing-nodes.md#what-two-machines-may-differ-in).
 
 **Test.** `tests/faults/test_two_machines_that_differ.py`.

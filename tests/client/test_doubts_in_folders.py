@@ -92,7 +92,7 @@ def test_doubts_go_aside_with_their_steps(tmp_path, first, left):
 def spoilt(tmp_path_factory):
     """A finished run on two machines that differ."""
     folder = tmp_path_factory.mktemp("spoilt")
-    (folder / "sim.py").write_text(DIFFERING.format(value="np.full(3, x)"))
+    (folder / "sim.py").write_text(DIFFERING.format(value="np.full(3, x)", varies=False))
     with running(folder / "state", 2):
         run = lockstep.connect().submit(folder / "sim.py", nodes_min=2)
         with pytest.raises(lockstep.RunFailed, match="in doubt"):
@@ -100,15 +100,18 @@ def spoilt(tmp_path_factory):
         yield run.id
 
 
-FOLLOWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it only warns")
-
-
-@pytest.mark.parametrize(
-    "words", [["fetch"], ["checkpoint"], pytest.param(["fetch", "--follow"], marks=FOLLOWS)]
-)
+@pytest.mark.parametrize("words", [["fetch"], ["checkpoint"], ["fetch", "--follow"]])
 def test_a_command_copies_such_steps_and_then_fails(cli, spoilt, tmp_path, words):
     assert "Error: in doubt" in cli(*words, spoilt, tmp_path / "to", code=1)
     assert verify(tmp_path / ("to/results" if "checkpoint" in words else "to")).steps == 3
+
+
+def test_so_does_python(spoilt, tmp_path):
+    run = lockstep.connect().run(spoilt)
+    for read in (lambda: run.fetch(tmp_path), lambda: [*run.results(follow=False)]):
+        with pytest.raises(lockstep.RunFailed, match="in doubt"):
+            read()
+    assert verify(tmp_path).steps == run.fetch(tmp_path, allow_doubts=True)["steps"] == 3
 
 
 def test_so_do_those_that_read_a_folder(cli, tmp_path):

@@ -88,7 +88,7 @@ def test_ranks_that_move_spoil_only_steps_that_are_named(tmp_path):
     """Under the default policy, any node may be without ranks in a step, and so without a vote."""
     wrong_steps(tmp_path, "ailing_gang.py", "errs 3", 8)
     found, results = doubts.read(tmp_path / "out"), [range(6), *published(tmp_path)]
-    assert all(each.spoils and "node-001" in each.nodes for each in found)
+    assert all("node-001" in each.nodes for each in found)
     assert all(each.nodes == ("node-001",) for each in found if each.outvoted)
     named = {step for each in through(found, 7) for step in range(each.first, each.last + 1)}
     for step in (each for each in range(8) if each < 3 or each not in named):

@@ -44,9 +44,7 @@ def verify_command(out: Path, as_json: bool) -> None:
             )
         else:
             click.echo(f"{out} is sound: {holds}.")
-    for doubt in () if as_json else (d for d in verdict.doubts if d not in verdict.problems):
-        click.echo(doubt)
-    if {*verdict.doubts} & {*verdict.problems}:
+    if verdict.doubts:
         raise LockstepError(
             f"{out} may hold wrong numbers: compute those steps again, from an earlier snapshot"
         )

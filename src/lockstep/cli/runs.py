@@ -87,7 +87,6 @@ def submit(
         click.echo(run.id, err=as_json)
     if out:
         _fetch(run, out, follow=True, as_json=as_json)
-        doubts.require_none(out)
 
 
 @click.command("list")
@@ -162,8 +161,6 @@ def fetch(
         raise click.UsageError(f"name one folder, not both {folder} and {out}")
     out = folder or out or Path("out") / run
     _fetch(connect(cluster).run(run), out, follow, as_json, **choices)
-    if not follow:
-        doubts.require_none(out)
 
 
 @click.command()
@@ -246,7 +243,7 @@ def _catch_up(out: Path, origin: Checkpoint, cluster: Path | None) -> None:
         return
     if provenance.run == head.run and last_step(out) < head.origin.step:
         with suppress(LockstepError):  # If that leaves it short, the folder is refused next.
-            Run(leader, head.run).fetch(out, allow_gaps=True)
+            Run(leader, head.run).fetch(out, allow_gaps=True, allow_doubts=True)
     if not steering.has_more(out, changes := status.record.spec.steering):
         steering.write(out, changes, racing=True)
 
@@ -287,7 +284,9 @@ def _fetch(run: Run, out: Path, follow: bool, as_json: bool, **choices: Any) -> 
     stopped = None
     with LiveLine() as live:
         while True:
-            summary = run.fetch(out, follow, live, snapshot_of_stop=True, **choices)
+            summary = run.fetch(
+                out, follow, live, snapshot_of_stop=True, allow_doubts=True, **choices
+            )
             if not follow or summary["phase"] in (Phase.FINISHED, Phase.PAUSED):
                 break
             if (record := run.status().record).phase == summary["phase"]:  # Or it was resumed.
@@ -304,3 +303,4 @@ def _fetch(run: Run, out: Path, follow: bool, as_json: bool, **choices: Any) -> 
         click.echo(f"{out} has {steps}{since}. The run is {summary['phase']}.")
     if stopped:
         require_finished(stopped)
+    doubts.require_none(out)

@@ -357,6 +357,10 @@ def require_finished(record: RunRecord) -> None:
             f"run {record.id} is {record.phase}, with {record.published + 1:,} "
             f"of {record.spec.steps:,} steps published"
         )
+    require_no_doubt(record)
+
+
+def require_no_doubt(record: RunRecord) -> None:
     if error := spoilt(record.steps_in_doubt):
         raise RunFailed(error)
 

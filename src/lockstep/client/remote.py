@@ -30,7 +30,7 @@ from lockstep.client.steering import note as note_steering
 from lockstep.errors import LockstepError, whole_number
 from lockstep.net.authority import read_identity
 from lockstep.net.vault_client import Unavailable
-from lockstep.output import folder, versions
+from lockstep.output import doubts, folder, versions
 from lockstep.output.file_errors import own_errors
 from lockstep.output.output import Output
 from lockstep.output.steering import read as read_steering
@@ -193,6 +193,7 @@ class Run:
                 yield from (folder.values_of(each) for each, _ in batch)
         if follow:
             collect.require_finished(feed.status.record)
+        collect.require_no_doubt(feed.status.record)
 
     def wait(self) -> RunStatus:
         """Returns when the run has finished. Raises `RunFailed` if it stops before."""
@@ -216,6 +217,7 @@ class Run:
         start: int | None = None,
         allow_gaps: bool = False,
         snapshot_of_stop: bool = False,
+        allow_doubts: bool = False,
     ) -> dict[str, Any]:
         """Adds the steps that the folder lacks, and returns its summary.
 
@@ -223,11 +225,26 @@ class Run:
         gets the rest and then raises. It stops at results that a silent node may still have,
         unless it may `allow_gaps`. A program with `keep_last` gives its last snapshot once it has
         finished, and with `snapshot_of_stop` also if it is paused, cancelled or failed.
+        Steps in doubt are written too, and then raise `RunFailed` unless it may `allow_doubts`.
         """
+        summary = self._fetch(Path(out), follow, observe, start, allow_gaps, snapshot_of_stop)
+        if not allow_doubts:
+            doubts.require_none(Path(out))
+        return summary
+
+    def _fetch(
+        self,
+        out: Path,
+        follow: bool,
+        observe: Observer,
+        start: int | None,
+        allow_gaps: bool,
+        snapshot_of_stop: bool,
+    ) -> dict[str, Any]:
         status = self.status()
         if start is not None:
             _check_start(start := whole_number("start", start), status.record, follow)
-        with Output(Path(out)) as output:
+        with Output(out) as output:
             try:
                 collect.adopt(self._leader, output, status, start)
             except LockstepError:
@@ -410,7 +427,8 @@ class Run:
         """`save_spares` is given the step, while the nodes hold what its successor may ask for."""
 
         def complete_results(step: int) -> None:
-            results_first.complete(results, self.fetch, self.status, step)
+            fetch = functools.partial(self.fetch, allow_doubts=True)  # A checkpoint names them.
+            results_first.complete(results, fetch, self.status, step)
             if save_spares and step >= 0:
                 save_spares(self._leader, self.status().record, step)
 

@@ -35,12 +35,19 @@ class Task:
 
     alive: ClassVar["weakref.WeakSet[Task]"] = weakref.WeakSet()  # But for those that steps make.
 
-    def __init__(self, function: Callable[..., Any], outputs: int = 1, wide: bool = False) -> None:
+    def __init__(
+        self,
+        function: Callable[..., Any],
+        outputs: int = 1,
+        wide: bool = False,
+        varies: bool = False,
+    ) -> None:
         functools.update_wrapper(self, function, updated=())
         self.function = function
         self.name: str = getattr(function, "__name__", type(function).__name__)
         self.outputs = outputs
         self.wide = bool(wide)
+        self.varies = bool(varies)
         line = getattr(getattr(function, "__code__", None), "co_firstlineno", 0)
         self.label = f"{self.name}:{line}:{outputs}:{self.wide}{_scope.get()}"
         if builder.active is None:
@@ -79,7 +86,8 @@ class Task:
             return symbols.find, (name,)
         if pickling.has_name(self):
             return str(vars(self)["__qualname__"])
-        return Task, (self.function, self.outputs, self.wide)
+        given = (self.function, self.outputs, self.wide)
+        return Task, (*given, True) if self.varies else given  # Stored programs keep their digests.
 
 
 builder.references.add(Task)
@@ -88,15 +96,23 @@ builder.references.add(Task)
 @overload
 def task(function: Callable[..., Any], /) -> Task: ...
 @overload
-def task(*, outputs: int = 1, wide: bool = False) -> Callable[[Callable[..., Any]], Task]: ...
 def task(
-    function: Callable[..., Any] | None = None, /, *, outputs: int = 1, wide: bool = False
+    *, outputs: int = 1, wide: bool = False, varies: bool = False
+) -> Callable[[Callable[..., Any]], Task]: ...
+def task(
+    function: Callable[..., Any] | None = None,
+    /,
+    *,
+    outputs: int = 1,
+    wide: bool = False,
+    varies: bool = False,
 ) -> Task | Callable[[Callable[..., Any]], Task]:
     """Makes a function a task.
 
     With `outputs=n` it returns n values, and each becomes a block of its own. A `wide` task holds
     every core that its program owns on the node when it starts; see `lockstep.cores`.
+    One that `varies` may give other outputs on another machine, so nodes are not judged by it.
     """
     if function is None:
-        return lambda function: Task(function, outputs, wide)
-    return Task(function, outputs, wide)
+        return lambda function: Task(function, outputs, wide, varies)
+    return Task(function, outputs, wide, varies)

@@ -24,7 +24,7 @@ class Verdict(Struct, frozen=True):
     steps: int  # Lines in results.jsonl.
     steps_planned: int
     problems: list[str]  # The first hundred. Without any, the folder is sound.
-    doubts: list[str] = []  # Nodes disagreed on these steps. Wrong numbers are also a problem.
+    doubts: list[str] = []  # Nodes disagreed on these steps. Each is among the problems too.
 
 
 @own_errors()
@@ -40,9 +40,8 @@ def verify(path: str | os.PathLike[str]) -> Verdict:
     promised = folder.read_summary(out).get("steps", 0)
     problems = itertools.islice(_problems(out, provenance.first_step, promised), PROBLEMS_MAX)
     steps = sum(1 for _ in folder.whole_lines(out / folder.RESULTS))
-    in_doubt = doubts.read(out)
-    found = [*(str(each) for each in in_doubt if each.spoils), *problems]
-    return Verdict(provenance.first_step, steps, provenance.steps, found, [*map(str, in_doubt)])
+    in_doubt = [*map(str, doubts.read(out))]
+    return Verdict(provenance.first_step, steps, provenance.steps, [*in_doubt, *problems], in_doubt)
 
 
 def _problems(out: Path, expected: int, promised: int) -> Iterator[str]:

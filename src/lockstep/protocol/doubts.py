@@ -13,11 +13,6 @@ class Doubt(Struct, frozen=True):
     outvoted: bool  # Otherwise they differ from each other, and nothing says who is right.
     first: int
     last: int | None = None  # Once the run has gone on without them.
-    in_numbers: bool = False  # Otherwise they may differ only in text, such as a host's name.
-
-    @property
-    def spoils(self) -> bool:
-        return self.outvoted or self.in_numbers
 
     def __str__(self) -> str:
         steps = span(range(self.first, (self.last or 0) + 1))
@@ -25,11 +20,9 @@ class Doubt(Struct, frozen=True):
         if self.outvoted:
             what = f"{few(self.nodes)} computed task {self.task} otherwise than the other machines"
             return f"in doubt: {steps}, and what follows from that, since {what}"
-        if self.in_numbers:
-            what = f"{few(self.nodes)} differ on task {self.task} in their numbers"
-            return f"in doubt: {steps}, since {what}, and no further machine can judge"
         what = f"{few(self.nodes)} differ on task {self.task}, and no further machine can judge"
-        return f"in doubt: {steps}, since {what} (harmless if the task depends on its machine)"
+        remedy = "a task that is meant to depend on its machine needs `varies=True`"
+        return f"in doubt: {steps}, since {what} ({remedy})"
 
 
 def through(doubts: Iterable[Doubt], step: int) -> tuple[Doubt, ...]:
@@ -44,5 +37,5 @@ def through(doubts: Iterable[Doubt], step: int) -> tuple[Doubt, ...]:
 
 def spoilt(doubts: Iterable[Doubt]) -> str:
     """Why results with these doubts are no success, if so."""
-    found = next((each for each in doubts if each.spoils), None)
+    found = next(iter(doubts), None)
     return f"{found}: compute those steps again, from an earlier snapshot" if found else ""

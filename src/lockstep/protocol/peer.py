@@ -143,7 +143,7 @@ class Repeated(Message):
     digest: bytes = b""
     signature: Signature | None = None
     receipt: Receipt | None = None  # If the task packs a result.
-    numbers: bytes = b""  # As `digest`, of the outputs' numbers alone.
+    varies: bool = False  # The task says that it may differ between machines.
 
 
 PeerMessage = (

@@ -120,7 +120,7 @@ class Called(Message):
     outputs: list[Blob]
     usage: Usage
     receipt: Receipt | None = None  # When the task packed a result.
-    arrays: bytes = b""  # For a quiet call: a digest of the numeric arrays in its pickled outputs.
+    varies: bool = False  # For a quiet call: the task says that it may differ between machines.
 
 
 class Unfolded(Message):

@@ -11,7 +11,6 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
-import xxhash
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
 from numpy.typing import NDArray
 
@@ -26,7 +25,6 @@ _ARRAY, _SPLIT = b"a", b"/"
 _NO_FORM = (None, False)
 _SORTED_DEPTH_MAX = 3
 _sorts_sets = contextvars.ContextVar("sorts_sets", default=False)
-_digests = contextvars.ContextVar[list[bytes] | None]("digests", default=None)
 
 
 def array_form(value: Any) -> tuple[bytes | None, bool]:
@@ -69,16 +67,6 @@ def sets_in_order(is_wanted: bool) -> Iterator[None]:
         _sorts_sets.reset(token)
 
 
-@contextlib.contextmanager
-def noting_arrays() -> Iterator[list[bytes]]:
-    """Gives a digest of each numeric array that is pickled. The agent cannot find them all."""
-    token = _digests.set(digests := list[bytes]())
-    try:
-        yield digests
-    finally:
-        _digests.reset(token)
-
-
 def read(form: bytes, rows: int, data: Any) -> Any:
     """`data` is a buffer. Arrays are not copied out of it."""
     if rows >= 0:
@@ -112,8 +100,6 @@ def _split(whole: Any, index: int, count: int) -> NDArray[Any]:
 
 class _Pickler(pickling.NamingPickler):
     def reducer_override(self, value: Any) -> tuple[Callable[..., Any], tuple[Any, ...]] | Any:
-        if isinstance(value, np.ndarray) and (digests := _digests.get()) is not None:
-            digests += _digests_of(np.asarray(value))
         numeric = isinstance(value, np.ndarray | np.generic)
         if not numeric or padding.unused_bytes(value.dtype) is None:
             return stored.reduce(value) or super().reducer_override(value)
@@ -140,14 +126,6 @@ class _SortingPickler(_Pickler):
         pickler.depth = self.depth + 1
         pickler.dump(item)
         return stream.getvalue()
-
-
-def _digests_of(array: NDArray[Any]) -> Iterator[bytes]:
-    for name in array.dtype.names or ():
-        yield from _digests_of(array[name])
-    if array.dtype.kind in "biufc":
-        padding.clear(copy := np.array(array, order="C"))
-        yield xxhash.xxh3_128_digest(copy.reshape(-1).view(np.uint8).data)
 
 
 def _is_described(dtype: np.dtype[Any]) -> bool:

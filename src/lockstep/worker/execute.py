@@ -36,17 +36,22 @@ class Runner(Caller):
     def __init__(self, heap: Heap, timers: bool = False) -> None:
         super().__init__(heap, timers)
         self.marking = threading.Lock()  # Held by a task's thread while it reports progress.
+        self.has_varied = False  # It has opened a task that varies, since this was last reset.
 
     def open(self, call: bytes, inputs: Sequence[Any], turn: Any) -> tuple[Any, ...]:
         function, *rest = builder.open_call(call, inputs, turn)
-        return function.function if type(function) is Task else function, *rest
+        if type(function) is not Task:
+            return function, *rest
+        self.has_varied |= function.varies
+        return function.function, *rest
 
     def template(self, call: bytes, holes: Sequence[Any], turn: Any) -> tuple[Any, ...] | None:
-        """Only a call of plain values can be copied for each turn."""
+        """Only a call of plain values can be copied for each turn. One that varies must be seen."""
         if not pickling.is_plain(call):
             return None
+        self.has_varied = False
         template = self.open(call, holes, turn)
-        return template if _is_tree(template, set(), 0) else None
+        return template if _is_tree(template, set(), 0) and not self.has_varied else None
 
     def await_marks(self) -> None:
         with self.marking:

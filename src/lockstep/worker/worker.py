@@ -7,7 +7,6 @@ import time
 from collections.abc import Sequence
 from typing import Any
 
-import xxhash
 from numpy.typing import DTypeLike, NDArray
 
 from lockstep.board import Attachment, WorkerHandle, pack
@@ -17,7 +16,7 @@ from lockstep.protocol import work
 from lockstep.protocol.graph import Side
 from lockstep.worker import execute, prints, threads
 from lockstep.worker.agent_link import Line
-from lockstep.worker.encoding import noting_arrays, sets_in_order
+from lockstep.worker.encoding import sets_in_order
 from lockstep.worker.handover import Handover
 from lockstep.worker.values import Heap
 
@@ -106,9 +105,10 @@ class Worker(context.Context):
             return work.Unfolded(pack(graph))
         seat = WorkerHandle(request.seat)
         if request.is_quiet:
-            with prints.muted(), sets_in_order(request.sorts_sets), noting_arrays() as digests:
+            self._runner.has_varied = False
+            with prints.muted(), sets_in_order(request.sorts_sets):
                 reply = self._reply_to(request, seat)
-            reply.arrays = xxhash.xxh3_128_digest(b"".join(sorted(digests)))
+            reply.varies = self._runner.has_varied
             return reply
         if request.cpus is None:
             return self._reply_to(request, seat)

@@ -82,6 +82,7 @@ class Job:
             else:
                 if is_paused and not self._requeue_if_preempted():
                     self.say("The run is not finished. Submit the same job again to go on.")
+                    doubts.require_none(self.out)
 
     @contextmanager
     def _attending(self, jobs: Path) -> Iterator[None]:
@@ -264,7 +265,7 @@ class Job:
         """After the last checkpoint, which has the first call on the time that is left."""
         try:
             if packed.spec().keep_last and not self.ending.preempted:  # Or it must requeue soon.
-                run.fetch(self.out, snapshot_of_stop=True)
+                run.fetch(self.out, snapshot_of_stop=True, allow_doubts=True)
         except (LockstepError, OSError) as error:
             self.say(f"The output folder gets no snapshot of the stop: {error}")
 

@@ -178,7 +178,7 @@ class _Follower(threading.Thread):
 
     def run(self) -> None:
         try:
-            self._run.fetch(self._out, follow=True, observe=self._note)
+            self._run.fetch(self._out, follow=True, observe=self._note, allow_doubts=True)
         except Exception as error:
             self._error = error
 

@@ -152,7 +152,8 @@ def save(
         try:
             if not (_follows(leader, status, out) and _shares(leader, status, out, seen or Seen())):
                 raise Lacking(_OUT_OF_DATE)
-            run.fetch(out, allow_gaps=True)  # With the last snapshot, if the run has finished.
+            # With the last snapshot, if the run has finished.
+            run.fetch(out, allow_gaps=True, allow_doubts=True)
         except (Missing, Incomplete) as error:
             return str(error).partition(". ")[0]
         return ""
@@ -183,7 +184,7 @@ def _report_new_failure(leader: Leader, run: Run, status: RunStatus, out: Path) 
         with suppress(Missing):
             failure = failure_in(_result(leader, status, record.published).line)
     if failure and _follows(leader, status, out):
-        run.fetch(out, snapshot_of_stop=True)
+        run.fetch(out, snapshot_of_stop=True, allow_doubts=True)
         raise RunFailed(failure)
 
 

@@ -23,13 +23,12 @@ def bar(found: Disagreement, record: RunRecord, membership: Membership) -> None:
 
 def noted(found: Disagreement, record: RunRecord) -> RunRecord:
     """A fault that comes and goes may have passed every earlier comparison."""
-    known = [each for each in record.doubts if each.nodes == found.nodes and each.last is None]
-    if any(each.spoils or not found.in_numbers for each in known):
+    if any(each.nodes == found.nodes and each.last is None for each in record.doubts):
         return record
     compared = record.compared if found.agreed_before is None else found.agreed_before
     vouched = compared * found.is_steady
     first = max(found.worked_from, record.first_result, vouched)
-    doubt = Doubt(found.nodes, found.task[:200], found.outvoted, first, None, found.in_numbers)
+    doubt = Doubt(found.nodes, found.task[:200], found.outvoted, first)
     return structs.replace(record, doubts=(*record.doubts, doubt))
 
 

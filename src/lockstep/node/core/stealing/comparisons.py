@@ -45,12 +45,12 @@ class _Trial:
     spares: list[str]  # The peers that have not been asked.
     digests: dict[str, bytes]  # Of this vote, by node.
     before: dict[str, bytes] = field(default_factory=dict)  # Of the vote before.
-    numbers: dict[str, bytes] = field(default_factory=dict)  # As `digests`, without any text.
     worked_from: dict[str, int] = field(default_factory=dict)
     agreed_before: dict[str, int] = field(default_factory=dict)
     asked: dict[str, int] = field(default_factory=dict)
     votes: int = 0
     may_hold_set: bool = False
+    varies: bool = False  # By its program's word.
     due: float = 0.0
 
 
@@ -201,9 +201,10 @@ class Comparisons:
 
     def _on_answer(self, trial: _Trial, node: str, answer: Repeated) -> None:
         del trial.asked[node]
+        trial.varies |= answer.varies
         # Libraries choose their code by the processor, and the last digits follow.
         if answer.signature and answer.signature.processor == self._sampling.signature.processor:
-            trial.digests[node], trial.numbers[node] = answer.digest, answer.numbers
+            trial.digests[node] = answer.digest
             trial.agreed_before[node] = answer.signature.agreed_before
             first = answer.signature.worked_from
             trial.worked_from[node] = self._reruns.record.spec.steps if first is None else first
@@ -215,7 +216,9 @@ class Comparisons:
         tally = Counter(trial.digests.values())
         seems_random = len(tally) == len(trial.digests) and trial.cost_s > _LONG_S
         lacking = (2 if len(tally) < 2 else 3 if seems_random else _PANEL) - len(trial.digests)
-        if len(tally) > 1 and trial.may_hold_set and not trial.call.sorts_sets:
+        if trial.varies:
+            self._give_up(trial)
+        elif len(tally) > 1 and trial.may_hold_set and not trial.call.sorts_sets:
             trial.call = structs.replace(trial.call, sorts_sets=True)
             nodes, trial.digests = [*trial.digests], {}
             self._ask(trial, nodes)
@@ -255,8 +258,7 @@ class Comparisons:
             since = min(trial.worked_from.get(node, 0) for node in odd)
             agreed = min(trial.agreed_before.get(node, 0) for node in odd)
             about = (tuple(sorted(odd)), trial.name, since, has_majority, is_steady, agreed)
-            in_numbers = len({trial.numbers[node] for node in digests}) > 1
-            self.found.append(Disagreement(record.id, record.generation, *about, in_numbers))
+            self.found.append(Disagreement(record.id, record.generation, *about))
             if not has_majority:  # Otherwise the step is held until the recovery.
                 self._give_up(trial)
 

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Sequence
 from msgspec import structs
 
 from lockstep.node.core.scheduling.ready_queue import Item, ReadyQueue, Rerun
-from lockstep.node.core.stealing.digests import digest_of, digest_of_numbers
+from lockstep.node.core.stealing.digests import digest_of
 from lockstep.node.core.stealing.shipping import peers_of
 from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import PeerMessage, Repeat, Repeated, Signature
@@ -129,8 +129,7 @@ class Reruns:
         if reply and not guest.lane.board.broken:
             answer.usage, answer.signature = reply.usage, self._signature(guest.side, guest.of)
             if guest.is_check:
-                answer.digest = digest_of(reply.outputs)
-                answer.numbers = digest_of_numbers(reply.outputs) + reply.arrays
+                answer.digest, answer.varies = digest_of(reply.outputs), reply.varies
             else:
                 answer.blobs, answer.receipt = reply.outputs, reply.receipt
         self._post(guest.asker, answer)
