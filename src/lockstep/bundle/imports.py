@@ -81,8 +81,8 @@ class Imports:
     def is_own(self, place: Path) -> bool:
         real = place.resolve()
         return not (
-            any(map(real.is_relative_to, self._libraries))
-            or {"site-packages", "dist-packages"}.intersection(real.parts)
+            {"site-packages", "dist-packages"}.intersection(real.parts)
+            or any(map(real.is_relative_to, self._libraries))
         )
 
 
@@ -116,11 +116,13 @@ def own_modules(script: str = "") -> dict[str, ModuleType]:
 
     The script is among them if it is given a name.
     """
-    is_own, found = functools.cache(Imports().is_own), {}
+    imports, found = Imports(), {}
+    is_own = functools.cache(lambda folder: imports.is_own(Path(folder)))  # Paths are slow.
     for name, module in sys.modules.copy().items():
         file = str(vars(module).get("__file__")) if isinstance(module, ModuleType) else ""
+        folder = file[: file.rfind("/") + 1]
         is_foreign = name.partition(".")[0] in ("lockstep", *APP_PACKAGES)
-        if file.lower().endswith(_SUFFIXES) and not is_foreign and is_own(Path(file).parent):
+        if file.lower().endswith(_SUFFIXES) and not is_foreign and is_own(folder):
             found[script if name in SCRIPT else name] = module
     return {name: module for name, module in found.items() if name}
 
