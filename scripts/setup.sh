@@ -8,7 +8,7 @@ requirements=$2
 stamp="$venv/.installed-$(basename "$requirements" .txt)"
 board=src/lockstep/board
 wanted=$( (pwd && cat pyproject.toml "$requirements" $board/*.pyx $board/*.pxi $board/*.h \
-    src/lockstep/apps/lammps/image/*.c src/lockstep/worker/gang/preloaded/*.[ch]) | sha256sum)
+    src/lockstep/apps/lammps/image/*.c src/lockstep/worker/gang/*/*.[ch]) | sha256sum)
 if [ -x "$venv/bin/lockstep" ] && ls $board/native.*.so >/dev/null 2>&1 && [ "$(cat "$stamp" 2>/dev/null)" = "$wanted" ]; then
     # Under PYTHONDONTWRITEBYTECODE, every process would compile each edited module again.
     "$venv/bin/python" -m compileall -qq src || true
@@ -29,7 +29,7 @@ fi
 headers=$("$venv/bin/python" -c 'import sysconfig; print(sysconfig.get_path("include"))')
 compiler=${CC:-$("$venv/bin/python" -c 'import sysconfig; print(sysconfig.get_config_var("CC"))')}
 if ! command -v "${compiler%% *}" >/dev/null || [ ! -f "$headers/Python.h" ]; then
-    echo "Lockstep compiles two modules, which need ${compiler%% *} and $headers/Python.h." >&2
+    echo "Lockstep compiles a few modules, which need ${compiler%% *} and $headers/Python.h." >&2
     echo "On Debian or Ubuntu: apt install gcc python3-dev. For another compiler, set CC." >&2
     exit 1
 fi

@@ -49,17 +49,17 @@ def sizes(cluster, folder, start, step, end="", options="", steps=3):
         (OPENS, 'std::thread([&] { out << "."; }).join()', ""),
         ("std::ios::sync_with_stdio(false)", 'std::cout << "."', ""),
         (DERIVED, 'out << "."', "-fno-rtti"),
-        pytest.param(
-            "std::ofstream outs[3]; int n = 0",
-            'std::ofstream out("log", std::ios::app); out << "."; outs[n++] = std::move(out)',
-            "",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no call shows it"),
-        ),
     ],
-    ids=["stripped", "thread", "cout", "derived", "moved"],
+    ids=["stripped", "thread", "cout", "derived"],
 )
 def test_each_step_s_characters_are_in_the_file(cluster, tmp_path, start, step, options):
     assert sizes(cluster, tmp_path, start, step, options=options) == [0, 1, 2]
+
+
+def test_a_stream_that_has_moved_since_its_last_write_fails_its_step(cluster, tmp_path):
+    step = 'std::ofstream out("log", std::ios::app); out << "."; outs[n++] = std::move(out)'
+    with pytest.raises(lockstep.RunFailed, match=r"(?s)step 0.*/log is still open"):
+        sizes(cluster, tmp_path, "std::ofstream outs[3]; int n = 0", step)
 
 
 def test_a_stream_that_cannot_encode_a_character_holds_up_no_other(cluster, tmp_path):

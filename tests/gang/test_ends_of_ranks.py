@@ -1,14 +1,24 @@
 """Ranks end in order, with what they have started, and the first failure is the one named."""
 
+import contextlib
+import gzip
+import os
+import pty
+import signal
 import subprocess
 import sys
+import time
 
 import psutil
 import pytest
 
 import lockstep
+from lockstep.cli import INTERRUPTED
+from lockstep.cli.terminal import on_hang_up
 from lockstep.protocol import work
+from lockstep.worker import orphans
 from tests.gang.programs import OPEN_MPI, compiled, gang, values
+from tests.signals import heed_signals
 from tests.waiting import eventually
 
 pytest.importorskip("mpi4py")
@@ -145,3 +155,67 @@ def test_but_it_may_not_wait_for_one_that_has_left(tmp_path, wait):
     ended = run_inline(tmp_path, "while step := rank.begin_step()", rest)
     assert not (tmp_path / "passed").exists()
     assert work.LEFT_ALONE.format(1) in ended.stderr
+
+
+def test_no_helper_outlives_its_rank_for_a_moment(tmp_path, monkeypatch):
+    """However slowly the signals follow each other, it must not act on the end of its input."""
+    kill, pipeline = os.kill, "sleep 999 | { echo ready; read line; mkdir late; }"
+
+    def kill_slowly(pid, number):
+        kill(pid, number), time.sleep(0.1)
+
+    with subprocess.Popen(pipeline, shell=True, stdout=subprocess.PIPE, cwd=tmp_path) as rank:
+        rank.stdout.readline()
+        monkeypatch.setattr(os, "kill", kill_slowly)
+        orphans.signal_trees([rank.pid], signal.SIGKILL)
+        rank.stdout.read()
+    assert not (tmp_path / "late").exists()
+
+
+@pytest.mark.parametrize("words", ["run --nodes 2 --cores 1", "sweep n=[1]"], ids=["run", "sweep"])
+def test_a_closed_terminal_stops_a_gang_in_order(tmp_path, words):
+    code = """
+    import gzip
+    lockstep.parameter("n", 0)
+    def main(rank):
+        with gzip.open(HERE / "log.gz", "at") as log:
+            for step in rank.steps():
+                print(step.number, file=log), time.sleep(0.05), step.save("x", 0)
+    """
+    (verb, *options), (window, terminal) = words.split(), pty.openpty()
+    command = [sys.executable, "-m", "lockstep", verb, gang(tmp_path, code, 1, 9999, mpi=False)]
+    command += [*options, "--out", out := tmp_path / "out", "--virtual-cores"]
+    process = subprocess.Popen(command, stdout=terminal, stderr=terminal, preexec_fn=heed_signals)
+
+    def published():
+        results = (*out.glob("results.jsonl"), *out.glob("n*/results.jsonl"))
+        return sum(each.read_text().count("\n") for each in results)
+
+    def shown():
+        with contextlib.suppress(BlockingIOError):
+            os.read(window, 1 << 16)  # A full terminal would hold the run up.
+        return published()
+
+    try:
+        os.set_blocking(window, False)
+        eventually(shown)
+        os.close(window)
+        before = published()
+        eventually(lambda: published() > before + 10 or process.poll())  # It redraws meanwhile.
+        process.send_signal(signal.SIGHUP)  # The shell's.
+        time.sleep(0.01)
+        process.send_signal(signal.SIGHUP)  # The kernel's, when the shell has gone.
+        assert process.wait(90) == INTERRUPTED
+    finally:
+        os.close(terminal), process.kill(), process.wait()
+    steps = gzip.decompress((tmp_path / "log.gz").read_bytes()).split()
+    assert {*map(int, steps)} >= {*range(published())}
+
+
+def test_nohup_keeps_a_run_going():
+    before = signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    try:
+        on_hang_up(lambda: pytest.fail("it has stopped"))
+        signal.raise_signal(signal.SIGHUP)
+    finally:
+        signal.signal(signal.SIGHUP, before)

@@ -294,23 +294,6 @@ def test_a_file_that_later_ranks_empty_is_empty(tmp_path):
     assert (written / "queue").read_text() == ""
 
 
-def test_a_compressor_behind_a_pipe_has_written_each_saved_step(cluster, tmp_path):
-    code = """
-    def main(rank):
-        with os.popen(f"gzip >> {HERE}/log.gz", "w") as pipe:
-            for step in rank.steps():
-                print(step.number, file=pipe)
-                time.sleep(999 * (step.number == 1 and not rank.first_step))
-                step.save("x", 0)
-    """
-    run = cluster.submit(gang(tmp_path, code, ranks=1, mpi=False))
-    eventually(lambda: run.status().record.saved == 0)
-    run.cancel()
-    run.resume()
-    run.wait()
-    assert b"0" in gzip.decompress((tmp_path / "log.gz").read_bytes())
-
-
 def test_two_nodes_cannot_write_one_file(tmp_path):
     code = """
     def main(rank):
@@ -421,6 +404,7 @@ def test_an_archive_and_a_library_s_flushed_gzip_file_outlast_a_killed_rank(tmp_
     def main(rank):
         archive, file = zipfile.ZipFile("t.npz", "a"), open("t.gz", "ab", 0)
         packer = zlib.compressobj(wbits=31)
+        rank.keep_open("t.gz")
         for step in rank.steps():
             file.write(packer.compress(b"%d" % step.number) + packer.flush(zlib.Z_SYNC_FLUSH))
             with archive.open(f"{step.number}.npy", "w", force_zip64=True) as member:
@@ -628,36 +612,6 @@ def test_any_log_opened_while_loading_is_whole(tmp_path, monkeypatch, handler, d
     assert {*lines} == {"loaded", *(f"{r}-{step}" for r in range(ranks) for step in range(4))}
 
 
-def test_a_file_is_flushed_although_the_rank_freezes_its_objects(tmp_path):
-    code = """
-    import gc
-    def main(rank):
-        log = open(HERE / "log", "w")
-        gc.freeze()
-        for step in rank.steps():
-            step.save("x", os.path.getsize(log.name))
-            further = open(HERE / str(step.number), "w")
-            log.write("x")
-    """
-    results = lockstep.run_inline(gang(tmp_path, code, ranks=1, mpi=False))
-    assert [each["x"] for each in results] == [[0], [1], [2]]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a descriptor starts a search")
-def test_a_wrapper_around_a_file_of_an_earlier_step_is_flushed(tmp_path):
-    code = """
-    import io
-    def main(rank):
-        raw = open(HERE / "log", "wb")
-        for step in rank.steps():
-            step.save("x", os.path.getsize(raw.name))
-            if step.number == 1:
-                (log := io.TextIOWrapper(raw)).write("x")
-    """
-    *_, last = lockstep.run_inline(gang(tmp_path, code, ranks=1, mpi=False))
-    assert last["x"] == [1]
-
-
 @pytest.mark.parametrize("where", ["cluster", "inline", "inline thread"])
 def test_ranks_come_to_their_end_when_a_result_ends_the_run(cluster, tmp_path, where):
     code = """
@@ -676,13 +630,12 @@ def test_ranks_come_to_their_end_when_a_result_ends_the_run(cluster, tmp_path, w
     assert (tmp_path / "ended").read_text() == "4"
 
 
-@pytest.mark.xfail(strict=True, raises=lockstep.ProgramError, reason="the search holds all objects")
-def test_the_search_for_files_does_not_disturb_a_thread_that_builds_a_tuple(tmp_path):
+def test_the_flush_does_not_disturb_a_thread_that_builds_a_tuple(tmp_path):
     code = """
     import io, threading
     from concurrent.futures import ThreadPoolExecutor, wait
     class Slow(io.RawIOBase):
-        def fileno(self):  # The search asks this.
+        def fileno(self):  # The flush asks this.
             may_end.set(), wait([builder])
     def main(rank):
         global builder, may_end

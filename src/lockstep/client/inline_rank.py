@@ -110,6 +110,9 @@ class _RankThread(Rank):
     def execute(self, command: Sequence[str | os.PathLike[str]]) -> None:
         raise ProgramError("a gang with ranks_max cannot execute() a program")
 
+    def keep_open(self, path: str | os.PathLike[str]) -> None:
+        """The caller's own process is never killed."""
+
     def _keep(self, partition: int, name: str, value: Any, checked: bool) -> None:
         blob = self._saved[partition][name] = self._heap.write([value]).blob(0)
         blob.digest = self._heap.checksum(blob)

@@ -15,8 +15,7 @@ from enum import IntEnum
 from pathlib import Path
 
 from lockstep.errors import LockstepError
-from lockstep.linux.syscalls import PARENT_VARIABLE, children_of
-from lockstep.protocol.gang import FINISHING_S
+from lockstep.linux.syscalls import PARENT_VARIABLE
 
 _POLL_S = 0.1
 _SETTLED_S = 10.0
@@ -187,22 +186,13 @@ class Supervisor:
                 _stop([child for child in self._children if child.service.tier is tier])
 
 
-def _has_workers(child: _Child) -> bool:
-    """An agent that is told to end lets the filters of its ranks finish first."""
-    if child.service.tier is not Tier.NODE or child.process is None:
-        return False
-    return any(map(children_of, children_of(child.process.pid)))
-
-
 def _stop(children: list[_Child]) -> None:
     for child in children:
         child.signal(signal.SIGTERM)
         child.signal(signal.SIGCONT)
     deadline = time.monotonic() + _GRACE_S
     while children := [child for child in children if child.process and child.reap() is None]:
-        if (late_s := time.monotonic() - deadline) > 0 and (
-            late_s > FINISHING_S or not any(map(_has_workers, children))
-        ):
+        if time.monotonic() > deadline:
             break
         time.sleep(0.005)
     for child in children:

@@ -197,6 +197,13 @@ class Rank(ABC):
     def execute(self, command: Sequence[str | os.PathLike[str]]) -> None:
         """Runs a program in this rank's place. It makes the steps, with `lockstep.h`."""
 
+    @abstractmethod
+    def keep_open(self, path: str | os.PathLike[str]) -> None:
+        """Promises that a file that Lockstep cannot flush has all its bytes after each step.
+
+        A folder stands for its files, and a program for the pipes that it reads.
+        """
+
 
 def include_folder() -> Path:
     """Where `lockstep.h` and `lockstep.f90` are."""

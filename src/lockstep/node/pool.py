@@ -13,7 +13,6 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from pathlib import Path
 
 from lockstep.linux import preload, syscalls
 from lockstep.net.frames import Codec, frame
@@ -37,7 +36,7 @@ from lockstep.node.disk_use import DiskUse
 from lockstep.protocol import work
 from lockstep.protocol.arena import Source
 from lockstep.protocol.environment import OF_TASKS
-from lockstep.protocol.gang import FINISHING_S, KNOCK
+from lockstep.protocol.gang import KNOCK
 from lockstep.protocol.graph import COUNTER, DIGEST, Blob
 
 _FROM_WORKER: Codec[work.FromWorker] = Codec(work.FromWorker)
@@ -87,7 +86,6 @@ class Worker:
         self.fate: str | None = None
         self.rows: deque[int] = deque()  # Of the tasks that it has been given, in order.
         self.hosts: list[str] = []  # Of a launcher: those of its gang's nodes.
-        self.has_filters = False  # Of a launcher.
         self.source: Source | None = None  # The board that it has been told to use.
 
     def hand_over(self, source: Source) -> None:
@@ -96,17 +94,6 @@ class Worker:
             socket.send_fds(self.memory, [b"."], [source.board_fd, source.arena_fd])
         except OSError:
             self.memory.close()  # If the worker still lives, it ends at that.
-
-    def may_have_filters(self) -> bool:
-        """Its ranks may also have started one in this turn."""
-        if not (self.pid and isinstance(self.place, str)):
-            return False
-        ranks = syscalls.children_of(self.pid)
-        helpers = (pid for rank in ranks for pid in syscalls.children_of(rank))
-        inputs = (f"/proc/{each}/fd/0" for pid in helpers for each in syscalls.threads_below(pid))
-        with contextlib.suppress(OSError):
-            return self.has_filters or any(Path(each).is_fifo() for each in inputs)
-        return False
 
     def falls_asleep(self) -> bool:
         """Whether it sleeps, after a moment's wait. Its reply may have let the agent preempt it."""
@@ -134,7 +121,6 @@ class Pool:
         self._unasked: deque[tuple[work.Fork, socket.socket, socket.socket]] = deque()
         self._forks_asked = self._timeouts = self._ranks_max = 0
         self._loaded = self._stopping = self._suspended = False
-        self._is_over = asyncio.Event()
         self._last_words = self._release = ""
         self._server_fate: str | None = None
         self._arrivals = select.epoll()
@@ -159,7 +145,6 @@ class Pool:
         self._forks = connection.dup()
         self._link = Link(_FROM_SERVER, self._on_server, self._on_server_closed)
         host.tasks.create_task(children.attach(self._link, connection))
-        host.tasks.create_task(self._stop_in_order())
 
     def execute(self, effect: Execute) -> None:
         message = effect.message
@@ -205,34 +190,8 @@ class Pool:
             worker.link.send_all(messages)
 
     def stop(self) -> None:
-        """Kills its processes, once the filters of its ranks have written what they hold."""
         self._stopping = True
-        self._is_over.set()
-        if not any(each.may_have_filters() for each in self._workers.values()):
-            self._link.close()
-
-    async def _stop_in_order(self) -> None:
-        try:
-            await self._is_over.wait()
-            await self._let_filters_finish()
-        except asyncio.CancelledError:  # The agent ends, which kills them all.
-            await self._let_filters_finish()
-            raise
         self._link.close()
-
-    async def _let_filters_finish(self) -> None:
-        launchers = [each for each in self._workers.values() if each.may_have_filters()]
-        if self._link.closed or not launchers:
-            return
-        self.suspend(False)
-        for worker in [*self._workers.values()]:
-            if worker in launchers:
-                worker.link.send(work.Dismiss())
-            else:
-                worker.link.close()
-        until = time.monotonic() + FINISHING_S + children.STOPPED_FOR_S
-        while time.monotonic() < until and not all(each.link.closed for each in launchers):
-            await asyncio.sleep(10 * TIMER_STEP_S)
 
     def suspend(self, suspended: bool) -> None:
         self._suspended = suspended
@@ -328,7 +287,6 @@ class Pool:
         self._host.tasks.create_task(self._bury_server())
 
     async def _bury_server(self) -> None:
-        self._is_over.set()
         self._forks.close()
         self._ask_for_forks()  # In vain, which closes their sockets.
         self._server_fate = syscalls.describe_exit(await children.reap(self._server))
@@ -384,8 +342,6 @@ class Pool:
 
     def _on_reply(self, worker: Worker, row: int, reply: work.Reply) -> None:
         """The worker keeps its row until it sleeps, or two threads would want one core."""
-        if isinstance(reply, work.Turned):
-            worker.has_filters = any(each.has_filters for each in reply.reports)
         if worker.link.closed or not self._awaits_sleep or worker.falls_asleep():
             self._finish(row, reply)
         else:

@@ -44,10 +44,7 @@ IDLE = HIDDEN + "idle 1"
 LEFT = HIDDEN + "left 1"
 """Marks that of a rank that left `main` after the step, with the steps that the run then had."""
 UNFINISHED = HIDDEN + "unfinished 1"
-"""Lists the files of which a rank's filter may have held bytes, each with its marker."""
-
-FINISHING_S = 30.0
-"""For the filters of ranks that stop, such as a gzip, to write what they hold."""
+"""Only in pieces of 0.9.1: the files that a rank fed through a pipe, each with its marker."""
 
 IN_DOUBT = 1 / 8
 """What a second without progress counts, for a rank that may yet go on by itself."""
@@ -159,7 +156,6 @@ class RankReport(Struct, array_like=True):
     waited_s: Seconds = 0.0  # Of `cpu_s`: it spun, for other ranks.
     probed: Probed = Probed()
     unchecked: list[str] = []  # The names of the blocks that `digest` leaves out.
-    has_filters: bool = False  # Its launcher has, and so must be given time to end.
 
 
 def joined(reports: Iterable[RankReport], partitions: Iterable[int]) -> dict[int, Piece]:

@@ -26,10 +26,10 @@ class Orphans:
         adopted = syscalls.children_of(os.getpid()).difference(self._earlier, own)
         return {pid for pid in adopted if not os.waitpid(pid, os.WNOHANG)[0]}
 
-    def kill(self, own: Collection[int] = (), spared: Collection[int] = ()) -> None:
-        known = {*own, *spared}
+    def kill(self, own: Collection[int] = ()) -> None:
+        known = {*own}
         while found := self.beside(known):  # One may have forked while it was being killed.
-            kill_children(found, spared)
+            kill_children(found)
             known |= found
 
 
@@ -40,21 +40,19 @@ def has_children() -> bool:
     return False
 
 
-def signal_trees(pids: Iterable[int], number: int, spared: Iterable[int] = ()) -> None:
-    """Signals some processes and all that they have started, but not the `spared` trees."""
+def signal_trees(pids: Iterable[int], number: int) -> None:
+    """Signals some processes and all that they have started."""
     threads = [thread for pid in pids for thread in syscalls.threads_below(pid)]
-    others = {thread for pid in spared for thread in syscalls.threads_below(pid)}
-    chosen = [each for each in threads if each not in others]
     # None may act on another's death, such as on the end of its input.
     numbers = (signal.SIGSTOP, number) if number == signal.SIGKILL else (number,)
-    for each, thread in itertools.product(numbers, chosen):
+    for each, thread in itertools.product(numbers, threads):
         with contextlib.suppress(ProcessLookupError, PermissionError):
             os.kill(thread, each)
 
 
-def kill_children(pids: Collection[int], spared: Iterable[int] = ()) -> None:
+def kill_children(pids: Collection[int]) -> None:
     """Waits for their ends, unless one sleeps on in the kernel, where it needs no core."""
-    signal_trees(pids, signal.SIGKILL, spared)
+    signal_trees(pids, signal.SIGKILL)
     until = time.monotonic() + _ENDING_S
     while pids := [pid for pid in pids if not os.waitpid(pid, os.WNOHANG)[0]]:
         if time.monotonic() > until and not any(syscalls.Thread(n).is_runnable() for n in pids):

@@ -83,11 +83,11 @@ def _wait_for_room(folder: Path) -> bool:
 
 def _prepare_launches() -> None:
     """Does once what each launch of a gang would do again."""
-    from lockstep.worker.gang.files.ending import OpenFiles  # It loads a library.
+    from lockstep.worker.gang.files.streams import Streams  # It loads a library.
 
-    for name in ("lockstep.worker.gang.service", "encodings.idna", "gzip"):
+    for name in ("lockstep.worker.gang.service", "encodings.idna"):
         importlib.import_module(name)
-    OpenFiles()  # The start of a compressed file must be written only once.
+    Streams()  # The start of a compressed file must be written only once.
 
 
 def _load(folder: Path) -> Program:

@@ -16,6 +16,8 @@ from numpy.typing import NDArray
 from lockstep.linux import preload, syscalls
 from lockstep.model.gang import Rank, RankStep
 from lockstep.worker.gang import baton
+from lockstep.worker.gang.files import descriptors
+from lockstep.worker.gang.files.descriptors import OpenFile, State
 
 # As in `calls.c` and `lockstep.h`.
 _HEADER, _REQUEST, _ANSWER = struct.Struct("112s8s2q15q"), struct.Struct("4q"), struct.Struct("q")
@@ -30,9 +32,12 @@ class Died(Exception):
 
 
 def execute(
-    rank: Rank, command: Sequence[str], seat: tuple[int, int], seen: Callable[[int, bool], None]
+    rank: Rank,
+    command: Sequence[str],
+    seat: tuple[int, int],
+    seen: Callable[[int, bool, list[OpenFile]], None],
 ) -> None:
-    """`seen` learns which process makes the calls, and whether that has initialised MPI."""
+    """`seen` learns which process makes the calls, whether it uses MPI, and its open files."""
     ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
     exchange = _Exchange(rank)
     fds = [theirs.fileno(), exchange.fd, seat[0]]
@@ -50,7 +55,7 @@ def execute(
     step = None
     while request:
         kind, nbytes, pid, uses_mpi = _REQUEST.unpack(request)
-        seen(pid, bool(uses_mpi))
+        seen(pid, bool(uses_mpi), _open_files(pid, ours, rank) if kind == _BEGIN else [])
         if kind == _BEGIN:
             step = rank.begin_step()
         else:
@@ -64,6 +69,17 @@ def execute(
             request = ours.recv(_REQUEST.size)
     if code := child.wait():
         raise Died(code)
+
+
+def _open_files(pid: int, program: socket.socket, rank: Rank) -> list[OpenFile]:
+    """The program has just flushed its streams, and waits for an answer."""
+    files = descriptors.written_by(pid, rank.scratch.parent.resolve())
+    with baton.kept(), contextlib.suppress(ConnectionError):
+        for each in files:
+            program.send(_ANSWER.pack(~each.fd))
+            if (reply := program.recv(_REQUEST.size)) and _REQUEST.unpack(reply)[0]:
+                each.state = State.FLUSHED
+    return files
 
 
 class _Exchange:

@@ -22,16 +22,15 @@ from lockstep.linux import syscalls
 from lockstep.model.program import Program
 from lockstep.net.frames import Channel, Codec
 from lockstep.protocol import work
-from lockstep.protocol.gang import UNFINISHED, RankReport, mark, rings, unfinished_in
+from lockstep.protocol.gang import RankReport, rings, unfinished_in
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, orphans
-from lockstep.worker.gang import baton
+from lockstep.worker.gang import baton, proc
 from lockstep.worker.gang.departures import Departures
-from lockstep.worker.gang.files.ending import OpenFiles
-from lockstep.worker.gang.files.filters import Filters
+from lockstep.worker.gang.files import audit, markers, torn
 from lockstep.worker.gang.files.history import notes_of
-from lockstep.worker.gang.files.markers import Markers
 from lockstep.worker.gang.files.printed import Printed
+from lockstep.worker.gang.files.streams import Streams
 from lockstep.worker.gang.files.working_folder import Clash, WorkingFolder, kept_folder
 from lockstep.worker.gang.links.door import Door, Doorway
 from lockstep.worker.gang.mpi.pmi import Aborted
@@ -110,11 +109,9 @@ class Launcher:
         An inline run has no `agent`, and keeps the user's own process and working folder.
         """
         assert first.launch is not None
-        run = agent.bundle.absolute().parent.parent.name if agent else ""  # Its folder's name.
-        home = notes_of(kept) if (kept := kept_folder()) else None
-        self._markers = Markers(run, f"{first.launcher} {first.launch.node}", home)
         if not first.launch.is_trial:
-            self._markers.require_none(unfinished_in(first.launch.states))
+            home = notes_of(kept) if (kept := kept_folder()) else None
+            markers.require_none(unfinished_in(first.launch.states), home)
         self.selector = selectors.PollSelector()  # Each key's data is the function to call.
         self._tell = agent.tell if agent else lambda news: None
         self.departures = Departures(self._tell)
@@ -130,17 +127,18 @@ class Launcher:
         self._batons = baton.Batons(len(self._ranks))
         self._wiring = Wiring(first.launcher, first.launch, self._batons, self.selector, fence)
         self._scratch = Scratch(first.launcher)
-        self._files = OpenFiles(self._scratch.path)
+        self._streams = Streams(self._scratch.path)
         self._folder = self._scratch.path / f"node-{first.launch.node}"
         self._children: list[_Child] = []
         self._orphans = orphans.Orphans() if agent else None
         self._working: WorkingFolder | None = None
-        self._filters = Filters(self._markers, self._kept_as)
         if agent:
             spare = self._scratch.path / f"working-{first.launch.node}"
-            self._working = WorkingFolder(
-                agent.bundle, first.launcher, first.launch, spare, self._files.paths
-            )
+            opened = {f.fd: Path(os.fsdecode(f.path)) for f in self._streams.inherited if f.fd > 2}
+            self._working = WorkingFolder(agent.bundle, first.launcher, first.launch, spare, opened)
+            self._audit = audit.Audit(self._scratch.path, (), self._working.name_of)
+        else:  # The user's own process may have any file open.
+            self._audit = audit.Audit(self._scratch.path, self._streams.inherited, Path)
 
     def turn(self, turn: work.Turn) -> work.Turned | work.Raised:
         began = time.monotonic()
@@ -154,9 +152,11 @@ class Launcher:
             if all(each.has_left for each in reports):
                 await_helpers(self._helpers, self._serve_for)
             self._await_sleep()
-            if self._working:
-                self._working.keep(self._pids(), turn)
-            self._follow_filters(reports)
+            try:
+                self._check_files(reports)
+            finally:
+                if self._working:
+                    self._working.keep(self._pids(), turn)
         except _Failed as failure:
             reply = self._judge(failure)
             # Killed, they would close their links, and ranks elsewhere would fail with that.
@@ -184,18 +184,9 @@ class Launcher:
         if not self._agent:  # Only those ranks lack the preloaded library.
             for pid in self._pids():
                 remove_segments(pid)
-        filters = self._filters_to_spare()
-        is_due = self._working and self._filters.known
-        with contextlib.ExitStack() as held:
-            if self._working and is_due:  # A later launch must not copy their files before.
-                with contextlib.suppress(OSError):
-                    held.enter_context(self._working.locked())
-            orphans.kill_children(self._pids(), filters)
-            if self._orphans:
-                self._orphans.kill({*self._pids(), *self._filters.known}, filters)
-                if is_due:
-                    self._finish_filters()
-                self._orphans.kill(self._pids())
+        orphans.kill_children(self._pids())
+        if self._orphans:
+            self._orphans.kill(self._pids())
         if self._working:
             self._working.remove()
         self._close_links()
@@ -206,44 +197,26 @@ class Launcher:
     def _pids(self) -> list[int]:
         return [child.pid for child in self._children if child.pid]
 
-    def _pass_on(self, pause_s: float = 0.0) -> None:
+    def _pass_on(self) -> None:
         for child in self._children:
             child.output.pass_on()
             child.errors.pass_on()
-        if pause_s:
-            time.sleep(pause_s)
 
-    def _kept_as(self, path: Path) -> Path | None:
-        return self._working.kept_as(path) if self._working and not self._launch.is_trial else None
-
-    def _follow_filters(self, reports: list[RankReport]) -> None:
-        """Notes in the step's pieces what those may still hold. Ended orphans are reaped."""
-        if not self._orphans:
+    def _check_files(self, reports: list[RankReport]) -> None:
+        """Before a step is saved. What a start has written is saved with its first step."""
+        if all(each.pieces is None and not each.has_left for each in reports):
             return
         parked = {child.pid: child.parked for child in self._children if child.parked}
-        self._filters.check(any(each.has_broken_pipe for each in parked.values()))
-        roots = self._orphans.beside(self._pids())
-        roots.update(pid for pid, each in parked.items() if each.has_children)
-        self._filters.follow(roots, {each.program for each in parked.values()})
-        reports[0].has_filters = bool(self._filters.known)
-        if marked := self._markers.listed:
-            pieces = {at: piece for each in reports for at, piece in (each.pieces or {}).items()}
-            for piece in pieces.values():
-                piece[UNFINISHED] = mark(marked)
+        speakers = {*parked, *(each.program for each in parked.values())}
 
-    def _filters_to_spare(self) -> set[int]:
-        if self._orphans:
-            roots = self._orphans.beside({*self._pids(), *self._filters.known}) | {*self._pids()}
-            programs = {child.parked.program for child in self._children if child.parked}
-            self._filters.look_again(roots, programs.union(self._pids()))
-        return self._filters.pids
+        def helpers() -> set[int]:
+            roots = self._orphans.beside(self._pids()) if self._orphans else set()
+            roots.update(pid for pid, each in parked.items() if each.has_children)
+            return {*proc.below(roots)} - speakers
 
-    def _finish_filters(self) -> None:
-        assert self._working
-        lacking = self._filters.finish(self._pass_on)
-        is_kept = self._working.salvage(self._turn) or not kept_folder()
-        if is_kept:
-            self._markers.keep_only(lacking & self._markers.files)
+        files = [file for each in parked.values() for file in each.open_files]
+        kept_open = [path for each in parked.values() for path in each.kept_open]
+        self._audit.check(files, helpers, kept_open, self._serve)
 
     def _helpers(self) -> set[int]:
         """The processes that the ranks have started."""
@@ -308,11 +281,14 @@ class Launcher:
             execute.reseed()
             seeds.restore()
             os.environ["LOCKSTEP_GANG_FOLDER"] = str(self._scratch.path)
+            if not self._launch.is_trial:  # The other gang may be writing those files.
+                os.environ.update(torn.variable())
             self._folder.mkdir(exist_ok=True)
+            self._streams.adopt()
             program = self._program()
             if self._working:
                 self._working.enter()
-                self._files.print_instead(self._working.printed)
+                self._streams.print_instead(self._working.printed)
             process = RankProcess(
                 link,
                 self._attach,
@@ -320,7 +296,7 @@ class Launcher:
                 seat,
                 self._batons.fd,
                 self._folder,
-                self._files,
+                self._streams,
                 doorway,
             )
             process.run(program, variables)
@@ -400,9 +376,9 @@ class Launcher:
             while rank.is_runnable():
                 time.sleep(_NAP_S)
 
-    def _serve(self) -> None:
+    def _serve(self, wait_s: float = _GLANCE_EVERY_S) -> None:
         """Answers what has come, after a short wait for it."""
-        for key, _ in self.selector.select(_GLANCE_EVERY_S):
+        for key, _ in self.selector.select(wait_s):
             try:
                 key.data()
             except Aborted as abort:
@@ -517,7 +493,7 @@ class Launcher:
         self._fail_with(self._children[self._ranks.index(rank)], abort)
 
     def _mourn(self, child: _Child) -> NoReturn:
-        orphans.signal_trees([child.pid], signal.SIGKILL, self._filters_to_spare())
+        orphans.signal_trees([child.pid], signal.SIGKILL)
         code, child.pid = os.waitstatus_to_exitcode(os.waitpid(child.pid, 0)[1]), 0
         self.selector.unregister(child.link.socket)
         self._fail_with(child, _death_of(child.rank, code))

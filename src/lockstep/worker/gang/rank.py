@@ -24,7 +24,9 @@ from lockstep.protocol.graph import digest_of
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, orphans, prints
 from lockstep.worker.gang import baton, executable, probe
-from lockstep.worker.gang.files.ending import ExitHandlers, OpenFiles
+from lockstep.worker.gang.files.descriptors import OpenFile
+from lockstep.worker.gang.files.ending import ExitHandlers
+from lockstep.worker.gang.files.streams import Streams
 from lockstep.worker.gang.links.door import Doorway
 from lockstep.worker.gang.links.mesh import Mesh
 from lockstep.worker.gang.mpi import mpi_library
@@ -54,7 +56,8 @@ class Parked(Struct, tag=True, array_like=True):
     is_linked: bool  # To other ranks, by MPI or by `connect`.
     program: int  # The process that makes its calls.
     has_children: bool
-    has_broken_pipe: bool
+    open_files: list[OpenFile]  # Of the rank, and of that process.
+    kept_open: list[bytes]
 
 
 class Leaving(Struct, tag=True, array_like=True):
@@ -118,11 +121,13 @@ class RankProcess(Rank):
         seat: int,
         batons: int,
         scratch: Path,
-        files: OpenFiles,
+        streams: Streams,
         doorway: Doorway,
     ) -> None:
-        self._files, self._exit_handlers = files, ExitHandlers()
-        files.adopt()
+        self._streams, self._exit_handlers = streams, ExitHandlers()
+        self._open_files: list[OpenFile] = []
+        self._child_files: list[OpenFile] = []
+        self._kept_open: set[bytes] = set()
         owners = unpack_indices(launch.owners)
         self._ranks, self._partitions = _by_node(launch.owners), _by_node(launch.partitions)
         self.nodes, self.beside = tuple(self._ranks.values()), self._ranks[launch.node]
@@ -189,7 +194,8 @@ class RankProcess(Rank):
             _call_to_its_end(rest)
             if os.getpid() == pid:
                 self._exit_handlers.run()
-                self._files.close()
+                self._streams.close()
+                self._open_files, self._child_files = self._streams.flush(), []
         except executable.Died as death:
             last = Exited(*death.args)
         except BaseException as error:
@@ -198,7 +204,7 @@ class RankProcess(Rank):
             text = f"rank {self.number}: {execute.describe(error)}"
             last = work.Raised(text, isinstance(error, MemoryError), tries=tries)
             with contextlib.suppress(Exception):
-                self._files.flush()
+                self._streams.flush()
         if os.getpid() != pid:
             os._exit(last is not None)
         if last is None and self._steps_left > 0:
@@ -226,7 +232,7 @@ class RankProcess(Rank):
             raise ProgramError(f"step {self._step.number} has not ended: call end_step() first")
         if self._steps_left <= 0:
             return None
-        self._files.flush()
+        self._open_files = self._streams.flush()
         begin = self._park()
         if begin.is_last:
             self._steps_left = 1
@@ -272,8 +278,12 @@ class RankProcess(Rank):
         self._has_executed = True
         executable.execute(self, [*map(str, command)], self._baton, self._on_child)
 
-    def _on_child(self, pid: int, uses_mpi: bool) -> None:
-        self._child, self._child_uses_mpi = pid, uses_mpi
+    def keep_open(self, path: str | os.PathLike[str]) -> None:
+        for each in filter(None, (path, shutil.which(path))):
+            self._kept_open.add(os.fsencode(os.path.realpath(each)))
+
+    def _on_child(self, pid: int, uses_mpi: bool, files: list[OpenFile]) -> None:
+        self._child, self._child_uses_mpi, self._child_files = pid, uses_mpi, files
         self._child_times = _schedule_times(pid)
 
     def _join_pmix(self, library: str | None) -> None:
@@ -309,8 +319,9 @@ class RankProcess(Rank):
         uses_mpi = self._checks_mpi and (self._child_uses_mpi or bool(self._mpi))
         is_linked = uses_mpi or self._mesh is not None
         kind = (self._may_replay, self._is_steady, self._is_independent, is_linked)
-        family = (self._child or os.getpid(), orphans.has_children(), self._files.has_broken_pipe)
-        message = frame(failure or Parked(report, uses_mpi, *kind, *family))
+        family = (self._child or os.getpid(), orphans.has_children())
+        files = (self._open_files + self._child_files, [*self._kept_open])
+        message = frame(failure or Parked(report, uses_mpi, *kind, *family, *files))
         baton.park()
         self._launcher.socket.sendall(message)
         baton.wait()

@@ -1,18 +1,17 @@
 """Notices the ranks of a node that others may be waiting for. See journal/gang-health.md."""
 
-import contextlib
 import os
 import re
 import signal
 import time
 from collections.abc import Callable, Mapping
-from pathlib import Path
 from typing import NamedTuple
 
 from lockstep.errors import ProgramError
 from lockstep.linux import syscalls
 from lockstep.protocol.gang import IN_DOUBT
 from lockstep.protocol.work import Straggling
+from lockstep.worker.gang import proc
 
 _BUSY_SHARE = 0.02  # Of a core. Passing the baton takes less.
 _WAITING = 2 * _BUSY_SHARE  # So a rank that mostly waits for its core is busy too.
@@ -82,10 +81,10 @@ def await_helpers(pids: Callable[[], set[int]], pause: Callable[[float], object]
     before: dict[int, _Activity] = {}
     slept_s = worked_s = 0.0
     while now := {pid: _activity(pid) for pid in pids()}:
-        if active := [*filter(_is_active, now)]:
+        if active := [*filter(proc.is_active, now)]:
             worked_s += _HELPERS_LOOK_S
             if worked_s > _HELPERS_WORK_S:
-                name = _read(active[0], "comm").decode(errors="replace").strip()
+                name = proc.name_of(active[0])
                 raise ProgramError(
                     f"{name}, which a rank has started, is still at work {_HELPERS_WORK_S:.0f} s "
                     "after main() has returned. Let main() wait for it, or end it"
@@ -104,36 +103,22 @@ def is_in_own_code(pid: int) -> bool:
     os.kill(pid, signal.SIGSTOP)
     try:
         os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-        call = _read(pid, "syscall").split()
+        call = proc.read(pid, "syscall").split()
     finally:
         os.kill(pid, signal.SIGCONT)
-    for line in _read(pid, "maps").splitlines() if len(call) > 1 else ():
+    for line in proc.read(pid, "maps").splitlines() if len(call) > 1 else ():
         start, end = (int(each, 16) for each in line.split()[0].split(b"-"))
         if start <= int(call[-1], 16) < end:
             return not _BELOW_MPI.search(line)
     return False
 
 
-def _is_active(pid: int) -> bool:
-    """Whether one of its threads wants a core, or waits for a disk."""
-    states = (
-        _read(thread, "stat").rpartition(b") ")[2][:1] for thread in syscalls.threads_below(pid)
-    )
-    return any(state in (b"R", b"D") for state in states)
-
-
 def _activity(pid: int) -> _Activity:
     """Of a process and all that it has started."""
     cpu_ns, traffic, sleeps = 0, list[bytes](), False
     for thread in syscalls.threads_below(pid):
-        running_ns, waiting_ns, *_ = map(int, _read(thread, "schedstat").split() or (b"0", b"0"))
+        running_ns, waiting_ns, *_ = *map(int, proc.read(thread, "schedstat").split()), 0, 0
         cpu_ns += running_ns + int(_WAITING * waiting_ns)
-        traffic += (line for line in _read(thread, "io").splitlines() if b"sysc" not in line)
-        sleeps |= b"nanosleep" in _read(thread, "wchan")
+        traffic += (line for line in proc.read(thread, "io").splitlines() if b"sysc" not in line)
+        sleeps |= b"nanosleep" in proc.read(thread, "wchan")
     return _Activity(cpu_ns / 1e9, traffic, sleeps)
-
-
-def _read(thread: int, name: str) -> bytes:
-    with contextlib.suppress(OSError):
-        return Path(f"/proc/{thread}/task/{thread}/{name}").read_bytes()
-    return b""

@@ -1,4 +1,4 @@
 """What ranks write and print.
 
-In reading order: working_folder, ending, compressed, filters, markers, torn, history, printed.
+In reading order: streams, descriptors, audit, compressed, torn, working_folder, history, ending.
 """

@@ -1,136 +1,213 @@
-"""Keeps a rank's compressed files readable when it is killed, and another appends to them.
+"""Keeps a compressed file of Python whole after each step, so that later ranks can append to it.
 
-gzip, bzip2 and xz all allow several complete streams in one file, so each step ends one.
-Python's classes have no public call for that.
+Its compressor is replaced by one that writes nothing between two flushes.
+bzip2 and xz get a stream for each step. gzip stays one member, since OVITO reads only the first.
 """
 
 import contextlib
 import fcntl
 import functools
+import gzip
 import importlib
+import io
 import os
-import struct
+import stat
 import threading
+import time
 import zlib
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
-_GZIP_HEADER = b"\x1f\x8b\x08" + bytes(6) + b"\xff"
+from lockstep.worker.gang.files.torn import FLUSHED, LAST_BLOCK, TRAILER, end_of_growing_gzip
+
 _GZIP, _BZIP2, _XZ = ("gzip", "GzipFile"), ("bz2", "BZ2File"), ("lzma", "LZMAFile")
+_COMPRESSORS = {_BZIP2: "BZ2Compressor", _XZ: "LZMACompressor"}
+_GZIP_HEADER, _XZ_FOOTER = b"\x1f\x8b\x08" + bytes(6) + b"\xff", b"YZ"
+_HELD_BYTES_MAX = 16 << 20
+_LOCK_S, _LOCK_AGAIN_S = 30.0, 0.002
 
 
-class _NextGzipStream:
-    """A compressor that writes its header only once it has something to follow it."""
+class _Sink(io.RawIOBase):
+    """Stands in for the file below a `GzipFile`, whose trailer is not wanted."""
 
-    def __init__(self) -> None:
-        self._header, self._deflate = _GZIP_HEADER, zlib.compressobj(wbits=-zlib.MAX_WBITS)
+    def __init__(self, file: Any) -> None:
+        self._file = file
 
-    def compress(self, data: bytes) -> bytes:
-        header, self._header = self._header, b""
-        return header + self._deflate.compress(data)
+    def fileno(self) -> int:
+        return int(self._file.fileno())
 
-    def flush(self, mode: int = zlib.Z_FINISH) -> bytes:
-        if self._header and mode != zlib.Z_FINISH:
-            return b""
-        return self.compress(b"") + self._deflate.flush(mode)
+    def write(self, data: Any) -> int:
+        return len(data)
 
 
-class _WholeStream:
-    """A compressor that gives its stream in one piece, so that no other process's comes between."""
+class _GrowingGzip:
+    """A compressor that writes at each flush: its text over the member's end, then a new end."""
 
-    def __init__(self, compressor: Any) -> None:
-        self._compressor, self._held = compressor, bytearray()
+    def __init__(
+        self, file: Any, level: int = zlib.Z_DEFAULT_COMPRESSION, header: bytes = _GZIP_HEADER
+    ) -> None:
+        self._file, self._level, self._header = file, level, header
+        self._text, self._deflate = bytearray(), self._new_deflate()
+        self._left: tuple[int, int, int] | None = None  # The end that this has written last.
+        self._may_grow = stat.S_ISREG(os.fstat(file.fileno()).st_mode)
 
-    def compress(self, data: bytes) -> bytes:
-        self._held += self._compressor.compress(data)
+    def compress(self, data: Any) -> bytes:
+        self._text += memoryview(data)
+        if len(self._text) > _HELD_BYTES_MAX:
+            self.flush(zlib.Z_SYNC_FLUSH)
         return b""
 
     def flush(self, mode: int = zlib.Z_FINISH) -> bytes:
-        return bytes(self._held + self._compressor.flush()) if mode == zlib.Z_FINISH else b""
+        if not (self._text or mode == zlib.Z_FINISH):
+            return b""
+        self._file.flush()
+        if self._may_grow:
+            with open(f"/proc/self/fd/{self._file.fileno()}", "r+b") as file:  # noqa: PTH123
+                self._may_grow = _lock(file)
+                if self._may_grow:
+                    self._grow(file)
+        if not self._may_grow:
+            self._file.write(gzip.compress(self._text, mtime=0))
+            self._file.flush()
+        self._text.clear()
+        return b""
+
+    def _grow(self, file: Any) -> None:
+        end = end_of_growing_gzip(file)
+        if not self._text and file.seek(0, os.SEEK_END):
+            return
+        if not end or end != self._left:  # Another process has added to it.
+            self._deflate = self._new_deflate()
+        at, checksum, size = end or (file.seek(0, os.SEEK_END), 0, 0)
+        checksum, size = zlib.crc32(self._text, checksum), (size + len(self._text)) % 2**32
+        data = self._deflate.compress(self._text) + self._deflate.flush(zlib.Z_SYNC_FLUSH)
+        data = (b"" if end else self._header) + data
+        self._left = None
+        file.seek(at)
+        file.write(data + LAST_BLOCK + TRAILER.pack(checksum, size))
+        file.flush()
+        self._left = at + len(data), checksum, size
+        self._file.seek(0, os.SEEK_END)
+
+    def _new_deflate(self) -> Any:
+        return zlib.compressobj(self._level, wbits=-zlib.MAX_WBITS)
 
 
-def add_locks() -> None:
-    """From now on, a thread that uses a compressed file holds its `lock_of`."""
+class _WholeStreams:
+    """A compressor that gives each stream in one piece, so no other process's comes between."""
+
+    def __init__(self, new: Callable[[], Any]) -> None:
+        self._new, self._held = new, bytearray()
+        self._compressor: Any = None
+
+    def compress(self, data: Any) -> bytes:
+        self._compressor = self._compressor or self._new()
+        self._held += self._compressor.compress(data)
+        return b""
+
+    def flush(self) -> bytes:
+        stream = bytes(self._held + self._compressor.flush()) if self._compressor else b""
+        self._compressor, self._held = None, bytearray()
+        return stream
+
+
+def take_over() -> None:
+    """In a rank. Its threads take turns at a compressed file, and new gzip files grow."""
     for module, name in (_GZIP, _BZIP2, _XZ):
-        with contextlib.suppress(ImportError):
+        with contextlib.suppress(ImportError):  # Not every Python is built with all three.
             kind = getattr(importlib.import_module(module), name)
             for method in ("write", "flush", "close"):
                 setattr(kind, method, _locking(getattr(kind, method)))
+    gzip_file: Any = gzip.GzipFile
+    gzip_file._write_gzip_header = _growing(gzip_file._write_gzip_header)
 
 
-def is_compressed(file: Any) -> bool:
-    return _kind_of(file) in (_GZIP, _BZIP2, _XZ)
+def is_compressed(stream: Any) -> bool:
+    return _kind_of(stream) in (_GZIP, _BZIP2, _XZ)
 
 
-def lock_of(file: Any) -> threading.RLock:
-    lock: threading.RLock = vars(file).setdefault("_lockstep_lock", threading.RLock())
-    return lock
+def lock_below(stream: Any) -> contextlib.AbstractContextManager[object]:
+    """Keeps a thread's text in order. A buffer has its own lock, which must be taken first."""
+    inner = stream.buffer if isinstance(stream, io.TextIOWrapper) else None
+    return _lock_of(inner) if is_compressed(inner) else contextlib.nullcontext()
 
 
-def share(file: Any) -> None:
-    """For a file that other processes write to as well. Its stream must have been ended."""
-    if _kind_of(file) == _GZIP and isinstance(getattr(file, "compress", None), _NextGzipStream):
-        file.compress = _WholeStream(file.compress)
-    elif is_compressed(file) and hasattr(file, "_stream_began_at"):
-        file._compressor = _WholeStream(file._compressor)
+def end_stream(stream: Any) -> bool:
+    """Returns False if its format allows nothing behind that."""
+    if (lock := _lock_of(stream))._is_owned():
+        raise RuntimeError("a signal has interrupted a write")
+    with lock:
+        stream.flush()
+        if _kind_of(stream) == _GZIP:
+            if not isinstance(stream.compress, _GrowingGzip):
+                trailer = TRAILER.pack(stream.crc, stream.size % 2**32)
+                stream.fileobj.write(_flushed(stream.compress) + LAST_BLOCK + trailer)
+                stream.fileobj.flush()
+                stream.compress = _GrowingGzip(stream.fileobj)
+                stream.fileobj = _Sink(stream.fileobj)
+            return True
+        stream._fp.write(end := stream._compressor.flush())
+        stream._fp.flush()
+        if not isinstance(stream._compressor, _WholeStreams):
+            module = importlib.import_module((kind := _kind_of(stream))[0])
+            stream._compressor = _WholeStreams(getattr(module, _COMPRESSORS[kind]))
+            stream._lockstep_goes_on = kind == _BZIP2 or end.endswith(_XZ_FOOTER)
+        return bool(stream._lockstep_goes_on)
 
 
-def end_stream(file: Any, is_shared: bool) -> None:
-    """Does nothing for any other kind of file. It must have been flushed."""
-    if not (is_compressed(file) and file.writable() and (is_shared or _may_be_appended_to(file))):
-        return
-    if _kind_of(file) == _GZIP:
-        _end_gzip(file)
-    elif _kind_of(file) == _BZIP2:
-        _end_other(file, "bz2", "BZ2Compressor")
-    elif _path_of(file).suffix == ".xz":
-        _end_other(file, "lzma", "LZMACompressor")
+def _flushed(deflate: Any) -> bytes:
+    """After a flush, zlib may give nothing for another."""
+    return deflate.flush(zlib.Z_SYNC_FLUSH) or b"\0" + FLUSHED
 
 
-def _kind_of(file: Any) -> tuple[str, str]:
-    return type(file).__module__, type(file).__name__
-
-
-def _locking(method: Callable[..., Any]) -> Callable[..., Any]:
-    @functools.wraps(method)
-    def call(file: Any, *arguments: Any, **options: Any) -> Any:
-        with lock_of(file):
-            return method(file, *arguments, **options)
+def _growing(write_header: Callable[[Any, int], None]) -> Callable[[Any, int], None]:
+    def call(stream: Any, level: int) -> None:
+        file = stream.fileobj
+        if _kind_of(stream) != _GZIP or not (stream.myfileobj or _goes_on(file)):
+            return write_header(stream, level)
+        stream.fileobj = header = io.BytesIO()
+        write_header(stream, level)
+        stream.compress, stream.fileobj = _GrowingGzip(file, level, header.getvalue()), _Sink(file)
+        return None
 
     return call
 
 
-def _after(compressor: Any, fresh: Any) -> Any:
-    return _WholeStream(fresh) if isinstance(compressor, _WholeStream) else fresh
+def _goes_on(file: Any) -> bool:
+    """Whether it appends to a member that has grown. In other files, each member is the user's."""
+    if isinstance(file, io.BufferedWriter | io.FileIO) and "a" in getattr(file, "mode", ""):
+        with contextlib.suppress(OSError), open(f"/proc/self/fd/{file.fileno()}", "rb") as same:  # noqa: PTH123
+            return bool(end_of_growing_gzip(same))
+    return False
 
 
-def _may_be_appended_to(file: Any) -> bool:
-    appends = fcntl.fcntl(file.fileno(), fcntl.F_GETFL) & os.O_APPEND
-    return bool(appends) or _path_of(file).is_relative_to(Path.cwd())
+def _lock(file: Any) -> bool:
+    """Ranks may share a file. It must not wait for ever, since the program may hold a lock too."""
+    until = time.monotonic() + _LOCK_S
+    while time.monotonic() < until:
+        try:
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except (BlockingIOError, PermissionError):
+            time.sleep(_LOCK_AGAIN_S)
+            continue
+        except OSError:  # The file system has no locks.
+            pass
+        return True
+    return False
 
 
-def _end_gzip(file: Any) -> None:
-    has_header = file.size or not isinstance(file.compress, _NextGzipStream | _WholeStream)
-    if has_header:
-        trailer = struct.pack("<II", file.crc, file.size % 2**32)
-        file.fileobj.write(file.compress.flush() + trailer)
-        file.fileobj.flush()
-        file.crc, file.size, file.compress = 0, 0, _after(file.compress, _NextGzipStream())
+def _kind_of(stream: Any) -> tuple[str, str]:
+    return type(stream).__module__, type(stream).__name__
 
 
-def _end_other(file: Any, module: str, compressor: str) -> None:
-    if file.tell() > getattr(file, "_stream_began_at", 0):
-        file._fp.write(file._compressor.flush())
-        file._fp.flush()
-        file._compressor = _after(file._compressor, new(module, compressor))
-    file._stream_began_at = file.tell()
+def _lock_of(stream: Any) -> Any:
+    return vars(stream).setdefault("_lockstep_lock", threading.RLock())
 
 
-def new(module: str, name: str) -> Any:
-    """Not every Python is built with these modules."""
-    return getattr(importlib.import_module(module), name)()
+def _locking(method: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(method)
+    def call(stream: Any, *arguments: Any, **options: Any) -> Any:
+        with _lock_of(stream):
+            return method(stream, *arguments, **options)
 
-
-def _path_of(file: Any) -> Path:
-    return Path(f"/proc/self/fd/{file.fileno()}").readlink()
+    return call

@@ -101,11 +101,12 @@ class WorkingFolder:
         if self._replaceable:
             sys.addaudithook(self._make_way_for_link)
 
-    def kept_as(self, path: Path) -> Path | None:
-        """Where the user finds a file that a rank writes, if it lasts."""
-        if self._kept and path.is_relative_to(self._path):
-            return self._kept / path.relative_to(self._path)
-        return None if any(map(path.is_relative_to, (self._top, self._scratch.resolve()))) else path
+    def name_of(self, path: Path) -> Path:
+        """As a rank would name it."""
+        for folder in (self._path, self._program):
+            if path.is_relative_to(folder):
+                return path.relative_to(folder)
+        return path
 
     def keep(self, ranks: Iterable[int], turn: Turn | None = None) -> None:
         """After the start and each `turn`, while the processes of the `ranks` sleep."""
@@ -477,9 +478,15 @@ def _copy_over(source: Path, target: Path) -> None:
 
 
 def _starts_with(path: Path, start: Path) -> bool:
+    """A gzip file that grows gets its end again."""
     with path.open("rb") as whole, start.open("rb") as part:
-        chunks = iter(lambda: part.read(_CHUNK_BYTES), b"")
-        return all(whole.read(len(chunk)) == chunk for chunk in chunks)
+        left, *_ = torn.end_of_growing_gzip(part) or (start.stat().st_size,)
+        part.seek(0)
+        while chunk := part.read(min(left, _CHUNK_BYTES)):
+            if whole.read(len(chunk)) != chunk:
+                return False
+            left -= len(chunk)
+    return True
 
 
 def _unused(name: str) -> Path:

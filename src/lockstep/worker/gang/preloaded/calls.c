@@ -43,27 +43,24 @@ __attribute__((constructor)) static void join(void) {
     else lockstep_baton_allow(1);
 }
 
-// A saved step is never computed again, so what it has written must not wait in a buffer.
-static void flush_files(void) {
-    void (*flush_fortran_units)(void *) = dlsym(RTLD_DEFAULT, "_gfortran_flush_i4");
-    if (flush_fortran_units) flush_fortran_units(NULL);
-    if (lockstep_cpp_flush() || fflush(NULL)) refuse("fflush", "", strerror(errno));
-}
-
 // The C library's own flush at an exit keeps its errors to itself.
 __attribute__((destructor)) static void leave(void) {
     if (has_begun && fflush(NULL)) refuse("fflush", "", strerror(errno));
 }
 
+// A negative answer asks back whether a descriptor has been flushed.
 static int64_t ask(int64_t request) {
-    int64_t words[] = {request, put_bytes, getpid(), lockstep_mpi_is_initialised(RTLD_DEFAULT)};
-    flush_files();
+    int64_t answer, words[] = {request, put_bytes, getpid(), lockstep_mpi_is_initialised(RTLD_DEFAULT)};
+    if (lockstep_flush()) refuse("fflush", "", strerror(errno));
     lockstep_baton_allow(0);
-    if (TEMP_FAILURE_RETRY(send(link_fd, words, sizeof words, 0)) < 0 ||
-        TEMP_FAILURE_RETRY(recv(link_fd, words, sizeof *words, 0)) <= 0)
-        refuse("lockstep_begin_step", "", "this process was not started by rank.execute");
+    do {
+        if (TEMP_FAILURE_RETRY(send(link_fd, words, sizeof words, 0)) < 0 ||
+            TEMP_FAILURE_RETRY(recv(link_fd, &answer, sizeof answer, 0)) <= 0)
+            refuse("lockstep_begin_step", "", "this process was not started by rank.execute");
+        if (answer < 0) *words = lockstep_is_flushed(~answer);
+    } while (answer < 0);
     lockstep_baton_allow(1);
-    return *words;
+    return answer;
 }
 
 static int moves(ssize_t (*move)(int, void *, size_t, off_t), void *data, long count, long at) {

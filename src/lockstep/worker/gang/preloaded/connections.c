@@ -16,8 +16,9 @@
 
 #include "native.h"
 
-static int is_in_mpi(void *code) {
-    static const char *names[] = {"/libfabric", "/libmpi", "/libopen-pal", "/mca_btl", "/libucs", 0};
+int lockstep_is_in_mpi(void *code) {
+    static const char *names[] = {
+        "/libfabric", "/libmpi", "/libopen-pal", "/mca_btl", "/mca_fs", "/mca_io", "/libucs", 0};
     Dl_info found;
     const char *file = dladdr(code, &found) ? strrchr(found.dli_fname, '/') : NULL;
     for (const char **name = names; file && *name; name++)
@@ -27,7 +28,7 @@ static int is_in_mpi(void *code) {
 
 // A rank that only waits learns by a probe of a reset that has reached just the other end.
 void lockstep_watch_socket(int fd, void *caller) {
-    if (!is_in_mpi(caller)) return;
+    if (!lockstep_is_in_mpi(caller)) return;
     int kept = errno, every_s = 5, tries = 127;  // A cut is for the nodes to judge.
     setsockopt(fd, IPPROTO_TCP, TCP_KEEPIDLE, &every_s, sizeof every_s);
     setsockopt(fd, IPPROTO_TCP, TCP_KEEPINTVL, &every_s, sizeof every_s);
@@ -57,13 +58,13 @@ static void on_error(int fd, int error, void *caller) {
     int kept = errno;
     int is_broken = error == ECONNRESET || error == ECONNABORTED || error == EPIPE ||
                     error == ETIMEDOUT || error == EHOSTUNREACH || error == ENETUNREACH;
-    if (is_broken && has_carried_messages(fd) && is_in_mpi(caller)) lockstep_note_broken(error);
+    if (is_broken && has_carried_messages(fd) && lockstep_is_in_mpi(caller)) lockstep_note_broken(error);
     errno = kept;
 }
 
 static void on_hang_up(int fd, void *caller) {
     int kept = errno;
-    if (has_carried_messages(fd) && is_in_mpi(caller)) lockstep_note_hang_up();
+    if (has_carried_messages(fd) && lockstep_is_in_mpi(caller)) lockstep_note_hang_up();
     errno = kept;
 }
 

@@ -3,7 +3,8 @@
 // The virtual table of a `basic_filebuf` is found by its type's name, which even a stripped program has,
 // and that of a derived class by the functions that it inherits. Each gets functions that note the stream.
 // Between their calls, a buffer of libstdc++ seems full. So every character passes through them, under a
-// lock, and any thread may flush.
+// lock, and any thread may flush. No function sees a stream move. So one that has moved since its last
+// call cannot be flushed, and `lockstep_cpp_holds` tells of it.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <link.h>
@@ -29,14 +30,17 @@ typedef struct { char *start, *next, *end; } Area;  // Where a stream puts its c
 typedef struct {
     const char *name;
     int area_at, width;  // In words, and the bytes of a character.
+    int file_at;         // In bytes: its `FILE *`, which it uses for the descriptor.
     int hides;           // Whether a buffer seems full wherever it ends before its next character.
 } Kind;
 
+enum { GNU_FILE_AT = 8 * sizeof(void *) + sizeof(pthread_mutex_t), LLVM_FILE_AT = 15 * sizeof(void *) };
+
 static const Kind kinds[] = {
-    {"St13basic_filebufIc", 4, 1, 1},  // libstdc++
-    {"St13basic_filebufIw", 4, sizeof(wchar_t), 1},
-    {"NSt3__113basic_filebufIc", 5, 1, 0},  // libc++
-    {"NSt3__113basic_filebufIw", 5, sizeof(wchar_t), 0},
+    {"St13basic_filebufIc", 4, 1, GNU_FILE_AT, 1},  // libstdc++
+    {"St13basic_filebufIw", 4, sizeof(wchar_t), GNU_FILE_AT, 1},
+    {"NSt3__113basic_filebufIc", 5, 1, LLVM_FILE_AT, 0},  // libc++
+    {"NSt3__113basic_filebufIw", 5, sizeof(wchar_t), LLVM_FILE_AT, 0},
 };
 
 typedef struct {
@@ -62,6 +66,9 @@ static struct Bucket {
 
 static Class classes[CLASSES_MAX];
 static _Atomic int class_count;
+static unsigned long long searched;  // So many libraries had been loaded by the last search.
+static _Atomic unsigned flushes = 1;
+static unsigned held_since[DESCRIPTORS_MAX];  // The `flushes` when a buffer was last empty, or 0 if it is.
 
 static struct Bucket *bucket_of(void **buffer) { return buckets + (uintptr_t)buffer % BUCKETS; }
 
@@ -72,6 +79,13 @@ static Area *area_in(void **buffer, const Stream *stream) {
 static int is_as_left(const Area *area, const Stream *stream) {
     return area->start == stream->area.start &&
            (stream->class->kind->hides ? area->end <= area->next : area->end == stream->area.end);
+}
+
+static void note_held(const Stream *stream, int holds_some) {
+    FILE *file = *(FILE **)((char *)stream->buffer + stream->class->kind->file_at);
+    if (!file || file->_fileno < 0 || file->_fileno >= DESCRIPTORS_MAX) return;
+    unsigned *since = held_since + file->_fileno;
+    *since = holds_some && !stream->has_thrown ? *since ?: flushes : 0;
 }
 
 static Stream *enter(void **buffer) {
@@ -92,6 +106,7 @@ static Stream *enter(void **buffer) {
 
 static void leave(Stream *stream) {
     Area *area = area_in(stream->buffer, stream);
+    note_held(stream, area->next > area->start);
     if (!--stream->depth && !is_as_left(area, stream)) {
         stream->area = *area;
         if (stream->class->kind->hides) area->end = area->next;
@@ -274,12 +289,22 @@ static void renew_locks(void) {
 
 // For the libraries that are loaded by now.
 void lockstep_cpp_watch(void) {
-    static unsigned long long searched;
     unsigned long long loads = 0;
     if (!searched) renew_locks(), pthread_atfork(NULL, NULL, renew_locks);
     dl_iterate_phdr(count_loads, &loads);
     if (loads != searched) dl_iterate_phdr(search_all, NULL);
     searched = loads;
+}
+
+// Its library may just have been loaded.
+void lockstep_cpp_note_opened(int fd) {
+    if (fd < DESCRIPTORS_MAX) held_since[fd] = 0;
+    if (searched) lockstep_cpp_watch();
+}
+
+// Whether the last flush has missed characters for it.
+int lockstep_cpp_holds(int fd) {
+    return fd >= DESCRIPTORS_MAX || (held_since[fd] && held_since[fd] != flushes);
 }
 
 // The stream may have been destroyed since, and its memory unmapped.
@@ -320,6 +345,7 @@ static int flush(Stream *stream) {
 int lockstep_cpp_flush(void) {
     int error = 0;
     lockstep_cpp_watch();
+    flushes++;
     for (struct Bucket *bucket = buckets; bucket < buckets + BUCKETS; bucket++) {
         if (!bucket->first) continue;
         pthread_mutex_lock(&bucket->lock);

@@ -1,6 +1,10 @@
 // What the C files need of each other.
 #include <stdint.h>
 
+#define TAKES_MODE(flags) ((flags) & O_CREAT || ((flags) & O_TMPFILE) == O_TMPFILE)
+
+enum { DESCRIPTORS_MAX = 1 << 16 };  // Nothing is known of a higher one.
+
 int64_t lockstep_now_ns(void);
 void lockstep_note_broken(int error);
 void lockstep_note_hang_up(void);
@@ -11,5 +15,11 @@ void lockstep_baton_allow(int allowed);
 void lockstep_watch_socket(int fd, void *caller);
 void lockstep_cpp_watch(void);
 int lockstep_cpp_flush(void);
+int lockstep_cpp_holds(int fd);
+void lockstep_cpp_note_opened(int fd);
+int lockstep_flush(void);
+int lockstep_is_flushed(int fd);
+int lockstep_opened(int fd, int flags, void *caller);
+int lockstep_is_in_mpi(void *code);
 int lockstep_mpi_is_initialised(void *library);
 void lockstep_mpi_drain(void *library);

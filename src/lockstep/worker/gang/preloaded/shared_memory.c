@@ -15,6 +15,8 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include "native.h"
+
 static char *shared_path(char *path, const char *kind, const char *name) {
     const char *folder = getenv("LOCKSTEP_GANG_FOLDER") ?: getenv("LOCKSTEP_SHM_FOLDER");
     while (*name == '/') name++;
@@ -86,10 +88,10 @@ static const char *moved(char *room, const char *path) {
         NEXT(name);                                                                       \
         va_list more;                                                                     \
         va_start(more, flags);                                                            \
-        int creates = flags & O_CREAT || (flags & O_TMPFILE) == O_TMPFILE;                \
-        mode_t mode = creates ? va_arg(more, mode_t) : 0;                                 \
+        mode_t mode = TAKES_MODE(flags) ? va_arg(more, mode_t) : 0;                       \
         va_end(more);                                                                     \
-        return next(moved(room, path), flags, mode);                                      \
+        int fd = next(moved(room, path), flags, mode);                                    \
+        return lockstep_opened(fd, flags, __builtin_return_address(0));                   \
     }
 
 #define MOVE_MKSTEMP(name)                                                                \

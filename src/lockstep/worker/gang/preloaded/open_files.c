@@ -1,0 +1,216 @@
+// Flushes the streams of C, C++ and gfortran, and says which descriptors are theirs.
+// It also sees each file that is opened for writing, which a killed rank may have left torn.
+// See journal/files-of-ranks.md.
+#define _GNU_SOURCE
+#undef _FORTIFY_SOURCE    // It would define openat.
+#undef _FILE_OFFSET_BITS  // It would rename fopen.
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <link.h>
+#include <spawn.h>
+#include <stdarg.h>
+#include <stdio.h>
+#include <stdio_ext.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "native.h"
+
+enum { FORTRANS_MAX = 16, HAS_IOSTAT = 1 << 5, HAS_NUMBER = 1 << 9, HAS_FILE = 1 << 14 };
+
+extern FILE *_IO_list_all;
+void _IO_list_lock(void), _IO_list_unlock(void);
+
+static struct {
+    ino_t inode;
+    void *caller;
+} openers[DESCRIPTORS_MAX];
+
+// Flushing.
+
+typedef struct {  // Each wheel may bring its own libgfortran.
+    const char *paths[FORTRANS_MAX];
+    int count;
+} Fortrans;
+
+typedef struct {  // What gfortran compiles `inquire(file=..., number=..., iostat=...)` to.
+    int32_t flags, unit;
+    void *source[4];
+    int32_t *status;
+    void *exists[2];
+    int32_t *number;
+    void *named[4];
+    const char *file;
+    size_t file_length;
+    void *rest[64];
+} Inquiry;
+
+static int note_fortran(struct dl_phdr_info *object, size_t size, void *into) {
+    Fortrans *found = into;
+    if (strstr(object->dlpi_name, "/libgfortran")) found->paths[found->count++] = object->dlpi_name;
+    return found->count == FORTRANS_MAX;
+}
+
+// Flushes the unit that has this file. Without one, it flushes all but those of `newunit`.
+static int flush_fortran(const char *file) {
+    Fortrans found = {0};
+    int has_unit = 0;
+    dl_iterate_phdr(note_fortran, &found);
+    while (found.count--) {
+        void *library = dlopen(found.paths[found.count], RTLD_LAZY | RTLD_NOLOAD);
+        if (!library) continue;
+        void (*inquire)(Inquiry *) = dlsym(library, "_gfortran_st_inquire");
+        void (*flush)(int32_t *) = dlsym(library, "_gfortran_flush_i4");
+        int32_t status, unit = -1;
+        if (file && inquire)
+            inquire(&(Inquiry){HAS_IOSTAT | HAS_NUMBER | HAS_FILE, .status = &status, .number = &unit,
+                               .file = file, .file_length = strlen(file)});
+        if (flush && (!file || unit != -1)) flush(file ? &unit : NULL), has_unit = 1;
+        dlclose(library);
+    }
+    return has_unit;
+}
+
+// Like fflush(NULL).
+int lockstep_flush(void) {
+    flush_fortran(NULL);
+    return lockstep_cpp_flush() ?: fflush(NULL);
+}
+
+static int has_c_stream(int fd) {
+    _IO_list_lock();
+    FILE *stream = _IO_list_all;
+    while (stream && !(stream->_fileno == fd && __fwritable(stream))) stream = stream->_chain;
+    _IO_list_unlock();
+    return stream != NULL;
+}
+
+// After `lockstep_flush`. MPI's own writes are in the file when their calls return.
+int lockstep_is_flushed(int fd) {
+    struct stat file;
+    char path[32];
+    if (fstat(fd, &file) || lockstep_cpp_holds(fd)) return 0;
+    if (has_c_stream(fd)) return 1;
+    if (fd < DESCRIPTORS_MAX && openers[fd].inode == file.st_ino && lockstep_is_in_mpi(openers[fd].caller))
+        return 1;
+    snprintf(path, sizeof path, "/proc/self/fd/%d", fd);
+    return flush_fortran(path);
+}
+
+// Opening.
+
+static int open_unseen(const char *path, int flags) {
+    return syscall(SYS_openat, AT_FDCWD, path, flags | O_CLOEXEC, 0600);
+}
+
+// The variable has three lines: how the files begin that it is for, and the words of a command.
+static int mend(int fd, const char *variable) {
+    char path[32], start[8], lines[3 * PATH_MAX], *rest = lines;
+    unsigned char bytes[2] = {0};
+    snprintf(path, sizeof path, "/proc/self/fd/%d", fd);
+    int reader = open_unseen(path, O_RDONLY), is_read = pread(reader, bytes, 2, 0) == 2;
+    close(reader);
+    snprintf(start, sizeof start, "%02x%02x", bytes[0], bytes[1]);
+    snprintf(lines, sizeof lines, "%s", variable);
+    if (!is_read || !strstr(strsep(&rest, "\n"), start)) return 1;
+    char *python = strsep(&rest, "\n"), *command[] = {python, "-I", "-S", rest, NULL};
+    posix_spawn_file_actions_t actions;
+    posix_spawn_file_actions_init(&actions);
+    posix_spawn_file_actions_adddup2(&actions, fd, 0);
+    int child, status = 0, error = posix_spawn(&child, python, &actions, NULL, command, environ);
+    posix_spawn_file_actions_destroy(&actions);
+    if (!error) TEMP_FAILURE_RETRY(waitpid(child, &status, 0));
+    if (fcntl(fd, F_GETFL) & O_APPEND) lseek(fd, 0, SEEK_END);
+    return !error && !status;
+}
+
+// Only a launch's first opening on a host may mend, since a later one may find a stream that is still
+// being written. The gang's folder has a sparse file for each device, with a byte for each inode.
+static int mend_once(int fd, const struct stat *file) {
+    const char *variable = getenv("LOCKSTEP_MEND"), *folder = getenv("LOCKSTEP_GANG_FOLDER");
+    char path[PATH_MAX], is_whole = 0;
+    if (!variable || !folder) return 1;
+    snprintf(path, sizeof path, "%s/opened-%jx", folder, (uintmax_t)file->st_dev);
+    int seen = open_unseen(path, O_RDWR | O_CREAT);
+    if (seen < 0) return 1;
+    struct flock byte = {F_WRLCK, SEEK_SET, file->st_ino % (1LL << 62), 1};
+    TEMP_FAILURE_RETRY(fcntl(seen, F_OFD_SETLKW, &byte));
+    if (pread(seen, &is_whole, 1, byte.l_start) < 1 || !is_whole)
+        if ((is_whole = !file->st_size || mend(fd, variable))) (void)!pwrite(seen, &is_whole, 1, byte.l_start);
+    byte.l_type = F_UNLCK;
+    fcntl(seen, F_OFD_SETLK, &byte);
+    close(seen);
+    return is_whole;
+}
+
+// Returns 0, with errno, if nothing may be added to the file.
+int lockstep_note_opened(int fd, void *caller) {
+    struct stat file;
+    int error = errno;
+    if (fstat(fd, &file) || !S_ISREG(file.st_mode)) return 1;
+    if (fd < DESCRIPTORS_MAX) openers[fd].inode = file.st_ino, openers[fd].caller = caller;
+    lockstep_cpp_note_opened(fd);
+    int is_whole = mend_once(fd, &file);
+    errno = is_whole ? error : EIO;
+    return is_whole;
+}
+
+int lockstep_opened(int fd, int flags, void *caller) {
+    if (fd < 0 || !(flags & O_ACCMODE) || lockstep_note_opened(fd, caller)) return fd;
+    close(fd);
+    return errno = EIO, -1;
+}
+
+static FILE *opened(FILE *stream) {
+    if (!stream || !__fwritable(stream) || lockstep_note_opened(fileno(stream), NULL)) return stream;
+    fclose(stream);
+    return errno = EIO, NULL;
+}
+
+#define NEXT(name) \
+    static __typeof__(name) *_Atomic next; \
+    if (!next) next = dlsym(RTLD_NEXT, #name)
+
+#define WATCH_FOPEN(name)                            \
+    FILE *name(const char *path, const char *mode) { \
+        NEXT(name);                                  \
+        return opened(next(path, mode));             \
+    }
+
+#define WATCH_FREOPEN(name)                                        \
+    FILE *name(const char *path, const char *mode, FILE *stream) { \
+        NEXT(name);                                                \
+        return opened(next(path, mode, stream));                   \
+    }
+
+#define WATCH_FORTIFIED_OPEN(name)                                                     \
+    int name(const char *path, int flags) {                                            \
+        NEXT(name);                                                                    \
+        return lockstep_opened(next(path, flags), flags, __builtin_return_address(0)); \
+    }
+
+#define WATCH_OPENAT(name)                                                                           \
+    int name(int folder, const char *path, int flags, ...) {                                         \
+        NEXT(name);                                                                                  \
+        va_list more;                                                                                \
+        va_start(more, flags);                                                                       \
+        mode_t mode = TAKES_MODE(flags) ? va_arg(more, mode_t) : 0;                                  \
+        va_end(more);                                                                                \
+        return lockstep_opened(next(folder, path, flags, mode), flags, __builtin_return_address(0)); \
+    }
+
+// `open` itself is in shared_memory.c.
+WATCH_FOPEN(fopen)
+WATCH_FOPEN(fopen64)
+WATCH_FREOPEN(freopen)
+WATCH_FREOPEN(freopen64)
+WATCH_FORTIFIED_OPEN(__open_2)
+WATCH_FORTIFIED_OPEN(__open64_2)
+WATCH_OPENAT(openat)
+WATCH_OPENAT(openat64)

@@ -1,0 +1,35 @@
+"""What /proc says of the ranks, and of the processes that they have started."""
+
+import contextlib
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from lockstep.linux import syscalls
+
+
+def read(thread: int, name: str) -> bytes:
+    """It is empty once the thread has ended. A process's id stands for its first one."""
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{thread}/task/{thread}/{name}").read_bytes()
+    return b""
+
+
+def name_of(pid: int) -> str:
+    return read(pid, "comm").decode(errors="replace").strip()
+
+
+def status_of(thread: int) -> list[bytes]:
+    """The fields of `stat`, from the state on."""
+    return read(thread, "stat").rpartition(b") ")[2].split()
+
+
+def is_active(pid: int) -> bool:
+    """Whether a thread of it, or of what it has started, wants a core or waits for a disk."""
+    return any(status_of(each)[:1] in ([b"R"], [b"D"]) for each in syscalls.threads_below(pid))
+
+
+def below(pids: Iterable[int]) -> Iterator[int]:
+    """These processes, and all that they have started."""
+    for pid in pids:
+        yield pid
+        yield from below(syscalls.children_of(pid))
