@@ -98,6 +98,8 @@ def test_a_killed_compressor_leaves_no_half_stream_in_a_named_folder(
     cluster, tmp_path, command, struck_in
 ):
     code = f"""
+    from lockstep.linux import syscalls
+    from lockstep.worker import orphans
     def main(rank):
         os.chdir(HERE), open("log.gz", "a").close()
         for step in rank.steps():
@@ -106,6 +108,7 @@ def test_a_killed_compressor_leaves_no_half_stream_in_a_named_folder(
                     before = os.path.getsize("log.gz")
                     while os.path.getsize("log.gz") == before:
                         print(os.urandom(9999).hex(), file=pipe)
+                    orphans.signal_trees(syscalls.children_of(os.getpid()), 9)  # As with its node.
                     (HERE / "struck").touch(), os.kill(os.getppid(), 9), time.sleep(999)
                 print(step.number, file=pipe)
             step.save("x", 0)
