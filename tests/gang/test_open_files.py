@@ -128,6 +128,7 @@ REFUSED = {
         "log.write(b'.')",
         "/log is still open",
     ),
+    "stream of tar": ("import tarfile; log = tarfile.open('log', 'w|')", "", "/log is still open"),
     "member of an archive": (
         "import zipfile; member = (archive := zipfile.ZipFile('log', 'w')).open('a', 'w')",
         "",
@@ -178,6 +179,41 @@ libc.open(b"/dev/null", os.O_WRONLY), libc.tmpfile(), libc.creat(bytes(rank.scra
 tempfile.mkstemp(dir=".")
 spooled, manager = tempfile.SpooledTemporaryFile(9), multiprocessing.Manager()"""
     assert sizes(cluster, tmp_path, start, "assert not spooled._rolled") == [0] * 3
+
+
+def test_a_thread_may_open_and_close_files_as_a_step_ends(cluster, tmp_path):
+    start = """import gzip, threading
+def write(opens):
+    while rank.first_step == 0 and not os.path.exists("over"):
+        with opens(f"of {opens.__module__}", "wb") as file:
+            file.write(b"text")
+for each in (open, gzip.open):
+    threading.Thread(target=write, args=[each]).start()"""
+    step = "step.number == 199 and os.mkdir('over')"
+    assert sizes(cluster, tmp_path, start, step, steps=200) == [0] * 200
+
+
+def test_a_file_of_h5py_may_stay_open(cluster, tmp_path):
+    pytest.importorskip("h5py")
+    start = "import h5py; rank.log = h5py.File('log', 'w')"
+    first, second, third = sizes(
+        cluster, tmp_path, start, "rank.log[str(step.number)] = range(999)"
+    )
+    assert first < second < third
+
+
+def test_an_inline_rank_may_keep_a_file_of_mpi_open(tmp_path):
+    pytest.importorskip("mpi4py")
+    code = """
+    def main(rank):
+        from mpi4py import MPI
+        log = MPI.File.Open(MPI.COMM_WORLD, str(HERE / "log"), MPI.MODE_CREATE | MPI.MODE_WRONLY)
+        for step in rank.steps():
+            log.Write_ordered(b"."), step.save("x", 0)
+        log.Close()
+    """
+    assert len([*lockstep.run_inline(gang(tmp_path, code))]) == 3
+    assert (tmp_path / "log").read_text() == "." * 6
 
 
 def test_a_pipe_that_is_cut_with_bytes_left_fails_the_run(cluster, tmp_path):

@@ -215,6 +215,8 @@ class Launcher:
             return {*proc.below(roots)} - speakers
 
         files = [file for each in parked.values() for file in each.open_files]
+        if not self._agent and self._wiring.has_joined(self._ranks[0]):
+            files = []  # An inline rank lacks the library that tells MPI's files from others.
         kept_open = [path for each in parked.values() for path in each.kept_open]
         self._audit.check(files, helpers, kept_open, self._serve)
 

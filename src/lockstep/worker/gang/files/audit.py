@@ -50,7 +50,7 @@ class Audit:
     ) -> None:
         """The `foreign` files are not the program's. `show` names a file as the user does."""
         self._scratch, self._show = scratch.resolve(), show
-        self._foreign = {(each.fd, each.path) for each in foreign}
+        self._foreign = {each.key for each in foreign}
         self._own_input = descriptors.target_of(os.getpid(), 0)
         self._kept_open: list[Path] = []
 
@@ -63,28 +63,30 @@ class Audit:
     ) -> None:
         """While the ranks sleep. They have reported those `files`, and have started the `helpers`.
 
-        A helper that is at work, such as a `gzip FILE &`, gets time to finish.
+        A thread or a helper that is at work, such as a `gzip FILE &`, gets time to finish.
         """
         self._kept_open = [Path(os.fsdecode(each)) for each in kept_open]
-        complaint = next(filter(None, map(self._judge, files)), None)
         began = active_at = time.monotonic()
         forks = _Forks(self._scratch)
-        while not complaint:
+        while True:
             pids = helpers()
-            complaints = (self._judge_helper(pid, files, forks) for pid in sorted(pids))
-            if not (open_ones := [*filter(None, complaints)]):
+            complaints = {each.pid: why for each in files if (why := self._judge(each))}
+            for pid in sorted(pids):
+                if why := self._judge_helper(pid, files, forks):
+                    complaints[pid] = why
+            if not complaints:
                 return
             now = time.monotonic()
-            active_at = now if any(map(proc.is_active, pids)) else active_at
+            active_at = now if any(map(proc.is_active, complaints)) else active_at
             if now > min(active_at + _CALM_S, began + _WORK_S):
-                complaint = open_ones[-1]
+                raise ProgramError(complaints.popitem()[1])
             pause(_NAP_S + (now - began) / 10)
-        raise ProgramError(complaint)
 
     def _judge(self, file: OpenFile, why: str = _IN_LIBRARY) -> str | None:
         path = Path(os.fsdecode(file.path))
-        is_foreign = (file.fd, file.path) in self._foreign
-        if file.state is State.ENDED or is_foreign or self._is_kept(path):
+        if file.state is State.ENDED or file.key in self._foreign or self._is_kept(path):
+            return None
+        if descriptors.target_of(file.pid, file.fd) != str(path):  # A thread has closed it since.
             return None
         if file.is_pipe:
             why = _PIPE
@@ -99,7 +101,7 @@ class Audit:
 
     def _judge_helper(self, pid: int, known: Collection[OpenFile], forks: "_Forks") -> str | None:
         files = descriptors.written_by(pid, self._scratch)
-        files = [each for each in files if (each.fd, each.path) not in self._foreign]
+        files = [each for each in files if each.key not in self._foreign]
         is_fed = self._is_fed(pid)
         if not (files or is_fed) or _holds_nothing(pid):
             return None
@@ -108,8 +110,8 @@ class Audit:
             files = forks.answer_of(pid, files)
         elif files:  # One that has started a rank's program only handed it its standard streams.
             below = {*syscalls.threads_below(pid)}
-            handed = {(each.fd, each.path) for each in known if each.fd <= 2 and each.pid in below}
-            files = [each for each in files if (each.fd, each.path) not in handed]
+            handed = {each.key for each in known if each.fd <= 2 and each.pid in below}
+            files = [each for each in files if each.key not in handed]
         for each in files:
             if complaint := self._judge(each, _IN_HELPER.format(name)):
                 return complaint
@@ -166,8 +168,7 @@ def _holds_nothing(pid: int) -> bool:
 
 def _is_packed(file: OpenFile, path: Path) -> bool:
     """Whether its format needs a library above the stream. That may have written nothing yet."""
-    is_tar_stream = file.state is State.UNBUFFERED and path.suffix == ".tar"
-    if is_tar_stream or path.suffix in _PACKED_ENDINGS:
+    if path.suffix in _PACKED_ENDINGS:
         return True
     with contextlib.suppress(OSError), file.link.open("rb", buffering=0) as start:
         return start.read(8).startswith(_PACKED_STARTS)

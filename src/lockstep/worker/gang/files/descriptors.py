@@ -15,9 +15,8 @@ class State(enum.IntEnum):
     """What a process knows of one of its descriptors."""
 
     UNKNOWN = 0
-    UNBUFFERED = 1  # Python code has opened it with `os.open`.
-    FLUSHED = 2  # It belongs to a stream, which has just been flushed.
-    ENDED = 3  # So has the compressor or the archive above that stream.
+    FLUSHED = 1  # It belongs to a stream that has just been flushed, or needs no flush.
+    ENDED = 2  # So has the compressor or the archive above that stream.
 
 
 class OpenFile(Struct, array_like=True):
@@ -32,6 +31,11 @@ class OpenFile(Struct, array_like=True):
     @property
     def link(self) -> Path:
         return Path(f"/proc/{self.pid}/fd/{self.fd}")
+
+    @property
+    def key(self) -> tuple[int, bytes]:
+        """A process that inherits it has the same."""
+        return self.fd, self.path
 
 
 def written_by(pid: int, scratch: Path) -> list[OpenFile]:

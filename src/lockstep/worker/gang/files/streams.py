@@ -14,6 +14,8 @@ import signal
 import stat
 import sys
 import tarfile
+import threading
+import time
 import weakref
 import zipfile
 from collections.abc import Collection, Iterator
@@ -32,6 +34,7 @@ FLUSH_SIGNAL = signal.SIGRTMAX - 3
 
 _STREAM = io.IOBase.__mro__[1]  # The true base of all streams. `IOBase` is only abstract.
 _ARCHIVES = (zipfile.ZipFile, tarfile.TarFile)
+_LOOKS_MAX, _OPENING_S = 3, 0.002
 _CUT_OFF = "a program that it feeds through a pipe has ended, and its output for that is lost"
 
 
@@ -50,7 +53,8 @@ class Streams:
         """Flushes those that the program has opened while it loaded, or each rank would."""
         self._scratch = scratch.resolve()
         self._noted = weakref.WeakValueDictionary[int, Any]()
-        self._unbuffered: set[bytes] = set()
+        self._unbuffered: set[bytes] = set()  # What Python code has opened with `os.open`.
+        self._listed: set[tuple[int, bytes]] = set()
         self._hdf5: dict[int, Any] = {}
         self._rank, self._is_answering = os.getpid(), False
         self.inherited = descriptors.written_by(os.getpid(), self._scratch)
@@ -85,16 +89,14 @@ class Streams:
 
     def flush(self) -> list[OpenFile]:
         """Returns this process's open files."""
-        states = self._flush()
-        files = descriptors.written_by(os.getpid(), self._scratch)
+        files = self._flush_and_list()
+        for _ in range(_LOOKS_MAX if threading.active_count() > 1 else 0):
+            before, self._listed = self._listed, {each.key for each in files}
+            if self._listed <= before:
+                break
+            time.sleep(_OPENING_S)  # Another thread may have a new file, and no stream for it yet.
+            files = self._flush_and_list()
         self._unbuffered &= {each.path for each in files}
-        for each in files:
-            if each.fd in states:
-                each.state = states[each.fd]
-            elif native.lockstep_is_flushed(each.fd):
-                each.state = State.FLUSHED
-            elif each.path in self._unbuffered:
-                each.state = State.UNBUFFERED
         return files
 
     def close(self) -> None:
@@ -105,6 +107,15 @@ class Streams:
                 each.close()
         for fd in self._hdf5.keys() - {each.fd for each in self.inherited}:
             self._hdf5.pop(fd).close()
+
+    def _flush_and_list(self) -> list[OpenFile]:
+        files, states = descriptors.written_by(os.getpid(), self._scratch), self._flush()
+        for each in files:
+            if each.fd in states:
+                each.state = states[each.fd]
+            elif native.lockstep_is_flushed(each.fd) or each.path in self._unbuffered:
+                each.state = State.FLUSHED
+        return files
 
     def _flush(self) -> dict[int, State]:
         states, unended = dict[int, State](), set[int]()
@@ -119,7 +130,10 @@ class Streams:
                     state = State.ENDED
                     if not compressed.end_stream(each):
                         unended.add(fd)
-                elif not isinstance(each, tarfile.TarFile):
+                elif isinstance(each, tarfile.TarFile):
+                    if _file_of_tar_stream(each):  # It holds a block back.
+                        unended.add(fd)
+                else:
                     with compressed.lock_below(each):
                         each.flush()
             except ValueError:  # A thread has just closed it.
@@ -206,6 +220,8 @@ def _is_writing(each: Any) -> bool:
 
 def _place_of(each: Any, above: tuple[int, ...] = ()) -> tuple[int, int] | None:
     """Its height, and the descriptor of the file or the pipe that it writes to."""
+    if file := _file_of_tar_stream(each):
+        return (1, file.fd) if hasattr(file, "fd") else _above(_place_of(file))
     if isinstance(each, io.FileIO) or not (below := [*_streams_in(each)]):
         with contextlib.suppress(Exception):  # An object of any class may be asked.
             mode = os.fstat(fd := each.fileno()).st_mode
@@ -214,8 +230,17 @@ def _place_of(each: Any, above: tuple[int, ...] = ()) -> tuple[int, int] | None:
                 return int(not isinstance(each, io.FileIO)), fd
         return None
     places = (_place_of(it, (*above, id(each))) for it in below if id(it) not in above)
-    highest = max(filter(None, places), default=None)
-    return highest and (highest[0] + 1, highest[1])
+    return _above(max(filter(None, places), default=None))
+
+
+def _above(place: tuple[int, int] | None) -> tuple[int, int] | None:
+    return place and (place[0] + 1, place[1])
+
+
+def _file_of_tar_stream(each: Any) -> Any:
+    """What an archive in a mode such as `w|` writes to."""
+    inner = each.fileobj if isinstance(each, tarfile.TarFile) else None
+    return vars(inner)["fileobj"] if type(inner).__name__ == "_Stream" else None
 
 
 def _streams_in(each: Any) -> Iterator[Any]:
