@@ -13,3 +13,5 @@
 **Still open.** Late wrappers. The search after a change of descriptors has that same fault with tuples, though far more rarely. A search in native code, which holds the GIL throughout, should mend both.
 
 **Tests.** `test_a_file_is_flushed_although_the_rank_freezes_its_objects` in `tests/gang/test_files_of_ranks.py`. The tests of a wrapper and of a tuple there are expected to fail.
+
+**Later,** [one rule for open files](../files-of-ranks.md) replaced this, with its tests. The code is in ecff92dc.

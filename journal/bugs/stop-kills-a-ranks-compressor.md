@@ -44,3 +44,5 @@ Before Linux 6.15, a filter that is killed counts as finished if its rank has wa
 **Still open.** A run now fails where 0.9.0 went on, if a filter's node is killed or hangs for 30 s, even if nothing is lost. That was kept, since the old fault was a silent loss.
 These stay silent: a worker that is spawned, or writes a compressed file or one that its rank has opened, and a library's own buffer within the rank, such as a `gzFile`. So too a node's kill, for a filter that has no file open yet or was started in the unfinished step.
 To a launcher, such a file looks like one that is written with plain system calls. Standing in for zlib's calls would need a lock around each of a dozen, and would serve one library.
+
+**Later,** [one rule for open files](../files-of-ranks.md) replaced this, with its tests. The code is in ecff92dc.

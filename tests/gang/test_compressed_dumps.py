@@ -15,8 +15,6 @@ from lockstep.worker.gang.files import torn
 from tests.gang.programs import gang
 from tests.waiting import eventually
 
-pytestmark = pytest.mark.xdist_group("compressed files")
-
 
 def first_member(path):
     """All that OVITO reads."""

@@ -10,8 +10,6 @@ import lockstep
 from lockstep.worker.gang.files import markers
 from tests.gang.programs import OPEN_MPI, compiled, gang, values
 
-pytestmark = pytest.mark.xdist_group("open files")
-
 SIZES = """
 import contextlib, ctypes, io, multiprocessing
 def main(rank):

@@ -1,0 +1,71 @@
+# What a rank may keep open at the end of a step
+
+## The problem
+
+A saved step is never computed again, and a stop kills the ranks. So bytes of a saved step that wait in a buffer are lost.
+Up to ecff92dc, Lockstep looked for buffers: through the garbage collector, in C++'s tables, and by the names of compressors behind pipes. What it did not find, it lost in silence.
+Thirteen bug notes each added a kind, and eleven tests were still expected to fail. The search also held every object while other threads ran, which gave one of them a `SystemError`.
+
+## The rule
+
+Turn the question round. The kernel knows every descriptor that is open for writing, so that list is complete. Each entry must be shown to have all its bytes, and any other fails the step by name.
+A gap in Lockstep's knowledge is then an error in the first step, and no loss after a week.
+
+| Who shows it | How |
+|---|---|
+| Python's streams | Each is noted when it is made (`noting.c`), and flushed from the top layer down. |
+| C | glibc's list of `FILE`s. |
+| C++ | A file stream has a `FILE` too, so that list alone would pass a stream that was not flushed. Each call notes whether its descriptor has characters waiting. |
+| gfortran | `inquire(file=...)`, and a flush of that unit. |
+| MPI-IO | The preloaded library has seen who called `open`. |
+| A fork of a rank | It inherits a signal handler, which flushes and answers with its own list. |
+| The user | `rank.keep_open`. |
+
+Each rank lists its own descriptors, so the ranks do that side by side. The launcher judges them, and looks at other processes only if there are any.
+
+The few names that remain make nothing silent that the list has found, apart from `cat`, `tee`, a waiting shell and an empty lock file.
+File endings such as `.zst` only refuse more: a flushed stream says nothing of a compressor above it, which may have written no byte yet.
+
+After the check, every file is whole on its disk. So what a step has written is a matter of comparing files, as `WorkingFolder` does, and can be handed to a piece.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Refuse every open file | An ordinary log would fail. |
+| Search the collector in each step | It costs time in proportion to the heap, and `gc.freeze` hides objects. One search remains, for files that were opened while the program loaded. |
+| Search only if a stream's reference count has changed | `log = TextIOWrapper(raw); del raw` leaves it the same. |
+| Let pipes outlive a step, with markers (ecff92dc) | A calculator cannot be told from a filter that has no file open yet. Each choice was a silent loss or a false stop, and a stop took up to 30 s. |
+| Take a program that answers for a calculator | A filter may print progress. The user says it in one line instead. |
+| A thread in each fork, which flushes when asked | A signal needs no thread, and no line to the launcher. |
+
+## A step that does not end
+
+A kill can tear a compressed stream, and nothing behind it can be read.
+
+| Option | Why not |
+|---|---|
+| Note each file's length in the piece, and cut back to it | In a folder that the user has named, other runs may have appended since. It also misses a file that the torn step wrote first. |
+| A note beside each file, before it is written | That is a file for each file, on a shared file system, and notes in folders broke `rmdir` before. |
+| **Mend by contents, when a launch first opens the file for writing** | It needs no state, cuts only what no reader could get past, and keeps even that. It knows six formats. |
+
+Only the first opening on a host mends, since a later one may meet a stream that is being written. A trial's ranks never do.
+
+## One gzip member
+
+OVITO reads only a file's first member, and each step used to end one. Now a flush ends the member with an empty last block, and the next writes over those ten bytes.
+The text waits in memory until then, so the file is whole at all other times. The trailer has the checksum and the length, so later ranks, or others that share the file under a lock, go on from it.
+
+## Wrong guesses
+
+- That `flush()` without a unit reaches all of gfortran's. It skips those of `newunit`: see [the bug](bugs/newunit-was-never-flushed.md).
+- One object stood in for both gzip's compressor and its file, and told their `flush` apart by the argument. `close` passes none to either, so the last text was dropped. Text files hid that, since they flush first.
+
+## Cost
+
+FIGURES
+
+## Still open
+
+- Text that the program's own variables hold cannot be seen. That includes a compressor above a flushed stream, while it has written nothing and the file's name does not show it.
+- A file that another program appends to in each step has a member for each, as it would outside Lockstep.
