@@ -60,10 +60,21 @@ The text waits in memory until then, so the file is whole at all other times. Th
 
 - That `flush()` without a unit reaches all of gfortran's. It skips those of `newunit`: see [the bug](bugs/newunit-was-never-flushed.md).
 - One object stood in for both gzip's compressor and its file, and told their `flush` apart by the argument. `close` passes none to either, so the last text was dropped. Text files hid that, since they flush first.
+- That a shell with children holds nothing. A background job of a shell has yet to write, so now its children must be `cat`, `tee` or the rank's program.
 
 ## Cost
 
-FIGURES
+The median step of one inline rank that computes nothing, in ms. Three runs of 200 steps each, in turn, on four cores of a crowded machine:
+
+| The rank has | ecff92dc | Now |
+|---|---|---|
+| no file | 3.1, 2.9, 4.5 | 3.6, 4.1, 4.2 |
+| a log | 4.3, 5.0, 5.0 | 5.6, 5.2, 4.8 |
+| a .gz | 5.1, 4.4, 4.6 | 5.9, 5.0, 6.0 |
+| a log, and a pool of four forks | 4.5, 4.2, 5.9 | 14.9, 13.2, 15.1 |
+| a million objects, and a new file in each step | 120, 117, 117 | 5.0, 4.8, 12.0 |
+
+The pool took 25 to 28 ms while each fork's maps were read before its answer had come.
 
 ## Still open
 

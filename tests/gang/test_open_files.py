@@ -104,6 +104,12 @@ REFUSED = {
     "no file yet": (FEEDS.format("exec sort", -1), "", "/sort still reads from a pipe"),
     "shell": (FEEDS.format("text=$(cat); echo $text > log", None), "", "sh still reads"),
     "orphan": ("os.system('sleep 999 >> log &')", "", "/log .* in sleep"),
+    "behind tee": ("os.system('sleep 999 | tee log &')", "", "/log .* in tee"),
+    "shell at work": (
+        "os.system('sh -c \"exec 3>>log; sleep 999 3>&-; :\" &')",
+        "",
+        "/log .* in sh",
+    ),
     "named pipe": (
         "os.mkfifo(fifo := rank.scratch / 'fifo'); pipe = open(fifo, 'r+b', 0)",
         "",

@@ -207,18 +207,18 @@ class Launcher:
         if all(each.pieces is None and not each.has_left for each in reports):
             return
         parked = {child.pid: child.parked for child in self._children if child.parked}
-        speakers = {*parked, *(each.program for each in parked.values())}
+        programs = {each.program for each in parked.values()}
 
-        def helpers() -> set[int]:
+        def family() -> audit.Family:
             roots = self._orphans.beside(self._pids()) if self._orphans else set()
             roots.update(pid for pid, each in parked.items() if each.has_children)
-            return {*proc.below(roots)} - speakers
+            return audit.Family(programs, {*proc.below(roots)} - programs - parked.keys())
 
         files = [file for each in parked.values() for file in each.open_files]
         if not self._agent and self._wiring.has_joined(self._ranks[0]):
             files = []  # An inline rank lacks the library that tells MPI's files from others.
         kept_open = [path for each in parked.values() for path in each.kept_open]
-        self._audit.check(files, helpers, kept_open, self._serve)
+        self._audit.check(files, family, kept_open, self._serve)
 
     def _helpers(self) -> set[int]:
         """The processes that the ranks have started."""

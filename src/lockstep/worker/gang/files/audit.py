@@ -8,8 +8,9 @@ import contextlib
 import os
 import re
 import time
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator, Set
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -24,7 +25,7 @@ _PACKED_STARTS = (*torn.MENDERS, b"\x89HDF")
 _PACKED_ENDINGS = (".gz", ".tgz", ".bz2", ".xz", ".lzma", ".zst", ".lz4", ".br", ".h5", ".hdf5")
 _LOCK_NAME = re.compile(r"\b(lock|lck)", re.IGNORECASE)
 _FLAGS, _HAS_NOT_EXECUTED = 6, 0x40
-_CALM_S, _WORK_S, _NAP_S, _ASK_EVERY_S = 0.25, 30.0, 0.0005, 0.05
+_CALM_S, _WORK_S, _NAP_S, _ANSWER_S = 0.25, 30.0, 0.0005, 0.05
 
 _OPEN = (
     "{name} is still open for writing at the end of the step, {why}. A stop could lose output of "
@@ -42,6 +43,32 @@ _PACKED = "and the library that writes its format may keep bytes back"
 _PIPE = "and Lockstep cannot flush the program that reads this pipe"
 
 
+class Family(NamedTuple):
+    """The processes of a node's ranks."""
+
+    programs: Set[int]  # Those that make the ranks' calls.
+    helpers: Set[int]  # All others that the ranks have started.
+
+    def wraps_a_program(self, pid: int) -> bool:
+        return not self.programs.isdisjoint(proc.below([pid]))
+
+    def holds_nothing(self, pid: int) -> bool:
+        """`cat` and `tee` write at once what they read, and a shell may only wait for them."""
+        name = proc.name_of(pid)
+        if name in _SHELLS:
+            children = syscalls.children_of(pid)
+            copies = bool(children) and all(map(self.holds_nothing, children))
+            waits = copies and b"pipe" not in proc.read(pid, "wchan")
+            return waits or self.wraps_a_program(pid)
+        if name not in _UNBUFFERED or proc.is_active(pid):
+            return False
+        source = descriptors.target_of(pid, 0)
+        feeders = (each for each in self.helpers if descriptors.target_of(each, 1) == source)
+        return not source.startswith("pipe:") or all(
+            proc.name_of(each) in _UNBUFFERED or self.wraps_a_program(each) for each in feeders
+        )
+
+
 class Audit:
     """For one launcher."""
 
@@ -57,30 +84,47 @@ class Audit:
     def check(
         self,
         files: Collection[OpenFile],
-        helpers: Callable[[], set[int]],
+        family: Callable[[], Family],
         kept_open: Iterable[bytes],
         pause: Callable[[float], object],
     ) -> None:
-        """While the ranks sleep. They have reported those `files`, and have started the `helpers`.
+        """While the ranks sleep, which have reported those `files`.
 
         A thread or a helper that is at work, such as a `gzip FILE &`, gets time to finish.
         """
         self._kept_open = [Path(os.fsdecode(each)) for each in kept_open]
         began = active_at = time.monotonic()
-        forks = _Forks(self._scratch)
-        while True:
-            pids = helpers()
-            complaints = {each.pid: why for each in files if (why := self._judge(each))}
-            for pid in sorted(pids):
-                if why := self._judge_helper(pid, files, forks):
-                    complaints[pid] = why
-            if not complaints:
-                return
+        forks = _Forks(self._scratch, pause)
+        while complaints := dict(self._complaints(files, family(), forks)):
             now = time.monotonic()
             active_at = now if any(map(proc.is_active, complaints)) else active_at
             if now > min(active_at + _CALM_S, began + _WORK_S):
                 raise ProgramError(complaints.popitem()[1])
             pause(_NAP_S + (now - began) / 10)
+
+    def _complaints(
+        self, files: Collection[OpenFile], family: Family, forks: "_Forks"
+    ) -> Iterator[tuple[int, str]]:
+        """Each with its process."""
+        helpers = {pid: self._written_by(pid) for pid in sorted(family.helpers)}
+        helpers |= forks.flushed(pid for pid, its in helpers.items() if its)
+        handed = {each.key for each in files if each.fd <= 2}
+        yield from ((each.pid, why) for each in files if (why := self._judge(each)))
+        for pid, its in helpers.items():
+            fed = self._fed_program(pid)
+            if not (its or fed) or family.holds_nothing(pid):
+                continue
+            if handed and family.wraps_a_program(pid):  # Such as `timeout`.
+                its = [each for each in its if each.key not in handed]
+            where = _IN_HELPER.format(proc.name_of(pid))
+            if why := next(filter(None, (self._judge(each, where) for each in its)), None):
+                yield pid, why
+            elif fed:
+                yield pid, _FED.format(name=str(fed))
+
+    def _written_by(self, pid: int) -> list[OpenFile]:
+        files = descriptors.written_by(pid, self._scratch)
+        return [each for each in files if each.key not in self._foreign]
 
     def _judge(self, file: OpenFile, why: str = _IN_LIBRARY) -> str | None:
         path = Path(os.fsdecode(file.path))
@@ -99,32 +143,17 @@ class Audit:
             return None
         return _OPEN.format(name=str(self._show(path)), why=why)
 
-    def _judge_helper(self, pid: int, known: Collection[OpenFile], forks: "_Forks") -> str | None:
-        files = descriptors.written_by(pid, self._scratch)
-        files = [each for each in files if each.key not in self._foreign]
-        is_fed = self._is_fed(pid)
-        if not (files or is_fed) or _holds_nothing(pid):
+    def _fed_program(self, pid: int) -> Path | None:
+        """If it may hold what it has read from a pipe, for a file that it has yet to open."""
+        source = descriptors.target_of(pid, 0)
+        if not source.startswith(("pipe:", "socket:")) or source == self._own_input:
             return None
-        name = proc.name_of(pid)
-        if files and forks.can_answer(pid):
-            files = forks.answer_of(pid, files)
-        elif files:  # One that has started a rank's program only handed it its standard streams.
-            below = {*syscalls.threads_below(pid)}
-            handed = {each.key for each in known if each.fd <= 2 and each.pid in below}
-            files = [each for each in files if each.key not in handed]
-        for each in files:
-            if complaint := self._judge(each, _IN_HELPER.format(name)):
-                return complaint
         with contextlib.suppress(OSError):  # It has just ended.
-            if is_fed and not self._is_kept(program := Path(f"/proc/{pid}/exe").readlink()):
-                return _FED.format(name=str(program))
+            program = Path(f"/proc/{pid}/exe").readlink()
+            output = Path(descriptors.target_of(pid, 1))
+            if not (self._is_kept(program) or output.is_relative_to(self._scratch)):
+                return program
         return None
-
-    def _is_fed(self, pid: int) -> bool:
-        """Whether it may hold what it has read, for a file that it has yet to open."""
-        source, output = (descriptors.target_of(pid, fd) for fd in (0, 1))
-        is_piped = source.startswith(("pipe:", "socket:")) and source != self._own_input
-        return is_piped and not Path(output).is_relative_to(self._scratch)
 
     def _is_kept(self, path: Path) -> bool:
         return any(map(path.is_relative_to, self._kept_open))
@@ -133,37 +162,39 @@ class Audit:
 class _Forks:
     """Asks the forks of ranks to flush, such as the workers of `multiprocessing`. For one step."""
 
-    def __init__(self, scratch: Path) -> None:
-        self._scratch = scratch
-        self._asked_at: dict[int, float] = {}
+    def __init__(self, scratch: Path, pause: Callable[[float], object]) -> None:
+        self._scratch, self._pause = scratch, pause
+        self._asked: set[int] = set()
+        self._answers: dict[int, list[OpenFile]] = {}
 
-    def can_answer(self, pid: int) -> bool:
+    def flushed(self, pids: Iterable[int]) -> dict[int, list[OpenFile]]:
+        """The open files of those that have answered, after a short wait."""
+        asked = [pid for pid in pids if pid in self._answers or self._ask(pid)]
+        until = time.monotonic() + _ANSWER_S
+        while [pid for pid in asked if not self._has_answered(pid)] and time.monotonic() < until:
+            self._pause(_NAP_S)
+        return {pid: self._answers[pid] for pid in asked if pid in self._answers}
+
+    def _ask(self, pid: int) -> bool:
         """An `exec` drops the handler, and the signal would then end the process."""
         status = proc.status_of(pid)
         caught = re.search(rb"SigCgt:\s*(\w+)", proc.read(pid, "status"))
         is_fork = bool(status and int(status[_FLAGS]) & _HAS_NOT_EXECUTED)
-        return is_fork and bool(caught and int(caught[1], 16) >> streams.FLUSH_SIGNAL - 1 & 1)
+        if not (is_fork and caught and int(caught[1], 16) >> streams.FLUSH_SIGNAL - 1 & 1):
+            return False
+        if pid not in self._asked:
+            self._asked.add(pid)
+            streams.answer_of(pid, self._scratch).unlink(missing_ok=True)
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, streams.FLUSH_SIGNAL)
+        return True
 
-    def answer_of(self, pid: int, files: list[OpenFile]) -> list[OpenFile]:
-        """Until it has come, nothing is known of the `files`."""
-        answer, now = streams.answer_of(pid, self._scratch), time.monotonic()
-        if pid not in self._asked_at:
-            answer.unlink(missing_ok=True)
-        if now > self._asked_at.get(pid, 0.0) + _ASK_EVERY_S:
-            self._asked_at[pid] = now
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, streams.FLUSH_SIGNAL)
+    def _has_answered(self, pid: int) -> bool:
         with contextlib.suppress(FileNotFoundError):
-            return msgspec.msgpack.decode(answer.read_bytes(), type=list[OpenFile])
-        return files
-
-
-def _holds_nothing(pid: int) -> bool:
-    """`cat` and `tee` write at once what they read. So does a shell, which waits for a command."""
-    name = proc.name_of(pid)
-    if name in _SHELLS:
-        return bool(syscalls.children_of(pid)) and b"pipe" not in proc.read(pid, "wchan")
-    return name in _UNBUFFERED and not proc.is_active(pid)
+            if pid not in self._answers:
+                answer = streams.answer_of(pid, self._scratch).read_bytes()
+                self._answers[pid] = msgspec.msgpack.decode(answer, type=list[OpenFile])
+        return pid in self._answers
 
 
 def _is_packed(file: OpenFile, path: Path) -> bool:
