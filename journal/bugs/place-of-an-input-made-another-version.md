@@ -8,6 +8,7 @@
 
 **Fix.** Before two manifests are compared, the new one is given the places of the old (`bundle/relocation.py`). That needs nothing new in the old manifest, so finished runs of earlier releases are recognised. A pickle also gets a digest without its inputs' folders.
 Inputs are paired by name and in order, so two that swap their contents still differ.
+A run remembers its folders of `LAMMPS_POTENTIALS`. If a potential has left those, a file with its name and contents in today's folders stands for it.
 
 Left: a finished object of 0.9.1 that holds an input's absolute path is not recognised once that input has moved.
 

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from lockstep.bundle.manifest import read_manifest
+from lockstep.client.packing import pack
 from tests.bundle.test_same_program_everywhere import python
 
 MODEL = """
@@ -77,3 +78,21 @@ def test_a_moved_program_is_the_same_unless_a_file_or_a_variable_differs(
     (data / "a/table").write_text("1"), (data / "b/table").write_text("2")
     (home / "model.py").write_text(MODEL + "# Edited.")
     assert not is_same()
+
+
+def test_a_potential_is_found_again_once_the_labs_folder_has_moved(tmp_path, monkeypatch):
+    (lab := tmp_path / "lab").mkdir()
+    (lab / "Cu.eam").write_text("table")
+    (path := tmp_path / "main.py").write_text(  # As the bundled programs do.
+        "import os, lockstep\n"
+        "lab = lockstep.earlier_identity().get('lab') or os.environ['LAMMPS_POTENTIALS']\n"
+        "for name in lockstep.input_names('*.eam', lab): lockstep.input_file(f'{lab}/{name}')\n"
+        "program = lockstep.Program(simulate=id, analyse=id, partitions=1, steps=1, "
+        "identity={'lab': lab})"
+    )
+    monkeypatch.setenv("LAMMPS_POTENTIALS", str(lab))
+    first = pack(path).manifest
+    monkeypatch.setenv("LAMMPS_POTENTIALS", str(lab := lab.rename(tmp_path / "moved")))
+    assert pack(path, first).is_same_program("", first)
+    (lab / "Cu.eam").write_text("other")
+    assert not pack(path, first).is_same_program("", first)

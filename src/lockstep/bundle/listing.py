@@ -22,6 +22,9 @@ def input_names(pattern: str, folder: str | os.PathLike[str] = "") -> list[str]:
         travelled = {*origin.inputs.values()}
         found = {name for name in found if (root / name).resolve() in travelled}
         found.update(filter(None, (_as_listed(name, pattern, folder) for name in origin.inputs)))
+    elif loading.under_way and origin.earlier:
+        listed = {name: _as_listed(name, pattern, folder) for name in origin.earlier.inputs}
+        found.update(each for name, each in listed.items() if each and loading.moved_to(name))
     return sorted(found)
 
 

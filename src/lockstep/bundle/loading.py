@@ -98,7 +98,7 @@ def input_file(
 def _input_file(name: str, may_change: bool) -> Path:
     if under_way:
         if name not in origin.inputs:
-            origin.inputs[name] = _as_submitted(name, find(origin.folder, name))
+            origin.inputs[name] = moved_to(name) or _as_submitted(name, find(origin.folder, name))
         if not may_change:
             origin.fixed.add(origin.inputs[name])
         return origin.inputs[name]
@@ -116,6 +116,17 @@ def _input_file(name: str, may_change: bool) -> Path:
     if not may_change:
         script_fixed.add(found)
     return found
+
+
+def moved_to(name: str) -> Path | None:
+    """Where a run's potential lies now, if it has left the folder that the run remembers."""
+    known = origin.earlier.inputs.get(name) if origin.earlier and not origin.has_travelled else None
+    if not known or not Path(name).is_absolute() or Path(name).exists():
+        return None
+    for folder in filter(None, os.environ.get("LAMMPS_POTENTIALS", "").split(os.pathsep)):
+        if (path := Path(folder, Path(name).name)).is_file() and digest_of(path) == known.xxh3_128:
+            return path.resolve()
+    return None
 
 
 @functools.cache
