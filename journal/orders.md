@@ -112,7 +112,7 @@ A job's cluster confirmed a `steer` or a `resume` like any other, and was then e
 The rule now is that such a cluster confirms only what the next job will honour. Its controllers are started with a folder in `OUT.jobs`.
 
 - **`steer`.** The leader writes the run's steering there, and then replies. The job, or the next one, brings that into `steering.json` and removes the folder.
-  The removal is also the fence: a cluster that lives on, cut off from Slurm, can write no further note, and so confirms nothing. A takeover refuses hosts that lack a change while others are absent.
+  The removal is also the fence: a cluster that lives on, cut off from Slurm, can write no further note, and so confirms nothing. A job checks its own fence before it removes any, or a frozen one that woke would drop its successor's. A takeover refuses hosts that lack a change while others are absent.
 - **`resume` and `submit`** are refused unless the job sends them. The next job takes its program from its own command line, so it could not honour another one anyway.
 
 | Option | Outcome |

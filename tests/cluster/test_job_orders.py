@@ -137,6 +137,8 @@ def test_the_next_job_takes_the_notes_of_the_folder_s_run(tmp_path, written, is_
     for changes in ((FIRST, SECOND), (FIRST,)):
         note = msgspec.json.encode(SteeringNote(run=run, steering=changes))
         (state / "steering" / f"{run}.{len(changes)}").write_bytes(note)
+    with pytest.raises(FileNotFoundError):
+        steering_notes.take(tmp_path / "jobs", tmp_path / "jobs/writer-that-was-fenced-off/out")
     steering_notes.take(tmp_path / "jobs", out)
     assert steering.in_folder(out) == then and not (state / "steering").exists()
     assert bool(list(out.glob("superseded/*"))) == (written == (OTHER,))

@@ -30,13 +30,13 @@ def invite(state: Path) -> None:
 
 
 def take(jobs: Path, out: Path) -> None:
-    """Those of every start, and of its takeover."""
+    """Those of every start, and of its takeover. `out` is the job's `own_path`."""
     for notes in [*jobs.glob(f"*/{FOLDER}"), *jobs.glob(f"*/{TAKEOVER}/{FOLDER}")]:
         while notes.exists():
             paths = [*notes.iterdir()]
-            whole = [_read(path) for path in paths if not path.match(durable.DRAFTS)]
-            if whole:
+            if whole := [_read(path) for path in paths if not path.name.startswith(".")]:
                 _enter(max(whole, key=lambda note: len(note.steering)), out)
+            out.lstat()  # A job that has been fenced off must leave the next one's notes alone.
             for path in paths:
                 path.unlink(missing_ok=True)
             _remove_if_empty(notes)
@@ -68,5 +68,6 @@ def _remove_if_empty(notes: Path) -> None:
     try:
         notes.rmdir()
     except OSError as error:
-        if error.errno != errno.ENOTEMPTY:  # The cluster of a job that was cut off may live on.
+        # The cluster of a job that was cut off may live on, and have written another.
+        if error.errno not in (errno.ENOTEMPTY, errno.EEXIST):
             raise
