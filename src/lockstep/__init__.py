@@ -1,5 +1,6 @@
 """Lockstep runs a simulation and its live analysis on the same cores, and keeps them in step."""
 
+import datetime  # noqa: F401 (msgspec crashes later if Ctrl-C meets its own import of this)
 import importlib
 from typing import TYPE_CHECKING, Any
 

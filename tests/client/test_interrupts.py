@@ -1,6 +1,8 @@
 """Ctrl-C ends a command quietly at any moment."""
 
 import signal
+import subprocess
+import sys
 
 from click.testing import CliRunner
 from matplotlib.figure import Figure
@@ -27,3 +29,24 @@ def test_ctrl_c_while_the_timeline_is_drawn(tmp_path, run_file, monkeypatch):
         assert signal.getsignal(signal.SIGINT) is signal.default_int_handler
     finally:
         signal.signal(signal.SIGINT, before)
+
+
+AMID_IMPORTS = """
+import signal, sys
+
+class Interrupting:
+    def find_spec(self, name, *_):
+        if name == "datetime":
+            sys.meta_path.remove(self)
+            signal.raise_signal(signal.SIGINT)
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+sys.meta_path.insert(0, Interrupting())
+import lockstep
+lockstep.run
+"""
+
+
+def test_ctrl_c_while_a_compiled_module_loads():
+    done = subprocess.run([sys.executable, "-c", AMID_IMPORTS], capture_output=True)
+    assert done.returncode == -signal.SIGINT, done.stderr
