@@ -276,3 +276,12 @@ def test_the_text_of_a_fix_print_names_no_file(earlier, script, monkeypatch):
     monkeypatch.setattr(lockstep, "earlier_identity", lambda: dict.fromkeys(earlier, ""))
     loading.load(script('app = "lammps"\ninput = "in.test"', "run.toml"))
     assert {*loading.inputs()} == {"in.test", "77", *["e"] * len(earlier)}
+
+
+@pytest.mark.parametrize(
+    "start", [b"LSCOPY01\0\xff$x", b"ITEM: TIMESTEP", b"# a\nLAMMPS data", b"4"]
+)
+def test_a_file_of_atoms_is_refused_as_a_script(start, tmp_path):
+    (path := tmp_path / "atoms").write_bytes(start + b"\n1 1 0.5 0.5 0.5" * 4)
+    with pytest.raises(lockstep.ProgramError, match="so it is no script"):
+        build({"input": str(path)})

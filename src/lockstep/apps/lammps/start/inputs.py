@@ -13,7 +13,7 @@ from lockstep.apps.lammps import library
 from lockstep.apps.lammps.driver import outputs
 from lockstep.apps.lammps.image import LAB, plain_name
 from lockstep.apps.lammps.text.file_names import FileNames, Patterns
-from lockstep.apps.lammps.text.script import Line, read_lines
+from lockstep.apps.lammps.text.script import Line, may_be_script, read_lines
 
 _POTENTIALS = "LAMMPS_POTENTIALS"
 _APPENDED = "appended files"
@@ -64,6 +64,12 @@ class Inputs(Mapping[str, Path]):
         self._read = self._written = self._appendable = Patterns()
         self._lines: list[Line] = []
         self._large: set[str] = set()  # Appended files that cannot travel.
+        if not may_be_script(self[PurePath(script).name]):
+            raise ProgramError(
+                f"{script} does not begin with a command of LAMMPS, so it is no script. To start "
+                "from its atoms, name a script that reads them. `lockstep export` makes a data "
+                "file of a snapshot"
+            )
         self._follow({PurePath(script).name})
         self._refuse_unused(variables)
         self._find(named := self.names.inputs())

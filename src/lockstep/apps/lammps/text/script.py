@@ -14,6 +14,7 @@ QUOTED = r'""".*?"""|"[^"]*"|\'[^\']*\''
 _WORD = re.compile(rf"{QUOTED}|\S+", re.DOTALL)
 _BEFORE_COMMENT = re.compile(rf"(?:{QUOTED}|[^#])*", re.DOTALL)
 _DOLLAR = r"\$(?:\{(?P<long>[^}]*)\}|(?P<short>[^({])|\()"
+_COMMAND = re.compile(r"""[\w/]*[$"']|[a-z][\w/]*(\s|$)|$""", re.ASCII)
 _BLANKS = " \t\n\v\f\r"
 _TO_ASCII = {
     **dict.fromkeys((0xA0, *range(0x2000, 0x200C), 0x202F, 0x2060, 0x2063, 0xFEFF), " "),
@@ -53,11 +54,12 @@ class Line(NamedTuple):
         return (joined + last).translate(_TO_ASCII).strip()
 
 
-def read_lines(path: Path, name: str) -> list[Line]:
+def read_lines(path: Path, name: str, chars_max: int = -1) -> list[Line]:
     """Whole commands, without comments."""
+    with path.open(encoding="utf-8-sig", errors="replace") as file:
+        # Comments are often in an old encoding, and LAMMPS reads nothing but ASCII outside them.
+        rows = file.read(chars_max).split("\n")
     lines, text, first, triple_quotes = [], "", 1, 0
-    # Comments are often in an old encoding, and LAMMPS reads nothing but ASCII outside them.
-    rows = path.read_text("utf-8-sig", errors="replace").split("\n")
     for number, row in enumerate([*rows, ""], 1):
         text = text + row.rstrip(_BLANKS) if triple_quotes % 2 else (text + row).rstrip(_BLANKS)
         triple_quotes += row.count('"""')
@@ -70,6 +72,12 @@ def read_lines(path: Path, name: str) -> list[Line]:
                 lines.append(Line(name, first, code))
             text, first = "", number + 1
     return lines
+
+
+def may_be_script(path: Path) -> bool:
+    """By its first command. To study all lines of a large file of atoms would take minutes."""
+    first = read_lines(path, path.name, 1 << 16)[:1]
+    return all(_COMMAND.match(line.code) for line in first)
 
 
 def without_comment(text: str) -> str:
