@@ -57,6 +57,7 @@ It may pay on 8 or 64 machines, where it was not timed. All runs of `md` on 28 t
 ## Leads
 
 - **A link broke without a fault,** once, while three machines each sent a copy of 0.7 GB. The recovery repeated 30 s of work. The tunnels may have been silent for 4 s, which we did not check.
+  [One silent connection](bugs/one-dead-connection-cost-a-recovery.md) no longer does that. Congestion alone does not either: three nodes and their controllers shared a saturated 200 Mbit/s for 105 s, with queues of 2, 50 and 500 ms and 6,846 dropped packets, and had no recovery.
 - **A data file passes whole through every node.** Of its time to the first result, parsing is the smallest part.
 - **The last snapshot came at 40 to 70 MB/s,** so fetching 20 GB took longer than the run of 16 steps. We did not find out whether the client or its tunnel limits that.
   Later, with two of the 30 machines dead, a new run's snapshot of 2 GB had not arrived when its client was stopped after 120 s. The data file was therefore timed on three machines only. [The cause](bugs/last-snapshot-took-thousands-of-connections.md) was found later.

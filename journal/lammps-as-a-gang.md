@@ -129,4 +129,4 @@ The two leads are the `pause`, which would spare a hidden second thread of the c
 - A gang cannot go on with another number of ranks. The block `whole state` has the restart file for an inexact way, but the script's fixes would have to be made again, which [had many faults](lammps-restarts.md).
 - A replay after an upgrade keeps its progress in the user's cache. To save it with the run, a turn must be able to replace a step's state without making a step.
 - DeePMD's plugin calls only its C interface, so its models could be recipes, as MKL's plans are. It also needs its libraries' paths, `MPI_Comm_split_type`, an `ofstream`, and `plugin load` of a name on the loader's path.
-- With conda-forge's build, about one start in 80 has been seen to hang before the first step. In 288 starts here none did, so its cause is unknown.
+- With conda-forge's build, about one start in 80 has been seen to hang before the first step. In 288 starts here none did, nor in 131 later ones on two ranks, inline and on two nodes, four at a time on four crowded cores. So its cause is unknown. Three hangs in `MPI_Init` have been mended since it was seen: [a stale segment](bugs/stale-mpi-segment-hangs-a-start.md), [an inherited PMIx server](bugs/script-hangs-after-an-inline-gang.md) and [an inherited lock](bugs/rehearsal-hung-beside-a-thread.md).
