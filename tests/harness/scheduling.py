@@ -24,6 +24,7 @@ _TESTS = Path(__file__).parents[1]
 _CPUS = usable_cpus()
 _LANES = [_CPUS[at : at + 4] for at in range(0, len(_CPUS) - 3, 4)] or [_CPUS]
 _LANE = pytest.StashKey[list[int]]()
+_LONG_S = 100.0  # On a crowded CPU, a longer test would come near pytest's timeout.
 _PRECEDENCE = 5  # In steps of `nice`: three times the share of a crowded CPU.
 
 
@@ -54,12 +55,14 @@ def pytest_itemcollected(item):
 def pytest_collection_modifyitems(config, items):
     record = durations.read()
     seconds = {item: durations.expected_s(item.nodeid, record) for item in items}
+    for item in items:
+        if seconds[item] > _LONG_S or item.get_closest_marker("real_cores"):
+            item.add_marker("timed")
     locking = {item: seconds.pop(item) for item in items if item.get_closest_marker("real_cores")}
     in_lanes = batches.evenly(locking, len(_LANES))
     for batch, lane in zip(in_lanes, _LANES, strict=True):
         for item in batch.tests:
             item.stash[_LANE] = lane
-            item.add_marker("timed")
     if not hasattr(config, "workerinput"):
         return
     by_folder = collections.defaultdict(list)
