@@ -10,7 +10,7 @@
 |---|---|---|
 | The plain LAMMPS of comparisons set `OMP_NUM_THREADS=1` after OpenMP had loaded. LAMMPS then asks OpenMP, and got 32 threads, which spin at each barrier under a barostat. | Up to 131 s for a test of 2 s, and only in a worker that had loaded LAMMPS before. Forks of the workers took 2,800 s in all. | It unsets the variable, and LAMMPS takes one thread. |
 | OpenBLAS starts a spinning thread on each core, once for NumPy and once for SciPy. Nodes already prevent that, and clients and scripts did not. | Their import took 1.5 s, and now 0.45 s. | The tests set `OPENBLAS_THREAD_TIMEOUT`. |
-| Workers compiled the same kernels at the same time, while their tests' clocks ran. | Over 100 s until the cache was full. | `make kernels` runs beside mypy: 150 CPU seconds, once. |
+| Workers compiled the same kernels at the same time, while their tests' clocks ran. | Over 100 s until the cache was full. | `make kernels` runs beside mypy: about 150 CPU seconds, once. |
 | Under `PYTHONDONTWRITEBYTECODE`, each worker rewrote all tests' assertions. | 22 s for each worker, and now 7 s. | Collection keeps its bytecode. |
 | An inline run listed the user's modules with a `Path` for each module. | 13% of the apps' tests that run in one process. | Half of that remains. |
 | Installs, lint and the wheel's test ran one after the other. | | They overlap. A fresh clone is ready in 2 minutes on six cores. |
@@ -33,7 +33,7 @@ xdist started the group with the most tests first, and all other tests in their 
 
 | Place | Outcome |
 |---|---|
-| `/dev/shm` | Over 20 tests failed. They look for ranks and leaks by that path, Slurm's hosts mount over it, and it is open to confined code. |
+| `/dev/shm` | 19 tests failed. They look for ranks and leaks by that path, Slurm's hosts mount over it, and it is open to confined code. |
 | ext4 on a loop device in memory | No test could tell, but a write with fsync took 1.9 ms, against 1.7 ms on the disk, and one kernel thread serves all. |
 | A tmpfs of its own (**chosen**) | The helper that reads a refusal must pass over the warning that data is only in memory. |
 

@@ -9,7 +9,6 @@ import lockstep
 from tests.gang.programs import gang, values
 
 pytestmark = [
-    pytest.mark.xdist_group("streams of cpp"),
     pytest.mark.skipif(not shutil.which("c++"), reason="needs a C++ compiler"),
 ]
 

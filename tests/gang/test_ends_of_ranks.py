@@ -22,7 +22,6 @@ from tests.signals import heed_signals
 from tests.waiting import eventually
 
 pytest.importorskip("mpi4py")
-pytestmark = pytest.mark.xdist_group("ends of ranks")
 
 LOOP = """for (long step = lockstep_init(); !(lockstep_begin_step() & LOCKSTEP_STOP); step++) {
     %s; lockstep_put("x", &x, "f8", 0, 0), lockstep_end_step();

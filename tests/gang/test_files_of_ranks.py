@@ -20,8 +20,6 @@ from lockstep.worker.gang.files import torn, working_folder
 from tests.gang.programs import compiled, gang, values
 from tests.waiting import eventually
 
-pytestmark = pytest.mark.xdist_group("files of ranks")
-
 LOCAL = {"nodes": 2, "cores": 1, "virtual_cores": True}
 WRITES = """
 lockstep.input_file("input.txt")

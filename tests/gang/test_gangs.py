@@ -20,7 +20,6 @@ from tests.gang.rings import expected, ring
 from tests.waiting import eventually
 
 pytest.importorskip("mpi4py")
-pytestmark = pytest.mark.xdist_group("gangs")
 
 HERE = Path(__file__).parent
 EXAMPLES = HERE.parents[1] / "examples/gang"

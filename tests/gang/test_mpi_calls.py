@@ -9,7 +9,6 @@ import lockstep
 from tests.gang.programs import OPEN_MPI, compiled, values
 
 pytest.importorskip("mpi4py")
-pytestmark = pytest.mark.xdist_group("MPI calls")
 
 STEPS = """while (!(lockstep_begin_step() & LOCKSTEP_STOP))
     lockstep_put("x", &x, "f8", 0, 0), lockstep_end_step();

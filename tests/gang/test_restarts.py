@@ -4,8 +4,6 @@ import pytest
 
 from tests.gang.programs import gang, values
 
-pytestmark = pytest.mark.xdist_group("gang restarts")
-
 WALK = """
 def main(rank):
     random, ballast = np.random.default_rng(), np.zeros(1 << 20)
