@@ -7,6 +7,9 @@ Two machines are up, and the run waits until the dead one is started or given up
 
 **Cause.** The layout has voters on only two machines, either of which may go on with any other. A new leader's ledger may be a backup, so it must hear from both.
 
-**Not tried.** The absent machine could be named as the arbiter. That changes which quorums overlap, and a mistake there loses steps. The wait loses nothing, and the status names the remedy.
+**Why no rule is free.** The two survivors give the same answers if the dead machine went on with a fourth machine and the ledger was then restored. A sound rule must forbid that history, and so must stop a run that goes on today.
+
+**Tried,** in the commit "Let an absent third machine vote". In a cluster of three, the absent machine stayed a voter. That ended this wait, unless the third machine had restarted and so was no witness. About 2,000 seeds passed with it.
+But after two of three machines had gone in turn, the last one then needed both given up before it published its saved steps or took a new machine. Two tests of `test_rules.py` show that loss, so it was taken back. The wait loses nothing, and the status names the remedy.
 
 **Test.** `test_a_run_goes_on_if_a_machine_and_the_leader_die_just_as_the_third_machine_returns` in `tests/simulation/test_open_faults.py` is expected to fail.

@@ -4,6 +4,7 @@ The load is held at a step while the state is set up, so a slow machine cannot m
 """
 
 import contextlib
+import shutil
 import time
 
 import pytest
@@ -188,7 +189,9 @@ def test_resume_publishes_the_saved_steps_whose_results_went_with_a_lone_machine
         assert aside.splitlines() == seen
 
 
-def test_with_both_keepers_lost_fetch_names_the_gone_steps_and_gets_the_rest(tmp_path):
+@contextlib.contextmanager
+def with_keepers_apart(tmp_path):
+    """They do not share a piece. Also yields the step before which the simulation is held."""
     trial = trial_on(tmp_path, "gated", nodes=5)
     # It goes step by step, or it might get so far that its first results move on to their homes.
     trial.stop_before("simulation", step := 2)
@@ -205,12 +208,35 @@ def test_with_both_keepers_lost_fetch_names_the_gone_steps_and_gets_the_rest(tmp
             step = hold(trial, step=step + 1)
         step = hold(trial, step=step + 6)
         assert homes.spread_through(trial.record) < 0
-        lost = set(trial.record.keepers)
-        layout = trial.record.plan.layout(step - 1)
-        assert not any(lost.issuperset(pair) for pair in layout.partner_of.items())
-        with lab.down(*lost):
-            for node in lost:
-                trial.replace_disk(node)
+        pairs = trial.record.plan.layout(step - 1).partner_of.items()
+        assert not any(set(trial.record.keepers).issuperset(pair) for pair in pairs)
+        yield trial, step
+
+
+def test_both_keepers_lose_their_disks_and_the_results_of_live_snapshots_are_left(tmp_path):
+    with with_keepers_apart(tmp_path) as (trial, step):
+        lab, run, keepers = trial.lab, trial.run.id, trial.record.keepers
+        with lab.down(*lab.controllers):
+            trial.stop_before("simulation", step + 1)
+            for disk in map(lab.disk, (*keepers, *holders(trial))):
+                trial.until("the result", lambda disk=disk: step in disks.results(disk, run))
+            with lab.down(*keepers):
+                for node in keepers:
+                    trial.replace_disk(node)
+        trial.release("simulation")
+        trial.settle()
+        trial.finish(first=step - 1)
+
+
+def test_with_every_copy_of_results_lost_fetch_names_those_steps_and_gets_the_rest(tmp_path):
+    with with_keepers_apart(tmp_path) as (trial, step):
+        lab, record = trial.lab, trial.record
+        with lab.down(*record.archives):
+            for node in record.archives:
+                if node in record.keepers:
+                    trial.replace_disk(node)
+                else:
+                    shutil.rmtree(lab.disk(node) / "runs" / record.id / "results", True)
         trial.release("simulation")
         trial.settle()
 

@@ -14,8 +14,10 @@ from lockstep.controller.core.consensus.election import TERM_KEY
 from lockstep.controller.core.membership.admin import SETTINGS_KEY
 from lockstep.controller.core.recovery.round import failed_of_a_loss
 from lockstep.controller.core.runs.stored import RUNS_PREFIX, read_record
+from lockstep.protocol import homes
 from lockstep.protocol.drains import Service
 from lockstep.protocol.record import Key, Kind, Phase, Term
+from tests.promises.checkers import LAG_MAX
 from tests.promises.history import (
     Destroyed,
     Elected,
@@ -25,6 +27,7 @@ from tests.promises.history import (
     Rewound,
     Stored,
 )
+from tests.simulation import result_rules
 from tests.simulation.program import value_of
 
 _TERM = msgspec.msgpack.Decoder(Term)
@@ -49,6 +52,7 @@ class Audit:
         self.tombstones = set()  # The runs that some ledger has called deleted.
         self.pairings = set()  # Of every layout: its pairs of holders, and its voters.
         self._lives = 0
+        self._inherited = {}  # By run: its record when a leader last took it over while active.
         self._ruined_at = {}  # By run: when a fault last destroyed the last copy of something.
         self._world = world
         self._machines = defaultdict(set)  # That have ever had a copy, by key.
@@ -83,6 +87,7 @@ class Audit:
         # A leader that learns of a forgotten epoch leaps past it without waiting for its own lease.
         self._lives += bool(self.ledgers and before) and term.epoch > before.epoch + 1
         self.ledger_of[term] = self._lives
+        self._inherited |= {run: each for run, each in self.records.items() if each.phase.active}
         self._world.note(Elected, term.epoch, self._lives)
 
     def stored(self, host, copy):
@@ -97,6 +102,8 @@ class Audit:
             self._first_at.setdefault(key, self._world.clock.now)
             self._lines[key] = value_of(host.disk.results[key].blobs["result"])
             assert self._was_saved(key), f"{key} was stored before its step was saved"
+        elif key.kind is Kind.CARRY and key.run in self.records:
+            result_rules.check_company(self._world, self.records[key.run], host, key)
 
     def deleted(self, host, key):
         """No later record of the ledger that allowed it may need the copy."""
@@ -108,6 +115,9 @@ class Audit:
             live = [(each.step, each.generation) for each in record.live]
             needed = record.phase is not Phase.DELETED and (key.step, key.generation) in live
             assert not needed, f"{host.name} deleted {key}, which the ledger still needs"
+        elif key.kind is Kind.RESULT and allowed_by and not allowed_by.is_obsolete(key):
+            is_spread = key.step <= homes.spread_through(allowed_by)
+            assert is_spread, f"{host.name} deleted {key} before it was due at its homes"
 
     def destroyed(self, host, keys):
         """Call it once the copies are gone."""
@@ -194,6 +204,7 @@ class Audit:
             return  # It is a node's record, which was checked when it was first written.
         self._check_copies(old, record)
         self._check_layouts(old, record)
+        result_rules.check_write(self._world, old, record, self._machines)
         if record.phase is Phase.FAILED and (old.phase, old.error) != (record.phase, record.error):
             self.failures[run].append(record)
         for change in record.spec.steering[len(old.spec.steering) :] * (not old.phase.active):
@@ -232,12 +243,19 @@ class Audit:
         lost = (key.step for key in self.lost if key.run == record.id)
         gone = any(old.published <= step <= record.published for step in lost)
         cause = self.ledgers or (record.degraded and self.given_up) or gone
+        cause = cause or self._looks_restored(old)
         found = cause and old.phase is not Phase.RUNNING and record.fallback
         for key in keys:
             if found and key.kind is Kind.CARRY and record.phase.stopped != old.phase.stopped:
                 continue  # The run ends with this result, so nothing follows from the state.
             least = 1 if found and key.kind is not Kind.PIECE else 2
             assert len(self._machines[key]) >= least, f"{key} was committed with one copy"
+
+    def _looks_restored(self, old):
+        """Whether a leader has inherited the record, and readers may have seen the next result."""
+        inherited = self._inherited.get(old.id)
+        is_same = inherited and inherited.attempt == old.attempt
+        return is_same and old.published < inherited.published + LAG_MAX
 
     def _check_loss(self, old, record):
         """A run does not end before a saved step whose result is stored, with its settings."""

@@ -58,5 +58,6 @@ class Story(World):
         return tuple(host.agent.node.table.owned[RUN, side] for side in Side)
 
     def finish(self):
-        assert judge(self) == []
+        problems = judge(self)
+        assert problems == [], problems
         assert self.record.phase is Phase.FINISHED, self.record.error

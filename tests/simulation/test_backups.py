@@ -408,7 +408,7 @@ def test_no_result_is_denied_of_which_only_a_silent_machine_has_heard(nodes, fai
     restore(story, backup)
     story.run_until(lambda: story.record.published < seen)
     if fails_over:
-        story.run_until(lambda: story.record.attempt > attempt, every_s=0.001)
+        story.run_until(lambda: story.record.generation > attempt, every_s=0.0001)
         story.begin(faults.kill_leader, 1)
         story.wait(0.1)
         story.run_until(lambda: story.leader and story.leader.core.leader, every_s=0.001)
@@ -484,18 +484,21 @@ def test_nor_does_another_leader_if_the_run_was_cancelled_before_its_recovery():
     assert story.record.published >= seen or status_of(story).incomplete
 
 
-def test_a_cancelled_run_s_doubt_ends_for_good_once_the_silent_holder_was_heard():
+def test_a_cancelled_run_s_doubt_ends_for_good_once_its_stored_results_are_published():
     story = Story(4, steps=999, deterministic=True).reach(3)
     story.owners[RUN].holds, silent = 1, story.hosts[-1]
     story.begin(faults.kill_controllers, 2)
     story.wait(1.5)
     silent.stop()
+    stored = max(key.step for key in story.holders()[0].disk.results)
+    assert stored > story.record.published
     story.spawn(story.request(client.Cancel(RUN)))
-    story.wait(15)
-    assert silent.name in status_of(story).incomplete
-    silent.restart()
-    story.wait(8)
-    silent.stop()
+    story.run_until(lambda: story.record.phase is Phase.CANCELLED)
+    for _ in range(100):
+        status = status_of(story)
+        assert status.record.published >= stored or silent.name in status.incomplete
+        story.wait(0.1)
+    assert not status.incomplete
     story.begin(faults.kill_leader, 1)
     story.wait(10)
     assert not status_of(story).incomplete
@@ -516,7 +519,6 @@ def test_the_nodes_bring_back_a_key_that_rot_has_hidden(key):
     assert [each.state.startswith("drain") for each in status.nodes] == [False] * 3 + [True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a stale record pledges results")
 def test_a_result_of_which_only_a_silent_keeper_has_heard_is_not_replaced():
     story = Story(4, steps=999, deterministic=False).reach(3)
     story.wait(0.05)

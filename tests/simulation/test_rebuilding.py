@@ -200,6 +200,8 @@ def test_a_step_that_an_emptied_disk_helped_to_save_outlasts_a_second_recovery()
     story.wait(2)
     unheard = max(each.step for each in saved_snapshots(story.history))
     assert unheard > story.record.saved and unheard in steps_on(emptied)
+    for host in story.hosts:  # They would prove that the step was saved.
+        host.disk.erase([key for key in host.disk.results if key.step > story.record.published])
     story.begin(faults.empty_disk, 0, emptied)
     story.begin(faults.cut_from_controllers, 4, survivor, "out")  # Its news must come too late.
     for host in story.hosts:

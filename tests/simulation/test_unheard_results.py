@@ -74,7 +74,7 @@ def test_a_result_that_no_keeper_can_have_served_does_not_fail_the_run():
 
 
 @pytest.mark.parametrize("power_fails", [False, True])
-def test_results_that_left_no_trace_are_replaced_only_when_the_user_resumes(power_fails):
+def test_results_that_only_the_holders_have_left_stand(power_fails):
     story = World(0, cores=[0, 0, 2, 2, 2, 2])
     story.submit(RUN, Program(4, 30, lambda *_: 0.05, deterministic=False), "static:1", 4)
     story.run_until(lambda: story.audit.published[RUN] >= 5)
@@ -84,20 +84,24 @@ def test_results_that_left_no_trace_are_replaced_only_when_the_user_resumes(powe
         story.spawn(faults.cut_from_controllers(story, 1.5, host, "in"))
     story.clock.run_for(1.2)
     heard = max(host.disk.records[RUN].published for host in others)
-    assert story.audit.published[RUN] > heard
+    seen = story.audit.published[RUN]
+    assert seen > heard
+    era = story.audit.records[RUN].era(seen)
     story.spawn(faults.kill_controllers(story, 1))
     story.spawn(faults.lose_ledger(story, 0.5))
     for host in keepers:
         story.spawn(faults.empty_disk(story, 1, host))
     for host in others if power_fails else ():
         story.spawn(faults.lose_power(story, 1, host))
-    story.run_until(lambda: story.audit.failures[RUN], limit_s=60)
-    [failed] = story.audit.failures[RUN]
-    assert failed.published == heard and f"result {heard + 1} may have been seen" in failed.error
-    story.run_until(lambda: story.audit.records[RUN].phase is Phase.FINISHED)
+    assert judge(story) == []
+    assert story.audit.records[RUN].era(seen) == era
+    # Without a witness, a later attempt may have left no trace.
+    errors = [each.error for each in story.audit.failures[RUN]]
+    assert [f"result {seen + 1} may have been seen" in e for e in errors] == [True] * power_fails
 
 
-def test_so_are_those_of_an_attempt_that_only_the_lost_keepers_knew_of():
+def test_results_that_left_no_trace_are_replaced_only_when_the_user_resumes():
+    """Only the lost keepers knew of their attempt."""
     world = World(0, cores=[0, 0])
     world.submit(RUN, Program(1, 999, lambda *_: 0.1, deterministic=False), "static:1")
     world.clock.run_for(5)
@@ -105,7 +109,7 @@ def test_so_are_those_of_an_attempt_that_only_the_lost_keepers_knew_of():
     world.run_until(lambda: world.audit.published[RUN] >= 3)
     world.spawn(faults.cut_from_all(world, 20, third, "both"))
     world.clock.run_for(1)
-    heard = third.disk.records[RUN].published
+    heard = max(key.step for key in third.disk.results)
     stand_in = world.add_node("machine-3", 2)
     world.run_until(lambda: world.audit.published[RUN] > heard + 8, limit_s=15)
     stand_in.stop()

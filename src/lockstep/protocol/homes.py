@@ -1,7 +1,9 @@
 """Where a run's results and kept snapshots stay for good, as a function of its record.
 
-Each has two homes, on distinct machines. A result reaches them through the keepers, which hold
-only the latest ones. A kept piece goes straight there, before its step is published.
+Each has two homes, on distinct machines. A kept piece goes straight there, before its step is
+published. A result waits on the keepers, where readers look for it, and on the holders of its
+step's partition 0. So no crash takes a new result and spares its snapshot, and a recovery, which
+hears from a holder of every piece, meets every result that a reader may have seen.
 """
 
 from collections.abc import Iterator
@@ -36,7 +38,14 @@ def homes_of(record: RunRecord, key: Key) -> tuple[str, ...]:
 
 def first_holders(record: RunRecord, key: Key) -> tuple[str, ...]:
     """Where a new result or kept piece goes. On a lone machine, most homes are out of reach."""
-    return record.keepers if key.kind is Kind.RESULT or record.degraded else homes_of(record, key)
+    if key.kind is Kind.RESULT:
+        return tuple(dict.fromkeys((*record.keepers, *beside_snapshot(record, key.step))))
+    return record.keepers if record.degraded else homes_of(record, key)
+
+
+def beside_snapshot(record: RunRecord, step: int) -> list[str]:
+    """The holders that have a step's result too. Unlike the keepers, they are fixed beforehand."""
+    return record.plan.layout(step).holders(0) if record.plan.layouts else []
 
 
 def sources(record: RunRecord, key: Key) -> list[str]:

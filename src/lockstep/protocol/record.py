@@ -17,7 +17,7 @@ from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.steering import Steering
 
-RECORD_FORMAT = 10
+RECORD_FORMAT = 11
 """Earlier formats are the same with fewer fields, whose defaults are right for them."""
 
 PARTITIONS_MAX = 65_536
@@ -272,7 +272,10 @@ class Fallback(Struct, frozen=True):
 
 
 class Unheard(Struct, frozen=True, array_like=True):
-    """Silent nodes, which may know that a forgotten ledger has published results up to `last`."""
+    """A leader has inherited the attempt, perhaps from a backup.
+
+    A forgotten ledger may have published the results up to `last`, which these nodes would know.
+    """
 
     last: int = -1
     nodes: tuple[str, ...] = ()
@@ -357,7 +360,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     spare: tuple[int, int] = (0, 0)
     requested: tuple[tuple[int, int], ...] = ()
     keepers: tuple[str, ...] = ()  # The nodes that keep the latest results, and the program.
-    archives: tuple[str, ...] = ()  # Every node that ever did.
+    archives: tuple[str, ...] = ()  # Every node that ever did, or held partition 0 and so results.
     compared: int = 0  # All owners were found to compute alike, after all steps before this.
     doubts: tuple[Doubt, ...] = ()
     unrepeatable: tuple[str, ...] = ()  # Long tasks whose outputs differ from run to run.
@@ -466,7 +469,17 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     def first_steerable(self) -> int:
         """No node analyses this step, or a later one, before it has a later record than this."""
         begun = self.last_credited if self.phase.active else self.published
-        return max([begun, *self.pledged]) + 1
+        return max([begun, self.unheard.last, *self.pledged]) + 1
+
+    @property
+    def may_have_shown_more(self) -> bool:
+        """Whether readers may have seen results that it does not know of."""
+        return self.unheard.last > self.published
+
+    @property
+    def informed(self) -> frozenset[str]:
+        """The nodes that may know of such results."""
+        return frozenset((*self.archives, *self.unheard.nodes))
 
     def is_outdated(self, generation: int, step: int) -> bool:
         """Whether such a result has other settings than the spec names for its step."""

@@ -66,6 +66,12 @@ def result_key(kept: RunRecord | None, step: int) -> Key | None:
     return None if generation is None else Key(kept.id, step, Kind.RESULT, 0, generation)
 
 
+def result_before(record: RunRecord | None, key: Key) -> Key | None:
+    """The result that a new holder gets ahead of a copy: the last stays beside partition 0."""
+    is_first = key.kind is Kind.CARRY and key.partition == 0
+    return result_key(record, key.step) if is_first else None
+
+
 def still_complete(kept: RunRecord, complete: int, holds: Callable[[Key], bool]) -> int:
     """How much is left of a run of results without gaps, under a record with other eras.
 

@@ -153,17 +153,21 @@ class Archive(Store[Row | Draft]):
                     self._files.remove(key)
                 database.execute(f"DELETE FROM results {WHERE_KEY}", row_id(key))
 
-    def unpublished(self, kept: RunRecord) -> list[Kept]:
-        """The results beyond the record that its attempt, or a later one, made. Each is checked."""
-        keys, found = [], []
-        with contextlib.suppress(OSError):
-            keys = self.listed(kept.id, Kind.RESULT, kept.published + 1, 1 << 62)
-        for key in (key for key in keys if key.generation >= kept.attempt):
+    def unpublished(self, kept: RunRecord) -> tuple[list[Kept], bool]:
+        """The good results beyond the record or its way back, and whether there are bad ones."""
+        try:
+            listed = self.listed(
+                kept.id, Kind.RESULT, (kept.fallback or kept).published + 1, 1 << 62
+            )
+        except OSError:
+            return [], True
+        keys, found = [key for key in listed if not kept.is_obsolete(key)], []
+        for key in keys:
             with self._lock, contextlib.suppress(Damaged, OSError, msgspec.DecodeError):
                 row = self._select(key)
                 data = memoryview(row.data) if row else self._files.mapped(self.verify(key))
                 found.append(Kept(key.generation, receipt_of(data)))
-        return found
+        return found, len(found) < len(keys)
 
     def lacks_latest(self, kept: RunRecord) -> bool:
         key = rules.result_key(kept, kept.published)

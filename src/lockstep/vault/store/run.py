@@ -132,6 +132,14 @@ class Run:
         """Of a piece or carried state."""
         return (self.carried if key.kind is Kind.CARRY else self.pieces).lists(key)
 
+    def lacking_result(self, kept: RunRecord) -> Key | None:
+        """The last result, if it belongs beside a copy on this disk and is not here."""
+        if kept.phase is Phase.RUNNING and kept.era(kept.published) == kept.attempt:
+            return None  # It was published only once it was here.
+        is_due = self._node in homes.beside_snapshot(kept, kept.published)
+        lacks = is_due and kept.published >= 0 and self.archive.lacks_latest(kept)
+        return rules.result_key(kept, kept.published) if lacks else None
+
     def lies_still(self, kept: RunRecord) -> bool:
         """Whether its snapshots stay for long. An active run, too, can wait for days."""
         return not kept.phase.active or threads.now() - self._moved_at > STILL_S
@@ -267,7 +275,7 @@ class Run:
                 break
             with contextlib.suppress(Damaged):  # The shelf remembers.
                 self.stores[manifest.key.kind].verify(manifest.key)
-        results = self.archive.unpublished(self.kept) if self.kept else []
+        results, damaged = self.archive.unpublished(self.kept) if self.kept else ([], False)
         behind = self.kept is not None and self.archive.lacks_latest(self.kept)
         with self.changed:
             if rules.is_fenced(self.latest, generation):
@@ -276,7 +284,7 @@ class Run:
                 respond(Failed(Cause.DAMAGED, str(self._keep_error)))
             else:
                 copies = [manifest.copy for manifest in self._manifests()]
-                damaged = self.pieces.is_damaged(self.kept) or self.carried.is_damaged(self.kept)
+                damaged |= self.pieces.is_damaged(self.kept) or self.carried.is_damaged(self.kept)
                 unreadable = bool(self.pieces.unreadable or self.carried.unreadable)
                 respond(Surveyed(copies, damaged, results, unreadable, behind))
 

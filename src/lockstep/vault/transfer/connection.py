@@ -195,7 +195,8 @@ class Connection:
 
         Checking a large one could outlast the reader's patience. If it is bad, the link ends.
         """
-        if not rules.may_serve(run.kept, key):
+        # A node asks by its own record, which may be later than this one's.
+        if self.peer.role is not Role.NODE and not rules.may_serve(run.kept, key):
             raise _Lacks(f"knows of no published result for step {key.step}")
         store, has_begun = run.stores[key.kind], False
         try:

@@ -38,6 +38,16 @@ class Dispatcher:
         self._gatherer.add(job, share, None, functools.partial(self._queue_writes, run))
 
     def send(self, run: Run, generation: int, target: Member, job: Job) -> None:
+        def then(reply: Reply) -> None:
+            if isinstance(reply, Failed) and reply.cause is not Cause.DAMAGED:
+                job.respond(reply)
+            else:  # The run can go on without a result that this disk lacks.
+                self._send(run, generation, target, job)
+
+        result = rules.result_before(run.latest, job.key) if job.blobs is None else None
+        self._send(run, generation, target, Job(result, None, then) if result else job)
+
+    def _send(self, run: Run, generation: int, target: Member, job: Job) -> None:
         deliver = functools.partial(self._queue_sends, run, generation, target)
         share = share_of(run.latest, self._node, target.name, job)
         self._gatherer.add(job, share, target, deliver)

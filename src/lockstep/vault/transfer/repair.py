@@ -128,24 +128,26 @@ class Repair(ABC):
 
 
 class HolderRepair(Repair):
-    """The snapshots and carried state from which a run that is not running will go on."""
+    """The last result, and the snapshots and carried state from which a run at rest will go on."""
 
     def __init__(self, dialer: Dialer, node: str, announce: Announce) -> None:
         super().__init__(dialer, node, Searches(plan_serial))
         self._announce = announce  # A recovery may have this node's inventory already.
 
     def _is_due(self, run: Run, kept: RunRecord) -> bool:
-        return bool(run.count_lacking() or run.rotten(kept))
+        return bool(run.count_lacking() or run.rotten(kept) or run.lacking_result(kept))
 
     def _pass(self, run: Run, kept: RunRecord, links: Links) -> bool:
         before, stored = run.count_lacking(), True
+        if result := run.lacking_result(kept):
+            self._fetch(run, kept, [result], homes.sources, links)
         for keys in replicas.lacking(kept, self._node, run.holds):
             stored &= self._fetch(run, kept, keys, replicas.sources, links)
         for keys in run.rotten(kept):  # Also those that the record does not know of yet.
             self._fetch(run, kept, keys, replicas.sources, links)
         left = run.count_lacking()
         self._searched(kept, links, stored and 0 < left == before)
-        return not (left or run.rotten(kept))
+        return not self._is_due(run, kept)
 
 
 class KeeperRepair(Repair):

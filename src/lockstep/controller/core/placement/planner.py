@@ -59,6 +59,11 @@ class Planner:
         plan = structs.replace(record.plan, **changes)
         if record.spec.is_gang:
             plan = structs.replace(plan, owed=tuple(sorted({*plan.owed, *plan.away})))
+        if "layouts" in changes:  # The holders of partition 0 store results too.
+            beside = (name for layout in plan.layouts for name in layout.holders(0))
+            record = structs.replace(
+                record, archives=(*dict.fromkeys((*record.archives, *beside)),)
+            )
         up, known = self._membership.up, record.plan.member
         # A silent holder may return with an empty disk, and must still be asked what it has.
         silent = (restore.silent for restore in plan.restores)

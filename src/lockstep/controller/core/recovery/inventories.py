@@ -167,6 +167,11 @@ class Inventories:
             and record.restarts.get(name, 0) <= generation
         )
 
+    def remembers(self, name: str) -> bool:
+        """Whether a node has answered, and has not lost its record of the run."""
+        lasted = self.has_lasted(name, self._record.attempt)
+        return lasted or (name in self.answers and name not in self._blank)
+
     def is_intact(self, name: str) -> bool:
         """Whether a node has answered, from a disk that shows no sign of having lost anything."""
         answer, record = self.answers.get(name), self._record
@@ -177,9 +182,15 @@ class Inventories:
 
     def has_kept_results(self, keeper: str) -> bool:
         """Whether a keeper has answered, from an archive that shows no sign of a loss."""
-        if keeper not in self.answers or self.answers[keeper].behind:
-            return False
-        return keeper not in self._blank or self.has_lasted(keeper, self._record.attempt)
+        return self.remembers(keeper) and not self.answers[keeper].behind
+
+    def lost_result(self) -> Key | None:
+        """The first that was published with a way back, and that no answer has."""
+        record = self._record
+        first = max(record.fallback.published + 1, record.first_result) if record.fallback else None
+        steps = range(first, record.published + 1) if first is not None else ()
+        keys = (record.key(Kind.RESULT, step, 0) for step in steps)
+        return next((key for key in keys if key not in self.holding), None)
 
     def _machine(self, name: str) -> str:
         return self._members[name].machine if name in self._members else name

@@ -1,6 +1,6 @@
-"""Results that keepers have stored, although the record does not call them published.
+"""Results that nodes have stored, although the record does not call them published.
 
-A recovery publishes them as they are if a ledger that was lost may have shown them to a reader,
+A recovery publishes them as they are if a forgotten ledger may have shown them to a reader,
 or if their snapshots are gone. They may be down to one copy, so the run keeps a way back, as it
 does on a lone machine. Their steps were saved, since nodes make a result only after that. Release
 0.2.0 did not wait, so witnesses are still heard on it.
@@ -14,6 +14,7 @@ from msgspec import structs
 
 from lockstep.controller.core.recovery.inventories import Inventories
 from lockstep.controller.core.wishes import as_asked
+from lockstep.protocol import homes
 from lockstep.protocol.record import Fallback, Key, Kind, RunRecord, SavedStep
 from lockstep.protocol.result import Kept
 
@@ -53,37 +54,61 @@ def of_saved_steps(
 
 
 def maybe_seen(
-    record: RunRecord, held: Inventories, results: Iterable[Kept]
+    record: RunRecord, held: Inventories, stale: bool
 ) -> tuple[tuple[Kept, ...], tuple[Kept, ...]]:
     """What readers may have seen: as far as the run can go on from it, and as far as it goes.
 
     A result is published only once it, its snapshot and its carried state have two copies.
     """
-    if record.degraded or all(held.has_lasted(name, record.attempt) for name in record.keepers):
-        return (), ()  # Keepers serve only what their own records publish.
+    if record.degraded or not (stale or record.may_have_shown_more):
+        return (), ()
+    if all(held.has_lasted(name, record.attempt) for name in record.informed):
+        return (), ()  # Nodes serve only what their own records publish.
 
     def may_be_published(kept: Kept) -> bool:
         if kept.generation != record.attempt:
             return True  # Nobody knows that attempt's plan.
         keys = [held.result_key(kept), *basis(record, held, kept)]
-        return not any(map(held.was_single, keys))
+        return not (any(map(held.was_single, keys)) or _was_missed(record, held, keys[0]))
 
     def can_go_on(kept: Kept) -> bool:
         whole = all(key in held.holding for key in basis(record, held, kept))
         return whole and held.digest(_snapshot(record, held, kept)) == kept.receipt.snapshot
 
-    seen = tuple(itertools.takewhile(may_be_published, results))
+    seen = tuple(itertools.takewhile(may_be_published, chain(record, held.results)))
     usable = list(itertools.takewhile(lambda kept: kept.generation == record.attempt, seen))
     while usable and not can_go_on(usable[-1]):
         usable.pop()
-    return tuple(usable), seen if len(seen) > len(usable) else ()
+    further = seen[len(usable) :] if stale else _despite_disks(record, held, seen[len(usable) :])
+    return tuple(usable), (*usable, *further) if further else ()
+
+
+def _despite_disks(
+    record: RunRecord, held: Inventories, results: Iterable[Kept]
+) -> tuple[Kept, ...]:
+    """Those that may have been seen, even if every disk that shows no sign of a loss is believed.
+
+    A power cut leaves results without their carried state, and must not stop a random program.
+    """
+    if all(map(held.remembers, record.unheard.nodes or record.informed)):
+        return ()
+
+    def is_denied(key: Key) -> bool:
+        absent = key not in held.holding and not held.silent_holders(key)
+        return absent and any(map(held.is_intact, held.holders(key)))
+
+    def is_open(kept: Kept) -> bool:
+        return not any(map(is_denied, basis(record, held, kept)))
+
+    return tuple(itertools.takewhile(is_open, results))
 
 
 def may_have_been_made(record: RunRecord, held: Inventories, step: int) -> bool:
     """Whether no witness rules out that the record's attempt published a step's result."""
     made = next((each.generation for each in record.live if each.step == step), record.attempt)
     keys = held.keys(Kind.PIECE, step, made) + held.keys(Kind.CARRY, step, record.attempt)
-    return record.degraded or not any(map(held.was_single, keys))
+    missed = _was_missed(record, held, Key(record.id, step, Kind.RESULT, 0, record.attempt))
+    return record.degraded or not (missed or any(map(held.was_single, keys)))
 
 
 def pledge(record: RunRecord, results: Sequence[Kept]) -> RunRecord:
@@ -112,6 +137,13 @@ def publish(record: RunRecord, results: Sequence[Kept]) -> RunRecord:
         thin=last.step,
     )
     return functools.reduce(as_asked, receipts, record)
+
+
+def _was_missed(record: RunRecord, held: Inventories, result: Key) -> bool:
+    """Whether a witness lacks a result that is not published before that node has it."""
+    lacking = {*homes.beside_snapshot(record, result.step)} - {*held.holding.get(result, ())}
+    is_placed = result.step <= record.last_credited
+    return is_placed and any(held.is_witness(name, result.generation) for name in lacking)
 
 
 def _snapshot(record: RunRecord, held: Inventories, kept: Kept) -> list[Key]:

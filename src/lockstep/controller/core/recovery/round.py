@@ -11,6 +11,7 @@ from lockstep.controller.core.recovery import degraded, freshness, orphaned_resu
 from lockstep.controller.core.recovery.freshness import Freshness
 from lockstep.controller.core.recovery.inventories import Inventories
 from lockstep.controller.core.recovery.search import Found, Missing
+from lockstep.protocol import homes
 from lockstep.protocol.control import Inventory
 from lockstep.protocol.layout import unpack_indices
 from lockstep.protocol.record import LAG_STEPS_MAX, Key, Kind, Phase, RunRecord, Term
@@ -165,6 +166,9 @@ class InventoryRound:
         if awaited := self._needed_for_second_copies(record, held, outcome):
             why = f"waiting for {_where(record, awaited)} or another, as a result needs two copies"
             return Wait(tuple(awaited), why, _open_steps(record), for_second_copies=True)
+        if awaited := _may_have_shown(record, held, outcome):
+            why = f"{few(awaited)} may know of later results, if the ledger is a backup"
+            return Wait(tuple(awaited), why, f"every step from {record.published + 1} on")
         if stale and (step := self._untraced(record, held, outcome)) is not None:
             if awaited := held.silent(record.archives):
                 why = f"the ledger was lost, and {few(awaited)} may know a later state of the run"
@@ -186,14 +190,17 @@ class InventoryRound:
 
     def _untraced(self, record: RunRecord, held: Inventories, found: Found) -> int | None:
         """The first result that a lost ledger may have published, and of which nothing is left."""
-        step = record.published + max(len(found.results), len(found.pledged)) + 1
+        step = _first_unfound(record, found)
         if step >= record.spec.steps or step in record.pledged:
             return None
-        if any(map(held.has_kept_results, record.archives)):
+        # A mere holder of partition 0 may have missed a later attempt, which kept the keepers.
+        if any(map(held.has_kept_results, record.archives)) and any(
+            map(held.remembers, record.keepers)
+        ):
             return None
         if freshness.may_have_gone_on(record, held):
             return step
-        if record.at_rest:
+        if record.at_rest or any(map(held.has_kept_results, homes.beside_snapshot(record, step))):
             return None
         return step if orphaned_results.may_have_been_made(record, held, step) else None
 
@@ -208,14 +215,35 @@ class InventoryRound:
         return sorted(held.silent(record.keepers))
 
 
+def _first_unfound(record: RunRecord, found: Found) -> int:
+    return record.published + max(len(found.results), len(found.pledged)) + 1
+
+
+def _may_have_shown(record: RunRecord, held: Inventories, found: Found) -> list[str]:
+    """Silent nodes, if they may have served a result that no answer has and no witness denies."""
+    step = _first_unfound(record, found)
+    if step > record.unheard.last or step in record.pledged or record.degraded:
+        return []
+    beside = homes.beside_snapshot(record, step)
+    is_denied = not held.silent(beside) and any(map(held.is_intact, beside))
+    if is_denied or not orphaned_results.may_have_been_made(record, held, step):
+        return []
+    return held.silent(name for name in record.unheard.nodes if name in record.archives)
+
+
 def _search(record: RunRecord, held: Inventories, fresh: Freshness) -> Found | Missing:
-    outcome = search.search(record, held, fresh is Freshness.STALE)
+    stale = fresh is Freshness.STALE
+    outcome = search.search(record, held, stale)
     gap = outcome.lost if isinstance(outcome, Found) else outcome
+    if not gap and (key := held.lost_result()):  # The way back can make it again.
+        silent = tuple(held.silent(homes.first_holders(record, key)))
+        if silent:
+            return Missing(key.kind, key.step, 0, silent, silent)
+        earlier = search.search_again(record, held, stale)
+        return earlier if isinstance(earlier, Found) and not earlier.lost else outcome
     if gap and degraded.may_undo(record, gap.silent):
-        earlier = search.search_again(record, held)
-        if isinstance(earlier, Found) and not earlier.lost:
-            return dataclasses.replace(earlier, falls_back=True)
-        if isinstance(earlier, Missing) and earlier.silent:
+        earlier = search.search_again(record, held, stale)
+        if earlier.silent if isinstance(earlier, Missing) else not earlier.lost:
             return earlier
     if gap and not gap.silent and (keepers := tuple(held.silent(record.keepers))):
         # The result may be stored there, and would stand in for what is lost.

@@ -23,6 +23,7 @@ from lockstep.protocol.record import (
     Restore,
     RunRecord,
     SavedStep,
+    Unheard,
 )
 from lockstep.protocol.result import UNKNOWN_HASH, Kept
 
@@ -56,10 +57,14 @@ class Found:
 
     def applied(self, record: RunRecord) -> RunRecord:
         """The record of a new attempt, which has yet to make its second copies."""
-        record = self._with_attempt_ended(record)
+        record, had_way_back = self._with_attempt_ended(record), record.fallback is not None
         record = orphaned_results.pledge(
             orphaned_results.publish(record, self.results), self.pledged
         )
+        if (fallback := record.fallback) and not had_way_back:  # It must not skip a later step.
+            later = (each for each in self.live if each.step > fallback.live[-1].step)
+            fallback = structs.replace(fallback, saved=self.saved, live=(*fallback.live, *later))
+            record = structs.replace(record, fallback=fallback)
         if self.untraced is not None:
             record = structs.replace(record, pledged=record.pledged | {self.untraced: UNKNOWN_HASH})
         record = structs.replace(
@@ -70,6 +75,7 @@ class Found:
             live=self.live,
             saving=False,
             quiescent=False,
+            unheard=Unheard(),
         )
         return structs.replace(record, supersedes=max(record.supersedes, record.reach))
 
@@ -85,15 +91,15 @@ class Found:
 
 
 def search(record: RunRecord, held: Inventories, stale: bool) -> Found | Missing:
-    """With a `stale` record, readers may have seen results beyond it.
+    """With a `stale` or an inherited record, readers may have seen results beyond it.
 
     It publishes as few stored results as it can, since those with one copy may yet be lost.
     """
     stored = tuple(orphaned_results.chain(record, held.results))
-    seen, pledged = orphaned_results.maybe_seen(record, held, stored) if stale else ((), ())
+    seen, pledged = orphaned_results.maybe_seen(record, held, stale)
     credited = record.published + len(seen)
     made = (each.receipt.step for each in held.results if each.generation == record.attempt)
-    judged = max(made, default=-1) if stale else -1
+    judged = max(made, default=-1) if stale or record.may_have_shown_more else -1
     for kept in pledged[len(seen) :]:
         gaps = _gaps(held, orphaned_results.basis(record, held, kept))
         if kept.generation == record.attempt and gaps and all(gap.silent for gap in gaps):
@@ -105,6 +111,8 @@ def search(record: RunRecord, held: Inventories, stale: bool) -> Found | Missing
             return replace(outcome, results=results, pledged=pledged, judged=judged)
         return replace(outcome, results=results)
 
+    if seen and not stale and isinstance(without := going_on_after(()), Missing) and without.silent:
+        return without  # A wait replaces no result either.
     outcome = going_on_after(seen)
     if _is_past(outcome, stored) or (isinstance(outcome, Missing) and outcome.silent):
         return outcome  # What a silent node may hold is not lost, and may have had only one copy.
@@ -124,10 +132,14 @@ def search(record: RunRecord, held: Inventories, stale: bool) -> Found | Missing
     return best
 
 
-def search_again(record: RunRecord, held: Inventories) -> Found | Missing:
+def search_again(record: RunRecord, held: Inventories, stale: bool) -> Found | Missing:
     """The same from where the run stood before it published results with one copy."""
-    record = degraded.undo(record)
-    return _Search(record, held, record.published).run()
+    earlier = degraded.undo(record)
+    outcome = _Search(earlier, held, earlier.published).run()
+    if isinstance(outcome, Missing):
+        return outcome
+    seen, pledged = orphaned_results.maybe_seen(record, held, stale)
+    return replace(outcome, falls_back=True, pledged=pledged or seen)
 
 
 def with_restarts(old: RunRecord, new: RunRecord) -> RunRecord:

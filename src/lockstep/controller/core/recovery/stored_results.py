@@ -1,69 +1,43 @@
-"""Results beyond an inherited record, which a forgotten ledger may have published.
+"""The doubt about results beyond an inherited record, which a forgotten ledger may have published.
 
 A commit reaches readers without waiting for any node. So the nodes that answer can agree with a
-backup, while one that is silent has heard of more.
+backup, while one that is silent has heard of more. The doubt stays in the record until all who may
+know have been heard, the run has published that far, or a search has looked for them.
 """
-
-from collections.abc import Set
 
 from msgspec import structs
 
 from lockstep.controller.core.membership.nodes import Membership
-from lockstep.controller.core.recovery import freshness
-from lockstep.controller.core.recovery.freshness import Freshness
-from lockstep.protocol.control import Inventory
-from lockstep.protocol.record import Phase, RunRecord, Term, Unheard
+from lockstep.protocol.record import LAG_STEPS_MAX, Phase, RunRecord, Unheard
 
 
-class StoredResults:
-    """Of one run, under one leader."""
+def inherited(record: RunRecord) -> RunRecord:
+    """A run that is stopped or suspended publishes no more before its nodes have a later record."""
+    if not record.phase.active or (record.phase is Phase.RUNNING and record.quiescent):
+        return record
+    # No later step is saved unless its owners have a later record, which they would show.
+    last = min(record.published + LAG_STEPS_MAX, record.last_step)
+    nodes = tuple(sorted(record.plan.holders.union(record.keepers)))
+    if record.phase is Phase.RECOVERING:  # Its attempt has ended, so only the next adds a doubt.
+        nodes = record.unheard.nodes
+    return structs.replace(record, unheard=Unheard(last, nodes))
 
-    def __init__(self, membership: Membership, term: Term, record: RunRecord) -> None:
-        # To stop it rules out no result, under this leader or the one before.
-        self._was_active = record.phase.active or record.phase is Phase.CANCELLED
-        self._membership = membership
-        self._term = term
-        self._last: int | None = None  # Once a keeper has answered.
-        self._holders = frozenset[str]()  # At that time.
 
-    def add(self, node: str, inventory: Inventory, record: RunRecord) -> None:
-        # A node repeats to each new leader the inventory from which its attempt began.
-        is_new = inventory.generation > record.attempt
-        if is_new and node in record.keepers and self._is_inherited(record):
-            made = (e.receipt.step for e in inventory.results if e.generation == record.attempt)
-            self._last = max([-1 if self._last is None else self._last, *made])
-            self._holders = record.plan.holders
+def remaining(record: RunRecord, new: RunRecord, membership: Membership) -> Unheard:
+    """For the record that follows. Only a process that has been up all along can end the doubt."""
 
-    def unheard(self, record: RunRecord) -> Unheard:
-        """For the record, since a recovery deletes the results from which a leader can tell."""
-        found = Unheard(-1 if self._last is None else self._last, self._unknown(self._holders))
-        due = [
-            each for each in (record.unheard, found) if each.nodes and each.last > record.published
-        ]
-        nodes = {name for each in due for name in each.nodes}
-        return Unheard(max((each.last for each in due), default=-1), tuple(sorted(nodes)))
+    def agrees(name: str) -> bool:
+        node = membership.up.get(name)
+        if node is None or node.member != record.plan.member.get(name):
+            return False
+        mark = node.hello.marks.get(record.id)
+        return record.restarts.get(name, 0) <= record.attempt and not (mark and mark > record.mark)
 
-    def without_heard(self, record: RunRecord) -> RunRecord:
-        """For a run that publishes nothing, so that later leaders do not ask these nodes again."""
-        nodes, known = record.unheard.nodes, self._membership.nodes
-        marks = {name: known[name].hello.marks.get(record.id) for name in nodes if name in known}
-        ahead = (name for name, mark in marks.items() if mark and mark > record.mark)
-        left = tuple(sorted({*self._unknown({*nodes}), *ahead}))
-        if left == nodes:
-            return record
-        return structs.replace(record, unheard=Unheard(record.unheard.last, left))
+    is_over = not new.may_have_shown_more or all(map(agrees, record.informed))
+    return Unheard() if is_over else new.unheard
 
-    def may_be_known_to(self, record: RunRecord) -> list[str]:
-        """The holders that this leader has never heard, until those results are published."""
-        is_due = record.published < record.last_step
-        holders = set(self.unheard(record).nodes if is_due else ())
-        if self._last is None and self._is_inherited(record):
-            holders |= record.plan.holders
-        return list(self._unknown(holders))
 
-    def _unknown(self, names: Set[str]) -> tuple[str, ...]:
-        return tuple(sorted(names - self._membership.nodes.keys() - self._membership.given_up))
-
-    def _is_inherited(self, record: RunRecord) -> bool:
-        was_under_way = (self._was_active or record.phase.active) and not record.at_rest
-        return was_under_way and freshness.of(record, self._term) is Freshness.INHERITED
+def may_be_known_to(record: RunRecord, membership: Membership) -> list[str]:
+    """Those that this leader has never heard."""
+    names = {*record.unheard.nodes} if record.may_have_shown_more else set()
+    return sorted(names - membership.nodes.keys() - membership.given_up)

@@ -24,6 +24,13 @@ def release(record: RunRecord, membership: Membership) -> RunRecord:
     return structs.replace(record, released=min(record.published, record.saved - 1))
 
 
+def needs_fallback(record: RunRecord, membership: Membership) -> bool:
+    """Whether the way back must stay, since results that a recovery published may have one copy."""
+    if record.fallback is None or record.thin <= record.fallback.published or record.degraded:
+        return False
+    return not _are_keepers_level(record, membership)
+
+
 def need(
     record: RunRecord, membership: Membership, meters: Mapping[str, Meter], node: str, holds: str
 ) -> str:

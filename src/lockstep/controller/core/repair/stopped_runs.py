@@ -90,6 +90,7 @@ class Repairer:
         interrupted = record.plan.restores or record.generation > record.attempt
         in_vain = any(shortage.failed_searches(record, membership))
         needed = doubtful or interrupted or in_vain or self._is_misplaced(record)
+        needed = needed or record.may_have_shown_more
         return not record.settled or (bool(needed) and machines(stores.values()) > 1)
 
     def begin(self, record: RunRecord, now: float) -> RunRecord:
@@ -131,6 +132,8 @@ class Repairer:
             return record
         if shortage.unrestored(record, self._membership):
             self._unblock(record, now)
+            return record
+        if retention.needs_fallback(record, self._membership):
             return record
         self._round = None
         record = structs.replace(with_saved(record, record.reach), fallback=None)

@@ -18,10 +18,15 @@ from lockstep.controller.core.effects import Note
 from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.metrics.totals import Accounts
 from lockstep.controller.core.placement.planner import Planner
-from lockstep.controller.core.recovery import degraded, freshness, search, split_brain
+from lockstep.controller.core.recovery import (
+    degraded,
+    freshness,
+    search,
+    split_brain,
+    stored_results,
+)
 from lockstep.controller.core.recovery.freshness import Freshness
 from lockstep.controller.core.recovery.round import InventoryRound, describe, is_loss
-from lockstep.controller.core.recovery.stored_results import StoredResults
 from lockstep.controller.core.recovery.suspension import Suspension
 from lockstep.controller.core.repair import checkpoints, retention, shortage
 from lockstep.controller.core.repair.stopped_runs import Repairer
@@ -93,6 +98,7 @@ class Coordinator:
         now: float,
     ) -> None:
         """`stored` is the ledger's value, or None for a record that it does not have yet."""
+        record = stored_results.inherited(record)
         self.record = record if stored else structs.replace(record, confirmed_in=context.term.epoch)
         self.exists = stored is not None
         self.orders = RunOrders()  # As the register has them.
@@ -114,7 +120,6 @@ class Coordinator:
         self._edits: deque[tuple[Edit, Callable[[str, float], None]]] = deque()
         self._stalls = StallWatch()
         self._retrials = Retrials(membership)
-        self._stored_results = StoredResults(membership, context.term, record)
         self._checked = -1  # The membership's changes, when the run's members were last found well.
         self._generation = self._new_generation(now)
         if record.phase.active:
@@ -149,7 +154,7 @@ class Coordinator:
         """Why readers may have seen results that the record does not call published, if so."""
         record = self.record
         nodes = freshness.may_have_published(record, self._context.term, self._membership)
-        if nodes := nodes or self._stored_results.may_be_known_to(record):
+        if nodes := nodes or stored_results.may_be_known_to(record, self._membership):
             why = f"{few(nodes)} may know of later results, if the ledger is a backup"
             return f"{why}: start them, or `lockstep drain --give-up` those that are gone for good"
         if record.published >= record.spec.steps - 1:
@@ -226,7 +231,6 @@ class Coordinator:
         match message:
             case Inventory():
                 self._generation.inquiry.add(node, message)
-                self._stored_results.add(node, message, record)
             case Duplicated() if self.mender is not None:
                 self.mender.on_duplicated(node, message, now)
             case Duplicated() if record.phase is Phase.RUNNING:
@@ -303,7 +307,7 @@ class Coordinator:
                 ours = split_brain.stop(node, theirs, ours)
             return missed_changes.carried_over(self.orders, theirs, ours)
         self._context.out.append(Note(f"run {ours.id} is rebuilt from a node's record"))
-        record, self.mender = split_brain.recalled(theirs, ours), None
+        record, self.mender = stored_results.inherited(split_brain.recalled(theirs, ours)), None
         self.accounts = Accounts(record.totals, self._context.unix_offset_s, record.open_core_s)
         if record.phase.active:
             record = search.with_restarts(theirs, self._recovering(record))
@@ -399,8 +403,6 @@ class Coordinator:
         return self.mender
 
     def _preserve(self, record: RunRecord, now: float) -> RunRecord:
-        if (heard := self._stored_results.without_heard(record)) is not record:
-            return heard
         mender = self._mender()
         # That search must know which keepers can have served results, so none is replaced before.
         waits = self.has_yet_to_search()
@@ -545,7 +547,9 @@ class Coordinator:
         return ""
 
     def _advance(self, record: RunRecord, now: float) -> RunRecord:
-        before, record = record, self._generation.steps.confirm(record)
+        before = record
+        if not retention.needs_fallback(record, self._membership):
+            record = self._generation.steps.confirm(record)
         if not before.saving:
             record = self.suspension.withhold_credit(record, now)
         if saved := self._generation.steps.save_next(record):
@@ -632,7 +636,7 @@ class Coordinator:
             format=RECORD_FORMAT,
             revision=record.revision + 1,
             checkpoints=checkpoints.at_rest(record),
-            unheard=self._stored_results.unheard(record),
+            unheard=stored_results.remaining(self.record, record, self._membership),
             totals=totals,
             open_core_s=self.accounts.open_core_s,
         )

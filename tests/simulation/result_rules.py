@@ -1,0 +1,55 @@
+"""The rules that keep results. The audit applies them to every change of a disk or the ledger."""
+
+from lockstep.protocol.record import Key, Kind, Phase
+
+
+def check_write(world, old, record, machines):
+    """`machines` are those that have ever had a copy, by key."""
+    if old.phase is Phase.RUNNING and record.published > old.published:
+        _check_fate(old, record, machines)
+    if old.fallback and not record.fallback and record.published > old.fallback.published:
+        _check_way_back(world, old, record, machines)
+    if record.attempt > old.attempt and not _has_given_up(world):
+        _check_served(world, record)
+
+
+def check_company(world, record, host, key):
+    """The last result moves with partition 0: no new holder gets the state after it first."""
+    result = record.key(Kind.RESULT, key.step, 0)
+    if key.step == record.published and key == record.key(Kind.CARRY, key.step, 0):
+        others = [each for each in world.hosts if each is not host and key in each.disk.files]
+        if others and all(result in each.disk.results for each in others):
+            assert result in host.disk.results, f"{host.name} got {key} without its result"
+
+
+def _check_fate(old, record, machines):
+    """No machines can take a new result with them and leave every piece of its step."""
+    key, member = record.key(Kind.RESULT, record.published, 0), old.plan.member
+    pairs = old.plan.layout(key.step).partner_of.items()
+    covered = ({member[name].machine for name in pair if name} <= machines[key] for pair in pairs)
+    assert any(covered), f"{key} was published before both holders of some piece had it"
+
+
+def _check_way_back(world, old, record, machines):
+    """What a recovery has published can be made again, until it has been on two machines."""
+    for step in range(max(old.fallback.published + 1, record.first_result), record.published + 1):
+        key = record.key(Kind.RESULT, step, 0)
+        is_safe = len(machines[key]) > 1 or key in world.audit.lost
+        assert is_safe, f"{key} has only ever had one copy, and no way back"
+
+
+def _has_given_up(world):
+    """A leader obeys that order before the ledger has it."""
+    leader = world.leader and world.leader.core.leader
+    return world.audit.given_up or bool(leader and leader.membership.given_up)
+
+
+def _check_served(world, record):
+    """A new attempt keeps every result that any disk would serve, or compares its own with it."""
+    for host in world.hosts:
+        theirs = host.disk.records.get(record.id)
+        for step in range(record.published + 1, theirs.published + 1 if theirs else 0):
+            key = Key(record.id, step, Kind.RESULT, 0, theirs.era(step))
+            known = (*record.pledged, *(each for each, _ in record.replaced))
+            is_kept = key not in host.disk.results or any(each <= step for each in known)
+            assert is_kept, f"{host.name} can serve {key}, and the run goes on without it"
