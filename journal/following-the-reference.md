@@ -52,3 +52,12 @@ A wrong guess of ours: that atoms which have kept their places settle a flip. Wi
 So the box and the atoms must agree, or the dump has no numbers from that frame on. Flags tell the two apart, unless the plane is the box's face.
 
 OVITO's Wigner-Seitz analysis counted 504 vacancies in a perfect crystal whose atoms were given unwrapped, several boxes away. The tests wrap them first.
+
+## Cost
+
+Seconds of one busy core for a step of 108,000 atoms in a box that stretches, in two runs each:
+
+| | Strain | Vacancies |
+|---|---|---|
+| 0.9.1 | 0.45, 0.39 | 0.30, 0.26 |
+| Now | 0.48, 0.41 | 0.36, 0.38 |
