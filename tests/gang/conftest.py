@@ -1,3 +1,5 @@
+import contextlib
+
 import pytest
 
 import lockstep
@@ -7,6 +9,13 @@ from lockstep.linux import landlock
 from tests.cluster import rig
 from tests.gang.programs import OPEN_MPI
 from tests.waiting import eventually
+
+
+def _cancel_runs(cluster):
+    """One that a failed test has left would hold up later tests, and each host's stop."""
+    for run in cluster.runs():
+        with contextlib.suppress(lockstep.LockstepError):
+            run.cancel()
 
 
 @pytest.fixture(scope="module")
@@ -19,7 +28,8 @@ def local(tmp_path_factory):
 def cluster(local):
     cluster = lockstep.Cluster(Leader(local.access))
     eventually(lambda: len(cluster.status().nodes) == 2)
-    return cluster
+    yield cluster
+    _cancel_runs(cluster)
 
 
 @pytest.fixture(scope="module")
@@ -41,6 +51,7 @@ def hosts(tmp_path_factory, etcd_program):
         cluster = lockstep.connect(folder / "lab.state/access.pem")
         eventually(lambda: len(cluster.status().nodes) == len(names))
         yield cluster
+        _cancel_runs(cluster)
     finally:
         for share in shares:
             rig.lockstep("cluster", "host", "stop", share)

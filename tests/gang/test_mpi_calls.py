@@ -31,6 +31,24 @@ def test_some_ranks_make_communicators_from_a_group(hosts, tmp_path, mpi):
     assert values(hosts.submit(path)) == [[4, 1, 4]]
 
 
+@pytest.mark.parametrize("ranks", [3, 6], ids=["a core each", "sharing cores"])
+def test_a_rank_may_come_late_to_such_a_group(hosts, tmp_path, mpi, ranks):
+    """Rank 0 looks for messages meanwhile, and then waits for a rank that is no member."""
+    body = f"""MPI_Group all, some; MPI_Comm made; int found, last = {ranks - 1};
+    MPI_Comm_group(MPI_COMM_WORLD, &all), MPI_Group_incl(all, 2, (int[]){{0, last}}, &some);
+    for (int n = 0; n < 2; n++) {{
+        for (double at = MPI_Wtime(); rank < last && MPI_Wtime() < at + 0.5;)
+            MPI_Iprobe(MPI_ANY_SOURCE, 1, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
+        if (rank == last - 1) MPI_Send(0, 0, MPI_INT, 0, 0, MPI_COMM_WORLD);
+        if (rank == 0) MPI_Recv(0, 0, MPI_INT, last - 1, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        if (rank % last) continue;
+        MPI_Comm_create_from_group(some, "some", MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL, &made);
+        MPI_Allreduce(MPI_IN_PLACE, &x, 1, MPI_DOUBLE, MPI_SUM, made);
+    }}"""
+    path = compiled(tmp_path, body + STEPS, mpi, ranks=ranks, steps=1)
+    assert values(hosts.submit(path)) == [[4, *[1] * (ranks - 2), 4]]
+
+
 def test_confined_ranks_share_a_window(hosts, tmp_path, mpi):
     body = """MPI_Comm near; MPI_Win window; double *own, *first; MPI_Aint bytes; int unit;
     MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &near);

@@ -33,6 +33,7 @@ from lockstep.worker.gang.files.printed import Printed
 from lockstep.worker.gang.files.streams import Streams
 from lockstep.worker.gang.files.working_folder import Clash, WorkingFolder, kept_folder
 from lockstep.worker.gang.links.door import Door, Doorway
+from lockstep.worker.gang.mpi.meetings import Meetings
 from lockstep.worker.gang.mpi.pmi import Aborted
 from lockstep.worker.gang.mpi.wiring import ALL_SEATS, PathClosed, Wiring
 from lockstep.worker.gang.rank import (
@@ -125,7 +126,9 @@ class Launcher:
         self._is_linked = True  # Until the ranks say otherwise.
         self._agent, self._door = agent, Door()
         self._batons = baton.Batons(len(self._ranks))
-        self._wiring = Wiring(first.launcher, first.launch, self._batons, self.selector, fence)
+        self.meetings = Meetings(first.launch.node, self._tell)
+        peers = (self.selector, fence, self.meetings)
+        self._wiring = Wiring(first.launcher, first.launch, self._batons, *peers)
         self._scratch = Scratch(first.launcher)
         self._streams = Streams(self._scratch.path)
         self._folder = self._scratch.path / f"node-{first.launch.node}"

@@ -11,6 +11,7 @@ from lockstep.net.frames import Codec, frame
 from lockstep.protocol import work
 from lockstep.worker import execute
 from lockstep.worker.gang.launcher import Agent, Launcher, receive
+from lockstep.worker.gang.mpi.meetings import is_of_a_meeting
 from lockstep.worker.handover import Handover
 
 
@@ -77,6 +78,7 @@ class Service:
             raise _Dismissed from None
         if isinstance(request, work.Dismiss):
             raise _Dismissed
-        if isinstance(request, work.Fenced) and request.topic and self._launcher:
-            self._launcher.departures.hear(request)
+        if isinstance(request, work.Fenced) and request.topic and (launcher := self._launcher):
+            listener = launcher.meetings if is_of_a_meeting(request) else launcher.departures
+            listener.hear(request)
         return request

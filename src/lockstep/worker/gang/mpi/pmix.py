@@ -14,6 +14,7 @@ from typing import Any, NoReturn
 import xxhash
 
 from lockstep.errors import LockstepError, ProgramError
+from lockstep.worker.gang.mpi.meetings import Meetings
 from lockstep.worker.gang.mpi.pmi import NO_OTHER_JOBS
 
 _STRING, _SIZE, _UINT32, _PROCESS, _ARRAY, _REGEX = 3, 4, 14, 22, 39, 49
@@ -63,6 +64,7 @@ class Pmix:
         folder: Path,
         selector: selectors.BaseSelector,
         fence: Callable[[bytes], bytes],
+        meetings: Meetings,
     ) -> None:
         if Pmix._exists:  # The new ranks have inherited that server, and would wait for ever.
             raise LockstepError("one process can run only one inline gang with Open MPI")
@@ -71,7 +73,7 @@ class Pmix:
         self.finalized: set[int] = set()
         self._library = ctypes.CDLL(library, ctypes.RTLD_GLOBAL)
         self._job = gang.encode()
-        self._fence = fence
+        self._owners, self._fence, self._meetings = owners, fence, meetings
         self._requests = queue.SimpleQueue[Callable[[], None]]()
         self._groups = Counter[bytes]()  # How often each was made.
         self._answers: list[object] = []  # The library reads them later.
@@ -148,21 +150,27 @@ class Pmix:
         return self._defer(pass_on)
 
     def _on_group(self, operation: int, name: bytes, members: int, count: int, *rest: Any) -> int:
-        """A new group needs a number of its own. Each of its nodes derives the same."""
+        """A new group needs a number of its own. Each of its nodes derives the same.
+
+        No member may go on before all have come: Open MPI loses a message that comes too early.
+        """
         *_, answer, context = rest
-        infos: tuple[object, object] = (None, 0)
-        if operation == _CONSTRUCT:
-            ranks = sorted(each.rank for each in (_Process * count).from_address(members))
-            self._groups[group := b"%s %a" % (name, ranks)] += 1
-            number = xxhash.xxh3_64_intdigest(group, seed=self._groups[group]) >> 1
-            infos = self._infos(
-                {
-                    b"pmix.grp.ctxid": (byref(c_size_t(number)), _SIZE),
-                    b"pmix.grp.mbrs": (byref(_Array(_PROCESS, count, members)), _ARRAY),
-                }
-            )
-            self._answers.append(infos)
-        return self._defer(lambda: answer(0, *infos, context, None, None))
+        if operation != _CONSTRUCT:
+            return self._defer(lambda: answer(0, None, 0, context, None, None))
+        ranks = sorted(each.rank for each in (_Process * count).from_address(members))
+        self._groups[group := b"%s %a" % (name, ranks)] += 1
+        number = xxhash.xxh3_64_intdigest(group, seed=self._groups[group]) >> 1
+        infos = self._infos(
+            {
+                b"pmix.grp.ctxid": (byref(c_size_t(number)), _SIZE),
+                b"pmix.grp.mbrs": (byref(_Array(_PROCESS, count, members)), _ARRAY),
+            }
+        )
+        self._answers.append(infos)
+        is_all = ranks[-1] >= len(self._owners)  # The library's wildcard.
+        nodes = set(self._owners) if is_all else {self._owners[rank] for rank in ranks}
+        release = functools.partial(answer, 0, *infos, context, None, None)
+        return self._defer(lambda: self._meetings.enter(number, nodes, release))
 
     def _defer(self, request: Callable[[], None]) -> int:
         """From the library's thread to the launcher's own."""

@@ -8,6 +8,7 @@ from lockstep.protocol.gang import Launch
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker.gang.baton import Batons
 from lockstep.worker.gang.mpi import mpi_library, reach
+from lockstep.worker.gang.mpi.meetings import Meetings
 from lockstep.worker.gang.mpi.pmi import Pmi
 from lockstep.worker.gang.mpi.pmix import Pmix
 
@@ -26,7 +27,9 @@ class Wiring:
         batons: Batons,
         selector: selectors.BaseSelector,
         fence: Callable[[bytes], bytes],
+        meetings: Meetings,
     ) -> None:
+        self._meetings = meetings
         self._gang, self._launch, self._batons = gang, launch, batons
         self._selector, self._plain_fence, self._has_fenced = selector, fence, False
         self._owners = unpack_indices(launch.owners)
@@ -40,7 +43,8 @@ class Wiring:
     def pmix(self, library: str, folder: Path) -> Pmix:
         if self._pmix is None:
             place = (self._owners, self._launch.node, folder)
-            self._pmix = Pmix(library, self._gang, *place, self._selector, self._fence)
+            peers = (self._fence, self._meetings)
+            self._pmix = Pmix(library, self._gang, *place, self._selector, *peers)
         return self._pmix
 
     def has_joined(self, rank: int) -> bool:
