@@ -7,6 +7,7 @@ import pytest
 
 import lockstep
 from lockstep.node.core import events
+from lockstep.output import versions
 from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from lockstep.protocol.releases import engine_of, work_together
@@ -124,6 +125,13 @@ def test_a_cluster_that_was_stopped_for_an_upgrade_goes_on_by_itself(old, monkey
     for host in old.hosts:
         old.begin(faults.kill_node, 2, host)
     assert old.reach(old.record.published + 8).record.engine == "new"
+    first, second = versions.releases((), 0, old.record)
+    assert (first.from_step, first.lockstep, second.lockstep) == (0, OLD, OTHER_PHYSICS)
+    assert 3 < second.from_step <= old.record.published
+    assert versions.releases([first], 2, old.record) == (first, second)
+    assert [e.lockstep for e in versions.releases((), second.from_step, old.record)] == [
+        OTHER_PHYSICS
+    ]
 
 
 def test_a_node_whose_installation_was_replaced_under_it_computes_nothing(monkeypatch):

@@ -379,7 +379,8 @@ def _first_result(leader: Leader, run: str) -> int:
 
 
 def _programs(record: RunRecord) -> object:
-    return record.programs, record.spec.bundle, record.spec.steps, record.spec.steering
+    spec = record.spec
+    return record.programs, record.releases, spec.bundle, spec.steps, spec.steering
 
 
 def describe(
@@ -423,6 +424,7 @@ def describe(
         steps=spec.steps,
         identity=spec.identity,
         versions=versions.updated(written, next_step, record, manifest_of),
+        computed_by=versions.releases(before.computed_by if before else (), next_step, record),
         local=local,
         steering=spec.steering,
     )

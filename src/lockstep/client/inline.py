@@ -29,7 +29,7 @@ from lockstep.node.core.scheduling.partition_graph import Flow, Part, waits_on
 from lockstep.node.cpus import memory_bytes
 from lockstep.output import snapshots
 from lockstep.output import steering as steering_file
-from lockstep.output.folder import INLINE_RUN, SUMMARY, Provenance, values_of
+from lockstep.output.folder import INLINE_RUN, SUMMARY, Provenance, Release, values_of
 from lockstep.output.meter import SUMMARY_FORMAT
 from lockstep.output.output import Output
 from lockstep.protocol.bulk import Manifest
@@ -46,6 +46,7 @@ from lockstep.protocol.result import (
     unpack,
 )
 from lockstep.protocol.steering import Steering, in_force
+from lockstep.release import release
 from lockstep.worker import execute
 from lockstep.worker.values import Heap
 
@@ -105,6 +106,7 @@ def write_inline(path: Path, out: Path, steering: Steering = ()) -> Iterator[Res
                 partitions=program.partitions,
                 steps=program.steps,
                 identity=identity,
+                computed_by=(Release(0, release()),),
                 steering=steering,
             )
         )

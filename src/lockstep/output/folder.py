@@ -64,6 +64,14 @@ class Version(Struct, frozen=True, omit_defaults=True):
     simulated_from_step: int | None = None  # If an earlier version had saved later steps.
 
 
+class Release(Struct, frozen=True, omit_defaults=True):
+    """One release of Lockstep that has computed steps. They count as for a `Version`."""
+
+    from_step: int
+    lockstep: str
+    simulated_from_step: int | None = None
+
+
 class LocalShape(Struct, frozen=True):
     """The local cluster that last ran it."""
 
@@ -88,6 +96,7 @@ class Provenance(Struct, frozen=True, kw_only=True):
     steps: int
     identity: dict[str, str]
     versions: tuple[Version, ...] = ()
+    computed_by: tuple[Release, ...] = ()  # It lacks the steps of releases up to 0.9.1.
     local: LocalShape | None = None
     steering: Steering | None = None  # Users edit steering.json. Before 0.8.1, only that had it.
 

@@ -1,11 +1,11 @@
-"""Works out which version of its program made which steps of an output folder."""
+"""Works out which version of its program, and which release, made which steps of a folder."""
 
 from collections.abc import Callable, Sequence
 
 from msgspec import structs
 
 from lockstep.bundle.manifest import Manifest
-from lockstep.output.folder import Version
+from lockstep.output.folder import Release, Version
 from lockstep.protocol.record import RunRecord
 
 UNKNOWN = ""
@@ -45,3 +45,15 @@ def updated(
         structs.replace(each, manifest=known.get(each.bundle) or manifest_of(each.bundle))
         for each in found
     )
+
+
+def releases(written: Sequence[Release], next_step: int, record: RunRecord) -> tuple[Release, ...]:
+    """As `updated` does for versions."""
+    found = [each for each in written if each.from_step < next_step]
+    for use, following in zip(record.releases, [*record.releases[1:], None], strict=False):
+        first = max(use.analysed_from, next_step)
+        is_past = following and use.analysed_from < next_step >= following.analysed_from
+        if not (is_past or (found and found[-1].lockstep == use.release)):
+            later = use.simulated_from if use.simulated_from > first else None
+            found.append(Release(first, use.release, later))
+    return tuple(found)

@@ -4,7 +4,7 @@ import bisect
 import functools
 import zlib
 from enum import IntEnum, StrEnum
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from msgspec import Struct, structs
 
@@ -262,6 +262,26 @@ class ProgramUse(Struct, frozen=True, array_like=True):
     simulated_from: int
 
 
+class ReleaseUse(Struct, frozen=True, array_like=True):
+    """The same for one release of Lockstep."""
+
+    release: str
+    analysed_from: int
+    simulated_from: int
+
+
+_Use = TypeVar("_Use", ProgramUse, ReleaseUse)
+
+
+def _before(use: _Use, uses: tuple[_Use, ...]) -> tuple[_Use, ...]:
+    """Those that keep a step of their own once `use` begins."""
+    return tuple(
+        each
+        for each in uses
+        if each.analysed_from < use.analysed_from or each.simulated_from < use.simulated_from
+    )
+
+
 class Fallback(Struct, frozen=True):
     """Where a run stood when it was left with one machine: all of this may be on two."""
 
@@ -349,6 +369,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     holds: dict[str, SavedStep] = {}  # By `Hold.by`: clients are copying these to checkpoints.
     checkpoints: Checkpoints = Checkpoints()
     programs: tuple[ProgramUse, ...] = ()  # It lacks what ran before format 5.
+    releases: tuple[ReleaseUse, ...] = ()  # It lacks what ran before format 11.
     pledged: dict[int, bytes] = {}  # By step: the hashes of the results that came after it.
     unheard: Unheard = Unheard()
     replaced: tuple[tuple[int, bytes], ...] = ()  # The step and hash of each result given up.
@@ -435,16 +456,16 @@ class RunRecord(Struct, frozen=True, kw_only=True):
         plan = Plan(self.revision + 1)
         return structs.replace(self, phase=Phase.DELETED, plan=plan, error="", eras=())
 
-    def with_program_noted(self) -> "RunRecord":
+    def with_program_noted(self, release: str) -> "RunRecord":
         """For an attempt that begins to run, and so knows which steps are left to it."""
-        use = ProgramUse(self.spec.bundle, self.published + 1, self.reach + 1)
-        earlier = tuple(
-            each
-            for each in self.programs
-            if each.analysed_from < use.analysed_from or each.simulated_from < use.simulated_from
-        )
-        goes_on = bool(earlier) and earlier[-1].bundle == use.bundle
-        return structs.replace(self, programs=earlier if goes_on else (*earlier, use))
+        steps = self.published + 1, self.reach + 1
+        programs = _before(program := ProgramUse(self.spec.bundle, *steps), self.programs)
+        if not programs or programs[-1].bundle != program.bundle:
+            programs += (program,)
+        releases = _before(use := ReleaseUse(release, *steps), self.releases)
+        if not releases or releases[-1].release != release:
+            releases += (use,)
+        return structs.replace(self, programs=programs, releases=releases)
 
     def keeps(self, step: int) -> bool:
         """Whether a step's snapshot stays until the run is deleted."""

@@ -486,7 +486,7 @@ class Coordinator:
             error = describe(record, found.lost)
             record = edits.fail(Fatal(record.id, record.generation, found.lost.step, error), record)
         record = found.applied(self.planner.afresh(record, crew, muster.ready, found.restores))
-        record = doubts.closed(record.with_program_noted())
+        record = doubts.closed(record.with_program_noted(engines.release_of(crew, membership)))
         if record.stop_after is not None and not record.error:  # A pause publishes all it saved.
             saved = record.saved if record.degraded else record.reach
             record = structs.replace(record, stop_after=max(record.stop_after, saved))

@@ -39,6 +39,13 @@ def of_crew(record: RunRecord, crew: Sequence[str], membership: Membership) -> s
     return found.pop() if len(found) == 1 else None
 
 
+def release_of(crew: Sequence[str], membership: Membership) -> str:
+    """The newest. The others compute alike."""
+    return max(
+        (membership.up[name].hello.version for name in crew), key=lambda v: (numbers_of(v), v)
+    )
+
+
 def was_upgraded_whole(record: RunRecord, membership: Membership, now: float) -> bool:
     """Whether its nodes were all off together, and came back with other code. It then goes on."""
     up = membership.up
