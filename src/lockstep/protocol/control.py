@@ -285,7 +285,6 @@ class Disagreement(Message, frozen=True):
     outvoted: bool  # Otherwise they differ from each other, and no side has a majority.
     is_steady: bool  # They never agreed in between.
     agreed_before: int | None = None  # The least of their `Signature.agreed_before`, for a task.
-    in_numbers: bool = True  # Otherwise only in text, or in plain integers.
 
 
 class Thrift(IntEnum):
