@@ -21,8 +21,8 @@ from typing import Any, NamedTuple
 import click
 import psutil
 
-from benchmarks.md import scenes
-from benchmarks.md.studies import GRAIN, POTENTIALS, STUDIES
+from benchmarks.jobs import ENVIRONMENT
+from benchmarks.md.studies import GRAIN, POTENTIALS, STUDIES, write_toml
 from benchmarks.sharing.lab import Lab
 from benchmarks.strangers import Strangers
 from lockstep.client.remote import Run
@@ -114,7 +114,7 @@ def _followed(table: dict[str, Any], line: str) -> dict[str, Any] | None:
 @contextlib.contextmanager
 def _cluster(folder: Path, shape: tuple[int, int], slow_disk: bool) -> Iterator[Lab]:
     (folder / "sitecustomize.py").write_text(_SLOW_DISK * slow_disk)
-    path = os.pathsep.join(filter(None, [str(folder), scenes.ENVIRONMENT.get("PYTHONPATH")]))
+    path = os.pathsep.join(filter(None, [str(folder), ENVIRONMENT.get("PYTHONPATH")]))
     os.environ |= {"PYTHONPATH": path, "LAMMPS_POTENTIALS": str(POTENTIALS)}
     with LocalCluster(folder / "state", *shape) as local:
         yield Lab(local, folder)
@@ -126,7 +126,7 @@ def _try(case: Case, folder: Path, shape: tuple[int, int]) -> Iterator[str]:
     with _cluster(folder, shape, case.trouble == "disk") as lab, contextlib.ExitStack() as trouble:
 
         def submit(user: str, keys: dict[str, Any]) -> Run:
-            path = scenes.write(folder / "run.toml", keys)
+            path = write_toml(folder / "run.toml", keys)
             return lab.user(user).submit(path, nodes_min=shape[0])
 
         if case.trouble == "another run":

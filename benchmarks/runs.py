@@ -9,7 +9,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -48,15 +48,23 @@ def run(case: Case, contender: str, options: Options) -> Iterator[Figures]:
         return
     if case.workload.cores < 2:
         raise LockstepError(f"{contender} needs at least 2 cores a node")
-    tried: dict[int, float] = {}
-    best = case.likely_split()
-    while untried := [
-        k for k in (best, best - 1, best + 1) if 0 < k < case.workload.cores and k not in tried
-    ]:
-        figures = run_once(case, f"{contender}:{untried[0]}", options)
-        tried[untried[0]] = figures.get("efficiency", 0.0)
+    found: list[Figures] = []
+
+    def efficiency(split: int) -> float:
+        found.append(run_once(case, f"{contender}:{split}", options))
+        return found[-1].get("efficiency", 0.0)
+
+    best_split(case.likely_split(), case.workload.cores, efficiency)
+    yield from found
+
+
+def best_split(first: int, cores: int, speed: Callable[[int], float]) -> int:
+    """Of a node's cores for the simulation. It tries neighbours until none is faster."""
+    best, tried = first, {}
+    while untried := [k for k in (best, best - 1, best + 1) if 0 < k < cores and k not in tried]:
+        tried[untried[0]] = speed(untried[0])
         best = max(tried, key=tried.__getitem__)
-        yield figures
+    return best
 
 
 def run_once(case: Case, contender: str, options: Options) -> Figures:

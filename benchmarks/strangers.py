@@ -19,10 +19,10 @@ _AUTOGROUP = Path("/proc/sys/kernel/sched_autogroup_enabled")
 
 
 class Strangers:
-    def __init__(self, cpus: Sequence[int], times: int) -> None:
+    def __init__(self, cpus: Sequence[int], times: int, niceness: int = 0) -> None:
         self._cpus = cpus
         self._processes = [
-            multiprocessing.Process(target=_spin, args=(cpu, os.getpid()), daemon=True)
+            multiprocessing.Process(target=_spin, args=(cpu, niceness, os.getpid()), daemon=True)
             for cpu in cpus
             for _ in range(times - 1)
         ]
@@ -76,8 +76,9 @@ class Strangers:
             os.kill(process.pid, number)
 
 
-def _spin(cpu: int, parent: int) -> None:
+def _spin(cpu: int, niceness: int, parent: int) -> None:
     os.sched_setaffinity(0, [cpu])
+    os.nice(niceness)
     while os.getppid() == parent:
         sum(range(10_000))
 

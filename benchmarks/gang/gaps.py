@@ -15,6 +15,7 @@ from pathlib import Path
 import click
 
 import lockstep
+from benchmarks.jobs import shape_option
 from benchmarks.lammps import ideal_peer
 from benchmarks.md.studies import GRAIN, STUDIES
 
@@ -55,7 +56,7 @@ def _describe(summary: dict, spans: list[dict]) -> str:
 
 @click.command(help=__doc__)
 @click.argument("jobs", nargs=-1, required=True)
-@click.option("--shape", type=(int, int), default=(2, 16), help="Local nodes, and cores a node.")
+@shape_option
 @click.option("--policy", default="auto")
 def main(jobs: tuple[str, ...], shape: tuple[int, int], policy: str) -> None:
     options = {"nodes": shape[0], "cores": shape[1], "policy": policy, "trace": True}
@@ -67,7 +68,7 @@ def main(jobs: tuple[str, ...], shape: tuple[int, int], policy: str) -> None:
             if name in STUDIES:
                 STUDIES[name].write(folder, int(grain or GRAIN) * cores, cores, more)
             else:
-                ideal_peer.write(ideal_peer.JOBS[name], folder, cores, 20)
+                ideal_peer.write(ideal_peer.JOBS[name], folder, cores, 8)
             summary = lockstep.run(folder / "run.toml", out=folder / "out", **options).wait()
             click.echo(f"{job}: {_describe(summary, trace(folder / 'out'))}")
 

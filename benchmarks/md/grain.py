@@ -11,22 +11,17 @@ Build it first: benchmarks/md/build-tuned-lammps.sh build/tuned-lammps
 
 import functools
 import json
-import os
-import re
 import statistics
-import subprocess
-import sys
 import tempfile
 from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 import click
 
-from benchmarks.md.studies import GRAIN, POTENTIALS, STUDIES, Study, crystal
-
-BIN = Path(sys.executable).parent
-ENVIRONMENT = os.environ | {"OMP_NUM_THREADS": "1"}
-ENVIRONMENT["LAMMPS_POTENTIALS"] = str(POTENTIALS)
+from benchmarks import jobs
+from benchmarks.jobs import BIN, Loop, Outcome, Site
+from benchmarks.md.studies import GRAIN, STEP_S, STEPS, STUDIES, Study, crystal
 
 _RCB = "comm_style tiled\nbalance 1.0 rcb\nfix balance all balance 100 1.05 rcb"
 _SHIFT = "balance 1.0 shift xyz 20 1.0\nfix balance all balance 100 1.05 shift xyz 10 1.02"
@@ -39,12 +34,19 @@ UNEVEN = {
 _INTEL = "-pk intel 0 mode double -sf intel"
 BUILDS = {"intel": f"lmp {_INTEL}", "gather": f"lmp-gather {_INTEL}", "opt": "lmp -sf opt"}
 _AGREEMENT = 0.01  # LAMMPS draws other velocities.
+_TRIAL_S = 0.5  # The one step by which LAMMPS's settings are compared.
 
 
-def call(command: list, folder: Path) -> None:
-    done = subprocess.run([*map(str, command)], cwd=folder, env=ENVIRONMENT, capture_output=True)
-    if done.returncode:
-        raise click.ClickException((done.stdout + done.stderr).decode()[-1500:])
+class Pair(NamedTuple):
+    """A run of each side."""
+
+    peer: Loop
+    ours: Outcome
+
+    def ratio(self, peer_s: float | None = None) -> float:
+        summary = self.ours.summary
+        analysis_s = summary["spent"]["analysis"] / summary["cores"]
+        return ((peer_s or self.peer.seconds) + analysis_s) / summary["wall_s"]
 
 
 def _scripts(study: Study) -> dict[str, str]:
@@ -55,49 +57,46 @@ def _scripts(study: Study) -> dict[str, str]:
     return scripts
 
 
-def _lammps(
-    folder: Path, cpus: list[int], peer: Path, command: str, tuning: str
-) -> tuple[float, float, float]:
-    """The seconds in its loop and in forces, and the last total energy."""
+def time_peer(site: Site, folder: Path, programs: Path, command: str, tuning: str) -> Loop:
     (folder / "tuning").write_text(tuning + "\n")
-    ranks = [peer / "mpiexec", "-n", len(cpus), "-bind-to", f"user:{','.join(map(str, cpus))}"]
-    program, *flags = command.split()
-    call([*ranks, peer / program, *flags, "-screen", "none", "-nocite", "-in", "in.peer"], folder)
-    before, after = (folder / "log.lammps").read_text().split("Loop time of ")
-    pair_s = re.search(r"Pair +\| *\S+ *\| *(\S+)", after)[1]
-    return float(after.split()[0]), float(pair_s), float(before.split()[-1])
+    [loop] = site.lammps(folder / "in.peer", programs, command)
+    return loop
 
 
 def _tune(scripts: dict[str, str], time: Callable) -> tuple[str, str]:
     """The best script under the first build, and then the best build for that."""
     time, first = functools.cache(time), next(iter(BUILDS))
-    script = min(scripts, key=lambda name: time(BUILDS[first], scripts[name]))
-    return min(BUILDS, key=lambda name: time(BUILDS[name], scripts[script])), script
+    script = min(scripts, key=lambda name: time(BUILDS[first], scripts[name]).seconds)
+    return min(BUILDS, key=lambda name: time(BUILDS[name], scripts[script]).seconds), script
 
 
-def _describe(runs: list[tuple]) -> str:
-    ordered = sorted(runs, key=lambda each: each[0])
-    _, true, peer_s, ours, _ = ordered[len(runs) // 2]
-    shares = {use: s / ours["core_s"] for use, s in ours["spent"].items()}
-    uses = " ".join(f"{use[:9]} {share:.2f}" for use, share in shares.items() if share >= 0.05)
+def _describe(pairs: list[Pair]) -> str:
+    ratios, middle = [each.ratio() for each in pairs], _middle(pairs)
     return (
-        f"{statistics.median(each[0] for each in runs):.2f} (worst {ordered[0][0]:.2f}), "
-        f"true {true:.2f}; {ours['wall_s']:.1f} s, LAMMPS {peer_s:.1f}; "
-        f"in tasks {shares['simulation'] + shares['analysis']:.2f}; {uses}"
+        f"{statistics.median(ratios):.2f} (worst {min(ratios):.2f}), "
+        f"true {middle.ratio(middle.peer.pair_s):.2f}; {middle.ours.step_s():.1f} s a step; "
+        + jobs.largest(middle.ours.shares(), 0.05)
     )
 
 
-def _lockstep(folder: Path, command: Path, shape: tuple[int, int], out: str) -> tuple[dict, bytes]:
-    call(
-        [command, "run", "run.toml", "--nodes", shape[0], "--cores", shape[1], "--out", out], folder
-    )
-    summary = json.loads((folder / out / "summary.json").read_text())
-    return summary, (folder / out / "results.jsonl").read_bytes()
+def _middle(pairs: list[Pair]) -> Pair:
+    return sorted(pairs, key=Pair.ratio)[len(pairs) // 2]
+
+
+def _check(job: str, pairs: list[Pair]) -> None:
+    peer, ours = pairs[-1]
+    last, energy = ours.results[-1]["total_energy"], peer.thermo[-1, 1]
+    if abs(last / energy - 1) > _AGREEMENT:
+        raise click.ClickException(f"{job} ends with {last}, and LAMMPS with {energy}")
+    if ours.lines != pairs[0].ours.lines:
+        raise click.ClickException(f"two runs of {job} differ")
 
 
 @click.command(epilog=f"The studies are {', '.join(STUDIES)}.")
-@click.argument("jobs", nargs=-1, required=True)
-@click.option("--shape", type=(int, int), default=(2, 16), help="Local nodes, and cores a node.")
+@click.argument("names", nargs=-1, required=True)
+@jobs.shape_option
+@click.option("--steps", default=STEPS, type=click.IntRange(2))
+@click.option("--step-s", default=STEP_S, help="About the least time of a step.")
 @click.option("--repeats", default=1, help="Runs of each side, in turns.")
 @click.option("--quick", is_flag=True, help="Try only LAMMPS's first setting.")
 @click.option(
@@ -110,39 +109,32 @@ def _lockstep(folder: Path, command: Path, shape: tuple[int, int], out: str) -> 
 )
 @click.option("--peer", type=click.Path(exists=True, path_type=Path), default="build/tuned-lammps")
 @click.option("--record", type=click.File("a"), help="Also append each job as a JSON line.")
-def main(jobs, shape, repeats, quick, commands, peer, record) -> None:
-    programs = peer.resolve() / "bin"
-    cpus = sorted(os.sched_getaffinity(0))[: shape[0] * shape[1]]
-    for job in jobs:
+def main(names, shape, steps, step_s, repeats, quick, commands, peer, record) -> None:
+    sites = [Site(*shape, command=each.resolve()) for each in commands]
+    cores = sites[0].cores
+    for job in names:
         size, *more = job.split()
         name, _, grain = size.partition("@")
         study, scripts = STUDIES[name], _scripts(STUDIES[name])
         with tempfile.TemporaryDirectory(prefix="lockstep-grain-") as scratch:
-            folder, releases = Path(scratch), [[] for _ in commands]
-            atoms = study.write(folder, int(grain or GRAIN) * len(cpus), len(cpus), more)
-            time = functools.partial(_lammps, folder, cpus, programs)
+            folder, releases = Path(scratch), [[] for _ in sites]
+            write = functools.partial(study.write, folder, int(grain or GRAIN) * cores, cores, more)
+            time = functools.partial(time_peer, sites[0], folder, peer.resolve() / "bin")
+            write(steps=1, step_s=_TRIAL_S)
             build, script = ("intel", next(iter(scripts))) if quick else _tune(scripts, time)
+            atoms = write(steps=steps, step_s=step_s)
             for repeat in range(repeats):
-                peer_s, pair_s, energy = time(BUILDS[build], scripts[script])
-                for at, runs in enumerate(releases):
-                    ours, results = _lockstep(
-                        folder, commands[at].resolve(), shape, f"out-{at}-{repeat}"
-                    )
-                    last = json.loads(results.splitlines()[-1])["total_energy"]
-                    if abs(last / energy - 1) > _AGREEMENT or (runs and results != runs[0][-1]):
-                        raise click.ClickException(
-                            f"{job} ends with {last}, and LAMMPS with {energy}"
-                        )
-                    analysis_s = ours["spent"]["analysis"] / len(cpus)
-                    ratio, true = (
-                        (each + analysis_s) / ours["wall_s"] for each in (peer_s, pair_s)
-                    )
-                    runs.append((ratio, true, peer_s, ours, results))
+                loop = time(BUILDS[build], scripts[script])
+                for at, (site, pairs) in enumerate(zip(sites, releases, strict=True)):
+                    ours = site.run(folder / "run.toml", folder / f"out-{at}-{repeat}")
+                    pairs.append(Pair(loop, ours))
+                    _check(job, pairs)
         click.echo("\n  ".join([f"{job}, against {build}, {script}:", *map(_describe, releases)]))
         if record:
-            ratios, trues = zip(*sorted(each[:2] for each in releases[0]), strict=True)
-            found = {"study": name, "grain": atoms / len(cpus), "ratios": ratios}
-            print(json.dumps(found | {"true": trues[repeats // 2]}), file=record, flush=True)
+            ratios, middle = sorted(each.ratio() for each in releases[0]), _middle(releases[0])
+            found = {"study": name, "grain": atoms / cores, "ratios": ratios}
+            found["true"] = middle.ratio(middle.peer.pair_s)
+            print(json.dumps(found), file=record, flush=True)
 
 
 if __name__ == "__main__":

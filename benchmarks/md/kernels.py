@@ -21,12 +21,14 @@ import click
 import numpy as np
 
 import lockstep
+from benchmarks.jobs import Site
 from benchmarks.md import grain
 from benchmarks.md.studies import POTENTIALS, STUDIES
 from lockstep.apps.md.timestep.rounds import Rounds
 from lockstep.bundle import loading
 
 ATOMS = 8_000
+_STEP_S = 0.3
 
 
 @contextlib.contextmanager
@@ -62,18 +64,20 @@ def _lockstep(folder: Path, atoms: int) -> str:
 @click.option("--peer", type=click.Path(exists=True, path_type=Path), help="Time it as well.")
 def main(jobs, peer) -> None:
     os.environ["LAMMPS_POTENTIALS"] = str(POTENTIALS)
-    os.sched_setaffinity(0, cpus := [max(os.sched_getaffinity(0))])
+    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
     for job in jobs:
         size, *more = job.split()
         name, _, wanted = size.partition("@")
         with tempfile.TemporaryDirectory(prefix="lockstep-kernels-") as scratch:
-            atoms = STUDIES[name].write(folder := Path(scratch), int(wanted or ATOMS), 1, more)
+            folder = Path(scratch)
+            atoms = STUDIES[name].write(folder, int(wanted or ATOMS), 1, more, step_s=_STEP_S)
             with contextlib.redirect_stderr(io.StringIO()):
                 line = f"{job}: {_lockstep(folder, atoms)}"
             per_atom = 1e9 / atoms / int((folder / "in.peer").read_text().split()[-1])
             for build, command in grain.BUILDS.items() if peer else ():
-                given = (folder, cpus, peer.resolve() / "bin", command)
-                loop_s, pair_s, _ = min(grain._lammps(*given, x) for x in grain.EVEN.values())
+                given = (Site(1, 1), folder, peer.resolve() / "bin", command)
+                loops = (grain.time_peer(*given, each) for each in grain.EVEN.values())
+                loop_s, pair_s, _ = min(loops, key=lambda each: each.seconds)
                 line += f"; {build} {pair_s * per_atom:.0f} of {loop_s * per_atom:.0f}"
         click.echo(line)
 

@@ -13,7 +13,7 @@ from pathlib import Path
 import click
 import numpy as np
 
-from benchmarks.md.grain import BIN, call
+from benchmarks.jobs import BIN, call, shape_option
 from benchmarks.md.studies import GRAIN, STUDIES
 
 _TIMED = """
@@ -73,7 +73,7 @@ program = md.build(KEYS)
 
 @click.command(epilog=f"The studies are {', '.join(STUDIES)}.")
 @click.argument("jobs", nargs=-1, required=True)
-@click.option("--shape", type=(int, int), default=(2, 16), help="Local nodes, and cores a node.")
+@shape_option
 def main(jobs, shape) -> None:
     cores, options = shape[0] * shape[1], ["--nodes", shape[0], "--cores", shape[1], "--out", "out"]
     for job in jobs:

@@ -2,6 +2,8 @@
 
 import importlib.util
 import json
+import math
+import tomllib
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -9,8 +11,9 @@ from pathlib import Path
 import numpy as np
 
 POTENTIALS = Path(importlib.util.find_spec("lammps").origin).parent / "share/lammps/potentials"
-GRAIN = 1_200
-"""Atoms a core, for which `Study.timesteps` is given."""
+GRAIN, STEP_S = 1_200, 3.0
+"""The lab's atoms a core, and its shortest step."""
+STEPS = 6
 
 _FCC = np.array([[0, 0, 0], [2, 2, 0], [2, 0, 2], [0, 2, 2]]) / 4
 _BASES = {"fcc": _FCC, "bcc": np.array([[0, 0, 0], [0.5] * 3]), "diamond": [*_FCC, *_FCC + 0.25]}
@@ -23,6 +26,9 @@ class Material:
     masses: tuple[float, ...]
     style: str
     coefficients: tuple[str, ...]
+
+    def commands(self) -> list[str]:
+        return [f"pair_style {self.style}", *(f"pair_coeff {each}" for each in self.coefficients)]
 
     def block(self, cells) -> np.ndarray:
         corners = np.indices(np.maximum(np.rint(cells), 1).astype(int)).reshape(3, -1).T
@@ -91,13 +97,22 @@ def front(material: Material, atoms: int):
     return sites[np.random.default_rng(0).random(len(sites)) < filled], lengths
 
 
+def write_data(path: Path, material: Material, positions, lengths, types=1) -> None:
+    head = f"study\n\n{len(positions)} atoms\n{len(material.masses)} atom types\n"
+    head += "".join(f"0 {x} {a}lo {a}hi\n" for x, a in zip(lengths, "xyz", strict=True))
+    head += "\nMasses\n\n" + "".join(f"{n} {x}\n" for n, x in enumerate(material.masses, 1))
+    ids = np.arange(len(positions)) + 1
+    rows = np.column_stack([ids, np.broadcast_to(types, ids.shape), positions])
+    header = head + "\nAtoms # atomic\n"
+    np.savetxt(path, rows, "%d %d %.8f %.8f %.8f", header=header, comments="")
+
+
 @dataclass(frozen=True)
 class Study:
     material: Material
     shape: Shape
     timesteps: int
-    """Of a step."""
-    steps: int
+    """Of a step of at least `STEP_S`, at `GRAIN` on 2 x 16 cores."""
     temperature: float = 900
     dt: float = 0.001
     damping: float | None = None
@@ -106,30 +121,27 @@ class Study:
     """Nose-Hoover `nvt` or `npt`, in place of stochastic rescaling."""
     analysis: dict = field(default_factory=lambda: {"width": 640, "height": 360})
 
-    def write(self, folder: Path, atoms: int, cores: int, more: list[str]) -> int:
+    def write(
+        self,
+        folder: Path,
+        atoms: int,
+        cores: int,
+        more: list[str],
+        steps: int = STEPS,
+        step_s: float = STEP_S,
+    ) -> int:
         """Makes `run.toml` and `in.peer`, and returns the number of atoms."""
         material, (positions, lengths) = self.material, self.shape(self.material, atoms)
         types = 1 + (positions[:, 0] > 0.3 * lengths[0]) * (len(material.masses) - 1)
         if material is CARBIDE:
             types = 1 + np.arange(len(types)) // len(_FCC) % 2
-        head = f"study\n\n{len(positions)} atoms\n{len(material.masses)} atom types\n"
-        head += "".join(f"0 {x} {a}lo {a}hi\n" for x, a in zip(lengths, "xyz", strict=True))
-        head += "\nMasses\n\n" + "".join(f"{n} {x}\n" for n, x in enumerate(material.masses, 1))
-        rows = np.column_stack([np.arange(len(types)) + 1, types, positions])
-        header = head + "\nAtoms # atomic\n"
-        np.savetxt(folder / "start.data", rows, "%d %d %.8f %.8f %.8f", header=header, comments="")
+        write_data(folder / "start.data", material, positions, lengths, types)
 
-        scale = GRAIN * cores / atoms
-        each = max(round(self.timesteps * scale), min(self.timesteps, 10))
-        steps = max(min(self.steps, round(self.steps * self.timesteps * scale / each)), 5)
+        each = math.ceil(self.timesteps * GRAIN * cores / atoms * step_s / STEP_S)
         keys = {"app": "md", "input": "start.data", "units": "metal", "steps": steps}
         keys |= {"timesteps_per_step": each, "dt": self.dt, "initial_temperature": self.temperature}
         keys |= {"analysis": self.analysis} | self._potential()
-        lines = ["units metal", "read_data start.data"]
-        lines += [
-            f"pair_style {material.style}",
-            *(f"pair_coeff {x}" for x in material.coefficients),
-        ]
+        lines = ["units metal", "read_data start.data", *material.commands()]
         lines += [f"velocity all create {self.temperature} 1 dist gaussian", "fix nve all nve"]
         if self.ensemble:
             bath = {"kind": "nose-hoover", "temperature": self.temperature, "damping": self.damping}
@@ -147,8 +159,7 @@ class Study:
         lines += [f"timestep {self.dt}", "thermo_style custom step etotal", f"thermo {each}"]
         lines += ["include tuning", f"run {each * steps}"]
         (folder / "in.peer").write_text("".join(f"{line}\n" for line in lines))
-        lines = [*(f"{key} = {_toml(value)}" for key, value in keys.items()), *more]
-        (folder / "run.toml").write_text("".join(f"{line}\n" for line in lines))
+        write_toml(folder / "run.toml", keys | tomllib.loads("\n".join(more)))
         return len(positions)
 
     def _potential(self) -> dict:
@@ -160,31 +171,41 @@ class Study:
         return {"pair_style": self.material.style, "pair_coeff": self.material.coefficients}
 
 
+def write_toml(path: Path, table: dict) -> Path:
+    path.write_text("".join(f"{key} = {_toml(value)}\n" for key, value in table.items()))
+    return path
+
+
 def _toml(value) -> str:
     if isinstance(value, dict):
         return "{" + ", ".join(f"{key} = {_toml(each)}" for key, each in value.items()) + "}"
+    if isinstance(value, list | tuple):
+        return "[" + ", ".join(map(_toml, value)) + "]"
     return json.dumps(value)
 
 
-_BURSTS = {"width": 3840, "height": 2160, "frame_every": 3}
+RICH_FRAMES = {"width": 7680, "height": 4320, "occlusion_distance": 20}
+"""Of a metal, they take 32 cores a second or two."""
+
 STUDIES = {
-    "snap": Study(TANTALUM, crystal, 1, 40),
-    "meam": Study(NICKEL, crystal, 50, 8),
-    "tersoff": Study(SILICON, crystal, 200, 8),
-    "sw": Study(SW_SILICON, crystal, 200, 10),
-    "eam": Study(COPPER, crystal, 200, 10),
-    "lj": Study(ARGON, crystal, 400, 10, temperature=300, dt=0.01),
-    "adp": Study(ADP_NICKEL, crystal, 100, 8),
-    "tersoff-mod": Study(MOD_SILICON, crystal, 200, 8),
-    "morse": Study(MORSE_NICKEL, crystal, 100, 8),
-    "vashishta": Study(CARBIDE, crystal, 40, 8),
-    "airebo": Study(DIAMOND, crystal, 5, 8, dt=0.0005),
-    "nvt": Study(NICKEL, crystal, 50, 8, damping=0.1, ensemble="nvt"),
-    "npt": Study(COPPER, crystal, 200, 8, damping=0.1, ensemble="npt"),
-    "particle": Study(SILICON, particle, 150, 8, damping=0.1),
-    "front": Study(COPPER, front, 400, 8, temperature=1500, dt=0.002),
-    "film": Study(SILICON, film, 150, 8),
-    "coating": Study(COATED_NICKEL, crystal, 100, 8),
-    "particles": Study(TANTALUM, particles, 3, 10),
-    "bursts": Study(COPPER, particles, 300, 9, analysis=_BURSTS),
+    "snap": Study(TANTALUM, crystal, 500),
+    "meam": Study(NICKEL, crystal, 1500),
+    "tersoff": Study(SILICON, crystal, 5000),
+    "sw": Study(SW_SILICON, crystal, 5000),
+    "eam": Study(COPPER, crystal, 4000),
+    "lj": Study(ARGON, crystal, 6000, temperature=300, dt=0.01),
+    "adp": Study(ADP_NICKEL, crystal, 2000),
+    "tersoff-mod": Study(MOD_SILICON, crystal, 5000),
+    "morse": Study(MORSE_NICKEL, crystal, 2500),
+    "vashishta": Study(CARBIDE, crystal, 800),
+    "airebo": Study(DIAMOND, crystal, 60, dt=0.0005),
+    "nvt": Study(NICKEL, crystal, 1500, damping=0.1, ensemble="nvt"),
+    "npt": Study(COPPER, crystal, 3500, damping=0.1, ensemble="npt"),
+    "particle": Study(SILICON, particle, 5000, damping=0.1),
+    "front": Study(COPPER, front, 5000, temperature=1500, dt=0.002),
+    "film": Study(SILICON, film, 5000),
+    "coating": Study(COATED_NICKEL, crystal, 2500),
+    "particles": Study(TANTALUM, particles, 500),
+    "bursts": Study(COPPER, particles, 4000, analysis=RICH_FRAMES | {"frame_every": 3}),
+    "frames": Study(COPPER, crystal, 1200, analysis=RICH_FRAMES | {"occlusion_distance": 24}),
 }

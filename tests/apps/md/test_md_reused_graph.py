@@ -6,7 +6,7 @@ from benchmarks.md.studies import STUDIES
 
 
 def test_a_reused_analysis_gives_each_step_its_own_clock_and_frame(tmp_path):
-    STUDIES["lj"].write(tmp_path, 1000, 1, [])
+    STUDIES["lj"].write(tmp_path, 1000, 1, [], steps=10, step_s=0.2)
     (tmp_path / "own.py").write_text(
         "def clock(step, timestep):\n    return {'own': [step, timestep]}\n"
     )
