@@ -87,12 +87,12 @@ def _start(outcome: Outcome, trace: Trace) -> list[str]:
 
 def _phase(outcome: Outcome, trace: Trace, phase: Phase, node_cores: int) -> list[str]:
     """Times count from the moment at which the first node begins the step."""
-    steps, rows = phase.steps, []
-    began = np.nanmin(trace.began[Side.SIMULATION, steps], axis=1, keepdims=True)
+    steps, beginnings = phase.steps, trace.began[Side.SIMULATION, phase.steps]
+    began = np.nanmin(beginnings, axis=1, keepdims=True)
+    rows = [_row(phase.name, "the ranks have their cores", beginnings - began)]
     for side in Side:
         work_s, ended = trace.work_s[side, steps] / node_cores, trace.ended[side, steps]
-        name = phase.name if side is Side.SIMULATION else ""
-        rows.append(_row(name, f"the {side}'s work alone", work_s, _busiest(work_s)))
+        rows.append(_row("", f"the {side}'s work alone", work_s, _busiest(work_s)))
         who = _last(trace, side, steps) if side is Side.ANALYSIS else ""
         rows.append(_row("", f"the {side}", ended - began, who))
     visible = outcome.summary["admitted_at"] + outcome.visible_s[steps, None]
@@ -122,10 +122,8 @@ def _last(trace: Trace, side: Side, steps: range) -> str:
 
 
 def _tail(trace: Trace) -> str:
-    """While the last tenth of the nodes analyse, the others may have begun the next step."""
-    ended, following = trace.ended[Side.ANALYSIS, 1:-1], trace.began[Side.SIMULATION, 2:]
-    most = np.nanquantile(ended, 0.9, axis=1, method="inverted_cdf")
-    tails_s = (np.fmin(np.nanmax(ended, axis=1), np.nanmin(following, axis=1)) - most).clip(0)
-    whole_s = np.nanmin(following[-1]) - np.nanmin(trace.began[Side.SIMULATION, 1])
-    share = tails_s.sum() / whole_s
-    return f"The simulation waits for the last tenth of the nodes for {share:.3f} of the time."
+    """No rank gets past its first timestep before all have begun."""
+    began, ended = trace.began[Side.SIMULATION, 1:], trace.ended[Side.SIMULATION]
+    most, last = np.nanquantile(began, [0.9, 1], axis=1, method="inverted_cdf")
+    share = (last - most).sum() / (np.nanmax(ended[-1]) - np.nanmax(ended[0]))
+    return f"For {share:.2f} of the time, the simulation waits for a tenth of the nodes to begin."
