@@ -122,10 +122,19 @@ def test_and_is_found_out_before_its_step_is_saved():
 
 
 @pytest.mark.parametrize(
-    ("victims", "phase_s", "restarts"), [([1, 2], 8, False), ([2, 0], 0, True)]
+    ("victims", "phase_s", "restarts"), [([1, 2], 2, False), ([1, 2], 8, False), ([2, 0], 0, True)]
 )
 def test_two_healed_nodes_both_work_in_time(victims, phase_s, restarts):
     assert misses(healed(victims, phase_s, restarts)) == []
+
+
+def test_two_healed_nodes_that_share_a_task_check_each_other():
+    world = healed([1, 2], 2)
+    world.spawn(sickness.miscompute(world, 1e6, world.hosts[1]))
+    saved = world.audit.records[RUN].saved
+    world.run_until(lambda: world.audit.records[RUN].doubts, limit_s=900, every_s=1)
+    assert world.audit.records[RUN].saved == saved
+    assert [each.nodes for each in world.audit.records[RUN].doubts] == [("node-1",)]
 
 
 @pytest.mark.parametrize(("victims", "phase_s"), [([1, 0], 4), ([2, 1], 10)])
@@ -137,8 +146,6 @@ def test_a_healed_owner_of_two_partitions_gives_a_task_to_another_healed_node(vi
 def test_also_if_only_one_task_of_the_step_is_left_to_compute():
     for victims, phase_s in [([0, 1], 0), ([2, 0], 5)]:
         assert misses(healed(victims, phase_s, restarts=True)) == []
-    for phase_s in (2, 4):
-        assert misses(healed([1, 2], phase_s)) == []
 
 
 @pytest.mark.parametrize(("victim", "phase_s"), [(0, 0), (1, 2)])

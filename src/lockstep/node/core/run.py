@@ -450,7 +450,10 @@ class Run:
         may_move = is_own or isinstance(task, StolenTask)
         if not (attempt and may_move and self._has_workers()) or task.is_moot:
             return
-        if not attempt.homecoming.gives_up(task, now):
+        if (node := attempt.homecoming.claimant(task, now)) is None:
+            return
+        if attempt.homecoming.is_needed_here(task):
+            attempt.comparisons.run_beside(task, node)
             return
         self._out.append(EndTask(self.record.id, seen.row.index))
         task.is_moot = True

@@ -58,11 +58,16 @@ class _Trial:
 class _HeadStart:
     """A second run that began beside the first."""
 
-    task: StolenTask
+    task: OwnTask | StolenTask
     node: str
+    is_claimed: bool = False  # By a node that has come back, so no sample decides on it.
     number: int = -1
     answer: Repeated | None = None
     trial: _Trial | None = None  # Once the first run has ended.
+
+
+def _name_of(task: OwnTask | StolenTask) -> str:
+    return task.job.kind if isinstance(task, OwnTask) else task.name
 
 
 class Comparisons:
@@ -99,8 +104,10 @@ class Comparisons:
     def hasten(self, guests: Set[StolenTask], is_healing: bool) -> None:
         """Runs a newcomer's long task twice at once. In a row, they would outlast a heal's 30 s."""
         self._is_healing, record = is_healing, self._reruns.record
-        for key in [key for key, each in self._head_starts.items() if each.task not in guests]:
-            self._reruns.cancel([self._head_starts.pop(key).number])
+        for key, start in list(self._head_starts.items()):
+            is_over = start.task.is_obsolete(record) or start.task.is_moot
+            if is_over or not (start.is_claimed or start.task in guests):
+                self._reruns.cancel([self._head_starts.pop(key).number])
         lengthy = (each for each in guests if each.predicted_s > LENGTHY_S and not each.wide)
         for task in sorted(lengthy, key=lambda each: (each.step, each.owner, each.id)):
             key, call = (task.lane.side, task.name), task.message()
@@ -113,10 +120,23 @@ class Comparisons:
             if is_wanted and not (is_dear or is_large):
                 peers = self._reruns.peers()
                 node = task.owner if task.owner in peers else peers[0]
-                start = self._head_starts[key] = _HeadStart(task, node)
-                call = structs.replace(call, inputs=[*map(copy.copy, call.inputs)])
-                answer = functools.partial(self._on_early_answer, start)
-                start.number = self._reruns.ask(node, task, call, answer, None)
+                self._start(key, _HeadStart(task, node))
+
+    def run_beside(self, task: OwnTask | StolenTask, node: str) -> None:
+        """Two nodes that have come back share the one task that is left, and check each other."""
+        key = task.lane.side, _name_of(task)
+        if key not in self._trials:
+            if earlier := self._head_starts.pop(key, None):
+                self._reruns.cancel([earlier.number])
+            self._start(key, _HeadStart(task, node, is_claimed=True))
+
+    def _start(self, key: tuple[Side, str], start: _HeadStart) -> None:
+        self._head_starts[key], call = start, start.task.message()
+        if isinstance(start.task, OwnTask):
+            start.task.inputs = call.inputs
+        call = structs.replace(call, inputs=[*map(copy.copy, call.inputs)])
+        answer = functools.partial(self._on_early_answer, start)
+        start.number = self._reruns.ask(start.node, start.task, call, answer, None, key[1])
 
     def on_unfolded(self, part: Part, partitions: list[int]) -> None:
         """`partitions` are all that this node has in that step."""
@@ -132,17 +152,21 @@ class Comparisons:
         """Before its outputs go anywhere."""
         side, record, sampling = task.lane.side, self._reruns.record, self._sampling
         sample = sampling.begin(side, task.step, record, self._now)
-        name = task.job.kind if isinstance(task, OwnTask) else task.name
+        name = _name_of(task)
         if trial := self._trials.get((side, name)):
             if task.step < min(trial.releases):  # Stolen tasks come in any order of steps.
                 trial.releases[task.step] = self._hold(side, task.step)
             return
-        if not (sampling.wants(sample, name, task.step) and self._is_possible()):
+        start = self._head_starts.get((side, name))
+        start = start if start and start.task is task else None
+        is_paid_for = bool(start and start.is_claimed and sampling.is_repeatable(name))
+        if not ((is_paid_for or sampling.wants(sample, name, task.step)) and self._is_possible()):
             return
         call = task.message()
         nbytes = sum(blob.nbytes for blob in (*call.inputs, *reply.outputs))
         cost_s = reply.usage.wall_s + nbytes * SHIP_BYTE_S + _HANDLING_S
-        is_dear = nbytes > self._bytes_max or self._is_dear(cost_s, record.spec.steps - task.step)
+        is_dear = not is_paid_for and self._is_dear(cost_s, record.spec.steps - task.step)
+        is_dear |= nbytes > self._bytes_max
         # The digits of a wide task may depend on its cores.
         if is_dear or task.wide or (isinstance(task, OwnTask) and task.job.builtin):
             sampling.take(sample, side, name, task.step)
@@ -152,7 +176,7 @@ class Comparisons:
             sample.is_whole = False  # The run is about to pause, and is compared when it resumes.
             return
         is_routine = sample.number > 0 and task.step < record.last_step
-        if cost_s > LENGTHY_S and self._is_healing and is_routine:
+        if cost_s > LENGTHY_S and self._is_healing and is_routine and not is_paid_for:
             sample.is_whole = False  # It can wait until the run has healed.
             return
         peers = self._reruns.peers()
@@ -163,7 +187,7 @@ class Comparisons:
         trial = self._trials[side, name] = _Trial(*about, spares, own)
         trial.may_hold_set = may_hold_set(reply.outputs)
         sample.cost_s += cost_s * (task.step != START)  # No later sample has those tasks.
-        if (start := self._head_starts.get((side, name))) and start.task is task:
+        if start:
             self._adopt(self._head_starts.pop((side, name)), trial)
         else:
             self._count(trial)

@@ -180,14 +180,18 @@ class Rejoin:
             if not nodes:
                 del self.volunteers[side]
 
-    def gives_up(self, task: Item, now: float) -> bool:
-        """Whether a task that has just begun is to end, and go to a node that has come back."""
+    def claimant(self, task: Item, now: float) -> str | None:
+        """A node that has come back, and is due this task although it has just begun here."""
         side = task.lane.side
-        for node in () if self._keeps(task) else self.volunteers.get(side, ()):
+        for node in self.volunteers.get(side, ()):
             if now < self._insisting[side].get(node, 0.0) and self._healed.favour(node, side):
                 self._owed_wide.add(node)
-                return True
-        return False
+                return node
+        return None
+
+    def is_needed_here(self, task: Item) -> bool:
+        """Whether this node has come back too, and might get no other such task in time."""
+        return self._here in self._healed and not task.wide
 
     def _keeps(self, task: Item) -> bool:
         """A node that has just come back must itself work for both programs."""

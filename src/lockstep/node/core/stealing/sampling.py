@@ -143,6 +143,9 @@ class Sampling:
             self.samples[side] = Sample(step, now, record.published + 1, *series)
         return self.samples[side]
 
+    def is_repeatable(self, name: str) -> bool:
+        return name not in self._unrepeatable
+
     def wants(self, sample: Sample, name: str, step: int) -> bool:
         is_known = name in sample.taken or name in self._unrepeatable
         return not is_known and not (sample.is_late(step) and sample.late_names >= _NAMES_MAX)
