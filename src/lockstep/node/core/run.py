@@ -452,7 +452,7 @@ class Run:
             return
         if (node := attempt.homecoming.claimant(task, now)) is None:
             return
-        if attempt.homecoming.is_needed_here(task):
+        if isinstance(task, OwnTask | StolenTask) and attempt.homecoming.is_needed_here(task):
             attempt.comparisons.run_beside(task, node)
             return
         self._out.append(EndTask(self.record.id, seen.row.index))
