@@ -211,6 +211,37 @@ def test_a_closed_terminal_stops_a_gang_in_order(tmp_path, words):
     assert {*map(int, steps)} >= {*range(published())}
 
 
+def test_a_second_hang_up_does_not_disturb_the_stop():
+    stops, before = [], signal.signal(signal.SIGHUP, signal.SIG_DFL)
+    try:
+        on_hang_up(lambda: (stops.append(1), signal.raise_signal(signal.SIGHUP)))
+        signal.raise_signal(signal.SIGHUP), signal.raise_signal(signal.SIGHUP)
+    finally:
+        signal.signal(signal.SIGHUP, before)
+    assert stops == [1]
+
+
+@pytest.mark.parametrize("started_in", [0, 1])
+def test_a_stop_spares_no_calculator(cluster, tmp_path, started_in):
+    code = f"""
+    def main(rank):
+        command = [sys.executable, "-c", "import os; open(0).read(); os.mkdir('late')"]
+        rank.keep_open(sys.executable)
+        for step in rank.steps():
+            if step.number == {started_in} and not (HERE / "struck").exists():
+                child = subprocess.Popen(command, stdin=-1, stdout=-1, cwd=HERE)
+            if step.number == 1 and not (HERE / "struck").exists():
+                (HERE / "struck").touch(), child.wait()
+            step.save("x", 0)
+    """
+    run = cluster.submit(gang(tmp_path, code, ranks=1, mpi=False))
+    eventually((tmp_path / "struck").exists)
+    run.cancel()
+    run.resume()
+    run.wait()
+    assert not (tmp_path / "late").exists()
+
+
 def test_nohup_keeps_a_run_going():
     before = signal.signal(signal.SIGHUP, signal.SIG_IGN)
     try:
