@@ -185,12 +185,12 @@ def test_a_column_that_fails_only_between_the_scripts_lines_is_no_error(run):
     assert found == {10: True, 20: False, 30: True, 35: True}
 
 
-def compile_plugin(source, target):
+def compile_plugin(source, target, *flags):
     if not shutil.which("g++"):
         pytest.skip("It compiles a plugin.")
     headers = (library.shared_folder().parents[1] / "include/lammps", Path(sys.prefix, "include"))
     build = ["g++", "-shared", "-fPIC", "-DLAMMPS_SMALLBIG", *(f"-I{each}" for each in headers)]
-    subprocess.run([*build, Path(__file__).with_name(source), "-o", target], check=True)
+    subprocess.run([*build, *flags, Path(__file__).with_name(source), "-o", target], check=True)
     return target
 
 

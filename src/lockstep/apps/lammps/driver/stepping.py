@@ -378,6 +378,7 @@ class Stepper:
         blocks = dict(zip(_LOOKED_AT, _without_atoms(last), strict=True))
         blocks |= {name: seen[name] for name in SEEN if name in seen}
         self._instance.call_exit_handlers()
+        self._instance.flush_cpp_streams()
         pieces = self._pieces + self._instance.files.take_pieces()
         return blocks | {"report": structs.replace(last, values=values), PIECES: pieces}
 
@@ -490,11 +491,12 @@ def _close_files(live: _Live, replica: Replica) -> list[Piece]:
     instance, compressed = live.instance, live.instance.files.compressed()
     (bookmark := _Bookmark(live, replica)).leave()
     instance.command("log none")
-    instance.files.take_pieces()  # The echo of that.
+    echo = instance.files.take_pieces()
+    empty = {each.name: len(each.data) for each in echo if each.name in compressed}
     if not live.has_quit:  # `quit` destroys no style.
         instance.command("clear")
     instance.call_exit_handlers()
-    pieces = [each for each in instance.files.take_pieces() if each.name not in compressed]
+    pieces = [e for e in instance.files.take_pieces() if len(e.data) != empty.get(e.name)]
     bookmark.go_back()
     live.cursor.closing = {each.name: len(each.data) for each in pieces}
     return pieces

@@ -9,6 +9,9 @@ from ctypes import CFUNCTYPE, POINTER, c_char_p, c_int, c_int64, c_void_p
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+from numpy.typing import NDArray
+
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
 from lockstep.apps.lammps.image import mkl, outside, ranks, relocated
@@ -116,6 +119,11 @@ _CALLED_OF_OMP = {"_ZN9LAMMPS_NS6FixOMP9pre_forceEi": "omp_clear"}
 _CANNOT_CARRY = (
     "LAMMPS calls `{}` here, and a snapshot cannot carry what that does. Run it in plain LAMMPS"
 )
+_FILEBUF = (
+    "_ZTVSt13basic_filebufIcSt11char_traitsIcEE",
+    "_ZNSt13basic_filebufIcSt11char_traitsIcEE4syncEv",
+)
+_TABLE_HEAD_BYTES, _FILE_AT = 16, 13  # The second is the word of a `filebuf` that has its `FILE *`.
 _IMAGE_FLIP = "_ZN9LAMMPS_NS6Domain10image_flipEiii"  # Each fix that flips the box calls it.
 _CONSTRUCT_STREAMS = "_ZNSt8ios_base4InitC1Ev"
 
@@ -191,6 +199,7 @@ class Hooked:
             self._lammps.redirect(name, address_of(callback))
         self._fix_open_mpi_handles()
         self._fix_made_handles()
+        self._standard = standard
         for copy in standard:
             copy.construct()
             copy.function(ctypes.CDLL(str(copy.path))[_CONSTRUCT_STREAMS])(ctypes.byref(c_int64()))
@@ -207,6 +216,15 @@ class Hooked:
     def has_mpi(self) -> bool:
         """A serial build has stubs in its place, which are in the image."""
         return "MPI_Op_create" in self._lammps.imports()
+
+    def flush_cpp_streams(self, words: NDArray[np.int64]) -> None:
+        """The open file streams among those `words`, each of which begins with its class."""
+        for copy in self._standard:
+            original = ctypes.CDLL(str(copy.path))
+            table, sync = (copy.function(original[name]) for name in _FILEBUF)
+            for at in np.flatnonzero(words == address_of(table) + _TABLE_HEAD_BYTES).tolist():
+                if 0 <= words[at + _FILE_AT] - STREAMS_AT < STREAM_BYTES * STREAMS_MAX:
+                    sync(c_void_p(words.ctypes.data + at * words.itemsize))
 
     def join(self, members: range) -> None:
         """From now on, this process computes one LAMMPS with those ranks of its gang.
@@ -339,7 +357,9 @@ class Hooked:
             _IMAGE_FLIP: flipping(flip),
             **{
                 name: self._refusing(name, failure)
-                for name, failure in outside.refused(self._lammps.imports()).items()
+                for name, failure in outside.refused(
+                    self._lammps.imports() + outside.OPENERS
+                ).items()
             },
             **dict.fromkeys(("remove", "unlink"), self._on_files(Files.unlink, 1, c_int)),
             **dict.fromkeys(("gzopen", "gzopen64"), self._on_files(Files.open_gzip, 2)),

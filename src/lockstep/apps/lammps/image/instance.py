@@ -189,7 +189,6 @@ class Instance:
         self._reset(contents.threads)
         for each, (changed, values) in zip(self._hooked.saved, contents.variables, strict=True):
             each.variables()[np.frombuffer(changed, np.int64)] = np.frombuffer(values, np.int64)
-        # The system's loader constructs a plugin's global streams, which empties their files.
         self._hooked.plugins.load(contents.loaded, self.files.input)
         self.files.load(contents.files)
         if self._hooked.handles:
@@ -270,6 +269,10 @@ class Instance:
     def call_exit_handlers(self) -> None:
         """As the end of LAMMPS's process would. Only `start` or `load` may follow."""
         self._hooked.native.call_exit_handlers()
+
+    def flush_cpp_streams(self) -> None:
+        """For a failure, which destroys no style. Their buffers may hold text of saved steps."""
+        self._hooked.flush_cpp_streams(self._heap().reshape(-1).view(np.int64))
 
     def abandon_command(self) -> None:
         """For one that will never return. `start` or `load` must follow."""

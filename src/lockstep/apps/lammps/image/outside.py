@@ -5,12 +5,23 @@ Each is carried, in that `hooks` puts a function of `Files` or of native.c in it
 
 import re
 
+OPENERS = [
+    form.format(bits)
+    for form in (
+        *("open{}", "openat{}", "__open{}_2", "__openat{}_2", "creat{}"),
+        *("mkstemp{}", "mkstemps{}", "mkostemp{}", "mkostemps{}"),
+    )
+    for bits in ("", "64")
+]
+"""All that give a file's bare descriptor. Many plugins import one that they never call."""
 _FAILURE = {
     # Other processes and machines, the environment, and files under another name than their own.
     **dict.fromkeys(("system", "fork", "socket", "pipe", "chdir", "setenv", "unsetenv"), -1),
-    **dict.fromkeys(("open", "open64", "shm_open", "statvfs", "statvfs64", "rmdir"), -1),
+    **dict.fromkeys(("shm_open", "statvfs", "statvfs64", "rmdir"), -1),
+    **dict.fromkeys(("posix_spawn", "posix_spawnp", "vfork"), -1),
     **dict.fromkeys(("dup", "dup2", "mmap", "mmap64"), -1),
-    **dict.fromkeys(("dlopen", "rand", "random", "drand48"), 0),
+    **dict.fromkeys(("dlopen", "rand", "random", "drand48", "freopen", "freopen64"), 0),
+    **dict.fromkeys(OPENERS, -1),
 }
 OF_MPI = ("MPI_Type_vector", "MPI_Type_create_hvector", "MPI_File_open")
 """LAMMPS keeps their handles, which a restored rank could not make again."""

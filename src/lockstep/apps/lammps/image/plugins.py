@@ -1,7 +1,9 @@
 """Relocates what `plugin load` opens, so that an image holds a plugin as it holds LAMMPS."""
 
+import contextlib
 import ctypes
 import re
+import tempfile
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -56,7 +58,10 @@ class Plugins:
             self._mapped.pop(base)[0].unmap()
         if base not in self._mapped:
             ctypes.CDLL(str(self._lammps.path), ctypes.RTLD_GLOBAL)
-            if not (entry := getattr(ctypes.CDLL(str(path)), "lammpsplugin_init", None)):
+            # The loader runs the original's constructors too, which may write files.
+            with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
+                original = ctypes.CDLL(str(path))
+            if not (entry := getattr(original, "lammpsplugin_init", None)):
                 raise OSError(f"{path.name} is no plugin of LAMMPS")
             copy = Relocated(path, library_of(entry)[1], base)
             copy.link([*self._libraries, copy])

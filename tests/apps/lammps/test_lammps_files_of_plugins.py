@@ -1,0 +1,77 @@
+"""A plugin's file gets each byte once, or the script is refused."""
+
+import gzip
+
+import pytest
+
+import lockstep
+from benchmarks.lammps import differential
+from tests.apps.lammps import test_lammps_gang
+
+pytest.importorskip("lammps")
+apart, run = test_lammps_gang.apart, test_lammps_gang.run
+
+SCRIPT = (
+    "plugin load {}; lattice sc 0.1; region box block 0 3 0 3 0 3; create_box 1 box; "
+    "create_atoms 1 box; mass 1 1; pair_style zero 2.5; pair_coeff * *; fix 1 all w; run 30"
+)
+
+
+@pytest.fixture
+def files(run, tmp_path):
+    def files(**code):
+        code = dict.fromkeys(("GLOBAL", "OPEN", "WRITE", "CLOSE"), "") | code
+        flags = [f"-D{name}={text}" for name, text in code.items()]
+        plugin = test_lammps_gang.compile_plugin("writing.cpp", tmp_path / "a.so", *flags)
+        return differential.joined(run(SCRIPT.format(plugin), 1)).files
+
+    return files
+
+
+def lines_until(last):
+    return b"".join(b"%d\n" % each for each in range(1, last + 1))
+
+
+@pytest.mark.parametrize("ends", ["exit(1)", 'error->one(FLERR, "no")', "*(volatile int *)0 = 0"])
+def test_a_failure_keeps_what_a_styles_own_stream_holds(files, ends):
+    found = files(OPEN='stream.open("o.txt")', WRITE=f"stream << line; if (now == 25) {ends}")
+    assert found["o.txt"] == lines_until(25)
+
+
+def test_a_compressed_file_gets_what_a_destructor_writes(files):
+    found = files(
+        OPEN='gz = gzopen("o.gz", "wb")',
+        WRITE="gzwrite(gz, line.data(), line.size())",
+        CLOSE='gzwrite(gz, "end", 3), gzclose(gz)',
+    )
+    assert gzip.decompress(found["o.gz"]) == lines_until(30) + b"end"
+
+
+def test_what_a_global_object_writes_at_its_start_is_there_once(files):
+    found = files(
+        GLOBAL='std::ofstream out("o.txt", std::ios::app); auto &_ = out << "head" << std::flush',
+        WRITE="out << line",
+    )
+    assert found["o.txt"] == b"head" + lines_until(30)
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        'creat("o.txt", 0666)',
+        'openat(AT_FDCWD, "o.txt", O_CREAT | 1, 0666)',
+        'freopen("o.txt", "w", stdout)',
+    ],
+)
+def test_a_file_that_a_snapshot_cannot_open_again_is_refused(files, call):
+    with pytest.raises(lockstep.ProgramError, match=f"calls `{call.partition('(')[0]}"):
+        files(OPEN=call)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A loaded stream has another number.")
+def test_a_style_may_keep_a_streams_descriptor(files):
+    found = files(
+        OPEN='FILE *first = fopen("a", "w"); fd = fileno(fopen("o.txt", "w")), fclose(first)',
+        WRITE="::write(fd, line.data(), line.size())",
+    )
+    assert found["o.txt"] == lines_until(30)
