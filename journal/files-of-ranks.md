@@ -79,4 +79,5 @@ The pool took 25 to 28 ms while each fork's maps were read before its answer had
 ## Still open
 
 - Text that the program's own variables hold cannot be seen. That includes a compressor above a flushed stream, while it has written nothing and the file's name does not show it.
+- A job that sleeps before it opens its file looks like a monitor. [One at work is waited for](bugs/background-job-lost-its-file.md).
 - A file that another program appends to in each step has a member for each, as it would outside Lockstep.

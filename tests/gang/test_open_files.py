@@ -58,6 +58,11 @@ log = Log()""",
     ),
     "descriptor": ("fd = os.open('log', os.O_WRONLY)", "os.write(fd, b'.')"),
     "stdout": ("os.dup2(os.open('log', os.O_WRONLY), 1)", "sys.__stdout__.write('.')"),
+    "held records": (
+        """import logging.handlers
+log = logging.handlers.MemoryHandler(9, target=logging.FileHandler('log'))""",
+        "log.handle(logging.makeLogRecord({'levelno': logging.INFO}))",
+    ),
     "FILE": (
         """(libc := ctypes.CDLL(None)).fopen.restype = ctypes.c_void_p
 log = ctypes.c_void_p(libc.fopen(b'log', b'a'))""",
@@ -99,6 +104,12 @@ def test_and_so_it_may_inline(tmp_path, kind):
 
 REFUSED = {
     "library": (GZ_OPENS, "zlib.gzputs(file, b'.')", "/log is still open"),
+    "made by Python": (f"Path('log').touch()\n{GZ_OPENS}", "", "/log is still open"),
+    "netCDF": (
+        "import scipy.io; log = scipy.io.netcdf_file('log.nc', 'w')",
+        "",
+        "/log.nc .* format",
+    ),
     "compressor": (FEEDS.format("exec gzip >> log", None), "", "/log .* in gzip"),
     "captured": (FEEDS.format("exec sort 5>> log", -1), "", "/log .* in sort"),
     "no file yet": (FEEDS.format("exec sort", -1), "", "/sort still reads from a pipe"),

@@ -201,7 +201,7 @@ class Rank(ABC):
     def keep_open(self, path: str | os.PathLike[str]) -> None:
         """Promises that a file that Lockstep cannot flush has all its bytes after each step.
 
-        A folder stands for its files, and a program for the pipes that it reads.
+        A folder stands for its files, and a program for its work and the pipes that it reads.
         """
 
 

@@ -139,9 +139,11 @@ class Launcher:
             spare = self._scratch.path / f"working-{first.launch.node}"
             opened = {f.fd: Path(os.fsdecode(f.path)) for f in self._streams.inherited if f.fd > 2}
             self._working = WorkingFolder(agent.bundle, first.launcher, first.launch, spare, opened)
-            self._audit = audit.Audit(self._scratch.path, (), self._working.name_of)
+            self._audit = audit.Audit(self._scratch.path, (), self._working.name_of, self._serve)
         else:  # The user's own process may have any file open.
-            self._audit = audit.Audit(self._scratch.path, self._streams.inherited, Path)
+            self._audit = audit.Audit(
+                self._scratch.path, self._streams.inherited, Path, self._serve
+            )
 
     def turn(self, turn: work.Turn) -> work.Turned | work.Raised:
         began = time.monotonic()
@@ -207,8 +209,6 @@ class Launcher:
 
     def _check_files(self, reports: list[RankReport]) -> None:
         """Before a step is saved. What a start has written is saved with its first step."""
-        if all(each.pieces is None and not each.has_left for each in reports):
-            return
         parked = {child.pid: child.parked for child in self._children if child.parked}
         programs = {each.program for each in parked.values()}
 
@@ -217,11 +217,15 @@ class Launcher:
             roots.update(pid for pid, each in parked.items() if each.has_children)
             return audit.Family(programs, {*proc.below(roots)} - programs - parked.keys())
 
+        self._audit.keep_open(path for each in parked.values() for path in each.kept_open)
+        if not all(each.has_left for each in reports):
+            self._audit.await_jobs(family)
+        if all(each.pieces is None and not each.has_left for each in reports):
+            return
         files = [file for each in parked.values() for file in each.open_files]
         if not self._agent and self._wiring.has_joined(self._ranks[0]):
             files = []  # An inline rank lacks the library that tells MPI's files from others.
-        kept_open = [path for each in parked.values() for path in each.kept_open]
-        self._audit.check(files, family, kept_open, self._serve)
+        self._audit.check(files, family)
 
     def _helpers(self) -> set[int]:
         """The processes that the ranks have started."""

@@ -23,9 +23,21 @@ def status_of(thread: int) -> list[bytes]:
     return read(thread, "stat").rpartition(b") ")[2].split()
 
 
+def is_running(thread: int) -> bool:
+    """Whether it wants a core or waits for a disk."""
+    return status_of(thread)[:1] in ([b"R"], [b"D"])
+
+
 def is_active(pid: int) -> bool:
-    """Whether a thread of it, or of what it has started, wants a core or waits for a disk."""
-    return any(status_of(each)[:1] in ([b"R"], [b"D"]) for each in syscalls.threads_below(pid))
+    """Whether a thread of it, or of what it has started, is running."""
+    return any(map(is_running, syscalls.threads_below(pid)))
+
+
+def program_of(pid: int) -> Path | None:
+    """None once it has ended."""
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/exe").readlink()
+    return None
 
 
 def below(pids: Iterable[int]) -> Iterator[int]:

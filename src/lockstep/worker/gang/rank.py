@@ -26,6 +26,7 @@ from lockstep.worker import execute, orphans, prints
 from lockstep.worker.gang import baton, executable, probe
 from lockstep.worker.gang.files.descriptors import OpenFile
 from lockstep.worker.gang.files.ending import ExitHandlers
+from lockstep.worker.gang.files.jobs import Threads
 from lockstep.worker.gang.files.streams import Streams
 from lockstep.worker.gang.links.door import Doorway
 from lockstep.worker.gang.links.mesh import Mesh
@@ -124,7 +125,7 @@ class RankProcess(Rank):
         streams: Streams,
         doorway: Doorway,
     ) -> None:
-        self._streams, self._exit_handlers = streams, ExitHandlers()
+        self._streams, self._exit_handlers, self._threads = streams, ExitHandlers(), Threads()
         self._open_files: list[OpenFile] = []
         self._child_files: list[OpenFile] = []
         self._kept_open: set[bytes] = set()
@@ -232,6 +233,7 @@ class RankProcess(Rank):
             raise ProgramError(f"step {self._step.number} has not ended: call end_step() first")
         if self._steps_left <= 0:
             return None
+        self._threads.wait()
         self._open_files = self._streams.flush()
         begin = self._park()
         if begin.is_last:

@@ -1,4 +1,4 @@
 """What ranks write and print.
 
-In reading order: streams, descriptors, audit, compressed, torn, working_folder, history, ending.
+In reading order: jobs, streams, descriptors, audit, compressed, torn, working_folder, history.
 """

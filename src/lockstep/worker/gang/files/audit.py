@@ -17,15 +17,18 @@ import msgspec
 from lockstep.errors import ProgramError
 from lockstep.linux import syscalls
 from lockstep.worker.gang import proc
-from lockstep.worker.gang.files import descriptors, streams, torn
+from lockstep.worker.gang.files import descriptors, jobs, streams, torn
 from lockstep.worker.gang.files.descriptors import OpenFile, State
 
 _UNBUFFERED, _SHELLS = ("cat", "tee"), ("sh", "dash", "bash")
-_PACKED_STARTS = (*torn.MENDERS, b"\x89HDF")
-_PACKED_ENDINGS = (".gz", ".tgz", ".bz2", ".xz", ".lzma", ".zst", ".lz4", ".br", ".h5", ".hdf5")
+_PACKED_STARTS = (*torn.MENDERS, b"\x89HDF", b"CDF\1", b"CDF\2", b"CDF\5", b"%PDF-", b"PAR1")
+_PACKED_ENDINGS = (
+    *(".gz", ".tgz", ".bz2", ".xz", ".lzma", ".zst", ".lz4", ".br"),
+    *(".h5", ".hdf5", ".nc", ".ncdf", ".cdf", ".parquet", ".pdf", ".xlsx", ".ods"),
+)
 _LOCK_NAME = re.compile(r"\b(lock|lck)", re.IGNORECASE)
 _FLAGS, _HAS_NOT_EXECUTED = 6, 0x40
-_CALM_S, _WORK_S, _NAP_S, _ANSWER_S = 0.25, 30.0, 0.0005, 0.05
+_CALM_S, _NAP_S, _ANSWER_S = 0.25, 0.0005, 0.05
 
 _OPEN = (
     "{name} is still open for writing at the end of the step, {why}. A stop could lose output of "
@@ -73,34 +76,47 @@ class Audit:
     """For one launcher."""
 
     def __init__(
-        self, scratch: Path, foreign: Iterable[OpenFile], show: Callable[[Path], Path]
+        self,
+        scratch: Path,
+        foreign: Iterable[OpenFile],
+        show: Callable[[Path], Path],
+        pause: Callable[[float], object],
     ) -> None:
         """The `foreign` files are not the program's. `show` names a file as the user does."""
-        self._scratch, self._show = scratch.resolve(), show
+        self._scratch, self._show, self._pause = scratch.resolve(), show, pause
+        self._jobs = jobs.Jobs(pause, lambda pid: f"{proc.name_of(pid)}, which a rank has started,")
         self._foreign = {each.key for each in foreign}
         self._own_input = descriptors.target_of(os.getpid(), 0)
         self._kept_open: list[Path] = []
 
-    def check(
-        self,
-        files: Collection[OpenFile],
-        family: Callable[[], Family],
-        kept_open: Iterable[bytes],
-        pause: Callable[[float], object],
-    ) -> None:
+    def keep_open(self, paths: Iterable[bytes]) -> None:
+        self._kept_open = [Path(os.fsdecode(each)) for each in paths]
+
+    def await_jobs(self, family: Callable[[], Family]) -> None:
+        def at_work() -> set[int]:
+            now = family()
+            found = {pid for pid in now.helpers if proc.is_active(pid) and self._is_job(pid, now)}
+            return found.difference(*map(syscalls.children_of, found))
+
+        self._jobs.wait(at_work)
+
+    def check(self, files: Collection[OpenFile], family: Callable[[], Family]) -> None:
         """While the ranks sleep, which have reported those `files`.
 
         A thread or a helper that is at work, such as a `gzip FILE &`, gets time to finish.
         """
-        self._kept_open = [Path(os.fsdecode(each)) for each in kept_open]
         began = active_at = time.monotonic()
-        forks = _Forks(self._scratch, pause)
+        forks = _Forks(self._scratch, self._pause)
         while complaints := dict(self._complaints(files, family(), forks)):
             now = time.monotonic()
             active_at = now if any(map(proc.is_active, complaints)) else active_at
-            if now > min(active_at + _CALM_S, began + _WORK_S):
+            if now > min(active_at + _CALM_S, began + jobs.WORK_S):
                 raise ProgramError(complaints.popitem()[1])
-            pause(_NAP_S + (now - began) / 10)
+            self._pause(_NAP_S + (now - began) / 10)
+
+    def _is_job(self, pid: int, family: Family) -> bool:
+        programs = filter(None, map(proc.program_of, proc.below([pid])))
+        return not (family.wraps_a_program(pid) or any(map(self._is_kept, programs)))
 
     def _complaints(
         self, files: Collection[OpenFile], family: Family, forks: "_Forks"
@@ -148,12 +164,10 @@ class Audit:
         source = descriptors.target_of(pid, 0)
         if not source.startswith(("pipe:", "socket:")) or source == self._own_input:
             return None
-        with contextlib.suppress(OSError):  # It has just ended.
-            program = Path(f"/proc/{pid}/exe").readlink()
-            output = Path(descriptors.target_of(pid, 1))
-            if not (self._is_kept(program) or output.is_relative_to(self._scratch)):
-                return program
-        return None
+        program, output = proc.program_of(pid), Path(descriptors.target_of(pid, 1))
+        if not program or self._is_kept(program) or output.is_relative_to(self._scratch):
+            return None
+        return program
 
     def _is_kept(self, path: Path) -> bool:
         return any(map(path.is_relative_to, self._kept_open))

@@ -9,6 +9,7 @@ import fcntl
 import functools
 import gc
 import io
+import logging
 import os
 import signal
 import stat
@@ -113,11 +114,17 @@ class Streams:
         for each in files:
             if each.fd in states:
                 each.state = states[each.fd]
-            elif native.lockstep_is_flushed(each.fd) or each.path in self._unbuffered:
+            elif native.lockstep_is_flushed(each.fd) or self._is_unbuffered(each):
                 each.state = State.FLUSHED
         return files
 
+    def _is_unbuffered(self, file: OpenFile) -> bool:
+        """A library may open a file that Python has only made, as with `Path.touch`."""
+        is_foreign = native.lockstep_was_opened_outside(file.fd, ctypes.pythonapi.Py_Initialize)
+        return file.path in self._unbuffered and not is_foreign
+
     def _flush(self) -> dict[int, State]:
+        _flush_held_records()
         states, unended = dict[int, State](), set[int]()
         for _, fd, each in self._writers():
             state = State.FLUSHED
@@ -251,6 +258,14 @@ def _streams_in(each: Any) -> Iterator[Any]:
     else:
         values = [*getattr(each, "__dict__", {}).values()]
         yield from (it for it in values if issubclass(type(it), _STREAM) and it is not each)
+
+
+def _flush_held_records() -> None:
+    """Those that `logging` would write at an exit."""
+    if handlers := sys.modules.get("logging.handlers"):
+        for each in [ref() for ref in logging._handlerList]:  # type: ignore[attr-defined]
+            if isinstance(each, handlers.MemoryHandler) and getattr(each, "flushOnClose", False):
+                each.flush()
 
 
 def _flushed_hdf5() -> Iterator[tuple[int, Any]]:

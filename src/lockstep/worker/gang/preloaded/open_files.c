@@ -91,14 +91,23 @@ static int has_c_stream(int fd) {
     return stream != NULL;
 }
 
+static void *opener_of(int fd) {
+    struct stat file;
+    return fd < DESCRIPTORS_MAX && !fstat(fd, &file) && openers[fd].inode == file.st_ino ? openers[fd].caller : NULL;
+}
+
+// Whether it is known to have been opened by another library than the one with that `code`.
+int lockstep_was_opened_outside(int fd, void *code) {
+    Dl_info opener, given;
+    return dladdr(opener_of(fd), &opener) && dladdr(code, &given) && opener.dli_fbase != given.dli_fbase;
+}
+
 // After `lockstep_flush`. MPI's own writes are in the file when their calls return.
 int lockstep_is_flushed(int fd) {
     struct stat file;
     char path[32];
     if (fstat(fd, &file) || lockstep_cpp_holds(fd)) return 0;
-    if (has_c_stream(fd)) return 1;
-    if (fd < DESCRIPTORS_MAX && openers[fd].inode == file.st_ino && lockstep_is_in_mpi(openers[fd].caller))
-        return 1;
+    if (has_c_stream(fd) || lockstep_is_in_mpi(opener_of(fd))) return 1;
     snprintf(path, sizeof path, "/proc/self/fd/%d", fd);
     return flush_fortran(path);
 }
