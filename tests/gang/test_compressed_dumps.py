@@ -158,3 +158,33 @@ def test_only_a_torn_stream_is_cut_off(tmp_path, compress):
     path.write_bytes(other := whole + b"of another format")
     torn.mend(path)
     assert path.read_bytes() == other
+
+
+@pytest.mark.parametrize(
+    ("loading", "step"),
+    [
+        ("", "subprocess.run('echo new | gzip >> log.gz', shell=True)"),
+        *(
+            pytest.param(
+                *each, marks=pytest.mark.xfail(strict=True, reason="Nothing sees it open.")
+            )
+            for each in (
+                ("", "subprocess.run('echo new | gzip >> log.gz', shell=True, env={})"),
+                ("log = gzip.open(HERE / 'log.gz', 'at')", "print('new', file=log)"),
+            )
+        ),
+    ],
+    ids=["program", "without the environment", "while loading"],
+)
+def test_a_torn_file_is_mended_whoever_opens_it(cluster, tmp_path, loading, step):
+    (tmp_path / "log.gz").write_bytes(gzip.compress(b"old\n") + gzip.compress(b"torn" * 99)[:14])
+    code = f"""
+    import gzip
+    {loading}
+    def main(rank):
+        os.chdir(HERE)
+        for step in rank.steps():
+            {step}, step.save("x", 0)
+    """
+    cluster.submit(gang(tmp_path, code, ranks=1, steps=1, mpi=False)).wait()
+    assert gzip.decompress((tmp_path / "log.gz").read_bytes()) == b"old\nnew\n"
