@@ -63,3 +63,9 @@ def test_the_folder_keeps_them_apart(tmp_path):
     rows = csv.DictReader((out / "values.csv").read_text().splitlines())
     assert [row["x"] for row in rows] == ["", "nan", "-inf", "1.5"]
     assert lockstep.verify(out).problems == []
+
+
+def test_a_local_run_yields_what_an_inline_run_does(tmp_path):
+    (program := tmp_path / "nulls.py").write_text(PROGRAM)
+    run = lockstep.run(program, nodes=2, cores=1, virtual_cores=True, out=tmp_path / "out")
+    assert repr([*run]) == repr([*lockstep.run_inline(program)])

@@ -16,6 +16,7 @@ from lockstep.cluster.local.run import Options, run_in, run_local
 from lockstep.errors import LockstepError, whole_number
 from lockstep.output import folder
 from lockstep.output.steering import read as read_steering
+from lockstep.protocol import not_finite
 from lockstep.protocol.policy import Policy
 
 Place = str | os.PathLike[str]
@@ -91,7 +92,8 @@ class LocalRun:
                 for number in range(step, written):
                     if folder.step_of(line := lines.readline()) != number:
                         raise LockstepError(f"{self.out} lacks step {number}: see {folder.GAPS}")
-                    yield {name: self._value(number, v) for name, v in json.loads(line).items()}
+                    values = not_finite.restored(json.loads(line))
+                    yield {name: self._value(number, each) for name, each in values.items()}
                 step, offset = written, lines.tell()
         self.wait()
 
