@@ -2,7 +2,8 @@
 
 import pytest
 
-from lockstep.worker.encoding import parts_of, sets_in_order
+from lockstep.worker import canonical
+from lockstep.worker.encoding import parts_of
 from tests.faults.test_ailing_nodes import lockstep, published
 
 PROGRAM = """
@@ -35,7 +36,7 @@ program = lockstep.Program(
 def test_only_the_order_of_a_set_does_not_count(kind):
     one, other = ({"a": [kind(each)]} for each in ([0, 8], [8, 0]))
     assert parts_of(one) != parts_of(other)
-    with sets_in_order(True):
+    with canonical.outputs(True):
         assert parts_of(one) == parts_of(other)
         assert parts_of(kind([1.0, None])) != parts_of(kind([1.0000001, None]))
         assert parts_of([kind([None]), 0, 8]) != parts_of([kind([None]), 8, 0])

@@ -34,7 +34,7 @@ class Call(Message):
     cpus: list[int] | None = None  # For a wide task: all the cores that it holds.
     seat: int = 0  # Where it gets memory.
     is_quiet: bool = False  # It has run before, and what it prints is in the log.
-    sorts_sets: bool = False  # For such a run. Its outputs then serve only to be compared.
+    is_canonical: bool = False  # For such a run. Its outputs then serve only to be compared.
 
 
 class Unfold(Message):

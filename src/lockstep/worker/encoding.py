@@ -1,13 +1,11 @@
 """How a value lies in a block: its form, which says how to read the bytes, and those bytes."""
 
 import ast
-import contextlib
-import contextvars
 import functools
 import io
 import pickle
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -19,12 +17,10 @@ from lockstep.errors import ProgramError
 from lockstep.model import pickling
 from lockstep.protocol.arena import aligned
 from lockstep.protocol.graph import FORM_BYTES, FORM_INTEGER, FORM_LITERAL, FORM_NONE, FORM_PICKLE
-from lockstep.worker import padding
+from lockstep.worker import canonical, padding
 
 _ARRAY, _SPLIT = b"a", b"/"
 _NO_FORM = (None, False)
-_SORTED_DEPTH_MAX = 3
-_sorts_sets = contextvars.ContextVar("sorts_sets", default=False)
 
 
 def array_form(value: Any) -> tuple[bytes | None, bool]:
@@ -48,23 +44,10 @@ def parts_of(value: Any) -> tuple[bytes, list[memoryview]]:
         data = pickle.dumps(value, protocol=5)
         return FORM_PICKLE + b"%d" % len(data), [memoryview(data)]
     stream, buffers = io.BytesIO(), list[pickle.PickleBuffer]()
-    pickler = _SortingPickler if _sorts_sets.get() else _Pickler
+    pickler = _CanonicalPickler if canonical.is_wanted.get() else _Pickler
     pickler(stream, protocol=5, buffer_callback=buffers.append).dump(value)
     parts = [stream.getbuffer(), *(buffer.raw() for buffer in buffers)]
     return FORM_PICKLE + b" ".join(b"%d" % part.nbytes for part in parts), parts
-
-
-@contextlib.contextmanager
-def sets_in_order(is_wanted: bool) -> Iterator[None]:
-    """Gives equal sets the same bytes, which cannot be read back.
-
-    The hash of `None`, of a class and of a function is its address, which differs between nodes.
-    """
-    token = _sorts_sets.set(is_wanted)
-    try:
-        yield
-    finally:
-        _sorts_sets.reset(token)
 
 
 def read(form: bytes, rows: int, data: Any) -> Any:
@@ -111,21 +94,8 @@ class _Pickler(pickling.NamingPickler):
         return copy.__reduce_ex__(5)
 
 
-class _SortingPickler(_Pickler):
-    depth = 0  # Of sets within sets. Items may lead back to their set, or on through a whole graph.
-
-    def persistent_id(self, value: Any) -> object:
-        if type(value) not in (set, frozenset):
-            return None
-        if self.depth >= _SORTED_DEPTH_MAX:
-            return len(value)
-        return [type(value).__name__, *sorted(self._bytes_of(item) for item in value)]
-
-    def _bytes_of(self, item: Any) -> bytes:
-        pickler = _SortingPickler(stream := io.BytesIO(), protocol=5)
-        pickler.depth = self.depth + 1
-        pickler.dump(item)
-        return stream.getvalue()
+class _CanonicalPickler(_Pickler, canonical.Pickler):
+    pass
 
 
 def _is_described(dtype: np.dtype[Any]) -> bool:

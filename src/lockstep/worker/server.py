@@ -25,7 +25,7 @@ from lockstep.model.program import Program
 from lockstep.net.frames import HEADER, Codec, frame
 from lockstep.protocol.work import Exited, Fork, Forked, Loaded, Raised
 from lockstep.release import release
-from lockstep.worker import execute, orphans, prints, threads
+from lockstep.worker import canonical, execute, orphans, prints, threads
 from lockstep.worker.handover import Handover
 from lockstep.worker.worker import Worker
 
@@ -98,6 +98,7 @@ def _load(folder: Path) -> Program:
         program.warm_up()
     symbols.table = sealing.table_of(program, folder.resolve())
     stored.file = bundle.entry_of(folder)
+    canonical.bundle_folder = str(folder.resolve())
     return program
 
 

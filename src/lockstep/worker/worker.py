@@ -14,9 +14,8 @@ from lockstep.model import context
 from lockstep.model.program import Program
 from lockstep.protocol import work
 from lockstep.protocol.graph import Side
-from lockstep.worker import execute, prints, threads
+from lockstep.worker import canonical, execute, prints, threads
 from lockstep.worker.agent_link import Line
-from lockstep.worker.encoding import sets_in_order
 from lockstep.worker.handover import Handover
 from lockstep.worker.values import Heap
 
@@ -106,7 +105,7 @@ class Worker(context.Context):
         seat = WorkerHandle(request.seat)
         if request.is_quiet:
             self._runner.has_varied = False
-            with prints.muted(), sets_in_order(request.sorts_sets):
+            with prints.muted(), canonical.outputs(request.is_canonical):
                 reply = self._reply_to(request, seat)
             reply.varies = self._runner.has_varied
             return reply

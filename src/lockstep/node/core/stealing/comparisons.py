@@ -15,7 +15,7 @@ from msgspec import structs
 from lockstep.node.core.scheduling.costs import LENGTHY_S, SHIP_BYTE_S
 from lockstep.node.core.scheduling.partition_graph import Part
 from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, StolenTask
-from lockstep.node.core.stealing.digests import digest_of, may_hold_set
+from lockstep.node.core.stealing.digests import digest_of, may_hold_objects
 from lockstep.node.core.stealing.reruns import Reruns
 from lockstep.node.core.stealing.sampling import Sample, Sampling
 from lockstep.protocol.control import Disagreement
@@ -49,7 +49,7 @@ class _Trial:
     agreed_before: dict[str, int] = field(default_factory=dict)
     asked: dict[str, int] = field(default_factory=dict)
     votes: int = 0
-    may_hold_set: bool = False
+    may_hold_objects: bool = False
     varies: bool = False  # By its program's word.
     due: float = 0.0
 
@@ -185,7 +185,7 @@ class Comparisons:
         about = (task, name, call, sample, cost_s, {task.step: self._hold(side, task.step)})
         spares = peers[first:] + peers[:first] + self._reruns.third_machine()
         trial = self._trials[side, name] = _Trial(*about, spares, own)
-        trial.may_hold_set = may_hold_set(reply.outputs)
+        trial.may_hold_objects = may_hold_objects(reply.outputs)
         sample.cost_s += cost_s * (task.step != START)  # No later sample has those tasks.
         if start:
             self._adopt(self._head_starts.pop((side, name)), trial)
@@ -242,8 +242,8 @@ class Comparisons:
         lacking = (2 if len(tally) < 2 else 3 if seems_random else _PANEL) - len(trial.digests)
         if trial.varies:
             self._give_up(trial)
-        elif len(tally) > 1 and trial.may_hold_set and not trial.call.sorts_sets:
-            trial.call = structs.replace(trial.call, sorts_sets=True)
+        elif len(tally) > 1 and trial.may_hold_objects and not trial.call.is_canonical:
+            trial.call = structs.replace(trial.call, is_canonical=True)
             nodes, trial.digests = [*trial.digests], {}
             self._ask(trial, nodes)
         elif lacking > 0 and trial.spares:
@@ -252,7 +252,7 @@ class Comparisons:
         elif len(tally) == 1 and trial.before and tally.keys().isdisjoint(trial.before.values()):
             self._give_up(trial)  # All have changed their minds.
         elif len(tally) < 2:
-            if len(trial.digests) > 1 and not (trial.votes or trial.call.sorts_sets):
+            if len(trial.digests) > 1 and not (trial.votes or trial.call.is_canonical):
                 self._sampling.agreed(trial.task.lane.side, trial.name, trial.sample)
             else:
                 trial.sample.is_whole = False
