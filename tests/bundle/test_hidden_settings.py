@@ -8,7 +8,8 @@ import pytest
 from tests.bundle.test_same_program_everywhere import on_a_node, python
 
 OTHER = """
-import ctypes, itertools, os, base
+import ctypes, itertools, os, base, numpy
+masses = numpy.ones(3)
 table, _held, _in_c, ids = {"inner": {"x": 1}}, [1], ctypes.c_int(1), itertools.count()
 LIGHT = 3
 def echo(x): _held[0] = x; return x
@@ -188,7 +189,7 @@ def test_so_does_a_variable_of_the_environment_that_a_library_may_read(study):
     ("top", "said"),
     [
         ("other.echo(len(sys.argv))", "reads the command line"),
-        ("other.echo(int(open('data').read()))", "No such file.*The nodes import the script"),
+        ("other.echo(int(open('data').read()))", "looks for data.*input_file"),
         (
             "other.echo(2); os.system('sed -i s/echo.2./echo\\\\(3\\\\)/ study.py')",
             "has changed since",
@@ -199,6 +200,55 @@ def test_a_top_that_would_run_otherwise_on_a_node_is_refused(study, tmp_path, to
     (tmp_path / "data").write_text("2")
     with refused(said):
         study(f"{top}\n{GUARD}unzip(pack(build()))", "study.py", "--hot")
+
+
+@SOURCES
+@pytest.mark.parametrize(
+    "top",
+    [
+        "import configparser; (c := configparser.ConfigParser()).read('s.ini'); x = len(c); del c",
+        "x = 1 + os.path.exists('s.ini')",
+        "import glob; x = 1 + len(glob.glob('*.ini'))",
+        "import pathlib; x = 1 + len([*pathlib.Path().rglob('s.ini')][:1])",
+    ],
+)
+def test_a_file_that_an_import_may_do_without_must_travel(study, tmp_path, source, top):
+    (tmp_path / "s.ini").write_text("[section]")
+    script = f"{top}\nother.echo(x)\n{GUARD}unzip(pack({source}))"
+    with refused("looks for s.ini.*input_file"):
+        study(script)
+    (tmp_path / "study.py").write_text(f"{HEAD}lockstep.input_file('s.ini')\n{script}")
+    python(tmp_path, "study.py")
+    assert [*(tmp_path / "node").rglob("s.ini")]
+
+
+@SOURCES
+def test_so_must_one_that_a_library_itself_looks_for(study, tmp_path, source):
+    library = tmp_path / "site-packages/other.py"
+    library.write_text(f"{OTHER}\necho(1 + os.path.exists('otherrc'))")
+    (tmp_path / "otherrc").touch()
+    with refused("looks for otherrc"):
+        study(f"unzip(pack({source}))")
+
+
+@pytest.mark.parametrize(
+    ("top", "main"),
+    [
+        ("engine = other.engine", "engine.scale(2); engine = None"),
+        ("light = other.masses[:1]", "light[0] = 2"),
+        ("", "vars()['other'].echo(2)"),
+    ],
+    ids=["rebound", "view", "vars"],
+)
+def test_a_library_is_followed_through_other_names(study, top, main):
+    with refused("The nodes do not run this"):
+        study(f"{top}\n{GUARD}{main}; unzip(pack(build()))")
+
+
+@pytest.mark.xfail(strict=True, reason="what a script's values held earlier is not known")
+def test_so_is_a_function_that_a_list_has_held(study):
+    with refused("The nodes do not run this"):
+        study(f"jobs = [lambda: other.echo(2)]\n{GUARD}jobs.pop()(); unzip(pack(build()))")
 
 
 def test_a_version_follows_the_top_and_not_the_librarys_state_or_the_main_part(study, tmp_path):
@@ -227,6 +277,7 @@ for cell in open("study.py").read().split("#%%"):
     ("cell", "history", "said"),
     [
         ("import model", "history", ""),
+        ("del __spec__", "history", ""),  # As `%reset` does.
         (HEAD.replace("state()", "state() + 0"), "history", ""),
         ("get_ipython().run_line_magic('time', '1 + 1')", "history", ""),
         ("other.echo(2)", "history", "cell 2, line 2"),
@@ -239,7 +290,7 @@ def test_a_notebooks_cells_count_as_a_script_does(study, cell, history, said):
     if not said:
         assert study(cells, "-c", NOTEBOOK, history) == 1
         return
-    with refused(f"{said}.*into a factory"):
+    with refused(f"{said}.*into a factory.*restart Python"):
         study(cells, "-c", NOTEBOOK, history)
 
 

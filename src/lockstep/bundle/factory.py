@@ -21,6 +21,7 @@ from lockstep.bundle import (
     bundle,
     command_line,
     hidden_settings,
+    left_behind,
     library_settings,
     loading,
     numerical_settings,
@@ -135,12 +136,13 @@ class Factory:
         """Refuses a setting that the caller has made outside the factory, where it is lost."""
         sys.path[:], entry, state = self._search, self._entry, self._state
         undrawn = fingerprint(np.random.get_state())
-        call = loading.unpickled(
-            entry.content,
-            entry.library_settings,
-            entry.first_imports,
-            functools.cache(self._shares),
-        )
+        with left_behind.noting_searches() as sought:
+            call = loading.unpickled(
+                entry.content,
+                entry.library_settings,
+                entry.first_imports,
+                functools.cache(self._shares),
+            )
         loading.origin.fixed -= self._may_change  # The pickle names each input without its options.
         entry.digest, entry.placeless_digest = sending.digests(
             call, loading.origin.inputs, entry.content
@@ -170,6 +172,10 @@ class Factory:
             reloading.watchers.remove(note)
         if lost := state.lost(program, fresh, Reach(call, state).digests):
             raise ProgramError(f"{lost} {_ADVICE}")
+        if entry.first_imports:  # The nodes may see a file that has an absolute name.
+            relative = [each for each in sought if not each.startswith("/")]
+            sent = *loading.origin.inputs.values(), *entry.imports.files.values()
+            left_behind.refuse(relative, sent)
         used = {*sys.modules, *entry.imports.installed}
         for name in used.intersection(library_settings.silent_if_lost(self._settings)):
             if all(

@@ -18,6 +18,8 @@ from pathlib import Path
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 
+import numpy as np
+
 from lockstep.bundle.fingerprint import closure_of
 from lockstep.bundle.imports import with_inner
 from lockstep.bundle.libraries import PLAIN, home_of, library_of
@@ -30,6 +32,7 @@ Position = tuple[int, int]
 
 EVERY = "*"  # In place of a library, for code that can reach any.
 _ANYTHING = {"exec", "eval", "globals", "__import__"}
+_OWN_VARIABLES = {"vars", "locals"}  # Outside a function, these are `globals`.
 _ANY_MODULE = {"import_module", "exec_module", "run_path", "run_module", "modules"}
 _HANDED = Program, Gang, Task
 _CALLS = ("CALL", "CALL_KW", "CALL_FUNCTION_EX")
@@ -137,6 +140,8 @@ class Footprint:
                 imported = imported if _stores(steps[at + 1]) else defined
             elif made:
                 defined = [*with_inner(made)][1:] if _is_class(made) else [made]
+            elif name in ("LOAD_GLOBAL", "LOAD_NAME") and _is_alias(steps, at):
+                defined = self._named(code, space, steps, at)
             elif _stores(step):
                 self._bound[_variable(space, step, _names(step)[0])] += defined
                 defined = []
@@ -162,7 +167,8 @@ class Footprint:
                 return []  # It is pure, so to try it out sets nothing.
             if step.argval == "get_ipython":
                 return [*self._of_magic(code, space)]
-            if step.argval in _ANYTHING and not values:
+            is_bare = step.argval in _OWN_VARIABLES and not _has_arguments(steps, at)
+            if (step.argval in _ANYTHING or (is_bare and _is_class(code))) and not values:
                 return [_Anything]
         elif "FAST" in step.opname and step.argval in (*code.co_cellvars, *code.co_freevars):
             return []  # It only goes into a closure.
@@ -250,6 +256,8 @@ class Footprint:
             return [*value.__bases__, *vars(value).values()] if is_own else []
         if kind in _HANDED:
             return [*vars(value).values()]
+        if issubclass(kind, np.ndarray):  # It may be a view of a library's table.
+            return [kind, value.base, *gc.get_referents(value)]
         if top == "numba":  # Its compiler leads to all that is imported.
             return [getattr(value, "__wrapped__", None)]
         return [] if top == "lockstep" or kind is FrameType else [kind, *gc.get_referents(value)]
@@ -281,6 +289,15 @@ def _variable(space: Space, step: dis.Instruction, name: str) -> object:
 
 def _stores(step: dis.Instruction) -> bool:
     return step.opname.startswith(("STORE_NAME", "STORE_GLOBAL", "STORE_FAST", "STORE_DEREF"))
+
+
+def _is_alias(steps: list[dis.Instruction], at: int) -> bool:
+    """Whether the variable that is loaded there, or an attribute of it, only gets a second name."""
+    return _stores(next(each for each in steps[at + 1 :] if each.opname != "LOAD_ATTR"))
+
+
+def _has_arguments(steps: list[dis.Instruction], at: int) -> bool:
+    return "CALL" not in next(each for each in steps[at + 1 :] if each.opname != "PUSH_NULL").opname
 
 
 def _is_class(code: CodeType) -> bool:

@@ -93,7 +93,8 @@ class _Review:
         else:
             self._add_called_by_others(unrun, frames)
         self._add_others(unrun, warmed_up.values(), "another program's warm_up")
-        self._refuse(unrun, f"Move that {_ELSEWHERE}")
+        is_session = "_ih" in self._main or hasattr(sys, "ps1")  # It cannot take back what has run.
+        self._refuse(unrun, f"Move that {_ELSEWHERE}" + ", and restart Python" * is_session)
         self._repeat(unrun)
         return self._needs
 

@@ -131,7 +131,7 @@ def script_name() -> str:
     """The name by which the script can be imported, or nothing."""
     script = sys.modules["__main__"]
     path = Path(getattr(script, "__file__", ""))
-    name = script.__spec__.name if script.__spec__ else path.stem
+    name = spec.name if (spec := vars(script).get("__spec__")) else path.stem  # `%reset` drops it.
     is_found = name not in ("", *SCRIPT) and path.resolve() in map(Path.resolve, _places(name))
     return name if is_found and Imports().is_own(path) else ""
 

@@ -25,6 +25,7 @@ from lockstep.bundle import (
     bundle,
     command_line,
     hidden_settings,
+    left_behind,
     library_settings,
     loading,
     sending,
@@ -79,7 +80,7 @@ def pack(program: Program, output: IO[bytes]) -> None:
         entry.library_settings = settings
         contents = _contents(program, entry, sender, inputs | sender.mentioned)
         problem, read = "", variables.if_named(variables.of_script())
-        if state.modules or sender.copied or state.of_libraries:
+        if state.modules or sender.copied or state.of_libraries or needs.imports:
             has_options = len(sys.argv) > 1 and not {*needs.imports}.isdisjoint(state.modules)
             problem, read = _try(contents, state, has_options)
         if not problem:
@@ -158,9 +159,10 @@ def _try(contents: bundle.Contents, state: State, has_options: bool) -> tuple[st
             is_input = os.path.realpath(path) in state.inputs
             (os.symlink if is_input else shutil.copyfile)(path, folder / name)
         search = [os.path.join(Path.cwd(), each) for each in sys.path]  # noqa: PTH118
-        given = pickle.dumps(
-            [state, has_options, variables.of_script(), Path.cwd(), answer := folder / "answer"]
-        )
+        homes = {(folder / name).parent: path.parent for name, path in contents.files.items()}
+        homes[(folder / manifest.entry).parent] = Path.cwd()
+        answer = folder / "answer"
+        given = pickle.dumps([state, has_options, variables.of_script(), homes, answer])
         child = subprocess.run(
             [sys.executable, *["-O"] * sys.flags.optimize, "-B", "-P", "-c", _CHILD],
             input=pickle.dumps([search, given]),
@@ -170,23 +172,28 @@ def _try(contents: bundle.Contents, state: State, has_options: bool) -> tuple[st
             check=False,
         )
         said = child.stderr.decode(errors="replace")[-2000:]
-        ended: Any = f"loading the program ended a fresh process:\n{said}", {}
-        problem, read = pickle.loads(answer.read_bytes()) if answer.exists() else ended
+        ended: Any = f"loading the program ended a fresh process:\n{said}", {}, ()
+        problem, read, sought = pickle.loads(answer.read_bytes()) if answer.exists() else ended
+        if manifest.imports:
+            left_behind.refuse(sought, contents.files.values())
         return problem, read
 
 
-def _child(state: State, has_options: bool, assigned: set[str], home: Path, answer: Path) -> None:
-    variables.of_submitter = assigned
+def _child(
+    state: State, has_options: bool, assigned: set[str], homes: dict[Path, Path], answer: Path
+) -> None:
+    variables.of_submitter, home = assigned, homes[Path.cwd()]
     if landlock.is_available():  # An import must not write the user's files a second time.
         landlock.confine_writes(answer.parent, "/dev", "/proc")
     try:
         noting = variables.noting_reads(str(Path.cwd()), str(home))
         options = command_line.refusing_reads("an import") if has_options else nullcontext()
-        with bundle.users_errors(), noting as read, options:
+        searches = left_behind.noting_searches()
+        with bundle.users_errors(), noting as read, searches as sought, options:
             program = bundle.load(answer.parent)
             with loading.in_progress():
                 state.import_reached()
         problem = state.lost(program, Reach(program, state).digests)
     except LockstepError as error:
         problem = str(error)
-    answer.write_bytes(pickle.dumps((problem, read)))
+    answer.write_bytes(pickle.dumps((problem, read, left_behind.at_home(sought, homes))))
