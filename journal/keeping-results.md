@@ -49,3 +49,16 @@ A power cut can leave a result without the carried state after it, and no witnes
 - It forgot the saved steps after those results, which were then simulated again.
 
 We had guessed that a node could fetch the last result like a reader. But the source may not have the record that publishes it yet, and then gave only the carried state. Nodes now get any result that they name.
+
+## Cost
+
+Where the keepers hold partition 0, a step sends and writes what it did before. Otherwise a result has up to four copies, which are written at the same time, until it is on its homes.
+
+| Median latency of a result | 0.9.1 | Now |
+|---|---|---|
+| Simulated, the keepers hold partition 0 | 108 ms | 108 ms |
+| Simulated, four copies | 109 ms | 103 ms |
+| Four nodes on four CPUs, four copies of 2.3 MB | 94, 87 and 106 ms | 103, 96 and 85 ms |
+| The same with 100 bytes | 58, 89 and 322 ms | 87, 216 and 353 ms |
+
+The real runs alternated, and count from the analysis task's end to the reader. The nodes shared one disk, on a machine with a load of about 70 that rose during the last row. That row's three pairs are all slower now, but its noise is larger than the difference, so it needs repeating on a quiet machine.
