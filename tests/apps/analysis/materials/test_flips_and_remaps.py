@@ -168,6 +168,18 @@ def test_image_flags_that_are_reset_are_no_slip(reset, tmp_path):
         assert "were reset" in reason(of_dump(tmp_path)[-1], "strain")
 
 
+@pytest.mark.parametrize(
+    "reset", ["set group all image 0 0 0", "set atom 1 z .2", "set group upper image 1 -2 0"]
+)
+def test_slip_before_and_after_a_reset_of_the_flags_still_counts(reset, tmp_path):
+    def strains(line):
+        slip = "displace_atoms upper move 3.1 0 0; run 10"
+        script = f"{solid()}; run 10; {slip}; {line}; run 10; {slip}; {line}; run 10"
+        return numbers(of_script(tmp_path, script))[:, 0]
+
+    assert strains(reset) == pytest.approx(strains("run 0"), rel=0.01, abs=0.01)
+
+
 REBOXINGS = [
     "change_box all x scale 1.01 remap z delta 0 3",
     "group none empty; change_box none z delta 0 3 remap",
@@ -276,3 +288,31 @@ def test_a_slab_that_springs_back_has_its_strain_and_no_phantom_vacancies(tmp_pa
     for last in results[-1], of_dump(tmp_path)[-1]:
         assert last["mean_shear_strain"] == pytest.approx(0, abs=1e-9)
         assert reason(last, "vacancies")
+
+
+def test_a_long_box_that_flows_as_it_stretches_is_not_taken_to_have_a_gap(tmp_path):
+    flow = "change_box all x scale 1.002 remap; displace_atoms all random 1 0 0 {}; run 10"
+    flows = "; ".join(map(flow.format, range(1, 21)))
+    script = f"{solid('100 2 2', 'block')}; {dumped('xu yu zu')}; run 10; {flows}"
+    results = of_script(tmp_path, script)
+    assert numbers(results) == by_ovito(tmp_path)
+    assert numbers(of_dump(tmp_path)) == pytest.approx(numbers(results))
+
+
+@pytest.mark.parametrize("drift", [0, 7.3])
+def test_a_narrow_gap_amid_a_long_box_gives_no_phantom_vacancies(drift, tmp_path):
+    apart = (
+        f"variable x atom (x>40.8)*lx/51-x/51+{drift}; displace_atoms all move v_x 0 0 units box"
+    )
+    script = f"{solid('100 2 2', 'block')}; run 10; change_box all x scale 1.02 remap; {apart}"
+    assert reason(of_script(tmp_path, f"{script}; run 10")[-1], "vacancies")
+
+
+@pytest.mark.parametrize("stretch", [0.01, 1])
+def test_slip_on_the_face_of_a_box_that_stretches_with_its_atoms_has_its_strain(stretch, tmp_path):
+    flow = f"variable x atom x/lx*{stretch}*10; velocity all set v_x 0 0 units box"
+    shear = f"fix 1 all nve; fix 2 all deform 1 xy delta 2.2 x delta 0 {stretch} remap v units box"
+    results = of_script(tmp_path, f"{solid()}; {flow}; {shear}; {dumped('xu yu zu')}; run 20")
+    expected = by_ovito(tmp_path).expected[:, 0]
+    assert numbers(results)[:, 0] == pytest.approx(expected)
+    assert numbers(of_dump(tmp_path))[:, 0] == pytest.approx(expected)

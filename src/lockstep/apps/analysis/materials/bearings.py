@@ -36,6 +36,8 @@ class Bearing(NamedTuple):
     """Why that cannot be measured."""
     gaps: tuple[float, ...] = (0, 0, 0)
     """Along each axis, by how much the box has grown or shrunk without the atoms."""
+    reimagings: int | None = None
+    """Of the `History`, if the atoms have image flags."""
 
 
 class Given(NamedTuple):
@@ -74,17 +76,18 @@ def take_bearing(
     if isinstance(flips, str):
         return Bearing(now, has_images, tolerance, flips, flips), latest, flips
 
-    bearing = Bearing(box := flipped(now, flips), has_images, tolerance)
+    reimagings = history.reimagings if history and given.has_images else None
+    bearing = Bearing(box := flipped(now, flips), has_images, tolerance, reimagings=reimagings)
     moves = Moves.between(then, periodic, seen[::2], has_images)
     is_loose = bool(history and was and history.loose_changes != was.loose_changes)
     is_remapped = bool(history and was and not is_loose)
     # Even atoms that were taken along spring back, where there is vacuum beside them.
-    are_left = moves.are_left_behind(box, tolerance, by_tilts=not is_remapped)
+    are_left, is_parted = moves.are_left_behind(box, tolerance, by_tilts=not is_remapped)
     has_gap = moves.keep_their_width(box, tolerance)
     if (are_left | has_gap).any() or (is_loose and moves.are_astray(box, tolerance).any()):
         bearing = bearing._replace(no_vacancies=LEFT)
     if not is_remapped:
-        are_left |= has_gap & is_loose  # In a dump that may be a crack, whose strain is true.
-        gaps = np.abs(np.subtract(box.lengths, then.lengths)) * are_left
+        is_parted |= has_gap & is_loose  # In a dump that may be a crack, whose strain is true.
+        gaps = np.abs(np.subtract(box.lengths, then.lengths)) * is_parted
         bearing = bearing._replace(gaps=tuple(gaps.tolist()))
     return bearing, np.array(box, float), flips

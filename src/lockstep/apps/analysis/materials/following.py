@@ -1,10 +1,11 @@
 """Finds how far each atom of the reference has moved, beyond where the box has carried it.
 
-That is the same for all its periodic images, so neighbours may slide any distance apart. Without
-image flags, an atom is followed from step to step, and is lost once a move is too long to be sure.
+That is the same for all its periodic images, so neighbours may slide any distance apart. Through
+a step that lacks image flags or resets them, an atom takes the shortest way, and is lost if that is
+too long to be sure.
 """
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -34,7 +35,7 @@ def declare(
     atoms: list[Any],
     bearing: Any,
 ) -> tuple[dict[str, Any], Any]:
-    """The arrays, and the moves to carry. `then` has the positions, present ids, box and moves.
+    """The arrays, and the `Trail` to carry. `then` has the positions, present ids, box and trail.
 
     An atom's present position meets the request for it at a partition that its id names.
     """
@@ -65,16 +66,26 @@ def answer_with_positions(offers: list[Parcel], requests: list[Parcel]) -> Parce
     return Parcel(asked["asker"][here], routing.take(offered, there))
 
 
+class Trail(NamedTuple):
+    """What the next step needs to follow the atoms on."""
+
+    moves: Array
+    laps: Array | None = None
+    """The edges by which each atom's image flags mislead, if any do."""
+    reimagings: int | None = None
+    """While an engine's count stays at this, so do the `laps`."""
+
+
 @lockstep.task(outputs=3)
 def find_moves(
     positions: Array,
     ids: Array,
     box: Array,
-    before: Array | None,
+    before: Trail | None,
     answers: list[Parcel],
     bearing: Bearing,
     system: System,
-) -> tuple[Array, Array, Array | None]:
+) -> tuple[Array, Array, Trail | None]:
     """The `HOME` and `MOVE` of each atom, and what the next step needs as `before`."""
     if bearing.no_strain:
         return np.full(len(ids), -1, np.int32), np.zeros((len(ids), 3)), None
@@ -84,18 +95,22 @@ def find_moves(
     homes[rows] = present[SENDER][there]
     carried = prism_in(box).carry(positions.take(rows, axis=0), now, periodic)
     found = present[POSITIONS].take(there, axis=0) - carried
-    moves = np.zeros((len(ids), 3)) if before is None else before.astype(float)
-    if bearing.has_images and system.history:
-        moves[rows] = found
-        return homes, moves, None
-
-    latest = now.shortest(found - moves[rows], periodic)
-    laps = np.rint(now.shares(found - moves[rows] - latest + now.origin)) * periodic
-    if bearing.has_images:  # Flags that were reset say that an atom has gone once round, exactly.
-        is_lost = laps.any(axis=1) & (np.abs(latest) < bearing.tolerance).all(axis=1)
-    else:
-        is_lost = (np.abs(latest) * periodic > _SURE * np.array(now.lengths)).any(axis=1)
-        found -= now.shifts(laps)
-    found[is_lost | np.isnan(moves[rows, 0])] = np.nan
+    told = bearing.reimagings
+    if before is None:
+        before = Trail(np.zeros((len(ids), 3)), None, told if bearing.has_images else None)
+    moves, laps = before.moves.astype(float), before.laps
+    is_lost = np.isnan(moves[rows, 0])
+    if told is None or told != before.reimagings:
+        latest = now.shortest(found - moves[rows], periodic)
+        rounds = np.rint(now.shares(found - moves[rows] - latest + now.origin)) * periodic
+        if bearing.has_images:  # Flags that were reset say that an atom has gone round, exactly.
+            is_lost |= rounds.any(axis=1) & (np.abs(latest) < bearing.tolerance).all(axis=1)
+        else:
+            is_lost |= (np.abs(latest) * periodic > _SURE * np.array(now.lengths)).any(axis=1)
+            laps = np.zeros((len(ids), 3), np.int32)
+            laps[rows[~is_lost]] = rounds[~is_lost]
+    if laps is not None:
+        found -= now.shifts(laps[rows])
+    found[is_lost] = np.nan
     moves[rows] = found
-    return homes, moves, moves.astype(np.float32)
+    return homes, moves, Trail(moves.astype(np.float32), None if told is None else laps, told)

@@ -19,6 +19,8 @@ Table = tuple[Array, Array]
 _COUNT, _COUNT_MIN = 512, 16  # Fewer could agree by chance.
 _SCATTER = np.uint64(0x9E3779B97F4A7C15)  # Spreads consecutive ids evenly.
 _BULK = 0.9  # The share of the atoms that counts as all. A cut may throw a layer across the box.
+_WIDTH_NOISE = 1.2  # Over the root of their number: four standard deviations of a `_width`.
+_RIGID = 0.25  # Of `Moves._rigidity`. 512 atoms that mix have about 0.04.
 
 _FLIPS_AT = 0.6  # Of a side. `fix deform` flips a tilt at 0.5, and the barostats here.
 _SMALL = 0.25  # Of a side. Any other reading of such a change of a tilt is three times as large.
@@ -72,43 +74,56 @@ class Moves(NamedTuple):
         has_moved = np.abs(carried - self._inside).max(axis=0, initial=0) > tolerance
         return np.asarray(has_moved & (self._size(self._from(carried, box)) > tolerance))
 
-    def are_left_behind(self, box: Prism, tolerance: float, by_tilts: bool) -> Array:
-        """For each axis: whether they are astray because they missed some of the box's change.
+    def are_left_behind(self, box: Prism, tolerance: float, by_tilts: bool) -> tuple[Array, Array]:
+        """For each axis: whether they are astray because they missed some of the box's change,
+        and whether that includes a change of the side's own length, which opens or closes a gap.
 
         Their moves are fitted by a share of each part of that change: the shift of the centre, and
         the change of each edge. Slip and cracks within the box cannot be fitted so.
         """
         is_astray = self.are_astray(box, tolerance)
+        has_gap = np.zeros(3, bool)
         if not is_astray.any():
-            return is_astray
+            return is_astray, has_gap
         changes = (box.vectors - self.box.vectors) * np.array(self.periodic)[:, None]
         places = self.box.shares(self._inside) - 0.5
         carried = self._carried(box)
         astray, moved = self._from(carried, box), self._from(self._inside, box)
-        for axis in np.flatnonzero(is_astray):
+        for axis in np.flatnonzero(is_astray).tolist():
             parts = places * changes[:, axis]
             shift = (carried - self._inside)[:, axis] - parts.sum(axis=1)
             free = [edge for edge in range(3) if by_tilts or edge == axis]
             missed = moved[:, axis] - np.delete(parts, free, axis=1).sum(axis=1)
-            rest = _unexplained(missed, np.column_stack([parts[:, free], shift]))
+            shares, rest = _fit(missed, np.column_stack([parts[:, free], shift]))
             is_astray[axis] = 2 * self._size(rest) < self._size(astray[:, axis])
-        return is_astray
+            has_gap[axis] = abs(changes[axis, axis]) * (1 - shares[free.index(axis)]) > tolerance
+        return is_astray, has_gap & is_astray
 
     def keep_their_width(self, box: Prism, tolerance: float) -> Array:
         """For each axis: whether they are astray, and span what they did before the box changed.
 
-        So there is a gap, wherever in the box it lies.
+        So there is a gap, wherever in the box it lies. Atoms that mix change the sample's span by
+        chance, so a narrow gap counts only if those on each side of it have moved as one.
         """
         is_astray = self.are_astray(box, tolerance)
-        for axis in np.flatnonzero(is_astray):
+        for axis in np.flatnonzero(is_astray).tolist():
             old, new = self.box.lengths[axis], box.lengths[axis]
             was, now = (
                 _width(b.shares(e)[:, axis]) for b, e in ((self.box, self.was), (box, self.now))
             )
             stretch = abs(was * (new - old))
             is_kept = 3 * abs(now * new - was * old) < stretch
-            is_astray[axis] = self.periodic[axis] and stretch > tolerance and is_kept
+            is_wide = abs(now - was) > _WIDTH_NOISE / np.sqrt(len(self.was))
+            is_gap = self.periodic[axis] and stretch > tolerance and is_kept
+            is_astray[axis] = is_gap and (is_wide or self._rigidity(box, axis) > _RIGID)
         return is_astray
+
+    def _rigidity(self, box: Prism, axis: int) -> float:
+        """1 if their moves differ only by the side's whole change, and near 0 if they share it."""
+        change = box.lengths[axis] - self.box.lengths[axis]
+        astray = self._from(self._carried(box), box)[:, axis]
+        turns = astray / change + self.box.shares(self._inside)[:, axis]
+        return float(np.abs(np.exp(2j * np.pi * turns).mean()))
 
     @property
     def _inside(self) -> Array:
@@ -132,13 +147,14 @@ def _width(shares: Array) -> float:
     return float((ends - shares).min())
 
 
-def _unexplained(values: Array, parts: Array) -> Array:
-    """What is left by the best sum of a share of each column, which heeds only the bulk."""
+def _fit(values: Array, parts: Array) -> tuple[Array, Array]:
+    """The share of each column in the best sum, which heeds only the bulk, and what that leaves."""
     rest = values - np.median(values)
     for _ in range(3):
         rows = np.abs(rest) <= np.quantile(np.abs(rest), _BULK)
-        rest = values - parts @ np.linalg.lstsq(parts[rows], values[rows])[0].clip(0, 1)
-    return np.asarray(rest)
+        shares = np.linalg.lstsq(parts[rows], values[rows])[0].clip(0, 1)
+        rest = values - parts @ shares
+    return shares, np.asarray(rest)
 
 
 def unflipping(now: Prism, so_far: Flips, moves: Moves) -> Flips | None:
