@@ -6,6 +6,7 @@ from pathlib import Path
 
 import psutil
 
+from lockstep.linux.syscalls import children_of
 from tests.waiting import eventually
 
 
@@ -45,10 +46,18 @@ def kill(processes):
     _await_states(stopped, "ZX")
 
 
+def family(process):
+    """It and its descendants."""
+    return [process, *(each for child in _children(process) for each in family(child))]
+
+
 def _children(process):
-    with contextlib.suppress(psutil.NoSuchProcess):
-        return process.children()
-    return []
+    """psutil would read every process of the machine, which takes seconds on a crowded one."""
+    found = []
+    for pid in children_of(process.pid) if process.is_running() else ():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            found.append(psutil.Process(pid))
+    return found
 
 
 def _await_states(processes, wanted):

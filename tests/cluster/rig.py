@@ -8,6 +8,7 @@ import subprocess
 import psutil
 
 from lockstep.cluster.supervisor import lockstep_command
+from tests.processes import family
 
 _reserved = contextlib.ExitStack()
 
@@ -58,7 +59,7 @@ def processes_in(folder):
     for process in psutil.process_iter(["cmdline"]):
         with contextlib.suppress(psutil.Error):
             if any(f"{folder}/" in word for word in process.info["cmdline"] or ()):
-                found |= {process, *process.children(recursive=True)}
+                found.update(family(process))
     return found
 
 

@@ -4,5 +4,6 @@ In reading order:
 
     Before the tests  compile_kernels
     Which runs when   durations, batches
-    Where each runs   places
+    Where each runs   scheduling
+    Failures          early_news
 """

@@ -11,6 +11,7 @@ import pytest
 
 from lockstep.node.cpus import usable_cpus
 from tests.harness import batches, durations
+from tests.harness.early_news import EarlyNews
 
 DISK_VARIABLE = "LOCKSTEP_TEST_DISK"
 """A folder on a disk. `.ci/run` names one when it has put TMPDIR in memory."""
@@ -35,6 +36,7 @@ def pytest_configure(config):
     config.option.loadscopereorder = False  # xdist would start the batch with most tests first.
     if not hasattr(config, "workerinput"):
         config.pluginmanager.register(durations.Stopwatch())
+        config.pluginmanager.register(EarlyNews(config))
 
 
 @pytest.hookimpl(wrapper=True)

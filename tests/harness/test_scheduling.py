@@ -58,12 +58,24 @@ def test_disk(tmp_path, pytestconfig): assert tmp_path.parent == pytestconfig.ro
 """
 
 
-def test_every_test_runs_and_the_longest_first(tmp_path, pytestconfig):
-    for name, text in {"conftest.py": _PLUGIN, "test_it.py": _SUITE, "pytest.ini": ""}.items():
-        (tmp_path / name).write_text(text)
-    more = {"PYTHONPATH": str(pytestconfig.rootpath), "LOCKSTEP_TEST_DISK": str(tmp_path)}
+def run_suite(folder, suite):
+    for name, text in {"conftest.py": _PLUGIN, "test_it.py": suite, "pytest.ini": ""}.items():
+        (folder / name).write_text(text)
+    more = {"PYTHONPATH": str(Path(__file__).parents[2]), "LOCKSTEP_TEST_DISK": str(folder)}
     command = [sys.executable, "-m", "pytest", "--numprocesses=1", "--dist=loadgroup"]
-    command += [f"--basetemp={tmp_path}/inner"]
-    subprocess.run(command, cwd=tmp_path, env=os.environ | more, check=True)
-    ran = [*json.loads(Path(tmp_path, "last.json").read_text())]
+    command += [f"--basetemp={folder}/inner"]
+    return subprocess.run(
+        command, cwd=folder, env=os.environ | more, capture_output=True, text=True
+    )
+
+
+def test_every_test_runs_and_the_longest_first(tmp_path):
+    assert (done := run_suite(tmp_path, _SUITE)).returncode == 0, done.stdout
+    ran = [*json.loads((tmp_path / "last.json").read_text())]
     assert (ran[0], len(ran)) == ("test_it.py::test_it[7]", 10)
+
+
+def test_a_failure_is_named_before_the_run_ends(tmp_path):
+    said = run_suite(tmp_path, "def test_it(): raise KeyError(5)").stdout
+    assert "test_it.py::test_it fails at " in said.partition("= FAILURES =")[0]
+    assert "test_it.py:1: KeyError: 5" in said.partition("= FAILURES =")[0]
