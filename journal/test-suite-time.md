@@ -44,3 +44,7 @@ Tests of faults, vaults and ledgers stay on the disk: in memory, a kill would ha
 - Loading cached kernels without Numba's registries saved 0.3 s of a script's 8, and nothing for `md`. A missing symbol would be a crash.
 - Debian's optimised Python imports 13% faster than the machine's, but it is 3.11.2, which lacks `tarfile`'s filters.
 - An old release's runs on a cluster already share one. Each run that `lockstep run` stopped has its own ledger, so sharing a cluster would test something else.
+
+## Still open
+
+The whole suite has not yet been timed on a quiet machine. The CPU times above suggest 15 to 20 minutes on 32 cores. What is left is mostly the imports of new processes, and the simulation, with some 4,500 CPU seconds.
