@@ -68,22 +68,28 @@ By the kernels' own counters on the 128, a machine sent 9 MB/s, its tunnel and n
 
 ## The main job on 32 cores
 
-These ran in turn on one otherwise idle machine, as 2 × 16 cores. Each figure is a run. The work of a step was 2.5 s and 1.7 s when calm, 2.5 s and 5 s in the scene, and 11 s and 1.4 s with drops.
+These ran in turn on one otherwise idle machine, as 2 × 16 cores, but for the run file's `static:10`, which ran later on another such machine. Each figure is a run. The work of a step was 2.5 s and 1.7 s when calm, 2.5 s and 5 s in the scene, and 11 s and 1.4 s with drops.
 
 | | Steps an hour | Useful | Start, s | Longest gap, s |
 |---|---|---|---|---|
 | The ideal peer | 352, and 284 while the host was busy | | | |
 | Run file, `auto` | 352, 344, and 320 while the host was busy | 0.83, 0.84, 0.83 | 6, and 23 with compiling | 16 to 17 |
 | `turns` | 366 | 0.80 | 6 | 15 |
-| `static:11`, 12, 13 | 283, 261, 211 | 0.67, 0.59, 0.48 | 6 to 7 | 21, 25, 31 |
+| `static:10`, 11, 12, 13 | 299, 283, 261, 211 | 0.72, 0.67, 0.59, 0.48 | 6 to 7 | 19, 21, 25, 31 |
 | Script, `auto` | 285, 284 | 0.64, 0.68 | 9 | 19 to 20 |
 | `turns` | 293 | 0.66 | 8 | 18 |
 | `static:10`, 11, 12 | 297, 282, 241 | 0.63, 0.60, 0.55 | 9 to 10 | 20, 21, 23 |
 
-- **`auto` gains nothing over `turns`**, and a script under `auto` nothing over a fixed split.
+- **`auto` gains nothing over `turns`**, and a script under `auto` nothing over a fixed split. The run file has 1.15 times the best split that ran. The costs predict that one, but `static:9` was not tried.
 - **Under `auto` a result is a whole step late.** The ranks take the cores back before the analysis's last tasks have run. With drops, a step was simulated after 13 s, its 1.4 s of analysis were done after 26 s.
 - "Useful" flatters `auto`. The same work took it a tenth more CPU time than it took `turns`. Judge by steps an hour.
 - The renderer expects its tasks to take 0.05 s, whatever the shadows' reach. They took up to 3 s here, and once 7 s.
+
+### The other benchmarks
+
+With their new lengths, the studies' steps took 3.6 to 7.1 s on 2 × 16 cores, in one run of three steps each. LJ had 3.4 s of work, but took 22 s while the host was busy. `frames` had 1.0 s of simulation and 1.9 s of analysis.
+Against the ideal peer, one run of the script `even` had 0.90, and one of `half-idle` 0.88. The latter's analysis has only 0.09 of the cores' time, so hiding all of it gives about 1.1.
+Tuned LAMMPS, the stranger and the other four scripts have not run on 32 cores at these lengths.
 
 ## Why a timestep is slower on more machines
 
@@ -91,7 +97,7 @@ These ran in turn on one otherwise idle machine, as 2 × 16 cores. Each figure i
 One machine cannot tell, since its nodes share a kernel and a processor.
 
 Each rank recorded its clocks at eight points of every round. The machines' clocks were aligned by their quickest messages. The *critical path* goes back from a step's end, always to the partner that sent last.
-`benchmarks/md/probe/` has the patch and its reader. These are milliseconds a timestep, over the last five of eight steps of 150 timesteps, in one run each of `benchmarks.md.machines snap`.
+At 5ba0d7c6, `benchmarks/md/probe/` has the patch and its reader. These are milliseconds a timestep, over the last five of eight steps of 150 timesteps, in one run each of `benchmarks.md.machines snap`.
 
 | | 2 × 7 | 8 × 7 | 32 × 7 |
 |---|---|---|---|
@@ -144,10 +150,10 @@ So `md`'s links are as fast as this network, whose least round trip of 2 ms misl
 
 ## Choosing the job
 
-| Tried | Why not |
+| Option | Why not |
 |---|---|
 | SNAP | Its cost is mostly for the atom. From a gas to a solid it rises only 2.3 times, in `md` and in LAMMPS. And `md` is 15 times as fast as a script, so the two forms could not share their physics. |
-| MEAM | Likewise, with 2.6 times in `md` |
+| MEAM | In `md` it rises only 2.6 times, and a script is several times slower. |
 | UF3, quenched in a fixed box | The vapour turns into a foam, which costs 2 to 3 times as much. Shrinking the box gives 5 times, at any size. |
 | A longer g(r) as the costly analysis | It rises with the density, and so together with the simulation. |
 | `fix balance ... weight time` | The script's digits then depend on the clock, and 0.9.1 failed it in a run's second step. It has `weight neigh`. |
