@@ -16,4 +16,5 @@
   That was 3 of 12 simulated heals in which two of three nodes were cut off and one restarted. Letting the owner count its running tasks, or those that it had begun, mostly moved the miss to the other node.
 - **Later, in part.** A healed node lost its only task to a second healed node. It now keeps it, while the second computes it too, and the two results are compared.
   Of 48 simulated heals of two nodes, 24 missed before and 14 do now. In those, the owner gave the task to one healed node and has nothing left for the other, or the analysis is left without one.
+  So a single passing phase proves little: a reviewer shifted one by 3 ms at a time, and it missed in 6 of 10 heals, against 9 of 10 before. The owner must also be able to share a task that it has shipped.
 - **Tests.** `test_a_restarted_node_is_compared_on_its_first_long_task_and_delays_no_result` and the next four in `tests/simulation/test_long_tasks_and_heals.py`. The last is expected to fail.

@@ -148,6 +148,11 @@ def test_also_if_only_one_task_of_the_step_is_left_to_compute():
         assert misses(healed(victims, phase_s, restarts=True)) == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one of them is left without a task")
+def test_also_if_neither_of_them_restarts():
+    assert [miss for phase_s in (0, 4, 5) for miss in misses(healed([1, 2], phase_s))] == []
+
+
 @pytest.mark.parametrize(("victim", "phase_s"), [(0, 0), (1, 2)])
 def test_a_healed_node_relieves_the_fullest_owner_if_no_other_will(victim, phase_s):
     assert misses(healed([victim], phase_s, nodes=4, costs_s=(14, 11), policy="static:1")) == []
