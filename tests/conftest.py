@@ -52,6 +52,12 @@ def _inline_in_this_process():
         yield
 
 
+@pytest.fixture
+def inline_in_a_child(monkeypatch):
+    """For a gang with MPI, which an earlier test of LAMMPS may have started in this process."""
+    monkeypatch.setattr(seeded, "is_needed", lambda: True)
+
+
 @pytest.fixture(scope="session")
 def etcd_program():
     try:

@@ -141,6 +141,7 @@ def test_mpi_that_starts_while_the_program_loads_is_refused(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("mpi", [MPICH, OPEN_MPI], ids=["MPICH", "Open MPI"])
+@pytest.mark.usefixtures("inline_in_a_child")
 def test_the_examples_in_c_and_mpi4py_agree_across_a_restart(cluster, tmp_path, mpi):
     if mpi is None:
         pytest.skip("LOCKSTEP_TEST_OPEN_MPI names no installation")

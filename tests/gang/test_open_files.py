@@ -217,6 +217,7 @@ def test_a_file_of_h5py_may_stay_open(cluster, tmp_path):
     assert first < second < third
 
 
+@pytest.mark.usefixtures("inline_in_a_child")
 def test_an_inline_rank_may_keep_a_file_of_mpi_open(tmp_path):
     pytest.importorskip("mpi4py")
     code = """
