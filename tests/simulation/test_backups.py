@@ -532,3 +532,14 @@ def test_a_result_of_which_only_a_silent_keeper_has_heard_is_not_replaced():
     story.run_until(lambda: story.record.published < seen)
     story.run_until(lambda: story.record.attempt > attempt, every_s=0.001)
     assert story.record.published >= seen or seen in story.record.pledged
+
+
+def test_a_node_brings_back_the_end_of_a_run_whose_last_steps_the_others_still_report():
+    story = Story(4, (0.05, 0.05), steps=9, deterministic=True).reach(6)
+    backup, (*deaf, informed) = dict(story.ledger.keys), story.hosts
+    for host in deaf:
+        story.begin(faults.cut_from_controllers, 1.5, host, "in")
+    story.run_until(lambda: informed.disk.records[RUN].phase is Phase.FINISHED, limit_s=1.4)
+    story.begin(faults.cut_from_controllers, 5, informed, "both")
+    restore(story, backup)
+    story.finish()

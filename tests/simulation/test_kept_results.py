@@ -5,9 +5,11 @@ import pytest
 from lockstep.protocol import client
 from lockstep.protocol.record import Kind, Phase
 from tests.simulation import faults
+from tests.simulation.disk import Disk
 from tests.simulation.ordering import call
 from tests.simulation.stories import RUN, Story
 from tests.simulation.test_backups import order, restore, status_of
+from tests.simulation.verdict import judge
 
 
 def with_keepers_apart(steps=30, costs_s=(0.1, 0.4)):
@@ -118,6 +120,48 @@ def test_so_it_does_if_both_keepers_are_off():
         story.begin(faults.lose_power, 30, story.host(name))
     restore(story, backup)
     finish_with(story, seen)
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_a_result_whose_snapshot_is_gone_shows_that_disks_were_put_back(is_emptied):
+    story = with_keepers_apart(costs_s=(0.1, 0.05))
+    owner, partner = story.holders()
+    images = {host: host.disk.image() for host in story.hosts}
+    informed, backup, seen = seen_from_one_keeper(story)
+    for host in (informed, owner, partner):
+        image = Disk() if is_emptied and host is owner else images[host]
+        story.begin(faults.old_disk, 1, host, image)
+    restore(story, backup)
+    story.run_until(lambda: story.audit.failures[RUN] or story.record.phase is Phase.FINISHED)
+    [failed] = story.audit.failures[RUN]
+    assert failed.published < len(seen) - 1 and "comes out differently" in failed.error
+    story.finish()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a put-back disk shows no loss")
+def test_the_run_stops_if_each_copy_of_such_a_result_was_emptied_or_put_back():
+    story = Story(4).reach(3)
+    images = {host: host.disk.image() for host in story.hosts}
+    informed, backup, _ = seen_from_one_keeper(story)
+    [other] = {*story.holders()} - {informed}
+    story.begin(faults.empty_disk, 1, informed)
+    story.begin(faults.old_disk, 1, other, images[other])
+    restore(story, backup)
+    assert not [each for each in judge(story) if "that the output lacks" in each]
+
+
+def test_a_new_leader_publishes_no_result_that_a_witness_lacks():
+    story = with_keepers_apart()
+    step, (owner, partner) = story.record.published + 1, story.holders()
+    lost = next(host for host in story.hosts if host.name not in story.record.archives)
+    story.begin(faults.kill_controllers, 1)
+    story.begin(faults.fill_disk, 8, partner, -1)
+    story.run_until(lambda: owner in hosts_with(story, step))
+    story.begin(faults.lose_power, 30, lost)
+    story.recover()
+    assert partner not in hosts_with(story, step)
+    assert story.record.published == step - 1
+    story.finish()
 
 
 def test_a_run_waits_if_only_a_silent_node_can_have_such_a_result():

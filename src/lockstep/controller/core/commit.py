@@ -125,11 +125,13 @@ class Steps:
         return as_asked(record, receipt), list(self.works.pop((Side.ANALYSIS, step)).values())
 
     def forget_through(self, record: RunRecord) -> None:
-        """Drops repeats that came in while their step was being committed."""
-        self.works.pop((Side.SIMULATION, record.saved), None)
-        self.works.pop((Side.ANALYSIS, record.published), None)
-        self._receipts.pop(record.published, None)
-        self.computed_at.pop(record.published, None)
+        """Drops late repeats, and the steps that a record from a node has leapt over."""
+        done = {Side.SIMULATION: record.saved, Side.ANALYSIS: record.published}
+        for key in [(side, step) for side, step in self.works if step <= done[side]]:
+            del self.works[key]
+        for by_step in (self._receipts, self.computed_at):
+            for step in [step for step in by_step if step <= record.published]:
+                del by_step[step]
 
     def validate(self, record: RunRecord) -> None:
         """Nothing is kept of a step that has been committed, so memory does not grow with a run."""

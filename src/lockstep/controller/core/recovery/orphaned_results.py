@@ -84,12 +84,18 @@ def maybe_seen(
 
 
 def _despite_disks(
-    record: RunRecord, held: Inventories, results: Iterable[Kept]
+    record: RunRecord, held: Inventories, results: tuple[Kept, ...]
 ) -> tuple[Kept, ...]:
     """Those that may have been seen, even if every disk that shows no sign of a loss is believed.
 
     A power cut leaves results without their carried state, and must not stop a random program.
+    It never leaves one without its snapshot. So that is a sign of a loss, and one that no operator
+    has accepted unless a holder was given up.
     """
+    pieces = (key for kept in results for key in _snapshot(record, held, kept))
+    gone = (key for key in pieces if key not in held.holding and not held.silent_holders(key))
+    if any(held.answers.keys() >= {*held.holders(key)} for key in gone):
+        return results
     if all(map(held.remembers, record.unheard.nodes or record.informed)):
         return ()
 
