@@ -75,7 +75,7 @@ def kill_first_job(site, monkeypatch, behind):
             eventually(lambda: len(batch.lines()) == 5 or process.poll() is not None, 240)
             [run] = connect(next(site.glob("my out.jobs/*/access.pem"))).runs()
             eventually(lambda: run.status().record.saved >= 7, 240)
-            assert run.status().record.archives == ("n3", "n4")
+            assert run.status().record.keepers == ("n3", "n4")
             live, disk = run.status().record.live, next(batch.data.glob("*/n5/node"))
             if "folder" in behind:
                 process.kill()
