@@ -6,6 +6,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 ## Clients and the output folder
 
 - [Fetching a run that has lost results](fetch-with-gaps.md)
+- [Telling `None` from NaN in results](none-and-nan.md)
 - [The client and its output folder](output-folder.md)
 - [What a resume may change, and results that are gone](resuming-and-gaps.md)
 - [Checkpoints that the vaults write](shared-checkpoints.md)
@@ -23,6 +24,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 
 - [Compiling in parallel](compiling-in-parallel.md)
 - [Gangs whose ranks follow the cores](elastic-gangs.md)
+- [What a rank may keep open at the end of a step](files-of-ranks.md)
 - [How a gang shares cores](gang-cores.md)
 - [Gangs beside sick nodes](gang-health.md)
 - [Links between ranks that outlast their connections](gang-links.md)
@@ -88,6 +90,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [What second copies cost](bulk-transfers.md)
 - [What a lost node costs](cheaper-recovery.md)
 - [What a drain waits for](draining.md)
+- [Results lie beside their snapshot](keeping-results.md)
 - [Where results and kept snapshots stay](lasting-copies.md)
 - [Links that outlive their connections](lasting-links.md)
 - [Links on the cores that are free](links-on-idle-cores.md)
@@ -141,6 +144,8 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [What we took from OCR-Vx, DLB and TINS](prior-art.md)
 - [The real vault in the simulation](simulated-vault.md)
 - [Testing the promises in a seeded simulation](simulation.md)
+- [Where the tests' time goes](test-suite-time.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## The ledger and users' orders
 
@@ -151,6 +156,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 
 ## The toolkit and the analysis
 
+- [Following the reference through flips, slip and changes of the box](following-the-reference.md)
 - [Surroundings for a researcher's own functions](md-surroundings.md)
 - [Measuring crystals, defects and surfaces](measuring-materials.md)
 - [Ray tracing across partitions](ray-tracing.md)

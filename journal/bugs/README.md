@@ -24,6 +24,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A copy of an output folder overwrote the original's frames](copied-folder-overwrites-linked-frames.md)
 - [Copies of a folder shared the nodes' data](copied-folder-shares-data.md)
 - [A copy of a sweep's member took the original's run](copied-member-took-the-originals-run.md)
+- [A Ctrl-C could crash a Python program](ctrl-c-crashed-a-python-program.md)
 - [Ctrl-C while the timeline was drawn gave a traceback](ctrl-c-in-the-timeline.md)
 - [Ctrl-C during the set-up left a process that never ended](ctrl-c-leaves-process.md)
 - [Ctrl-C during `resume RUN FILE` left a running run cancelled](ctrl-c-left-a-resumed-run-cancelled.md)
@@ -55,6 +56,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A gap withheld the last snapshot](gap-withholds-last-snapshot.md)
 - [An interrupted order could arrive after the next one](interrupted-order-could-arrive-late.md)
 - [A killed sweep went on with its old code](killed-sweep-ran-its-old-code.md)
+- [The last snapshot of a run on many nodes took thousands of connections](last-snapshot-took-thousands-of-connections.md)
 - [Members that were listed but had not begun ran another program](listed-members-ran-another-program.md)
 - [`logs`, `trace` and `costs` ignored a folder's access file](logs-ignore-the-folders-access-file.md)
 - [`logs` was empty for a local run](logs-of-local-run-are-empty.md)
@@ -91,6 +93,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`run` in a sweep's folder deleted the saved steps of all members](run-erased-a-sweeps-saved-steps.md)
 - [`lockstep run` called a folder with a gap complete](run-exits-0-with-a-gap.md)
 - [`run.json` credited steps to the wrong version](run-json-credits-wrong-version.md)
+- [`run.json` did not name the release that computed a run](run-json-lacked-the-computing-release.md)
 - [`run` took over a Slurm job's folder that had no result yet](run-took-over-a-jobs-folder.md)
 - [A second change kept parts of the first](second-steer-kept-the-first-selection.md)
 - [`shell` and folders](shell-and-folders.md)
@@ -98,6 +101,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A snapshot could run code in `export`, `render` or a branch](snapshot-runs-code.md)
 - [A status blamed a run that held no core](status-blames-a-suspended-run.md)
 - [The status of a folder did not name its gaps](status-hides-a-folders-gaps.md)
+- [The status missed a costly analysis](status-misses-a-costly-analysis.md)
 - [A program that executes an input while it loads could not be steered](steer-could-not-run-an-executable-input.md)
 - [`steer` on a copy of a local sweep changed the original](steering-a-copied-sweep-steered-the-original.md)
 - [`submit --from --steering` dropped the checkpoint's coming changes](steering-file-dropped-a-checkpoints-changes.md)
@@ -144,6 +148,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 ## Gangs
 
 - [`partitions = 2 * lockstep.rank_count()` failed the run](arithmetic-on-the-rank-count.md)
+- [A stop lost the file of a background job that was still computing](background-job-lost-its-file.md)
 - [A program's barrier was answered by a rank that had left](barrier-met-the-end-of-a-turn.md)
 - [`system()` before `lockstep_init` hung ranks that share a core](child-takes-the-baton.md)
 - [A rank's children died too early, or never](children-of-ranks.md)
@@ -164,13 +169,17 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [An inline run failed while its last rank was still at work](inline-rank-at-work-is-taken-for-waiting.md)
 - [A rank's exit was blamed on the network, or on other ranks](innocent-ranks-are-blamed.md)
 - [Two threads ran on a node with one core](launcher-runs-beside-a-new-rank.md)
+- [A library's file passed for a flushed one](library-passed-for-a-flushed-file.md)
 - [A link's `send` returned 0 after it had moved bytes](link-miscounts-sent-bytes.md)
 - [Behind a firewall with the documented ports, `md` hung in step 0](md-behind-a-firewall.md)
 - [A gang with `replay=True` repeated saved steps when it moved](move-replays-saved-steps.md)
 - [`MPI_Comm_create_from_group` hung with Open MPI, and `MPI_Publish_name` crashed](mpi-calls-that-hung.md)
 - [A node that has just joined a gang gets no rank in time after a brief cut](newcomer-waits-for-ranks-after-a-brief-cut.md)
+- [A stop lost what a Fortran unit of `newunit` held](newunit-was-never-flushed.md)
+- [`MPI_Comm_create_from_group` could hang under Open MPI](open-mpi-group-hung.md)
 - [Intel MPI's sums changed after a fault, and MPICH 3.3 crashed](other-mpi-libraries.md)
 - [With its own name as 127.0.1.1, a host failed `md` and hung scripts](own-name-on-loopback.md)
+- [`MPICH_PORT_RANGE` turned off the test for closed ports, and the gang hung](port-range-hides-a-firewall.md)
 - [A site that gave MPICH or Intel MPI a range of ports was refused](port-ranges-of-mpich-were-ignored.md)
 - [Later ranks found their files with new times, and without their links](ranks-files-lose-times-and-links.md)
 - [What a rank had written to an open file was lost](ranks-files-were-never-flushed.md)
@@ -220,6 +229,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A file that a script emptied kept its old contents](emptied-file-keeps-old-contents.md)
 - [A spread script that a result had ended could not go on](ended-spread-script-cannot-go-on.md)
 - [Our `compute pe/atom` crashed a hybrid with `smd/tlsph`](energies-crash-a-hybrid-of-smd.md)
+- [A style that called `exit` lost its step's files](exit-loses-the-last-output.md)
 - [`export` crashed where `lj/cut` mixes its coefficients](export-crashes-on-mixed-coefficients.md)
 - [`export` left out what a script did after its last run](export-lacks-the-last-commands.md)
 - [`export` wrote zeros as the coefficients of `lj/long/coul/long`](export-writes-zero-coefficients.md)
@@ -227,6 +237,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [An unread file named `300` kept a script from resuming](file-named-like-a-number-travels.md)
 - [A script's `defects.dump` failed a run with the view `defects`](file-named-like-a-views-dump.md)
 - [Long headers, YAML averages and .lzma dumps were damaged](files-damaged-by-steps.md)
+- [A plugin's file lost or doubled bytes](files-of-plugins.md)
 - [A finished `lj/cut` script counted as another program](finished-script-is-refused.md)
 - [`fix print` lost lines when it took its timesteps from a file](fix-print-skips-times.md)
 - [After `minimize` and `reset_timestep`, the first frame had the atoms from before](frame-from-before-minimize.md)
@@ -292,6 +303,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A second `restart` command lost the files of the first](second-restart-command-drops-first.md)
 - [`set image` after a spread run gave other unwrapped positions](set-image-after-a-run.md)
 - [`shell mv` of a folder failed](shell-mv-of-a-folder.md)
+- [A snapshot that was given as a script kept a core busy for ten minutes](snapshot-given-as-a-script.md)
 - [A script's snapshot was checked only in the first step of a run](snapshot-is-checked-only-once.md)
 - [The analysis of a spread script had the forces without the fixes](spread-analysis-force-lacks-fixes.md)
 - [A spread script published an average within its period](spread-average-within-its-period.md)
@@ -314,6 +326,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`run ... every` went on otherwise than LAMMPS after a `minimize` or a `run` among its commands](time-after-minimize-in-run-every.md)
 - [The time was wrong after a `minimize` between runs](time-after-minimize.md)
 - [The time counted the iterations of a first `minimize`](time-counts-first-minimize.md)
+- [`fix balance ... weight time` failed in a run's second step](timers-began-anew-in-each-step.md)
 - [A step could hold two spare copies of LAMMPS's memory](two-copies-of-lammps-at-once.md)
 - [Two files of a script got one published name](two-files-get-one-name.md)
 - [A script read a stale file, or two of its files became one](two-names-for-one-file.md)
@@ -406,6 +419,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Under a debugger, a program got the modules of the one before](inline-shares-modules-between-programs.md)
 - [`--inline` took the folder of a run that had saved steps and no result](inline-takes-over-failed-runs-folder.md)
 - [`--inline` gave other digits than a cluster](inline-uses-more-threads.md)
+- [An input beside a module was taken for a setting](input-beside-a-module-was-a-setting.md)
 - [An executable input was not executable on the nodes](input-is-not-executable-on-nodes.md)
 - [`input_names` listed other files on the nodes](input-names-differ-on-nodes.md)
 - [A node read an input file that had not travelled](input-that-did-not-travel.md)
@@ -426,6 +440,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [What an object's `warm_up` set went to a copy](objects-warm-up-set-a-copy.md)
 - [A proxy object in a program with a factory of tasks failed its load](odd-value-stops-the-search-for-tasks.md)
 - [An own package was parted from the file that it names](package-input-misplaced.md)
+- [The place of an input made another version of a program](place-of-an-input-made-another-version.md)
 - [A prepared input that was named from `__file__` failed on the nodes](prepared-input-beside-file.md)
 - [A changed `Program` object got the old results](program-object-gets-old-results.md)
 - [A program that restored its environment was refused](restored-environment-counts-as-read.md)
@@ -437,6 +452,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A script's classes and closures meant something else on the nodes](script-is-rebuilt-differently-on-nodes.md)
 - [A script's own CSV dialect refused its factory](scripts-own-csv-dialect-refused-its-factory.md)
 - [The check's import of a module went otherwise than the user's own](second-import-differs-from-the-first.md)
+- [A library's setting came from a file that did not travel](settings-from-a-file-left-behind.md)
 - [A setting in a library's variable, a cached singleton or a view still went to a copy](settings-in-libraries-caches-and-views-went-to-a-copy.md)
 - [Settings that a library's method or property keeps are lost](settings-that-methods-keep-were-lost.md)
 - [A module that only the script imported changed a setting, and the nodes ignored it](setup-module-is-not-imported-on-nodes.md)
@@ -509,9 +525,11 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A new run stopped with "result 0 may have been seen"](new-run-stops-after-a-restore.md)
 - [One silent connection made a healthy node unreachable](one-dead-connection-cost-a-recovery.md)
 - [A node behind a firewall forced a recovery every 4 s](one-way-cut-never-set-aside.md)
+- [Sound machines were put in doubt for what a pickle shows of its process](pickles-showed-their-process.md)
 - [A probation of 12 s and a step of 15 s left a gang no slack](probation-left-a-gang-no-slack.md)
 - [A fault that came and went was dated by the last probe that it passed](probe-dated-a-fault-too-late.md)
 - [A run asked for its program although a node had it](program-on-a-node-that-left.md)
+- [A put-back disk denied a result that a reader had seen](put-back-disks-deny-a-seen-result.md)
 - [A long random task was run four times after every restart](random-task-was-compared-again.md)
 - [Ranks left a wrong node before any probe had tried it](ranks-left-a-node-unprobed.md)
 - [A wrong rare task cost a run its oldest checkpoint](rare-task-cost-the-oldest-checkpoint.md)
@@ -523,6 +541,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A disk's rest kept a healed node from working within 30 s](resting-disk-delays-a-heal.md)
 - [Restoring step 0 deleted the run](restoring-step-0-deletes-run.md)
 - [A recovery could publish a result that came from another node's bad file](result-from-another-nodes-bad-file.md)
+- [A saved step's result was lost with both keepers](result-lost-with-both-keepers.md)
 - [A run stops for a result that was never published](result-stored-before-its-state.md)
 - [A resume after any failure let a seen result be replaced](resume-gave-up-a-pledged-result.md)
 - [A load that was to be tried again on the same node hung the run](retried-load-hung-the-run.md)
@@ -645,6 +664,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A host could not start again on a full disk](host-could-not-restart-on-a-full-disk.md)
 - [A host that was lent to another cluster deleted the first cluster's runs](lent-host-deletes-runs.md)
 - [Replacing the keys locked a cluster out of its data](new-keys-change-the-control-hosts.md)
+- [A node crashed inside libpython as it ended](node-crashed-at-its-exit.md)
 - [A controller of another release took the lead, and refused every node](odd-release-standby-stops-cluster.md)
 - [On most kernels, a confined task could start commands through the account's sockets](old-kernels-leave-sockets-open.md)
 - [An operator's own link to the nodes' data was refused](own-nodes-link-refused.md)
@@ -653,6 +673,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A run was computed by another release than its user's, in silence](releases-mixed-in-silence.md)
 - [Replacing the keys took a local cluster's runs away](replacing-keys-drops-local-runs.md)
 - [A restored state folder confirmed revocations that had no effect](revoke-after-state-restore.md)
+- [A run failed between an installation and the cluster's restart](run-failed-between-install-and-restart.md)
 - [`cluster stop` stopped and erased another cluster](stop-erases-removed-hosts.md)
 - [Every stop failed for a host that had left the file](stop-fails-for-removed-host.md)
 - [`cluster stop` did not wait for a run that waited for cores](stop-gives-up-on-a-waiting-run.md)
@@ -727,6 +748,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [The dashboard mixed two runs, and six smaller untruths](dashboard-mixes-two-runs.md)
 - [The dashboard showed seven things falsely](dashboard-showed-false-figures.md)
 - [Three small untruths on the dashboard](dashboard-small.md)
+- [The dashboard took `None` for NaN](dashboard-takes-none-for-nan.md)
 - [A finished run was given the verdict on its last steps](last-verdict.md)
 - [A folder that begins late had coarse plots](late-folder-coarse-plots.md)
 - [The pace after a resume was far off](pace-after-resume.md)
@@ -788,12 +810,15 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## The toolkit and the analysis
 
+- [Added vacuum gave phantom vacancies](added-vacuum-gives-phantom-vacancies.md)
 - [Atoms that skipped `save_atoms` were measured wrongly](atoms-that-skip-save-atoms.md)
 - [Under `fix deform`, neighbour computes of atoms at a periodic face differ from serial LAMMPS's](centrosymmetry-at-a-face-under-tension.md)
 - [On one node, `centrosymmetry` was NaN at the defects of a wide lattice](centrosymmetry-is-nan-in-a-wide-lattice.md)
 - [A few atoms had another structure than in OVITO](diamond-differs-from-ovito.md)
+- [Far slip shrank the strain](far-slip-shrinks-the-strain.md)
 - [The new reference lacked atoms that a script removed within its first step](first-reference-loses-deleted-atoms.md)
 - [A dump of a two-dimensional run had no neighbours](flat-dump-has-no-neighbours.md)
+- [Strain and vacancies saw gaps where there were none](gaps-are-seen-where-there-are-none.md)
 - [A flat sheet had false defects where tiles meet](graphene-has-defects-at-the-cuts.md)
 - [A small inclusion made most of a crystal `other`](inclusion-hides-the-crystal.md)
 - [In `si` and `nano` units a gas was one cluster, and structures were missing](lengths-ignore-the-units.md)
@@ -806,10 +831,13 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`render` made nothing if a replica had ended early](render-fails-when-a-replica-ends-early.md)
 - [`render` did not find the modules beside a run file](render-misses-own-modules.md)
 - [`render` overwrote a run's frames](render-overwrites-frames.md)
+- [`render` skipped measurements in silence](render-skips-measurements.md)
+- [A reset of image flags made the strain forget earlier slip](reset-flags-forget-earlier-slip.md)
 - [`save_atoms` lost atoms in a program without `neighbours`](save-atoms-drops-migrating-atoms.md)
 - [A small shear of a tall box counts as a flip](shear-of-a-tall-box-counts-as-a-flip.md)
 - [A sheet between `s` faces had no neighbours, and a slab's export had too much room](sheet-between-open-faces.md)
 - [A single sheet got numbers for its strain and its surface](sheet-gets-strain-and-surface.md)
+- [Slip in a tall box was taken for a flip](slip-is-taken-for-a-flip.md)
 - [Three small differences from OVITO did not come again](small-differences-from-ovito.md)
 - [Partitions disagreed about the neighbour distance](stale-first-shell.md)
 - [Steering to `mass` gave NaN for a script's spheres](steered-masses-of-spheres-are-nan.md)

@@ -93,6 +93,8 @@ def kill_first_job(site, monkeypatch, behind):
     if "disk" in behind:  # Its disk has not heard of the last result.
         shutil.rmtree(disk)
         (site / "disk").rename(disk)
+    if "results" in behind:  # Only the keepers have the last result.
+        shutil.rmtree(next(disk.glob("runs/*/results")))
     for hold in site.glob("hold-*"):
         hold.unlink()
     return batch, command, allot, live
@@ -104,9 +106,10 @@ def kill_first_job(site, monkeypatch, behind):
     [
         ({"n5": 1, "n6": 1}, "", ""),
         ({"n5": 1, "n6": 1}, "disk", "n3,n4,n5"),
-        ({"n1": 1, "n2": 0, "n5": 0}, "folder", "n1,n2,n3,n4,n5"),
+        ({"n1": 1, "n2": 0, "n5": 0}, "folder and results", "n1,n2,n3,n4,n5"),
+        ({"n1": 1, "n2": 0, "n5": 0}, "folder", ""),
     ],
-    ids=["level", "behind", "moved"],
+    ids=["level", "behind", "moved", "moved, with the result beside its piece"],
 )
 def test_it_goes_on_or_leaves_the_copies_fit_for_the_job_that_it_advises(
     site, monkeypatch, second, behind, advice
