@@ -5,7 +5,7 @@ import pkgutil
 import pytest
 from hypothesis import HealthCheck, settings
 
-from lockstep.client import seeded
+from lockstep.client import inline_gang, seeded
 from lockstep.cluster.etcd_program import find_etcd
 from lockstep.errors import LockstepError
 
@@ -46,9 +46,19 @@ def _own_settings(tmp_path_factory):
 
 @pytest.fixture(scope="session", autouse=True)
 def _inline_in_this_process():
-    """Hundreds of tests run a file inline, and a child would load its kernels again for each."""
+    """Hundreds of tests run a file inline, and a child would load its kernels again for each.
+
+    Ranks with MPI would pass or fail there by the order of the tests, so they always fail.
+    """
+    snapshots, here = inline_gang.snapshots, os.getpid()
+
+    def without_mpi(program, *more):
+        assert os.getpid() != here or not program.simulate.mpi, "use the fixture inline_in_a_child"
+        return snapshots(program, *more)
+
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(seeded, "is_needed", lambda: False)
+        patch.setattr(inline_gang, "snapshots", without_mpi)
         yield
 
 

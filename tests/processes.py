@@ -46,6 +46,13 @@ def kill(processes):
     _await_states(stopped, "ZX")
 
 
+def all_processes():
+    """psutil's own listing can raise an `OSError` for a stranger's process that is just ending."""
+    for pid in psutil.pids():
+        with contextlib.suppress(psutil.Error, OSError):
+            yield psutil.Process(pid)
+
+
 def family(process):
     """It and its descendants."""
     return [process, *(each for child in _children(process) for each in family(child))]

@@ -8,7 +8,7 @@ import subprocess
 import psutil
 
 from lockstep.cluster.supervisor import lockstep_command
-from tests.processes import family
+from tests.processes import all_processes, family
 
 _reserved = contextlib.ExitStack()
 
@@ -56,9 +56,9 @@ def free_ports(count):
 def processes_in(folder):
     """Those whose command line names the test's own folder, and their descendants."""
     found = set()
-    for process in psutil.process_iter(["cmdline"]):
-        with contextlib.suppress(psutil.Error):
-            if any(f"{folder}/" in word for word in process.info["cmdline"] or ()):
+    for process in all_processes():
+        with contextlib.suppress(psutil.Error, OSError):
+            if any(f"{folder}/" in word for word in process.cmdline()):
                 found.update(family(process))
     return found
 

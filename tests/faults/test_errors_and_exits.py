@@ -18,7 +18,7 @@ from tests.cluster.rig import alive, words_of
 from tests.faults import loads, sandbox
 from tests.faults.lab import Lab, Shape
 from tests.faults.trial import Trial
-from tests.processes import send
+from tests.processes import all_processes, send
 from tests.signals import heed_signals
 from tests.waiting import eventually
 
@@ -53,8 +53,8 @@ def lines(out):
 def started_here():
     """A process that has lost its parent still has the variable that `misbehave` set."""
     found = []
-    for process in psutil.process_iter():
-        with contextlib.suppress(psutil.Error):
+    for process in all_processes():
+        with contextlib.suppress(psutil.Error, OSError):
             mine = process.environ().get("FAILING_HOW") == os.environ["FAILING_HOW"]
             found += [process] * (mine and process.pid != os.getpid())
     return alive(found)

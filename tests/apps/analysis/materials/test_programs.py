@@ -93,6 +93,7 @@ def test_the_reference_is_the_state_before_the_first_timestep(engine, tmp_path):
     assert (last["reference_timestep"], last["vacancies"]) == (40 * (engine != "md"), 0)
 
 
+@pytest.mark.usefixtures("inline_in_a_child")
 @pytest.mark.parametrize("ranks", [1, 2])
 @pytest.mark.parametrize(
     ("change", "vacancies"), [("group one id 9; delete_atoms group one", 1), (f"clear; {SOLID}", 0)]
