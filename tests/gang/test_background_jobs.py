@@ -1,11 +1,13 @@
 """A step is saved only once the work that it has put in the background has ended."""
 
 import itertools
+import subprocess
 import time
 
 import pytest
 
 import lockstep
+from lockstep.worker.gang import proc
 from lockstep.worker.gang.files import jobs
 from tests.gang.test_open_files import sizes
 
@@ -43,6 +45,14 @@ def test_a_program_may_work_for_the_whole_run(cluster, tmp_path, start, step):
     spins = "subprocess.Popen('while :; do /bin/true; done', shell=True)"
     step += "\nstep.number == 2 and child.kill()"
     assert sizes(cluster, tmp_path, start.format(spins), step.format(spins)) == [0] * 3
+
+
+def test_a_shell_that_hands_its_work_from_child_to_child_is_always_at_work():
+    with subprocess.Popen("while :; do /bin/true; done", shell=True) as shell:
+        try:
+            assert all(proc.is_active(shell.pid) for _ in range(2000))
+        finally:
+            shell.kill()
 
 
 @pytest.fixture

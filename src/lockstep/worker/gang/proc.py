@@ -1,10 +1,14 @@
 """What /proc says of the ranks, and of the processes that they have started."""
 
 import contextlib
+import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from lockstep.linux import syscalls
+
+_RUNNING = re.compile(rb"^State:\s+[RD]", re.MULTILINE)
+_SWITCHES = re.compile(rb"ctxt_switches:\s+(\d+)")
 
 
 def read(thread: int, name: str) -> bytes:
@@ -29,8 +33,24 @@ def is_running(thread: int) -> bool:
 
 
 def is_active(pid: int) -> bool:
-    """Whether a thread of it, or of what it has started, is running."""
-    return any(map(is_running, syscalls.threads_below(pid)))
+    """Whether a thread of it, or of what it has started, is running.
+
+    Threads are read one by one, and may hand their work on meanwhile, as a shell's loop does.
+    So they all sleep only if none has had a core by a second look.
+    """
+    before = _switches_below(pid)
+    return before is None or before != _switches_below(pid)
+
+
+def _switches_below(pid: int) -> dict[int, list[bytes]] | None:
+    """How often each thread has left its core. None if one is running."""
+    found = {thread: read(thread, "status") for thread in syscalls.threads_below(pid)}
+    if any(map(_RUNNING.search, found.values())):
+        return None
+    # One that has lost its core within `wait` counts as asleep there, but not here.
+    if any(read(thread, "syscall").startswith(b"running") for thread in found):
+        return None
+    return {thread: _SWITCHES.findall(status) for thread, status in found.items()}
 
 
 def program_of(pid: int) -> Path | None:
