@@ -128,7 +128,8 @@ def test_md_under_a_hail_of_kills_equals_an_undisturbed_run(tmp_path):
     assert status == 0, stderr
     process, rng = start(program, out := tmp_path / "out"), random.Random(0)
     for count in range(1, 12, 2):
-        eventually(lambda count=count: len(lines(out)) >= count)
+        eventually(lambda count=count: len(lines(out)) >= count or process.poll())
+        assert not process.poll(), process.communicate()[1]
         family = process.children(recursive=True)
         send(rng.sample(family, len(family) // 4), signal.SIGKILL)
     _, stderr = process.communicate(timeout=300)

@@ -3,13 +3,19 @@
 The naive one does the same on every node, so 32 of them show its failure.
 """
 
+import pytest
+
 from benchmarks.control import trials
 from lockstep.protocol.record import LAG_STEPS_MAX
 
 CORES = 8
 STEPS_HELD_MAX = LAG_STEPS_MAX + 3
 
+# 512 nodes take five minutes of a core. All that these tests judge is in simulated time.
+takes_minutes = pytest.mark.timeout(2400)
 
+
+@takes_minutes
 def test_f1_stale_reports_do_not_make_cores_oscillate():
     default = trials.run("stale", False, 512, CORES, seconds=21)
     naive = trials.run("stale", True, 32, CORES, seconds=40)
@@ -19,6 +25,7 @@ def test_f1_stale_reports_do_not_make_cores_oscillate():
     assert default.interrupted == 0
 
 
+@takes_minutes
 def test_f2_one_slow_node_starves_no_other():
     default = trials.run("slow", False, 512, CORES, seconds=21)
     naive = trials.run("slow", True, 32, CORES, seconds=50)

@@ -193,6 +193,7 @@ def check(flaw=""):
     return "", len(seen)
 
 
+@pytest.mark.timeout(2400)  # It takes minutes of a core, and judges no time.
 def test_no_order_of_moves_copies_and_faults_loses_a_saved_step():
     problem, states = check()
     assert problem == ""
