@@ -176,6 +176,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`MPI_Comm_create_from_group` hung with Open MPI, and `MPI_Publish_name` crashed](mpi-calls-that-hung.md)
 - [A node that has just joined a gang gets no rank in time after a brief cut](newcomer-waits-for-ranks-after-a-brief-cut.md)
 - [A stop lost what a Fortran unit of `newunit` held](newunit-was-never-flushed.md)
+- [A lost link between ranks failed a run whose nodes share a host](lost-link-failed-a-local-run.md)
 - [`MPI_Comm_create_from_group` could hang under Open MPI](open-mpi-group-hung.md)
 - [Intel MPI's sums changed after a fault, and MPICH 3.3 crashed](other-mpi-libraries.md)
 - [With its own name as 127.0.1.1, a host failed `md` and hung scripts](own-name-on-loopback.md)

@@ -418,10 +418,10 @@ class Launcher:
         else:
             departures.on_failed()
         reply = failure.reply
-        if self._wiring.is_on_one_host and reply.tries < work.CRASHES_MAX:
+        if reply.tries > 1 and self._wiring.connection_error(failure.seats):
+            reply.tries = work.BREAKS_MAX  # Also on one host, where another node may have died.
+        elif self._wiring.is_on_one_host and reply.tries < work.CRASHES_MAX:
             reply.tries = 1  # No network can have caused it.
-        elif reply.tries > 1 and self._wiring.connection_error(failure.seats):
-            reply.tries = work.BREAKS_MAX
         return reply
 
     def _may_be_echo(self, failure: _Failed) -> bool:
