@@ -1,6 +1,7 @@
 VENV ?= .venv
 BIN := $(VENV)/bin
-JOBS ?= $(shell nproc)
+# Most tests start a cluster of a dozen processes, so each gets about two cores.
+JOBS ?= $(shell echo $$(( $$(nproc) / 2 + 1 )))
 
 .PHONY: setup setup-dev etcd demo check test ready dev-etcd kernels lint durations pins
 

@@ -48,3 +48,8 @@ Tests of faults, vaults and ledgers stay on the disk: in memory, a kill would ha
 ## Still open
 
 The whole suite has not yet been timed on a quiet machine. The CPU times above suggest 15 to 20 minutes on 32 cores. What is left is mostly the imports of new processes, and the simulation, with some 4,500 CPU seconds.
+
+## A worker on each core lost
+
+With 32 workers the load stood near 90, and a whole run took 30 minutes beside other work. Two simulations of 512 nodes, which need 3 and 5 minutes of a core, met the limit of 10.
+A test of the status line, which waits for the crowding to pass, never saw it pass. So there are 17 workers again, with the new order.
