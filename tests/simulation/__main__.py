@@ -16,7 +16,7 @@ from tests.simulation.ordering import give_orders, give_orders_apart, give_order
 from tests.simulation.resting import rest
 from tests.simulation.scenario import elastic_gangs, gangs, heal, play, shuffle
 from tests.simulation.sickness import sicken
-from tests.simulation.storage import store
+from tests.simulation.storage import store, write
 
 
 def _seeds(text):
@@ -64,6 +64,13 @@ def main():
         action="store_const",
         const=store,
         help="also spread results, keep snapshots and delete a run",
+    )
+    parser.add_argument(
+        "--writing",
+        dest="play",
+        action="store_const",
+        const=write,
+        help="the same, with files that the results only name",
     )
     parser.add_argument(
         "--resting",
