@@ -130,6 +130,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Replaying loops on the board](replay.md)
 - [Seating runs by memory](seating-by-memory.md)
 - [Which scripts `md` runs, now that LAMMPS can use all nodes](shrinking-the-translator.md)
+- [Large files stay with their writers](written-files.md)
 - [Files under their own names](whole-files.md)
 - [Making blocks write-once, and keeping runs apart](write-once.md)
 
