@@ -27,6 +27,8 @@ enum {
     HOLD_NS_MIN = 50000,  // Two ranks that both wait would otherwise do nothing but switch.
     POLL_NS_MAX = 20000,  // Between two calls of sched_yield that are so close, a rank has waited.
     POLLS_A_YIELD = 64,   // Alone on a core. The node's own services then run during the wait.
+    AWAY_NS_MAX = 500000,  // After a longer yield, none follows for so many times its length.
+    AWAY_TIMES = 50,
 };
 
 typedef struct {  // `baton.py` lays out the rings.
@@ -150,7 +152,14 @@ int sched_yield(void) {
         if (now_ns - taken_ns > HOLD_NS_MIN) pass(0);
         return 0;
     }
-    return mine->is_pinned && ++polls % POLLS_A_YIELD ? 0 : syscall(SYS_sched_yield);
+    if (!mine->is_pinned) return syscall(SYS_sched_yield);
+    static int64_t again_ns;
+    if (++polls % POLLS_A_YIELD || now_ns < again_ns) return 0;
+    syscall(SYS_sched_yield);
+    // A stranger keeps the core for a whole slice, and would get one in every wait of the timestep.
+    int64_t away_ns = lockstep_now_ns() - now_ns;
+    if (away_ns > AWAY_NS_MAX) again_ns = now_ns + AWAY_TIMES * away_ns;
+    return 0;
 }
 
 void lockstep_note_broken(int error) {
