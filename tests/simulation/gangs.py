@@ -14,6 +14,7 @@ from tests.simulation.workers import Pool, Worker
 
 DAWDLING_S = 20
 _POLL_S = 0.02
+_WAITS_MIN = 0.01
 _LOSSES = {
     "dies": ("rank {} was killed", work.KILLS_MAX),
     "breaks": ("rank {} lost a connection", work.BREAKS_MAX),
@@ -25,6 +26,7 @@ class GangProgram(Program):
     state_bytes: int = 100_000_000  # As the cores see it.
     launch_s: float = 0.2
     ranks_max: int = 0
+    waits: float = 0.0  # The share of each turn for which the ranks wait for each other.
     # By a gang's name: its launchers. Through these its ranks reach each other.
     wires: dict = field(default_factory=lambda: defaultdict(dict))
     mishaps: set = field(default_factory=set)
@@ -73,6 +75,8 @@ class GangPool(Pool):
             return
         assert launcher.effect is None and launcher.step == turn.step
         launcher.effect, launcher.began_at = effect, agent.clock.now
+        for core in turn.gates:
+            self._set_pace(core, max(program.waits, _WAITS_MIN))
         agent.host.occupy(len(effect.rows))
         launcher.fate = agent.host.ailment(turn) if agent.host.ailment else ""
         if turn.launch:
@@ -109,6 +113,7 @@ class GangPool(Pool):
             )
             costs = [all_s / len(unpack_indices(launcher.launch.owners))] * len(launcher.hands)
         ring_s = max(sum(costs[at] for at in ring) for ring in rings(len(costs), len(effect.rows)))
+        ring_s /= 1 - program.waits
         agent.after(ring_s / agent.host.speed / agent.host.clock, self._step, launcher, effect)
 
     def tell_launcher(self, effect):
@@ -202,4 +207,5 @@ class GangPool(Pool):
                 wall_s, wall_s * self._agent.host.speed, sum(r.cpu_s for r in reports)
             )
             self._program.turns.extend([effect.message] * (0 in launcher.states))
-            self._reply(launcher, work.Turned(reports, usage, turn_s, True))
+            waits_s = self._program.waits * wall_s
+            self._reply(launcher, work.Turned(reports, usage, turn_s, True, waits_s=waits_s))

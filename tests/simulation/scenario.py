@@ -63,12 +63,13 @@ def shuffle(seed, nodes=None, faults=None):
         return play(seed, nodes, faults)
 
 
-def gangs(seed, nodes=None, faults=None, like=play, ranks_max=0):
+def gangs(seed, nodes=None, faults=None, like=play, ranks_max=0, waits=0.0):
     """Like `play`, but every simulation is a gang."""
 
     def gang(*arguments, flaw="", **options):
         state_bytes = (1000, 10**8, 10**9)[seed % 3]
         options |= {"stored_bytes": _STORED_BYTES[-1]} if seed % 10 == 1 else {}
+        options["waits"] = waits
         flaw, options["ranks_max"] = flaw.replace("stalls", "raises"), ranks_max
         return GangProgram(*arguments, flaw=flaw, state_bytes=state_bytes, **options)
 

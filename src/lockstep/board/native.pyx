@@ -85,6 +85,24 @@ cdef extern from "bell.h" nogil:
     Futex *take_arrival(int arrivals)
 
 
+cdef extern from "guest.h" nogil:
+    ctypedef struct Gate:
+        int cpu
+        bint has_company
+        int64_t suspended_ns
+
+    Gate *own_gate
+    bint may_be_suspended
+    int guest_join(Gate *)
+    void guest_enter()
+    void guest_leave(bint is_done)
+    double guest_suspended_s()
+    void gate_offer(Gate *)
+    void gate_host(Gate *, bint is_hosted)
+    void gate_reset(Gate *)
+    bint gate_evict(Gate *)
+
+
 cdef extern from "pages.h" nogil:
     int leading_zeros(uint64_t)
     int trailing_zeros(uint64_t)
@@ -145,3 +163,4 @@ include "notes.pxi"
 include "values.pxi"
 include "calls.pxi"
 include "links.pxi"
+include "gates.pxi"

@@ -10,10 +10,12 @@ import select
 import signal
 import socket
 import time
+import weakref
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
+from lockstep.board import GATE_BYTES, Gates
 from lockstep.linux import preload, syscalls
 from lockstep.net.frames import Codec, frame
 from lockstep.net.link import Link
@@ -124,6 +126,15 @@ class Pool:
         self._last_words = self._release = ""
         self._server_fate: str | None = None
         self._arrivals = select.epoll()
+        self._gates: Gates | None = None
+        self._gates_fd: int | None = None
+        self._offers: list[int] = []
+        inherited = [*host.core_locks, self._arrivals.fileno()]
+        if start.spec.is_gang and self.mode == "real":
+            self._gates_fd = syscalls.shared_memory("lockstep-gates", len(host.cpus) * GATE_BYTES)
+            weakref.finalize(self, os.close, self._gates_fd)
+            self._gates = Gates(self._gates_fd)
+            inherited.append(self._gates_fd)
         environment, folder, wrapper = os.environ | _ENVIRONMENT, start.files.folder, []
         environment.setdefault("UCX_MEM_EVENTS", "yes")  # Only a client turns these hooks off.
         if host.config.allowance:
@@ -134,7 +145,7 @@ class Pool:
             self._server, connection = children.spawn(
                 "lockstep.worker",
                 [start.files.folder, self.mode],
-                [*host.core_locks, self._arrivals.fileno()],
+                inherited,
                 wrapper,
                 cwd=folder,
                 env=environment,
@@ -163,6 +174,9 @@ class Pool:
             message.seats = [*map(board.seat, effect.rows)]
             worker.hosts = message.launch.hosts if message.launch else worker.hosts
             message.is_pinned = not self._host.config.virtual
+            self._set_hosted(message.gates, True)
+        if self._gates and not isinstance(message, work.Turn):
+            self._offers.append(row)
         self._outbox[worker].append(message)
 
     def tell_launcher(self, effect: TellLauncher) -> None:
@@ -188,6 +202,8 @@ class Pool:
         while self._outbox:
             worker, messages = self._outbox.popitem()
             worker.link.send_all(messages)
+        while self._gates and self._offers:
+            self._gates.offer(self._offers.pop())
 
     def stop(self) -> None:
         self._stopping = True
@@ -221,6 +237,25 @@ class Pool:
             self._tell(events.FromLauncher(self._run, launcher.rows[0], work.Unanswered(nodes)))
             self._host.wake()
 
+    def _set_hosted(self, cores: list[int], is_hosted: bool) -> None:
+        if (gates := self._gates) is None:
+            return
+        for core in cores:
+            guest = self._placed.get(core)
+            if gates.take_move(core) and guest and guest.pid and guest.cpu is not None:
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(guest.pid, {guest.cpu})
+            gates.host(core, is_hosted)
+
+    def _vacate(self, row: int) -> None:
+        """The guests of a turn that has ended have their cores to themselves again."""
+        if isinstance(item := self._item(row), GangTurn):
+            self._set_hosted(item.turn.gates, False)
+
+    def _reset_gate(self, place: Place) -> None:
+        if self._gates and isinstance(place, int):
+            self._gates.reset(place)
+
     def _place_of(self, effect: Execute) -> int:
         """Which worker is to do it."""
         return effect.rows[0]
@@ -238,7 +273,9 @@ class Pool:
         worker.link.on_message = functools.partial(self._on_worker, worker)
         worker.link.on_close = functools.partial(self._on_worker_closed, worker)
         ours, theirs = socket.socketpair()
-        fork = work.Fork(worker.number, cpu, isinstance(place, str))
+        self._reset_gate(place)
+        core = place if isinstance(place, int) else 0
+        fork = work.Fork(worker.number, cpu, isinstance(place, str), self._gates_fd, core)
         self._unasked.append((fork, theirs, their_memory))
         self._ask_for_forks()
         self._host.tasks.create_task(children.attach(worker.link, ours))
@@ -270,6 +307,8 @@ class Pool:
                 worker = self._workers[number]
                 worker.pid = pid
                 worker.thread = syscalls.Thread(pid) if self._awaits_sleep else None
+                if worker.link.closed:  # At its gate, it would never notice.
+                    self._on_worker_closed(worker)
                 self._forks_asked -= 1
                 self._ask_for_forks()
             case work.Exited(number, code):
@@ -312,6 +351,8 @@ class Pool:
             worker.memory.close()
             while worker.rows:
                 row = worker.rows.popleft()
+                self._reset_gate(worker.place)
+                self._vacate(row)
                 for each in self._row(row).rows:
                     self._item(row).lane.board.claim(each, [])
                 self._tell(events.WorkerDied(self._run, row, worker.fate))
@@ -348,7 +389,10 @@ class Pool:
             asyncio.get_running_loop().call_later(TIMER_STEP_S, self._on_reply, worker, row, reply)
 
     def _finish(self, row: int, reply: work.Reply) -> None:
-        self._tell(events.WorkerReplied(self._run, row, reply))
+        self._vacate(row)
+        gates = self._gates
+        suspended_s = gates.suspended_s(row) if gates and row < gates.count else 0.0
+        self._tell(events.WorkerReplied(self._run, row, reply, suspended_s))
         self._host.wake()
 
     def _tell(self, event: events.Event) -> None:

@@ -76,6 +76,7 @@ class Turn(Message):
     is_retry: bool = True
     is_probed: bool = False
     is_last: bool = False  # Of the run, which a result may have ended early.
+    gates: list[int] = []  # For each row, its core, if the ranks lend those while they wait.
 
 
 class Fenced(Message):
@@ -132,6 +133,9 @@ class Turned(Message):
     usage: Usage
     turn_s: Seconds
     may_replay: bool
+    lent_s: Seconds = 0.0  # Of all ranks: they waited, and a task had the core.
+    waits_s: Seconds = 0.0  # That, and the time for which they spun.
+    may_lend: bool = True  # False once a task could not be suspended.
 
 
 class Span(Struct, array_like=True, gc=False):
@@ -175,6 +179,8 @@ class Fork(Message):
     worker: int
     cpu: int | None  # None on virtual cores.
     is_launcher: bool = False
+    gates: int | None = None  # An inherited descriptor, for a gang's run.
+    core: int = 0  # Whose gate is the worker's.
 
 
 class Loaded(Message):

@@ -16,6 +16,7 @@ import time
 import traceback
 from pathlib import Path
 
+from lockstep.board import Gates
 from lockstep.bundle import bundle, sealing, seeds, stored
 from lockstep.errors import LockstepError
 from lockstep.linux import syscalls
@@ -90,6 +91,18 @@ def _prepare_launches() -> None:
     Streams()  # The start of a compressed file must be written only once.
 
 
+def _open_gates(request: Fork) -> Gates | None:
+    """A worker returns once it has a core."""
+    if request.gates is None:
+        return None
+    gates = Gates(request.gates)
+    os.close(request.gates)
+    if not request.is_launcher:
+        gates.join(request.core)
+        gates.enter()
+    return gates
+
+
 def _load(folder: Path) -> Program:
     os.chdir(bundle.entry_of(folder).parent)  # Users open a file beside it by its bare name.
     sys.dont_write_bytecode = True  # No check covers it, and it would run in place of the source.
@@ -162,12 +175,14 @@ class _Server:
                 os.sched_setaffinity(0, {request.cpu})
             # A batch process never preempts the agent that has just woken it.
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+            gates = _open_gates(request)
             if request.is_launcher:
                 from lockstep.worker.gang.service import Service  # It loads a library.
 
-                Service(link, Handover(memory), self._loaded, self._folder).run()
+                Service(link, Handover(memory), self._loaded, self._folder, gates).run()
             else:
-                Worker(link, Handover(memory), self._loaded(), request.cpu, self._timers).run()
+                program = self._loaded()
+                Worker(link, Handover(memory), program, request.cpu, self._timers, gates).run()
         except ConnectionError:
             pass  # The agent has let this worker go.
         except BaseException:

@@ -96,6 +96,7 @@ class WorkerReplied:
     run: str
     row: int
     reply: work.Reply
+    suspended_s: float = 0.0  # For so long, a rank had its core.
 
 
 @dataclass(slots=True)

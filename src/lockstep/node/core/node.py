@@ -37,7 +37,7 @@ from lockstep.protocol.orders import OrderRegister
 from lockstep.protocol.peer import PeerMessage
 from lockstep.protocol.record import Member, Phase, RunRecord
 from lockstep.protocol.uses import Amounts, Spent, Use
-from lockstep.protocol.work import Call, Called, Marked, Raised, Reply, Served, Turn, Turned
+from lockstep.protocol.work import Call, Called, Marked, Raised, Served, Turn, Turned
 
 TICK_S = 0.1
 _WELL_FROM = 0.9
@@ -76,7 +76,7 @@ class Node:
     def handle(self, event: events.Event, now: float) -> None:
         match event:
             case events.WorkerReplied():  # The most frequent come first.
-                self._on_finished(self.runs[event.run], event.row, event.reply, now)
+                self._on_finished(self.runs[event.run], event, now)
             case events.VaultAnswered():
                 self._note(event, now)
                 self._on_answer(event.request, event.reply, now)
@@ -136,7 +136,10 @@ class Node:
         for row, item in self.table.assign(lanes, now):
             message = item.message()
             if item.wide and isinstance(message, Call | Turn):
-                message.cpus = [self._hardware.cpus[each] for each in row.rows]
+                cores = [each % len(self.table.rows) for each in row.rows]
+                message.cpus = [self._hardware.cpus[each] for each in cores]
+                if isinstance(message, Turn) and row.index >= len(self.table.rows):
+                    message.gates = cores
             self._out.append(Execute(row.rows, *item.lane.tenant, message))
         for run in self._live:
             if attempt := run.attempt:
@@ -259,14 +262,17 @@ class Node:
                 if isinstance(reply, vault.Done) and self.follower.kept(term):
                     self._greet(now)
 
-    def _on_finished(self, run: Run, row: int, reply: Reply, now: float) -> None:
-        item, held_s = self.table.release(run.record.id, row, now)
+    def _on_finished(self, run: Run, event: events.WorkerReplied, now: float) -> None:
+        row, reply = event.row, event.reply
+        away_s = reply.lent_s if isinstance(reply, Turned) else event.suspended_s
+        item, held_s = self.table.release(run.record.id, row, now, away_s)
         self._long_tasks.forget(item)
         run.count(busy_s=held_s)
         if isinstance(reply, Called | Turned):
             self.speedometer.add(reply.usage)
         if item.lane.traced:
-            run.logs.row_done(item, row, reply, now, held_s, self._hardware.unix_offset_s)
+            core = row % len(self.table.rows)
+            run.logs.row_done(item, core, reply, now, held_s, self._hardware.unix_offset_s)
         ended = run.on_ended(item.end(row) if isinstance(item, WorkerLease) else item)
         if isinstance(ended, OwnTask) and isinstance(reply, Called):
             run.memo.keep(ended, reply.outputs, reply.usage)

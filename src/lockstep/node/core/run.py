@@ -683,7 +683,8 @@ class Run:
             self.attempt.update(record)
         elif record.phase is Phase.RUNNING and self._surveyed:
             start = structs.replace(record, saved=record.reach)  # Adopted steps are not redone.
-            self.board = self.board or self._hardware.make_board(len(self._hardware.cpus))
+            rows = 2 * len(self._hardware.cpus)  # A gang that hosts has a second on each core.
+            self.board = self.board or self._hardware.make_board(rows)
             if thrift := self.lookahead.thrift:
                 self.board.economise(strictly=thrift is Thrift.STRICT)
             self.memo.begin_attempt(self.board, len(self._hardware.cpus))

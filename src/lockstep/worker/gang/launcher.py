@@ -16,6 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple, NoReturn, TypeVar
 
+from lockstep.board import Gates
 from lockstep.bundle import seeds
 from lockstep.errors import ProgramError
 from lockstep.linux import syscalls
@@ -58,6 +59,7 @@ _CAUSE_S = 1.0  # For the news of a failure to catch up with the failures that i
 _VERDICT_S = 10.0  # For the leader to act on that first one.
 _STOPPED_LOOKS_MAX = 3
 _NAP_S = 50e-6
+_EVICTING_S = 0.02  # After that, each rank waits for its own core.
 
 _UNKNOWN_MPI = (
     "rank {} has initialised an MPI library that did not ask for the other ranks. "
@@ -71,6 +73,7 @@ class Agent(NamedTuple):
     tell: Callable[[work.Fenced | work.Straggling], None]
     calls: socket.socket  # Connections for the ranks come over it.
     bundle: Path
+    gates: Gates | None = None
 
 
 class _Failed(Exception):
@@ -126,6 +129,9 @@ class Launcher:
         self._is_linked = True  # Until the ranks say otherwise.
         self._agent, self._door = agent, Door()
         self._batons = baton.Batons(len(self._ranks))
+        self._gates = agent.gates if agent else None
+        if self._gates:
+            baton.lend_through(self._gates)
         self.meetings = Meetings(first.launch.node, self._tell)
         peers = (self.selector, fence, self.meetings)
         self._wiring = Wiring(first.launcher, first.launch, self._batons, *peers)
@@ -148,6 +154,7 @@ class Launcher:
     def turn(self, turn: work.Turn) -> work.Turned | work.Raised:
         began = time.monotonic()
         try:
+            self._evict_guests(turn)
             for rank in self._ranks[len(self._children) :]:
                 self._fork(rank)
             if turn.launch and self._agent and not self._wiring.is_on_one_host:
@@ -175,14 +182,26 @@ class Launcher:
             return work.Raised(str(error))
         finally:
             self._pass_on()
-        turn_s = time.monotonic() - began
-        for report, polled_s in zip(reports, self._batons.take_waits_s(), strict=True):
+        return self._account_for(reports, len(turn.cpus), time.monotonic() - began)
+
+    def _account_for(self, reports: list[RankReport], cores: int, turn_s: float) -> work.Turned:
+        waits_s = self._batons.take_waits_s()
+        for report, (polled_s, lent_s) in zip(reports, waits_s, strict=True):
             on_cpu = report.cpu_s / (report.cpu_s + report.delay_s or 1)  # Its own are wall time.
-            report.waited_s = min(max(report.waited_s * on_cpu, polled_s), report.cpu_s)
-        wall_s = turn_s * len(turn.cpus)
+            report.waited_s = min(max((report.waited_s - lent_s) * on_cpu, polled_s), report.cpu_s)
+        wall_s = turn_s * cores
         cpu_s = sum(each.cpu_s - each.waited_s for each in reports)
         cost_s = max(0.0, wall_s - sum(each.delay_s for each in reports))
-        return work.Turned(reports, work.Usage(wall_s, cost_s, cpu_s), turn_s, self._may_replay)
+        turned = work.Turned(reports, work.Usage(wall_s, cost_s, cpu_s), turn_s, self._may_replay)
+        turned.lent_s, turned.waits_s = sum(lent_s for _, lent_s in waits_s), sum(map(sum, waits_s))
+        turned.may_lend = not (self._gates and self._gates.have_had_company())
+        return turned
+
+    def _evict_guests(self, turn: work.Turn) -> None:
+        """Suspends the tasks that are running on the ranks' cores."""
+        until = time.monotonic() + _EVICTING_S
+        while self._gates and sum(map(self._gates.evict, turn.gates)) and time.monotonic() < until:
+            time.sleep(_NAP_S)
 
     def close(self) -> None:
         """On a node, it may hold no core now, so it leaves the costly work to the janitor."""
@@ -338,6 +357,7 @@ class Launcher:
 
     def _prepare(self, child: _Child, row: int) -> None:
         turn, child.row = self._turn, row
+        self._batons.lend_at(self._children.index(child), turn.gates[row] if turn.gates else None)
         try:
             if turn.is_pinned and child.cpu != turn.cpus[row]:
                 child.cpu = turn.cpus[row]

@@ -109,6 +109,8 @@ class Gang:
         self._pieces: defaultdict[int, dict[int, Piece]] = defaultdict(dict)
         self._stint: _Stint | None = None
         self._has_stopped = False
+        self._may_lend = True  # Until a task could not be suspended.
+        self._has_waits = False  # In its last turn: enough to keep the analysis for them.
 
     def offer(self, step: int, partition: int, piece: Piece) -> None:
         """A step has its credit, and this is the partition's piece of the step before."""
@@ -118,6 +120,7 @@ class Gang:
         """Asks for the next turn if it is time."""
         owned, running = table.owned, table.running
         lane, policy, stint = self._lane, self.record.spec.policy, self._current_stint()
+        lane.hosts = self._may_lend and sharing.may_host(self.record, table)
         if stint is not None:
             lane.width = sharing.rows_for(len(stint.ranks), self.record, table)
             if not stint.is_busy and self._is_ready(stint, owned, running, now):
@@ -167,6 +170,8 @@ class Gang:
         order, reports = stint.order, dict(zip(stint.ranks, reply.reports, strict=True))
         left = [rank for rank, each in reports.items() if each.has_left and each.pieces is None]
         stint.is_busy, stint.is_in_turn, stint.may_replay = False, False, reply.may_replay
+        self._may_lend &= reply.may_lend
+        self._has_waits = sharing.is_worth_filling(reply)
         has_work = not all(each.is_idle for each in reply.reports)
         if not order.is_trial:
             stint.has_work = has_work
@@ -265,6 +270,9 @@ class Gang:
         if has_own_cores or self._analysis.computed_through() >= stint.step - 1:
             return True
         if not (stint.pauses or is_overdue(self.record)):
+            return True
+        fills_waits = self._lane.hosts and self._has_waits
+        if fills_waits and self._analysis.computed_through() >= stint.step - 2:
             return True
         if policy.name == "turns":
             return False

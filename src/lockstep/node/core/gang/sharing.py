@@ -6,6 +6,7 @@ from lockstep.node.core.scheduling.priority import is_overdue
 from lockstep.protocol.gang import Figures
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import RunRecord
+from lockstep.protocol.work import Turned
 
 _PATIENCE = 0.01
 """Of a step: for so long, cores may idle so that the last tasks of an analysis need not wait."""
@@ -22,6 +23,8 @@ _FIRST_STEP_S = 0.25  # A guess, for the first launch.
 _SHORT_STEP_S = 2.0
 """After a longer one, a pause costs little and brings its result much sooner."""
 
+_WAITS_MIN = 0.03  # Of the ranks' time.
+
 FENCE_S = 0.02
 """For so long, a gang that makes no pause keeps its rows while it waits for its other nodes."""
 
@@ -30,6 +33,18 @@ def wants_pause(record: RunRecord, figures: Figures) -> bool:
     """Whether the analysis gets all cores after the turn that begins with these `figures`."""
     is_short = record.spec.policy.name == "auto" and figures.turn_s < _SHORT_STEP_S
     return figures.needs_pause or figures.is_shared or not is_short
+
+
+def may_host(record: RunRecord, table: CoreTable) -> bool:
+    """Whether a turn may suspend its analysis. A result that is overdue is waited for instead."""
+    policy, is_alone = record.spec.policy, table.granted == [record.id]
+    is_due = is_overdue(record) or table.overdue[record.id] > 0
+    return policy.name == "auto" and policy.lends and is_alone and not is_due
+
+
+def is_worth_filling(turn: Turned) -> bool:
+    """Whether the next turn's waits should get the analysis, which makes its result come later."""
+    return turn.waits_s > _WAITS_MIN * turn.usage.wall_s
 
 
 def wants_spare(record: RunRecord, cores: int, step_s: float, has_one: bool) -> bool:

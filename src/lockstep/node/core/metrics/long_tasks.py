@@ -71,6 +71,9 @@ class LongTaskWatch:
             key = row.item, row.started_at
             if (seen := _sight(row, row.item, before.get(key), now)) is None:
                 continue
+            if row.index in table.hosted:  # A guest gets an unknown part of this time.
+                seen.began_at, self._seen[key] = now - seen.age_s, seen
+                continue
             if not table.has_suspended(seen.run):
                 seen.ran_s += min(now - seen.began_at - seen.age_s, _UNSEEN_S_MAX)
             self._seen[key], seen.age_s = seen, now - seen.began_at

@@ -3,6 +3,10 @@
 A task runs only while it holds a row, so the cap holds whatever any controller says. A grant
 only changes who gets the next free row, so no move ever interrupts a task. A worker on a shift
 keeps its row from one short task to the next, until `steer` says that another program is owed it.
+
+A gang's turn may *host* its run's analysis. It then holds a second row of each of its cores, whose
+index is higher by the number of cores. The first has a *guest* or is vacant, and no other run gets
+it. A guest does not count as running: its core's gate lets it go on only while the rank sleeps.
 """
 
 import math
@@ -68,6 +72,9 @@ class CoreTable:
         self.rows = [Row(index) for index in range(cores)]
         self.free = self.rows[::-1]
         self._suspended: dict[tuple[str, int], Row] = {}  # Their cores have other rows meanwhile.
+        self.hosted: set[int] = set()  # The cores of the turn that hosts.
+        self._host: Row | None = None
+        self._vacant: list[Row] = []
         self.owned: Counter[Tenant] = Counter()
         self.granted: list[str] = []  # The runs, in the grant's order.
         self.running: Counter[Tenant] = Counter()
@@ -100,6 +107,9 @@ class CoreTable:
     def assign(self, lanes: Sequence[ReadyQueue], now: float) -> Iterator[tuple[Row, Item]]:
         """Gives out free rows: to owners first, then on loan."""
         self._follow_shifts()
+        for lane in lanes:
+            if lane.hosts and lane.waiting and (turn := self._begin_hosting(lane, now)):
+                yield turn
         while (
             self.free
             and (lane := self._next_lane(self._unbarred(_in_order(lanes), now))) is not None
@@ -127,6 +137,8 @@ class CoreTable:
             self._typical_s += (item.predicted_s - self._typical_s) / 64
             self.running[lane.tenant] += len(row.rows)
             yield row, item
+        if self._vacant:
+            yield from self._seat_guests(lanes, now)
 
     def steer(self, lanes: Sequence[ReadyQueue]) -> None:
         """After `assign`: sets the terms on which workers go on without the agent."""
@@ -148,15 +160,18 @@ class CoreTable:
         return self._shifts[lane]
 
     def row(self, run: str, index: int) -> Row:
-        return self._suspended.get((run, index)) or self.rows[index]
+        host = self._host if index >= len(self.rows) else None
+        return self._suspended.get((run, index)) or host or self.rows[index]
 
     def taken(self) -> list[Row]:
         """The rows that have a task, with the suspended ones."""
-        return [*(row for row in self.rows if row.item), *self._suspended.values()]
+        rows = (*self.rows, self._host, *self._suspended.values())
+        return [row for row in rows if row and row.item]
 
     def beside_gang(self) -> set[int]:
         """The rows that a gang's turn leaves, if its run is alone on the node."""
         ranks = [row.rows for row in self.rows if row.item and row.item.lane.width]
+        ranks += [tuple(self.hosted)] * bool(self._host)
         is_alone = ranks and len(self.granted) == 1
         return {*range(len(self.rows))}.difference(*ranks) if is_alone else set()
 
@@ -180,10 +195,14 @@ class CoreTable:
         return any(name == run for name, _ in self._suspended)
 
     def suspended_of(self, tenant: Tenant) -> int:
-        return sum(row.item.lane.tenant == tenant for row in self._suspended.values() if row.item)
+        rows = (*self._suspended.values(), *(self.rows[core] for core in self.hosted))
+        return sum(row.item.lane.tenant == tenant for row in rows if row.item)
 
     def suspend(self, run: str) -> None:
         """Frees the cores of a run whose processes are being stopped."""
+        if (host := self._host) and host.item and host.item.lane.tenant[0] == run:
+            self._suspended[run, host.index] = host
+            self._vacate(host, host.item)
         for row in self.rows[:]:
             if row.item and row.item.lane.tenant[0] == run:
                 self._suspended[run, row.index] = row
@@ -193,23 +212,32 @@ class CoreTable:
     def resume(self, run: str) -> bool:
         """Gives suspended tasks their cores back, if all of those are free."""
         rows = [row for (name, _), row in self._suspended.items() if name == run]
-        needed = {index for row in rows for index in row.rows}
-        if not needed <= {row.index for row in self.free}:
+        cores = len(self.rows)
+        needed = {index % cores for row in rows for index in row.rows}
+        would_host = any(row.index >= cores for row in rows)
+        if not needed <= {row.index for row in self.free} or (would_host and self._host):
             return False
-        self.free = [row for row in self.free if row.index not in needed]
-        for row in rows:
+        for row in sorted(rows, key=lambda row: row.index):
             assert row.item is not None
-            self.rows[row.index] = self._suspended.pop((run, row.index))
-            self.running[row.item.lane.tenant] += len(row.rows)
+            del self._suspended[run, row.index]
+            if row.index >= cores:
+                self._seat_host(row)
+            else:
+                self.free = [each for each in self.free if each.index not in row.rows]
+                self.rows[row.index] = row
+                self.running[row.item.lane.tenant] += len(row.rows)
         return True
 
-    def release(self, run: str, index: int, now: float) -> tuple[Item, float]:
-        """Frees a row. Returns what ran on it, with the core-seconds that it held."""
+    def release(self, run: str, index: int, now: float, away_s: float = 0.0) -> tuple[Item, float]:
+        """Frees a row. Returns what ran on it, with the core-seconds that it held.
+
+        For `away_s` of them, its host or its guests had the cores.
+        """
         row = self.row(run, index)
         item, row.item = row.item, None
         assert item is not None
         self._left_at[run] = now
-        held_s = (now - row.started_at) * len(row.rows)
+        held_s = max(0.0, (now - row.started_at) * len(row.rows) - away_s)
         if type(item) is WorkerLease:
             self._shifts -= Counter([item.lane])
             held_s = max(0.0, held_s + item.idle_before_s - item.lane.board.idle_s([index]))
@@ -238,13 +266,66 @@ class CoreTable:
 
     def validate(self) -> None:
         held = [each for row in self.rows if row.item for each in row.rows]
-        assert sorted(held + [row.index for row in self.free]) == list(range(len(self.rows)))
-        assert sum(self.running.values()) == len(held)
+        unheld = [row.index for row in (*self.free, *self._vacant)]
+        assert sorted(held + unheld) == list(range(len(self.rows)))
+        assert sum(self.running.values()) == len({*held} | self.hosted)
+        assert bool(self._host) == bool(self.hosted)
+        if self._host and self._host.item:
+            assert self.hosted <= {*self._cores_for(self._host.item.lane, self._vacant)}
         assert sum(self.owned.values()) <= len(self.rows)
 
     def _vacate(self, row: Row, item: Item) -> None:
+        if row.index in self.hosted:
+            self._vacant.append(self.rows[row.index])
+            return
         self.running[item.lane.tenant] -= len(row.rows)
-        self.free += [self.rows[each] for each in reversed(row.rows)]
+        if row is self._host:
+            self.running.update(self._guests())
+            self.free += self._vacant
+            self._host, self.hosted, self._vacant = None, set(), []
+        else:
+            self.free += [self.rows[each] for each in reversed(row.rows)]
+
+    def _guests(self) -> list[Tenant]:
+        return [item.lane.tenant for core in self.hosted if (item := self.rows[core].item)]
+
+    def _cores_for(self, gang: ReadyQueue, unheld: Sequence[Row]) -> list[int]:
+        """Those that have no task, or one that could be this gang's guest."""
+        analysis = gang.family[Side.ANALYSIS]
+        rows = (
+            r for r in self.rows if r.item and r.item.lane.tenant == analysis and not r.item.wide
+        )
+        return sorted(row.index for row in (*unheld, *rows))
+
+    def _begin_hosting(self, lane: ReadyQueue, now: float) -> tuple[Row, Item] | None:
+        cores = self._cores_for(lane, self.free)[: lane.width]
+        if self._host or self.running[lane.tenant] or len(cores) < lane.width:
+            return None
+        row, item, lane.ticket = Row(len(self.rows) + cores[0]), lane.pop(), None
+        row.rows = tuple(len(self.rows) + core for core in cores)
+        row.item, row.started_at = item, now
+        self._seat_host(row)
+        return row, item
+
+    def _seat_host(self, row: Row) -> None:
+        assert row.item is not None
+        self._host, self.hosted = row, {index - len(self.rows) for index in row.rows}
+        self._vacant = [each for each in self.free if each.index in self.hosted]
+        self.free = [each for each in self.free if each.index not in self.hosted]
+        self.running.subtract(self._guests())
+        self.running[row.item.lane.tenant] += len(row.rows)
+
+    def _seat_guests(self, lanes: Sequence[ReadyQueue], now: float) -> Iterator[tuple[Row, Item]]:
+        assert self._host and self._host.item
+        lane = self._host.item.lane.siblings[Side.ANALYSIS]
+        while lane in lanes and lane.open and self._vacant and lane.waiting:
+            if lane.head().wide:
+                return
+            row = self._vacant.pop()
+            row.item, row.started_at = (item := lane.start(row.index)), now
+            if type(item) is WorkerLease:
+                self._shifts[lane] += 1
+            yield row, item
 
     def _follow_shifts(self) -> None:
         """Counts the rows that have gone over to their run's other program."""
@@ -253,7 +334,7 @@ class CoreTable:
                 row = self.row(lane.tenant[0], index)
                 if isinstance(item := row.item, WorkerLease) and item.lane is not lane:
                     self._shifts += Counter({lane: 1, item.lane: -1})
-                    if row is self.rows[index]:
+                    if row is self.rows[index] and index not in self.hosted:
                         self.running.update({lane.tenant: 1, item.lane.tenant: -1})
                     item.follow(lane)
 
@@ -270,7 +351,7 @@ class CoreTable:
                 if not (self._has_its_share(each.tenant[0]) and _would_stall(each.head(), lane))
             ]
         # If it waits already, the rows that it is owed are on their way.
-        more = 0 if lane.waiting else max(claim, len(self.free) * lane.borrows)
+        more = 0 if lane.waiting else max(claim, len(self.free) * lane.borrows + len(self._vacant))
         linger_s = _LINGER_BESIDE_GANG_S if lane.siblings[Side.SIMULATION].width else LINGER_S
         rival = lane.heap[0][2] if lane.heap else None
         owed = self._owed(sharing, -claim, others)

@@ -26,6 +26,7 @@ enum {
     SLICE_NS = 10000000,  // For waits that never yield, such as a read.
     HOLD_NS_MIN = 50000,  // Two ranks that both wait would otherwise do nothing but switch.
     POLL_NS_MAX = 20000,  // Between two calls of sched_yield that are so close, a rank has waited.
+    POLL_NS_MIN = 5000,   // Between two loans, so that a message of several parts gets through.
     POLLS_A_YIELD = 64,   // Alone on a core. The node's own services then run during the wait.
     AWAY_NS_MAX = 500000,  // After a longer yield, none follows for so many times its length.
     AWAY_TIMES = 50,
@@ -42,8 +43,9 @@ typedef struct {  // `baton.py` lays out the rings.
     int64_t waited_ns;
     _Atomic int32_t was_hung_up_on;
     int32_t claimant;  // The process that is known to be the rank's program, and not its helper.
-    int32_t padding[2];
-} Seat;
+    int64_t lent_ns;
+    int32_t core;  // Whose gate it has in this turn, or -1.
+} __attribute__((aligned(64))) Seat;
 
 static Seat *seats, *mine;
 static int process;
@@ -88,6 +90,7 @@ void lockstep_baton_await(void) {
     // The kernel often preempts the giver as it wakes this rank, and both would then want the core.
     while (!seats[mine->giver].is_asleep && !seats[mine->giver].may_run) syscall(SYS_sched_yield);
     mine->is_asleep = 0;
+    if (mine->core >= 0) lockstep_await_core(mine->core);
     taken_ns = lockstep_now_ns();
     lockstep_baton_allow(1);
 }
@@ -143,13 +146,20 @@ int lockstep_baton_join(int fd, int seat) {
 int sched_yield(void) {
     static unsigned polls;
     if (mine) mine->waits++;
-    static int64_t polled_ns;
+    static int64_t polled_ns, began_ns, returned_ns;
     if (!may_pass) return syscall(SYS_sched_yield);
     int64_t now_ns = lockstep_now_ns(), since_ns = now_ns - polled_ns;
     if (since_ns < POLL_NS_MAX) mine->waited_ns += since_ns;
+    else began_ns = now_ns;
     polled_ns = now_ns;
     if (successor() != mine) {
         if (now_ns - taken_ns > HOLD_NS_MIN) pass(0);
+        return 0;
+    }
+    if (mine->core >= 0 && now_ns > returned_ns + POLL_NS_MIN &&
+        lockstep_lend(mine->core, mine->is_pinned, now_ns, now_ns - began_ns)) {
+        polled_ns = returned_ns = lockstep_now_ns();
+        mine->lent_ns += returned_ns - now_ns;
         return 0;
     }
     if (!mine->is_pinned) return syscall(SYS_sched_yield);
