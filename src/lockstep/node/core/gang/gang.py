@@ -21,6 +21,7 @@ from lockstep.node.core.gang.probes import Probes
 from lockstep.node.core.gang.replay import DIFFERS, Replay, checked_in, have_same_state
 from lockstep.node.core.gang.schedule import Order, Schedule
 from lockstep.node.core.gang.sizing import Sizing
+from lockstep.node.core.gang.states import Event, State
 from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.priority import is_overdue
 from lockstep.node.core.scheduling.ready_queue import GangTurn, Tenant
@@ -59,8 +60,7 @@ class _Stint:
     replay: Replay | None
     figures: Figures = field(default_factory=Figures)
     order: Order | None = None  # Of the last turn.
-    is_busy: bool = False  # In a fence or a turn.
-    is_in_turn: bool = False  # Also after one that has failed.
+    state: State = State.RESTING
     pauses: bool = True  # For the analysis, after the present turn.
     keeps_rows_until: float = 0.0
     has_spare: bool = False
@@ -69,15 +69,22 @@ class _Stint:
     turns: int = 0
     fences: int = 0
     sizes: int = 0  # How many it has had.
-    has_left: bool = False  # One of its ranks has, without ending the step.
     notices: list[TellLauncher] = field(default_factory=list)
 
     @property
     def ranks(self) -> list[int]:
         return self.sizing.own if self.sizing and self.sizes else self.partitions
 
+    @property
+    def has_left(self) -> bool:
+        """Whether one of its ranks has in the last turn, without ending the step."""
+        return self.figures.left >= 0 and self.state in (State.RESTING, State.MEETING)
+
+    def on(self, event: Event) -> None:
+        self.state = self.state.after(event)
+
     def launcher(self, is_trial: bool) -> str:
-        return f"{self.name}{self.sizes or ''}" + "t" * is_trial
+        return f"{self.name}{self.sizes or ''}{'t' if is_trial else ''}"
 
 
 class Gang:
@@ -123,7 +130,7 @@ class Gang:
         lane.hosts = self._may_lend and sharing.may_host(self.record, table)
         if stint is not None:
             lane.width = sharing.rows_for(len(stint.ranks), self.record, table)
-            if not stint.is_busy and self._is_ready(stint, owned, running, now):
+            if stint.state is State.RESTING and self._is_ready(stint, owned, running, now):
                 if not stint.pauses:
                     stint.keeps_rows_until = now + sharing.FENCE_S
                     self._out.append(SettleAgain(sharing.FENCE_S))
@@ -135,7 +142,8 @@ class Gang:
 
     def tick(self, now: float) -> None:
         """Repeats the notices that may have come before their launcher was there."""
-        if (stint := self._stint) and stint.order and stint.order.is_launch and stint.is_in_turn:
+        stint = self._stint
+        if stint and stint.order and stint.order.is_launch and stint.state.has_begun_turn:
             self._out += stint.notices
 
     def on_peer(self, fence: Fence) -> None:
@@ -169,7 +177,8 @@ class Gang:
             return
         order, reports = stint.order, dict(zip(stint.ranks, reply.reports, strict=True))
         left = [rank for rank, each in reports.items() if each.has_left and each.pieces is None]
-        stint.is_busy, stint.is_in_turn, stint.may_replay = False, False, reply.may_replay
+        stint.on(Event.TURNED)
+        stint.may_replay = reply.may_replay
         self._may_lend &= reply.may_lend
         self._has_waits = sharing.is_worth_filling(reply)
         has_work = not all(each.is_idle for each in reply.reports)
@@ -186,9 +195,7 @@ class Gang:
         )
         if item.turn.is_probed and not left:
             self._vote(stint, reply.reports)
-        if left:
-            stint.has_left = True
-        elif order.is_new:
+        if order.is_new and not left:
             self._keep(stint, order, reply.reports, now)
 
     def on_lost(self, item: GangTurn, error: str, tries: int) -> None:
@@ -201,14 +208,14 @@ class Gang:
         assert stint is not None
         is_trial = bool(stint.order and stint.order.is_trial)
         self.failures.append(Failure(stint.step, error, tries, is_end, is_trial))
-        stint.is_busy, stint.has_left = True, False
+        stint.on(Event.FAILURE)
 
     @property
     def in_flight(self) -> int:
         return self._fences.in_flight
 
     def waits(self) -> list[str]:
-        if (stint := self._stint) is None or not stint.is_busy:
+        if (stint := self._stint) is None or stint.state is State.RESTING:
             return []
         if stint.has_left:
             return [work.LEFT_ALONE.format(stint.figures.left)]
@@ -216,7 +223,9 @@ class Gang:
 
     def _current_stint(self) -> _Stint | None:
         stint, record = self._stint, self.record
-        if stint and stint.is_in_turn and stint.step > record.last_step:  # The run has failed.
+        if (
+            stint and stint.state.has_begun_turn and stint.step > record.last_step
+        ):  # The run has failed.
             while self._lane.heap:
                 self._lane.pop()
             self._lane.ticket = None
@@ -297,7 +306,8 @@ class Gang:
             needs_pause=self._lane.width >= cores or self._analysis.computed_through() < step - 2,
             is_shared=table.granted != [record.id],
         )
-        stint.is_busy, stint.turns = True, stint.turns + 1
+        stint.on(Event.READY)
+        stint.turns += 1
         self._courtesy.reset()
         news, step_s = b"", stint.schedule.step_s
         if stint.sizing:
@@ -338,8 +348,8 @@ class Gang:
             self._out.append(Log(f"run {self.record.id}: the gang's replays are {verdict}"))
         if order.is_new:
             self._begin_step(stint, order)
-        name, stint.has_left, stint.is_in_turn = stint.launcher(order.is_trial), False, True
-        self.launchers.add(name)
+        stint.on(Event.MET)
+        self.launchers.add(name := stint.launcher(order.is_trial))
         launch = self._launch(stint, order) if order.is_launch else None
         turn = work.Turn(name, order.step, order.wants_state, order.is_replay, launch)
         turn.all_are_idle = not (figures.trial_has_work if order.is_trial else figures.has_work)
