@@ -32,6 +32,8 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [LAMMPS's gang on separate machines](gangs-on-machines.md)
 - [Gangs: MPI ranks in the runtime](gangs.md)
 - [LAMMPS as a gang](lammps-as-a-gang.md)
+- [Ranks that follow the grants, and outlast changes](lasting-ranks.md)
+- [Lending a rank's core](lending-cores.md)
 
 ## LAMMPS scripts
 

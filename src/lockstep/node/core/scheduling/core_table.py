@@ -107,8 +107,8 @@ class CoreTable:
     def assign(self, lanes: Sequence[ReadyQueue], now: float) -> Iterator[tuple[Row, Item]]:
         """Gives out free rows: to owners first, then on loan."""
         self._follow_shifts()
-        for lane in lanes:
-            if lane.hosts and lane.waiting and (turn := self._begin_hosting(lane, now)):
+        for gang in lanes:
+            if gang.hosts and gang.waiting and (turn := self._begin_hosting(gang, now)):
                 yield turn
         while (
             self.free
