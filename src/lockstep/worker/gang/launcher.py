@@ -193,7 +193,8 @@ class Launcher:
         cpu_s = sum(each.cpu_s - each.waited_s for each in reports)
         cost_s = max(0.0, wall_s - sum(each.delay_s for each in reports))
         turned = work.Turned(reports, work.Usage(wall_s, cost_s, cpu_s), turn_s, self._may_replay)
-        turned.lent_s, turned.waits_s = sum(lent_s for _, lent_s in waits_s), sum(map(sum, waits_s))
+        lent_s = max(0.0, sum(each for _, each in waits_s))
+        turned.lent_s, turned.waits_s = lent_s, max(0.0, sum(map(sum, waits_s)))
         turned.may_lend = not (self._gates and self._gates.have_had_company())
         return turned
 

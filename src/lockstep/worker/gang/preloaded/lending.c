@@ -58,13 +58,19 @@ static void bring_here(Gate *gate, int is_own) {
     if (gate->process) sched_setaffinity(gate->process, sizeof here, &here);
 }
 
-// Returns whether it has lent the core, once it has that back.
-int lockstep_lend(int core, int is_pinned, int64_t now_ns, int64_t waited_ns) {
+static int64_t cpu_ns(void) {
+    struct timespec used;
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+    return used.tv_sec * 1000000000L + used.tv_nsec;
+}
+
+// Returns whether it has lent the core, once it has that back, and the CPU time that this has cost.
+int lockstep_lend(int core, int is_pinned, int64_t now_ns, int64_t waited_ns, int64_t *cost_ns) {
     Gate *gate = gates && waited_ns > WAITED_NS_MIN ? choose(core, now_ns) : NULL;
     if (!gate) return 0;
     uint32_t word = gate->word, lender = (core + 1) * GATE_LENDER_1;
     if (!wants_loan(gate, word) || !gate->process) return 0;
-    int64_t loan_ns = waited_ns / LOANS_A_WAIT;
+    int64_t began_ns = cpu_ns(), loan_ns = waited_ns / LOANS_A_WAIT;
     gate->loan_ns = loan_ns < LOAN_NS_MIN ? LOAN_NS_MIN : loan_ns > LOAN_NS_MAX ? LOAN_NS_MAX : loan_ns;
     if (!atomic_compare_exchange_strong(&gate->word, &word, word | lender)) return 0;
     gate->is_lender_awake = 1;
@@ -74,5 +80,6 @@ int lockstep_lend(int core, int is_pinned, int64_t now_ns, int64_t waited_ns) {
     while (((word = gate->word) & GATE_LENDER) == lender) gate_wait(gate, word);
     for (int tries = 0; (gate->word & (GATE_AWAKE | GATE_LENDER)) == GATE_AWAKE; tries++)
         if (!gate_give_way(tries)) break;
+    *cost_ns = cpu_ns() - began_ns;
     return 1;
 }

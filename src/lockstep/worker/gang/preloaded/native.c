@@ -156,10 +156,12 @@ int sched_yield(void) {
         if (now_ns - taken_ns > HOLD_NS_MIN) pass(0);
         return 0;
     }
+    int64_t cost_ns;
     if (mine->core >= 0 && now_ns > returned_ns + POLL_NS_MIN &&
-        lockstep_lend(mine->core, mine->is_pinned, now_ns, now_ns - began_ns)) {
+        lockstep_lend(mine->core, mine->is_pinned, now_ns, now_ns - began_ns, &cost_ns)) {
         polled_ns = returned_ns = lockstep_now_ns();
-        mine->lent_ns += returned_ns - now_ns;
+        mine->waited_ns += cost_ns;
+        mine->lent_ns += returned_ns - now_ns - cost_ns;
         return 0;
     }
     if (!mine->is_pinned) return syscall(SYS_sched_yield);
