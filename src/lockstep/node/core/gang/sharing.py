@@ -18,7 +18,7 @@ _PAUSE_S = 0.05
 """What a step loses beyond the analysis's work, to its chains of tasks and to the services."""
 _SPARE_FROM_CORES = 4
 _SPARE_HYSTERESIS = 1.5
-_FIRST_STEP_S = 0.25  # A guess, for the first launch.
+_FIRST_STEP_S = 3.0  # A guess, for the first launch. Short steps lose little before the second.
 
 _SHORT_STEP_S = 2.0
 """After a longer one, a pause costs little and brings its result much sooner."""
