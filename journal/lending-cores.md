@@ -34,4 +34,24 @@ A gang hosts only under `auto`, alone on its node, and not while a result is ove
 
 ## Measured
 
-MEASURED
+`python -m benchmarks.main_job script:auto file:auto --phase-steps 2 --timesteps 250 --pixels 400000`, on 2 × 16 quiet cores, in turn with 0.9.1. That is **half the main job's work in a step, for 8 of its 14 steps**. The rarer yields are included.
+
+| | 0.9.1 | With lending (e55ac3af) |
+|---|---|---|
+| The script: steps an hour | 526, 551, 553 | 604, 617, 623 |
+| Its ranks wait, and its cores idle for a task | 0.19, and 0.10 | 0.10, and 0.03 |
+| Its longest gap, s | 8.7, 8.7, 8.6 | 10.0, 8.9, 9.1 |
+| The run file: steps an hour | 657, 702, 689 | 705, 715, 696 |
+| Its longest gap, s | 8.5, 10.1, 13.5 | 13.6, 8.9, 8.1 |
+
+**The script gains 12%. The run file's 2% are within the noise.** `md` waits for only 0.05 of its time on one machine, and it still left a spare core on each node.
+The same work took about 8% more CPU time in the simulation and 15% in the analysis, probably from the switches and from sharing caches. So the useful share, which rose from 0.67 to 0.84 for the script, flatters the gain.
+Part of that was the rank's own cost of a loan, which now counts as waiting.
+
+The script's remaining waits come mostly with drops, when it has more of them than analysis. Nothing has been measured on separate machines, where the waits are longest.
+SPARE
+## Open
+
+- The lengths of the wait and the loan are first guesses. A rank that knew the word or socket that it waits for could let the guest's handler look at it, and spare most switches.
+- A node whose ranks never wait sets the pause for all, since the other nodes' vacant rows take no shipped tasks.
+- Ranks that share a core do not lend, and neither do programs that a rank has started with `execute`.
