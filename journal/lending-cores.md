@@ -44,12 +44,18 @@ A gang hosts only under `auto`, alone on its node, and not while a result is ove
 | The run file: steps an hour | 657, 702, 689 | 705, 715, 696 |
 | Its longest gap, s | 8.5, 10.1, 13.5 | 13.6, 8.9, 8.1 |
 
-**The script gains 12%. The run file's 2% are within the noise.** `md` waits for only 0.05 of its time on one machine, and it still left a spare core on each node.
+**The script gains 12%. The run file's 2% are within the noise.** `md` waits for only 0.05 of its time on one machine.
 The same work took about 8% more CPU time in the simulation and 15% in the analysis, probably from the switches and from sharing caches. So the useful share, which rose from 0.67 to 0.84 for the script, flatters the gain.
 Part of that was the rank's own cost of a loan, which now counts as waiting.
 
 The script's remaining waits come mostly with drops, when it has more of them than analysis. Nothing has been measured on separate machines, where the waits are longest.
-SPARE
+
+**A loan** in a long wait keeps the rank away for 229 µs, and one in a hundred for over 260 to 274 (`python -m benchmarks.gang.loans`, three runs). The task gets 0.71 to 0.80 of what it would do alone.
+So a message waits about 115 µs on average, and the goal of 100 µs is missed for the worst.
+
+**A wrong guess.** The run file's cores still idle for a task during 0.05 of the time, which is about one core in 16. We blamed the spare core, and launched `md` without one.
+That gave 649, 688 and 698 steps an hour against 638, 668 and 699, on a busier host, and as much idling. So it has no proven gain here. It stays because of [the 128 machines](where-the-time-goes.md), where the spare was one core in seven.
+
 ## Open
 
 - The lengths of the wait and the loan are first guesses. A rank that knew the word or socket that it waits for could let the guest's handler look at it, and spare most switches.
