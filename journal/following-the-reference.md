@@ -53,6 +53,21 @@ So the box and the atoms must agree, or the dump has no numbers from that frame 
 
 OVITO's Wigner-Seitz analysis counted 504 vacancies in a perfect crystal whose atoms were given unwrapped, several boxes away. The tests wrap them first.
 
+## What no reader can know
+
+Take a crystal at rest, and one whose upper half slides by exactly one side between two frames. Without flags, their dumps are equal byte for byte. With flags, so are those of a box at rest and of one that shears by a side while its atoms stay behind, which is a slip on its face: the flip changes the flags of no atom inside.
+So every rule gives both the same answer, and only three are possible.
+
+| Answer | Outcome |
+|---|---|
+| No strain for any dump without flags, or with a tilt | Never wrong, but it refuses most dumps, which OVITO measures. |
+| A key by which the user vouches | Everyone would set it. |
+| Define the strain by the shortest way from frame to frame, and publish that definition beside it | **Chosen.** |
+
+A reference of 0.9.1 is the same case, with one frame from the reference to the resume. A glass that was a melt has any flags at a later reference, so the present flags prove nothing there.
+The first atoms are different. A script's were saved unwrapped, and `md`'s were wrapped from an input that mostly lies in its box. So an atom whose flags would have had it begin over a third of a side outside the box is lost.
+That also withholds the strain of a stopped `md` run whose input was such a glass. We prefer that to a slip that goes unseen.
+
 ## Cost
 
 Seconds of one busy core for a step of 108,000 atoms in a box that stretches, in two runs each:

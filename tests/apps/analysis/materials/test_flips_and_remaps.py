@@ -1,5 +1,8 @@
 """Strain and vacancies through flips, slip and changes of the box, for scripts and their dumps."""
 
+import tarfile
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -147,6 +150,38 @@ def test_without_images_atoms_that_move_far_in_one_frame_have_no_strain(tmp_path
     results = of_dump(tmp_path)
     assert ["ix iy iz" in reason(each, "strain") for each in results] == [False, True, True]
     assert results[-1]["vacancies"] == 0
+
+
+@pytest.mark.parametrize(
+    ("shape", "columns", "assumed"),
+    [
+        ("block", UNWRAPPED, ""),
+        ("block", WRAPPED, "shortest way"),
+        ("prism", UNWRAPPED, "on the box's face"),
+    ],
+)
+def test_a_dump_says_what_its_strain_takes_for_granted(shape, columns, assumed, tmp_path):
+    [told] = of_script(tmp_path, f"{solid(shape=shape)}; {dumped(columns)}; run 10")
+    [result] = of_dump(tmp_path)
+    assert "strain_assumes" not in told and not reason(result, "strain")
+    assert assumed in result["strain_assumes"] if assumed else "strain_assumes" not in result
+
+
+@pytest.mark.parametrize("name", ["slid", "still"])
+def test_a_run_that_0_9_1_stopped_has_no_strain_that_its_flags_deny(name, tmp_path):
+    """Before the stop, the upper atoms slid by a whole side, or by an eighth of one."""
+    pytest.importorskip("lammps")
+    with tarfile.open(Path(__file__).with_name("references-0.9.1.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    path = tmp_path / name / "run.toml"
+    path.write_text(path.read_text().replace("steps = 2", ""))
+    with lockstep.run(path, out=path.with_name("run"), **CLUSTER) as run:
+        last = [each for each in run if "mean_shear_strain" in each][-1]
+    if name == "slid":
+        assert "too far" in reason(last, "strain")
+    else:
+        assert last["mean_shear_strain"] == pytest.approx(0.1301041249666334)
+        assert "shortest way" in last["strain_assumes"]
 
 
 @pytest.mark.parametrize(

@@ -23,6 +23,9 @@ _FLIP = (
 )
 LEFT = f"the atoms have not gone along with a change of the periodic box. {LATER}"
 
+_SHORTEST = "where image flags are missing or were reset, each atom has taken the shortest way"
+_WHOLE = "no slip by a whole side on the box's face lies between two frames"
+
 
 class Bearing(NamedTuple):
     box: Prism
@@ -38,6 +41,8 @@ class Bearing(NamedTuple):
     """Along each axis, by how much the box has grown or shrunk without the atoms."""
     reimagings: int | None = None
     """Of the `History`, if the atoms have image flags."""
+    assumption: str = ""
+    """What the strain takes for granted, since the snapshots would be the same without it."""
 
 
 class Given(NamedTuple):
@@ -62,6 +67,7 @@ def take_bearing(
     then, was = prism_in(reference), history_in(reference)
     has_images = given.has_images and periodic_in(reference) is not None
     has_images &= not (history and was and history.reimagings != was.reimagings)
+    assumption = _SHORTEST if any(periodic) and not has_images else ""
     if history and history.reboxings != (was or History()).reboxings:
         flips = _REBOXED.format(history.reboxed_by)
     elif periodic_in(reference) not in (None, periodic):
@@ -73,11 +79,13 @@ def take_bearing(
         if system.is_triclinic or any(now.tilts) or latest[2].any():
             moves = Moves.between(prism_in(latest), periodic, seen[1:], has_images)
             flips = unflipping(now, flips, moves) or _FLIP
+            assumption = assumption or _WHOLE * any(periodic)
     if isinstance(flips, str):
         return Bearing(now, has_images, tolerance, flips, flips), latest, flips
 
     reimagings = history.reimagings if history and given.has_images else None
-    bearing = Bearing(box := flipped(now, flips), has_images, tolerance, reimagings=reimagings)
+    box = flipped(now, flips)
+    bearing = Bearing(box, has_images, tolerance, reimagings=reimagings, assumption=assumption)
     moves = Moves.between(then, periodic, seen[::2], has_images)
     is_loose = bool(history and was and history.loose_changes != was.loose_changes)
     is_remapped = bool(history and was and not is_loose)

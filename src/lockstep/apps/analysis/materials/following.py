@@ -15,7 +15,7 @@ from lockstep.apps.analysis.materials.bearings import Bearing
 from lockstep.apps.analysis.materials.tiles import SENDER
 from lockstep.apps.analysis.measures.displacement import common
 from lockstep.apps.analysis.routing import Parcel
-from lockstep.apps.atoms.snapshot import IDS, POSITIONS, System, prism_in
+from lockstep.apps.atoms.snapshot import IDS, POSITIONS, System, periodic_in, prism_in
 from lockstep.apps.kernels.kernel import Array
 
 GONE = np.iinfo(np.int64).min
@@ -96,6 +96,8 @@ def find_moves(
     carried = prism_in(box).carry(positions.take(rows, axis=0), now, periodic)
     found = present[POSITIONS].take(there, axis=0) - carried
     told = bearing.reimagings
+    # An old reference may have been wrapped. That of the first atoms still has about their flags.
+    is_old_start = before is None and told is not None and not periodic_in(box) and box[3, 0] < 0
     if before is None:
         before = Trail(np.zeros((len(ids), 3)), None, told if bearing.has_images else None)
     moves, laps = before.moves.astype(float), before.laps
@@ -107,6 +109,9 @@ def find_moves(
             is_lost |= rounds.any(axis=1) & (np.abs(latest) < bearing.tolerance).all(axis=1)
         else:
             is_lost |= (np.abs(latest) * periodic > _SURE * np.array(now.lengths)).any(axis=1)
+            if is_old_start:  # Only an atom near a face may have been wrapped through it.
+                began = prism_in(box).shares(positions.take(rows, axis=0)) + rounds
+                is_lost |= ((rounds != 0) & (np.abs(began - 0.5) > 0.5 + _SURE)).any(axis=1)
             laps = np.zeros((len(ids), 3), np.int32)
             laps[rows[~is_lost]] = rounds[~is_lost]
     if laps is not None:

@@ -131,5 +131,6 @@ def summarise_strain(sums: Array, bearing: Bearing) -> dict[str, Any]:
     why = next(filter(doubts.get, doubts), "" if measured > 2 * flat else _FEW)
     shear, volumetric = (np.nan if why else float(each / measured) for each in totals)
     values: dict[str, Any] = {"mean_shear_strain": shear, "mean_volumetric_strain": volumetric}
-    values |= {"strain_not_measured": why} if why else {}
+    if why or bearing.assumption:
+        values["strain_not_measured" if why else "strain_assumes"] = why or bearing.assumption
     return values | {"atoms_without_strain": np.nan if bearing.no_strain else atoms - measured}
