@@ -62,6 +62,11 @@ def test_an_export_has_every_digit(alloy, tmp_path, name):
     assert found.masses == pytest.approx({1: 63.546, 2: 58.689})
 
 
+def test_a_dump_for_mdanalysis_lacks_only_the_units(alloy, tmp_path):
+    usual, plain = (export(alloy, tmp_path / n).read_text() for n in ("a.dump", "a.lammpsdump"))
+    assert usual == "ITEM: UNITS\nmetal\n" + plain
+
+
 def test_lammps_goes_on_from_an_export(alloy, tmp_path):
     export(alloy, tmp_path / "a.data")
     export(alloy, tmp_path / "a.dump")

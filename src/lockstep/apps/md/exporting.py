@@ -3,6 +3,7 @@
 import struct
 import zlib
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import PurePath
 from typing import Any
 
@@ -108,7 +109,7 @@ def _coefficients(pairs: dict[tuple[int, int], list[float]], types: int) -> list
     return [f"\n{'PairIJ' if is_mixed else 'Pair'} Coeffs # lj/cut\n", *rows] if pairs else []
 
 
-def _dump(kept: Kept) -> list[Section]:
+def _dump(kept: Kept, states_units: bool = True) -> list[Section]:
     header = kept.header
     kinds = range(1, len(header.masses) + 1)
     elements = element_symbols(tuple(header.type_names.get(kind, "") for kind in kinds))
@@ -130,7 +131,13 @@ def _dump(kept: Kept) -> list[Section]:
         columns += [np.take(each, types - 1) for each in more.values()]
         return format_columns(ids, types, *columns, *kept.rows(own.values(), batch))
 
-    return [(f"ITEM: UNITS\n{header.units}\n{heading}", rows)]
+    return [(f"ITEM: UNITS\n{header.units}\n" * states_units + heading, rows)]
 
 
-_FORMATS = {".data": _data_file, ".lmp": _data_file, ".dump": _dump, ".lammpstrj": _dump}
+_FORMATS: dict[str, Callable[[Kept], list[Section]]] = {
+    ".data": _data_file,
+    ".lmp": _data_file,
+    ".dump": _dump,
+    ".lammpstrj": _dump,
+    ".lammpsdump": partial(_dump, states_units=False),  # MDAnalysis cannot read that item.
+}
