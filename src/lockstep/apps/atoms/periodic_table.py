@@ -30,6 +30,12 @@ def by_number(number: float) -> str | None:
     return _BY_NUMBER.get(int(number)) if float(number).is_integer() else None
 
 
+def number_of(symbol: str) -> int:
+    if symbol not in SYMBOLS:
+        raise ValueError(f"{symbol} is no element")
+    return SYMBOLS.index(symbol) + 1
+
+
 def by_label(label: str) -> str | None:
     """Potentials tell variants of an element apart by a suffix, as in Ga4 and Si(D)."""
     found = re.match(r"[A-Z][a-z]?(?![A-Za-z])", label)

@@ -20,14 +20,18 @@ from lockstep.apps.md.config.elements import Claims, number_types, real_elements
 from lockstep.apps.md.forces import Chunks, Potential, eam_files
 from lockstep.apps.md.forces.custom import CustomPair, find_function
 from lockstep.apps.md.forces.eam import EmbeddedAtom
+from lockstep.apps.md.forces.learned import Learned
+from lockstep.apps.md.forces.learned import styles as learned
+from lockstep.apps.md.forces.learned.model import Unsupported
 from lockstep.apps.md.forces.lennard_jones import LennardJones
 from lockstep.apps.md.forces.pair_style.commands import Commands, find_file
 from lockstep.apps.md.forces.pair_style.engine import PairStyle
 from lockstep.apps.md.forces.user import BUNDLED, UserPotential
-from lockstep.apps.md.forces.vectorised import stand_ins
+from lockstep.apps.md.forces.vectorised import Vectorised, stand_ins
 
 _CUTOFF_SIGMAS = 2.5
 _BY_PAIRS = {"pair style's lists": "of pairs"}
+_LEARNED = {"learned potential's code": "md's own"}
 
 
 class Choice(NamedTuple):
@@ -106,6 +110,45 @@ def _pair_style(settings: keys.Settings, source: Source, units: str) -> Choice:
     lines = settings.pair_coeff
     lines = tuple(filter(str.strip, lines.splitlines())) if isinstance(lines, str) else lines
     given = Commands(settings.pair_style, lines, settings.pair_modify)
+    # A run that began with LAMMPS's code keeps it, and so its digits.
+    may_be_ours = _LEARNED.items() <= (lockstep.earlier_identity() or _LEARNED).items()
+    if given.parts.isdisjoint(learned.NAMES) or settings.vectorised is False or not may_be_ours:
+        return _of_lammps(settings, source, units, given)
+    try:
+        return _learned(settings, source, units, given)
+    except Unsupported as what:
+        if lockstep.earlier_identity():
+            raise ProgramError(f"md has no kernel for {what}") from None
+        try:
+            choice = _of_lammps(settings, source, units, given)
+        except ProgramError as error:
+            raise ProgramError(f"md has no kernel for {what}, and {error}") from None
+        return choice._replace(description=f"{choice.description} (md has no kernel for {what})")
+
+
+def _learned(settings: keys.Settings, source: Source, units: str, given: Commands) -> Choice:
+    claims = Claims("pair_coeff", given.labels(source.types))
+    number_types(settings, source, claims)
+    found = learned.find(given.numbered(source.type_names), source.types, units)
+    names, overlaid = [found.name], None
+    if found.rest:
+        style = PairStyle(found.rest, source.types, units)
+        if style.chunks is not Chunks.NEIGHBOURS or style.masses:
+            raise Unsupported(f"{found.name} with an overlay that embeds atoms")
+        overlaid = Vectorised(style)
+        try:
+            split_check.check(style, source.types, units, overlaid)
+            names += overlaid.parts
+        except ProgramError:
+            split_check.check(overlaid := style, source.types, units)
+    files = given.files | found.files
+    description = f"pair_style {' '.join(given.style)} with {', '.join(files)}"
+    description += f" ({', '.join(names)} vectorised)"
+    potential = Learned(found.terms, overlaid)
+    return Choice(potential, description, [*files.values()], claims, identity=_LEARNED)
+
+
+def _of_lammps(settings: keys.Settings, source: Source, units: str, given: Commands) -> Choice:
     labels, commands = given.labels(source.types), given.numbered(source.type_names)
     try:
         potential = PairStyle(commands, source.types, units)

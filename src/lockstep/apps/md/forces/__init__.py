@@ -7,7 +7,7 @@ scale. Sums of those are exact, so neither the chunks nor the domains change a d
 coarser. See journal/md-terms.md.
 
     By pairs         pairwise, lennard_jones, eam (with eam_files and splines), custom
-    By atoms         vectorised, stillinger_weber, pair_style
+    By atoms         vectorised, learned, stillinger_weber, pair_style
     By cells         cells, many_body, atoms, user, pair_style
     Outside a run    samples, neighbours
 """

@@ -181,7 +181,9 @@ def _listed_folders() -> list[Path]:
 
 
 def _shipped_folders() -> list[Path]:
-    shared = (library.shared_folder(), Path(sys.prefix, "share/lammps"))
+    shared = [Path(sys.prefix, "share/lammps")]
+    with contextlib.suppress(ProgramError):  # Learned potentials need no LAMMPS.
+        shared.insert(0, library.shared_folder())
     return [Path(f"{each}/potentials").absolute() for each in shared]
 
 

@@ -15,8 +15,8 @@ from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import KEPT, get
 
-_SHARES, _DECAYS = (0.02817, 0.28022, 0.50986, 0.18175), (0.20162, 0.40290, 0.94229, 3.19980)
-_LENGTH, _POWER, _COULOMB = 0.46850, 0.23, 14.399645  # In metal units.
+SHARES, DECAYS = (0.02817, 0.28022, 0.50986, 0.18175), (0.20162, 0.40290, 0.94229, 3.19980)
+LENGTH, POWER, COULOMB = 0.46850, 0.23, 14.399645  # In metal units.
 _CORE, _SWITCH, _PARAMETERS = range(0, 12, 4)
 
 
@@ -28,8 +28,8 @@ class Zbl:
         parameters, given = np.zeros((*part.pairs.shape, _PARAMETERS)), part.arguments
         for a, b in np.argwhere(part.pairs).tolist():
             one, other = map(float, given[a][b] or (given[a][a][0], given[b][b][0]))
-            rate = (elementary.power(one, _POWER) + elementary.power(other, _POWER)) / _LENGTH
-            height, width = _COULOMB * one * other, outer - inner
+            rate = (elementary.power(one, POWER) + elementary.power(other, POWER)) / LENGTH
+            height, width = COULOMB * one * other, outer - inner
             value, slope, bend = (height * each for each in _at(outer, rate))
             cubic = (bend * width - 3 * slope) / (3 * width * width)
             quartic = (2 * slope - bend * width) / (4 * width * width * width)
@@ -42,9 +42,9 @@ class Zbl:
 def _at(r: float, rate: float) -> tuple[Any, Any, Any]:
     """The repulsion of unit height, and its first two derivatives."""
     terms = np.array(
-        [c * elementary.exp(-d * rate * r) / r for c, d in zip(_SHARES, _DECAYS, strict=True)]
+        [c * elementary.exp(-d * rate * r) / r for c, d in zip(SHARES, DECAYS, strict=True)]
     )
-    falls = np.multiply(_DECAYS, rate) + 1 / r
+    falls = np.multiply(DECAYS, rate) + 1 / r
     return terms.sum(), -(terms * falls).sum(), (terms * (falls * falls + 1 / (r * r))).sum()
 
 
@@ -65,9 +65,9 @@ def _add(
             past = simd.maximum(r - inner, 0.0)
             energy = lift + past * past * past * (cubic + quartic * past)
             push = 0 - past * past * (3 * cubic + 4 * quartic * past)
-            for n in range(len(_SHARES)):
-                term = height * per_r * _SHARES[n] * lanes.exp(-_DECAYS[n] * rate * r)
-                energy, push = energy + term, push + term * (_DECAYS[n] * rate + per_r)
+            for n in range(len(SHARES)):
+                term = height * per_r * SHARES[n] * lanes.exp(-DECAYS[n] * rate * r)
+                energy, push = energy + term, push + term * (DECAYS[n] * rate + per_r)
             half = 0.5 * get(kept, j + lanes.REAL)  # The neighbour has the pair's other half.
             lanes.push(kept, j, lanes.get_three(kept, j + lanes.UNIT), half * push)
             own = own + half * energy

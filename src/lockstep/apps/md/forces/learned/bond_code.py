@@ -1,0 +1,213 @@
+"""Generates the two passes over an atom's bonds, as straight code for each shape of bond.
+
+Numba would take ten times as long over the same code as Python text. Every operation is exactly
+rounded and LLVM may not regroup them, so all instruction sets give the same digits.
+"""
+
+import ast
+import functools
+import hashlib
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+from llvmlite import ir  # type: ignore[import-untyped, unused-ignore]
+from numba import types
+from numba.core import cgutils
+from numba.extending import intrinsic
+
+from lockstep.apps.kernels import simd, terms
+from lockstep.apps.kernels.kernel import Kernel
+from lockstep.apps.md.forces.learned import harmonics, layout
+from lockstep.apps.md.forces.vectorised import lanes
+
+_VECTOR = ir.VectorType(ir.DoubleType(), simd.DOUBLES)
+_ONE, _NOTHING = _VECTOR(1.0), _VECTOR(-0.0)  # LLVM drops products with one and sums with the other.
+_CHAINS = 8  # So many sums under way at once keep a core's multipliers busy.
+
+
+class Shape(NamedTuple):
+    """All that the code depends on. Radial functions are numbered: the terms, then the mixed."""
+
+    is_second_kind: bool
+    """Whether the second term is 2 t times the first, and not t times."""
+    terms: int
+    mixed: int
+    radials: tuple[tuple[int, ...], ...]
+    """Those that go with the harmonics of each degree."""
+
+    def sums(self) -> list[tuple[int, int, int]]:
+        """The degree, order and radial function of each."""
+        return [
+            (degree, m, n)
+            for degree, some in enumerate(self.radials)
+            for m in range(-degree, degree + 1)
+            for n in some
+        ]
+
+    def operations(self) -> int:
+        return 3 * len(self.sums()) + 2 * self.terms * (self.mixed + 2) + 6 * len(self.radials) ** 2
+
+
+class _Row:
+    """Emits the code for one bond of each of eight atoms."""
+
+    def __init__(self, builder: Any, shape: Shape, kept: Any, sums: Any, weights: Any) -> None:
+        self._builder, self._shape, self._times = builder, shape, builder.fmul
+        self._kept, self._sums = (builder.inttoptr(x, _VECTOR.as_pointer()) for x in (kept, sums))
+        self._weights = builder.inttoptr(weights, ir.DoubleType().as_pointer())
+        self._slots = {key: at for at, key in enumerate(shape.sums())}
+        self._unit = [self._get(self._kept, lanes.UNIT + axis) for axis in range(3)]
+        self._turns: dict[int, Any] = {0: _ONE, 1: self._unit[0], -1: self._unit[1]}
+        self._qs: dict[tuple[int, int], Any] = {}
+
+    def add_to_sums(self) -> None:
+        shape, (values, _) = self._shape, self._terms()
+        radials = dict(enumerate(values))
+        for degree, some in enumerate(shape.radials):
+            for n, value in self._mixed([n for n in some if n not in radials], values):
+                radials[n] = value
+                self._put(self._kept, layout.MIXED + n - shape.terms, value)
+            for m in range(-degree, degree + 1) if some else ():
+                harmonic = self._times(self._q(degree, abs(m)), self._turn(m))
+                for n in some:
+                    at = self._slots[degree, m, n]
+                    total = self._fma(radials[n], harmonic, self._get(self._sums, at))
+                    self._put(self._sums, at, total)
+
+    def find_force(self) -> None:
+        """The `sums` now hold the energy's fall with each of them."""
+        shape, (values, of_terms) = self._shape, self._terms()
+        slopes, along, by_z = dict(enumerate(of_terms)), _NOTHING, _NOTHING
+        by_turn: dict[int, Any] = {}
+        for degree, some in enumerate(shape.radials):
+            slopes.update(self._mixed([n for n in some if n not in slopes], of_terms))
+            kept = {n: layout.MIXED + n - shape.terms for n in some if n >= shape.terms}
+            radials = [self._get(self._kept, kept[n]) if n in kept else values[n] for n in some]
+            for size in range(degree + 1) if some else ():
+                orders = [size, -size][: 1 + (size > 0)]
+                across, outward = dict.fromkeys(orders, _NOTHING), dict.fromkeys(orders, _NOTHING)
+                for n, radial in zip(some, radials, strict=True):
+                    for m in orders:
+                        fall = self._get(self._sums, self._slots[degree, m, n])
+                        across[m] = self._fma(fall, radial, across[m])
+                        outward[m] = self._fma(fall, slopes[n], outward[m])
+                q = self._q(degree, size)
+                along = self._fma(self._dot((outward[m], self._turn(m)) for m in orders), q, along)
+                if size < degree:
+                    slope = self._times(_VECTOR(float(degree - size)), self._q(degree, size + 1))
+                    turned = self._dot((across[m], self._turn(m)) for m in orders)
+                    by_z = self._fma(turned, slope, by_z)
+                for m in orders if size else ():
+                    by_turn[m] = self._fma(across[m], q, by_turn.get(m, _NOTHING))
+        self._put_force([*self._by_x_and_y(by_turn), by_z], along)
+
+    def _by_x_and_y(self, by_turn: dict[int, Any]) -> tuple[Any, Any]:
+        x, y, minus = by_turn.get(1, _NOTHING), by_turn.get(-1, _NOTHING), self._builder.fneg
+        for m in range(2, len(by_turn) // 2 + 1):
+            cosine, sine, factor = self._turn(m - 1), self._turn(1 - m), _VECTOR(float(m))
+            x = self._fma(factor, self._dot([(by_turn[m], cosine), (by_turn[-m], sine)]), x)
+            y = self._fma(factor, self._dot([(by_turn[-m], cosine), (by_turn[m], minus(sine))]), y)
+        return x, y
+
+    def _put_force(self, by_unit: list[Any], along: Any) -> None:
+        """Only the part of `by_unit` that lies across the bond counts."""
+        per_r, both = self._get(self._kept, lanes.PER_R), [*zip(by_unit, self._unit, strict=True)]
+        along = self._fma(self._builder.fneg(self._dot(both)), per_r, along)
+        for axis, (slope, unit) in enumerate(both):
+            self._put(self._kept, lanes.FORCE + axis, self._dot([(along, unit), (slope, per_r)]))
+
+    def _terms(self) -> tuple[list[Any], list[Any]]:
+        """With their slopes, which LLVM drops where they are not used."""
+        twice, rate, first, slope = (self._get(self._kept, layout.TWICE + n) for n in range(4))
+        share, minus = _VECTOR(1.0 if self._shape.is_second_kind else 0.5), self._builder.fneg
+        values = [first, self._times(self._times(twice, first), share)]
+        slopes = [slope, self._times(self._dot([(twice, slope), (rate, first)]), share)]
+        while len(values) < self._shape.terms:
+            passed = self._fma(rate, values[-1], minus(slopes[-2]))
+            slopes.append(self._fma(twice, slopes[-1], passed))
+            values.append(self._fma(twice, values[-1], minus(values[-2])))
+        return values[: self._shape.terms], slopes[: self._shape.terms]
+
+    def _mixed(self, wanted: Sequence[int], given: list[Any]) -> Iterator[tuple[int, Any]]:
+        for first in range(0, len(wanted), _CHAINS):
+            totals = dict.fromkeys(wanted[first : first + _CHAINS], _NOTHING)
+            for k, value in enumerate(given):
+                for n, total in totals.items():
+                    weight = self._get(self._weights, (n - len(given)) * len(given) + k)
+                    weight = self._spread(weight)
+                    totals[n] = self._fma(weight, value, total)
+            yield from totals.items()
+
+    def _turn(self, m: int) -> Any:
+        """The real part of (x + iy)^m, or the imaginary part of (x + iy)^-m."""
+        if m not in self._turns:
+            (x, y, _), size = self._unit, abs(m)
+            cosine, sine = self._turn(size - 1), self._turn(1 - size)
+            self._turns[size] = self._dot([(self._builder.fneg(sine), y), (cosine, x)])
+            self._turns[-size] = self._dot([(sine, x), (cosine, y)])
+        return self._turns[m]
+
+    def _q(self, degree: int, m: int) -> Any:
+        if degree <= m + 1:
+            return _ONE if degree == m else self._unit[2]
+        if (degree, m) not in self._qs:
+            step = _VECTOR(-float(harmonics.step(degree, m)))
+            pairs = (step, self._q(degree - 2, m)), (self._unit[2], self._q(degree - 1, m))
+            self._qs[degree, m] = self._dot(pairs)
+        return self._qs[degree, m]
+
+    def _dot(self, pairs: Iterable[tuple[Any, Any]]) -> Any:
+        return functools.reduce(lambda total, pair: self._fma(*pair, total), pairs, _NOTHING)
+
+    def _fma(self, a: Any, b: Any, c: Any) -> Any:
+        if c is _NOTHING:
+            return self._times(a, b)
+        kind = ir.FunctionType(_VECTOR, [_VECTOR] * 3)
+        fma = cgutils.get_or_insert_function(self._builder.module, kind, "llvm.fma.v8f64")
+        return self._builder.call(fma, (a, b, c))
+
+    def _spread(self, number: Any) -> Any:
+        first = self._builder.insert_element(_VECTOR(None), number, ir.IntType(32)(0))
+        places = ir.VectorType(ir.IntType(32), simd.DOUBLES)(None)
+        return self._builder.shuffle_vector(first, first, places)
+
+    def _get(self, array: Any, at: int) -> Any:
+        return self._builder.load(self._builder.gep(array, [ir.IntType(64)(at)]), align=8)
+
+    def _put(self, array: Any, at: int, value: Any) -> None:
+        self._builder.store(value, self._builder.gep(array, [ir.IntType(64)(at)]), align=8)
+
+
+@intrinsic(prefer_literal=True)  # type: ignore[untyped-decorator]
+def _emit(_: Any, text: Any, is_back: Any, kept: Any, sums: Any, weights: Any) -> Any:
+    def lower(context: Any, builder: Any, signature: Any, given: Any) -> Any:
+        row = _Row(builder, Shape(*ast.literal_eval(text.literal_value)), *given[2:])
+        (row.find_force if is_back.literal_value else row.add_to_sums)()
+        return context.get_dummy_value()
+
+    return types.none(text, is_back, kept, sums, weights), lower
+
+
+_PLACES = (lanes.UNIT, lanes.PER_R, lanes.FORCE, layout.TWICE, layout.MIXED)
+
+
+@functools.cache
+def kernel_for(shape: Shape) -> Kernel[..., None]:
+    """It takes addresses, so that one compiled loop can call the code of any shape."""
+    text = repr((*shape,))
+
+    def passes(is_back: int, kept: int, end: int, step: int, sums: int, weights: int) -> None:
+        for row in range(kept, end * is_back, step):
+            _emit(text, True, row, sums, weights)
+        for row in range(kept, end * (1 - is_back), step):
+            _emit(text, False, row, sums, weights)
+
+    # The cache does not look into classes, so the name stands for what `_Row` takes from elsewhere.
+    steps = [harmonics.step(degree, 1) for degree in range(len(shape.radials))]
+    passes.__name__ += hashlib.sha256(f"{text} {_PLACES} {steps}".encode()).hexdigest()[:16]
+    return Kernel(passes)
+
+
+def address_of(shape: Shape) -> int:
+    """Of a C function that takes the kernel's arguments as a row of words."""
+    return terms.of_kernel(kernel_for(shape), 0, 0, 0).address

@@ -1,0 +1,54 @@
+"""Compares the kernel with a model's plain evaluation, on single atoms amid a few neighbours."""
+
+import itertools
+from collections.abc import Sequence
+
+import numpy as np
+
+from lockstep.apps.kernels import noise
+from lockstep.apps.kernels.kernel import Array, Reals
+from lockstep.apps.md.forces.learned.model import Model, Unsupported
+from lockstep.apps.md.forces.neighbours import in_entries, with_far_points
+from lockstep.apps.md.forces.vectorised import lanes
+from lockstep.apps.md.timestep.layout import ENERGY, FORCE
+
+_NEIGHBOURS = 8
+_STEP = 1e-6  # Of the finite differences, which leave errors far below the tolerance.
+_ENERGY_TOLERANCE, _FORCE_TOLERANCE = 1e-9, 1e-5
+
+
+def check(terms: lanes.Terms, model: Model, of_types: Sequence[int | None]) -> None:
+    """Each element meets all the others at usual distances, and then with one bond short."""
+    kinds = [*{each: kind for kind, each in enumerate(of_types) if each is not None}.values()]
+    for seed, (kind, is_close) in enumerate(itertools.product(kinds, (False, True))):
+        types = np.resize(np.roll(kinds, seed // 2), max(_NEIGHBOURS, 2 * len(kinds)))
+        centre, others = of_types[kind], np.array([of_types[each] for each in types])
+        assert centre is not None
+        drawn = np.array([noise.uniform(seed, n, np.arange(len(types))) for n in range(7)]).T
+        bonds = [model.bond(centre, other) for other in others]
+        inner, cutoffs = np.array([(max(b.inner, 0.35 * b.cutoff), b.cutoff) for b in bonds]).T
+        lengths = inner + (cutoffs - inner) * drawn[:, 0]
+        if is_close:
+            lengths[0] = bonds[0].inner - bonds[0].inner_width / 3 or 0.2 * cutoffs[0]
+        arms, moves = 2 * drawn[:, 1:4] - 1, 2 * drawn[:, 4:] - 1
+        arms *= (lengths / np.sqrt((arms * arms).sum(axis=1)))[:, None]
+
+        energy, forces = _evaluate(terms, kind, types, arms)
+        before, plain, after = (
+            model.plain_energy(centre, others, arms + share * _STEP * moves) for share in (-1, 0, 1)
+        )
+        fall, scale = (before - after) / (2 * _STEP), np.abs(forces).sum() + 1e-3 * abs(plain)
+        if not (
+            abs(energy - plain) <= _ENERGY_TOLERANCE * (scale + abs(plain)) + 1e-12
+            and abs((forces * moves).sum() - fall) <= _FORCE_TOLERANCE * scale + 1e-8
+        ):
+            raise Unsupported("numbers with which its kernel differs from a plain evaluation")
+
+
+def _evaluate(terms: lanes.Terms, kind: int, types: Array, arms: Reals) -> tuple[float, Reals]:
+    """One atom's energy, and the forces of that on its neighbours."""
+    points = with_far_points(np.vstack([[0, 0, 0, kind], np.column_stack([arms, types])]))
+    count, out = len(arms), lanes.room_for_tally(len(points))
+    chunk = in_entries(np.array([0, count]), np.arange(count) + 1, count + 1)
+    terms.kernel(*chunk, out, points, lanes.limits(terms.cutoffs), 0.0, *terms.tables)
+    return float(out[0, ENERGY]), out[1 : count + 1, :FORCE]

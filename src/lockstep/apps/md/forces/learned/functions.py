@@ -1,0 +1,155 @@
+"""The kernel's functions of one variable: radial terms, repulsions and embeddings.
+
+A lane's digits never depend on the other lanes, even where those decide what is skipped.
+"""
+
+import math
+from typing import Any
+
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import Reals, called, inlined
+from lockstep.apps.md.forces.learned import layout
+from lockstep.apps.md.forces.learned.model import Core, Family
+from lockstep.apps.md.forces.vectorised import lanes, zbl
+from lockstep.apps.md.forces.vectorised.lanes import get, put
+
+_BESSEL, _MOMENT = int(Family.BESSEL), int(Family.MOMENT)
+_CHEB_POW, _CHEB_LINEAR = int(Family.CHEB_POW), int(Family.CHEB_LINEAR)
+_DISTANCE, ZBL = int(Core.DISTANCE), int(Core.ZBL)
+LINEAR_BELOW = 1e-6
+"""The size of a density under which the plain form of a power gives way to a straight line."""
+
+
+@called
+def exp(x: Any) -> Any:
+    return lanes.exp(x)
+
+
+@called
+def _power(x: Any, exponent: float) -> Any:
+    return exp(lanes.log(simd.maximum(x, 1e-300)) * exponent)
+
+
+@inlined
+def _sin_cos(angle: Any) -> tuple[Any, Any]:
+    """Of up to half a turn."""
+    cosine, sine = lanes.sin_cos(math.pi / 2 - angle)
+    return sine, cosine
+
+
+@called
+def _half_cosine(x: Any, end: float) -> tuple[Any, Any]:
+    """It falls from 1 at 0 to 0 at the `end`. With its slope."""
+    sine, cosine = _sin_cos(x * (math.pi / end))
+    return 0.5 + 0.5 * cosine, sine * (-0.5 * math.pi / end)
+
+
+@called
+def switch(x: Any, end: Any, width: Any) -> tuple[Any, Any]:
+    """A quintic that falls from 1 to 0 over the `width` before the `end`. With its slope."""
+    per_width = 1 / simd.maximum(width, 1e-300)
+    left = simd.clamp((end - x) * per_width, 0.0, 1.0)
+    both = left * (1 - left)
+    value = left * left * left * (10 + left * (6 * left - 15))
+    return value, both * both * per_width * -30
+
+
+@inlined
+def _argument(r: Any, per_r: Any, bond: Reals) -> tuple[Any, Any, Any, Any]:
+    """The recurrence's t and its first term, each with its slope."""
+    family, cutoff, parameter = bond[layout.FAMILY], bond[layout.CUTOFF], bond[layout.PARAMETER]
+    zero, one, per_cutoff = simd.doubles(0.0), simd.doubles(1.0), 1 / cutoff
+    if family == _BESSEL:
+        rate = math.pi * per_cutoff
+        sine, cosine = _sin_cos(r * rate)
+        return cosine, sine * -rate, sine * per_r, (cosine * rate - sine * per_r) * per_r
+    if family == _MOMENT:
+        past, rate = r - cutoff, 2 / (cutoff - parameter)
+        return simd.fma(past, rate, 1.0), one * rate, past * past, past + past
+    left = 1 - r * per_cutoff
+    if family == _CHEB_LINEAR:
+        return left, one * -per_cutoff, one, zero
+    if family == _CHEB_POW:
+        power = left if parameter == 2 else _power(left, parameter - 1)
+        return 1 - 2 * power * left, power * (2 * parameter * per_cutoff), one, zero
+    fall, scale = exp(r * (-parameter * per_cutoff)), 2 / (1 - bond[layout.END])
+    first, slope = _half_cosine(r, cutoff)
+    start = cutoff - bond[layout.FADE]
+    if simd.count_less(start, r):
+        fade, fading = _half_cosine(simd.maximum(r - start, 0.0), bond[layout.FADE])
+        fade, fading = simd.if_less(start, r, fade, 1.0), simd.where_less(start, r, fading)
+        first, slope = first * fade, slope * fade + first * fading
+    t = 1 - (fall - bond[layout.END]) * scale
+    return t, fall * (scale * parameter * per_cutoff), first, slope
+
+
+@inlined
+def _distance(kept: Reals, j: int, bond: Reals) -> Any:
+    """A spare neighbour lies where nothing needs care."""
+    middle = 0.5 * (bond[layout.CUTOFF] + bond[layout.INNER])
+    return simd.if_less(0.0, get(kept, j + lanes.REAL), get(kept, j + lanes.R), middle)
+
+
+@inlined
+def begin_terms(kept: Reals, first: int, end: int, size: int, bond: Reals, core: int) -> bool:
+    """For some bonds of one kind. Returns whether any is within reach of the repulsion."""
+    inner, least = bond[layout.INNER] * (core == _DISTANCE), simd.doubles(math.inf)
+    for j in range(first, end, size):
+        r, real = _distance(kept, j, bond), get(kept, j + lanes.REAL)
+        t, rate, term, slope = _argument(r, get(kept, j + lanes.PER_R), bond)
+        if simd.count_less(r, inner):
+            off, falling = switch(r, simd.doubles(inner), simd.doubles(bond[layout.INNER_WIDTH]))
+            term, slope = term * (1 - off), slope * (1 - off) - term * falling
+        put(kept, j + layout.TWICE, t + t)
+        put(kept, j + layout.TWICE_SLOPE, rate + rate)
+        put(kept, j + layout.FIRST, term * real)
+        put(kept, j + layout.FIRST_SLOPE, slope * real)
+        least = simd.minimum(least, r)
+    return bool(simd.count_less(least, bond[layout.REACH]))
+
+
+@inlined
+def repel(kept: Reals, j: int, bond: Reals, core: int) -> Any:
+    """Gives one bond's repulsion, and keeps its slope."""
+    r, per_r = _distance(kept, j, bond), get(kept, j + lanes.PER_R)
+    energy = slope = simd.doubles(0.0)
+    height, rate = get(kept, j + lanes.REAL) * per_r * bond[layout.HEIGHT], bond[layout.RATE]
+    if core == ZBL:
+        for n in range(len(zbl.SHARES)):
+            term = height * zbl.SHARES[n] * exp(r * (-zbl.DECAYS[n] * rate))
+            energy, slope = energy + term, slope - term * (zbl.DECAYS[n] * rate + per_r)
+        cutoff, width = simd.doubles(bond[layout.CUTOFF]), simd.doubles(bond[layout.FADE])
+        on, falling = switch(r, cutoff, width)
+        energy, slope = energy * on, slope * on + energy * falling
+    elif simd.count_less(r, bond[layout.REACH]):
+        bare = simd.where_less(r, bond[layout.REACH], height * exp(r * r * -rate))
+        fade, fading = _half_cosine(r, bond[layout.CUTOFF])
+        energy, slope = bare * fade, bare * (fading - fade * (2 * rate * r + per_r))
+        if core == _DISTANCE:
+            inner, width = simd.doubles(bond[layout.INNER]), simd.doubles(bond[layout.INNER_WIDTH])
+            on, falling = switch(r, inner, width)
+            energy, slope = energy * on, slope * on + energy * falling
+    put(kept, j + layout.CORE_SLOPE, slope)
+    return energy
+
+
+@inlined
+def embed(density: Any, element: Reals, at: int) -> tuple[Any, Any]:
+    """An odd function that is a power far from zero. With its slope."""
+    factor, m, one, other = element[at], element[at + 1], element[at + 2], element[at + 3]
+    if m == 1:
+        return density * factor, simd.doubles(factor)
+    size = simd.absolute(density)
+    if element[layout.IS_SHIFTED]:
+        fall = exp(0 - size)
+        base = size + one * fall
+        power = _power(base, m)
+        value, slope = power - other * fall, m * power / base * (1 - one * fall) + other * fall
+    else:
+        size = simd.maximum(size, 1e-100)
+        scaled, power = simd.minimum(size / LINEAR_BELOW, 4.0), _power(size, m)
+        cube = scaled * scaled * scaled
+        line, gap = simd.where_less(scaled, 4.0, exp(0 - cube * scaled)), one * size - power
+        value = (1 - line) * power + line * one * size
+        slope = (1 - line) * m * power / size + line * (one - gap * cube * (4 / LINEAR_BELOW))
+    return simd.if_less(density, 0.0, 0 - value, value) * factor, slope * factor

@@ -1,0 +1,60 @@
+"""The real harmonics of the kernels, and how the formats' angular functions are made of them.
+
+The harmonic (l, m) of a direction is q(l, |m|) times the real part of (x + iy)^m, or for a negative
+m the imaginary part of (x + iy)^-m. Here q is the monic multiple of the |m|-th derivative of
+Legendre's polynomial in z. Nothing here depends on a mathematical library's rounding.
+"""
+
+import collections
+import functools
+import itertools
+import math
+from fractions import Fraction
+
+
+def step(degree: int, m: int) -> Fraction:
+    """q(l, m) is z q(l - 1, m), less this times q(l - 2, m)."""
+    return Fraction((degree - 1) ** 2 - m * m, (2 * degree - 1) * (2 * degree - 3))
+
+
+@functools.cache
+def of_complex(degree: int, m: int) -> list[tuple[int, complex]]:
+    """The orders and weights that make the usual complex harmonic, with a mean square of 1."""
+    f, size = math.factorial, abs(m)
+    lead = f(2 * degree) / (2**degree * f(degree) * f(degree - size))
+    norm = math.sqrt((2 * degree + 1) * f(degree - size) / f(degree + size)) * lead
+    norm *= -1 if m > 0 and m % 2 else 1
+    return [(size, norm), (-size, norm * (1j if m > 0 else -1j))][: 1 + (m != 0)]
+
+
+@functools.cache
+def of_powers(x: int, y: int, z: int) -> dict[tuple[int, int], float]:
+    """The weights of the harmonics that make a product of powers of a direction's components."""
+    # With w = x + iy: x = (w + w*) / 2, y = (w - w*) / 2i, and w w* = 1 - z^2.
+    in_z: dict[int, dict[int, Fraction]] = collections.defaultdict(
+        lambda: collections.defaultdict(Fraction)
+    )
+    for a, b in itertools.product(range(x + 1), range(y + 1)):
+        m, pairs = x + y - 2 * (a + b), a + b
+        if m > 0 or (m == 0 and y % 2 == 0):
+            weight = Fraction(math.comb(x, a) * math.comb(y, b) * (1 + (m > 0)), 2 ** (x + y))
+            for k in range(pairs + 1):
+                sign = (-1) ** (b + y // 2 + k)
+                in_z[-m if y % 2 else m][z + 2 * k] += sign * math.comb(pairs, k) * weight
+    weights = {}
+    for m, left in in_z.items():
+        for power in range(max(left), -1, -1):
+            if weight := left[power]:
+                weights[power + abs(m), m] = float(weight)
+                for k, each in enumerate(_q(power + abs(m), abs(m))):
+                    left[k] -= weight * each
+    return weights
+
+
+@functools.cache
+def _q(degree: int, m: int) -> list[Fraction]:
+    """Its coefficients, from the constant on."""
+    if degree <= m:
+        return [Fraction(1)] * (degree == m)
+    both = itertools.zip_longest([0, *_q(degree - 1, m)], _q(degree - 2, m), fillvalue=0)
+    return [a - step(degree, m) * b for a, b in both]

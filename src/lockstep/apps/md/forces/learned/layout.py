@@ -1,0 +1,23 @@
+"""The places in the kernel's tables, and in what it keeps for each bond."""
+
+from lockstep.apps.md.forces.vectorised import lanes
+
+# For each bond, after what `lanes.begin` keeps: 2 t and the first term, each with its slope, and
+# the repulsion's slope. Its mixed radial functions follow.
+TWICE, TWICE_SLOPE, FIRST, FIRST_SLOPE, CORE_SLOPE, MIXED = range(lanes.KEPT, lanes.KEPT + 6)
+
+# Numbers for each two types: a `Bond`, how far its repulsion reaches, and its family's constant.
+FAMILY, TERMS, CUTOFF, PARAMETER, FADE, INNER, INNER_WIDTH, HEIGHT, RATE, REACH, END = range(11)
+
+# Whole numbers for each two types: their code's address, first sum and first weight for mixing.
+CODE, FIRST_SUM, FIRST_WEIGHT = range(3)
+
+# Numbers for each type. Four follow for each density: a factor, a power and two constants.
+CONSTANT, IS_SHIFTED, CORE, CORE_LIMIT, CORE_WIDTH, EMBEDDINGS = range(6)
+
+# Whole numbers for each type: how many sums and values it has, and where its nodes of each kind
+# begin. The first two kinds are linear: they mix sums, and take slopes back to those.
+SUMS, VALUES, MIXING, UNMIXING, STORED, RESULTS, LAST, SPAN = range(8)
+
+ONES = 8
+"""An atom's values begin with so many ones, lest each addition to their slope wait for the last."""

@@ -1,0 +1,80 @@
+"""What the readers of all formats give: a polynomial in sums over each atom's bonds.
+
+A *variable* is the sum, over some neighbours, of a radial function times a real harmonic. The
+polynomial gives a few *densities*, and the atom's energy is the sum of their *embeddings*.
+"""
+
+import enum
+from collections.abc import Sequence
+from typing import NamedTuple, Protocol
+
+from lockstep.apps.kernels.kernel import Array, Reals
+from lockstep.apps.md.forces.learned.polynomials import Polynomial
+
+EVERY = -1
+"""In place of an element: the sum is over all neighbours."""
+
+
+class Unsupported(Exception):
+    """Names what a file or a command asks for, and no kernel has."""
+
+
+class Family(enum.IntEnum):
+    """Of radial functions. The terms of each obey `b[k + 1] = 2 t b[k] - b[k - 1]`."""
+
+    CHEB_POW = 0
+    CHEB_EXP_COS = 1
+    CHEB_LINEAR = 2
+    BESSEL = 3
+    MOMENT = 4
+
+
+class Core(enum.IntEnum):
+    """What takes the polynomial's place when atoms come closer than in its training."""
+
+    DENSITY = 0
+    """A repulsion, whose sum also switches the polynomial off."""
+    DISTANCE = 1
+    """The same, but each bond passes from one to the other at its inner cutoff."""
+    ZBL = 2
+    """The screened nuclear repulsion, to which an atom's shortest bond switches it."""
+
+
+class Bond(NamedTuple):
+    family: Family
+    terms: int
+    cutoff: float
+    parameter: float
+    """The family's own: an exponent, a rate or a least distance."""
+    fade: float = 0.0
+    inner: float = 0.0
+    inner_width: float = 0.0
+    core_height: float = 0.0
+    core_rate: float = 0.0
+
+
+class Element(NamedTuple):
+    name: str
+    constant: float
+    embeddings: Sequence[tuple[float, float]] = ((1.0, 1.0),)
+    """A factor and a power for each density."""
+    is_shifted: bool = False
+    """Which of two ways keeps the powers smooth at zero."""
+    core_limit: float = 1.0
+    core_width: float = 1.0
+
+
+class Model(Protocol):
+    elements: Sequence[Element]
+    core: Core
+
+    def bond(self, centre: int, other: int) -> Bond: ...
+
+    def radial(self, centre: int, other: int, degree: int, n: int) -> Reals:
+        """A variable's radial function, as weights on the bond's terms."""
+
+    def polynomial(self, centre: int, present: set[int]) -> Polynomial:
+        """Among neighbours of those elements only."""
+
+    def plain_energy(self, centre: int, others: Array, arms: Reals) -> float:
+        """Straight from the published equations, to check the kernel. `arms` lead to `others`."""

@@ -1,0 +1,178 @@
+"""Lays a model out as the kernel's tables, and chooses the shape of each bond's code."""
+
+import collections
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from lockstep.apps.atoms import periodic_table
+from lockstep.apps.kernels import elementary
+from lockstep.apps.kernels.kernel import Reals
+from lockstep.apps.md.forces import Cost
+from lockstep.apps.md.forces.learned import bond_code, functions, kernel, layout
+from lockstep.apps.md.forces.learned.bond_code import Shape
+from lockstep.apps.md.forces.learned.model import EVERY, Core, Element, Family, Model
+from lockstep.apps.md.forces.learned.polynomials import Name, Polynomial, Variable
+from lockstep.apps.md.forces.vectorised import zbl
+from lockstep.apps.md.forces.vectorised.lanes import WIDTH
+
+_ATOMS_PER_VOLUME = 0.075  # In a usual solid.
+_CORE_EXPONENT_MAX = 50.0
+_PRODUCT_S, _OPERATION_S = 3e-10, 3e-11
+
+_Product = tuple[int, int, float]
+
+
+class Expansion:
+    """A model's `lanes.Terms`, given each type's element, or None where it has none."""
+
+    def __init__(self, model: Model, of_types: Sequence[int | None]) -> None:
+        used = {kind: each for kind, each in enumerate(of_types) if each is not None}
+        self._model, self._present, count = model, sorted({*used.values()}), len(of_types)
+        self._densities = max(len(model.elements[each].embeddings) for each in self._present)
+        self._densities += self._densities % 2
+        self._nodes: list[tuple[int, list[_Product], Sequence[float]]] = []
+        self._mixing: list[float] = []
+        self._codes: dict[tuple[int, int], tuple[Shape, int, int]] = {}
+        laid = {each: self._lay_out(each) for each in self._present}
+
+        products = [each for _, some, _ in self._nodes for each in some]
+        bonds, codes = np.zeros((count, count, layout.END + 1)), np.zeros((count, count, 3), int)
+        elements = np.zeros((count, layout.EMBEDDINGS + 4 * self._densities))
+        spans = np.zeros((count, layout.SPAN), np.int32)
+        for kind, centre in used.items():
+            spans[kind], elements[kind] = laid[centre], self._numbers(model.elements[centre])
+            for other, element in used.items():
+                shape, first, weight = self._codes[centre, element]
+                codes[kind, other] = bond_code.address_of(shape), first, len(products) + weight
+                bonds[kind, other] = self._bond(centre, element)
+        starts = np.cumsum([0, *(len(some) for _, some, _ in self._nodes)], dtype=np.int32)
+        targets = np.array([target for target, _, _ in self._nodes], np.int32) * WIDTH
+        factors = [np.array([each[n] for each in products], np.int32) * WIDTH for n in (0, 1)]
+        weights = np.array([*(each[2] for each in products), *self._mixing], float)
+        coefficients = np.zeros((len(self._nodes), self._densities))
+        for row, (_, _, given) in zip(coefficients, self._nodes, strict=True):
+            row[: len(given)] = given
+
+        shapes = [shape for shape, _, _ in self._codes.values()]
+        size = layout.MIXED + max(shape.mixed for shape in shapes)
+        nodes = (starts, targets, *factors, weights, coefficients)
+        self.kernel, self.tables = kernel.add, (size, bonds, codes, elements, spans.ravel(), *nodes)
+        self.cutoffs: Reals = bonds[:, :, layout.CUTOFF]
+        operations = 2 * sum(shape.operations() + 300 for shape in shapes) / len(shapes)
+        self.cost = Cost(_PRODUCT_S * len(products) / len(laid), _OPERATION_S * operations)
+
+    def _lay_out(self, centre: int) -> list[int]:
+        """Adds an element's nodes, and gives its span."""
+        polynomial = self._model.polynomial(centre, {*self._present})
+        names = polynomial.factors() | {name for name, _ in polynomial.results}
+        variables = sorted(name for name in names if isinstance(name, Variable))
+        places: dict[Name, int] = {}
+        mixed: dict[Variable, list[_Product]] = {}
+        count, is_pooled = layout.ONES, any(each.element == EVERY for each in variables)
+        for other in self._present:
+            own = [each for each in variables if each.element in (other, EVERY)]
+            first = layout.ONES if is_pooled else count
+            shape, radials = self._shape(centre, other, own, first)
+            slots = {key: at for at, key in enumerate(shape.sums(), first)}
+            count = first + len(slots)
+            for each in own:
+                degree, _, n, m = each
+                if (degree, n) in radials:
+                    places[each] = slots[degree, m, radials[degree, n]]
+                else:
+                    weights = enumerate(self._model.radial(centre, other, degree, n).tolist())
+                    mixed[each] = [(slots[degree, m, k], 0, w) for k, w in weights if w]
+        stored = polynomial.stored()
+        places |= {name: at for at, name in enumerate([*mixed, *stored], count)}
+        span = [count + len(mixed), count + len(mixed) + len(stored), len(self._nodes)]
+
+        unmixed = collections.defaultdict(list)
+        for each, products in mixed.items():
+            self._nodes.append((places[each], products, ()))
+            for source, _, weight in products:
+                unmixed[source].append((places[each], 0, weight))
+        span.append(len(self._nodes))
+        self._nodes += [(source, products, ()) for source, products in unmixed.items()]
+        return [*span, *self._add_products(polynomial, stored, places)]
+
+    def _add_products(
+        self, polynomial: Polynomial, stored: list[int], places: dict[Name, int]
+    ) -> list[int]:
+        turns = iter(range(1 << 62))
+
+        def place(name: Name) -> int:
+            return next(turns) % layout.ONES if name is None else places[name]
+
+        def placed(name: Name, is_stored: bool) -> list[_Product]:
+            if is_stored or not isinstance(name, int):
+                return [(place(name), place(None), 1.0)]
+            return [(place(a), place(b), weight) for a, b, weight in polynomial.nodes[name]]
+
+        span = [len(self._nodes)]
+        self._nodes += [(places[node], placed(node, False), ()) for node in stored]
+        span.append(len(self._nodes))
+        totals: dict[Name, Reals] = {}
+        for name, coefficients in polynomial.results:
+            totals[name] = np.add(totals.get(name, 0.0), coefficients)
+        results = [(0, placed(name, name in places), [*each]) for name, each in totals.items()]
+        self._nodes += sorted(results, key=lambda node: len(node[1]))
+        return [*span, len(self._nodes)]
+
+    def _shape(
+        self, centre: int, other: int, variables: list[Variable], first: int
+    ) -> tuple[Shape, dict[tuple[int, int], int]]:
+        """Also gives the numbers of the radial functions that are mixed for each bond.
+
+        The others are mixed once for each atom, from sums of all the terms, where that is cheaper.
+        """
+        bond, start = self._model.bond(centre, other), len(self._mixing)
+        is_pooled = any(each.element == EVERY for each in variables)
+        volume = 4 / 3 * math.pi * bond.cutoff * bond.cutoff * bond.cutoff
+        rows, terms = _ATOMS_PER_VOLUME * volume / len(self._present), bond.terms
+        radials: list[tuple[int, ...]] = []
+        numbers: dict[tuple[int, int], int] = {}
+        known: dict[object, int] = {}
+        for degree in range(1 + max((each.degree for each in variables), default=0)):
+            ns = sorted({each.n for each in variables if each.degree == degree})
+            orders = 2 * degree + 1
+            by_bond = rows * len(ns) * (2 * terms + 4 * orders + 4)
+            if not is_pooled and by_bond > terms * orders * (4 * rows + 6 * len(ns)):
+                radials.append((*range(terms),))
+                continue
+            for n in ns:
+                key = n if is_pooled else (degree, n)  # Those serve all degrees.
+                if key not in known:
+                    known[key] = terms + len(known)
+                    self._mixing += self._model.radial(centre, other, degree, n).tolist()
+                numbers[degree, n] = known[key]
+            radials.append((*(numbers[degree, n] for n in ns),))
+        shape = Shape(bond.family is Family.BESSEL, terms, len(known), (*radials,))
+        self._codes[centre, other] = shape, first, start
+        return shape, numbers
+
+    def _bond(self, centre: int, other: int) -> list[float]:
+        bond, core = self._model.bond(centre, other), self._model.core
+        reach = bond.inner if core is not Core.DENSITY else bond.cutoff
+        if core is Core.ZBL:
+            a, b = (periodic_table.number_of(self._model.elements[x].name) for x in (centre, other))
+            rate = (elementary.power(a, zbl.POWER) + elementary.power(b, zbl.POWER)) / zbl.LENGTH
+            height = bond.core_height * zbl.COULOMB * a * b / 2
+            bond = bond._replace(core_height=height, core_rate=rate)
+        elif not bond.core_height:
+            reach = 0.0
+        elif bond.core_rate:
+            reach = min(reach, math.sqrt(_CORE_EXPONENT_MAX / bond.core_rate))
+        return [*bond, reach, elementary.exp(-bond.parameter)]
+
+    def _numbers(self, element: Element) -> list[float]:
+        numbers = [element.constant, element.is_shifted, self._model.core]
+        numbers += [element.core_limit, element.core_width]
+        spare = [(0.0, 1.0)] * (self._densities - len(element.embeddings))
+        for factor, m in (*element.embeddings, *spare):
+            constants = [elementary.power(functions.LINEAR_BELOW, m - 1), 0.0]
+            if element.is_shifted and m != 1:
+                constants = [elementary.power(m, each / (1 - m)) for each in (1, m)]
+            numbers += [factor, m, *constants]
+        return numbers
