@@ -77,7 +77,7 @@ class Ace:
 
 
 def terms_for(family: Family, functions: int) -> int:
-    return functions + (family in (Family.CHEB_POW, Family.BESSEL))
+    return functions + (family is not Family.CHEB_EXP_COS)
 
 
 @functools.cache
@@ -95,7 +95,7 @@ def _basis(bond: Bond) -> Reals:
             row[0] = 1
         else:
             row[0] = 0.5
-            row[n + (bond.family is Family.CHEB_POW)] -= 0.5
+            row[n + (bond.family is not Family.CHEB_EXP_COS)] -= 0.5
     return matrix
 
 

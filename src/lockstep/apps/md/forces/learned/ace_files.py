@@ -113,8 +113,8 @@ def _model(given: Mapping[str, Any]) -> Ace:
         if len({entry.get(key, "density") for entry in entries.values()}) > 1:
             raise Unsupported(f"bonds that differ in their {key}")
     core = _known(_CORES, "inner_cutoff_type", entries[0, 0].get("inner_cutoff_type", "density"))
-    if core is Core.DENSITY and any(bond.inner > bond.inner_width for bond in bonds.values()):
-        raise Unsupported("rcut_in with the inner_cutoff_type density")
+    for pair, bond in bonds.items() if core is Core.DENSITY else ():  # The basis ends in a step.
+        bonds[pair] = bond._replace(inner=max(bond.inner - bond.inner_width, 0), inner_width=0)
     for element in elements if core is Core.ZBL else ():
         periodic_table.number_of(element.name)
     functions: list[list[Function]] = [[] for _ in elements]

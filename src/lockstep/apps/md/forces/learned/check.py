@@ -29,7 +29,8 @@ def check(terms: lanes.Terms, model: Model, of_types: Sequence[int | None]) -> N
         inner, cutoffs = np.array([(max(b.inner, 0.35 * b.cutoff), b.cutoff) for b in bonds]).T
         lengths = inner + (cutoffs - inner) * drawn[:, 0]
         if is_close:
-            lengths[0] = bonds[0].inner - bonds[0].inner_width / 3 or 0.2 * cutoffs[0]
+            switched = bonds[0].inner - bonds[0].inner_width / 3
+            lengths[0] = switched if 0 < switched < bonds[0].inner else 0.2123 * cutoffs[0]
         arms, moves = 2 * drawn[:, 1:4] - 1, 2 * drawn[:, 4:] - 1
         arms *= (lengths / np.sqrt((arms * arms).sum(axis=1)))[:, None]
 

@@ -93,7 +93,7 @@ def _distance(kept: Reals, j: int, bond: Reals) -> Any:
 @inlined
 def begin_terms(kept: Reals, first: int, end: int, size: int, bond: Reals, core: int) -> bool:
     """For some bonds of one kind. Returns whether any is within reach of the repulsion."""
-    inner, least = bond[layout.INNER] * (core == _DISTANCE), simd.doubles(math.inf)
+    inner, least = bond[layout.INNER] * (core != ZBL), simd.doubles(math.inf)
     for j in range(first, end, size):
         r, real = _distance(kept, j, bond), get(kept, j + lanes.REAL)
         t, rate, term, slope = _argument(r, get(kept, j + lanes.PER_R), bond)
@@ -113,8 +113,13 @@ def repel(kept: Reals, j: int, bond: Reals, core: int) -> Any:
     """Gives one bond's repulsion, and keeps its slope."""
     r, per_r = _distance(kept, j, bond), get(kept, j + lanes.PER_R)
     energy = slope = simd.doubles(0.0)
-    height, rate = get(kept, j + lanes.REAL) * per_r * bond[layout.HEIGHT], bond[layout.RATE]
+    real, rate = get(kept, j + lanes.REAL), bond[layout.RATE]
+    height = real * per_r * bond[layout.HEIGHT]
     if core == ZBL:
+        past = simd.maximum(r - (bond[layout.CUTOFF] - bond[layout.FADE]), 0.0)
+        cubic, quartic = bond[layout.CUBIC], bond[layout.QUARTIC] * past
+        energy = real * (bond[layout.LIFT] + past * past * past * (cubic + quartic))
+        slope = real * past * past * (3 * cubic + 4 * quartic)
         for n in range(len(zbl.SHARES)):
             term = height * zbl.SHARES[n] * exp(r * (-zbl.DECAYS[n] * rate))
             energy, slope = energy + term, slope - term * (zbl.DECAYS[n] * rate + per_r)

@@ -8,6 +8,7 @@ TWICE, TWICE_SLOPE, FIRST, FIRST_SLOPE, CORE_SLOPE, MIXED = range(lanes.KEPT, la
 
 # Numbers for each two types: a `Bond`, how far its repulsion reaches, and its family's constant.
 FAMILY, TERMS, CUTOFF, PARAMETER, FADE, INNER, INNER_WIDTH, HEIGHT, RATE, REACH, END = range(11)
+CUBIC, QUARTIC, LIFT, BOND = range(11, 15)  # Of `zbl.switching`.
 
 # Whole numbers for each two types: their code's address, first sum and first weight for mixing.
 CODE, FIRST_SUM, FIRST_WEIGHT = range(3)

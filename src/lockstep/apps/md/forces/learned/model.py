@@ -11,6 +11,7 @@ from typing import NamedTuple, Protocol
 from lockstep.apps.kernels.kernel import Array, Reals
 from lockstep.apps.md.forces.learned.polynomials import Polynomial
 
+COULOMB = 14.399645351950543  # In eV Å, with more digits than LAMMPS's own `zbl` has.
 EVERY = -1
 """In place of an element: the sum is over all neighbours."""
 

@@ -1,4 +1,4 @@
-"""ACE's published functions in plain NumPy. They share no code with the kernel that they check."""
+"""ACE's published functions in plain NumPy. They check the kernel in every run."""
 
 import math
 from collections.abc import Sequence
@@ -9,7 +9,7 @@ from numpy.polynomial import chebyshev, legendre
 
 from lockstep.apps.atoms import periodic_table
 from lockstep.apps.kernels.kernel import Array, Reals
-from lockstep.apps.md.forces.learned.model import Bond, Core, Element, Family
+from lockstep.apps.md.forces.learned.model import COULOMB, Bond, Core, Element, Family
 from lockstep.apps.md.forces.vectorised import zbl
 
 
@@ -34,14 +34,14 @@ def basis(bond: Bond, core: Core, r: Reals, count: int) -> Reals:
     elif bond.family is Family.CHEB_POW:
         values = (1 - chebyshev.chebvander(1 - 2 * (1 - x) ** rate, count).T[1:]) / 2
     elif bond.family is Family.CHEB_LINEAR:
-        values = (1 - chebyshev.chebvander(1 - x, count - 1).T) / 2
+        values = (1 - chebyshev.chebvander(1 - x, count).T[1:]) / 2
     else:
         t = 1 - 2 * (np.exp(-rate * x) - math.exp(-rate)) / (1 - math.exp(-rate))
         values = (1 - chebyshev.chebvander(t, count - 1).T) / 2
         values[0] = 1
         late = np.maximum(r - bond.cutoff + bond.fade, 0) / (bond.fade or 1)
         values *= (1 + np.cos(np.pi * x)) * (1 + np.cos(np.pi * late)) / 4
-    if core is Core.DISTANCE:
+    if core is not Core.ZBL:
         values *= 1 - _switch(r, bond.inner, bond.inner_width)
     return np.asarray(values)
 
@@ -72,21 +72,27 @@ def energy(
     repulsion, depths = 0.0, [(math.inf, 1.0)]
     for bond, name, r in zip(bonds, names, distances.tolist(), strict=True):
         if core is Core.ZBL:
-            a, b = map(periodic_table.number_of, (element.name, name))
-            x = r * (a**zbl.POWER + b**zbl.POWER) / zbl.LENGTH
-            screening = np.dot(zbl.SHARES, np.exp(np.multiply(zbl.DECAYS, -x)))
-            term = zbl.COULOMB * a * b / 2 * screening * _switch(r, bond.cutoff, bond.fade)
+            term = _zbl(bond, *map(periodic_table.number_of, (element.name, name)), r)
             depths.append((r - bond.inner + bond.inner_width, bond.inner_width))
         else:
-            term = math.exp(-bond.core_rate * r * r) * (1 + math.cos(math.pi * r / bond.cutoff)) / 2
+            term = math.exp(-bond.core_rate * r * r) * (1 + math.cos(math.pi * r / bond.cutoff))
+            term /= 2 * r
             term *= _switch(r, bond.inner, bond.inner_width) if core is Core.DISTANCE else 1
-        repulsion += bond.core_height * term / r
+        repulsion += bond.core_height * term
     if core is Core.ZBL:
         above, width = min(depths)
         weight = _switch(above, width, width)
         return float(learned * (1 - weight) + repulsion * weight + element.constant)
     share = _switch(repulsion, element.core_limit, element.core_width)
     return float(learned * share + repulsion + element.constant)
+
+
+def _zbl(bond: Bond, a: int, b: int, r: float) -> float:
+    rate, start = zbl.rate_for(a, b), bond.cutoff - bond.fade
+    cubic, quartic, lift = zbl.switching(1.0, rate, start, bond.cutoff)
+    past, screening = max(r - start, 0), np.dot(zbl.SHARES, np.exp(np.multiply(zbl.DECAYS, -rate * r)))
+    value = screening / r + lift + cubic * past**3 + quartic * past**4
+    return float(COULOMB * a * b / 2 * value * _switch(r, bond.cutoff, bond.fade))
 
 
 def _embedding(x: float, m: float, is_shifted: bool) -> float:

@@ -12,7 +12,7 @@ from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.forces import Cost
 from lockstep.apps.md.forces.learned import bond_code, functions, kernel, layout
 from lockstep.apps.md.forces.learned.bond_code import Shape
-from lockstep.apps.md.forces.learned.model import EVERY, Core, Element, Family, Model
+from lockstep.apps.md.forces.learned.model import COULOMB, EVERY, Core, Element, Family, Model
 from lockstep.apps.md.forces.learned.polynomials import Name, Polynomial, Variable
 from lockstep.apps.md.forces.vectorised import zbl
 from lockstep.apps.md.forces.vectorised.lanes import WIDTH
@@ -38,7 +38,7 @@ class Expansion:
         laid = {each: self._lay_out(each) for each in self._present}
 
         products = [each for _, some, _ in self._nodes for each in some]
-        bonds, codes = np.zeros((count, count, layout.END + 1)), np.zeros((count, count, 3), int)
+        bonds, codes = np.zeros((count, count, layout.BOND)), np.zeros((count, count, 3), int)
         elements = np.zeros((count, layout.EMBEDDINGS + 4 * self._densities))
         spans = np.zeros((count, layout.SPAN), np.int32)
         for kind, centre in used.items():
@@ -155,16 +155,17 @@ class Expansion:
     def _bond(self, centre: int, other: int) -> list[float]:
         bond, core = self._model.bond(centre, other), self._model.core
         reach = bond.inner if core is not Core.DENSITY else bond.cutoff
+        switching = (0.0, 0.0, 0.0)
         if core is Core.ZBL:
             a, b = (periodic_table.number_of(self._model.elements[x].name) for x in (centre, other))
-            rate = (elementary.power(a, zbl.POWER) + elementary.power(b, zbl.POWER)) / zbl.LENGTH
-            height = bond.core_height * zbl.COULOMB * a * b / 2
+            height, rate = bond.core_height * COULOMB * a * b / 2, zbl.rate_for(a, b)
+            switching = zbl.switching(height, rate, bond.cutoff - bond.fade, bond.cutoff)
             bond = bond._replace(core_height=height, core_rate=rate)
         elif not bond.core_height:
             reach = 0.0
         elif bond.core_rate:
             reach = min(reach, math.sqrt(_CORE_EXPONENT_MAX / bond.core_rate))
-        return [*bond, reach, elementary.exp(-bond.parameter)]
+        return [*bond, reach, elementary.exp(-bond.parameter), *switching]
 
     def _numbers(self, element: Element) -> list[float]:
         numbers = [element.constant, element.is_shifted, self._model.core]

@@ -16,7 +16,7 @@ from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import KEPT, get
 
 SHARES, DECAYS = (0.02817, 0.28022, 0.50986, 0.18175), (0.20162, 0.40290, 0.94229, 3.19980)
-LENGTH, POWER, COULOMB = 0.46850, 0.23, 14.399645  # In metal units.
+_LENGTH, _POWER, _COULOMB = 0.46850, 0.23, 14.399645  # In metal units.
 _CORE, _SWITCH, _PARAMETERS = range(0, 12, 4)
 
 
@@ -28,15 +28,24 @@ class Zbl:
         parameters, given = np.zeros((*part.pairs.shape, _PARAMETERS)), part.arguments
         for a, b in np.argwhere(part.pairs).tolist():
             one, other = map(float, given[a][b] or (given[a][a][0], given[b][b][0]))
-            rate = (elementary.power(one, POWER) + elementary.power(other, POWER)) / LENGTH
-            height, width = COULOMB * one * other, outer - inner
-            value, slope, bend = (height * each for each in _at(outer, rate))
-            cubic = (bend * width - 3 * slope) / (3 * width * width)
-            quartic = (2 * slope - bend * width) / (4 * width * width * width)
-            lift = width * (slope / 2 - bend * width / 12) - value
-            parameters[a, b] = height, rate, 0, 0, inner, cubic, quartic, lift
+            height, rate = _COULOMB * one * other, rate_for(one, other)
+            parameters[a, b] = height, rate, 0, 0, inner, *switching(height, rate, inner, outer)
         self.kernel, self.tables = _add, (parameters,)
         self.cutoffs = np.full(part.pairs.shape, outer)
+
+
+def rate_for(one: float, other: float) -> Any:
+    """How fast the screening of two atomic numbers grows."""
+    return (elementary.power(one, _POWER) + elementary.power(other, _POWER)) / _LENGTH
+
+
+def switching(height: float, rate: float, inner: float, outer: float) -> tuple[Any, Any, Any]:
+    """Weights on powers 3, 4 and 0 of the way past `inner`, which end the repulsion smoothly."""
+    width = outer - inner
+    value, slope, bend = (height * each for each in _at(outer, rate))
+    cubic = (bend * width - 3 * slope) / (3 * width * width)
+    quartic = (2 * slope - bend * width) / (4 * width * width * width)
+    return cubic, quartic, width * (slope / 2 - bend * width / 12) - value
 
 
 def _at(r: float, rate: float) -> tuple[Any, Any, Any]:
