@@ -99,7 +99,7 @@ def write_mtp(path, species):
     def braced(values):
         return _flow(values).replace("[", "{").replace("]", "}")
 
-    lines = ["MTP", "version = 1.1.0", "potential_name = MTP1m", "scaling = 0.25"]
+    lines = ["MTP", "version = 1.1.0", "potential_name = MTP1m", "scaling = 0.05"]
     lines += [f"species_count = {species}", "potential_tag = ", "radial_basis_type = RBChebyshev"]
     lines += ["\tmin_dist = 1.9", "\tmax_dist = 5", "\tradial_basis_size = 6"]
     lines += ["\tradial_funcs_count = 2", "\tradial_coeffs"]

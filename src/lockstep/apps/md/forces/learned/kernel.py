@@ -98,36 +98,79 @@ def _pass(
 
 
 @inlined
-def _combine(values: Reals, first: int, end: int, nodes: Any) -> None:
+def _range(nodes: Any, node: int) -> tuple[int, int]:
+    """Of its products. Most are too few to gain from the unrolling that a `range` would get."""
+    return unsigned(nodes[0][node]), unsigned(nodes[0][node + unsigned(1)])
+
+
+@inlined
+def _combine(values: Reals, first: int, last: int, nodes: Any) -> None:
     """Adds each linear node to its target."""
-    starts, targets, ones, _, weights = nodes
-    for node in range(unsigned(first), unsigned(end)):
-        total = simd.load(values, targets[node])
-        for at in range(unsigned(starts[node]), unsigned(starts[node + unsigned(1)])):
-            total = simd.fma(simd.load(values, ones[at]), weights[at], total)
+    _, targets, ones, _, weights = nodes
+    for node in range(unsigned(first), unsigned(last)):
+        total, (at, end) = simd.load(values, targets[node]), _range(nodes, node)
+        while at != end:
+            total, at = simd.fma(simd.load(values, ones[at]), weights[at], total), at + unsigned(1)
         simd.store(values, targets[node], total)
 
 
 @inlined
-def _value(values: Reals, node: int, nodes: Any) -> Any:
-    starts, _, ones, others, weights = nodes
-    at, end = unsigned(starts[node]), unsigned(starts[node + unsigned(1)])
-    total = simd.doubles(-0.0)
-    while True:  # Most nodes are too short to gain from the unrolling that a `range` gets.
-        one = simd.load(values, ones[at]) * weights[at]
-        total, at = simd.fma(one, simd.load(values, others[at]), total), at + unsigned(1)
-        if at == end:
-            return total
+def _multiply(values: Reals, first: int, last: int, nodes: Any) -> None:
+    _, targets, ones, others, weights = nodes
+    for node in range(unsigned(first), unsigned(last)):
+        total, (at, end) = simd.doubles(-0.0), _range(nodes, node)
+        while at != end:
+            one = simd.load(values, ones[at]) * weights[at]
+            total, at = simd.fma(one, simd.load(values, others[at]), total), at + unsigned(1)
+        simd.store(values, targets[node], total)
 
 
 @inlined
-def _take_back(values: Reals, falls: Reals, node: int, nodes: Any, fall: Any) -> None:
-    starts, _, ones, others, weights = nodes
-    for at in range(unsigned(starts[node]), unsigned(starts[node + unsigned(1)])):
-        a, b, given = ones[at], others[at], fall * weights[at]
-        one, other = simd.load(values, a), simd.load(values, b)
-        simd.store(falls, a, simd.fma(given, other, simd.load(falls, a)))
-        simd.store(falls, b, simd.fma(given, one, simd.load(falls, b)))
+def _take_back(values: Reals, falls: Reals, first: int, last: int, nodes: Any) -> None:
+    _, targets, ones, others, weights = nodes
+    for node in range(last - 1, first - 1, -1):
+        fall, (at, end) = simd.load(falls, targets[unsigned(node)]), _range(nodes, unsigned(node))
+        while at != end:
+            a, b, given, at = ones[at], others[at], fall * weights[at], at + unsigned(1)
+            one, other = simd.load(values, a), simd.load(values, b)
+            simd.store(falls, a, simd.fma(given, other, simd.load(falls, a)))
+            simd.store(falls, b, simd.fma(given, one, simd.load(falls, b)))
+
+
+@inlined
+def _two_densities(values: Reals, span: Indices, nodes: Any, coefficients: Reals) -> Any:
+    """Each node here is its target times a weighted sum of values, which is kept for the way back."""
+    _, targets, ones, _, _ = nodes
+    one = other = simd.doubles(0.0)
+    kept = signed(span[layout.VALUES])
+    for node in range(unsigned(span[layout.RESULTS]), unsigned(span[layout.LAST])):
+        a, b, (at, end) = simd.doubles(-0.0), simd.doubles(-0.0), _range(nodes, node)
+        while at != end:
+            value = simd.load(values, ones[at])
+            a = simd.fma(value, coefficients[at + at], a)
+            b, at = simd.fma(value, coefficients[at + at + unsigned(1)], b), at + unsigned(1)
+        put(values, kept, a)
+        put(values, kept + 1, b)
+        factor, kept = simd.load(values, targets[node]), kept + 2
+        one, other = simd.fma(a, factor, one), simd.fma(b, factor, other)
+    return one, other
+
+
+@inlined
+def _take_two_back(
+    values: Reals, falls: Reals, span: Indices, nodes: Any, coefficients: Reals, by: Any
+) -> None:
+    (_, targets, ones, _, _), kept = nodes, signed(span[layout.VALUES])
+    for node in range(unsigned(span[layout.RESULTS]), unsigned(span[layout.LAST])):
+        target, (at, end) = targets[node], _range(nodes, node)
+        fall = simd.fma(by[0], get(values, kept), by[1] * get(values, kept + 1))
+        simd.store(falls, target, simd.load(falls, target) + fall)
+        a, b, kept = by[0] * simd.load(values, target), by[1] * simd.load(values, target), kept + 2
+        while at != end:
+            place = ones[at]
+            fall = simd.fma(a, coefficients[at + at], simd.load(falls, place))
+            simd.store(falls, place, simd.fma(b, coefficients[at + at + unsigned(1)], fall))
+            at += unsigned(1)
 
 
 @called
@@ -136,30 +179,19 @@ def _polynomial(
     share: Any,
 ) -> Any:  # fmt: skip
     """Gives the energy. `falls` get the fall of that `share` of it with each of the sums."""
-    targets, zero = nodes[1], simd.doubles(0.0)
-    stored, results = signed(span[layout.STORED]), signed(span[layout.RESULTS])
+    energy = simd.doubles(0.0)
     for at in range(span[layout.VALUES]):
-        put(falls, at, zero)
+        put(falls, at, energy)
     _combine(values, span[layout.MIXING], span[layout.UNMIXING], nodes)
-    for node in range(unsigned(stored), unsigned(results)):
-        simd.store(values, targets[node], _value(values, node, nodes))
-    energy = zero
-    for p in range(0, coefficients.shape[1], 2):  # Two densities at a time stay in registers.
-        one, other, c, d = zero, zero, unsigned(p), unsigned(p + 1)
-        for node in range(unsigned(results), unsigned(span[layout.LAST])):
-            value = _value(values, node, nodes)
-            one = simd.fma(value, coefficients[node, c], one)
-            other = simd.fma(value, coefficients[node, d], other)
-        one, by_one = functions.embed(one, element, layout.EMBEDDINGS + 4 * p)
-        other, by_other = functions.embed(other, element, layout.EMBEDDINGS + 4 * p + 4)
-        energy, by_one, by_other = energy + one + other, 0 - by_one * share, 0 - by_other * share
-        for node in range(unsigned(results), unsigned(span[layout.LAST])):
-            fall = simd.fma(by_one, coefficients[node, c], by_other * coefficients[node, d])
-            _take_back(values, falls, node, nodes, fall)
-    for back in range(results - 1, stored - 1, -1):
-        fall = simd.load(falls, targets[unsigned(back)])
-        _take_back(values, falls, unsigned(back), nodes, fall)
-    _combine(falls, span[layout.UNMIXING], stored, nodes)
+    _multiply(values, span[layout.STORED], span[layout.RESULTS], nodes)
+    for pair in range(len(coefficients)):  # Two densities at a time stay in registers.
+        one, other = _two_densities(values, span, nodes, coefficients[pair])
+        one, by_one = functions.embed(one, element, layout.EMBEDDINGS + 8 * pair)
+        other, by_other = functions.embed(other, element, layout.EMBEDDINGS + 8 * pair + 4)
+        energy, by = energy + one + other, (0 - by_one * share, 0 - by_other * share)
+        _take_two_back(values, falls, span, nodes, coefficients[pair], by)
+    _take_back(values, falls, signed(span[layout.STORED]), signed(span[layout.RESULTS]), nodes)
+    _combine(falls, span[layout.UNMIXING], span[layout.STORED], nodes)
     return energy
 
 
@@ -248,7 +280,8 @@ def add(
             entries[atoms], atoms = entry, atoms + 1
         most = max(most, (entry - entries[atoms - 1] + 2) * WIDTH)
     for kind in range(kinds):
-        count = max(count, spans[kind * layout.SPAN + layout.VALUES])
+        span = spans[kind * layout.SPAN :]
+        count = max(count, span[layout.VALUES] + 2 * (span[layout.LAST] - span[layout.RESULTS]))
     near, counts = np.empty((kinds, WIDTH, most), np.int32), np.empty((kinds, WIDTH), np.int64)
     table, heads = np.empty((kinds * most + 1) * WIDTH, np.int32), np.zeros(2, np.int32)
     edges, nodes = np.zeros(kinds + 1, np.int64), (starts, targets, ones, seconds, weights)

@@ -3,6 +3,7 @@
 import collections
 import math
 from collections.abc import Sequence
+from typing import cast
 
 import numpy as np
 
@@ -32,7 +33,8 @@ class Expansion:
         self._model, self._present, count = model, sorted({*used.values()}), len(of_types)
         self._densities = max(len(model.elements[each].embeddings) for each in self._present)
         self._densities += self._densities % 2
-        self._nodes: list[tuple[int, list[_Product], Sequence[float]]] = []
+        self._nodes: list[tuple[int, list[_Product], Sequence[Reals]]] = []
+        """Each has a target, products, and among the results their weights in every density."""
         self._mixing: list[float] = []
         self._codes: dict[tuple[int, int], tuple[Shape, int, int]] = {}
         laid = {each: self._lay_out(each) for each in self._present}
@@ -51,9 +53,11 @@ class Expansion:
         targets = np.array([target for target, _, _ in self._nodes], np.int32) * WIDTH
         factors = [np.array([each[n] for each in products], np.int32) * WIDTH for n in (0, 1)]
         weights = np.array([*(each[2] for each in products), *self._mixing], float)
-        coefficients = np.zeros((len(self._nodes), self._densities))
-        for row, (_, _, given) in zip(coefficients, self._nodes, strict=True):
-            row[: len(given)] = given
+        rows = np.zeros((len(products), self._densities))
+        for first, (_, _, given) in zip(starts, self._nodes, strict=False):
+            for at, row in enumerate(given, first):
+                rows[at, : len(row)] = row
+        coefficients = np.array([pair.ravel() for pair in np.hsplit(rows, self._densities // 2)])
 
         shapes = [shape for shape, _, _ in self._codes.values()]
         size = layout.MIXED + max(shape.mixed for shape in shapes)
@@ -105,19 +109,25 @@ class Expansion:
         def place(name: Name) -> int:
             return next(turns) % layout.ONES if name is None else places[name]
 
-        def placed(name: Name, is_stored: bool) -> list[_Product]:
-            if is_stored or not isinstance(name, int):
-                return [(place(name), place(None), 1.0)]
-            return [(place(a), place(b), weight) for a, b, weight in polynomial.nodes[name]]
+        def placed(node: int) -> list[_Product]:
+            return [(place(a), place(b), weight) for a, b, weight in polynomial.nodes[node]]
 
         span = [len(self._nodes)]
-        self._nodes += [(places[node], placed(node, False), ()) for node in stored]
+        self._nodes += [(places[node], placed(node), ()) for node in stored]
         span.append(len(self._nodes))
-        totals: dict[Name, Reals] = {}
+        totals: dict[tuple[int, ...], Reals] = {}
         for name, coefficients in polynomial.results:
-            totals[name] = np.add(totals.get(name, 0.0), coefficients)
-        results = [(0, placed(name, name in places), [*each]) for name, each in totals.items()]
-        self._nodes += sorted(results, key=lambda node: len(node[1]))
+            is_node = isinstance(name, int) and name not in places
+            for *pair, weight in placed(cast(int, name)) if is_node else [(0, place(name), 1.0)]:
+                key = (*sorted(map(int, pair)),)
+                totals[key] = totals.get(key, 0.0) + np.multiply(coefficients, weight)
+        uses = collections.Counter(each for pair in totals for each in pair)
+        groups = collections.defaultdict(list)
+        for pair, row in totals.items():  # The commoner factor is taken out of the sum.
+            other, common = sorted(pair, key=lambda each: (uses[each], each))
+            groups[common].append(((other, 0, 1.0), row))
+        for common, group in sorted(groups.items(), key=lambda each: len(each[1])):
+            self._nodes.append((common, [each for each, _ in group], [row for _, row in group]))
         return [*span, len(self._nodes)]
 
     def _shape(

@@ -1,0 +1,184 @@
+"""ACE and MTP against a LAMMPS that has them, which `LOCKSTEP_TEST_LEARNED_LMP` names."""
+
+import os
+import re
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+import lockstep
+from lockstep.apps.md.forces import samples
+from lockstep.apps.md.forces.learned import ace as ace_model
+from lockstep.apps.md.forces.learned import harmonics
+from tests.apps.md import harness
+from tests.apps.md.harness import INSTANT, error, load, potential_file, run, write_data
+from tests.apps.md.learned_files import ace, write_mtp, write_yace
+from tests.apps.md.test_md_stress import TENSOR, dumping, table
+
+NAMES = ["Cu", "O", "Y"]
+MASS = 50.0
+FORCE_TO_VELOCITY = INSTANT / MASS / 1.0364269e-4
+VARIANTS = {
+    "inner cutoff": {},
+    "nuclear repulsion": {"core": "zbl"},
+    "repulsion alone": {"basis": "ChebPow", "core": "density", "form": ""},
+    "step": {"basis": "ChebLinear", "core": "density", "rcut_in": 0.5, "dcut_in": 0.1},
+    "three densities": {"basis": "ChebExpCos", "form": "", "powers": (1, 0.5, 2)},
+    "linear": {"basis": "ChebExpCos", "core": "density", "powers": (1,), "prehc": 0},
+    "four densities": {"basis": "ChebPow", "powers": (1, 0.75, 2, 0.25), "radparameters": [2]},
+}
+
+
+@pytest.fixture
+def reference(monkeypatch):
+    program = os.environ.get("LOCKSTEP_TEST_LEARNED_LMP") or pytest.skip("no LAMMPS with ACE")
+
+    def lmp(folder, script):
+        done = subprocess.run(
+            [program, "-log", "none"], input=script, cwd=folder, text=True, capture_output=True
+        )
+        assert done.returncode == 0, done.stdout + done.stderr
+
+    monkeypatch.setattr(harness, "lmp", lmp)
+
+
+def atoms(folder, types, shake=0.3):
+    """A porous block with close pairs, and beside it a lone atom of each type and a pair."""
+    block = samples.porous(2.2, shake, types)
+    apart = [[22, 6 * n + 1, 3] for n in range(types)] + [[22, 1, 11], [22, 2.1, 11.3]]
+    kinds = [*block.types, *range(1, types + 1), 1, types]
+    box = [29, max(block.side, 6 * types), block.side]
+    data = write_data(folder / "in.data", np.vstack([block.positions, apart]), box, kinds, [MASS] * types)
+    return {"input": data, "units": "metal", "masses": [MASS] * types}
+
+
+def pace(folder, model, labels=NAMES, **keys):
+    coefficients = f"* * {write_yace(folder / 'a.yace', model)} {' '.join(labels)}"
+    return atoms(folder, len(labels), **keys) | {"pair_style": "pace", "pair_coeff": coefficients}
+
+
+def mlip(folder, types, species):
+    style = f"mlip load_from={write_mtp(folder / 'a.mtp', species)}"
+    return atoms(folder, types) | {"pair_style": style, "pair_coeff": "* *"}
+
+
+def assert_agree(folder, keys, tolerance=2e-8, has_stresses=True):
+    """LAMMPS interpolates ACE's radial functions, which limits the tolerance."""
+    lines = "".join(f"pair_coeff {each}\n" for each in np.ravel(keys["pair_coeff"]))
+    setup = f"units metal\nread_data {keys['input']}\npair_style {keys['pair_style']}\n{lines}"
+    theirs = harness.lammps(folder, setup)
+    keys = keys | {"dt": INSTANT, "timesteps_per_step": 1, "analysis": dumping(*TENSOR)}
+    [ours] = run(folder, **keys, domains=3)
+    assert error(ours.velocities / FORCE_TO_VELOCITY, theirs.forces) < tolerance
+    assert error(ours.energies, theirs.energies) < tolerance
+    assert ours.pressure == pytest.approx(theirs.pressure, rel=tolerance)
+    assert not has_stresses or error(table(ours.dump), theirs.stresses) < tolerance
+
+
+@pytest.mark.parametrize("variant", VARIANTS)
+def test_ace_agrees_with_lammps(tmp_path, reference, variant):
+    assert_agree(tmp_path, pace(tmp_path, ace(NAMES, **VARIANTS[variant])))
+
+
+@pytest.mark.parametrize("labels", [["O"], ["Y", "Cu", "Y"]])
+def test_types_may_share_an_element_and_leave_others_out(tmp_path, reference, labels):
+    keys = pace(tmp_path, ace(NAMES, core="zbl"), labels)
+    assert_agree(tmp_path, keys | {"pair_style": "pace product chunksize 100"})
+
+
+def test_the_older_format(tmp_path, reference):
+    coefficients = f"* * {potential_file('Cu-PBE-core-rep.ace')} Cu"
+    assert_agree(tmp_path, atoms(tmp_path, 1) | {"pair_style": "pace", "pair_coeff": coefficients})
+
+
+@pytest.mark.parametrize(("types", "species"), [(1, 1), (3, 3), (2, 3)])
+def test_mtp_agrees_with_lammps(tmp_path, reference, types, species):
+    assert_agree(tmp_path, mlip(tmp_path, types, species), 1e-9, has_stresses=False)
+
+
+@pytest.mark.parametrize("other", ["zbl 2 3", "buck 5.5"])
+def test_an_overlay_adds_its_forces(tmp_path, reference, other):
+    keys, name = pace(tmp_path, ace(NAMES)), other.split()[0]
+    lines = ["* * pace a.yace Cu NULL Y", f"* 2 {name} " + {"zbl": "29 8", "buck": "900 0.3 2"}[name]]
+    lines += [f"2 3 {lines[1][4:]}"]
+    assert_agree(tmp_path, keys | {"pair_style": f"hybrid/overlay pace {other}", "pair_coeff": lines})
+
+
+@pytest.mark.parametrize("variant", [*VARIANTS, "mtp"])
+def test_no_division_changes_a_digit(tmp_path, variant):
+    """Batches then hold other atoms, some of which are within an inner cutoff."""
+    is_mtp = variant == "mtp"
+    keys = mlip(tmp_path, 3, 3) if is_mtp else pace(tmp_path, ace(NAMES, **VARIANTS[variant]))
+    keys |= {"dt": 1e-4, "timesteps_per_step": 10, "initial_temperature": 500}
+    [whole], [split] = run(tmp_path, **keys, domains=1), run(tmp_path, **keys, domains=5)
+    assert whole.velocities.tobytes() == split.velocities.tobytes()
+    assert (whole.potential_energy, whole.pressure) == (split.potential_energy, split.pressure)
+
+
+def test_mlip_2_names_its_potential_in_a_file_of_settings(tmp_path):
+    keys, settings = mlip(tmp_path, 2, 2), tmp_path / "mlip.ini"
+    settings.write_text("mtp-filename a.mtp # Fitted.\nselect FALSE\n  select:threshold 2\n")
+    [direct], [named] = run(tmp_path, **keys), run(tmp_path, **keys | {"pair_style": "mlip mlip.ini"})
+    assert direct.potential_energy == named.potential_energy
+    settings.write_text(settings.read_text().replace("FALSE", "TRUE"))
+    with pytest.raises(lockstep.ProgramError, match="no kernel for select TRUE"):
+        load(tmp_path, **keys | {"pair_style": "mlip mlip.ini"})
+
+
+def test_they_need_no_lammps(tmp_path):
+    path = harness.run_file(tmp_path, **pace(tmp_path, ace(NAMES)))
+    script = "import sys; sys.modules['lammps'] = None; from lockstep.bundle import loading\n"
+    script += "import pathlib; loading.load(pathlib.Path(sys.argv[1]))"
+    done = subprocess.run([sys.executable, "-c", script, path], capture_output=True, text=True)
+    assert "pace vectorised" in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize(
+    ("file", "old", "new", "reason"),
+    [
+        ("a.yace", "SBessel", "ACE.jl.base", "the radbasename ACE.jl.base"),
+        ("a.yace", "SBessel", "TEST_SBessel", "the radbasename TEST_SBessel"),
+        ("a.yace", "ShiftedScaled", "Other", "the npoti FinnisSinclairOther"),
+        ("a.yace", "type: distance", "type: other", "the inner_cutoff_type other"),
+        ("a.yace", "prehc", "novel: 1, prehc", "the key novel"),
+        ("a.yace", "embeddings:", "polypairpot: 1\nembeddings:", "the key polypairpot"),
+        ("a.yace", "ns: [5]", "ns: [6]", "n = 6"),
+        ("a.yace", "ns: [1]", "ns: [0]", "n = 0"),
+        ("a.yace", "rcut: 5.0", "rcut: nan", "not finite"),
+        ("a.yace", "  [2, 2]:", "  [2, 3]:", "it lacks"),
+        ("a.yace", "]}\n", "\n", "cannot read"),
+        ("a.mtp", "RBChebyshev", "RBChebyshev_repuls", "radial_basis_type RBChebyshev_repuls"),
+        ("a.mtp", "\tmin_dist", "\tmagnetic = 1\n\tmin_dist", "the key magnetic"),
+        ("a.mtp", "moment_coeffs = {", "moment_coeffs = {1, ", "cannot read"),
+    ],
+)
+def test_other_variants_are_refused_by_name(tmp_path, file, old, new, reason):
+    keys = mlip(tmp_path, 1, 1) if file == "a.mtp" else pace(tmp_path, ace(NAMES))
+    (tmp_path / file).write_text((tmp_path / file).read_text().replace(old, new))
+    with pytest.raises(lockstep.ProgramError, match=f"no kernel for .*{re.escape(reason)}"):
+        load(tmp_path, **keys)
+
+
+def test_an_element_that_the_file_lacks(tmp_path):
+    with pytest.raises(lockstep.ProgramError, match=r"names Ni, but a\.yace has only Cu, O, Y"):
+        load(tmp_path, **pace(tmp_path, ace(NAMES), ["Cu", "Ni"]))
+
+
+def test_a_run_that_began_with_the_code_of_lammps_keeps_it(tmp_path, monkeypatch):
+    potential_file("")
+    monkeypatch.setattr(lockstep, "earlier_identity", lambda: {"md format": "1"})
+    with pytest.raises(lockstep.ProgramError, match=r"^pair_style pace cannot be used"):
+        load(tmp_path, **pace(tmp_path, ace(NAMES)))
+
+
+@pytest.mark.parametrize("fault", ["basis", "harmonic"])
+def test_each_run_checks_the_kernel(tmp_path, monkeypatch, fault):
+    basis, of_complex = ace_model._basis, harmonics.of_complex
+    if fault == "basis":
+        monkeypatch.setattr(ace_model, "_basis", lambda bond: basis(bond) * (1 + 1e-6))
+    else:
+        monkeypatch.setattr(harmonics, "of_complex", lambda n, m: of_complex(n, m if n < 3 else -m))
+    with pytest.raises(lockstep.ProgramError, match="differs from a plain evaluation"):
+        load(tmp_path, **pace(tmp_path, ace(NAMES)))
