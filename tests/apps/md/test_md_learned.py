@@ -24,7 +24,9 @@ VARIANTS = {
     "inner cutoff": {},
     "nuclear repulsion": {"core": "zbl"},
     "repulsion alone": {"basis": "ChebPow", "core": "density", "form": ""},
-    "step": {"basis": "ChebLinear", "core": "density", "rcut_in": 0.5, "dcut_in": 0.1},
+    "step": {"basis": "ChebPow", "core": "density", "rcut_in": 1.7, "dcut_in": 0.1, "prehc": 9},
+    # This basis jumps at its cutoff, where LAMMPS's splines go wrong, so no pair may lie there.
+    "jump": {"basis": "ChebLinear", "rcut": 3.3},
     "three densities": {"basis": "ChebExpCos", "form": "", "powers": (1, 0.5, 2)},
     "linear": {"basis": "ChebExpCos", "core": "density", "powers": (1,), "prehc": 0},
     "four densities": {"basis": "ChebPow", "powers": (1, 0.75, 2, 0.25), "radparameters": [2]},
@@ -101,7 +103,7 @@ def test_mtp_agrees_with_lammps(tmp_path, reference, types, species):
 @pytest.mark.parametrize("other", ["zbl 2 3", "buck 5.5"])
 def test_an_overlay_adds_its_forces(tmp_path, reference, other):
     keys, name = pace(tmp_path, ace(NAMES)), other.split()[0]
-    lines = ["* * pace a.yace Cu NULL Y", f"* 2 {name} " + {"zbl": "29 8", "buck": "900 0.3 2"}[name]]
+    lines = ["* * pace a.yace Cu NULL Y", f"* 2 {name} " + {"zbl": "29 29", "buck": "900 0.3 2"}[name]]
     lines += [f"2 3 {lines[1][4:]}"]
     assert_agree(tmp_path, keys | {"pair_style": f"hybrid/overlay pace {other}", "pair_coeff": lines})
 

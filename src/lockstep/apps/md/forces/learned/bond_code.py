@@ -60,19 +60,22 @@ class _Row:
         self._turns: dict[int, Any] = {0: _ONE, 1: self._unit[0], -1: self._unit[1]}
         self._qs: dict[tuple[int, int], Any] = {}
 
-    def add_to_sums(self) -> None:
-        shape, (values, _) = self._shape, self._terms()
-        radials = dict(enumerate(values))
+    def add_to_sums(self, later: "_Row") -> None:
+        """Two rows at once, since a core stores only half as fast as it multiplies."""
+        shape, rows = self._shape, (self, later)
+        given = [row._terms()[0] for row in rows]
+        radials = dict(enumerate(zip(*given, strict=True)))
         for degree, some in enumerate(shape.radials):
-            for n, value in self._mixed([n for n in some if n not in radials], values):
-                radials[n] = value
-                self._put(self._kept, layout.MIXED + n - shape.terms, value)
+            for n, both in self._mixed([n for n in some if n not in radials], given):
+                radials[n] = both
+                for row, value in zip(rows, both, strict=True):
+                    self._put(row._kept, layout.MIXED + n - shape.terms, value)
             for m in range(-degree, degree + 1) if some else ():
-                harmonic = self._times(self._q(degree, abs(m)), self._turn(m))
+                angular = [self._times(row._q(degree, abs(m)), row._turn(m)) for row in rows]
                 for n in some:
                     at = self._slots[degree, m, n]
-                    total = self._fma(radials[n], harmonic, self._get(self._sums, at))
-                    self._put(self._sums, at, total)
+                    pairs = zip(radials[n], angular, strict=True)
+                    self._put(self._sums, at, self._dot(pairs, self._get(self._sums, at)))
 
     def find_force(self) -> None:
         """The `sums` now hold the energy's fall with each of them."""
@@ -80,7 +83,8 @@ class _Row:
         slopes, along, by_z = dict(enumerate(of_terms)), _NOTHING, _NOTHING
         by_turn: dict[int, Any] = {}
         for degree, some in enumerate(shape.radials):
-            slopes.update(self._mixed([n for n in some if n not in slopes], of_terms))
+            wanted = [n for n in some if n not in slopes]
+            slopes |= {n: slope for n, (slope,) in self._mixed(wanted, [of_terms])}
             kept = {n: layout.MIXED + n - shape.terms for n in some if n >= shape.terms}
             radials = [self._get(self._kept, kept[n]) if n in kept else values[n] for n in some]
             for size in range(degree + 1) if some else ():
@@ -128,14 +132,16 @@ class _Row:
             values.append(self._fma(twice, values[-1], minus(values[-2])))
         return values[: self._shape.terms], slopes[: self._shape.terms]
 
-    def _mixed(self, wanted: Sequence[int], given: list[Any]) -> Iterator[tuple[int, Any]]:
+    def _mixed(self, wanted: Sequence[int], rows: list[list[Any]]) -> Iterator[tuple[int, Any]]:
+        """Each of those radial functions for all rows, given their terms."""
+        count = self._shape.terms
         for first in range(0, len(wanted), _CHAINS):
-            totals = dict.fromkeys(wanted[first : first + _CHAINS], _NOTHING)
-            for k, value in enumerate(given):
-                for n, total in totals.items():
-                    weight = self._get(self._weights, (n - len(given)) * len(given) + k)
-                    weight = self._spread(weight)
-                    totals[n] = self._fma(weight, value, total)
+            totals = dict.fromkeys(wanted[first : first + _CHAINS], [_NOTHING] * len(rows))
+            for k in range(count):
+                for n, sums in totals.items():
+                    weight = self._spread(self._get(self._weights, (n - count) * count + k))
+                    both = zip(rows, sums, strict=True)
+                    totals[n] = [self._fma(weight, row[k], total) for row, total in both]
             yield from totals.items()
 
     def _turn(self, m: int) -> Any:
@@ -156,8 +162,8 @@ class _Row:
             self._qs[degree, m] = self._dot(pairs)
         return self._qs[degree, m]
 
-    def _dot(self, pairs: Iterable[tuple[Any, Any]]) -> Any:
-        return functools.reduce(lambda total, pair: self._fma(*pair, total), pairs, _NOTHING)
+    def _dot(self, pairs: Iterable[tuple[Any, Any]], start: Any = _NOTHING) -> Any:
+        return functools.reduce(lambda total, pair: self._fma(*pair, total), pairs, start)
 
     def _fma(self, a: Any, b: Any, c: Any) -> Any:
         if c is _NOTHING:
@@ -179,13 +185,14 @@ class _Row:
 
 
 @intrinsic(prefer_literal=True)  # type: ignore[untyped-decorator]
-def _emit(_: Any, text: Any, is_back: Any, kept: Any, sums: Any, weights: Any) -> Any:
+def _emit(_: Any, text: Any, is_back: Any, kept: Any, later: Any, sums: Any, weights: Any) -> Any:
     def lower(context: Any, builder: Any, signature: Any, given: Any) -> Any:
-        row = _Row(builder, Shape(*ast.literal_eval(text.literal_value)), *given[2:])
-        (row.find_force if is_back.literal_value else row.add_to_sums)()
+        shape = Shape(*ast.literal_eval(text.literal_value))
+        row, following = (_Row(builder, shape, each, *given[4:]) for each in given[2:4])
+        row.find_force() if is_back.literal_value else row.add_to_sums(following)
         return context.get_dummy_value()
 
-    return types.none(text, is_back, kept, sums, weights), lower
+    return types.none(text, is_back, kept, later, sums, weights), lower
 
 
 _PLACES = (lanes.UNIT, lanes.PER_R, lanes.FORCE, layout.TWICE, layout.MIXED)
@@ -198,9 +205,9 @@ def kernel_for(shape: Shape) -> Kernel[..., None]:
 
     def passes(is_back: int, kept: int, end: int, step: int, sums: int, weights: int) -> None:
         for row in range(kept, end * is_back, step):
-            _emit(text, True, row, sums, weights)
-        for row in range(kept, end * (1 - is_back), step):
-            _emit(text, False, row, sums, weights)
+            _emit(text, True, row, row, sums, weights)
+        for row in range(kept, end * (1 - is_back), 2 * step):
+            _emit(text, False, row, row + step, sums, weights)
 
     # The cache does not look into classes, so the name stands for what `_Row` takes from elsewhere.
     steps = [harmonics.step(degree, 1) for degree in range(len(shape.radials))]

@@ -71,7 +71,7 @@ def _fill_table(table: Indices, filled: int, far: int, near: Any, counts: Any, e
     for kind in range(len(counts)):
         rows = 0
         for lane in range(WIDTH):
-            rows = max(rows, counts[kind, lane])
+            rows = max(rows, counts[kind, lane] + 1 & ~1)  # They are added up in twos.
         for lane in range(WIDTH):  # Any real point is far from a spare atom.
             spare = simd.doubles(far + lane if lane < filled else table[0])
             for row in range(counts[kind, lane], rows, WIDTH):
