@@ -119,3 +119,14 @@ def write_mtp(path, species):
     ]
     path.write_text("\n".join(lines) + "\n")
     return path.name
+
+
+def write_nep(path, names, kind="nep4_zbl", degrees=(4, 2, 1)):
+    inputs = 4 + 3 * (degrees[0] + (degrees[1] > 0) + degrees[2])
+    count = len(names) * 11 * (inputs + 2) + 1 + len(names) ** 2 * (4 * 7 + 3 * 5) + inputs
+    lines = [f"{kind} {len(names)} {' '.join(names)}", *["zbl 1 2"] * kind.endswith("zbl")]
+    lines += ["cutoff 5 4 200 100", "n_max 3 2", "basis_size 6 4"]
+    lines += [f"l_max {' '.join(map(str, degrees))}", "ANN 11 0"]
+    lines += map(str, np.random.default_rng(1).uniform(-0.7, 0.7, count))
+    path.write_text("\n".join(lines) + "\n")
+    return path.name

@@ -1,4 +1,4 @@
-"""ACE and MTP against a LAMMPS that has them, which `LOCKSTEP_TEST_LEARNED_LMP` names."""
+"""Learned potentials against calorine, and the LAMMPS that `LOCKSTEP_TEST_LEARNED_LMP` names."""
 
 import os
 import re
@@ -14,7 +14,7 @@ from lockstep.apps.md.forces.learned import ace as ace_model
 from lockstep.apps.md.forces.learned import harmonics
 from tests.apps.md import harness
 from tests.apps.md.harness import INSTANT, error, load, potential_file, run, write_data
-from tests.apps.md.learned_files import ace, write_mtp, write_yace
+from tests.apps.md.learned_files import ace, write_mtp, write_nep, write_yace
 from tests.apps.md.test_md_stress import TENSOR, dumping, table
 
 NAMES = ["Cu", "O", "Y"]
@@ -52,7 +52,9 @@ def atoms(folder, types, shake=0.3):
     apart = [[22, 6 * n + 1, 3] for n in range(types)] + [[22, 1, 11], [22, 2.1, 11.3]]
     kinds = [*block.types, *range(1, types + 1), 1, types]
     box = [29, max(block.side, 6 * types), block.side]
-    data = write_data(folder / "in.data", np.vstack([block.positions, apart]), box, kinds, [MASS] * types)
+    data = write_data(
+        folder / "in.data", np.vstack([block.positions, apart]), box, kinds, [MASS] * types
+    )
     return {"input": data, "units": "metal", "masses": [MASS] * types}
 
 
@@ -61,9 +63,14 @@ def pace(folder, model, labels=NAMES, **keys):
     return atoms(folder, len(labels), **keys) | {"pair_style": "pace", "pair_coeff": coefficients}
 
 
-def mlip(folder, types, species):
+def mlip(folder, types, species, **keys):
     style = f"mlip load_from={write_mtp(folder / 'a.mtp', species)}"
-    return atoms(folder, types) | {"pair_style": style, "pair_coeff": "* *"}
+    return atoms(folder, types, **keys) | {"pair_style": style, "pair_coeff": "* *"}
+
+
+def nep(folder, labels=NAMES, **options):
+    coefficients = f"* * {write_nep(folder / 'nep.txt', NAMES, **options)} {' '.join(labels)}"
+    return atoms(folder, len(labels)) | {"pair_style": "nep", "pair_coeff": coefficients}
 
 
 def assert_agree(folder, keys, tolerance=2e-8, has_stresses=True):
@@ -100,20 +107,47 @@ def test_mtp_agrees_with_lammps(tmp_path, reference, types, species):
     assert_agree(tmp_path, mlip(tmp_path, types, species), 1e-9, has_stresses=False)
 
 
+@pytest.mark.parametrize(
+    ("labels", "options"),
+    [
+        (NAMES, {}),
+        (["Y", "Cu", "Y"], {"kind": "nep4", "degrees": (4, 2, 0)}),
+        (NAMES, {"degrees": (6, 0, 0)}),
+        (["O"], {"degrees": (2, 2, 1)}),
+    ],
+)
+def test_nep_agrees_with_calorine(tmp_path, labels, options):
+    calculators, io = pytest.importorskip("calorine.calculators"), pytest.importorskip("ase.io")
+    [ours] = run(tmp_path, **nep(tmp_path, labels, **options), dt=INSTANT, timesteps_per_step=1)
+    theirs = io.read(tmp_path / "in.data", format="lammps-data", atom_style="atomic")
+    theirs.symbols = [labels[kind - 1] for kind in theirs.arrays["type"]]
+    theirs.calc = calculators.CPUNEP(str(tmp_path / "nep.txt"))
+    assert error(ours.velocities / FORCE_TO_VELOCITY, theirs.get_forces()) < 1e-9
+    assert error(ours.energies, theirs.get_potential_energies()) < 1e-9
+    assert ours.pressure == pytest.approx(-theirs.get_stress()[:3].mean() * 1.6021765e6, rel=1e-9)
+
+
 @pytest.mark.parametrize("other", ["zbl 2 3", "buck 5.5"])
 def test_an_overlay_adds_its_forces(tmp_path, reference, other):
     keys, name = pace(tmp_path, ace(NAMES)), other.split()[0]
-    lines = ["* * pace a.yace Cu NULL Y", f"* 2 {name} " + {"zbl": "29 29", "buck": "900 0.3 2"}[name]]
+    lines = [
+        "* * pace a.yace Cu NULL Y",
+        f"* 2 {name} " + {"zbl": "29 29", "buck": "900 0.3 2"}[name],
+    ]
     lines += [f"2 3 {lines[1][4:]}"]
-    assert_agree(tmp_path, keys | {"pair_style": f"hybrid/overlay pace {other}", "pair_coeff": lines})
+    assert_agree(
+        tmp_path, keys | {"pair_style": f"hybrid/overlay pace {other}", "pair_coeff": lines}
+    )
 
 
-@pytest.mark.parametrize("variant", [*VARIANTS, "mtp"])
+@pytest.mark.parametrize("variant", [*VARIANTS, "mtp", "nep"])
 def test_no_division_changes_a_digit(tmp_path, variant):
     """Batches then hold other atoms, some of which are within an inner cutoff."""
-    is_mtp = variant == "mtp"
-    keys = mlip(tmp_path, 3, 3) if is_mtp else pace(tmp_path, ace(NAMES, **VARIANTS[variant]))
-    keys |= {"dt": 1e-4, "timesteps_per_step": 10, "initial_temperature": 500}
+    if variant in VARIANTS:
+        keys = pace(tmp_path, ace(NAMES, **VARIANTS[variant]))
+    else:
+        keys = mlip(tmp_path, 3, 3) if variant == "mtp" else nep(tmp_path)
+    keys |= {"dt": 1e-5, "timesteps_per_step": 10, "initial_temperature": 500}
     [whole], [split] = run(tmp_path, **keys, domains=1), run(tmp_path, **keys, domains=5)
     assert whole.velocities.tobytes() == split.velocities.tobytes()
     assert (whole.potential_energy, whole.pressure) == (split.potential_energy, split.pressure)
@@ -122,7 +156,10 @@ def test_no_division_changes_a_digit(tmp_path, variant):
 def test_mlip_2_names_its_potential_in_a_file_of_settings(tmp_path):
     keys, settings = mlip(tmp_path, 2, 2), tmp_path / "mlip.ini"
     settings.write_text("mtp-filename a.mtp # Fitted.\nselect FALSE\n  select:threshold 2\n")
-    [direct], [named] = run(tmp_path, **keys), run(tmp_path, **keys | {"pair_style": "mlip mlip.ini"})
+    [direct], [named] = (
+        run(tmp_path, **keys),
+        run(tmp_path, **keys | {"pair_style": "mlip mlip.ini"}),
+    )
     assert direct.potential_energy == named.potential_energy
     settings.write_text(settings.read_text().replace("FALSE", "TRUE"))
     with pytest.raises(lockstep.ProgramError, match="no kernel for select TRUE"):
@@ -154,10 +191,18 @@ def test_they_need_no_lammps(tmp_path):
         ("a.mtp", "RBChebyshev", "RBChebyshev_repuls", "radial_basis_type RBChebyshev_repuls"),
         ("a.mtp", "\tmin_dist", "\tmagnetic = 1\n\tmin_dist", "the key magnetic"),
         ("a.mtp", "moment_coeffs = {", "moment_coeffs = {1, ", "cannot read"),
+        ("nep.txt", "nep4_zbl", "nep4_dipole", "the model nep4_dipole"),
+        ("nep.txt", "nep4_zbl", "nep5_zbl", "the model nep5_zbl"),
+        ("nep.txt", "zbl 1 2", "zbl 0 0", "zbl 0 0"),
+        ("nep.txt", "zbl 1 2", "zbl 1 2 0.7", "zbl 1 2 0.7"),
+        ("nep.txt", "l_max 4 2 1", "l_max 4 1 1", "l_max 4 1 1"),
+        ("nep.txt", "ANN 11 0", "ANN 11 5", "ANN 11 5"),
+        ("nep.txt", "ANN 11 0", "ANN 12 0", "parameters in place of"),
     ],
 )
 def test_other_variants_are_refused_by_name(tmp_path, file, old, new, reason):
-    keys = mlip(tmp_path, 1, 1) if file == "a.mtp" else pace(tmp_path, ace(NAMES))
+    keys = {"a.mtp": mlip(tmp_path, 3, 3), "a.yace": pace(tmp_path, ace(NAMES))}.get(file)
+    keys = keys or nep(tmp_path)
     (tmp_path / file).write_text((tmp_path / file).read_text().replace(old, new))
     with pytest.raises(lockstep.ProgramError, match=f"no kernel for .*{re.escape(reason)}"):
         load(tmp_path, **keys)

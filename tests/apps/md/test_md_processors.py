@@ -13,6 +13,7 @@ from numpy._core import _multiarray_umath as numpy_core
 from lockstep.apps.kernels import noise
 from lockstep.apps.kernels.exact_numpy import FUNCTIONS, exact_numpy
 from tests.apps.md.harness import run_file
+from tests.apps.md.learned_files import ace, write_mtp, write_nep, write_yace
 
 HOT = {"steps": 2, "timesteps_per_step": 20, "initial_temperature": 2.0, "grid": [2, 2, 1]}
 LIQUID = HOT | {"lattice": {"cells": 6, "density": 0.75, "fractions": [3, 1]}, "cutoff": 2.5}
@@ -31,6 +32,14 @@ RUNS = {
         "timesteps_per_step": 10,
     },
 }
+LEARNED = {
+    "pace": ("pace", "* * ../a.yace Cu O"),
+    "mlip": ("mlip load_from=../a.mtp", "* *"),
+    "nep": ("nep", "* * ../nep.txt Cu O"),
+}
+ALLOY = {"lattice": {"cells": 3, "constant": 2.7, "fractions": [3, 1]}, "masses": [63.546, 16]}
+ALLOY |= {"initial_temperature": 900, "timesteps_per_step": 5, "dt": 1e-4}
+RUNS |= {name: ALLOY | {"pair_style": a, "pair_coeff": b} for name, (a, b) in LEARNED.items()}
 FUNCTION = """
 from numpy import cos, exp, sin
 
@@ -76,6 +85,9 @@ def as_on(processor):
 )
 def test_older_processors_give_the_same_results_and_frames(tmp_path):
     (tmp_path / "mine.py").write_text(FUNCTION)
+    write_yace(tmp_path / "a.yace", ace(["Cu", "O"], "ChebExpCos", "zbl"))
+    write_mtp(tmp_path / "a.mtp", 2)
+    write_nep(tmp_path / "nep.txt", ["Cu", "O"])
     for name in (*RUNS, "synthetic"):
         (tmp_path / name).mkdir()
     for name, keys in RUNS.items():

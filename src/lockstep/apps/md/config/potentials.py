@@ -130,15 +130,16 @@ def _learned(settings: keys.Settings, source: Source, units: str, given: Command
     claims = Claims("pair_coeff", given.labels(source.types))
     number_types(settings, source, claims)
     found = learned.find(given.numbered(source.type_names), source.types, units)
-    names, overlaid = [found.name], None
+    names = [found.name]
+    overlaid: Potential | None = None
     if found.rest:
         style = PairStyle(found.rest, source.types, units)
         if style.chunks is not Chunks.NEIGHBOURS or style.masses:
             raise Unsupported(f"{found.name} with an overlay that embeds atoms")
-        overlaid = Vectorised(style)
+        overlaid = faster = Vectorised(style)
         try:
-            split_check.check(style, source.types, units, overlaid)
-            names += overlaid.parts
+            split_check.check(style, source.types, units, faster)
+            names += faster.parts
         except ProgramError:
             split_check.check(overlaid := style, source.types, units)
     files = given.files | found.files

@@ -1,9 +1,9 @@
-"""Learned potentials, ACE and MTP, with no need of LAMMPS. See journal/md-learned-potentials.md.
+"""Learned potentials without LAMMPS: ACE, MTP and NEP. See journal/md-learned-potentials.md.
 
-    Files and commands   styles, ace_files, mtp
-    What they say        model, ace, harmonics, polynomials
-    Computing            tables, layout, kernel, functions, bond_code
-    Checking             check, plain
+Files and commands   styles, ace_files, mtp, nep
+What they say        model, ace, harmonics, polynomials
+Computing            tables, layout, kernel, nodes, functions, bond_code
+Checking             check, plain
 """
 
 from lockstep.apps.kernels.terms import Term

@@ -34,17 +34,17 @@ class Function(NamedTuple):
 class Ace:
     elements: Sequence[Element]
     core: Core
-    bonds: Mapping[tuple[int, int], Bond]
+    pairs: Mapping[tuple[int, int], Bond]
     mixing: Mapping[tuple[int, int], Reals]
     """For each n, degree and function of the radial basis."""
     functions: Sequence[Sequence[Function]]
 
-    def bond(self, centre: int, other: int) -> Bond:
-        return self.bonds[centre, other]
+    def bonds(self, centre: int, other: int) -> Sequence[Bond]:
+        return [self.pairs[centre, other]]
 
-    def radial(self, centre: int, other: int, degree: int, n: int) -> Reals:
+    def radial(self, centre: int, other: int, variable: Variable) -> Reals:
         """A negative n names a function of the basis itself, as those of one factor use."""
-        basis = _basis(self.bonds[centre, other])
+        basis, degree, n = _basis(self.pairs[centre, other]), variable.degree, variable.n
         if n < 0:
             return np.asarray(basis[-n - 1])
         products = self.mixing[centre, other][n - 1, degree][:, None] * basis
@@ -52,14 +52,14 @@ class Ace:
 
     def polynomial(self, centre: int, present: set[int]) -> Polynomial:
         chosen = (each for each in self.functions[centre] if present.issuperset(each.elements))
-        return polynomials.shortest([part for each in chosen for part in _real_parts(each)])
+        return polynomials.shortest([part for each in chosen for part in real_parts(each)])
 
     def plain_energy(self, centre: int, others: Array, arms: Reals) -> float:
         r, sums, singles = np.sqrt((arms * arms).sum(axis=1)), {}, {}
-        bonds = [self.bonds[centre, other] for other in others]
+        bonds = [self.pairs[centre, other] for other in others]
         for other in {*others.tolist()}:
             chosen, mixing = others == other, self.mixing[centre, other]
-            basis = plain.basis(self.bonds[centre, other], self.core, r[chosen], mixing.shape[2])
+            basis = plain.basis(self.pairs[centre, other], self.core, r[chosen], mixing.shape[2])
             angular = plain.harmonics(arms[chosen], mixing.shape[1])
             sums[other] = np.einsum("nlk,kj,lmj->nlm", mixing, basis, angular).tolist()
             singles[other] = basis.sum(axis=1)
@@ -99,7 +99,7 @@ def _basis(bond: Bond) -> Reals:
     return matrix
 
 
-def _real_parts(function: Function) -> Iterator[tuple[Sum, list[float]]]:
+def real_parts(function: Function) -> Iterator[tuple[Sum, list[float]]]:
     """Sums of products of variables, with their coefficients. Mostly, all densities share one."""
     elements, ns, degrees, orders, coefficients = function
     if len(ns) == 1:
@@ -109,7 +109,9 @@ def _real_parts(function: Function) -> Iterator[tuple[Sum, list[float]]]:
     for ms, row in zip(orders.tolist(), coefficients, strict=True):
         terms: list[tuple[Monomial, complex]] = [((), 1)]
         for element, n, degree, m in zip(elements, ns, degrees, ms, strict=True):
-            parts = [(Variable(degree, element, n, k), w) for k, w in harmonics.of_complex(degree, m)]
+            parts = [
+                (Variable(degree, element, n, k), w) for k, w in harmonics.of_complex(degree, m)
+            ]
             terms = [((*key, name), w * part) for key, w in terms for name, part in parts]
         for key, weight in terms:
             if weight.real:

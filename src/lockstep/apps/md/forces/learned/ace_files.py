@@ -70,7 +70,10 @@ def _of_old_format(text: str) -> dict[str, Any]:
     bond: dict[str, Any] = {"nradmax": n, "lmax": top, "nradbasemax": k}
     bond["radcoefficients"] = np.reshape(numbers("crad"), (k, n, top + 1)).transpose(1, 2, 0)
     bond["prehc"], bond["lambdahc"] = numbers("core repulsion parameters")
-    [bond["radbasename"]], bond["radparameters"] = words(r"radbasename=(.*)"), numbers("radparameter")
+    [bond["radbasename"]], bond["radparameters"] = (
+        words(r"radbasename=(.*)"),
+        numbers("radparameter"),
+    )
     [bond["rcut"]], [bond["dcut"]] = numbers("cutoff"), numbers("dcut")
     embedding: dict[str, Any] = {"FS_parameters": numbers("FS parameters")}
     [embedding["npoti"]] = words(r"embedding-function:(.*)")
@@ -144,7 +147,9 @@ def _bond(given: Mapping[str, Any]) -> Bond:
     numbers = [given["rcut"], given["radparameters"][0], given["dcut"]]
     numbers += [given.get("rcut_in", 0), given.get("dcut_in", 0)]
     core = np.abs(_finite([given["prehc"], given["lambdahc"]])).tolist()
-    bond = Bond(family, terms_for(family, int(given["nradbasemax"])), *_finite(numbers).tolist(), *core)
+    bond = Bond(
+        family, terms_for(family, int(given["nradbasemax"])), *_finite(numbers).tolist(), *core
+    )
     if not max(bond.inner, 0) < bond.cutoff:
         raise ValueError(f"a bond has rcut = {bond.cutoff} and rcut_in = {bond.inner}")
     return bond

@@ -21,7 +21,10 @@ from lockstep.apps.md.forces.learned import harmonics, layout
 from lockstep.apps.md.forces.vectorised import lanes
 
 _VECTOR = ir.VectorType(ir.DoubleType(), simd.DOUBLES)
-_ONE, _NOTHING = _VECTOR(1.0), _VECTOR(-0.0)  # LLVM drops products with one and sums with the other.
+_ONE, _NOTHING = (
+    _VECTOR(1.0),
+    _VECTOR(-0.0),
+)  # LLVM drops products with one and sums with the other.
 _CHAINS = 8  # So many sums under way at once keep a core's multipliers busy.
 
 
@@ -163,7 +166,9 @@ class _Row:
         return self._qs[degree, m]
 
     def _dot(self, pairs: Iterable[tuple[Any, Any]], start: Any = _NOTHING) -> Any:
-        return functools.reduce(lambda total, pair: self._fma(*pair, total), pairs, start)
+        for a, b in pairs:
+            start = self._fma(a, b, start)
+        return start
 
     def _fma(self, a: Any, b: Any, c: Any) -> Any:
         if c is _NOTHING:

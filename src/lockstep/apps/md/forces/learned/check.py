@@ -25,8 +25,9 @@ def check(terms: lanes.Terms, model: Model, of_types: Sequence[int | None]) -> N
         centre, others = of_types[kind], np.array([of_types[each] for each in types])
         assert centre is not None
         drawn = np.array([noise.uniform(seed, n, np.arange(len(types))) for n in range(7)]).T
-        bonds = [model.bond(centre, other) for other in others]
-        inner, cutoffs = np.array([(max(b.inner, 0.35 * b.cutoff), b.cutoff) for b in bonds]).T
+        bonds = [model.bonds(centre, other)[0] for other in others]
+        cutoffs = terms.cutoffs[kind, types]
+        inner = np.maximum([each.inner for each in bonds], 0.35 * cutoffs)
         lengths = inner + (cutoffs - inner) * drawn[:, 0]
         if is_close:
             switched = bonds[0].inner - bonds[0].inner_width / 3

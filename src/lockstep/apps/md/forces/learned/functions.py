@@ -15,7 +15,8 @@ from lockstep.apps.md.forces.vectorised.lanes import get, put
 
 _BESSEL, _MOMENT = int(Family.BESSEL), int(Family.MOMENT)
 _CHEB_POW, _CHEB_LINEAR = int(Family.CHEB_POW), int(Family.CHEB_LINEAR)
-_DISTANCE, ZBL = int(Core.DISTANCE), int(Core.ZBL)
+_CHEB_SQUARE = int(Family.CHEB_SQUARE)
+_DISTANCE, ZBL, _ADDED_ZBL = int(Core.DISTANCE), int(Core.ZBL), int(Core.ADDED_ZBL)
 LINEAR_BELOW = 1e-6
 """The size of a density under which the plain form of a power gives way to a straight line."""
 
@@ -69,6 +70,10 @@ def _argument(r: Any, per_r: Any, bond: Reals) -> tuple[Any, Any, Any, Any]:
     left = 1 - r * per_cutoff
     if family == _CHEB_LINEAR:
         return left, one * -per_cutoff, one, zero
+    if family == _CHEB_SQUARE:
+        sine, cosine = _sin_cos(r * (math.pi * per_cutoff))
+        slope = sine * (-0.5 * math.pi * per_cutoff)
+        return 2 * left * left - 1, left * (-4 * per_cutoff), 0.5 + 0.5 * cosine, slope
     if family == _CHEB_POW:
         power = left if parameter == 2 else _power(left, parameter - 1)
         return 1 - 2 * power * left, power * (2 * parameter * per_cutoff), one, zero
@@ -93,7 +98,7 @@ def _distance(kept: Reals, j: int, bond: Reals) -> Any:
 @inlined
 def begin_terms(kept: Reals, first: int, end: int, size: int, bond: Reals, core: int) -> bool:
     """For some bonds of one kind. Returns whether any is within reach of the repulsion."""
-    inner, least = bond[layout.INNER] * (core != ZBL), simd.doubles(math.inf)
+    inner, least = bond[layout.INNER] * (core < ZBL), simd.doubles(math.inf)
     for j in range(first, end, size):
         r, real = _distance(kept, j, bond), get(kept, j + lanes.REAL)
         t, rate, term, slope = _argument(r, get(kept, j + lanes.PER_R), bond)
@@ -108,6 +113,14 @@ def begin_terms(kept: Reals, first: int, end: int, size: int, bond: Reals, core:
     return bool(simd.count_less(least, bond[layout.REACH]))
 
 
+@called
+def _add_screened(energy: Any, slope: Any, height: Any, rate: float, r: Any, per_r: Any) -> Any:
+    for n in range(len(zbl.SHARES)):
+        term = height * zbl.SHARES[n] * exp(r * (-zbl.DECAYS[n] * rate))
+        energy, slope = energy + term, slope - term * (zbl.DECAYS[n] * rate + per_r)
+    return energy, slope
+
+
 @inlined
 def repel(kept: Reals, j: int, bond: Reals, core: int) -> Any:
     """Gives one bond's repulsion, and keeps its slope."""
@@ -120,13 +133,19 @@ def repel(kept: Reals, j: int, bond: Reals, core: int) -> Any:
         cubic, quartic = bond[layout.CUBIC], bond[layout.QUARTIC] * past
         energy = real * (bond[layout.LIFT] + past * past * past * (cubic + quartic))
         slope = real * past * past * (3 * cubic + 4 * quartic)
-        for n in range(len(zbl.SHARES)):
-            term = height * zbl.SHARES[n] * exp(r * (-zbl.DECAYS[n] * rate))
-            energy, slope = energy + term, slope - term * (zbl.DECAYS[n] * rate + per_r)
+        energy, slope = _add_screened(energy, slope, height, rate, r, per_r)
         cutoff, width = simd.doubles(bond[layout.CUTOFF]), simd.doubles(bond[layout.FADE])
         on, falling = switch(r, cutoff, width)
         energy, slope = energy * on, slope * on + energy * falling
-    elif simd.count_less(r, bond[layout.REACH]):
+    elif not simd.count_less(r, bond[layout.REACH]):
+        pass
+    elif core == _ADDED_ZBL:
+        height = simd.where_less(r, bond[layout.REACH], height)
+        energy, slope = _add_screened(energy, slope, height, rate, r, per_r)
+        span = bond[layout.INNER_WIDTH]
+        on, falling = _half_cosine(simd.clamp(r - (bond[layout.INNER] - span), 0.0, span), span)
+        energy, slope = energy * on, slope * on + energy * falling
+    else:
         bare = simd.where_less(r, bond[layout.REACH], height * exp(r * r * -rate))
         fade, fading = _half_cosine(r, bond[layout.CUTOFF])
         energy, slope = bare * fade, bare * (fading - fade * (2 * rate * r + per_r))

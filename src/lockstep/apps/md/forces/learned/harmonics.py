@@ -56,5 +56,6 @@ def _q(degree: int, m: int) -> list[Fraction]:
     """Its coefficients, from the constant on."""
     if degree <= m:
         return [Fraction(1)] * (degree == m)
-    both = itertools.zip_longest([0, *_q(degree - 1, m)], _q(degree - 2, m), fillvalue=0)
+    zero = Fraction()
+    both = itertools.zip_longest([zero, *_q(degree - 1, m)], _q(degree - 2, m), fillvalue=zero)
     return [a - step(degree, m) * b for a, b in both]

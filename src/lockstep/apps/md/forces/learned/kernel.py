@@ -8,7 +8,7 @@ import math
 from typing import Annotated, Any
 
 import numpy as np
-from numba import types
+from numba import types as numba_types
 from numpy.typing import NDArray
 
 from lockstep.apps.kernels import atomics, simd
@@ -28,11 +28,12 @@ from lockstep.apps.kernels.kernel import (
     unsigned,
 )
 from lockstep.apps.md.forces.learned import functions, layout
+from lockstep.apps.md.forces.learned.nodes import energy_of
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import WIDTH, get, put
 from lockstep.apps.md.timestep.layout import FULL_TALLY, TALLY, TYPE
 
-_Words = Annotated[NDArray[np.int64], types.Array(types.int64, 3, "C", readonly=True)]
+_Words = Annotated[NDArray[np.int64], numba_types.Array(numba_types.int64, 3, "C", readonly=True)]
 _BYTES = 8 * WIDTH
 
 
@@ -46,18 +47,21 @@ def _room(count: int) -> Reals:
 
 @inlined
 def _list_neighbours(
-    firsts: Indices, others: Indices, entry: int, points: Reals, limits: Reals, lane: int,
+    firsts: Indices, others: Indices, entry: int, points: Reals, wanted: Reals, lane: int,
     near: Any, counts: Any,
 ) -> None:  # fmt: skip
-    """Those of each type, in the order of their ids, for the atom whose list starts at `entry`."""
-    i, kinds, most = firsts[entry], len(limits), near.shape[2]
+    """For the atom whose list starts at `entry`, in the order of their ids.
+
+    Each kind of bond has a list, and is `wanted` with one type and within a squared distance.
+    """
+    i, kinds, most = firsts[entry], len(wanted), near.shape[2]
     x, y, z = points[i, 0], points[i, 1], points[i, 2]
     while entry < len(firsts) and firsts[unsigned(entry)] == i:
-        xs, ys, zs, kind_of = simd.load_rows(points, others, entry * WIDTH)
+        xs, ys, zs, types = simd.load_rows(points, others, entry * WIDTH)
         apart = xs - x, ys - y, zs - z
         square = lanes.dot(apart, apart)
         for kind in range(unsigned(kinds)):
-            bits = simd.less_bits(square, limits[kind, 0]) & simd.equal_bits(kind_of, kind)
+            bits = simd.equal_bits(types, wanted[kind, 0]) & simd.less_bits(square, wanted[kind, 1])
             at = (signed(kind) * WIDTH + lane) * most
             end = simd.append_chosen(near, at + counts[kind, lane], bits, others, entry * WIDTH)
             counts[kind, lane] = end - at
@@ -66,7 +70,7 @@ def _list_neighbours(
 
 @inlined
 def _fill_table(table: Indices, filled: int, far: int, near: Any, counts: Any, edges: Any) -> None:
-    """As one batch of `lanes.batches`, in which each type of neighbour has rows of its own."""
+    """As one batch of `lanes.batches`, in which each kind of bond has rows of its own."""
     most = near.shape[2]
     for kind in range(len(counts)):
         rows = 0
@@ -95,104 +99,6 @@ def _pass(
         words[5] = signed(weights.ctypes.data) + codes[kind, layout.FIRST_WEIGHT] * 8
         if edges[kind] < edges[kind + 1]:
             atomics.call_with_two(codes[kind, layout.CODE], signed(words.ctypes.data), 0)
-
-
-@inlined
-def _range(nodes: Any, node: int) -> tuple[int, int]:
-    """Of its products. Most are too few to gain from the unrolling that a `range` would get."""
-    return unsigned(nodes[0][node]), unsigned(nodes[0][node + unsigned(1)])
-
-
-@inlined
-def _combine(values: Reals, first: int, last: int, nodes: Any) -> None:
-    """Adds each linear node to its target."""
-    _, targets, ones, _, weights = nodes
-    for node in range(unsigned(first), unsigned(last)):
-        total, (at, end) = simd.load(values, targets[node]), _range(nodes, node)
-        while at != end:
-            total, at = simd.fma(simd.load(values, ones[at]), weights[at], total), at + unsigned(1)
-        simd.store(values, targets[node], total)
-
-
-@inlined
-def _multiply(values: Reals, first: int, last: int, nodes: Any) -> None:
-    _, targets, ones, others, weights = nodes
-    for node in range(unsigned(first), unsigned(last)):
-        total, (at, end) = simd.doubles(-0.0), _range(nodes, node)
-        while at != end:
-            one = simd.load(values, ones[at]) * weights[at]
-            total, at = simd.fma(one, simd.load(values, others[at]), total), at + unsigned(1)
-        simd.store(values, targets[node], total)
-
-
-@inlined
-def _take_back(values: Reals, falls: Reals, first: int, last: int, nodes: Any) -> None:
-    _, targets, ones, others, weights = nodes
-    for node in range(last - 1, first - 1, -1):
-        fall, (at, end) = simd.load(falls, targets[unsigned(node)]), _range(nodes, unsigned(node))
-        while at != end:
-            a, b, given, at = ones[at], others[at], fall * weights[at], at + unsigned(1)
-            one, other = simd.load(values, a), simd.load(values, b)
-            simd.store(falls, a, simd.fma(given, other, simd.load(falls, a)))
-            simd.store(falls, b, simd.fma(given, one, simd.load(falls, b)))
-
-
-@inlined
-def _two_densities(values: Reals, span: Indices, nodes: Any, coefficients: Reals) -> Any:
-    """Each node here is its target times a weighted sum of values, which is kept for the way back."""
-    _, targets, ones, _, _ = nodes
-    one = other = simd.doubles(0.0)
-    kept = signed(span[layout.VALUES])
-    for node in range(unsigned(span[layout.RESULTS]), unsigned(span[layout.LAST])):
-        a, b, (at, end) = simd.doubles(-0.0), simd.doubles(-0.0), _range(nodes, node)
-        while at != end:
-            value = simd.load(values, ones[at])
-            a = simd.fma(value, coefficients[at + at], a)
-            b, at = simd.fma(value, coefficients[at + at + unsigned(1)], b), at + unsigned(1)
-        put(values, kept, a)
-        put(values, kept + 1, b)
-        factor, kept = simd.load(values, targets[node]), kept + 2
-        one, other = simd.fma(a, factor, one), simd.fma(b, factor, other)
-    return one, other
-
-
-@inlined
-def _take_two_back(
-    values: Reals, falls: Reals, span: Indices, nodes: Any, coefficients: Reals, by: Any
-) -> None:
-    (_, targets, ones, _, _), kept = nodes, signed(span[layout.VALUES])
-    for node in range(unsigned(span[layout.RESULTS]), unsigned(span[layout.LAST])):
-        target, (at, end) = targets[node], _range(nodes, node)
-        fall = simd.fma(by[0], get(values, kept), by[1] * get(values, kept + 1))
-        simd.store(falls, target, simd.load(falls, target) + fall)
-        a, b, kept = by[0] * simd.load(values, target), by[1] * simd.load(values, target), kept + 2
-        while at != end:
-            place = ones[at]
-            fall = simd.fma(a, coefficients[at + at], simd.load(falls, place))
-            simd.store(falls, place, simd.fma(b, coefficients[at + at + unsigned(1)], fall))
-            at += unsigned(1)
-
-
-@called
-def _polynomial(
-    values: Reals, falls: Reals, span: Indices, nodes: Any, coefficients: Reals, element: Reals,
-    share: Any,
-) -> Any:  # fmt: skip
-    """Gives the energy. `falls` get the fall of that `share` of it with each of the sums."""
-    energy = simd.doubles(0.0)
-    for at in range(span[layout.VALUES]):
-        put(falls, at, energy)
-    _combine(values, span[layout.MIXING], span[layout.UNMIXING], nodes)
-    _multiply(values, span[layout.STORED], span[layout.RESULTS], nodes)
-    for pair in range(len(coefficients)):  # Two densities at a time stay in registers.
-        one, other = _two_densities(values, span, nodes, coefficients[pair])
-        one, by_one = functions.embed(one, element, layout.EMBEDDINGS + 8 * pair)
-        other, by_other = functions.embed(other, element, layout.EMBEDDINGS + 8 * pair + 4)
-        energy, by = energy + one + other, (0 - by_one * share, 0 - by_other * share)
-        _take_two_back(values, falls, span, nodes, coefficients[pair], by)
-    _take_back(values, falls, signed(span[layout.STORED]), signed(span[layout.RESULTS]), nodes)
-    _combine(falls, span[layout.UNMIXING], span[layout.STORED], nodes)
-    return energy
 
 
 @called
@@ -254,7 +160,7 @@ def _batch(
         limit, width = element[layout.CORE_LIMIT], simd.doubles(element[layout.CORE_WIDTH])
         share, slope = functions.switch(repulsion, simd.doubles(limit), width)
         weight = simd.doubles(1.0)
-    energy = _polynomial(values, falls, span, nodes, coefficients, element, share)
+    energy = energy_of(values, falls, span, nodes, coefficients, element, share)
     _pass(1, codes, edges, kept, size, falls, nodes[4])
 
     by_repulsion, by_nearest = weight + energy * slope, zero
@@ -273,21 +179,26 @@ def add(
     size: int, bonds: In3, codes: _Words, elements: In2, spans: IndicesIn, starts: IndicesIn,
     targets: IndicesIn, ones: IndicesIn, seconds: IndicesIn, weights: In1, coefficients: In2,
 ) -> None:  # fmt: skip
-    kinds, far, atoms, most, count = len(limits), len(points) - WIDTH, 0, 0, 0
+    kinds, far, atoms, most, count = bonds.shape[1], len(points) - WIDTH, 0, 0, 0
     entries = np.empty(len(firsts), np.int32)
     for entry in range(len(firsts)):
         if entry == 0 or firsts[entry] != firsts[entry - 1]:
             entries[atoms], atoms = entry, atoms + 1
         most = max(most, (entry - entries[atoms - 1] + 2) * WIDTH)
-    for kind in range(kinds):
+    for kind in range(len(bonds)):
         span = spans[kind * layout.SPAN :]
-        count = max(count, span[layout.VALUES] + 2 * (span[layout.LAST] - span[layout.RESULTS]))
+        later = span[layout.NEURONS] + 2 * (span[layout.LAST] - span[layout.RESULTS])
+        count = max(count, span[layout.VALUES] + later)
     near, counts = np.empty((kinds, WIDTH, most), np.int32), np.empty((kinds, WIDTH), np.int64)
     table, heads = np.empty((kinds * most + 1) * WIDTH, np.int32), np.zeros(2, np.int32)
     edges, nodes = np.zeros(kinds + 1, np.int64), (starts, targets, ones, seconds, weights)
     values, falls, kept = _room(count), _room(count), _room(most * size + 1)
-    for kind in range(kinds):
+    wanted = np.empty((kinds, 2))
+    for kind in range(len(bonds)):
         atom, span = 0, spans[kind * layout.SPAN :]
+        for each in range(kinds):
+            other, cutoff = each % len(bonds), bonds[kind, each, layout.CUTOFF]
+            wanted[each, 0], wanted[each, 1] = other, min(cutoff * cutoff, limits[kind, other, 0])
         while atom < atoms and span[layout.VALUES]:
             filled = 0
             for lane in range(WIDTH):
@@ -297,8 +208,7 @@ def add(
             while atom < atoms and filled < WIDTH:
                 entry, atom = signed(entries[atom]), atom + 1
                 if points[firsts[entry], TYPE] == kind:
-                    own = limits[kind]
-                    _list_neighbours(firsts, others, entry, points, own, filled, near, counts)
+                    _list_neighbours(firsts, others, entry, points, wanted, filled, near, counts)
                     table[filled], filled = firsts[entry], filled + 1
             if not filled:
                 break
@@ -313,4 +223,4 @@ def add(
             )  # fmt: skip
             lanes.end(heads, table, 0, kept, size, energy, out, rounder)
             if out.shape[1] > FULL_TALLY:
-                _add_stresses(table, edges[kinds], kept, size, out, rounder)
+                _add_stresses(table, signed(edges[kinds]), kept, size, out, rounder)

@@ -6,11 +6,11 @@ from lockstep.apps.md.forces.vectorised import lanes
 # the repulsion's slope. Its mixed radial functions follow.
 TWICE, TWICE_SLOPE, FIRST, FIRST_SLOPE, CORE_SLOPE, MIXED = range(lanes.KEPT, lanes.KEPT + 6)
 
-# Numbers for each two types: a `Bond`, how far its repulsion reaches, and its family's constant.
+# Numbers for each type and kind of bond: a `Bond`, its repulsion's reach, and a family's constant.
 FAMILY, TERMS, CUTOFF, PARAMETER, FADE, INNER, INNER_WIDTH, HEIGHT, RATE, REACH, END = range(11)
 CUBIC, QUARTIC, LIFT, BOND = range(11, 15)  # Of `zbl.switching`.
 
-# Whole numbers for each two types: their code's address, first sum and first weight for mixing.
+# Whole numbers for the same: their code's address, first sum and first weight for mixing.
 CODE, FIRST_SUM, FIRST_WEIGHT = range(3)
 
 # Numbers for each type. Four follow for each density: a factor, a power and two constants.
@@ -18,7 +18,11 @@ CONSTANT, IS_SHIFTED, CORE, CORE_LIMIT, CORE_WIDTH, EMBEDDINGS = range(6)
 
 # Whole numbers for each type: how many sums and values it has, and where its nodes of each kind
 # begin. The first two kinds are linear: they mix sums, and take slopes back to those.
-SUMS, VALUES, MIXING, UNMIXING, STORED, RESULTS, LAST, SPAN = range(8)
+SUMS, VALUES, MIXING, UNMIXING, STORED, RESULTS, LAST = range(7)
+INPUTS, NEURONS, NETWORK, SPAN = range(7, 11)  # Its network's sizes, and first weight.
+
+TILE = 8
+"""A network's matrices lie in strips of so many rows."""
 
 ONES = 8
 """An atom's values begin with so many ones, lest each addition to their slope wait for the last."""

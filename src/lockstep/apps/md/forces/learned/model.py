@@ -2,6 +2,7 @@
 
 A *variable* is the sum, over some neighbours, of a radial function times a real harmonic. The
 polynomial gives a few *densities*, and the atom's energy is the sum of their *embeddings*.
+Or it gives the inputs of a network.
 """
 
 import enum
@@ -9,7 +10,7 @@ from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
 from lockstep.apps.kernels.kernel import Array, Reals
-from lockstep.apps.md.forces.learned.polynomials import Polynomial
+from lockstep.apps.md.forces.learned.polynomials import Polynomial, Variable
 
 COULOMB = 14.399645351950543  # In eV Å, with more digits than LAMMPS's own `zbl` has.
 EVERY = -1
@@ -28,6 +29,7 @@ class Family(enum.IntEnum):
     CHEB_LINEAR = 2
     BESSEL = 3
     MOMENT = 4
+    CHEB_SQUARE = 5
 
 
 class Core(enum.IntEnum):
@@ -39,6 +41,8 @@ class Core(enum.IntEnum):
     """The same, but each bond passes from one to the other at its inner cutoff."""
     ZBL = 2
     """The screened nuclear repulsion, to which an atom's shortest bond switches it."""
+    ADDED_ZBL = 3
+    """The screened nuclear repulsion beside the polynomial, up to the inner cutoff."""
 
 
 class Bond(NamedTuple):
@@ -54,6 +58,14 @@ class Bond(NamedTuple):
     core_rate: float = 0.0
 
 
+class Network(NamedTuple):
+    """Neuron n adds `outputs[n] * tanh(weights[n] @ inputs - biases[n])` to the energy."""
+
+    weights: Reals
+    biases: Reals
+    outputs: Reals
+
+
 class Element(NamedTuple):
     name: str
     constant: float
@@ -61,18 +73,23 @@ class Element(NamedTuple):
     """A factor and a power for each density."""
     is_shifted: bool = False
     """Which of two ways keeps the powers smooth at zero."""
-    core_limit: float = 1.0
+    core_limit: float = 1e300
     core_width: float = 1.0
+    network: Network | None = None
 
 
 class Model(Protocol):
-    elements: Sequence[Element]
-    core: Core
+    @property
+    def elements(self) -> Sequence[Element]: ...
 
-    def bond(self, centre: int, other: int) -> Bond: ...
+    @property
+    def core(self) -> Core: ...
 
-    def radial(self, centre: int, other: int, degree: int, n: int) -> Reals:
-        """A variable's radial function, as weights on the bond's terms."""
+    def bonds(self, centre: int, other: int) -> Sequence[Bond]:
+        """One for each `Variable.basis`."""
+
+    def radial(self, centre: int, other: int, variable: Variable) -> Reals:
+        """Its radial function, as weights on the bond's terms."""
 
     def polynomial(self, centre: int, present: set[int]) -> Polynomial:
         """Among neighbours of those elements only."""

@@ -18,8 +18,8 @@ from lockstep.apps.md.forces.learned.model import EVERY, Bond, Core, Element, Fa
 from lockstep.apps.md.forces.learned.polynomials import Name, Polynomial, Product, Variable
 
 _KEYS = (
-    "version potential_name scaling species_count potential_tag radial_basis_type min_dist max_dist "
-    "radial_basis_size radial_funcs_count radial_coeffs alpha_moments_count "
+    "version potential_name scaling species_count potential_tag radial_basis_type min_dist "
+    "max_dist radial_basis_size radial_funcs_count radial_coeffs alpha_moments_count "
     "alpha_index_basic_count alpha_index_basic alpha_index_times_count alpha_index_times "
     "alpha_scalar_moments alpha_moment_mapping species_coeffs moment_coeffs"
 )
@@ -33,7 +33,7 @@ class Mtp:
         given = _entries(path.read_text("latin-1").partition(_END)[0])
 
         def numbers(key: str, kind: type, *shape: int) -> Any:
-            values = np.array(re.findall(r"[^\s{},]+", given[key]), kind)
+            values: Array = np.array(re.findall(r"[^\s{},]+", given[key]), kind)
             if not np.isfinite(values).all():
                 raise ValueError(f"{key} is not finite")
             return values.reshape(shape)
@@ -71,11 +71,11 @@ class Mtp:
         if not made.issuperset(self._scalars.tolist()):
             raise ValueError("alpha_moment_mapping names a moment that does not exist")
 
-    def bond(self, centre: int, other: int) -> Bond:
-        return self._bond
+    def bonds(self, centre: int, other: int) -> list[Bond]:
+        return [self._bond]
 
-    def radial(self, centre: int, other: int, degree: int, n: int) -> Reals:
-        return np.asarray(self._radials[centre, other, n])
+    def radial(self, centre: int, other: int, variable: Variable) -> Reals:
+        return np.asarray(self._radials[centre, other, variable.n])
 
     def polynomial(self, centre: int, present: set[int]) -> Polynomial:
         polynomial, factors = Polynomial(), collections.defaultdict(list)
@@ -96,7 +96,9 @@ class Mtp:
                     return products[0][0], products[0][2]
             return polynomial.node(products), 1.0
 
-        for at, coefficient in zip(self._scalars.tolist(), self._coefficients.tolist(), strict=True):
+        for at, coefficient in zip(
+            self._scalars.tolist(), self._coefficients.tolist(), strict=True
+        ):
             name, factor = moment(at)
             polynomial.results.append((name, [factor * coefficient]))
         return polynomial

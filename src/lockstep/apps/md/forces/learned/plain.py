@@ -72,7 +72,7 @@ def energy(
     repulsion, depths = 0.0, [(math.inf, 1.0)]
     for bond, name, r in zip(bonds, names, distances.tolist(), strict=True):
         if core is Core.ZBL:
-            term = _zbl(bond, *map(periodic_table.number_of, (element.name, name)), r)
+            term = _zbl(bond, element.name, name, r)
             depths.append((r - bond.inner + bond.inner_width, bond.inner_width))
         else:
             term = math.exp(-bond.core_rate * r * r) * (1 + math.cos(math.pi * r / bond.cutoff))
@@ -87,11 +87,16 @@ def energy(
     return float(learned * share + repulsion + element.constant)
 
 
-def _zbl(bond: Bond, a: int, b: int, r: float) -> float:
+def screening(x: float) -> float:
+    return float(np.dot(zbl.SHARES, np.exp(np.multiply(zbl.DECAYS, -x))))
+
+
+def _zbl(bond: Bond, one: str, other: str, r: float) -> float:
+    a, b = map(periodic_table.number_of, (one, other))
     rate, start = zbl.rate_for(a, b), bond.cutoff - bond.fade
     cubic, quartic, lift = zbl.switching(1.0, rate, start, bond.cutoff)
-    past, screening = max(r - start, 0), np.dot(zbl.SHARES, np.exp(np.multiply(zbl.DECAYS, -rate * r)))
-    value = screening / r + lift + cubic * past**3 + quartic * past**4
+    past = max(r - start, 0)
+    value = screening(rate * r) / r + lift + cubic * past**3 + quartic * past**4
     return float(COULOMB * a * b / 2 * value * _switch(r, bond.cutoff, bond.fade))
 
 

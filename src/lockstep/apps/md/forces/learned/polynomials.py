@@ -11,6 +11,8 @@ class Variable(NamedTuple):
     n: int
     """Which radial function."""
     m: int
+    basis: int = 0
+    """Which family of radial functions, if the model has several."""
 
 
 Name = Variable | int | None
@@ -32,6 +34,8 @@ class Polynomial:
         self.nodes: list[list[Product]] = []
         self.results: list[tuple[Name, Sequence[float]]] = []
         """Values, each with its coefficient in every density."""
+        self.inputs: list[int] = []
+        """The nodes that a network takes, and no other node."""
         self._levels: list[int] = []
         self._known: dict[Any, tuple[int, float]] = {}
 
@@ -47,7 +51,7 @@ class Polynomial:
     def stored(self) -> list[int]:
         """The nodes that others need. Those of one length lie together, which spares guesses."""
         needed = (x for x in self.factors() if isinstance(x, int))
-        return sorted(needed, key=lambda n: (self._levels[n], len(self.nodes[n]), n))
+        return sorted(needed, key=lambda n: (self._levels[n], len(self.nodes[n]), n)) + self.inputs
 
     def horner(self, terms: Sum, order: Callable[[Variable], Any]) -> tuple[Name, float]:
         """A value and a factor that make the sum. Proportional parts are computed once."""

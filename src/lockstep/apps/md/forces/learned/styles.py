@@ -14,10 +14,11 @@ from lockstep.apps.md.forces.learned import ace_files
 from lockstep.apps.md.forces.learned.check import check
 from lockstep.apps.md.forces.learned.model import Model, Unsupported
 from lockstep.apps.md.forces.learned.mtp import Mtp
+from lockstep.apps.md.forces.learned.nep import Nep
 from lockstep.apps.md.forces.learned.tables import Expansion
 from lockstep.apps.md.forces.pair_style.commands import Commands, find_file
 
-NAMES = ("pace", "mlip")
+NAMES = ("pace", "mlip", "nep")
 
 _T = TypeVar("_T")
 _OVERLAY = "hybrid/overlay"
@@ -50,7 +51,7 @@ def find(commands: Commands, types: int, units: str) -> Found:
         raise Unsupported(f"anything but one pair_coeff for {name}, which begins with * *")
     if any(line[2:3] == ["none"] for line in commands.coefficients if is_overlaid):
         raise Unsupported("pair_coeff with none")
-    read = _pace if name == "pace" else _mlip
+    read = {"pace": _pace, "mlip": _mlip, "nep": _nep}[name]
     model, of_types, files = read(options, lines[0][2 + is_overlaid :], types)
     if None in of_types and (not is_overlaid or {*of_types} == {None}):
         raise ProgramError(f"pair_coeff gives type {of_types.index(None) + 1} no element")
@@ -67,12 +68,22 @@ _Read = tuple[Model, list[int | None], dict[str, Path]]
 def _pace(options: list[str], words: list[str], types: int) -> _Read:
     if not _WITHOUT_EFFECT.fullmatch(" ".join(options)):
         raise Unsupported(f"pace {' '.join(options)}")
+    if words and Path(words[0]).suffix not in (".ace", ".yace"):
+        raise Unsupported(f"{words[0]}, which is neither an .ace nor a .yace file")
+    return _by_element(ace_files.read, words, types)
+
+
+def _nep(options: list[str], words: list[str], types: int) -> _Read:
+    if options:
+        raise Unsupported(f"nep {' '.join(options)} (name the file and the elements in pair_coeff)")
+    return _by_element(Nep, words, types)
+
+
+def _by_element(reader: Callable[[Path], Model], words: list[str], types: int) -> _Read:
     if len(words) != 1 + types:
-        raise ProgramError(f"pace needs a file and {types} element(s) in pair_coeff, one for each type")
+        raise ProgramError(f"pair_coeff needs a file, and an element for each of {types} type(s)")
     file, *labels = words
-    if Path(file).suffix not in (".ace", ".yace"):
-        raise Unsupported(f"{file}, which is neither an .ace nor a .yace file")
-    model, path = _read(ace_files.read, file)
+    model, path = _read(reader, file)
     names = [each.name for each in model.elements]
     for label in {*labels} - {*names, "NULL"}:
         raise ProgramError(f"pair_coeff names {label}, but {file} has only {', '.join(names)}")

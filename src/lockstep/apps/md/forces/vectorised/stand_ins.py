@@ -9,6 +9,7 @@ import numpy as np
 from lockstep.apps.kernels.kernel import Kernel
 from lockstep.apps.md.forces import Potential, eam, lennard_jones, neighbours
 from lockstep.apps.md.forces.eam import EmbeddedAtom
+from lockstep.apps.md.forces.learned import kernel, styles
 from lockstep.apps.md.forces.lennard_jones import LennardJones
 from lockstep.apps.md.forces.pair_style.engine import PairStyle, Part
 from lockstep.apps.md.forces.vectorised import (
@@ -32,6 +33,7 @@ def kernels_for(style: str) -> list[Kernel[..., Any]]:
     modules = {"sw": stillinger_weber, "meam": meam, "snap": snap, "zbl": zbl}
     modules |= {"adp": adp, "vashishta": vashishta, "morse": plain_pairs, "lj/cut": lennard_jones}
     modules |= dict.fromkeys(EAM_STYLES, eam) | dict.fromkeys(tersoff.COLUMNS, tersoff)
+    modules |= dict.fromkeys(styles.NAMES, kernel)
     used = [*(modules[word] for word in style.split() if word in modules), neighbours]
     return [each for module in used for each in vars(module).values() if isinstance(each, Kernel)]
 

@@ -1,0 +1,144 @@
+"""The kernel's way from eight atoms' sums to their energies, and back, by `tables` of nodes."""
+
+from typing import Any
+
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import Indices, Reals, called, inlined, signed, unsigned
+from lockstep.apps.md.forces.learned import functions, layout
+from lockstep.apps.md.forces.vectorised import lanes
+from lockstep.apps.md.forces.vectorised.lanes import get, put
+
+
+@inlined
+def _range(nodes: Any, node: int) -> tuple[int, int]:
+    """Of its products. Most are too few to gain from the unrolling that a `range` would get."""
+    return unsigned(nodes[0][node]), unsigned(nodes[0][node + unsigned(1)])
+
+
+@inlined
+def _combine(values: Reals, first: int, last: int, nodes: Any) -> None:
+    """Adds each linear node to its target."""
+    _, targets, ones, _, weights = nodes
+    for node in range(unsigned(first), unsigned(last)):
+        total, (at, end) = simd.load(values, targets[node]), _range(nodes, node)
+        while at != end:
+            total, at = simd.fma(simd.load(values, ones[at]), weights[at], total), at + unsigned(1)
+        simd.store(values, targets[node], total)
+
+
+@inlined
+def _multiply(values: Reals, first: int, last: int, nodes: Any) -> None:
+    _, targets, ones, others, weights = nodes
+    for node in range(unsigned(first), unsigned(last)):
+        total, (at, end) = simd.doubles(-0.0), _range(nodes, node)
+        while at != end:
+            one = simd.load(values, ones[at]) * weights[at]
+            total, at = simd.fma(one, simd.load(values, others[at]), total), at + unsigned(1)
+        simd.store(values, targets[node], total)
+
+
+@inlined
+def _take_back(values: Reals, falls: Reals, first: int, last: int, nodes: Any) -> None:
+    _, targets, ones, others, weights = nodes
+    for node in range(last - 1, first - 1, -1):
+        fall, (at, end) = simd.load(falls, targets[unsigned(node)]), _range(nodes, unsigned(node))
+        while at != end:
+            a, b, given, at = ones[at], others[at], fall * weights[at], at + unsigned(1)
+            one, other = simd.load(values, a), simd.load(values, b)
+            simd.store(falls, a, simd.fma(given, other, simd.load(falls, a)))
+            simd.store(falls, b, simd.fma(given, one, simd.load(falls, b)))
+
+
+@inlined
+def _two_densities(values: Reals, span: Indices, nodes: Any, coefficients: Reals) -> Any:
+    """Each node here is its target times a weighted sum, which is kept for the way back."""
+    _, targets, ones, _, _ = nodes
+    one = other = simd.doubles(0.0)
+    kept = signed(span[layout.VALUES])
+    for node in range(unsigned(span[layout.RESULTS]), unsigned(span[layout.LAST])):
+        a, b, (at, end) = simd.doubles(-0.0), simd.doubles(-0.0), _range(nodes, node)
+        while at != end:
+            value = simd.load(values, ones[at])
+            a = simd.fma(value, coefficients[at + at], a)
+            b, at = simd.fma(value, coefficients[at + at + unsigned(1)], b), at + unsigned(1)
+        put(values, kept, a)
+        put(values, kept + 1, b)
+        factor, kept = simd.load(values, targets[node]), kept + 2
+        one, other = simd.fma(a, factor, one), simd.fma(b, factor, other)
+    return one, other
+
+
+@inlined
+def _take_two_back(
+    values: Reals, falls: Reals, span: Indices, nodes: Any, coefficients: Reals, by: Any
+) -> None:
+    (_, targets, ones, _, _), kept = nodes, signed(span[layout.VALUES])
+    for node in range(unsigned(span[layout.RESULTS]), unsigned(span[layout.LAST])):
+        target, (at, end) = targets[node], _range(nodes, node)
+        fall = simd.fma(by[0], get(values, kept), by[1] * get(values, kept + 1))
+        simd.store(falls, target, simd.load(falls, target) + fall)
+        a, b, kept = by[0] * simd.load(values, target), by[1] * simd.load(values, target), kept + 2
+        while at != end:
+            place = ones[at]
+            fall = simd.fma(a, coefficients[at + at], simd.load(falls, place))
+            simd.store(falls, place, simd.fma(b, coefficients[at + at + unsigned(1)], fall))
+            at += unsigned(1)
+
+
+@called
+def _apply(values: Reals, first: int, count: int, matrix: Reals, out: Reals, to: int) -> None:
+    """Eight rows of a matrix, which lie column by column, times `count` values."""
+    a = b = c = d = e = f = g = h = simd.doubles(0.0)
+    for column in range(count):
+        x, w = get(values, first + column), simd.spread_row(matrix, layout.TILE * column)
+        a, b = simd.fma(x, w[0], a), simd.fma(x, w[1], b)
+        c, d = simd.fma(x, w[2], c), simd.fma(x, w[3], d)
+        w = simd.spread_row(matrix, layout.TILE * column + 4)
+        e, f = simd.fma(x, w[0], e), simd.fma(x, w[1], f)
+        g, h = simd.fma(x, w[2], g), simd.fma(x, w[3], h)
+    lanes.put_three(out, to, (a, b, c))
+    lanes.put_three(out, to + 3, (d, e, f))
+    put(out, to + 6, g)
+    put(out, to + 7, h)
+
+
+@inlined
+def _network(values: Reals, falls: Reals, span: Indices, weights: Reals) -> Any:
+    """One layer of neurons, whose inputs are the last values."""
+    inputs, neurons, hidden = span[layout.INPUTS], span[layout.NEURONS], span[layout.VALUES]
+    energy, first = simd.doubles(0.0), hidden - inputs
+    for n in range(0, neurons, layout.TILE):
+        _apply(values, first, inputs, weights[n * inputs :], values, hidden + n)
+    weights = weights[neurons * inputs :]
+    for n in range(neurons):
+        bias, weight = weights[unsigned(2 * n)], weights[unsigned(2 * n + 1)]
+        tanh = 1 - 2 / (lanes.exp(2 * (get(values, hidden + n) - bias)) + 1)
+        energy = simd.fma(tanh, weight, energy)
+        put(values, hidden + n, simd.fma(tanh * weight, tanh, -weight))
+    for n in range(0, inputs, layout.TILE):
+        _apply(values, hidden, neurons, weights[(2 + n) * neurons :], falls, first + n)
+    return energy
+
+
+@called
+def energy_of(
+    values: Reals, falls: Reals, span: Indices, nodes: Any, coefficients: Reals, element: Reals,
+    share: Any,
+) -> Any:  # fmt: skip
+    """Gives the energy. `falls` get the fall of that `share` of it with each of the sums."""
+    energy = simd.doubles(0.0)
+    for at in range(span[layout.VALUES]):
+        put(falls, at, energy)
+    _combine(values, span[layout.MIXING], span[layout.UNMIXING], nodes)
+    _multiply(values, span[layout.STORED], span[layout.RESULTS], nodes)
+    if span[layout.NEURONS]:
+        energy = _network(values, falls, span, nodes[4][span[layout.NETWORK] :])
+    for pair in range(len(coefficients)):  # Two densities at a time stay in registers.
+        one, other = _two_densities(values, span, nodes, coefficients[pair])
+        one, by_one = functions.embed(one, element, layout.EMBEDDINGS + 8 * pair)
+        other, by_other = functions.embed(other, element, layout.EMBEDDINGS + 8 * pair + 4)
+        energy, by = energy + one + other, (0 - by_one * share, 0 - by_other * share)
+        _take_two_back(values, falls, span, nodes, coefficients[pair], by)
+    _take_back(values, falls, signed(span[layout.STORED]), signed(span[layout.RESULTS]), nodes)
+    _combine(falls, span[layout.UNMIXING], span[layout.STORED], nodes)
+    return energy
