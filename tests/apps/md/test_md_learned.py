@@ -104,6 +104,7 @@ def test_the_older_format(tmp_path, reference):
 
 @pytest.mark.parametrize(("types", "species"), [(1, 1), (3, 3), (2, 3)])
 def test_mtp_agrees_with_lammps(tmp_path, reference, types, species):
+    """LAMMPS's `mlip` gives the pressure, but no atom's stress."""
     assert_agree(tmp_path, mlip(tmp_path, types, species), 1e-9, has_stresses=False)
 
 

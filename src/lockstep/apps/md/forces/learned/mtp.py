@@ -65,7 +65,7 @@ class Mtp:
         made, used = {*range(len(self._basic))}, {*range(len(self._basic))}
         for one, other, _, target in self._times.tolist():
             used |= {one, other}
-            if target in used or not (used <= made and 0 <= target < self._moments):
+            if target in used or not ({one, other} <= made and 0 <= target < self._moments):
                 raise Unsupported("a moment that is used before it is complete")
             made.add(target)
         if not made.issuperset(self._scalars.tolist()):
