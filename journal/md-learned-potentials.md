@@ -12,7 +12,7 @@ All three are functions of sums, over an atom's bonds, of a radial function time
 | Part | Form | Why |
 |---|---|---|
 | Lists, radial terms, repulsions, products, networks | One Numba kernel that reads tables | It is compiled once, for all potentials. |
-| The two passes over the bonds | LLVM's intermediate code, generated for each shape of bond, and called by address | Straight code keeps harmonics in registers. A shape takes under a second, and has its own entry in the kernels' cache. |
+| The two passes over the bonds | LLVM's intermediate code, generated for each shape of bond, and called by address | Straight code keeps harmonics in registers. A shape takes up to two seconds, and has its own entry in the kernels' cache. |
 
 Each lane holds one atom, as in the other vectorised styles. The prototype had one atom's neighbours in the lanes, which needs sums across lanes and transpositions.
 With atoms in the lanes, rounding, loads and virials come from the code that SNAP uses, and an atom's digits cannot depend on its batch.
@@ -54,6 +54,8 @@ The reference codes are under the GPL, so these were found by running LAMMPS on 
 - `inner_cutoff_type: zbl` switches the repulsion off twice over the last `dcut`: by the polynomial of LAMMPS's `zbl`, which also shifts it everywhere, and then by the quintic. Its Coulomb constant has 17 digits.
 - `ChebLinear` starts at the first polynomial, not at the constant. It jumps at the cutoff, so LAMMPS's last spline gives forces of 10,000 eV/Å there. Ours has the jump and no such force.
 - With `inner_cutoff_type: density`, the basis is still zero below `rcut_in - dcut_in`.
+- If the elements differ in `ndensity`, LAMMPS's two evaluators disagree with each other and with ours. All agree once a density of zeros fills the file up, so we keep ours.
+- An `.ace` file may lack `E0`, and bonds may differ in their basis. Nine published files from FitSNAP and pacemaker showed these and the last point, which no generated file had.
 - `mlip` reports zero for each atom's stress.
 
 The plain evaluation shares the readers with the kernel, so it cannot find a misreading. Only the tests against LAMMPS and calorine can.

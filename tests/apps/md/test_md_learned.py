@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -97,8 +98,30 @@ def test_types_may_share_an_element_and_leave_others_out(tmp_path, reference, la
     assert_agree(tmp_path, keys | {"pair_style": "pace product chunksize 100"})
 
 
-def test_the_older_format(tmp_path, reference):
-    coefficients = f"* * {potential_file('Cu-PBE-core-rep.ace')} Cu"
+def test_bonds_may_differ_in_their_basis(tmp_path, reference):
+    model = ace(NAMES)
+    for (a, b), bond in model["bonds"].items():
+        bond["radbasename"] = ["SBessel", "ChebPow", "ChebExpCos"][(a + b) % 3]
+    assert_agree(tmp_path, pace(tmp_path, model))
+
+
+def test_elements_may_differ_in_their_number_of_densities(tmp_path):
+    """LAMMPS misreads such a file, so the reference has a second density that adds nothing."""
+    model = ace(NAMES)
+    model["embeddings"][0]["FS_parameters"][2] = 0
+    [padded] = run(tmp_path, **pace(tmp_path, model), dt=INSTANT)
+    model["embeddings"][0] |= {"ndensity": 1, "FS_parameters": [0.9, 1]}
+    for function in model["functions"][0]:
+        function |= {"ndensity": 1, "ctildes": function["ctildes"][::2]}
+    [short] = run(tmp_path, **pace(tmp_path, model), dt=INSTANT)
+    assert error(short.velocities, padded.velocities) < 1e-10
+
+
+@pytest.mark.parametrize("constant", ["E0: -1.5", ""])
+def test_the_older_format(tmp_path, reference, constant):
+    text = Path(potential_file("Cu-PBE-core-rep.ace")).read_text()
+    (tmp_path / "a.ace").write_text(re.sub("E0:.*", constant, text))
+    coefficients = "* * a.ace Cu"
     assert_agree(tmp_path, atoms(tmp_path, 1) | {"pair_style": "pace", "pair_coeff": coefficients})
 
 

@@ -56,11 +56,11 @@ def _of_old_format(text: str) -> dict[str, Any]:
 
     def words(pattern: str, within: str = head) -> list[str]:
         if not (found := re.search(pattern, within)):
-            raise KeyError(re.sub(r"\\b|[=:(].*", "", pattern))
+            raise KeyError(re.sub(r"\\b|[\[=:(].*", "", pattern))
         return found[1].split()
 
     def numbers(key: str) -> list[str]:
-        return words(rf"\b{key}[=:]((?:\s*[-+]?[\d.]+(?:[eE][-+]?\d+)?(?!\S| FS))+)")
+        return words(rf"\b{key}[=:]((?:\s*[-+]?[\d.]+(?:[eE][-+]?\d+)?(?!\S| FS))*)")
 
     if numbers("nelements") != ["1"]:
         raise Unsupported("an .ace file with several elements (convert it to .yace)")
@@ -97,7 +97,7 @@ def _of_old_format(text: str) -> dict[str, Any]:
         raise ValueError(f"it lists {sum(map(int, listed))} functions and has {len(functions)}")
     return {
         "elements": words(r"\belements:(.*)"),
-        "E0": numbers("E0"),
+        "E0": numbers("E0") if "E0" in head else ["0"],
         "embeddings": {"0": embedding},
         "bonds": {("0", "0"): bond},
         "functions": {"0": functions},
@@ -112,9 +112,8 @@ def _model(given: Mapping[str, Any]) -> Ace:
     entries = {(a, b): given["bonds"][str(a), str(b)] for a, b in pairs}
     bonds = {pair: _bond(entry) for pair, entry in entries.items()}
     mixing = {pair: _mixing(entry) for pair, entry in entries.items()}
-    for key in ("inner_cutoff_type", "radbasename"):
-        if len({entry.get(key, "density") for entry in entries.values()}) > 1:
-            raise Unsupported(f"bonds that differ in their {key}")
+    if len({entry.get("inner_cutoff_type", "density") for entry in entries.values()}) > 1:
+        raise Unsupported("bonds that differ in their inner_cutoff_type")
     core = _known(_CORES, "inner_cutoff_type", entries[0, 0].get("inner_cutoff_type", "density"))
     for pair, bond in bonds.items() if core is Core.DENSITY else ():  # The basis ends in a step.
         bonds[pair] = bond._replace(inner=max(bond.inner - bond.inner_width, 0), inner_width=0)
