@@ -1,9 +1,12 @@
 """Learned potentials against calorine, and the LAMMPS that `LOCKSTEP_TEST_LEARNED_LMP` names."""
 
+import json
 import os
 import re
+import shutil
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +19,7 @@ from lockstep.apps.md.forces.learned import harmonics
 from tests.apps.md import harness
 from tests.apps.md.harness import INSTANT, error, load, potential_file, run, write_data
 from tests.apps.md.learned_files import ace, write_mtp, write_nep, write_yace
+from tests.apps.md.test_md_cluster import LOCKSTEP, check_digits
 from tests.apps.md.test_md_stress import TENSOR, dumping, table
 
 NAMES = ["Cu", "O", "Y"]
@@ -45,6 +49,26 @@ def reference(monkeypatch):
         assert done.returncode == 0, done.stdout + done.stderr
 
     monkeypatch.setattr(harness, "lmp", lmp)
+
+
+@pytest.fixture
+def with_pace(tmp_path, reference):
+    """Runs a step in a process whose LAMMPS is the reference. Gives its log and its energy."""
+    prefix = Path(os.environ["LOCKSTEP_TEST_LEARNED_LMP"]).parents[1]
+    [package] = {each.resolve() for each in prefix.glob("lib/python*/site-packages/lammps")}
+    shutil.copytree(package, tmp_path / "site/lammps")
+    (tmp_path / "site/lammps/liblammps.so").symlink_to(prefix / "lib/liblammps.so")
+    headers = Path(potential_file("")).parents[2] / "include/lammps"
+    variables = {"PYTHONPATH": tmp_path / "site", "CPATH": headers, "LD_LIBRARY_PATH": prefix / "lib"}
+
+    def step(**keys):
+        out = tempfile.mkdtemp(dir=tmp_path)
+        command = [LOCKSTEP, "run", harness.run_file(tmp_path, **keys), "--inline", "--out", out]
+        done = subprocess.run(command, env=os.environ | variables, capture_output=True, text=True)
+        assert done.returncode == 0, done.stderr
+        return done.stderr, json.loads(Path(out, "results.jsonl").read_text())["potential_energy"]
+
+    return step
 
 
 def atoms(folder, types, shake=0.3):
@@ -175,6 +199,20 @@ def test_no_division_changes_a_digit(tmp_path, variant):
     [whole], [split] = run(tmp_path, **keys, domains=1), run(tmp_path, **keys, domains=5)
     assert whole.velocities.tobytes() == split.velocities.tobytes()
     assert (whole.potential_energy, whole.pressure) == (split.potential_energy, split.pressure)
+
+
+def test_other_nodes_and_an_extension_change_no_digit(tmp_path):
+    keys = pace(tmp_path, ace(NAMES, core="zbl")) | {"dt": 1e-5, "timesteps_per_step": 5}
+    check_digits(tmp_path, keys | {"grid": [2, 1, 1]}, [(2, 1), (3, 2)])
+
+
+def test_a_variant_without_a_kernel_is_left_to_lammps(tmp_path, with_pace):
+    keys = pace(tmp_path, ace(NAMES)) | {"dt": INSTANT, "timesteps_per_step": 1}
+    [ours], file = run(tmp_path, **keys), tmp_path / "a.yace"
+    file.write_text(file.read_text().replace("prehc", "novel: 1, prehc"))
+    log, energy = with_pace(**keys)
+    assert "md has no kernel for the key novel" in log
+    assert energy == pytest.approx(ours.potential_energy, rel=1e-8)
 
 
 def test_mlip_2_names_its_potential_in_a_file_of_settings(tmp_path):
