@@ -55,11 +55,12 @@ def reference(monkeypatch):
 def with_pace(tmp_path, reference):
     """Runs a step in a process whose LAMMPS is the reference. Gives its log and its energy."""
     prefix = Path(os.environ["LOCKSTEP_TEST_LEARNED_LMP"]).parents[1]
-    [package] = {each.resolve() for each in prefix.glob("lib/python*/site-packages/lammps")}
-    shutil.copytree(package, tmp_path / "site/lammps")
+    for part in {each.resolve() for each in prefix.glob("lib/python*/site-packages/lammps*")}:
+        shutil.copytree(part, tmp_path / "site" / part.name)
     (tmp_path / "site/lammps/liblammps.so").symlink_to(prefix / "lib/liblammps.so")
     headers = Path(potential_file("")).parents[2] / "include/lammps"
-    variables = {"PYTHONPATH": tmp_path / "site", "CPATH": headers, "LD_LIBRARY_PATH": prefix / "lib"}
+    variables = {"PYTHONPATH": tmp_path / "site", "CPATH": headers}
+    variables["LD_LIBRARY_PATH"] = prefix / "lib"
 
     def step(**keys):
         out = tempfile.mkdtemp(dir=tmp_path)
