@@ -17,8 +17,10 @@ A record names the engine with which its run started or resumed. The queue bars 
 |---|---|
 | A protocol number | It has been forgotten before. Not built. |
 | Only `apps/` counts as physics | The order of sums lies in `model/` and `board/`. Not built. |
-| A run changes over by itself once most nodes have the new engine | Its physics would change without anybody's word. It waits for a resume instead. |
+| A run waits for a resume | Up to 0.9.2, so that its physics never changed without somebody's word. It shrank to one node and then stood still, and the resume checked nothing more than a recovery does. The upgrade is that word. |
+| It changes over at the first new node | It would shrink to that node, and a trial of one host would take every run along. Not built. |
+| It changes over once the new engine has more cores | It never has less than half of the cluster. Hosts that are off count for their old engine, or a dead rack would hand the runs to a trial host. **Chosen.** |
 | It waits even after all nodes were off together | A Slurm job that was killed, and submitted again after an upgrade, would wait for ever. Such a run goes on, as it always did. |
 
-So a fix to the controller, the vault or the commands rolls through without a recovery. Any other release splits the cluster in two, and a drain of a run's last nodes waits until the run is resumed.
+So a fix to the controller, the vault or the commands rolls through without a recovery. Any other release splits the cluster in two.
 0.7.0 speaks differently, so the step from there needs a stop.

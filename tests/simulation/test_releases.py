@@ -105,8 +105,38 @@ def test_a_run_takes_back_each_node_that_has_got_a_release_which_computes_alike(
         assert old.record.spec.is_gang or old.record.totals.recoveries == before == 0
 
 
-def test_a_run_goes_on_with_other_physics_only_once_it_is_resumed(old, monkeypatch):
+@pytest.mark.parametrize("fault", ["restart", "drain", "leader"])
+def test_a_run_goes_over_to_other_physics_once_most_cores_have_it(old, fault, monkeypatch):
     monkeypatch.setattr(controller, "VERSION", OTHER_PHYSICS)
+    names = [each.name for each in old.hosts]
+    for count, host in enumerate(old.hosts, 1):
+        if fault == "drain":
+            drain(old, host)
+        old.begin(faults.kill_node, 1, host)
+        if fault == "leader":
+            old.begin(faults.kill_leader, 1)
+        old.wait(5)
+        assert call(old, client.Drain(host.name, draining=False))
+        old.reach(old.record.published + 8)
+        assert old.record.engine == ("new" if count > 2 else "old")
+        assert old.record.plan.workers <= set(names[:count] if count > 2 else names[count:])
+    assert [each.release for each in old.record.releases] == [OLD, OTHER_PHYSICS]
+
+
+def test_a_run_waits_for_its_nodes_rather_than_go_over_to_the_first_new_one(old, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(controller, "VERSION", OTHER_PHYSICS)
+        old.begin(faults.kill_node, 1, old.hosts[0])
+        old.wait(10)
+    for host in old.hosts[1:]:
+        old.begin(faults.cut_from_all, 20, host)
+    old.wait(25)
+    old.reach(old.record.published + 5)
+    assert [each.release for each in old.record.releases] == [OLD]
+
+
+def test_a_run_goes_back_to_an_earlier_release_only_once_it_is_resumed(old, monkeypatch):
+    monkeypatch.setattr(controller, "VERSION", "1.2.2+d.m.older")
     for count, host in enumerate(old.hosts[:-1], 1):
         old.begin(faults.kill_node, 1, host)
         old.begin(faults.kill_leader, 1)
@@ -116,7 +146,7 @@ def test_a_run_goes_on_with_other_physics_only_once_it_is_resumed(old, monkeypat
     old.wait(10)
     assert old.record.phase is Phase.RECOVERING and "cancel and resume" in status_of(old).reason
     assert call(old, client.Cancel(RUN)) and call(old, client.Resume(RUN))
-    assert old.reach(old.record.published + 5).record.engine == "new"
+    assert old.reach(old.record.published + 5).record.engine == "older"
 
 
 def test_a_cluster_that_was_stopped_for_an_upgrade_goes_on_by_itself(old, monkeypatch):

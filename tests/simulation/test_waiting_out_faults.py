@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from lockstep.node.core import events
-from lockstep.protocol import client
+from lockstep.protocol import client, work
 from lockstep.protocol.record import SNAPSHOTS_IN_MEMORY, Phase
 from tests.simulation import faults, sickness, workers
 from tests.simulation.disk import ROOT
@@ -67,6 +67,25 @@ def test_but_they_do_if_it_is_for_lack_of_memory(kind, monkeypatch):
     world = killed_on_the_only_machine_with_cores(kind, 1e6)
     world.run_until(lambda: world.audit.records[RUN].phase is Phase.FAILED, 30, every_s=1)
     assert "was killed" in world.audit.records[RUN].error
+
+
+@pytest.mark.parametrize("cores", [[2, 0], [2, 2, 2]])
+def test_a_task_that_always_takes_too_much_memory_gets_two_tries_on_a_machine(cores, monkeypatch):
+    kill, deaths = workers.Pool.kill, []
+
+    def starve(pool, worker, blame="was killed"):
+        deaths.extend([pool._agent.host.name] * bool(blame and worker.effect))
+        kill(pool, worker, blame and work.STARVED)
+
+    monkeypatch.setattr(workers.Pool, "kill", starve)
+    world = World(0, cores, controllers=1)
+    world.submit(RUN, Program(1, 12, lambda *_: 0.5))
+    world.run_until(lambda: world.audit.published[RUN] >= 2)
+    for host in world.hosts:
+        world.spawn(sickness.kill_workers(world, 1e6, host))
+    world.run_until(lambda: world.audit.records[RUN].phase is Phase.FAILED, 15, every_s=0.5)
+    assert "as memory ran out, 2 times. Use smaller" in world.audit.records[RUN].error
+    assert len(set(deaths)) >= min(2, sum(map(bool, cores)))
 
 
 @pytest.mark.parametrize("loss", [faults.kill_controllers, faults.lose_ledger])

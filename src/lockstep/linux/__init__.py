@@ -1,4 +1,4 @@
 """What Lockstep asks of Linux beyond Python's library.
 
-In reading order: syscalls, landlock, seccomp, memory_folder, preload.
+In reading order: syscalls, oom, landlock, seccomp, memory_folder, preload.
 """

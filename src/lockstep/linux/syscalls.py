@@ -73,19 +73,6 @@ def shared_memory(name: str, nbytes: int) -> int:
     return fd
 
 
-def die_first_without_memory() -> None:
-    """When memory runs out, the kernel should take user code and spare the agent."""
-    if int((score := Path("/proc/self/oom_score_adj")).read_text()) < 1000:
-        score.write_text("1000")
-
-
-def oom_kills() -> int:
-    """How many processes the kernel has killed for lack of memory, in any cgroup, if it tells."""
-    with contextlib.suppress(OSError), Path("/proc/vmstat").open() as lines:
-        return sum(int(line.split()[1]) for line in lines if line.startswith("oom_kill "))
-    return 0
-
-
 def keep_freed_memory() -> None:
     """For tasks' temporaries: fresh pages are 30 times slower than reused ones."""
     _glibc("mallopt", _M_MMAP_THRESHOLD, 32 << 20)

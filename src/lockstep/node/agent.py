@@ -15,7 +15,7 @@ from collections.abc import Collection
 from lockstep import service
 from lockstep.board import Board
 from lockstep.errors import LockstepError
-from lockstep.linux import landlock, syscalls
+from lockstep.linux import landlock, oom, syscalls
 from lockstep.net import dial
 from lockstep.net.credentials import Credential, Role
 from lockstep.net.frames import Codec
@@ -90,7 +90,7 @@ class Agent:
         self._controllers: dict[str, Link[control.ToNode]] = {}
         self._pools: dict[str, Pool] = {}
         self._private_bytes: dict[str, int] = {}
-        self._oom_kills = syscalls.oom_kills()
+        self._oom_kills = oom.Kills()
         self._is_ending = False
 
     async def run(self) -> None:
@@ -103,6 +103,7 @@ class Agent:
                 lambda connection: tasks.create_task(self._usher(connection)),
             )
             self._node = await self._vault.open(functools.partial(self._make_node, port))
+            oom.die_early(oom.AGENT)  # Only now, or the vault would inherit it.
             self._peers.node = self._halos.node = self._node
             log.info("%s is up with %d cores", config.name, len(self._rows))
             gc.freeze()
@@ -117,7 +118,7 @@ class Agent:
                 async for now in service.ticks(TICK_S):
                     memory_bytes = self._boards.share_out(self._node.boards().values())
                     used = (memory_bytes, self._services_cpu_s(), self._private_bytes)
-                    self._node.handle(events.Tick(*used, self._oom_kills), now)
+                    self._node.handle(events.Tick(*used, self._oom_kills.count), now)
                     self._keep_to(self._node.table.beside_gang())
                     self._wake()
             finally:  # From here on, nothing may start a task, as by dialling a peer again.
@@ -239,7 +240,8 @@ class Agent:
 
     def _start_program(self, start: effects.StartProgram) -> None:
         self._keep_to(())  # Its processes inherit this one's CPUs.
-        host = Host(self._config, self._node, self._rows, self._core_locks, self._tasks, self._wake)
+        cores = self._rows, self._core_locks
+        host = Host(self._config, self._node, *cores, self._tasks, self._wake, self._oom_kills)
         try:
             self._pools[start.run] = (virtual_pool if self._config.virtual else Pool)(host, start)
             self._tasks.create_task(asyncio.to_thread(self._pools[start.run].disk_use.look))
@@ -304,4 +306,4 @@ class Agent:
             watchdog.check([self._vault.process.pid, *pids], now)
             self._peers.watch(now)
             self._boards.trim()
-            self._oom_kills = syscalls.oom_kills()
+            self._oom_kills.look()

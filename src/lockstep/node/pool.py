@@ -14,7 +14,9 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
-from lockstep.linux import preload, syscalls
+from msgspec import structs
+
+from lockstep.linux import oom, preload, syscalls
 from lockstep.net.frames import Codec, frame
 from lockstep.net.link import Link
 from lockstep.node import children, confining, output_log, silence
@@ -71,6 +73,7 @@ class Host:
     core_locks: list[int]
     tasks: children.Tasks
     wake: Callable[[], None]
+    oom_kills: oom.Kills
 
 
 class Worker:
@@ -274,10 +277,14 @@ class Pool:
                 self._ask_for_forks()
             case work.Exited(number, code):
                 worker = self._workers[number]
-                worker.fate, worker.pid = syscalls.describe_exit(code), 0
+                worker.fate, worker.pid = self._describe_exit(code), 0
                 worker.link.close()
                 self._bury(worker)
         self._host.wake()
+
+    def _describe_exit(self, code: int) -> str:
+        is_starved = code == -signal.SIGKILL and self._host.oom_kills.are_recent()
+        return work.STARVED if is_starved else syscalls.describe_exit(code)
 
     def _on_loaded(self) -> None:
         self._loaded = True
@@ -289,7 +296,7 @@ class Pool:
     async def _bury_server(self) -> None:
         self._forks.close()
         self._ask_for_forks()  # In vain, which closes their sockets.
-        self._server_fate = syscalls.describe_exit(await children.reap(self._server))
+        self._server_fate = self._describe_exit(await children.reap(self._server))
         if not self._stopping:
             self._tell(events.ProgramDied(self._run, self._server_fate + self._last_words))
         for worker in list(self._workers.values()):
@@ -326,11 +333,20 @@ class Pool:
             self._tell(events.FromLauncher(self._run, worker.rows[0], message))
             self._host.wake()
         elif isinstance(message, work.Reply) and worker.rows and self._accepts(worker, message):
+            if isinstance(message, work.Raised) and message.tries == work.KILLS_MAX:
+                message = self._explain_kill(message)
             self._on_reply(worker, worker.rows.popleft(), message)
         else:
             name = type(message).__name__
             log.warning("run %s: a worker is ended, since its %s fits no request", self._run, name)
             worker.link.close()
+
+    def _explain_kill(self, death: work.Raised) -> work.Raised:
+        """Of a rank. Without memory, more tries would only keep the node short of it."""
+        if not self._host.oom_kills.are_recent():
+            return death
+        error = f"{death.error}, as memory ran out"
+        return structs.replace(death, error=error, tries=work.CRASHES_MAX)
 
     def _accepts(self, worker: Worker, reply: work.Reply) -> bool:
         """Workers run user code, so the cores get only replies that fit what they asked."""

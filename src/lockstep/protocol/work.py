@@ -13,6 +13,8 @@ CRASHES_MAX = 4
 """The `tries` of a step whose rank has crashed, or has met an error of its machine."""
 KILLS_MAX = 8
 """Those after a kill from outside, as for a task. A program's use of memory may have caused it."""
+STARVED = "was killed as memory ran out"
+"""The cause of a process's end. Each such try costs all runs on the node, so a task gets few."""
 BREAKS_MAX = 1000
 """The `tries` of a gang that has lost a connection. Only the leader's limits end those."""
 

@@ -12,7 +12,7 @@ from typing import NoReturn
 
 from lockstep.errors import LockstepError
 from lockstep.file_system import LOCAL
-from lockstep.linux import syscalls
+from lockstep.linux import oom, syscalls
 from lockstep.net.credentials import Credential
 from lockstep.vault.exporter import Exporter
 from lockstep.vault.process import Process
@@ -36,6 +36,7 @@ def main(arguments: list[str]) -> NoReturn:
     logging.basicConfig(format=f"%(asctime)s vault of {node.replace('%', '%%')}: %(message)s")
     threading.excepthook = lambda failure: die(failure.exc_value)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The agent decides when to stop.
+    oom.die_early(oom.VAULT)
     syscalls.allow_all_descriptors()
     with contextlib.suppress(OSError):  # A thread that wakes then interrupts no task or sibling.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))

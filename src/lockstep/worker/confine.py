@@ -17,7 +17,7 @@ import msgspec
 
 from lockstep import locks
 from lockstep.folders import resolved
-from lockstep.linux import landlock, preload, syscalls
+from lockstep.linux import landlock, oom, preload
 from lockstep.protocol.confinement import MEMORY_VARIABLE, Confinement
 from lockstep.worker import broker
 
@@ -51,7 +51,7 @@ def enter(confinement: Confinement) -> None:
     ):
         for path in set(map(resolved, names)):
             rules += _around(closed, path, rights)
-    syscalls.die_first_without_memory()
+    oom.die_early(oom.USER_CODE)
     landlock.confine(rules)
     broker.close_gaps(rules)
     _redirect(home, scratch, memory)

@@ -18,7 +18,7 @@ from pathlib import Path
 
 from lockstep.bundle import bundle, sealing, seeds, stored
 from lockstep.errors import LockstepError
-from lockstep.linux import syscalls
+from lockstep.linux import oom, syscalls
 from lockstep.model import symbols
 from lockstep.model.gang import Gang
 from lockstep.model.program import Program
@@ -38,7 +38,7 @@ def serve(agent: socket.socket, folder: Path, mode: str, ranks_max: int | None) 
 
     `ranks_max` is None at first. A server that starts again without the program is told it.
     """
-    syscalls.die_first_without_memory()
+    oom.die_early(oom.USER_CODE)
     syscalls.keep_freed_memory()
     prints.take_over()
     environment = dict(os.environ)  # The program may change it.

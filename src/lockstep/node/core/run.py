@@ -65,15 +65,24 @@ from lockstep.protocol.knots import Waits
 from lockstep.protocol.peer import PeerMessage, Returned
 from lockstep.protocol.record import Copy, Key, Member, Phase, RunRecord
 from lockstep.protocol.releases import AWAITS_RESTART, engine_of
-from lockstep.protocol.work import CRASHES_MAX, KILLS_MAX, Dismiss, Fenced, Straggling, Unanswered
+from lockstep.protocol.work import (
+    CRASHES_MAX,
+    KILLS_MAX,
+    STARVED,
+    Dismiss,
+    Fenced,
+    Straggling,
+    Unanswered,
+)
 
-TRIES_MAX = 4
+TRIES_MAX, _STARVED_MAX = 4, 2
 """How many workers a task, or the loading of a program, may kill."""
 
 _FORK_S = 0.02
 _ERROR_END_CHARS = 16_000
 _ALTERATIONS_MAX = 3
-_KILLED = re.compile(r"was killed(?! by signal (?!9 |15 ))")  # Begins the cause of an exit.
+_KILLED = re.compile(r"was killed(?! by signal (?!9 |15 )| as memory)")  # Begins an exit's cause.
+_LESS_MEMORY = ". Use smaller partitions, or fewer cores on each node."
 _READ_ONLY = "A program must not write to its own files: let it copy one, and change the copy."
 
 _News = Inventory | Fatal | Disagreement | Broken | Duplicated | Recast
@@ -483,14 +492,15 @@ class Run:
     def on_crashed(self, item: Item, cause: str | None, now: float) -> None:
         """`cause` is None for a task that was only waiting in the worker that died."""
         item.crashed(to_blame=cause is not None)
+        is_starved = cause == STARVED
         tries = KILLS_MAX if cause is None or _KILLED.match(cause) else CRASHES_MAX
+        most = _STARVED_MAX if is_starved else TRIES_MAX
         if isinstance(item, GangTurn):
             self.on_raised(item, f"its launcher {cause or 'has ended'}", tries=tries)
-        elif isinstance(item, StolenTask | Rerun) or item.crashes >= TRIES_MAX:
-            self.on_raised(
-                item, f"its worker {cause}, {TRIES_MAX} times", False, tries, may_be_local=True
-            )
-        elif cause is None or self.attempt is None:
+        elif isinstance(item, StolenTask | Rerun) or item.crashes >= most:
+            error = f"its worker {cause}, {most} times{_LESS_MEMORY * is_starved}"
+            self.on_raised(item, error, False, tries, may_be_local=True)
+        elif cause is None or is_starved or self.attempt is None:
             item.lane.push(item)
         else:
             peers = self.attempt.reruns.peers() if item.crashes == 1 else []  # For its second try.

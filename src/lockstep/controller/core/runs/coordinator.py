@@ -104,6 +104,7 @@ class Coordinator:
         self.orders = RunOrders()  # As the register has them.
         self.crew: Sequence[str] = record.plan.crew  # What the queue wants it to be.
         self.rationed = ""  # Why the queue gives it less than it could use.
+        self.outgrown = ""  # An engine that it should leave for an upgrade's.
         self.waiting = ""  # Why a recovery cannot end yet.
         self.accounts = Accounts(record.totals, context.unix_offset_s, record.open_core_s)
         self.audience = Broadcaster(membership, context.term.epoch)
@@ -385,6 +386,9 @@ class Coordinator:
                 return self.record
             if orders.LOST_CHANGE not in self.record.error:
                 return orders.halted(orders.LOST_CHANGE, self.record)
+        if self.outgrown and self.outgrown == self.record.bound_engine:
+            self._context.out.append(Note(f"run {self.record.id} goes over to the new release"))
+            return self._recovering(structs.replace(self.record, engine=""))
         match self.record.phase:
             case Phase.QUEUED:
                 return self._admit(self.record, now)

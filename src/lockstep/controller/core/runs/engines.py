@@ -1,4 +1,4 @@
-"""Keeps a run on nodes that compute with the same code, while a cluster is being upgraded."""
+"""Keeps a run on nodes that compute with the same code, and moves it once to an upgrade's."""
 
 from collections import Counter
 from collections.abc import Sequence
@@ -22,11 +22,23 @@ class Engines:
         for node in membership.workers().values():
             cores[node.hello.version] += node.cores
         self._in_service = set(map(engine_of, cores))
-        self._newest = engine_of(max(cores, key=lambda v: (numbers_of(v), cores[v]), default=""))
+        self._version = max(cores, key=lambda v: (numbers_of(v), cores[v]), default="")
+        self._newest = engine_of(self._version)
+        self._new_cores = sum(cores[each] for each in cores if engine_of(each) == self._newest)
+        self._cores = Counter[str]()  # A node that is merely off may return with its old code.
+        for name, node in membership.nodes.items():
+            if name not in membership.draining:
+                self._cores[engine_of(node.hello.version)] += node.cores
 
     def foreign(self, record: RunRecord) -> set[str]:
         wanted = record.bound_engine or self._newest
         return {name for name, engine in self._of.items() if engine != wanted}
+
+    def outgrown(self, record: RunRecord) -> str:
+        """A run's engine, once more cores have one that is no older. It should then leave it."""
+        own, last = record.bound_engine, record.releases[-1].release if record.releases else ""
+        is_newer = own != self._newest and numbers_of(self._version) >= numbers_of(last)
+        return own if is_newer and self._new_cores > self._cores[own] else ""
 
     def strand(self, record: RunRecord) -> bool:
         return bool(self._in_service) and record.bound_engine not in {"", *self._in_service}

@@ -147,7 +147,7 @@ class RunRegistry:
         record = run.record
         if record.phase is not old.phase or record.id not in self.open:
             self._file(run)
-        if record.needs_bytes != old.needs_bytes:
+        if record.needs_bytes != old.needs_bytes or record.engine != old.engine:
             self._allocated = None
         self.touch(run)
         if record.phase is not old.phase:
@@ -205,6 +205,7 @@ class RunRegistry:
             aside = membership.aside.keys() - barred[run_id] - membership.draining
             crew = crews.with_guests(run.record, chosen.get(run_id, ()), aside, membership, now)
             run.assign(crew, STRANDED if engines.strand(run.record) else rationed)
+            run.outgrown = "" if membership.is_gathering(now) else engines.outgrown(run.record)
             self.touch(run)
 
     def _require(self, memory: Mapping[str, int]) -> None:
