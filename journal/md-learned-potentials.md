@@ -59,4 +59,23 @@ The reference codes are under the GPL, so these were found by running LAMMPS on 
 - `mlip` reports zero for each atom's stress.
 
 The plain evaluation shares the readers with the kernel, so it cannot find a misreading. Only the tests against LAMMPS and calorine can.
-For that reason a key or a variant that no reference here could confirm is refused. NEP3 was written and then taken out, since calorine no longer reads it.
+For that reason a key or a variant that no reference here could confirm is refused, such as NEP's `smooth_cutoff`. calorine's C++ still reads NEP3 and NEP5, though its Python refuses them.
+
+## The B-basis and the extrapolation grade
+
+An active set with a single entry makes LAMMPS print one invariant, which showed these. Each first guess was wrong.
+
+- The last two factors are coupled to degree 0 like any others, with 1 / sqrt(2 L + 1).
+- The active set has the invariants sorted by rank, elements, n, l and coupling, whatever the file's order. A full one has them once for each density, one density after another.
+- LAMMPS gave zero for our function of rank 7, so that rank is refused.
+- A flat list of `radcoefficients` is in another order than a nested one. Only published files showed this: five of pacemaker's 29 were misread by factors up to 1e13 while all generated ones agreed.
+
+Now 27 of those and YBCO's agree with LAMMPS, the grades within 3e-10. One has a basis that exists only for tests, and one another format. Both are refused by name.
+
+| Where to find the grade | For | Against |
+|---|---|---|
+| In the analysis, from the snapshot | It leaves the timestep alone. | It needs the potential's files, lists and halo there too, and `lockstep render` has none of them. |
+| As a second term of the step's last round, in a spare column of the tally (chosen) | It is the same kernel with other tables, and snapshots keep it. | The simulation waits for it, once a step. |
+
+NEP's further invariants are Wigner's symbols, with no other factor, and its typewise ZBL has DFT-D3's radii to six digits. Both came from calorine's outputs.
+GPUMD's files in `format_version 1` give exactly the parameters of the same potentials in the older format.

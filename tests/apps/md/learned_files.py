@@ -77,6 +77,60 @@ def write_yace(path, model):
     return path.name
 
 
+# Degrees, and those to which they are coupled.
+_INVARIANTS = [
+    ([0, 0], []),
+    ([2, 2], []),
+    ([1, 2, 3], [3]),
+    ([2, 1, 1], [1]),
+    ([1, 2, 2, 1], [1, 1]),
+    ([1, 2, 2, 1], [2, 2]),
+    ([1, 1, 2, 1, 1], [1, 2, 1]),
+    ([1, 1, 1, 2, 0, 1], [2, 2, 1, 1]),
+]
+
+
+def b_basis(names, **options):
+    """As the blocks of a `.yaml` file, with the elements and functions in no order."""
+    model, rng, blocks = ace(names, **options), np.random.default_rng(5), {}
+    renamed = {"nradmax": "nradmaxi", "lmax": "lmaxi", "nradbasemax": "nradbaseij"}
+    renamed |= {"rcut": "rcutij", "dcut": "dcutij", "rcut_in": "r_in", "dcut_in": "delta_in"}
+    renamed |= {"radbasename": "radbase", "ndensity": "ndensityi", "FS_parameters": "parameters"}
+    renamed |= {"rho_core_cutoff": "rho_core_cut", "drho_core_cutoff": "drho_core_cut"}
+    for a, b in sorted(model["bonds"], key=lambda pair: pair[0] != pair[1]):
+        block = model["bonds"][min(a, b), max(a, b)] | (model["embeddings"][a] if a == b else {})
+        block["core-repulsion"] = [block.pop("prehc"), block.pop("lambdahc")]
+        key = (*dict.fromkeys([names[a], names[b]]),)
+        blocks[key] = {renamed.get(name, name): each for name, each in block.items()}
+    for centre in names:
+        listed = [([other], [n + 1], [0], []) for other in names for n in range(BASIS)]
+        for degrees, inner in _INVARIANTS:
+            others, ns = rng.choice(names, len(degrees)), rng.integers(RADIALS, size=len(degrees))
+            listed.append((others, ns + 1, degrees, inner))
+        listed.append((*listed[-3][:3], [3, 3]))
+        for others, ns, degrees, inner in (listed[at] for at in rng.permutation(len(listed))):
+            weights = rng.uniform(-1, 1, model["embeddings"][0]["ndensity"]) / len(ns) ** 3
+            entry = {"type": " ".join([centre, *others]), "nr": ns, "nl": degrees, "c": weights}
+            block = blocks.setdefault((centre, *sorted({*others} - {centre})), {})
+            block.setdefault("nbody", []).append(entry | ({"lint": inner} if inner else {}))
+    return [{"speciesblock": " ".join(key), "nbody": []} | each for key, each in blocks.items()]
+
+
+def write_yaml(path, blocks):
+    lines = ["global: {DeltaSplineBins: 0.0002}", "species:", *(f"  - {_flow(x)}" for x in blocks)]
+    path.write_text("\n".join(lines) + "\n")
+    return path.name
+
+
+def write_active_set(path, blocks, densities=1):
+    centres = [each["type"].split()[0] for block in blocks for each in block["nbody"]]
+    sizes = {name: centres.count(name) * densities for name in centres}
+    rng = np.random.default_rng(2)
+    with path.open("wb") as file:
+        np.savez(file, **{name: rng.normal(size=(size, size)) for name, size in sizes.items()})
+    return path.name
+
+
 def write_mtp(path, species):
     """Its scalars are single moments, contractions of two, and products of those."""
     rng = np.random.default_rng(species)
@@ -121,12 +175,41 @@ def write_mtp(path, species):
     return path.name
 
 
-def write_nep(path, names, kind="nep4_zbl", degrees=(4, 2, 1)):
-    inputs = 4 + 3 * (degrees[0] + (degrees[1] > 0) + degrees[2])
-    count = len(names) * 11 * (inputs + 2) + 1 + len(names) ** 2 * (4 * 7 + 3 * 5) + inputs
-    lines = [f"{kind} {len(names)} {' '.join(names)}", *["zbl 1 2"] * kind.endswith("zbl")]
-    lines += ["cutoff 5 4 200 100", "n_max 3 2", "basis_size 6 4"]
+def write_nep(path, names, kind="nep4_zbl", degrees=(4, 2, 1), zbl="1 2", cutoffs="5 4"):
+    rng, kinds, generation = np.random.default_rng(1), len(names), int(kind[3])
+    inputs = 4 + 3 * (degrees[0] + np.count_nonzero(degrees[1:]))
+    count = (kinds if generation > 3 else 1) * (11 * (inputs + 2) + (generation == 5))
+    count += 1 + kinds**2 * (4 * 7 + 3 * 5) + inputs
+    lines = [f"{kind} {kinds} {' '.join(names)}", *[f"zbl {zbl}"] * kind.endswith("zbl")]
+    lines += [f"cutoff {cutoffs} 200 100", "n_max 3 2", "basis_size 6 4"]
     lines += [f"l_max {' '.join(map(str, degrees))}", "ANN 11 0"]
-    lines += map(str, np.random.default_rng(1).uniform(-0.7, 0.7, count))
+    lines += map(str, rng.uniform(-0.7, 0.7, count))
+    for _ in range(kinds * (kinds + 1) // 2 * (zbl == "0 0")):
+        lines += map(str, [rng.uniform(0.5, 1.2), rng.uniform(1.8, 2.5), *rng.uniform(0.1, 2, 8)])
     path.write_text("\n".join(lines) + "\n")
     return path.name
+
+
+def convert_nep(path, references):
+    """From three elements with flexible repulsions to GPUMD's format 1, in its order."""
+    first, *lines = path.read_text().splitlines()
+    numbers = np.array(lines[6:])
+    networks, radial, angular, scales, repulsions = np.split(
+        numbers, -np.cumsum([60, 22, 135, 252])[::-1]
+    )
+    both = [each.reshape(-1, 9).T.ravel() for each in (radial, angular)]
+    blocks = {
+        "q_scaler": scales,
+        "Parameters": [*networks, *both[0], *both[1]],
+        "zbl_parameters": repulsions,
+    }
+    lines = [
+        first.replace("nep4_zbl", "nep"),
+        "format_version 1",
+        "",
+        "model nep # Energies.",
+        *lines[:6],
+    ]
+    for name, values in blocks.items():
+        lines += [f"@ {name} {len(values)}", " ".join(values[:7]), *values[7:]]
+    path.write_text("\n".join([*lines, f"energy_reference {' '.join(map(str, references))}"]))

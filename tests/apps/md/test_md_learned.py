@@ -18,7 +18,16 @@ from lockstep.apps.md.forces.learned import ace as ace_model
 from lockstep.apps.md.forces.learned import harmonics
 from tests.apps.md import harness
 from tests.apps.md.harness import INSTANT, error, load, potential_file, run, write_data
-from tests.apps.md.learned_files import ace, write_mtp, write_nep, write_yace
+from tests.apps.md.learned_files import (
+    ace,
+    b_basis,
+    convert_nep,
+    write_active_set,
+    write_mtp,
+    write_nep,
+    write_yace,
+    write_yaml,
+)
 from tests.apps.md.test_md_cluster import LOCKSTEP, check_digits
 from tests.apps.md.test_md_stress import TENSOR, dumping, table
 
@@ -99,6 +108,16 @@ def nep(folder, labels=NAMES, **options):
     return atoms(folder, len(labels)) | {"pair_style": "nep", "pair_coeff": coefficients}
 
 
+def graded(folder, labels=NAMES, densities=1, **options):
+    blocks = b_basis(NAMES[::-1], **options)
+    files = (
+        write_yaml(folder / "a.yaml", blocks),
+        write_active_set(folder / "a.asi", blocks, densities),
+    )
+    style = {"pair_style": "pace/extrapolation", "pair_coeff": " ".join(["* *", *files, *labels])}
+    return atoms(folder, len(labels)) | style
+
+
 def assert_agree(folder, keys, tolerance=2e-8, has_stresses=True):
     """LAMMPS interpolates ACE's radial functions, which limits the tolerance."""
     lines = "".join(f"pair_coeff {each}\n" for each in np.ravel(keys["pair_coeff"]))
@@ -150,6 +169,88 @@ def test_the_older_format(tmp_path, reference, constant):
     assert_agree(tmp_path, atoms(tmp_path, 1) | {"pair_style": "pace", "pair_coeff": coefficients})
 
 
+@pytest.mark.parametrize("variant", ["inner cutoff", "nuclear repulsion", "repulsion alone"])
+def test_the_b_basis_agrees_with_lammps(tmp_path, reference, variant):
+    keys = graded(tmp_path, **VARIANTS[variant])
+    assert_agree(tmp_path, keys)
+    assert_agree(tmp_path, keys | {"pair_style": "pace", "pair_coeff": "* * a.yaml Y Cu O"})
+
+
+@pytest.mark.parametrize("inner", [0, 1.7])
+def test_the_b_basis_in_its_older_and_shorter_forms(tmp_path, reference, inner):
+    blocks = b_basis(NAMES, basis="ChebPow", core="density", prehc=3e6, rcut_in=inner, dcut_in=0.1)
+    for at, block in enumerate(blocks):
+        names = block["speciesblock"].split()
+        if len(names) == 2 and names[0] > names[1]:
+            blocks[at] = {key: block[key] for key in ("speciesblock", "nbody")}
+        elif len(names) <= 2:
+            block |= {"radcoefficients": block["radcoefficients"].ravel()}
+            block |= {"NameOfCutoffFunctionij": "other", "rho_core_cut": 5, "drho_core_cut": 1}
+            del block["inner_cutoff_type"]
+        else:
+            block |= {"core-repulsion": [7, 7], "rho_core_cut": 5}
+        if len(names) == 1:
+            del block["rho_core_cut"], block["drho_core_cut"]
+    line = f"* * {write_yaml(tmp_path / 'a.yaml', blocks)} Cu O Y"
+    assert_agree(tmp_path, atoms(tmp_path, 3) | {"pair_style": "pace", "pair_coeff": line})
+
+
+@pytest.mark.parametrize(
+    ("labels", "densities", "variant", "more"),
+    [
+        (NAMES, 1, "inner cutoff", []),
+        (["Y", "O"], 1, "nuclear repulsion", ["sxx"]),
+        (NAMES, 2, "inner cutoff", []),
+        (["Y", "O"], 2, "nuclear repulsion", []),
+        (NAMES, 3, "three densities", ["sxx"]),
+    ],
+)
+def test_extrapolation_grades_agree_with_lammps(
+    tmp_path, reference, labels, densities, variant, more
+):
+    keys = graded(tmp_path, labels, densities, **VARIANTS[variant])
+    script = f"""units metal
+        read_data in.data
+        pair_style pace/extrapolation
+        pair_coeff {keys["pair_coeff"]}
+        fix grade all pair 1 pace/extrapolation gamma 1
+        dump all all custom 1 grades.txt f_grade
+        dump_modify all sort id format float %.17g
+        run 0
+        """
+    harness.lmp(tmp_path, script)
+    theirs = np.loadtxt(tmp_path / "grades.txt", skiprows=9)
+    keys |= {
+        "dt": INSTANT,
+        "timesteps_per_step": 1,
+        "analysis": dumping("extrapolation_grade", *more),
+    }
+    [ours], [split] = run(tmp_path, **keys, domains=1), run(tmp_path, **keys, domains=5)
+    assert table(ours.dump).reshape(len(theirs), -1)[:, 0] == pytest.approx(theirs, rel=1e-7)
+    assert ours.max_extrapolation_grade == pytest.approx(theirs.max(), rel=1e-7)
+    assert ours.dump == split.dump
+
+
+def test_a_grade_can_end_a_run_and_keep_its_frames(tmp_path):
+    (tmp_path / "learn.py").write_text(
+        "def unsure(extrapolation_grade):\n"
+        "    is_so = bool(extrapolation_grade.max() > 1)\n"
+        "    return {'keep_snapshots': is_so, 'run_ended': is_so}"
+    )
+    analysis = harness.NO_ANALYSIS | {"measure": "learn.py:unsure"}
+    keys = graded(tmp_path) | {"dt": 1e-5, "timesteps_per_step": 2, "keep_on_request": 1}
+    path, out = (
+        harness.run_file(tmp_path, **keys, steps=50, analysis=analysis, keep_last=False),
+        tmp_path / "out",
+    )
+    with lockstep.run(path, out=out, nodes=2, cores=1, virtual_cores=True) as running:
+        results = [*running]
+    assert len(results) == 5
+    pieces = lockstep.read_snapshot(out, 0)
+    grades = [pieces.piece(at)["extrapolation_grade"].max() for at in range(pieces.partitions)]
+    assert max(grades) == results[0]["max_extrapolation_grade"]
+
+
 @pytest.mark.parametrize(("types", "species"), [(1, 1), (3, 3), (2, 3)])
 def test_mtp_agrees_with_lammps(tmp_path, reference, types, species):
     """LAMMPS's `mlip` gives the pressure, but no atom's stress."""
@@ -163,9 +264,17 @@ def test_mtp_agrees_with_lammps(tmp_path, reference, types, species):
         (["Y", "Cu", "Y"], {"kind": "nep4", "degrees": (4, 2, 0)}),
         (NAMES, {"degrees": (6, 0, 0)}),
         (["O"], {"degrees": (2, 2, 1)}),
+        (NAMES, {"degrees": (4, 1, 1, 1, 1, 1, 1)}),
+        (NAMES, {"degrees": (3, 0, 1, 0, 1)}),
+        (NAMES, {"kind": "nep3_zbl"}),
+        (["Y", "O"], {"kind": "nep5"}),
+        (NAMES, {"zbl": "0 0", "cutoffs": "5 4 4.5 3 6 3.5"}),
+        (NAMES, {"zbl": "1.25 2.5 0.7"}),
     ],
 )
-def test_nep_agrees_with_calorine(tmp_path, labels, options):
+def test_nep_agrees_with_calorine(tmp_path, monkeypatch, labels, options):
+    # Its Python no longer takes NEP3 and NEP5, but its C++ does.
+    monkeypatch.setattr(pytest.importorskip("calorine.nep.model"), "_require_nep4", id)
     calculators, io = pytest.importorskip("calorine.calculators"), pytest.importorskip("ase.io")
     [ours] = run(tmp_path, **nep(tmp_path, labels, **options), dt=INSTANT, timesteps_per_step=1)
     theirs = io.read(tmp_path / "in.data", format="lammps-data", atom_style="atomic")
@@ -174,6 +283,57 @@ def test_nep_agrees_with_calorine(tmp_path, labels, options):
     assert error(ours.velocities / FORCE_TO_VELOCITY, theirs.get_forces()) < 1e-9
     assert error(ours.energies, theirs.get_potential_energies()) < 1e-9
     assert ours.pressure == pytest.approx(-theirs.get_stress()[:3].mean() * 1.6021765e6, rel=1e-9)
+
+
+def test_nep_with_a_format_version(tmp_path):
+    keys = nep(tmp_path, zbl="0 0") | {"dt": INSTANT, "timesteps_per_step": 1}
+    [before] = run(tmp_path, **keys)
+    convert_nep(file := tmp_path / "nep.txt", [-1, -2, -4])
+    [after] = run(tmp_path, **keys)
+    assert after.velocities.tobytes() == before.velocities.tobytes()
+    assert after.energies - before.energies == pytest.approx(-(2.0 ** (before.types - 1)))
+    file.write_text(file.read_text().replace("model nep", "model nep_temperature"))
+    with pytest.raises(lockstep.ProgramError, match="no kernel for the model nep_temperature"):
+        load(tmp_path, **keys)
+
+
+HYBRIDS = {
+    "hybrid pace lj/cut 4": ["* * lj/cut 0.1 1.5", "* * pace a.yace Cu NULL Y"],
+    "hybrid lj/cut 4 pace product": [
+        "* * pace a.yace NULL O NULL",
+        "1 1 lj/cut 0.1 1.5",
+        "3 3 lj/cut 0.2 1.2",
+        "1 2 none",
+        "2 3 lj/cut 0.2 1",
+    ],
+    "hybrid/overlay pace mlip load_from=a.mtp": ["* * mlip", "* * pace a.yace Cu NULL Y"],
+    "hybrid/scaled 0.25 pace -0.5 pace": ["* * pace 2 a.yace Cu O Y", "* * pace 1 a.yace Y Y O"],
+    "hybrid/scaled 2 zbl 2 3 0.5 pace": ["* * pace a.yace Cu O Y", "* * zbl 29 29"],
+}
+
+
+@pytest.mark.parametrize("style", HYBRIDS)
+def test_hybrids_agree_with_lammps(tmp_path, reference, style):
+    mlip(tmp_path, 3, 3)
+    keys = pace(tmp_path, ace(NAMES, core="zbl")) | {"pair_coeff": HYBRIDS[style]}
+    keys |= {"pair_style": style, "type_names": ["Cu", "O", "Y"]}
+    assert_agree(tmp_path, keys, has_stresses="mlip" not in style)
+
+
+@pytest.mark.parametrize(
+    ("style", "line", "reason"),
+    [
+        ("hybrid pace zbl 2 3", "3 1 zbl 8 8", "which takes pairs from pace"),
+        ("hybrid/overlay pace", "1 2* none", "which takes pairs from pace"),
+        ("hybrid/overlay pace", "* * pace a.yace O O O", "anything but one pair_coeff"),
+        ("hybrid/scaled v_f pace", "", "the factor v_f"),
+        ("hybrid/overlay pace", "", "the types 1 and 2 no potential"),
+    ],
+)
+def test_hybrids_that_cannot_be_followed(tmp_path, style, line, reason):
+    lines = ["* * pace a.yace Cu NULL Y", *filter(None, [line])]
+    with pytest.raises(lockstep.ProgramError, match=reason):
+        load(tmp_path, **pace(tmp_path, ace(NAMES)) | {"pair_style": style, "pair_coeff": lines})
 
 
 @pytest.mark.parametrize("other", ["zbl 2 3", "buck 5.5"])
@@ -255,18 +415,27 @@ def test_they_need_no_lammps(tmp_path):
         ("a.mtp", "\tmin_dist", "\tmagnetic = 1\n\tmin_dist", "the key magnetic"),
         ("a.mtp", "moment_coeffs = {", "moment_coeffs = {1, ", "cannot read"),
         ("nep.txt", "nep4_zbl", "nep4_dipole", "the model nep4_dipole"),
-        ("nep.txt", "nep4_zbl", "nep5_zbl", "the model nep5_zbl"),
-        ("nep.txt", "zbl 1 2", "zbl 0 0", "zbl 0 0"),
-        ("nep.txt", "zbl 1 2", "zbl 1 2 0.7", "zbl 1 2 0.7"),
-        ("nep.txt", "l_max 4 2 1", "l_max 4 1 1", "l_max 4 1 1"),
-        ("nep.txt", "ANN 11 0", "ANN 11 5", "ANN 11 5"),
+        ("nep.txt", "zbl 1 2", "zbl 0 0", "parameters in place of"),
+        ("nep.txt", "zbl 1 2", "zbl 1 4.5", "zbl 1 4.5"),
+        ("nep.txt", "200 100", "200 100 2.5 2 0.65", "cutoff 5 4 200 100 2.5 2 0.65"),
+        ("nep.txt", "l_max 4 2 1", "l_max 4 3 1", "l_max 4 3 1"),
+        ("nep.txt", "l_max 4 2 1", "l_max 2 2 1 1 1", "l_max 2 2 1 1 1"),
+        ("nep.txt", "ANN 11 0", "ANN 11 5", "ann 11 5"),
+        ("nep.txt", "ANN 11 0", "ANN 11 0\nsmooth_cutoff 2", "smooth_cutoff 2"),
+        ("a.yaml", "nradmaxi", "novel: 1, nradmaxi", "the key novel"),
+        ("a.yaml", "lint: [3]", "lint: [2]", "lint (2,)"),
+        ("a.yaml", "nl: [2, 1, 1]", "nl: [1, 1, 1]", "nl (1, 1, 1)"),
+        ("a.yaml", "O Y, nbody", "Y O, nbody", "comes twice"),
+        ("a.asi", "Y.npy", "Z.npy", "a.asi, which it cannot read"),
         ("nep.txt", "ANN 11 0", "ANN 12 0", "parameters in place of"),
     ],
 )
 def test_other_variants_are_refused_by_name(tmp_path, file, old, new, reason):
     keys = {"a.mtp": mlip(tmp_path, 3, 3), "a.yace": pace(tmp_path, ace(NAMES))}.get(file)
-    keys = keys or nep(tmp_path)
-    (tmp_path / file).write_text((tmp_path / file).read_text().replace(old, new))
+    keys = keys or (nep(tmp_path) if file == "nep.txt" else graded(tmp_path))
+    (tmp_path / file).write_bytes(
+        (tmp_path / file).read_bytes().replace(old.encode(), new.encode())
+    )
     with pytest.raises(lockstep.ProgramError, match=f"no kernel for .*{re.escape(reason)}"):
         load(tmp_path, **keys)
 

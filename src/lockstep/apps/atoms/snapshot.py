@@ -20,8 +20,9 @@ A piece holds the `n` atoms of one partition (`n` may be 0), in no particular or
 | `dense`      | float64 | (1,)   | How many atoms lie beyond an EAM table, if an observer asks   |
 | `starts`     | float64 | (m, 4) | Id and unwrapped position of the atoms that began here        |
 
-Some systems also have `masses`, `charges` (float64) and `molecules` (int64), one for each atom.
-`bonded_to` has a row of ids for each, filled up with -1. Either atom of a bond, or both, lists it.
+Some systems also have `masses`, `charges`, an `extrapolation_grade` (float64) and `molecules`
+(int64), one for each atom. `bonded_to` has a row of ids for each, filled up with -1. Either atom
+of a bond, or both, lists it.
 
 `starts` never changes. It is in step 0 if displacements are measured, and in every step if the run
 also has `keep_every`, so that a branch can go on with them.
@@ -76,6 +77,7 @@ BOX = "box"
 VIRIAL = "virial"
 VARIABLES = "variables"
 DENSE = "dense"
+GRADES = "extrapolation_grade"
 
 TENSOR = {"xx": (0, 0), "yy": (1, 1), "zz": (2, 2), "xy": (0, 1), "xz": (0, 2), "yz": (1, 2)}
 

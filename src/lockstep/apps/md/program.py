@@ -89,8 +89,10 @@ def assemble(
     gap = first_shell.measure(system, source)
     if settings.grid is None or lockstep.earlier_identity():
         system = dataclasses.replace(system, dividers=dividers.choose(system, source))
-    arrays = observer.arrays if observer else ()
+    potential.has_grades &= observer is None
+    arrays = observer.arrays if observer else [snapshot.GRADES] * potential.has_grades
     saved = [snapshot.VELOCITIES, snapshot.ENERGIES, *[snapshot.FORCES] * (observer is None)]
+    saved += [snapshot.GRADES] * potential.has_grades
     analysis = Analysis(
         system, with_gap(settings.analysis, system, gap), arrays=arrays, saved=saved
     )
@@ -158,7 +160,7 @@ def assemble(
         *analysis.notes() * analyses,
     ]
     more_bytes = 4 * bool(schedule[-1].groups) + 32 * bool(has_starts and keeps)
-    more_bytes += 48 * (potential.tally_width > layout.TALLY)
+    more_bytes += 48 * (potential.tally_width > layout.TALLY) + 8 * potential.has_grades
     return lockstep.Program(
         simulate=lockstep.Gang(
             simulate, mpi=False, ranks_max=cores, probe=probe, steady=observer is None

@@ -130,22 +130,22 @@ def _learned(settings: keys.Settings, source: Source, units: str, given: Command
     claims = Claims("pair_coeff", given.labels(source.types))
     number_types(settings, source, claims)
     found = learned.find(given.numbered(source.type_names), source.types, units)
-    names = [found.name]
-    overlaid: Potential | None = None
+    names = [name for name in learned.NAMES if name in given.parts]
+    rest: Potential | None = None
     if found.rest:
         style = PairStyle(found.rest, source.types, units)
         if style.chunks is not Chunks.NEIGHBOURS or style.masses:
-            raise Unsupported(f"{found.name} with an overlay that embeds atoms")
-        overlaid = faster = Vectorised(style)
+            raise Unsupported(f"{names[0]} in a hybrid with a style that embeds atoms")
+        rest = faster = Vectorised(style)
         try:
             split_check.check(style, source.types, units, faster)
             names += faster.parts
         except ProgramError:
-            split_check.check(overlaid := style, source.types, units)
-    files = given.files | found.files
+            split_check.check(rest := style, source.types, units)
+    files = given.files | {name: path for part in found.parts for name, path in part.files.items()}
     description = f"pair_style {' '.join(given.style)} with {', '.join(files)}"
     description += f" ({', '.join(names)} vectorised)"
-    potential = Learned(found.terms, overlaid)
+    potential = Learned(found.parts, rest)
     return Choice(potential, description, [*files.values()], claims, identity=_LEARNED)
 
 

@@ -94,6 +94,8 @@ class Potential(ABC):
     tally_width = TALLY
     counts_dense = False
     """Whether a tally has one more column, with 1 where a density lies beyond an EAM table."""
+    has_grades = False
+    """Whether that column is there, and has each atom's extrapolation grade."""
     chunks = Chunks.PAIRS
     chunk_atoms = 64
     is_halved = False

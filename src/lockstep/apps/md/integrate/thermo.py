@@ -34,14 +34,16 @@ def declare(
     """A block of all the values, on partition 0. If the timestep is a block, so is its `time`."""
     time = stage.time(timestep) if time is None else time
     sums = step.reduce(np.add, piece[snapshot.SUMS])
+    values = thermo(system, time, timestep, sums, piece.get(snapshot.BOX))
+    if snapshot.GRADES in piece:
+        values = _with_grade(values, step.reduce(np.maximum, _largest(piece[snapshot.GRADES])))
     if snapshot.BOX not in piece:
-        return thermo(system, time, timestep, sums, None)
+        return values
     box, of_groups = piece[snapshot.BOX], None
     works = step.reduce(np.add, _works(system, *map(piece.get, (*_MOVING, snapshot.VIRIAL))))
     if stage.groups:
         blocks = map(piece.get, (snapshot.GROUPS, *_OF_GROUPS))
         of_groups = step.reduce(np.add, _group_sums(system, box, len(stage.groups), *blocks))
-    values = thermo(system, time, timestep, sums, box)
     name = stage.keys.name or stage.number
     values = _with_more(values, system, box, works, name, stage.groups, of_groups)
     if stage.keys.adaptive_dt or stage.keys.minimize:
@@ -68,6 +70,16 @@ def thermo(
         "temperature": 2 * kinetic / (freedoms(system.atoms) * units.boltzmann),
         "pressure": (2 * kinetic + float(sums[Sum.VIRIAL])) / (3 * volume) * units.pressure,
     }
+
+
+@lockstep.task
+def _largest(grades: Reals) -> float:
+    return float(grades.max(initial=0))
+
+
+@lockstep.task
+def _with_grade(values: dict[str, Any], grade: float) -> dict[str, Any]:
+    return values | {"max_extrapolation_grade": float(grade)}
 
 
 @lockstep.task

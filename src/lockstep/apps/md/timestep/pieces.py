@@ -9,6 +9,7 @@ from numba import types as kinds
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import Array, In1, Indices, IndicesIn, Kernel, Reals, unsigned
+from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.timestep.layout import (
     ANCHOR,
     ATOM,
@@ -47,12 +48,14 @@ def state_of(atoms: Reals, has_groups: bool, order: Indices | None = None) -> Pi
     return dict(zip(STATE, state, strict=True)) | ({snapshot.GROUPS: groups} if has_groups else {})
 
 
-def tallied(tallies: Reals, counts_dense: bool, order: Indices | None) -> Piece:
+def tallied(tallies: Reals, potential: Potential, order: Indices | None) -> Piece:
     forces, energies, virials = _split_tallies(tallies, _places(_order(tallies, order)))
     piece = {snapshot.FORCES: forces, snapshot.ENERGIES: energies}
     if virials.shape[1]:
         piece[snapshot.VIRIALS] = virials
-    if counts_dense:
+    if potential.has_grades:
+        piece[snapshot.GRADES] = tallies[_order(tallies, order), -1]
+    if potential.counts_dense:
         piece[snapshot.DENSE] = tallies[:, -1].sum(keepdims=True)
     return piece
 

@@ -66,7 +66,8 @@ class Simulation:
         self._schedule, self._staging = [each.stage for each in job.stagings], job.stagings[0]
         self._placement = Placement(rank, job.system, job.rounds, job.skin)
         self._worker = Worker(self._placement, job.rounds)
-        self._width = job.potential.tally_width + job.potential.counts_dense
+        own = job.potential
+        self._width = own.tally_width + (own.counts_dense or own.has_grades)
         self._cells = Cells(rank, self._placement, job.system, self._width)
         self._inertia = np.array(job.system.masses) * UNITS[job.system.units].kinetic
         self._header = kept.header_of(job.system, job.source)
@@ -220,7 +221,7 @@ class Simulation:
     def _piece(self, state: _State, partition: int, order: Indices | None = None) -> Piece:
         atoms, tallies, staging = state.atoms, state.tallies[:, : self._width], self._staging
         piece = pieces.state_of(atoms, bool(staging.stage.groups), order)
-        piece |= pieces.tallied(tallies, self._job.potential.counts_dense, order)
+        piece |= pieces.tallied(tallies, self._job.potential, order)
         piece[SUMS] = pieces.add_up(atoms, state.tallies, self._inertia, order)
         if staging.reports:
             piece[BOX] = state.box.block()

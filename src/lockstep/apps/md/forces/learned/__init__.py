@@ -1,31 +1,37 @@
 """Learned potentials without LAMMPS: ACE, MTP and NEP. See journal/md-learned-potentials.md.
 
-Files and commands   styles, ace_files, mtp, nep
-What they say        model, ace, harmonics, polynomials
+Files and commands   styles, ace_files, b_basis, mtp, nep_files
+What they say        model, ace, nep, grades, harmonics, polynomials
 Computing            tables, layout, kernel, nodes, functions, bond_code
 Checking             check, plain
 """
 
+from collections.abc import Sequence
+
 from lockstep.apps.kernels.terms import Term
 from lockstep.apps.md.forces import Chunks, Cost, Potential, Region
+from lockstep.apps.md.forces.learned.styles import Part
 from lockstep.apps.md.forces.vectorised import lanes
 
 
 class Learned(Potential):
     chunks = Chunks.NEIGHBOURS
 
-    def __init__(self, own: lanes.Terms, overlaid: Potential | None = None) -> None:
-        """The `overlaid` potential takes the same chunks."""
-        self._own, self._overlaid = own, overlaid
-        self.cutoff, self.cost = float(own.cutoffs.max()), own.cost
-        self.chunk_atoms = 64 * min(len(own.cutoffs), 2)  # Each type leaves a batch partly empty.
-        if overlaid:
-            self.cutoff = max(self.cutoff, overlaid.cutoff)
-            self.cost = Cost(*map(sum, zip(own.cost, overlaid.cost, strict=True)))
+    def __init__(self, parts: Sequence[Part], rest: Potential | None = None) -> None:
+        """The `rest` of a hybrid style takes the same chunks."""
+        self._own, self._rest = [each.terms for each in parts], rest
+        self._grades = [each.grades for each in parts if each.grades]
+        self.has_grades = bool(self._grades)
+        self.cutoff = max(rest.cutoff if rest else 0, *(float(x.cutoffs.max()) for x in self._own))
+        costs = [each.cost for each in self._own] + ([rest.cost] if rest else [])
+        self.cost = Cost(*map(sum, zip(*costs, strict=True)))
+        types = len(self._own[0].cutoffs)
+        self.chunk_atoms = 64 * min(types, 2)  # Each type leaves a batch partly empty.
 
     def terms(self, region: Region) -> list[Term]:
-        terms = [lanes.term(self._own, region.points, True, self.rounders[0], False)]
-        if other := self._overlaid:
-            other.rounders, other.tally_width = self.rounders, self.tally_width
-            terms += other.terms(region)
+        own = self._own + self._grades * (region.tally and self.has_grades)
+        terms = [lanes.term(each, region.points, True, self.rounders[0], False) for each in own]
+        if rest := self._rest:
+            rest.rounders, rest.tally_width = self.rounders, self.tally_width
+            terms += rest.terms(region)
         return terms

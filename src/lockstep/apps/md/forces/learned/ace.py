@@ -38,6 +38,8 @@ class Ace:
     mixing: Mapping[tuple[int, int], Reals]
     """For each n, degree and function of the radial basis."""
     functions: Sequence[Sequence[Function]]
+    invariants: Sequence[Sequence[Function]] = ()
+    """Of a B-basis: without their weights, and in the order of its active set."""
 
     def bonds(self, centre: int, other: int) -> Sequence[Bond]:
         return [self.pairs[centre, other]]
@@ -55,25 +57,35 @@ class Ace:
         return polynomials.shortest([part for each in chosen for part in real_parts(each)])
 
     def plain_energy(self, centre: int, others: Array, arms: Reals) -> float:
-        r, sums, singles = np.sqrt((arms * arms).sum(axis=1)), {}, {}
+        element, r = self.elements[centre], np.sqrt((arms * arms).sum(axis=1))
+        values = self.plain_values(self.functions[centre], centre, others, arms)
+        densities = sum(values, np.zeros(len(element.embeddings)))
         bonds = [self.pairs[centre, other] for other in others]
+        names = [self.elements[other].name for other in others]
+        return plain.energy(element, self.core, densities, bonds, names, r)
+
+    def plain_values(
+        self, functions: Sequence[Function], centre: int, others: Array, arms: Reals
+    ) -> list[Reals]:
+        """What each adds to the densities."""
+        r, sums, singles = np.sqrt((arms * arms).sum(axis=1)), {}, {}
         for other in {*others.tolist()}:
             chosen, mixing = others == other, self.mixing[centre, other]
             basis = plain.basis(self.pairs[centre, other], self.core, r[chosen], mixing.shape[2])
             angular = plain.harmonics(arms[chosen], mixing.shape[1])
             sums[other] = np.einsum("nlk,kj,lmj->nlm", mixing, basis, angular).tolist()
             singles[other] = basis.sum(axis=1)
-        densities = np.zeros(len(self.elements[centre].embeddings))
-        for elements, ns, degrees, orders, coefficients in self.functions[centre]:
-            if sums.keys() >= {*elements}:
-                if len(ns) == 1:
-                    densities += singles[elements[0]][ns[0] - 1] * coefficients[0]
-                    continue
+        values = []
+        for elements, ns, degrees, orders, coefficients in functions:
+            if not sums.keys() >= {*elements}:
+                values.append(0 * coefficients[0])
+            elif len(ns) == 1:
+                values.append(singles[elements[0]][ns[0] - 1] * coefficients[0])
+            else:
                 rows = [sums[e][n - 1][d] for e, n, d in zip(elements, ns, degrees, strict=True)]
                 products = [math.prod(map(list.__getitem__, rows, ms)) for ms in orders.tolist()]
-                densities += np.dot(np.real(products), coefficients)
-        names = [self.elements[other].name for other in others]
-        return plain.energy(self.elements[centre], self.core, densities, bonds, names, r)
+                values.append(np.dot(np.real(products), coefficients))
+        return values
 
 
 def terms_for(family: Family, functions: int) -> int:

@@ -5,7 +5,7 @@ A key that is not known here may change the energy, so a file with one is `Unsup
 
 import itertools
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -35,13 +35,15 @@ _FUNCTION_KEYS = "mu0 rank ndensity num_ms_combs mus ns ls ms_combs ctildes"
 
 def read(path: Path) -> Ace:
     text = path.read_text("latin-1")
-    if not re.search(r"^\s*nelements=", text, re.MULTILINE):
-        try:
-            loader = getattr(yaml, "CBaseLoader", yaml.BaseLoader)
-            return _model(_plain(yaml.compose(text, loader)))
-        except yaml.YAMLError as error:
-            raise ValueError(" ".join(str(error).split())) from None
-    return _model(_of_old_format(text))
+    is_old = re.search(r"^\s*nelements=", text, re.MULTILINE)
+    return model_of(_of_old_format(text) if is_old else parse(text))
+
+
+def parse(text: str) -> Any:
+    try:
+        return _plain(yaml.compose(text, getattr(yaml, "CBaseLoader", yaml.BaseLoader)))
+    except yaml.YAMLError as error:
+        raise ValueError(" ".join(str(error).split())) from None
 
 
 def _plain(node: Any) -> Any:
@@ -104,8 +106,8 @@ def _of_old_format(text: str) -> dict[str, Any]:
     }
 
 
-def _model(given: Mapping[str, Any]) -> Ace:
-    _refuse_others(given, _FILE_KEYS)
+def model_of(given: Mapping[str, Any], invariants: Sequence[Sequence[Function]] = ()) -> Ace:
+    refuse_others(given, _FILE_KEYS)
     named = enumerate(zip(given["elements"], _finite(given["E0"]).tolist(), strict=True))
     elements = [_element(*each, given["embeddings"][str(at)]) for at, each in named]
     pairs = [*itertools.product(range(len(elements)), repeat=2)]
@@ -127,11 +129,11 @@ def _model(given: Mapping[str, Any]) -> Ace:
                 ns, degrees, basis = mixing[centre, other].shape
                 if not (0 < n <= (ns if len(function.ns) > 1 else basis) and degree < degrees):
                     raise ValueError(f"a function has n = {n} and l = {degree}, unlike its bond")
-    return Ace(elements, core, bonds, mixing, functions)
+    return Ace(elements, core, bonds, mixing, functions, invariants)
 
 
 def _element(name: str, constant: float, given: Mapping[str, Any]) -> Element:
-    _refuse_others(given, _EMBEDDING_KEYS)
+    refuse_others(given, _EMBEDDING_KEYS)
     count, is_shifted = int(given["ndensity"]), _known(_IS_SHIFTED, "npoti", given["npoti"])
     scales = _finite(given["FS_parameters"])[: 2 * count].reshape(count, 2).tolist()
     if any(m <= 0 for _, m in scales):
@@ -142,7 +144,7 @@ def _element(name: str, constant: float, given: Mapping[str, Any]) -> Element:
 
 def _bond(given: Mapping[str, Any]) -> Bond:
     family = _known(_FAMILIES, "radbasename", given.get("radbasename"))
-    _refuse_others(given, _BOND_KEYS)
+    refuse_others(given, _BOND_KEYS)
     numbers = [given["rcut"], given["radparameters"][0], given["dcut"]]
     numbers += [given.get("rcut_in", 0), given.get("dcut_in", 0)]
     core = np.abs(_finite([given["prehc"], given["lambdahc"]])).tolist()
@@ -163,7 +165,7 @@ def _mixing(given: Mapping[str, Any]) -> Any:
 
 
 def _function(given: Mapping[str, Any], centre: int, densities: int) -> Function:
-    _refuse_others(given, _FUNCTION_KEYS)
+    refuse_others(given, _FUNCTION_KEYS)
     rank, products = int(given["rank"]), int(given["num_ms_combs"])
     factors = np.array([given[key] for key in ("mus", "ns", "ls")], int).reshape(3, rank)
     orders = np.array(given["ms_combs"], int).reshape(products, rank)
@@ -188,6 +190,6 @@ def _known(choices: Mapping[str, Any], key: str, value: Any) -> Any:
     return choices[value]
 
 
-def _refuse_others(given: Iterable[str], known: str) -> None:
+def refuse_others(given: Iterable[str], known: str) -> None:
     if unknown := [key for key in given if key not in known.split()]:
         raise Unsupported(f"the key {unknown[0]}")

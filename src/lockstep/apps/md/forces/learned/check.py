@@ -1,6 +1,7 @@
 """Compares the kernel with a model's plain evaluation, on single atoms amid a few neighbours."""
 
 import itertools
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -10,14 +11,14 @@ from lockstep.apps.kernels.kernel import Array, Reals
 from lockstep.apps.md.forces.learned.model import Model, Unsupported
 from lockstep.apps.md.forces.neighbours import in_entries, with_far_points
 from lockstep.apps.md.forces.vectorised import lanes
-from lockstep.apps.md.timestep.layout import ENERGY, FORCE
+from lockstep.apps.md.timestep.layout import ENERGY, FORCE, TALLY
 
 _NEIGHBOURS = 8
 _STEP = 1e-6  # Of the finite differences, which leave errors far below the tolerance.
 _ENERGY_TOLERANCE, _FORCE_TOLERANCE = 1e-9, 1e-5
 
 
-def check(terms: lanes.Terms, model: Model, of_types: Sequence[int | None]) -> None:
+def check(terms: lanes.Terms, model: Model, of_types: Sequence[int | None], factor: float) -> None:
     """Each element meets all the others at usual distances, and then with one bond short."""
     kinds = [*{each: kind for kind, each in enumerate(of_types) if each is not None}.values()]
     for seed, (kind, is_close) in enumerate(itertools.product(kinds, (False, True))):
@@ -35,9 +36,17 @@ def check(terms: lanes.Terms, model: Model, of_types: Sequence[int | None]) -> N
         arms, moves = 2 * drawn[:, 1:4] - 1, 2 * drawn[:, 4:] - 1
         arms *= (lengths / np.sqrt((arms * arms).sum(axis=1)))[:, None]
 
-        energy, forces = _evaluate(terms, kind, types, arms)
+        out = _evaluate(terms, kind, types, arms)
+        energy, forces = out[0, ENERGY], out[1 : len(arms) + 1, :FORCE]
+        if model.elements[centre].inverse is not None:
+            if not math.isclose(
+                out[0, TALLY], model.plain_energy(centre, others, arms), rel_tol=1e-5
+            ):
+                raise Unsupported("an active set with which it differs from a plain evaluation")
+            continue
         before, plain, after = (
-            model.plain_energy(centre, others, arms + share * _STEP * moves) for share in (-1, 0, 1)
+            factor * model.plain_energy(centre, others, arms + share * _STEP * moves)
+            for share in (-1, 0, 1)
         )
         fall, scale = (before - after) / (2 * _STEP), np.abs(forces).sum() + 1e-3 * abs(plain)
         if not (
@@ -47,10 +56,10 @@ def check(terms: lanes.Terms, model: Model, of_types: Sequence[int | None]) -> N
             raise Unsupported("numbers with which its kernel differs from a plain evaluation")
 
 
-def _evaluate(terms: lanes.Terms, kind: int, types: Array, arms: Reals) -> tuple[float, Reals]:
-    """One atom's energy, and the forces of that on its neighbours."""
+def _evaluate(terms: lanes.Terms, kind: int, types: Array, arms: Reals) -> Reals:
+    """The tally of one atom's term, for that atom and then its neighbours."""
     points = with_far_points(np.vstack([[0, 0, 0, kind], np.column_stack([arms, types])]))
     count, out = len(arms), lanes.room_for_tally(len(points))
     chunk = in_entries(np.array([0, count]), np.arange(count) + 1, count + 1)
     terms.kernel(*chunk, out, points, lanes.limits(terms.cutoffs), 0.0, *terms.tables)
-    return float(out[0, ENERGY]), out[1 : count + 1, :FORCE]
+    return out

@@ -10,7 +10,7 @@ from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import Reals, called, inlined
 from lockstep.apps.md.forces.learned import layout
 from lockstep.apps.md.forces.learned.model import Core, Family
-from lockstep.apps.md.forces.vectorised import lanes, zbl
+from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import get, put
 
 _BESSEL, _MOMENT = int(Family.BESSEL), int(Family.MOMENT)
@@ -114,10 +114,11 @@ def begin_terms(kept: Reals, first: int, end: int, size: int, bond: Reals, core:
 
 
 @called
-def _add_screened(energy: Any, slope: Any, height: Any, rate: float, r: Any, per_r: Any) -> Any:
-    for n in range(len(zbl.SHARES)):
-        term = height * zbl.SHARES[n] * exp(r * (-zbl.DECAYS[n] * rate))
-        energy, slope = energy + term, slope - term * (zbl.DECAYS[n] * rate + per_r)
+def _add_screened(energy: Any, slope: Any, height: Any, bond: Reals, r: Any, per_r: Any) -> Any:
+    for at in range(layout.SCREENING, layout.BOND, 2):
+        rate = bond[at + 1] * bond[layout.RATE]
+        term = height * bond[at] * exp(r * -rate)
+        energy, slope = energy + term, slope - term * (rate + per_r)
     return energy, slope
 
 
@@ -133,7 +134,7 @@ def repel(kept: Reals, j: int, bond: Reals, core: int) -> Any:
         cubic, quartic = bond[layout.CUBIC], bond[layout.QUARTIC] * past
         energy = real * (bond[layout.LIFT] + past * past * past * (cubic + quartic))
         slope = real * past * past * (3 * cubic + 4 * quartic)
-        energy, slope = _add_screened(energy, slope, height, rate, r, per_r)
+        energy, slope = _add_screened(energy, slope, height, bond, r, per_r)
         cutoff, width = simd.doubles(bond[layout.CUTOFF]), simd.doubles(bond[layout.FADE])
         on, falling = switch(r, cutoff, width)
         energy, slope = energy * on, slope * on + energy * falling
@@ -141,7 +142,7 @@ def repel(kept: Reals, j: int, bond: Reals, core: int) -> Any:
         pass
     elif core == _ADDED_ZBL:
         height = simd.where_less(r, bond[layout.REACH], height)
-        energy, slope = _add_screened(energy, slope, height, rate, r, per_r)
+        energy, slope = _add_screened(energy, slope, height, bond, r, per_r)
         span = bond[layout.INNER_WIDTH]
         on, falling = _half_cosine(simd.clamp(r - (bond[layout.INNER] - span), 0.0, span), span)
         energy, slope = energy * on, slope * on + energy * falling

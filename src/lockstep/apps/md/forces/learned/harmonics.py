@@ -59,3 +59,27 @@ def _q(degree: int, m: int) -> list[Fraction]:
     zero = Fraction()
     both = itertools.zip_longest([zero, *_q(degree - 1, m)], _q(degree - 2, m), fillvalue=zero)
     return [a - step(degree, m) * b for a, b in both]
+
+
+@functools.cache
+def clebsch_gordan(one: int, other: int, degree: int, m: int, n: int) -> float:
+    """The weight of two harmonics, of the orders m and n, in one of that degree. After Racah."""
+    if not abs(one - other) <= degree <= one + other or abs(m + n) > degree:
+        return 0.0
+    f, excess, total = math.factorial, one + other - degree, Fraction()
+    for k in range(excess + 1):
+        parts = (
+            k,
+            excess - k,
+            one - m - k,
+            other + n - k,
+            degree - other + m + k,
+            degree - one - n + k,
+        )
+        if min(parts) >= 0:
+            total += Fraction((-1) ** k, math.prod(map(f, parts)))
+    square = Fraction(
+        f(excess) * f(2 * one - excess) * f(2 * other - excess), f(one + other + degree + 1)
+    )
+    square *= math.prod(f(a + b) * f(a - b) for a, b in ((one, m), (other, n), (degree, m + n)))
+    return math.copysign(math.sqrt((2 * degree + 1) * square * total * total), total)

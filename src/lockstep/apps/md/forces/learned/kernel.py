@@ -141,7 +141,7 @@ def _batch(
     edges: Any, kept: Reals, size: int, values: Reals, falls: Reals, bonds: Reals, codes: Any,
     element: Reals, span: Indices, nodes: Any, coefficients: Reals,
 ) -> Any:  # fmt: skip
-    """Gives the atoms' energies, and keeps the forces on their neighbours."""
+    """Gives the atoms' grades, or else their energies, and keeps the neighbours' forces."""
     core, zero, is_close = int(element[layout.CORE]), simd.doubles(0.0), False
     for at in range(span[layout.SUMS]):
         put(values, at, simd.doubles(at < layout.ONES))
@@ -160,7 +160,10 @@ def _batch(
         limit, width = element[layout.CORE_LIMIT], simd.doubles(element[layout.CORE_WIDTH])
         share, slope = functions.switch(repulsion, simd.doubles(limit), width)
         weight = simd.doubles(1.0)
-    energy = energy_of(values, falls, span, nodes, coefficients, element, share)
+    factor = element[layout.FACTOR]
+    energy = energy_of(values, falls, span, nodes, coefficients, element, share * factor)
+    if element[layout.INVARIANTS]:
+        return energy
     _pass(1, codes, edges, kept, size, falls, nodes[4])
 
     by_repulsion, by_nearest = weight + energy * slope, zero
@@ -169,8 +172,8 @@ def _batch(
     for j in range(0, edges[len(bonds)] * size * is_close, size):
         rise = simd.where_less(simd.absolute(place - j), 0.5, by_nearest)
         rise = simd.fma(by_repulsion, get(kept, j + layout.CORE_SLOPE), rise)
-        lanes.push(kept, j, lanes.get_three(kept, j + lanes.UNIT), 0 - rise)
-    return energy * share + repulsion * weight + element[layout.CONSTANT]
+        lanes.push(kept, j, lanes.get_three(kept, j + lanes.UNIT), rise * -factor)
+    return (energy * share + repulsion * weight + element[layout.CONSTANT]) * factor
 
 
 @Kernel
@@ -221,6 +224,11 @@ def add(
                 edges, kept, size, values, falls, bonds[kind], codes[kind], elements[kind], span,
                 nodes, coefficients,
             )  # fmt: skip
+            if elements[kind, layout.INVARIANTS]:  # Its grade follows the tally.
+                zero, width = simd.doubles(0.0), out.shape[1]
+                column = FULL_TALLY if width > FULL_TALLY else TALLY
+                simd.add_to_rows(out, column - 1, width, table, 0, 0, 0, zero, energy, zero, zero)
+                continue
             lanes.end(heads, table, 0, kept, size, energy, out, rounder)
             if out.shape[1] > FULL_TALLY:
                 _add_stresses(table, signed(edges[kinds]), kept, size, out, rounder)

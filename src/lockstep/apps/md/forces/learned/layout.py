@@ -8,13 +8,15 @@ TWICE, TWICE_SLOPE, FIRST, FIRST_SLOPE, CORE_SLOPE, MIXED = range(lanes.KEPT, la
 
 # Numbers for each type and kind of bond: a `Bond`, its repulsion's reach, and a family's constant.
 FAMILY, TERMS, CUTOFF, PARAMETER, FADE, INNER, INNER_WIDTH, HEIGHT, RATE, REACH, END = range(11)
-CUBIC, QUARTIC, LIFT, BOND = range(11, 15)  # Of `zbl.switching`.
+CUBIC, QUARTIC, LIFT, SCREENING = range(11, 15)  # Of `zbl.switching`, and eight of the `Bond`.
+BOND = SCREENING + 8
 
 # Whole numbers for the same: their code's address, first sum and first weight for mixing.
 CODE, FIRST_SUM, FIRST_WEIGHT = range(3)
 
 # Numbers for each type. Four follow for each density: a factor, a power and two constants.
-CONSTANT, IS_SHIFTED, CORE, CORE_LIMIT, CORE_WIDTH, EMBEDDINGS = range(6)
+# If it gives a grade, it has some invariants.
+CONSTANT, IS_SHIFTED, CORE, CORE_LIMIT, CORE_WIDTH, FACTOR, INVARIANTS, EMBEDDINGS = range(8)
 
 # Whole numbers for each type: how many sums and values it has, and where its nodes of each kind
 # begin. The first two kinds are linear: they mix sums, and take slopes back to those.

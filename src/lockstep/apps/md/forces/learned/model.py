@@ -6,11 +6,13 @@ Or it gives the inputs of a network.
 """
 
 import enum
+import itertools
 from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
 from lockstep.apps.kernels.kernel import Array, Reals
 from lockstep.apps.md.forces.learned.polynomials import Polynomial, Variable
+from lockstep.apps.md.forces.vectorised import zbl
 
 COULOMB = 14.399645351950543  # In eV Å, with more digits than LAMMPS's own `zbl` has.
 EVERY = -1
@@ -56,6 +58,8 @@ class Bond(NamedTuple):
     inner_width: float = 0.0
     core_height: float = 0.0
     core_rate: float = 0.0
+    screening: Sequence[float] = (*itertools.chain(*zip(zbl.SHARES, zbl.DECAYS, strict=True)),)
+    """Of the nuclear repulsion: a share and a decay for each of four terms."""
 
 
 class Network(NamedTuple):
@@ -76,6 +80,8 @@ class Element(NamedTuple):
     core_limit: float = 1e300
     core_width: float = 1.0
     network: Network | None = None
+    inverse: Reals | None = None
+    """Of an active set. It takes the polynomial's inputs, each times its embedding's slope."""
 
 
 class Model(Protocol):

@@ -42,8 +42,8 @@ class Mtp:
             return int(numbers(key, int))
 
         kinds, terms = count("species_count"), count("radial_basis_size")
-        limits = (float(numbers(key, float)) for key in ("max_dist", "min_dist"))
-        self._bond = Bond(Family.MOMENT, terms, *limits)
+        cutoff, least = (float(numbers(key, float)) for key in ("max_dist", "min_dist"))
+        self._bond = Bond(Family.MOMENT, terms, cutoff, least)
         constants = numbers("species_coeffs", float, kinds).tolist()
         self.elements = [Element(str(kind), each) for kind, each in enumerate(constants)]
         _, *blocks = re.split(r"(?m)^\s*(\d+-\d+)\s*$", given["radial_coeffs"])

@@ -120,25 +120,43 @@ def _network(values: Reals, falls: Reals, span: Indices, weights: Reals) -> Any:
     return energy
 
 
+@inlined
+def _grade(values: Reals, spare: Reals, span: Indices, inverse: Reals) -> Any:
+    inputs, largest = span[layout.INPUTS], simd.doubles(0.0)
+    for n in range(0, span[layout.NEURONS], layout.TILE):
+        _apply(values, span[layout.VALUES] - inputs, inputs, inverse[n * inputs :], spare, 0)
+        for row in range(layout.TILE):
+            largest = simd.maximum(largest, simd.absolute(get(spare, row)))
+    return largest
+
+
 @called
 def energy_of(
     values: Reals, falls: Reals, span: Indices, nodes: Any, coefficients: Reals, element: Reals,
     share: Any,
 ) -> Any:  # fmt: skip
-    """Gives the energy. `falls` get the fall of that `share` of it with each of the sums."""
+    """Gives the grade, or the energy, and in `falls` that `share` of its fall with each sum."""
     energy = simd.doubles(0.0)
     for at in range(span[layout.VALUES]):
         put(falls, at, energy)
     _combine(values, span[layout.MIXING], span[layout.UNMIXING], nodes)
     _multiply(values, span[layout.STORED], span[layout.RESULTS], nodes)
-    if span[layout.NEURONS]:
+    invariants, end = int(element[layout.INVARIANTS]), signed(span[layout.VALUES])
+    if span[layout.NEURONS] and not invariants:
         energy = _network(values, falls, span, nodes[4][span[layout.NETWORK] :])
     for pair in range(len(coefficients)):  # Two densities at a time stay in registers.
         one, other = _two_densities(values, span, nodes, coefficients[pair])
         one, by_one = functions.embed(one, element, layout.EMBEDDINGS + 8 * pair)
         other, by_other = functions.embed(other, element, layout.EMBEDDINGS + 8 * pair + 4)
+        if invariants:
+            first = end - span[layout.INPUTS] + 2 * pair * invariants
+            for at in range(first, min(first + 2 * invariants, end)):
+                put(values, at, get(values, at) * (by_one if at < first + invariants else by_other))
+            continue
         energy, by = energy + one + other, (0 - by_one * share, 0 - by_other * share)
         _take_two_back(values, falls, span, nodes, coefficients[pair], by)
+    if invariants:
+        return _grade(values, falls, span, nodes[4][span[layout.NETWORK] :])
     _take_back(values, falls, signed(span[layout.STORED]), signed(span[layout.RESULTS]), nodes)
     _combine(falls, span[layout.UNMIXING], span[layout.STORED], nodes)
     return energy

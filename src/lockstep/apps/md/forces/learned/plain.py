@@ -87,8 +87,18 @@ def energy(
     return float(learned * share + repulsion + element.constant)
 
 
-def screening(x: float) -> float:
-    return float(np.dot(zbl.SHARES, np.exp(np.multiply(zbl.DECAYS, -x))))
+def slopes(element: Element, densities: Reals) -> list[float]:
+    """Of its embeddings, by finite differences."""
+    found = []
+    for (factor, m), x in zip(element.embeddings, densities.tolist(), strict=True):
+        step = 1e-5 * (abs(x) + 1e-9)
+        before, after = (_embedding(x + each, m, element.is_shifted) for each in (-step, step))
+        found.append(factor * (after - before) / (2 * step))
+    return found
+
+
+def screening(bond: Bond, x: float) -> float:
+    return float(np.dot(bond.screening[::2], np.exp(np.multiply(bond.screening[1::2], -x))))
 
 
 def _zbl(bond: Bond, one: str, other: str, r: float) -> float:
@@ -96,7 +106,7 @@ def _zbl(bond: Bond, one: str, other: str, r: float) -> float:
     rate, start = zbl.rate_for(a, b), bond.cutoff - bond.fade
     cubic, quartic, lift = zbl.switching(1.0, rate, start, bond.cutoff)
     past = max(r - start, 0)
-    value = screening(rate * r) / r + lift + cubic * past**3 + quartic * past**4
+    value = screening(bond, rate * r) / r + lift + cubic * past**3 + quartic * past**4
     return float(COULOMB * a * b / 2 * value * _switch(r, bond.cutoff, bond.fade))
 
 

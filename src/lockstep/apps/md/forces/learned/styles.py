@@ -1,76 +1,155 @@
-"""Finds a learned potential in the run file's `pair_style` and `pair_coeff`."""
+"""Finds the learned potentials in the run file's `pair_style` and `pair_coeff`."""
 
 import contextlib
 import copy
 import functools
 import itertools
+import math
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from lockstep import ProgramError
-from lockstep.apps.md.forces.learned import ace_files
+from lockstep.apps.md.forces.learned import ace_files, b_basis
+from lockstep.apps.md.forces.learned.ace import Ace
 from lockstep.apps.md.forces.learned.check import check
+from lockstep.apps.md.forces.learned.grades import Grades
 from lockstep.apps.md.forces.learned.model import Model, Unsupported
 from lockstep.apps.md.forces.learned.mtp import Mtp
 from lockstep.apps.md.forces.learned.nep import Nep
 from lockstep.apps.md.forces.learned.tables import Expansion
-from lockstep.apps.md.forces.pair_style.commands import Commands, find_file
+from lockstep.apps.md.forces.pair_style.commands import Commands, covers, find_file
 
-NAMES = ("pace", "mlip", "nep")
+NAMES = ("pace", "pace/extrapolation", "mlip", "nep")
 
 _T = TypeVar("_T")
-_OVERLAY = "hybrid/overlay"
+_PLAIN, _SCALED = "hybrid", "hybrid/scaled"
+_HYBRIDS = (_PLAIN, "hybrid/overlay", _SCALED)
 _WITHOUT_EFFECT = re.compile(r"(?:(?:recursive|product|chunksize \d+)(?: |$))*")  # Of `pace`.
 _OFF = ("FALSE", "false", "0")
+_ACE_READERS = {".ace": ace_files.read, ".yace": ace_files.read, ".yaml": b_basis.read}
+
+
+class Part(NamedTuple):
+    terms: Expansion
+    grades: Expansion | None
+    files: dict[str, Path]
 
 
 class Found(NamedTuple):
-    name: str
-    terms: Expansion
-    files: dict[str, Path]
+    parts: list[Part]
     rest: Commands | None
-    """The other parts of a `hybrid/overlay`."""
+    """The other parts of a hybrid style."""
+
+
+class _Read(NamedTuple):
+    model: Model
+    of_types: list[int | None]
+    files: dict[str, Path]
+    grades: Model | None = None
+
+
+def read(name: str, options: list[str], words: list[str], types: int, factor: float = 1.0) -> Part:
+    """Given what follows its name in `pair_style`, and `* *` in `pair_coeff`."""
+    reader = {"pace": _pace, "pace/extrapolation": _with_grades, "mlip": _mlip, "nep": _nep}[name]
+    model, of_types, files, grades = reader(options, words, types)
+    if {*of_types} == {None}:
+        raise ProgramError(f"pair_coeff gives {name} no element")
+
+    def laid_out(model: Model) -> Expansion:
+        with _reading([*files][-1]):
+            terms = Expansion(model, of_types, factor)
+        check(terms, model, of_types, factor)
+        return terms
+
+    return Part(laid_out(model), laid_out(grades) if grades else None, files)
 
 
 def find(commands: Commands, types: int, units: str) -> Found:
     """Of commands that have one of the `NAMES` among their parts."""
-    name = next(each for each in NAMES if each in commands.parts)
-    is_overlaid, options = commands.style[0] == _OVERLAY, commands.options_of(name)
-    if commands.style[0] not in (name, _OVERLAY):
-        raise Unsupported(f"{name} within {commands.style[0]}")
-    if sum(word in NAMES for word in commands.style) > 1:
-        raise Unsupported("several learned potentials")
-    if options is None:
+    if commands.is_modified:
         raise Unsupported("this pair_modify")
     if units != "metal":
         raise Unsupported(f"{units} units")
-    lines = [line for line in commands.coefficients if not is_overlaid or line[2:3] == [name]]
-    if [line[:2] for line in lines] != [["*", "*"]]:
+    kind, rest, parts = commands.style[0], copy.copy(commands), []
+    if kind not in (*NAMES, *_HYBRIDS):
+        raise Unsupported(f"a learned potential within {kind}")
+    rest.style, lines = [kind], [[line] for line in commands.coefficients]
+    styles = [*_styles(commands)] if kind in _HYBRIDS else [([], commands.style, [])]
+    unset = {*itertools.combinations_with_replacement(range(1, types + 1), 2)}
+    for factor, (name, *options), label in styles:
+        if name not in NAMES:
+            rest.style += [*factor, name, *options]
+            continue
+        at = _line_of(commands, name, label)
+        words = commands.coefficients[at][2 + len(label) :]
+        parts.append(part := read(name, options, words, types, _number(*factor)))
+        pairs = [(a + 1, b + 1) for a in range(types) for b in range(a, types)]
+        pairs = [(a, b) for a, b in pairs if part.terms.cutoffs[a - 1, b - 1]]
+        for line in commands.coefficients[at + 1 :]:
+            if (kind == _PLAIN or line[2:3] == ["none"]) and _takes_any(line, pairs):
+                raise Unsupported(f"pair_coeff {' '.join(line[:3])}, which takes pairs from {name}")
+        # A style that does nothing takes its place, so that LAMMPS mixes the others as it would.
+        lines[at], unset = [[str(a), str(b), "zero"] for a, b in pairs], unset - {*pairs}
+    if sum(bool(each.grades) for each in parts) > 1:
+        raise Unsupported("several active sets")
+    if len(lines) == len(parts) == len(styles):
+        for a, b in sorted(unset)[:1]:
+            raise ProgramError(f"pair_coeff gives the types {a} and {b} no potential")
+        return Found(parts, None)
+    rest.style += [*["1"] * (kind == _SCALED), "zero", "1e-6"] * ("zero" not in commands.parts)
+    rest.coefficients = [*itertools.chain(*lines)]
+    return Found(parts, rest)
+
+
+def _styles(commands: Commands) -> Iterator[tuple[list[str], list[str], list[str]]]:
+    """For each part of a hybrid: any factor, its words, and its name in `pair_coeff`."""
+    words, before = commands.style, int(commands.style[0] == _SCALED)
+    starts = [at for at, word in enumerate(words) if at and word in commands.parts]
+    if starts[:1] != [1 + before] or not commands.parts.intersection(NAMES) <= {*words}:
+        raise Unsupported("a pair_style and pair_coeff that name different parts")
+    for at, end in itertools.pairwise([*starts, len(words) + before]):
+        number = [str(words[: at + 1].count(words[at]))] * (words.count(words[at]) > 1)
+        yield words[at - before : at], words[at : end - before], [words[at], *number]
+
+
+def _line_of(commands: Commands, name: str, label: list[str]) -> int:
+    lines = commands.coefficients
+    places = [at for at, line in enumerate(lines) if line[2 : 2 + len(label)] == label]
+    if [lines[at][:2] for at in places] != [["*", "*"]]:
         raise Unsupported(f"anything but one pair_coeff for {name}, which begins with * *")
-    if any(line[2:3] == ["none"] for line in commands.coefficients if is_overlaid):
-        raise Unsupported("pair_coeff with none")
-    read = {"pace": _pace, "mlip": _mlip, "nep": _nep}[name]
-    model, of_types, files = read(options, lines[0][2 + is_overlaid :], types)
-    if None in of_types and (not is_overlaid or {*of_types} == {None}):
-        raise ProgramError(f"pair_coeff gives type {of_types.index(None) + 1} no element")
-    with _reading([*files][-1]):
-        terms = Expansion(model, of_types)
-    check(terms, model, of_types)
-    has_rest = len(commands.coefficients) > 1
-    return Found(name, terms, files, _without(commands, name, options) if has_rest else None)
+    return places[0]
 
 
-_Read = tuple[Model, list[int | None], dict[str, Path]]
+def _number(word: str = "1") -> float:
+    with contextlib.suppress(ValueError):
+        if math.isfinite(float(word)):
+            return float(word)
+    raise Unsupported(f"the factor {word}")
+
+
+def _takes_any(line: list[str], pairs: Sequence[tuple[int, int]]) -> bool:
+    return any(all(map(covers, line, kinds)) for pair in pairs for kinds in (pair, pair[::-1]))
 
 
 def _pace(options: list[str], words: list[str], types: int) -> _Read:
     if not _WITHOUT_EFFECT.fullmatch(" ".join(options)):
         raise Unsupported(f"pace {' '.join(options)}")
-    if words and Path(words[0]).suffix not in (".ace", ".yace"):
-        raise Unsupported(f"{words[0]}, which is neither an .ace nor a .yace file")
-    return _by_element(ace_files.read, words, types)
+    if words and Path(words[0]).suffix not in _ACE_READERS:
+        raise Unsupported(f"{words[0]}, whose name does not end in {' or '.join(_ACE_READERS)}")
+    return _by_element(lambda path: _ACE_READERS[Path(words[0]).suffix](path), words, types)
+
+
+def _with_grades(options: list[str], words: list[str], types: int) -> _Read:
+    if not re.fullmatch(r"(chunksize \d+)?", " ".join(options)):
+        raise Unsupported(f"pace/extrapolation {' '.join(options)}")
+    if len(words) != 2 + types:
+        raise ProgramError(f"pair_coeff needs a .yaml file, its active set, and {types} element(s)")
+    found = _by_element(b_basis.read, [words[0], *words[2:]], types)
+    assert isinstance(found.model, Ace)
+    grades, found.files[words[1]] = _read(functools.partial(Grades, found.model), words[1])
+    return found._replace(grades=grades)
 
 
 def _nep(options: list[str], words: list[str], types: int) -> _Read:
@@ -87,7 +166,8 @@ def _by_element(reader: Callable[[Path], Model], words: list[str], types: int) -
     names = [each.name for each in model.elements]
     for label in {*labels} - {*names, "NULL"}:
         raise ProgramError(f"pair_coeff names {label}, but {file} has only {', '.join(names)}")
-    return model, [names.index(each) if each in names else None for each in labels], {file: path}
+    of_types = [names.index(each) if each in names else None for each in labels]
+    return _Read(model, of_types, {file: path})
 
 
 def _mlip(options: list[str], words: list[str], types: int) -> _Read:
@@ -109,7 +189,7 @@ def _mlip(options: list[str], words: list[str], types: int) -> _Read:
     model, files[file] = _read(Mtp, file)
     if types > len(model.elements):
         raise ProgramError(f"there are {types} types, but {file} has {len(model.elements)} species")
-    return model, [*range(types)], files
+    return _Read(model, [*range(types)], files)
 
 
 def _read(reader: Callable[[Path], _T], file: str) -> tuple[_T, Path]:
@@ -127,13 +207,3 @@ def _reading(file: str) -> Iterator[None]:
     except (LookupError, ValueError, TypeError, AttributeError, ArithmeticError) as error:
         why = f"it lacks {error}" if isinstance(error, KeyError) else error
         raise Unsupported(f"{file}, which it cannot read ({why})") from None
-
-
-def _without(commands: Commands, name: str, options: list[str]) -> Commands:
-    """A style that does nothing takes its place, since LAMMPS wants one for each two types."""
-    rest, at = copy.copy(commands), commands.style.index(name)
-    words = itertools.chain(commands.style[:at], commands.style[at + 1 + len(options) :])
-    rest.style = [*words, *["zero", "1e-6"] * ("zero" not in commands.parts)]
-    rest.coefficients = [["*", "*", "zero"]]
-    rest.coefficients += [line for line in commands.coefficients if line[2:3] != [name]]
-    return rest

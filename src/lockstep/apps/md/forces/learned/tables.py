@@ -1,5 +1,6 @@
 """Lays a model out as the kernel's tables, and chooses the shape of each bond's code."""
 
+import array
 import collections
 import itertools
 import math
@@ -21,7 +22,6 @@ from lockstep.apps.md.forces.learned.model import (
     Element,
     Family,
     Model,
-    Network,
 )
 from lockstep.apps.md.forces.learned.polynomials import Name, Polynomial, Variable
 from lockstep.apps.md.forces.vectorised import zbl
@@ -37,14 +37,14 @@ _Product = tuple[int, int, float]
 class Expansion:
     """A model's `lanes.Terms`, given each type's element, or None where it has none."""
 
-    def __init__(self, model: Model, of_types: Sequence[int | None]) -> None:
+    def __init__(self, model: Model, of_types: Sequence[int | None], factor: float = 1.0) -> None:
         used = {kind: each for kind, each in enumerate(of_types) if each is not None}
         self._model, self._present, count = model, sorted({*used.values()}), len(of_types)
         self._densities = max(len(model.elements[each].embeddings) for each in self._present)
         self._densities += self._densities % 2
         self._nodes: list[tuple[int, list[_Product], Sequence[Reals]]] = []
         """Each has a target, products, and among the results their weights in every density."""
-        self._weights: list[float] = []
+        self._weights = array.array("d")
         """For mixing, and of the networks."""
         self._codes: dict[tuple[int, int, int], tuple[Shape, int, int]] = {}
         self._bases = range(len(model.bonds(0, 0)))
@@ -56,7 +56,10 @@ class Expansion:
         elements = np.zeros((count, layout.EMBEDDINGS + 4 * self._densities))
         spans = np.zeros((count, layout.SPAN), np.int32)
         for kind, centre in used.items():
-            spans[kind], elements[kind] = laid[centre], self._numbers(model.elements[centre])
+            spans[kind], elements[kind] = (
+                laid[centre],
+                self._numbers(model.elements[centre], factor),
+            )
             spans[kind, layout.NETWORK] += len(products)
             for basis, (other, element) in itertools.product(self._bases, used.items()):
                 (shape, first, weight), at = (
@@ -68,7 +71,7 @@ class Expansion:
         starts = np.cumsum([0, *(len(some) for _, some, _ in self._nodes)], dtype=np.int32)
         targets = np.array([target for target, _, _ in self._nodes], np.int32) * WIDTH
         factors = [np.array([each[n] for each in products], np.int32) * WIDTH for n in (0, 1)]
-        weights = np.array([*(each[2] for each in products), *self._weights], float)
+        weights = np.concatenate([[each[2] for each in products], self._weights])
         rows = np.zeros((len(products), self._densities))
         for first, (_, _, given) in zip(starts, self._nodes, strict=False):
             for at, row in enumerate(given, first):
@@ -122,17 +125,21 @@ class Expansion:
         span.append(len(self._nodes))
         self._nodes += [(source, products, ()) for source, products in unmixed.items()]
         span += self._add_products(polynomial, stored, places)
-        return span + self._add_network(self._model.elements[centre].network)
+        return span + self._add_network(self._model.elements[centre])
 
-    def _add_network(self, network: Network | None) -> list[int]:
+    def _add_network(self, element: Element) -> list[int]:
+        network, first = element.network, len(self._weights)
+        if element.inverse is not None:
+            self._weights.frombytes(_in_strips(element.inverse).tobytes())
+            return [len(element.inverse), len(element.inverse), first]
         if network is None:
             return [0, 0, 0]
-        (neurons, inputs), first = network.weights.shape, len(self._weights)
+        neurons, inputs = network.weights.shape
         spare = -neurons % layout.TILE
         matrix = np.pad(network.weights, ((0, spare), (0, 0)))
         pairs = np.pad(np.column_stack([network.biases, network.outputs]), ((0, spare), (0, 0)))
         for part in (_in_strips(matrix), pairs, _in_strips(matrix.T)):
-            self._weights += part.ravel().tolist()
+            self._weights.frombytes(part.tobytes())
         return [inputs, neurons + spare, first]
 
     def _add_products(
@@ -189,7 +196,7 @@ class Expansion:
                 key = n if is_pooled else (degree, n)  # Those serve all degrees.
                 if key not in known:
                     known[key] = terms + len(known)
-                    self._weights += self._model.radial(centre, other, variable).tolist()
+                    self._weights.extend(self._model.radial(centre, other, variable))
                 numbers[degree, n] = known[key]
             radials.append((*(numbers[degree, n] for n in sorted(ns)),))
         shape = Shape(bond.family is Family.BESSEL, terms, len(known), (*radials,))
@@ -209,11 +216,13 @@ class Expansion:
             reach = 0.0
         elif bond.core_rate and core is not Core.ADDED_ZBL:
             reach = min(reach, math.sqrt(_CORE_EXPONENT_MAX / bond.core_rate))
-        return [*bond, reach, elementary.exp(-bond.parameter), *switching]
+        return [*bond[:-1], reach, elementary.exp(-bond.parameter), *switching, *bond.screening]
 
-    def _numbers(self, element: Element) -> list[float]:
+    def _numbers(self, element: Element, scale: float) -> list[float]:
         numbers = [element.constant, element.is_shifted, self._model.core]
-        numbers += [element.core_limit, element.core_width]
+        numbers += [element.core_limit, element.core_width, scale]
+        inputs = 0 if element.inverse is None else len(element.inverse)
+        numbers.append(inputs // (len(element.embeddings) or 1))
         spare = [(0.0, 1.0)] * (self._densities - len(element.embeddings))
         for factor, m in (*element.embeddings, *spare):
             constants = [elementary.power(functions.LINEAR_BELOW, m - 1), 0.0]

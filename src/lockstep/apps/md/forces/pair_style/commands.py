@@ -47,10 +47,14 @@ class Commands:
         is_hybrid = self.style[0].startswith("hybrid")
         return {self.style[0], *(line[2] for line in self.coefficients if is_hybrid and line[2:])}
 
+    @property
+    def is_modified(self) -> bool:
+        """Whether `pair_modify` may change what a style that has a kernel computes."""
+        return any({*line[1::2]} - _PLAIN_MODIFIERS for line in self._modify)
+
     def options_of(self, name: str) -> list[str] | None:
         """The words after a part's name, unless some other word may change what it computes."""
-        modify = [word for line in self._modify for word in line[1:]]
-        if self.style[0] not in (name, *_PLAIN_HYBRIDS) or {*modify[::2]} - _PLAIN_MODIFIERS:
+        if self.style[0] not in (name, *_PLAIN_HYBRIDS) or self.is_modified:
             return None
         after, parts = self.style[self.style.index(name) + 1 :], self.parts
         return [*itertools.takewhile(lambda word: word not in parts, after)]
@@ -94,7 +98,7 @@ class Commands:
             line[2 + len(named) :]
             for line in self.coefficients
             if line[2 : 2 + len(named)] == named
-            if any(all(map(_covers, line, kinds)) for kinds in ((one, other), (other, one)))
+            if any(all(map(covers, line, kinds)) for kinds in ((one, other), (other, one)))
         ]
         return found[-1] if found else []
 
@@ -187,7 +191,7 @@ def _shipped_folders() -> list[Path]:
     return [Path(f"{each}/potentials").absolute() for each in shared]
 
 
-def _covers(word: str, kind: int) -> bool:
+def covers(word: str, kind: int) -> bool:
     """Whether a type, or a range of types such as `2*`, includes this one."""
     low, star, high = word.partition("*")
     if not _TYPES.fullmatch(word):
