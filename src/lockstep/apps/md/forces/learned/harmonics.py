@@ -11,6 +11,8 @@ import itertools
 import math
 from fractions import Fraction
 
+from lockstep.apps.md.forces.vectorised import bispectrum
+
 
 def step(degree: int, m: int) -> Fraction:
     """q(l, m) is z q(l - 1, m), less this times q(l - 2, m)."""
@@ -63,23 +65,7 @@ def _q(degree: int, m: int) -> list[Fraction]:
 
 @functools.cache
 def clebsch_gordan(one: int, other: int, degree: int, m: int, n: int) -> float:
-    """The weight of two harmonics, of the orders m and n, in one of that degree. After Racah."""
+    """The weight of two harmonics, of the orders m and n, in one of that degree."""
     if not abs(one - other) <= degree <= one + other or abs(m + n) > degree:
         return 0.0
-    f, excess, total = math.factorial, one + other - degree, Fraction()
-    for k in range(excess + 1):
-        parts = (
-            k,
-            excess - k,
-            one - m - k,
-            other + n - k,
-            degree - other + m + k,
-            degree - one - n + k,
-        )
-        if min(parts) >= 0:
-            total += Fraction((-1) ** k, math.prod(map(f, parts)))
-    square = Fraction(
-        f(excess) * f(2 * one - excess) * f(2 * other - excess), f(one + other + degree + 1)
-    )
-    square *= math.prod(f(a + b) * f(a - b) for a, b in ((one, m), (other, n), (degree, m + n)))
-    return math.copysign(math.sqrt((2 * degree + 1) * square * total * total), total)
+    return bispectrum.clebsch_gordan(2 * one, 2 * other, 2 * degree, one + m, other + n)

@@ -101,7 +101,7 @@ def _ways(j: int, m: int) -> int:
 def _products(a: int, b: int, j: int) -> tuple[Any, Reals]:
     """One component's terms: the places of their three elements, and their weights."""
     couples = [
-        (m, n, total, (-1) ** total * _clebsch_gordan(a, b, j, m, n))
+        (m, n, total, (-1) ** total * clebsch_gordan(a, b, j, m, n))
         for m, n in itertools.product(range(a + 1), range(b + 1))
         if 0 <= (total := m + n - (a + b - j) // 2) <= j
     ]
@@ -112,7 +112,7 @@ def _products(a: int, b: int, j: int) -> tuple[Any, Reals]:
     return np.reshape(places, (3, -1)), np.multiply.outer(weights, weights).ravel()
 
 
-def _clebsch_gordan(a: int, b: int, j: int, m: int, n: int) -> float:
+def clebsch_gordan(a: int, b: int, j: int, m: int, n: int) -> float:
     """Racah's formula, for twice the spins, and projections that are counted from the lowest."""
     lost = (a + b - j) // 2
     series = sum(
