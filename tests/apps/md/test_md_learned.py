@@ -307,13 +307,24 @@ HYBRIDS = {
         "2 3 lj/cut 0.2 1",
     ],
     "hybrid/overlay pace mlip load_from=a.mtp": ["* * mlip", "* * pace a.yace Cu NULL Y"],
+    "hybrid/overlay eam/alloy pace": [
+        "* * eam/alloy Cu_mishin1.eam.alloy Cu NULL NULL",
+        "* * pace a.yace Cu O Y",
+    ],
+    "hybrid pace meam zbl 2 3": [
+        "* * zbl 8 8",
+        "* * pace a.yace NULL O Y",
+        "* * meam library.meam Cu NULL Cu NULL NULL",
+    ],
+    "hybrid pace": ["* * none", "* * pace a.yace Cu NULL Y"],
     "hybrid/scaled 0.25 pace -0.5 pace": ["* * pace 2 a.yace Cu O Y", "* * pace 1 a.yace Y Y O"],
     "hybrid/scaled 2 zbl 2 3 0.5 pace": ["* * pace a.yace Cu O Y", "* * zbl 29 29"],
 }
 
 
 @pytest.mark.parametrize("style", HYBRIDS)
-def test_hybrids_agree_with_lammps(tmp_path, reference, style):
+def test_hybrids_agree_with_lammps(tmp_path, monkeypatch, reference, style):
+    monkeypatch.setenv("LAMMPS_POTENTIALS", potential_file(""))
     mlip(tmp_path, 3, 3)
     keys = pace(tmp_path, ace(NAMES, core="zbl")) | {"pair_coeff": HYBRIDS[style]}
     keys |= {"pair_style": style, "type_names": ["Cu", "O", "Y"]}
@@ -323,14 +334,17 @@ def test_hybrids_agree_with_lammps(tmp_path, reference, style):
 @pytest.mark.parametrize(
     ("style", "line", "reason"),
     [
-        ("hybrid pace zbl 2 3", "3 1 zbl 8 8", "which takes pairs from pace"),
-        ("hybrid/overlay pace", "1 2* none", "which takes pairs from pace"),
+        ("hybrid pace zbl 2 3", "* 2*3 zbl 8 8", "takes pairs from a learned"),
+        ("hybrid/overlay pace", "* 2*3 none", "takes pairs from a learned"),
+        ("hybrid/scaled 2 pace", "* 2*3 none", "takes pairs from a learned"),
+        ("hybrid pace nep", "* * nep nep.txt NULL O Y", "takes pairs from a learned"),
         ("hybrid/overlay pace", "* * pace a.yace O O O", "anything but one pair_coeff"),
         ("hybrid/scaled v_f pace", "", "the factor v_f"),
         ("hybrid/overlay pace", "", "the types 1 and 2 no potential"),
     ],
 )
 def test_hybrids_that_cannot_be_followed(tmp_path, style, line, reason):
+    nep(tmp_path)
     lines = ["* * pace a.yace Cu NULL Y", *filter(None, [line])]
     with pytest.raises(lockstep.ProgramError, match=reason):
         load(tmp_path, **pace(tmp_path, ace(NAMES)) | {"pair_style": style, "pair_coeff": lines})

@@ -131,22 +131,30 @@ def _learned(settings: keys.Settings, source: Source, units: str, given: Command
     number_types(settings, source, claims)
     found = learned.find(given.numbered(source.type_names), source.types, units)
     names = [name for name in learned.NAMES if name in given.parts]
-    rest: Potential | None = None
+    rest = None
     if found.rest:
         style = PairStyle(found.rest, source.types, units)
-        if style.chunks is not Chunks.NEIGHBOURS or style.masses:
-            raise Unsupported(f"{names[0]} in a hybrid with a style that embeds atoms")
-        rest = faster = Vectorised(style)
-        try:
-            split_check.check(style, source.types, units, faster)
-            names += faster.parts
-        except ProgramError:
-            split_check.check(rest := style, source.types, units)
+        if (found.pairs & ~style.pairs_of(learned.STAND_IN)).any():
+            raise Unsupported(learned.TAKEN)
+        rest, vectorised = _by_atoms(style, source.types, units)
+        names, claims = names + vectorised, dataclasses.replace(claims, masses=style.masses)
     files = given.files | {name: path for part in found.parts for name, path in part.files.items()}
     description = f"pair_style {' '.join(given.style)} with {', '.join(files)}"
     description += f" ({', '.join(names)} vectorised)"
     potential = Learned(found.parts, rest)
     return Choice(potential, description, [*files.values()], claims, identity=_LEARNED)
+
+
+def _by_atoms(style: PairStyle, types: int, units: str) -> tuple[Potential, list[str]]:
+    """With the names of the parts that are vectorised."""
+    if (faster := Vectorised(style)).parts:
+        with contextlib.suppress(ProgramError):
+            split_check.check(style, types, units, faster)
+            return faster, [*faster.parts]
+    if style.chunks is not Chunks.NEIGHBOURS:
+        raise Unsupported("a hybrid whose other parts cannot be computed atom by atom")
+    split_check.check(style, types, units)
+    return style, []
 
 
 def _of_lammps(settings: keys.Settings, source: Source, units: str, given: Commands) -> Choice:

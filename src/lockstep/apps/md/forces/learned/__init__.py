@@ -8,10 +8,11 @@ Checking             check, plain
 
 from collections.abc import Sequence
 
+from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.kernels.terms import Term
 from lockstep.apps.md.forces import Chunks, Cost, Potential, Region
 from lockstep.apps.md.forces.learned.styles import Part
-from lockstep.apps.md.forces.vectorised import lanes
+from lockstep.apps.md.forces.vectorised import lanes, with_dense
 
 
 class Learned(Potential):
@@ -35,3 +36,6 @@ class Learned(Potential):
             rest.rounders, rest.tally_width = self.rounders, self.tally_width
             terms += rest.terms(region)
         return terms
+
+    def evaluate(self, region: Region) -> Reals:
+        return with_dense(self, region, super().evaluate(region))

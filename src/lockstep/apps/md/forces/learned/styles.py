@@ -6,11 +6,14 @@ import functools
 import itertools
 import math
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+import numpy as np
+
 from lockstep import ProgramError
+from lockstep.apps.kernels.kernel import Array
 from lockstep.apps.md.forces.learned import ace_files, b_basis
 from lockstep.apps.md.forces.learned.ace import Ace
 from lockstep.apps.md.forces.learned.check import check
@@ -19,9 +22,12 @@ from lockstep.apps.md.forces.learned.model import Model, Unsupported
 from lockstep.apps.md.forces.learned.mtp import Mtp
 from lockstep.apps.md.forces.learned.nep import Nep
 from lockstep.apps.md.forces.learned.tables import Expansion
-from lockstep.apps.md.forces.pair_style.commands import Commands, covers, find_file
+from lockstep.apps.md.forces.pair_style.commands import Commands, find_file
 
 NAMES = ("pace", "pace/extrapolation", "mlip", "nep")
+STAND_IN = "zero"
+"""It does nothing in their place, so that LAMMPS assigns and mixes the other parts as it would."""
+TAKEN = "a hybrid in which a later pair_coeff takes pairs from a learned potential"
 
 _T = TypeVar("_T")
 _PLAIN, _SCALED = "hybrid", "hybrid/scaled"
@@ -41,6 +47,8 @@ class Found(NamedTuple):
     parts: list[Part]
     rest: Commands | None
     """The other parts of a hybrid style."""
+    pairs: Array
+    """Of types, which the `STAND_IN` must keep."""
 
 
 class _Read(NamedTuple):
@@ -77,7 +85,7 @@ def find(commands: Commands, types: int, units: str) -> Found:
         raise Unsupported(f"a learned potential within {kind}")
     rest.style, lines = [kind], [[line] for line in commands.coefficients]
     styles = [*_styles(commands)] if kind in _HYBRIDS else [([], commands.style, [])]
-    unset = {*itertools.combinations_with_replacement(range(1, types + 1), 2)}
+    taken = np.zeros((types, types), bool)
     for factor, (name, *options), label in styles:
         if name not in NAMES:
             rest.style += [*factor, name, *options]
@@ -85,22 +93,22 @@ def find(commands: Commands, types: int, units: str) -> Found:
         at = _line_of(commands, name, label)
         words = commands.coefficients[at][2 + len(label) :]
         parts.append(part := read(name, options, words, types, _number(*factor)))
-        pairs = [(a + 1, b + 1) for a in range(types) for b in range(a, types)]
-        pairs = [(a, b) for a, b in pairs if part.terms.cutoffs[a - 1, b - 1]]
-        for line in commands.coefficients[at + 1 :]:
-            if (kind == _PLAIN or line[2:3] == ["none"]) and _takes_any(line, pairs):
-                raise Unsupported(f"pair_coeff {' '.join(line[:3])}, which takes pairs from {name}")
-        # A style that does nothing takes its place, so that LAMMPS mixes the others as it would.
-        lines[at], unset = [[str(a), str(b), "zero"] for a, b in pairs], unset - {*pairs}
+        pairs = part.terms.cutoffs > 0
+        if kind == _PLAIN and (pairs & taken).any():
+            raise Unsupported(TAKEN)
+        lines[at] = [[str(a), str(b), STAND_IN] for a, b in np.argwhere(np.triu(pairs)) + 1]
+        taken |= pairs
     if sum(bool(each.grades) for each in parts) > 1:
         raise Unsupported("several active sets")
     if len(lines) == len(parts) == len(styles):
-        for a, b in sorted(unset)[:1]:
+        for a, b in np.argwhere(~taken) + 1:
             raise ProgramError(f"pair_coeff gives the types {a} and {b} no potential")
-        return Found(parts, None)
-    rest.style += [*["1"] * (kind == _SCALED), "zero", "1e-6"] * ("zero" not in commands.parts)
+        return Found(parts, None, taken)
+    if STAND_IN in commands.parts and kind == _PLAIN:
+        raise Unsupported(f"a plain hybrid with {STAND_IN}")
+    rest.style += [*["1"] * (kind == _SCALED), STAND_IN, "1"] * (STAND_IN not in commands.parts)
     rest.coefficients = [*itertools.chain(*lines)]
-    return Found(parts, rest)
+    return Found(parts, rest, taken)
 
 
 def _styles(commands: Commands) -> Iterator[tuple[list[str], list[str], list[str]]]:
@@ -127,10 +135,6 @@ def _number(word: str = "1") -> float:
         if math.isfinite(float(word)):
             return float(word)
     raise Unsupported(f"the factor {word}")
-
-
-def _takes_any(line: list[str], pairs: Sequence[tuple[int, int]]) -> bool:
-    return any(all(map(covers, line, kinds)) for pair in pairs for kinds in (pair, pair[::-1]))
 
 
 def _pace(options: list[str], words: list[str], types: int) -> _Read:

@@ -98,7 +98,7 @@ class Commands:
             line[2 + len(named) :]
             for line in self.coefficients
             if line[2 : 2 + len(named)] == named
-            if any(all(map(covers, line, kinds)) for kinds in ((one, other), (other, one)))
+            if any(all(map(_covers, line, kinds)) for kinds in ((one, other), (other, one)))
         ]
         return found[-1] if found else []
 
@@ -191,7 +191,7 @@ def _shipped_folders() -> list[Path]:
     return [Path(f"{each}/potentials").absolute() for each in shared]
 
 
-def covers(word: str, kind: int) -> bool:
+def _covers(word: str, kind: int) -> bool:
     """Whether a type, or a range of types such as `2*`, includes this one."""
     low, star, high = word.partition("*")
     if not _TYPES.fullmatch(word):

@@ -113,6 +113,10 @@ class PairStyle(ManyBody):
         """Where some parts have other costs than in LAMMPS."""
         return styles.cost(self._names, self._commands.files.values(), replaced)
 
+    def pairs_of(self, name: str) -> Array:
+        """Whether that part acts between each two types."""
+        return self._shim.lists_of(name, self._types)[1]
+
     def part(self, name: str) -> Part | None:
         """The style of that name, if it is the only one, is unmodified and can be left out."""
         commands, kinds = self._commands, range(1, self._types + 1)

@@ -76,7 +76,11 @@ class Vectorised(Potential):
         return terms
 
     def evaluate(self, region: Region) -> Reals:
-        totals = super().evaluate(region)
-        if region.tally and self.counts_dense:
-            totals[:, self.tally_width] = totals[:, EXCESS] > 0
-        return totals
+        return with_dense(self, region, super().evaluate(region))
+
+
+def with_dense(potential: Potential, region: Region, totals: Reals) -> Reals:
+    """For a potential whose terms may include the kernel for embedded atoms."""
+    if region.tally and potential.counts_dense:
+        totals[:, potential.tally_width] = totals[:, EXCESS] > 0
+    return totals
