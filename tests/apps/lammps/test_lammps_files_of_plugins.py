@@ -61,6 +61,7 @@ def test_what_a_global_object_writes_at_its_start_is_there_once(files):
         'creat("o.txt", 0666)',
         'openat(AT_FDCWD, "o.txt", O_CREAT | 1, 0666)',
         'freopen("o.txt", "w", stdout)',
+        'fdopen(fileno(fopen("o.txt", "w")), "w")',
     ],
 )
 def test_a_file_that_a_snapshot_cannot_open_again_is_refused(files, call):
@@ -68,10 +69,55 @@ def test_a_file_that_a_snapshot_cannot_open_again_is_refused(files, call):
         files(OPEN=call)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A loaded stream has another number.")
 def test_a_style_may_keep_a_streams_descriptor(files):
     found = files(
         OPEN='FILE *first = fopen("a", "w"); fd = fileno(fopen("o.txt", "w")), fclose(first)',
         WRITE="::write(fd, line.data(), line.size())",
+    )
+    assert found["o.txt"] == lines_until(30)
+
+
+def test_a_descriptor_serves_a_compressor_and_may_be_closed(files):
+    found = files(
+        OPEN='fd = fileno(popen("gzip > \\"o.gz\\"", "w"))',
+        WRITE='dprintf(fd, "%s", line.c_str())',
+        CLOSE="::close(fd)",
+    )
+    assert gzip.decompress(found["o.gz"]) == lines_until(30)
+
+
+@pytest.mark.parametrize(
+    ("opens", "reads"),
+    [
+        ('fd = fileno(fopen("in.test", "r"))', "::read(fd, &c, 1)"),
+        ('in.rdbuf()->pubsetbuf(0, 0), in.open("in.test")', "in.get(c)"),
+    ],
+    ids=["descriptor", "C++"],
+)
+def test_reading_that_passes_the_stream_by_keeps_its_place(files, tmp_path, opens, reads):
+    found = files(
+        GLOBAL="std::ifstream in",
+        OPEN=f'{opens}, file = fopen("o.txt", "w")',
+        WRITE=f"char c; {reads}; fputc(c, file)",
+    )
+    assert found["o.txt"] == (tmp_path / "in.test").read_bytes()[:30]
+
+
+def test_a_number_that_is_no_streams_is_refused(files):
+    """An image of 0.9.2 may hold one."""
+    with pytest.raises(lockstep.ProgramError, match="`write` with the descriptor 700"):
+        files(OPEN='::write(700, "text", 4)')
+
+
+def test_a_plugin_is_refused_if_a_stream_cannot_have_its_number(files):
+    with pytest.raises(lockstep.ProgramError, match="may keep the descriptor 991"):
+        files(OPEN='fcntl(1, F_DUPFD, 991); for (int n = 0; n < 33; n++) fopen("/dev/null", "w")')
+
+
+def test_other_files_leave_the_numbers_to_the_streams(files):
+    found = files(
+        OPEN='fd = fileno(fopen("o.txt", "w"))',
+        WRITE="::write(fd, line.data(), line.size()); fclose(fopen(\"a\", \"w\")); "
+        "if (now == 1) for (int n = 0; n < 32; n++) fcntl(1, F_DUPFD, 992)",
     )
     assert found["o.txt"] == lines_until(30)

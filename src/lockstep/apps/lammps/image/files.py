@@ -16,6 +16,7 @@ from msgspec import Struct, structs
 
 from lockstep import ProgramError
 from lockstep.apps.lammps.image import ranks
+from lockstep.apps.lammps.image.descriptors import number_of, numbers
 from lockstep.apps.lammps.image.places import Places, ascii_name, plain_name, true_name
 from lockstep.apps.lammps.image.relocated import libc
 
@@ -259,6 +260,7 @@ class Files:
         libc.setvbuf(handle, None, _UNBUFFERED, 0)  # Frees its buffer.
         close = libc.pclose if stream.program else libc.fclose
         status = int(close(ctypes.c_void_p(self._originals.pop(address))))
+        numbers().reserve(self._slot_of(address))
         if stream.program:
             _share_fate(os.waitstatus_to_exitcode(status) if status > 0 else 0)
         if status and stream.writes:
@@ -267,10 +269,20 @@ class Files:
         return status
 
     def truncate(self, descriptor: int, length: int) -> int:
-        for address, stream in self._streams.items():
-            if libc.fileno(ctypes.c_void_p(address)) == descriptor:
-                self._taken.pop(self._places.of(stream.name), None)
+        if address := self.stream_with(descriptor):
+            self._taken.pop(self._places.of(self._streams[address].name), None)
         return int(libc.ftruncate(descriptor, ctypes.c_int64(length)))
+
+    def stream_with(self, descriptor: int) -> int | None:
+        return next((at for at in self._streams if _descriptor_of(at) == descriptor), None)
+
+    def displaced(self) -> int | None:
+        """A stream's number that it could not get."""
+        due = {at: number_of(self._slot_of(at)) for at in self._streams}
+        return next((number for at, number in due.items() if _descriptor_of(at) != number), None)
+
+    def _slot_of(self, address: int) -> int:
+        return (address - self._base) // STREAM_BYTES
 
     def find(self, name: str) -> Path | None:
         """What the script has written under a name, or else its input file."""
@@ -475,7 +487,8 @@ class Files:
         finally:
             for handle, place in places:
                 if libc.ftell(handle) > place >= 0:
-                    libc.fseek(handle, ctypes.c_int64(place), os.SEEK_SET)
+                    libc.fflush(handle)
+                    libc.lseek(libc.fileno(handle), ctypes.c_int64(place), os.SEEK_SET)
                     libc.ftruncate(libc.fileno(handle), ctypes.c_int64(place))
 
     @contextlib.contextmanager
@@ -544,8 +557,8 @@ class Files:
             mode = "a" if stream.program else "r+"
         if not self._open_at(address, stream, mode):
             raise OSError(ctypes.get_errno(), f"cannot open {stream.name} again")
-        if not stream.program:
-            libc.fseek(ctypes.c_void_p(address), ctypes.c_int64(stream.position), os.SEEK_SET)
+        if not stream.program:  # After `fseek`, `ftell` would miss what passes the stream by.
+            libc.lseek(_descriptor_of(address), ctypes.c_int64(stream.position), os.SEEK_SET)
 
     def _open_at(self, address: int, stream: Stream, mode: str) -> int:
         path: Path | None = Path(stream.name)
@@ -564,10 +577,15 @@ class Files:
             original = libc.fopen(os.fsencode(path or ""), mode.encode())
         if not original:
             return 0
+        numbers().give(self._slot_of(address), original)
         # LAMMPS keeps this pointer, so it gets a copy at an address that any process can give it.
         ctypes.memmove(address, original, STREAM_BYTES)
         self._streams[address], self._originals[address] = stream, original
         return address
+
+
+def _descriptor_of(address: int) -> int:
+    return int(libc.fileno(ctypes.c_void_p(address)))
 
 
 def _share_fate(code: int) -> None:

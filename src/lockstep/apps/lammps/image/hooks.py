@@ -1,6 +1,7 @@
 """Relocates LAMMPS once for each process, and puts hooks between it and all outside state."""
 
 import ctypes
+import errno
 import functools
 import importlib.util
 import os
@@ -14,12 +15,12 @@ from numpy.typing import NDArray
 
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
-from lockstep.apps.lammps.image import mkl, outside, ranks, relocated
+from lockstep.apps.lammps.image import descriptors, mkl, outside, ranks, relocated
 from lockstep.apps.lammps.image.files import STREAM_BYTES, STREAMS_MAX, Files
 from lockstep.apps.lammps.image.handles import Handles
 from lockstep.apps.lammps.image.mpi import Mpi
 from lockstep.apps.lammps.image.plugins import Plugins
-from lockstep.apps.lammps.image.relocated import Relocated, address_of
+from lockstep.apps.lammps.image.relocated import Relocated, address_of, libc
 
 # A stored format. Linux puts nothing at 2 TiB, whatever the stack limit and the randomisation.
 STREAMS_AT = 0x200_0000_0000
@@ -119,6 +120,14 @@ _CALLED_OF_OMP = {"_ZN9LAMMPS_NS6FixOMP9pre_forceEi": "omp_clear"}
 _CANNOT_CARRY = (
     "LAMMPS calls `{}` here, and a snapshot cannot carry what that does. Run it in plain LAMMPS"
 )
+_STALE_NUMBER = (
+    "LAMMPS calls `{}` with the descriptor {}, which belongs to no file that it has opened with "
+    "`fopen`. If Lockstep 0.9.2 or earlier began this run, start it anew"
+)
+_NUMBER_IS_TAKEN = (
+    "a plugin may keep the descriptor {} for its file, but this process has another file there or "
+    "may not use it. Raise `ulimit -n`, or keep fewer files open while Lockstep starts"
+)
 _FILEBUF = (
     "_ZTVSt13basic_filebufIcSt11char_traitsIcEE",
     "_ZNSt13basic_filebufIcSt11char_traitsIcEE4syncEv",
@@ -175,6 +184,7 @@ class Hooked:
         self.ending = Ending.in_dll(self.native, "ending")
         self.lammps_command = self.native.guarded_command
         relocated.reserve(STREAMS_AT, STREAM_BYTES * STREAMS_MAX)
+        descriptors.numbers()
         copies: list[Relocated] = []
         _, lammps_at = relocated.library_of(self._original.lammps_version)
         for number, symbol in enumerate(_LIBRARIES):
@@ -259,6 +269,29 @@ class Hooked:
             return failure
 
         return CFUNCTYPE(c_int64)(refuse)
+
+    def _on_descriptor(self, name: str) -> Any:
+        """Any other number than a stream's would mean another file once an image is loaded."""
+
+        def call(descriptor: int, *rest: int) -> int:
+            stream = self.files.stream_with(descriptor)
+            if stream and name == "close":
+                return self.files.close(stream)
+            if stream or descriptor <= 2:
+                return int(real(descriptor, *rest))
+            if name != "close" and not descriptors.numbers().is_unused(descriptor):
+                self.refusal = self.refusal or _STALE_NUMBER.format(name, descriptor)
+            ctypes.set_errno(errno.EBADF)
+            return -1
+
+        kind = CFUNCTYPE(c_int64, c_int, *[c_int64] * 3, use_errno=True)
+        real = kind(address_of(libc[name]))
+        return kind(call)
+
+    def require_numbers(self) -> None:
+        """LAMMPS itself keeps none, so without a plugin any will do."""
+        if self.plugins and (number := self.files.displaced()):
+            raise ranks.own_error(_NUMBER_IS_TAKEN.format(number))
 
     def _open_plugin(self, given: bytes) -> int:
         name = self.files.full_name(os.fsdecode(given))
@@ -361,6 +394,7 @@ class Hooked:
                     self._lammps.imports() + outside.OPENERS
                 ).items()
             },
+            **{name: self._on_descriptor(name) for name in outside.OF_DESCRIPTORS},
             **dict.fromkeys(("remove", "unlink"), self._on_files(Files.unlink, 1, c_int)),
             **dict.fromkeys(("gzopen", "gzopen64"), self._on_files(Files.open_gzip, 2)),
             **dict.fromkeys(("readdir", "readdir64"), self._on_files(Files.next_entry, 0)),

@@ -191,6 +191,7 @@ class Instance:
             each.variables()[np.frombuffer(changed, np.int64)] = np.frombuffer(values, np.int64)
         self._hooked.plugins.load(contents.loaded, self.files.input)
         self.files.load(contents.files)
+        self._hooked.require_numbers()
         if self._hooked.handles:
             self._hooked.handles.load(contents.recipes)
         self._attach(contents.handle)
@@ -260,6 +261,7 @@ class Instance:
             if refusal := self._hooked.refusal:
                 raise ranks.own_error(refusal)
             self._check_reading()
+        self._hooked.require_numbers()
         self.files.share_names()
 
     def _check_reading(self) -> None:

@@ -12,16 +12,20 @@ OPENERS = [
         *("mkstemp{}", "mkstemps{}", "mkostemp{}", "mkostemps{}"),
     )
     for bits in ("", "64")
-]
-"""All that give a file's bare descriptor. Many plugins import one that they never call."""
+] + ["dup3", "memfd_create", "fdopen"]
+"""They give a bare descriptor, or a stream for one. Many plugins import one and never call it."""
+OF_DESCRIPTORS = (
+    *("close", "read", "readv", "pread", "pread64"),
+    *("write", "writev", "pwrite", "pwrite64"),
+)
 _FAILURE = {
     # Other processes and machines, the environment, and files under another name than their own.
     **dict.fromkeys(("system", "fork", "socket", "pipe", "chdir", "setenv", "unsetenv"), -1),
     **dict.fromkeys(("shm_open", "statvfs", "statvfs64", "rmdir"), -1),
     **dict.fromkeys(("posix_spawn", "posix_spawnp", "vfork"), -1),
     **dict.fromkeys(("dup", "dup2", "mmap", "mmap64"), -1),
-    **dict.fromkeys(("dlopen", "rand", "random", "drand48", "freopen", "freopen64"), 0),
     **dict.fromkeys(OPENERS, -1),
+    **dict.fromkeys(("dlopen", "rand", "random", "drand48", "freopen", "freopen64", "fdopen"), 0),
 }
 OF_MPI = ("MPI_Type_vector", "MPI_Type_create_hvector", "MPI_File_open")
 """LAMMPS keeps their handles, which a restored rank could not make again."""

@@ -24,6 +24,9 @@ class Plugins:
         self._mapped: dict[int, tuple[Relocated, bytes]] = {}  # With their first variables.
         self._open: dict[str, Relocated] = {}
 
+    def __len__(self) -> int:
+        return len(self._open)
+
     def open(self, name: str, path: Path) -> int | str:
         """For `dlopen`: a handle, or else a function that it needs and an image cannot carry."""
         if name not in self._open:
