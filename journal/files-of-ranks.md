@@ -51,6 +51,27 @@ A kill can tear a compressed stream, and nothing behind it can be read.
 
 Only the first opening on a host mends, since a later one may meet a stream that is being written. A trial's ranks never do.
 
+### Openings that nothing saw
+
+That first rule missed a file that the program opens while it loads, and a child without the rank's environment.
+
+| Option | Why not |
+|---|---|
+| Remember which files had an open member, and mend those at each launch | To remember a file, something must have seen it. A child can open, write and die with its node between two looks at `/proc`. |
+| Mend at each opening while loading | The client and each joining node load at any time, so they could cut a stream that live ranks are writing. |
+| Have the kernel report each opening, through seccomp | It would cover static programs. But it needs Linux 5.5, and a process has only one listener, which the broker of confinement takes on older kernels. Not built. |
+| **Keep whole streams behind a tear** | It no longer matters who added them, or when. Each rank mends the descriptors that it inherits, which the kernel lists, so also one that an earlier launch tore without any new opening. |
+| **Complete the environment in `exec`, `posix_spawn`, `system` and `popen`** | Every dynamically linked descendant then has the library. |
+
+The stream behind a tear is the first that is whole and is followed by another or by the file's end, which rules out a .gz that is stored within a torn one.
+A stream with a wrong byte is no tear, and its file is left alone. Zstandard and LZ4 are only walked by their lengths, and a torn LZ4 frame once led exactly to the next one's end mark. So a frame that shares its end with a later one is not whole.
+The cost: a gzip file that has grown is now read once in each launch, and is expanded if it has several members.
+
+Trying this with `lockstep run` on two nodes showed two more losses, which needed no torn file at the start (`packed/loading.py`):
+
+- A gzip log that was flushed while loading had an open member from the client and from each node, and could not be read at all. Now a gzip file grows as one member from the loading on.
+- A zip archive that was opened while loading knew only the entries of that time. After a kill, step 2 of five was missing. Now each rank reads its directory again, and the client's copy writes nothing when it is closed.
+
 ## One gzip member
 
 OVITO reads only a file's first member, and each step used to end one. Now a flush ends the member with an empty last block, and the next writes over those ten bytes.
@@ -80,4 +101,5 @@ The pool took 25 to 28 ms while each fork's maps were read before its answer had
 
 - Text that the program's own variables hold cannot be seen. That includes a compressor above a flushed stream, while it has written nothing and the file's name does not show it.
 - A job that sleeps before it opens its file looks like a monitor. [One at work is waited for](bugs/background-job-lost-its-file.md).
+- A statically linked program that itself opens a torn file adds behind the tear. That is mended only when a later launch opens the file otherwise.
 - A file that another program appends to in each step has a member for each, as it would outside Lockstep.

@@ -9,5 +9,5 @@
 | A .gz without what a destructor wrote | At a script's end, all pieces of compressed files were taken for empty streams. | Only those of an empty stream's length are dropped. |
 | A global object's header twice | The system's loader constructs the original plugin too. | It does so in a temporary folder. |
 | Only the first step's lines, with `creat` or `openat`. A hang with `freopen`. | Of the calls that give a descriptor, only `open` was refused. | All are. |
-
-Still open: a style that keeps the number from `fileno` writes elsewhere once an image has been loaded, since the stream then has another.
+| Only the first step's lines, through the number from `fileno` | A loaded stream had another. | [The number follows from the stream's slot](../descriptors-in-images.md). |
+| An `ifstream` or a `read` that went back after the second load | `fseek` makes glibc remember the place, and `ftell` then misses reads that pass the stream by. | A loaded stream is placed with `lseek`. |

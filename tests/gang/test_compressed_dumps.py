@@ -1,17 +1,20 @@
 """A rank's compressed file stays readable, whatever ends a step that writes to it."""
 
 import bz2
+import gc
 import gzip
+import io
 import lzma
 import os
 import shutil
 import subprocess
+import zipfile
 import zlib
 
 import pytest
 
 import lockstep
-from lockstep.worker.gang.files import torn
+from lockstep.packed import torn
 from tests.gang.programs import gang
 from tests.waiting import eventually
 
@@ -144,11 +147,14 @@ def program(*command):
     return compress
 
 
-@pytest.mark.parametrize(
+formats = pytest.mark.parametrize(
     "compress",
     [gzip.compress, bz2.compress, lzma.compress, program("zstd"), program("lz4", "-BX", "-B4")],
     ids=["gzip", "bzip2", "xz", "zstd", "lz4"],
 )
+
+
+@formats
 def test_only_a_torn_stream_is_cut_off(tmp_path, compress):
     whole, last = compress(os.urandom(200_000) + bytes(300_000)), compress(b"last" * 99)
     for count in range(len(last) + 1):
@@ -160,22 +166,48 @@ def test_only_a_torn_stream_is_cut_off(tmp_path, compress):
     assert path.read_bytes() == other
 
 
-@pytest.mark.parametrize(
-    ("loading", "step"),
-    [
-        ("", "subprocess.run('echo new | gzip >> log.gz', shell=True)"),
-        *(
-            pytest.param(
-                *each, marks=pytest.mark.xfail(strict=True, reason="Nothing sees it open.")
-            )
-            for each in (
-                ("", "subprocess.run('echo new | gzip >> log.gz', shell=True, env={})"),
-                ("log = gzip.open(HERE / 'log.gz', 'at')", "print('new', file=log)"),
-            )
-        ),
-    ],
-    ids=["program", "without the environment", "while loading"],
-)
+@formats
+def test_whole_streams_behind_a_tear_stay(tmp_path, compress):
+    first, last = compress(b"first"), compress(b"last" * 99)
+    struck = compress(b"struck" * 99)
+    for count in range(1, len(struck)):
+        (path := tmp_path / "any name").write_bytes(first + (struck[:count] + last) * 2)
+        torn.mend(path)
+        assert path.read_bytes() == first + last * 2
+
+
+def test_several_open_members_keep_what_was_flushed_and_no_member_within_them(tmp_path):
+    def flushed(text):
+        packer = zlib.compressobj(0, wbits=31)
+        return packer.compress(text) + packer.flush(zlib.Z_SYNC_FLUSH)
+
+    texts = [os.urandom(99_000) + gzip.compress(b"within") + b"a", b"b", b"c"]
+    (path := tmp_path / "any name").write_bytes(b"".join(map(flushed, texts)) + gzip.compress(b"d"))
+    torn.mend(path)
+    assert gzip.decompress(path.read_bytes()) == b"".join(texts) + b"d"
+
+
+def test_a_damaged_member_is_no_tear(tmp_path):
+    (data := bytearray(gzip.compress(os.urandom(999)) * 3))[1500] ^= 1
+    (path := tmp_path / "any name").write_bytes(data)
+    torn.mend(path)
+    assert path.read_bytes() == data
+
+
+ADD = "'echo new | gzip >> log.gz'"
+LOG = "log = gzip.open(HERE / 'log.gz', 'at')"
+OPENERS = {
+    "program": ("", f"subprocess.run({ADD}, shell=True)"),
+    "without the environment": ("", f"subprocess.run({ADD}, shell=True, env={{}})"),
+    "env -i": ("", f"subprocess.run(['env', '-i', 'sh', '-c', {ADD}])"),
+    "spawned": ("", f"os.waitpid(os.posix_spawnp('sh', ['sh', '-c', {ADD}], {{}}), 0)"),
+    "system": ("", f"os.environ.clear(), os.system({ADD})"),
+    "while loading": (LOG, "print('new', file=log)"),
+    "only while loading": (f"{LOG}; log.close()", f"os.system({ADD})"),
+}
+
+
+@pytest.mark.parametrize(("loading", "step"), OPENERS.values(), ids=OPENERS)
 def test_a_torn_file_is_mended_whoever_opens_it(cluster, tmp_path, loading, step):
     (tmp_path / "log.gz").write_bytes(gzip.compress(b"old\n") + gzip.compress(b"torn" * 99)[:14])
     code = f"""
@@ -188,3 +220,56 @@ def test_a_torn_file_is_mended_whoever_opens_it(cluster, tmp_path, loading, step
     """
     cluster.submit(gang(tmp_path, code, ranks=1, steps=1, mpi=False)).wait()
     assert gzip.decompress((tmp_path / "log.gz").read_bytes()) == b"old\nnew\n"
+
+
+def test_a_file_from_the_loading_is_mended_for_each_launch(cluster, tmp_path):
+    code = """
+    import gzip
+    log = open(HERE / "log.gz", "ab", buffering=0)
+    def main(rank):
+        rank.keep_open(HERE / "log.gz")
+        for step in rank.steps():
+            log.write((member := gzip.compress(b"%d" % step.number))[:12])
+            step.number == 1 and die_once()
+            log.write(member[12:]), step.save("x", 0)
+    """
+    cluster.submit(gang(tmp_path, code, ranks=1, mpi=False)).wait()
+    assert {*gzip.decompress((tmp_path / "log.gz").read_bytes())} == {*b"012"}
+
+
+@pytest.mark.parametrize(
+    ("loading", "step", "read"),
+    [
+        (
+            "log = gzip.open(HERE / 'log', 'at'); print('loaded', file=log, flush=True)",
+            "print(step.number, file=log)",
+            lambda path: {*first_member(path).split()} - {"loaded"},
+        ),
+        (
+            "log = zipfile.ZipFile(HERE / 'log', 'a')",
+            "log.writestr(str(step.number), 'text')",
+            lambda path: {*zipfile.ZipFile(io.BytesIO(path.read_bytes())).namelist()},
+        ),
+    ],
+    ids=["gzip", "zip"],
+)
+def test_a_file_that_the_client_and_each_node_load_has_every_step(tmp_path, loading, step, read):
+    code = f"""
+    import gzip, zipfile
+    {loading}
+    def main(rank):
+        for step in rank.steps():
+            {step}
+            step.number == 3 and die_once()
+            step.save("x", 0)
+        log.close()
+    """
+    for steps in (2, 5):
+        path = gang(tmp_path, code, ranks=1, steps=steps, mpi=False)
+        lockstep.run(path, out=tmp_path / "out", nodes=2, cores=1, virtual_cores=True).wait()
+    for each in [*gc.get_objects()]:  # As the client's exit would.
+        if type(each) in (gzip.GzipFile, zipfile.ZipFile):
+            name = each.name if type(each) is gzip.GzipFile else each.filename
+            if str(name) == str(tmp_path / "log"):
+                each.close()
+    assert read(tmp_path / "log") == {*"01234"}

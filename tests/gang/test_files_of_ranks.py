@@ -14,9 +14,10 @@ import numpy as np
 import pytest
 
 import lockstep
+from lockstep.packed import torn
 from lockstep.protocol.gang import WRITTEN_VARIABLE, Launch
 from lockstep.protocol.work import Turn
-from lockstep.worker.gang.files import torn, working_folder
+from lockstep.worker.gang.files import working_folder
 from tests.gang.programs import compiled, gang, values
 from tests.waiting import eventually
 

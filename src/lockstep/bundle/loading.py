@@ -32,6 +32,7 @@ from lockstep.errors import ProgramError
 from lockstep.model import builder, context
 from lockstep.model.program import Program
 from lockstep.model.settings import read_toml
+from lockstep.packed.loading import shared
 from lockstep.protocol.gang import RANK_COUNT, RANKS
 from lockstep.protocol.releases import numbers_of
 from lockstep.scratch import OpenFile
@@ -220,7 +221,7 @@ def load(
         sys.path.insert(0, str(origin.folder))
     seeds.forget()
     sharing.forget()
-    with in_progress(), seeds.noting():
+    with in_progress(), seeds.noting(), shared():
         program = make() if make else _load(path)
     parameters.require_read()
     if program.description and inputs is None:

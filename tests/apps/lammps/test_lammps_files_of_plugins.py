@@ -117,7 +117,7 @@ def test_a_plugin_is_refused_if_a_stream_cannot_have_its_number(files):
 def test_other_files_leave_the_numbers_to_the_streams(files):
     found = files(
         OPEN='fd = fileno(fopen("o.txt", "w"))',
-        WRITE="::write(fd, line.data(), line.size()); fclose(fopen(\"a\", \"w\")); "
+        WRITE='::write(fd, line.data(), line.size()); fclose(fopen("a", "w")); '
         "if (now == 1) for (int n = 0; n < 32; n++) fcntl(1, F_DUPFD, 992)",
     )
     assert found["o.txt"] == lines_until(30)

@@ -27,7 +27,7 @@ from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, orphans
 from lockstep.worker.gang import baton, proc
 from lockstep.worker.gang.departures import Departures
-from lockstep.worker.gang.files import audit, markers, torn
+from lockstep.worker.gang.files import audit, markers, mending
 from lockstep.worker.gang.files.history import notes_of
 from lockstep.worker.gang.files.printed import Printed
 from lockstep.worker.gang.files.streams import Streams
@@ -291,7 +291,7 @@ class Launcher:
             seeds.restore()
             os.environ["LOCKSTEP_GANG_FOLDER"] = str(self._scratch.path)
             if not self._launch.is_trial:  # The other gang may be writing those files.
-                os.environ.update(torn.variable())
+                mending.begin(self._streams.inherited if self._agent else ())
             self._folder.mkdir(exist_ok=True)
             self._streams.adopt()
             program = self._program()

@@ -16,8 +16,9 @@ import msgspec
 
 from lockstep.errors import ProgramError
 from lockstep.linux import syscalls
+from lockstep.packed import torn
 from lockstep.worker.gang import proc
-from lockstep.worker.gang.files import descriptors, jobs, streams, torn
+from lockstep.worker.gang.files import descriptors, jobs, streams
 from lockstep.worker.gang.files.descriptors import OpenFile, State
 
 _UNBUFFERED, _SHELLS = ("cat", "tee"), ("sh", "dash", "bash")

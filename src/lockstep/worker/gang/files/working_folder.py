@@ -21,10 +21,10 @@ from lockstep.bundle.bundle import entry_of
 from lockstep.errors import ProgramError
 from lockstep.folders import remove_tree
 from lockstep.linux import syscalls
+from lockstep.packed import torn
 from lockstep.protocol.confinement import MEMORY_VARIABLE
 from lockstep.protocol.gang import WORKING_PREFIX, WRITTEN_VARIABLE, Launch
 from lockstep.protocol.work import Turn
-from lockstep.worker.gang.files import torn
 from lockstep.worker.gang.files.history import FILE, FOLDER, Change, History, Shape, notes_of
 
 _ADVICE = (

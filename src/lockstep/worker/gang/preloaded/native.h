@@ -19,6 +19,7 @@ int lockstep_cpp_holds(int fd);
 void lockstep_cpp_note_opened(int fd);
 int lockstep_flush(void);
 int lockstep_is_flushed(int fd);
+int lockstep_mend_once(int fd);
 int lockstep_opened(int fd, int flags, void *caller);
 int lockstep_is_in_mpi(void *code);
 int lockstep_mpi_is_initialised(void *library);

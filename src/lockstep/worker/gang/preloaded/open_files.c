@@ -7,17 +7,12 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
-#include <limits.h>
 #include <link.h>
-#include <spawn.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdio_ext.h>
-#include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include "native.h"
@@ -114,50 +109,6 @@ int lockstep_is_flushed(int fd) {
 
 // Opening.
 
-static int open_unseen(const char *path, int flags) {
-    return syscall(SYS_openat, AT_FDCWD, path, flags | O_CLOEXEC, 0600);
-}
-
-// The variable has three lines: how the files begin that it is for, and the words of a command.
-static int mend(int fd, const char *variable) {
-    char path[32], start[8], lines[3 * PATH_MAX], *rest = lines;
-    unsigned char bytes[2] = {0};
-    snprintf(path, sizeof path, "/proc/self/fd/%d", fd);
-    int reader = open_unseen(path, O_RDONLY), is_read = pread(reader, bytes, 2, 0) == 2;
-    close(reader);
-    snprintf(start, sizeof start, "%02x%02x", bytes[0], bytes[1]);
-    snprintf(lines, sizeof lines, "%s", variable);
-    if (!is_read || !strstr(strsep(&rest, "\n"), start)) return 1;
-    char *python = strsep(&rest, "\n"), *command[] = {python, "-I", "-S", rest, NULL};
-    posix_spawn_file_actions_t actions;
-    posix_spawn_file_actions_init(&actions);
-    posix_spawn_file_actions_adddup2(&actions, fd, 0);
-    int child, status = 0, error = posix_spawn(&child, python, &actions, NULL, command, environ);
-    posix_spawn_file_actions_destroy(&actions);
-    if (!error) TEMP_FAILURE_RETRY(waitpid(child, &status, 0));
-    if (fcntl(fd, F_GETFL) & O_APPEND) lseek(fd, 0, SEEK_END);
-    return !error && !status;
-}
-
-// Only a launch's first opening on a host may mend, since a later one may find a stream that is still
-// being written. The gang's folder has a sparse file for each device, with a byte for each inode.
-static int mend_once(int fd, const struct stat *file) {
-    const char *variable = getenv("LOCKSTEP_MEND"), *folder = getenv("LOCKSTEP_GANG_FOLDER");
-    char path[PATH_MAX], is_whole = 0;
-    if (!variable || !folder) return 1;
-    snprintf(path, sizeof path, "%s/opened-%jx", folder, (uintmax_t)file->st_dev);
-    int seen = open_unseen(path, O_RDWR | O_CREAT);
-    if (seen < 0) return 1;
-    struct flock byte = {F_WRLCK, SEEK_SET, file->st_ino % (1LL << 62), 1};
-    TEMP_FAILURE_RETRY(fcntl(seen, F_OFD_SETLKW, &byte));
-    if (pread(seen, &is_whole, 1, byte.l_start) < 1 || !is_whole)
-        if ((is_whole = !file->st_size || mend(fd, variable))) (void)!pwrite(seen, &is_whole, 1, byte.l_start);
-    byte.l_type = F_UNLCK;
-    fcntl(seen, F_OFD_SETLK, &byte);
-    close(seen);
-    return is_whole;
-}
-
 // Returns 0, with errno, if nothing may be added to the file.
 int lockstep_note_opened(int fd, void *caller) {
     struct stat file;
@@ -165,7 +116,7 @@ int lockstep_note_opened(int fd, void *caller) {
     if (fstat(fd, &file) || !S_ISREG(file.st_mode)) return 1;
     if (fd < DESCRIPTORS_MAX) openers[fd].inode = file.st_ino, openers[fd].caller = caller;
     lockstep_cpp_note_opened(fd);
-    int is_whole = mend_once(fd, &file);
+    int is_whole = lockstep_mend_once(fd);
     errno = is_whole ? error : EIO;
     return is_whole;
 }
