@@ -38,7 +38,9 @@ def ranks_of(local):
 
 
 def one_rank_a_node(local):
-    return [*{each.ppid(): each.pid for each in ranks_of(local)}.values()]
+    with contextlib.suppress(psutil.NoSuchProcess):  # The gang is moving.
+        return [*{each.ppid(): each.pid for each in ranks_of(local)}.values()]
+    return []
 
 
 def test_the_rank_count_follows_the_cores_and_stays_on_fewer(tmp_path):
