@@ -39,6 +39,36 @@ After the check, every file is whole on its disk. So what a step has written is 
 | Take a program that answers for a calculator | A filter may print progress. The user says it in one line instead. |
 | A thread in each fork, which flushes when asked | A signal needs no thread, and no line to the launcher. |
 
+## A library above a stream
+
+A flushed stream says nothing of what lies above it. 0.9.2 knew such a layer only by the file's ending or first bytes, so bzip2 in C, into a file `dump`, lost its saved steps.
+
+**No rule can see every layer.** Take two programs. Each opens `dump`, adds to an array in each step, and writes every 100 steps.
+In the first, the array has frames that wait to be compressed. In the second it is a window for a running mean, which a resume restores or begins anew, and the file is an ordinary dump that must be accepted.
+Up to step 100 they make the same calls and can have the same memory. Only their meaning differs. So output in a program's own variables is the program's to write, and the manual says so.
+
+What can be seen is who has the stream. So a library's stream is now refused unless it shows that it is whole, whatever its name:
+
+| Sign | It covers | It passes if |
+|---|---|---|
+| `fopen`, `freopen`, `fdopen` or `ferror` is called from a library with a versioned `SONAME` | bzip2 in all three ways, libxml2, and unknown ones | The file is text that ends in a whole line. |
+| zlib formats `<fd:N>` | `gzdopen`, also static or through ctypes | Never. |
+| An installed package has opened a binary stream of Python, or has an object with `close` that refers to it | SciPy's netCDF, zstandard, and unknown ones | The file has bytes, and they show no packed format. |
+
+The names in `owners.c` and `holders.py` only accept: the languages' runtimes, and LAMMPS, ASE and codes that link MPI, whose binary dumps are ordinary.
+Endings and first bytes stay, and only refuse. They alone catch a compressor that the program calls itself or links statically, so deleting them would open a loss.
+
+| Option | Why not |
+|---|---|
+| Refuse each file that is still empty | An ordinary dump may get its first frame in step 99. |
+| Refuse a stream to which another object writes | GSL and fmt write through. A compressor's first `fwrite` comes after the loss. |
+| Stand in for the compressors' own functions | `dlsym` on their handle and static links pass by. |
+| Count a library's live allocations | Every library has some, and a reader's look like a writer's. |
+| Compare a stream's references with those that the collector sees | Running frames and frozen objects hide some, which would refuse ordinary files. Reading the bytes of compiled writers gives proof instead. |
+| Let a fork run the program's end, and see what it writes | That end may call MPI, or remove files. |
+
+The heap is searched only for a binary stream whose file is empty, and again only when it has gained a reference.
+
 ## A step that does not end
 
 A kill can tear a compressed stream, and nothing behind it can be read.
@@ -99,7 +129,7 @@ The pool took 25 to 28 ms while each fork's maps were read before its answer had
 
 ## Still open
 
-- Text that the program's own variables hold cannot be seen. That includes a compressor above a flushed stream, while it has written nothing and the file's name does not show it.
-- A job that sleeps before it opens its file looks like a monitor. [One at work is waited for](bugs/background-job-lost-its-file.md).
+- Output in the program's own variables cannot be seen: see the proof above.
+- Jobs have [their own rule](jobs-of-ranks.md).
 - A statically linked program that itself opens a torn file adds behind the tear. That is mended only when a later launch opens the file otherwise.
 - A file that another program appends to in each step has a member for each, as it would outside Lockstep.

@@ -9,6 +9,8 @@ import pytest
 import lockstep
 from lockstep.worker.gang import proc
 from lockstep.worker.gang.files import jobs
+from lockstep.worker.gang.files.waits import Work
+from tests.gang.programs import gang, values
 from tests.gang.test_open_files import sizes
 
 JOB = """import time
@@ -65,41 +67,112 @@ def waiter(monkeypatch):
 
 def test_a_job_that_does_not_end_fails_its_step(waiter):
     with pytest.raises(lockstep.ProgramError, match="job 7 is still at work 30 s"):
-        waiter.wait(lambda: {7})
+        waiter.wait(lambda: {(7, Work.RUNS)})
 
 
 def test_monitors_that_never_all_sleep_are_no_job(waiter):
     looks = itertools.count()
-    waiter.wait(lambda: {next(looks) % 2})
+    waiter.wait(lambda: {(next(looks) % 2, Work.RUNS)})
     assert next(looks) < 10
 
 
 def test_a_job_may_hand_its_work_to_another(waiter):
-    looks = iter([{1}] * 9 + [set()] + [{2}] * 9 + [set()] * 2)
+    looks = iter([{(1, Work.RUNS)}] * 9 + [set()] + [{(2, Work.RUNS)}] * 9 + [set()] * 2)
     waiter.wait(looks.__next__)
     assert not [*looks]
 
 
-UNSEEN = {
-    "compressor without a name": (
-        """(bzip2 := ctypes.CDLL("libbz2.so.1")).BZ2_bzopen.restype = ctypes.c_void_p
-log = ctypes.c_void_p(bzip2.BZ2_bzopen(b"log", b"w"))""",
-        "bzip2.BZ2_bzwrite(log, b'.', 1)",
-    ),
-    "job that sleeps first": (
+LATE = "import time; time.sleep(0.3); open('log', 'a').write('.')"
+TIMED = LATE.replace("import time; time.sleep", "import threading; threading.Event().wait")
+POLLS = f"""import queue, threading
+tasks = queue.Queue()
+def serve():
+    while True:
+        with contextlib.suppress(queue.Empty): tasks.get(timeout=9), exec({LATE!r})
+threading.Thread(target=serve, daemon=True).start()"""
+SLEEPERS = {
+    "shell": ("", "os.system('(sleep 0.3; printf . >> log) &')"),
+    "with a time limit": ("", f"subprocess.Popen([sys.executable, '-c', {TIMED!r}])"),
+    "for a signal": (
         "",
-        """os.system("(until [ -e over ]; do sleep 1; done; printf . >> log) &")
-step.number == 1 and Path("over").touch()""",
+        """if not os.fork():
+    signal.signal(signal.SIGALRM, lambda *_: 0), signal.alarm(1), signal.pause()
+    open("log", "a").write("."), os._exit(0)""",
     ),
+    "pool": (f"pool = {FORK}.Pool(2)", f"pool.apply_async(exec, [{TIMED!r}, {{}}])"),
+    "pool's callback": (
+        f"log, pool = open('log', 'a'), {FORK}.Pool(2)",
+        "pool.apply_async(time.sleep, [0.3], callback=lambda _: log.write('.'))",
+    ),
+    "timer": (
+        "import threading; log = open('log', 'a')",
+        "threading.Timer(0.3, log.write, '.').start()",
+    ),
+    "thread that polls since the start": (POLLS, "tasks.put(0)"),
 }
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing shows that it holds bytes.")
-@pytest.mark.parametrize("kind", UNSEEN)
-def test_what_no_descriptor_shows_is_written_or_fails_its_step(cluster, tmp_path, kind):
-    try:
-        found = sizes(cluster, tmp_path, *UNSEEN[kind], steps=2)
-    except lockstep.RunFailed as error:
-        assert "step 0" in str(error)
-    else:
-        assert found[1]
+@pytest.mark.parametrize("kind", SLEEPERS)
+def test_and_so_does_one_that_sleeps_first(cluster, tmp_path, kind):
+    assert sizes(cluster, tmp_path, *SLEEPERS[kind]) == [0, 1, 2]
+
+
+def test_one_that_sleeps_on_fails_its_step(cluster, tmp_path):
+    step = """os.system("(until [ -e over ]; do sleep 1; done; printf . >> log) &")
+step.number == 1 and Path("over").touch()"""
+    with pytest.raises(lockstep.RunFailed, match=r"(?s)step 0.*sh, which a rank has started"):
+        sizes(cluster, tmp_path, "", step, steps=2)
+
+
+NATIVE = """#include <fstream>
+#include <thread>
+#include <lockstep.h>
+#include <pthread.h>
+#include <unistd.h>
+std::ofstream file("log");
+void *write_late(void *) { usleep(300000), file << "."; return 0; }
+int main() {
+    pthread_t thread;
+    for (lockstep_init(); !(lockstep_begin_step() & LOCKSTEP_STOP); lockstep_end_step()) {
+        double x = std::ifstream("log", std::ios::ate).tellg();
+        lockstep_put("x", &x, "f8", 0, 0), %s;
+    }
+}"""
+
+
+@pytest.mark.parametrize(
+    "starts", ["std::thread(write_late, &x).detach()", "pthread_create(&thread, 0, write_late, 0)"]
+)
+def test_a_thread_of_a_compiled_program_is_a_job_too(cluster, tmp_path, starts):
+    (tmp_path / "code.cpp").write_text(NATIVE % starts)
+    command = ["c++", "code.cpp", "-o", "code", "-pthread", f"-I{lockstep.include_folder()}"]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    code = "def main(rank): os.chdir(HERE), rank.execute(['./code'])"
+    assert values(cluster.submit(gang(tmp_path, code, ranks=1, mpi=False))) == [[0], [1], [2]]
+
+
+CLIENT = "import socket, sys; socket.create_connection(('127.0.0.1', sys.argv[1])).recv(1)"
+SERVERS = f"""import asyncio, socket, threading
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+step.number == 2 and os.mkdir('over')
+if step.number: continue
+contexts = [*map(multiprocessing.get_context, ["fork", "spawn", "forkserver"])]
+pools = [each.Pool(1) for each in contexts]
+executors = [ProcessPoolExecutor(1, contexts[0]), ThreadPoolExecutor()]
+[each.apply(abs, [1]) for each in pools], [each.submit(abs, 1).result() for each in executors]
+shared = (manager := multiprocessing.Manager()).dict()
+threading.Thread(target=asyncio.new_event_loop().run_forever, daemon=True).start()
+source = subprocess.Popen("yes", stdout=-1)
+server = socket.create_server(("127.0.0.1", 0))
+subprocess.Popen([sys.executable, "-c", {CLIENT!r}, str(server.getsockname()[1])])
+line = server.accept()
+rank.keep_open("sh"), subprocess.Popen("until [ -e over ]; do sleep 1; done", shell=True)"""
+
+
+def test_a_step_may_start_what_only_waits_for_the_ranks(cluster, tmp_path):
+    assert sizes(cluster, tmp_path, "", SERVERS) == [0] * 3
+
+
+def test_a_monitor_may_sleep_since_the_start(cluster, tmp_path):
+    start = "child = subprocess.Popen('until [ -e over ]; do sleep 1; done', shell=True)"
+    assert sizes(cluster, tmp_path, start, "step.number == 2 and os.mkdir('over')") == [0] * 3

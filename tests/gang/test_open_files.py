@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sysconfig
 import textwrap
 
 import pytest
@@ -28,10 +29,10 @@ context.Process(target=exec, args=[code, {given}], daemon=True).start()"""
 ASKS = "link.send('.'), link.recv()"
 
 
-def sizes(cluster, folder, start, step, steps=3):
+def sizes(cluster, folder, start, step, steps=3, mpi=False):
     """Of the file `log`, as each step begins."""
     code = SIZES.format(start=textwrap.indent(start, " " * 4), step=textwrap.indent(step, " " * 8))
-    path = gang(folder, code, ranks=1, steps=steps, mpi=False)
+    path = gang(folder, code, ranks=1, steps=steps, mpi=mpi)
     results = cluster.submit(path).results() if cluster else lockstep.run_inline(path)
     return [each["x"][0] for each in results]
 
@@ -102,7 +103,39 @@ def test_and_so_it_may_inline(tmp_path, kind):
         assert sizes(None, tmp_path, *FLUSHED[kind]) == [0, 1, 2]
 
 
+BZIP2 = """libc, bzip2 = ctypes.CDLL(None), ctypes.CDLL("libbz2.so.1")
+for each in (libc.fopen, bzip2.BZ2_bzopen, bzip2.BZ2_bzdopen, bzip2.BZ2_bzWriteOpen):
+    each.restype = ctypes.c_void_p
+log = ctypes.c_void_p(bzip2.{})"""
+BZIP2_WRITES = "bzip2.BZ2_bzwrite(log, b'.', 1)"
 REFUSED = {
+    **{
+        f"bzip2 {name}": (BZIP2.format(call), BZIP2_WRITES, "/log is still open")
+        for name, call in {
+            "opens it": "BZ2_bzopen(b'log', b'w')",
+            "gets a descriptor": "BZ2_bzdopen(os.open('log', os.O_WRONLY), b'w')",
+            "gets a FILE": "BZ2_bzWriteOpen(0, ctypes.c_void_p(libc.fopen(b'log', b'w')), 9, 0, 0)",
+        }.items()
+    },
+    **{
+        f"zlib gets {name}": (
+            f"ctypes.CDLL('libz.so.1').gzdopen({fd}, b'w')",
+            "",
+            "/log .* library",
+        )
+        for name, fd in {
+            "a descriptor": "os.open('log', os.O_WRONLY)",
+            "a stream's": "(log := open('log', 'w')).fileno()",
+        }.items()
+    },
+    **{
+        f"SciPy {name}": (
+            f"import scipy.io; log = scipy.io.netcdf_file({it}, 'w')",
+            "",
+            "/log .* library",
+        )
+        for name, it in {"opens it": "'log'", "gets a stream": "open('log', 'wb')"}.items()
+    },
     "library": (GZ_OPENS, "zlib.gzputs(file, b'.')", "/log is still open"),
     "made by Python": (f"Path('log').touch()\n{GZ_OPENS}", "", "/log is still open"),
     "netCDF": (
@@ -159,7 +192,77 @@ def test_what_may_hold_bytes_fails_its_first_step(cluster, tmp_path, kind):
         sizes(cluster, tmp_path, start, step)
 
 
-def test_and_so_it_does_in_the_last_step(cluster, tmp_path):
+EXTENSION = """#include <Python.h>
+typedef struct { PyObject_HEAD PyObject *stream; } Writer;
+static PyObject *take(PyObject *self, PyObject *stream) {
+    ((Writer *)self)->stream = Py_NewRef(stream);
+    return Py_NewRef(self);
+}
+static PyMethodDef methods[] = {{"write", take, METH_O}, {"close", take, METH_O}, {0}};
+static PyType_Slot slots[] = {{Py_tp_methods, methods}, {0}};
+static PyType_Spec spec = {"packer.Writer", sizeof(Writer), .slots = slots};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "packer"};
+PyMODINIT_FUNC PyInit_packer(void) {
+    PyObject *module = PyModule_Create(&definition);
+    return PyModule_AddObject(module, "Writer", PyType_FromSpec(&spec)), module;
+}"""
+
+
+@pytest.mark.parametrize("place", ["writer = {}", "rank.writers = dict(first={})"])
+def test_a_compiled_package_may_not_keep_a_stream(cluster, tmp_path, place):
+    (folder := tmp_path / "site-packages").mkdir()
+    command = ["cc", "-xc", "-", "-shared", "-fPIC", f"-I{sysconfig.get_path('include')}"]
+    subprocess.run([*command, "-o", folder / "packer.so"], input=EXTENSION, text=True, check=True)
+    start = f"sys.path.append({str(folder)!r}); import packer\n"
+    start += place.format("packer.Writer().write(open('log', 'wb'))")
+    with pytest.raises(lockstep.RunFailed, match=r"(?s)step 0.*/log .* a library that has it"):
+        sizes(cluster, tmp_path, start, "")
+
+
+LIBRARY = """#include <stdio.h>
+static FILE *file;
+void begin(void) { file = fopen("log", "w"); }
+void put(const char *text) { fputs(text, file); }"""
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "passes"),
+    [
+        ("own.so", "", True),
+        ("libother.so.1", "line\n", True),
+        ("libother.so.1", "", False),
+        ("libother.so.1", "half a line", False),
+        ("libother.so.1", "\1\n", False),
+    ],
+)
+def test_an_unknown_library_may_keep_only_a_log_open(cluster, tmp_path, name, text, passes):
+    command = ["cc", "-xc", "-", "-shared", "-fPIC", f"-Wl,-soname,{name}", "-o", tmp_path / name]
+    subprocess.run(command, input=LIBRARY, text=True, check=True)
+    start, step = f"(it := ctypes.CDLL('./{name}')).begin()", f"it.put({text.encode()})"
+    if passes:
+        assert sizes(cluster, tmp_path, start, step) == [n * len(text) for n in range(3)]
+    else:
+        with pytest.raises(lockstep.RunFailed, match=r"(?s)step 0.*/log is still open"):
+            sizes(cluster, tmp_path, start, step)
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        "log = open('log', 'wb')",
+        "import ase.io; log = ase.io.Trajectory('dump', 'w')",
+        """from mpi4py import MPI; import lammps
+(it := lammps.lammps(cmdargs=["-log", "none", "-screen", "none"])).commands_list(
+    ["region r block 0 1 0 1 0 1", "create_box 1 r", "dump d all dcd 99 dump.dcd"])""",
+    ],
+    ids=["Python", "ASE", "LAMMPS"],
+)
+def test_a_dump_may_await_its_first_frame(cluster, tmp_path, start):
+    pytest.importorskip("ase"), pytest.importorskip("lammps")
+    assert sizes(cluster, tmp_path, start, "", mpi="MPI" in start) == [0] * 3
+
+
+def test_what_may_hold_bytes_fails_the_last_step_too(cluster, tmp_path):
     step = f"if step.number == 2:\n{textwrap.indent(GZ_OPENS, ' ')}"
     with pytest.raises(lockstep.RunFailed, match=r"(?s)step 2.*/log is still open"):
         sizes(cluster, tmp_path, "", step)

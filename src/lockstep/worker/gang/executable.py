@@ -36,8 +36,12 @@ def execute(
     command: Sequence[str],
     seat: tuple[int, int],
     seen: Callable[[int, bool, list[OpenFile]], None],
+    settle: Callable[[int], None],
 ) -> None:
-    """`seen` learns which process makes the calls, whether it uses MPI, and its open files."""
+    """`seen` learns which process makes the calls, whether it uses MPI, and its open files.
+
+    `settle` waits for that process's threads.
+    """
     ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
     exchange = _Exchange(rank)
     fds = [theirs.fileno(), exchange.fd, seat[0]]
@@ -55,6 +59,8 @@ def execute(
     step = None
     while request:
         kind, nbytes, pid, uses_mpi = _REQUEST.unpack(request)
+        if kind == _BEGIN:
+            settle(pid)
         seen(pid, bool(uses_mpi), _open_files(pid, ours, rank) if kind == _BEGIN else [])
         if kind == _BEGIN:
             step = rank.begin_step()

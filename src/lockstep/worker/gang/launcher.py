@@ -218,8 +218,7 @@ class Launcher:
             return audit.Family(programs, {*proc.below(roots)} - programs - parked.keys())
 
         self._audit.keep_open(path for each in parked.values() for path in each.kept_open)
-        if not all(each.has_left for each in reports):
-            self._audit.await_jobs(family)
+        self._audit.await_jobs(family, [pid for each in parked.values() for pid in each.idle])
         if all(each.pieces is None and not each.has_left for each in reports):
             return
         files = [file for each in parked.values() for file in each.open_files]

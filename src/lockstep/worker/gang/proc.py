@@ -1,6 +1,7 @@
 """What /proc says of the ranks, and of the processes that they have started."""
 
 import contextlib
+import os
 import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -14,7 +15,11 @@ _SWITCHES = re.compile(rb"ctxt_switches:\s+(\d+)")
 def read(thread: int, name: str) -> bytes:
     """It is empty once the thread has ended. A process's id stands for its first one."""
     with contextlib.suppress(OSError):
-        return Path(f"/proc/{thread}/task/{thread}/{name}").read_bytes()
+        fd = os.open(f"/proc/{thread}/task/{thread}/{name}", os.O_RDONLY)
+        try:  # In few calls, since each may lose the GIL to a busy thread.
+            return b"".join(iter(lambda: os.read(fd, 1 << 16), b""))
+        finally:
+            os.close(fd)
     return b""
 
 
@@ -27,24 +32,19 @@ def status_of(thread: int) -> list[bytes]:
     return read(thread, "stat").rpartition(b") ")[2].split()
 
 
-def is_running(thread: int) -> bool:
-    """Whether it wants a core or waits for a disk."""
-    return status_of(thread)[:1] in ([b"R"], [b"D"])
-
-
 def is_active(pid: int) -> bool:
     """Whether a thread of it, or of what it has started, is running.
 
     Threads are read one by one, and may hand their work on meanwhile, as a shell's loop does.
     So they all sleep only if none has had a core by a second look.
     """
-    before = _switches_below(pid)
-    return before is None or before != _switches_below(pid)
+    before = switches_of(syscalls.threads_below(pid))
+    return before is None or before != switches_of(syscalls.threads_below(pid))
 
 
-def _switches_below(pid: int) -> dict[int, list[bytes]] | None:
+def switches_of(threads: Iterable[int]) -> dict[int, list[bytes]] | None:
     """How often each thread has left its core. None if one is running."""
-    found = {thread: read(thread, "status") for thread in syscalls.threads_below(pid)}
+    found = {thread: read(thread, "status") for thread in threads}
     if any(map(_RUNNING.search, found.values())):
         return None
     # One that has lost its core within `wait` counts as asleep there, but not here.
@@ -58,6 +58,12 @@ def program_of(pid: int) -> Path | None:
     with contextlib.suppress(OSError):
         return Path(f"/proc/{pid}/exe").readlink()
     return None
+
+
+def threads_of(pids: Iterable[int]) -> Iterator[int]:
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            yield from map(int, os.listdir(f"/proc/{pid}/task"))  # noqa: PTH208
 
 
 def below(pids: Iterable[int]) -> Iterator[int]:

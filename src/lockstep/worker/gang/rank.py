@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import functools
 import os
 import shutil
 import socket
@@ -26,7 +27,7 @@ from lockstep.worker import execute, orphans, prints
 from lockstep.worker.gang import baton, executable, probe
 from lockstep.worker.gang.files.descriptors import OpenFile
 from lockstep.worker.gang.files.ending import ExitHandlers
-from lockstep.worker.gang.files.jobs import Threads
+from lockstep.worker.gang.files.jobs import Threads, idle_workers
 from lockstep.worker.gang.files.streams import Streams
 from lockstep.worker.gang.links.door import Doorway
 from lockstep.worker.gang.links.mesh import Mesh
@@ -59,6 +60,7 @@ class Parked(Struct, tag=True, array_like=True):
     has_children: bool
     open_files: list[OpenFile]  # Of the rank, and of that process.
     kept_open: list[bytes]
+    idle: list[int] = []  # Workers that have no task.
 
 
 class Leaving(Struct, tag=True, array_like=True):
@@ -233,7 +235,8 @@ class RankProcess(Rank):
             raise ProgramError(f"step {self._step.number} has not ended: call end_step() first")
         if self._steps_left <= 0:
             return None
-        self._threads.wait()
+        if not self._child:
+            self._threads.wait(os.getpid(), self._kept_open)
         self._open_files = self._streams.flush()
         begin = self._park()
         if begin.is_last:
@@ -278,7 +281,8 @@ class RankProcess(Rank):
         self._join_pmix(mpi_library.pmix_for(str(program)))
         mpi_library.adapt_to(str(program))
         self._has_executed = True
-        executable.execute(self, [*map(str, command)], self._baton, self._on_child)
+        settle = functools.partial(self._threads.wait, kept_open=self._kept_open)
+        executable.execute(self, [*map(str, command)], self._baton, self._on_child, settle)
 
     def keep_open(self, path: str | os.PathLike[str]) -> None:
         for each in filter(None, (path, shutil.which(path))):
@@ -323,7 +327,9 @@ class RankProcess(Rank):
         kind = (self._may_replay, self._is_steady, self._is_independent, is_linked)
         family = (self._child or os.getpid(), orphans.has_children())
         files = (self._open_files + self._child_files, [*self._kept_open])
-        message = frame(failure or Parked(report, uses_mpi, *kind, *family, *files))
+        parked = Parked(report, uses_mpi, *kind, *family, *files)
+        parked.idle = idle_workers()
+        message = frame(failure or parked)
         baton.park()
         self._launcher.socket.sendall(message)
         baton.wait()

@@ -5,6 +5,7 @@ for writing must be known to have all its bytes. See journal/files-of-ranks.md.
 """
 
 import contextlib
+import functools
 import os
 import re
 import time
@@ -18,7 +19,7 @@ from lockstep.errors import ProgramError
 from lockstep.linux import syscalls
 from lockstep.packed import torn
 from lockstep.worker.gang import proc
-from lockstep.worker.gang.files import descriptors, jobs, streams
+from lockstep.worker.gang.files import descriptors, jobs, streams, waits
 from lockstep.worker.gang.files.descriptors import OpenFile, State
 
 _UNBUFFERED, _SHELLS = ("cat", "tee"), ("sh", "dash", "bash")
@@ -44,6 +45,7 @@ _FED = (
 _IN_LIBRARY = "and Lockstep cannot flush what has opened it"
 _IN_HELPER = "in {}, which a rank has started and Lockstep cannot flush"
 _PACKED = "and the library that writes its format may keep bytes back"
+_HELD = "and a library that has it may keep bytes back"
 _PIPE = "and Lockstep cannot flush the program that reads this pipe"
 
 
@@ -93,11 +95,16 @@ class Audit:
     def keep_open(self, paths: Iterable[bytes]) -> None:
         self._kept_open = [Path(os.fsdecode(each)) for each in paths]
 
-    def await_jobs(self, family: Callable[[], Family]) -> None:
-        def at_work() -> set[int]:
+    def await_jobs(self, family: Callable[[], Family], idle: Collection[int]) -> None:
+        """The `idle` processes are known to have no task."""
+
+        def at_work() -> set[jobs.Sign]:
             now = family()
-            found = {pid for pid in now.helpers if proc.is_active(pid) and self._is_job(pid, now)}
-            return found.difference(*map(syscalls.children_of, found))
+            kept = (pid for pid in now.helpers if self._runs_kept_program(pid))
+            pids = {pid for pid in now.helpers - {*proc.below(kept)} if self._is_job(pid, now)}
+            tops = pids.difference(*map(syscalls.children_of, pids))
+            trees = {pid: functools.partial(syscalls.threads_below, pid) for pid in tops}
+            return jobs.signs_of(waits.look(trees), {*proc.threads_of(idle)})
 
         self._jobs.wait(at_work)
 
@@ -115,9 +122,11 @@ class Audit:
                 raise ProgramError(complaints.popitem()[1])
             self._pause(_NAP_S + (now - began) / 10)
 
+    def _runs_kept_program(self, pid: int) -> bool:
+        return bool(self._kept_open and (path := proc.program_of(pid)) and self._is_kept(path))
+
     def _is_job(self, pid: int, family: Family) -> bool:
-        programs = filter(None, map(proc.program_of, proc.below([pid])))
-        return not (family.wraps_a_program(pid) or any(map(self._is_kept, programs)))
+        return not (family.wraps_a_program(pid) or jobs.is_promised(pid, self._kept_open))
 
     def _complaints(
         self, files: Collection[OpenFile], family: Family, forks: "_Forks"
@@ -156,6 +165,8 @@ class Audit:
                 return None
         elif _is_packed(file, path):
             why = _PACKED
+        elif file.state is State.HELD and not _is_lock(file, path):
+            why = _HELD
         else:
             return None
         return _OPEN.format(name=str(self._show(path)), why=why)

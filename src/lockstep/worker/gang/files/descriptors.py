@@ -17,6 +17,7 @@ class State(enum.IntEnum):
     UNKNOWN = 0
     FLUSHED = 1  # It belongs to a stream that has just been flushed, or needs no flush.
     ENDED = 2  # So has the compressor or the archive above that stream.
+    HELD = 3  # It has been flushed, but a library lies above it.
 
 
 class OpenFile(Struct, array_like=True):

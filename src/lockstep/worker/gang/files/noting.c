@@ -43,6 +43,25 @@ static PyObject *watch(PyObject *module, PyObject *arguments) {
     Py_RETURN_NONE;
 }
 
+typedef struct {
+    PyTypeObject *class;
+    PyObject *found;
+} Search;
+
+static int look_into(PyObject *each, Search *search);
+
+static int look_if_untracked(PyObject *each, void *search) {
+    return PyObject_GC_IsTracked(each) ? 0 : look_into(each, search);
+}
+
+// The collector does not list a compiled class's objects, nor the containers that have only such.
+static int look_into(PyObject *each, Search *search) {
+    if (PyObject_TypeCheck(each, search->class) && PyList_Append(search->found, each)) return -1;
+    int has_parts = PyObject_GC_IsTracked(each) || PyDict_CheckExact(each) || PyTuple_CheckExact(each);
+    if (PyType_IS_GC(search->class) || !has_parts) return 0;
+    return Py_TYPE(each)->tp_traverse(each, look_if_untracked, search);
+}
+
 // No other thread runs while it holds all objects, which would fail one that builds a tuple.
 static PyObject *instances(PyObject *module, PyObject *class) {
     PyObject *gc = PyImport_ImportModule("gc"), *found = PyList_New(0);
@@ -50,7 +69,7 @@ static PyObject *instances(PyObject *module, PyObject *class) {
     if (!all) Py_CLEAR(found);
     for (Py_ssize_t at = 0; found && at < PyList_GET_SIZE(all); at++) {
         PyObject *each = PyList_GET_ITEM(all, at);
-        if (PyObject_TypeCheck(each, (PyTypeObject *)class) && PyList_Append(found, each)) Py_CLEAR(found);
+        if (each != found && look_into(each, &(Search){(PyTypeObject *)class, found})) Py_CLEAR(found);
     }
     Py_XDECREF(all);
     Py_XDECREF(gc);

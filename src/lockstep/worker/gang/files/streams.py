@@ -27,13 +27,14 @@ import msgspec
 
 from lockstep.errors import ProgramError
 from lockstep.worker.gang.baton import native
-from lockstep.worker.gang.files import compressed, descriptors, noting
+from lockstep.worker.gang.files import compressed, descriptors, holders, noting
 from lockstep.worker.gang.files.descriptors import OpenFile, State
 
 FLUSH_SIGNAL = signal.SIGRTMAX - 3
 """A fork of a rank answers it with a list of its open files, in the file at `answer_of`."""
 
 _STREAM = io.IOBase.__mro__[1]  # The true base of all streams. `IOBase` is only abstract.
+_BINARY = (io.FileIO, io.BufferedWriter, io.BufferedRandom)
 _ARCHIVES = (zipfile.ZipFile, tarfile.TarFile)
 _LOOKS_MAX, _OPENING_S = 3, 0.002
 _CUT_OFF = "a program that it feeds through a pipe has ended, and its output for that is lost"
@@ -116,7 +117,18 @@ class Streams:
                 each.state = states[each.fd]
             elif native.lockstep_is_flushed(each.fd) or self._is_unbuffered(each):
                 each.state = State.FLUSHED
+            if each.state is State.FLUSHED and self._is_held(each.fd):
+                each.state = State.HELD
         return files
+
+    def _is_held(self, fd: int) -> bool:
+        """Whether a library lies above a descriptor that has been flushed."""
+        with contextlib.suppress(OSError):  # A thread has just closed it.
+            if not os.fstat(fd).st_size:
+                top = next((each.object for each in self._writers() if each.fd == fd), None)
+                if isinstance(top, _BINARY) and holders.has_library(top):
+                    return True
+        return bool(native.lockstep_library_may_hold(fd))
 
     def _is_unbuffered(self, file: OpenFile) -> bool:
         """A library may open a file that Python has only made, as with `Path.touch`."""
@@ -184,7 +196,12 @@ class Streams:
             self._note(made := inherited(kind, *arguments, **options))
             return made
 
-        noting.watch(self._note, io.FileIO, io.BufferedWriter, io.BufferedRandom, io.TextIOWrapper)
+        def note(stream: Any) -> None:
+            self._note(stream)
+            if isinstance(stream, _BINARY) and (caller := sys._getframe().f_back):
+                holders.note_opener(stream, caller.f_globals.get("__name__"))
+
+        noting.watch(note, *_BINARY, io.TextIOWrapper)
         for base in (io.IOBase, *_ARCHIVES):
             base.__new__ = staticmethod(functools.partial(new, base))  # type: ignore[method-assign]
 

@@ -23,10 +23,6 @@ __attribute__((constructor)) static void find_broker(void) {
     if (strlen(given) == sizeof broker) memcpy(broker, given, sizeof broker);
 }
 
-#define NEXT(name) \
-    static __typeof__(name) *_Atomic next; \
-    if (!next) next = dlsym(RTLD_NEXT, #name)
-
 // Half of a pair stands in for the socket, until its address is known.
 int socket(int family, int type, int protocol) {
     NEXT(socket);

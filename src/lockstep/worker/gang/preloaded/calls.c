@@ -53,10 +53,13 @@ static int64_t ask(int64_t request) {
     int64_t answer, words[] = {request, put_bytes, getpid(), lockstep_mpi_is_initialised(RTLD_DEFAULT)};
     if (lockstep_flush()) refuse("fflush", "", strerror(errno));
     lockstep_baton_allow(0);
+    int asked = 0;
     do {
         if (TEMP_FAILURE_RETRY(send(link_fd, words, sizeof words, 0)) < 0 ||
             TEMP_FAILURE_RETRY(recv(link_fd, &answer, sizeof answer, 0)) <= 0)
             refuse("lockstep_begin_step", "", "this process was not started by rank.execute");
+        // Its threads may have written while the rank waited for them.
+        if (answer < 0 && !asked++ && lockstep_flush()) refuse("fflush", "", strerror(errno));
         if (answer < 0) *words = lockstep_is_flushed(~answer);
     } while (answer < 0);
     lockstep_baton_allow(1);

@@ -3,8 +3,20 @@
 
 #define TAKES_MODE(flags) ((flags) & O_CREAT || ((flags) & O_TMPFILE) == O_TMPFILE)
 
+#define NEXT(name) \
+    static __typeof__(name) *_Atomic next; \
+    if (!next) next = dlsym(RTLD_NEXT, #name)
+
 enum { DESCRIPTORS_MAX = 1 << 16 };  // Nothing is known of a higher one.
 
+typedef enum {
+    PROGRAM,
+    PACKAGE,   // An installed simulation code, or an extension of Python.
+    LANGUAGE,  // It acts for its caller.
+    LIBRARY,
+} Owner;
+
+Owner lockstep_owner_of(void *code);
 int64_t lockstep_now_ns(void);
 void lockstep_note_broken(int error);
 void lockstep_note_hang_up(void);
@@ -19,6 +31,7 @@ int lockstep_cpp_holds(int fd);
 void lockstep_cpp_note_opened(int fd);
 int lockstep_flush(void);
 int lockstep_is_flushed(int fd);
+int lockstep_library_may_hold(int fd);
 int lockstep_mend_once(int fd);
 int lockstep_opened(int fd, int flags, void *caller);
 int lockstep_is_in_mpi(void *code);

@@ -13,6 +13,7 @@
 #include <stdio_ext.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "native.h"
@@ -26,6 +27,22 @@ static struct {
     ino_t inode;
     void *caller;
 } openers[DESCRIPTORS_MAX];
+
+static struct {
+    ino_t inode;  // Of the file that a library has opened or been handed.
+    int has_buffer;
+    void *asker;  // The latest caller of `ferror`.
+} libraries[DESCRIPTORS_MAX];
+
+// Reads some bytes of a file that may be open only for writing.
+static int peek(int fd, void *into, size_t nbytes, off_t at) {
+    char path[32];
+    snprintf(path, sizeof path, "/proc/self/fd/%d", fd);
+    int reader = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
+    int is_read = pread(reader, into, nbytes, at) == nbytes;
+    close(reader);
+    return is_read;
+}
 
 // Flushing.
 
@@ -97,11 +114,23 @@ int lockstep_was_opened_outside(int fd, void *code) {
     return dladdr(opener_of(fd), &opener) && dladdr(code, &given) && opener.dli_fbase != given.dli_fbase;
 }
 
+// A library's file passes only as a log: with text that ends in a whole line.
+int lockstep_library_may_hold(int fd) {
+    struct stat file;
+    unsigned char end[256];
+    if (fd >= DESCRIPTORS_MAX || fstat(fd, &file) || libraries[fd].inode != file.st_ino) return 0;
+    size_t count = file.st_size < sizeof end ? file.st_size : sizeof end;
+    if (libraries[fd].has_buffer || !count || !peek(fd, end, count, file.st_size - count)) return 1;
+    for (size_t at = 0; at < count; at++)
+        if (end[at] < '\a') return 1;
+    return end[count - 1] != '\n';
+}
+
 // After `lockstep_flush`. MPI's own writes are in the file when their calls return.
 int lockstep_is_flushed(int fd) {
     struct stat file;
     char path[32];
-    if (fstat(fd, &file) || lockstep_cpp_holds(fd)) return 0;
+    if (fstat(fd, &file) || lockstep_cpp_holds(fd) || lockstep_library_may_hold(fd)) return 0;
     if (has_c_stream(fd) || lockstep_is_in_mpi(opener_of(fd))) return 1;
     snprintf(path, sizeof path, "/proc/self/fd/%d", fd);
     return flush_fortran(path);
@@ -115,6 +144,7 @@ int lockstep_note_opened(int fd, void *caller) {
     int error = errno;
     if (fstat(fd, &file) || !S_ISREG(file.st_mode)) return 1;
     if (fd < DESCRIPTORS_MAX) openers[fd].inode = file.st_ino, openers[fd].caller = caller;
+    if (fd < DESCRIPTORS_MAX) memset(libraries + fd, 0, sizeof *libraries);
     lockstep_cpp_note_opened(fd);
     int is_whole = lockstep_mend_once(fd);
     errno = is_whole ? error : EIO;
@@ -127,26 +157,81 @@ int lockstep_opened(int fd, int flags, void *caller) {
     return errno = EIO, -1;
 }
 
-static FILE *opened(FILE *stream) {
-    if (!stream || !__fwritable(stream) || lockstep_note_opened(fileno(stream), NULL)) return stream;
+// Handing over.
+
+static void note_library(int fd, int has_buffer) {
+    struct stat file;
+    int error = errno;
+    if (fd >= 0 && fd < DESCRIPTORS_MAX && !fstat(fd, &file) && S_ISREG(file.st_mode))
+        libraries[fd].inode = file.st_ino, libraries[fd].has_buffer = has_buffer;
+    errno = error;
+}
+
+static FILE *used_by(void *caller, FILE *stream) {
+    if (stream && __fwritable(stream) && lockstep_owner_of(caller) == LIBRARY && !lockstep_is_in_mpi(caller))
+        note_library(stream->_fileno, 0);
+    return stream;
+}
+
+FILE *fdopen(int fd, const char *mode) {
+    NEXT(fdopen);
+    return used_by(__builtin_return_address(0), next(fd, mode));
+}
+
+// A library checks a stream that it is handed, as bzip2's does before it holds any byte.
+int ferror(FILE *stream) {
+    NEXT(ferror);
+    void *caller = __builtin_return_address(0);
+    int fd = stream->_fileno;
+    if (fd >= 0 && fd < DESCRIPTORS_MAX && libraries[fd].asker != caller)
+        libraries[fd].asker = caller, used_by(caller, stream);
+    return next(stream);
+}
+
+// zlib's `gzdopen` only makes up a name for its descriptor. That call also shows where zlib is linked
+// statically or called by ctypes, which standing in for `gzdopen` would miss.
+static void note_if_zlib(const char *format, va_list values) {
+    va_list copy;
+    if (strcmp(format, "<fd:%d>")) return;
+    va_copy(copy, values);
+    note_library(va_arg(copy, int), 1);
+    va_end(copy);
+}
+
+#define WATCH_SNPRINTF(call)      \
+    va_list values;               \
+    va_start(values, format);     \
+    note_if_zlib(format, values); \
+    int count = call;             \
+    va_end(values);               \
+    return count
+
+int snprintf(char *into, size_t room, const char *format, ...) {
+    WATCH_SNPRINTF(vsnprintf(into, room, format, values));
+}
+
+int __vsnprintf_chk(char *, size_t, int, size_t, const char *, va_list);
+
+int __snprintf_chk(char *into, size_t room, int level, size_t size, const char *format, ...) {
+    WATCH_SNPRINTF(__vsnprintf_chk(into, room, level, size, format, values));
+}
+
+static FILE *opened(FILE *stream, void *caller) {
+    if (!stream || !__fwritable(stream) || lockstep_note_opened(fileno(stream), NULL)) return used_by(caller, stream);
     fclose(stream);
     return errno = EIO, NULL;
 }
 
-#define NEXT(name) \
-    static __typeof__(name) *_Atomic next; \
-    if (!next) next = dlsym(RTLD_NEXT, #name)
-
-#define WATCH_FOPEN(name)                            \
-    FILE *name(const char *path, const char *mode) { \
-        NEXT(name);                                  \
-        return opened(next(path, mode));             \
+#define WATCH_FOPEN(name)                                             \
+    FILE *name(const char *path, const char *mode) {                  \
+        NEXT(name);                                                   \
+        return opened(next(path, mode), __builtin_return_address(0)); \
     }
 
-#define WATCH_FREOPEN(name)                                        \
-    FILE *name(const char *path, const char *mode, FILE *stream) { \
-        NEXT(name);                                                \
-        return opened(next(path, mode, stream));                   \
+#define WATCH_FREOPEN(name)                                                   \
+    FILE *name(const char *path, const char *mode, FILE *stream) {            \
+        NEXT(name);                                                           \
+        return opened(next(path, mode, stream), __builtin_return_address(0)); \
     }
 
 #define WATCH_FORTIFIED_OPEN(name)                                                     \

@@ -78,14 +78,13 @@ static const char *moved(char *room, const char *path) {
     return path;
 }
 
-#define NEXT(name) \
-    static __typeof__(name) *_Atomic next; \
-    if (!next) next = dlsym(RTLD_NEXT, #name); \
+#define WITH_ROOM(name) \
+    NEXT(name);         \
     char room[PATH_MAX]
 
 #define MOVE_OPEN(name)                                                                   \
     int name(const char *path, int flags, ...) {                                          \
-        NEXT(name);                                                                       \
+        WITH_ROOM(name);                                                                  \
         va_list more;                                                                     \
         va_start(more, flags);                                                            \
         mode_t mode = TAKES_MODE(flags) ? va_arg(more, mode_t) : 0;                       \
@@ -96,7 +95,7 @@ static const char *moved(char *room, const char *path) {
 
 #define MOVE_MKSTEMP(name)                                                                \
     int name(char *pattern) {                                                             \
-        NEXT(name);                                                                       \
+        WITH_ROOM(name);                                                                  \
         if (moved(room, pattern) == pattern) return next(pattern);                        \
         int fd = next(room);                                                              \
         strcpy(strrchr(pattern, '/'), strrchr(room, '/'));                                \
@@ -109,6 +108,6 @@ MOVE_MKSTEMP(mkstemp)
 MOVE_MKSTEMP(mkstemp64)
 
 int unlink(const char *path) {
-    NEXT(unlink);
+    WITH_ROOM(unlink);
     return next(moved(room, path));
 }
