@@ -16,6 +16,7 @@ Do not look at the library. Look at the user's code, of which we know what the n
 - *The program's libraries* are those that `reach.py` meets from the object or factory. A library counts with those that it imports or requires, since seaborn sets Matplotlib's options.
 - *Touching* is naming, through any chain of the user's functions and values (`footprint.py`). What the code does with the library is never asked, so a new kind of setting cannot slip through. `exec` and the like touch everything.
   Not followed: functions that are only handed to Lockstep, tasks, which are pure, the factory itself, and instructions that the running frames have not come to.
+- *What a variable held earlier* is observed, in the child that checks the program ([below](#values-that-are-gone)).
 - *What nodes can run* is an import: of a library, of a user's module, or of a script with the `__main__` guard, which is Python's own sign that an import is safe. They repeat only those that lead to one of the program's libraries.
 - NumPy, SciPy and Numba are exempt, since notebooks use them in every cell. Their public variables and their six families of options are compared with a fresh process (`numerical_settings.py`).
 
@@ -36,6 +37,24 @@ pint's registry also needs `__per_process__`, since its contents follow the hash
 | Repeating the script's calls on the nodes | `np.save(...)` looks like a setting. Not built. |
 | Following optional dependencies to their ends | Through the extras for tests, pandas and SymPy shared `packaging` and `pygments`, and a notebook was refused. Extras now count for one step, on one side. |
 | Not comparing a library's objects in the user's modules | It would admit pint's registry, but also atoms that an import rattles at random. Ignoring the order of dicts in such objects did not suffice either. Both were undone. |
+
+## Values that are gone
+
+`footprint.py` followed what variables hold at the submission. After `jobs.pop()()` the list is empty, so the setting was lost. So were those by a spent generator, a deleted attribute or a default argument.
+
+Code can get only at what it names, and at what those variables held when it began. What it puts into them later, it has named itself. And an import that can have put a library into a variable has touched it, so the nodes repeat that import, and so does the child that checks the program.
+That child therefore has the very values that the script has lost. It is told which variables the other code reads, and follows their values after each import (`first_values.py`). This replaced the tracing of second names, which caught only `a = b`.
+
+| Option | Result |
+|---|---|
+| A variable may hold all that any statement names together with it | Sound, but `symbols = atoms.get_chemical_symbols()` at the top would refuse a main part that prints the list. Not built. |
+| Every function of the script counts, once a call's function is unknown | It misses `jobs = [other.echo]` and `tables.pop()["x"] = 2`, which have no such function, and refuses scripts whose tasks' helpers use the library. Not built. |
+| Tracing the main part | A tracer begins only at `import lockstep`, slows inline runs, displaces debuggers, and sees no assignment. Not built. |
+| **Looking at a fresh import** | Chosen. It refuses only for a value that was really there, and needs no further process. |
+
+A program's own functions need another rule, since every script names them (`handed.py`). Each is followed through variables, arguments, results and `partial`, and counts if it comes to a call, or to a library, as in `map(warm_up, ...)`.
+If it goes anywhere else, such as into a list, it counts once any call's function is unknown: computed, or a name that anything but `def`, `class` or `import` binds.
+The first form of that rule did not follow them at all. It refused six of eleven ordinary scripts with ASE, which made a `partial` of their analysis and elsewhere called a decorator's argument or `"{}".format`. All eleven pass now.
 
 ## The price
 

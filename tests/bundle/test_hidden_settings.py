@@ -245,10 +245,95 @@ def test_a_library_is_followed_through_other_names(study, top, main):
         study(f"{top}\n{GUARD}{main}; unzip(pack(build()))")
 
 
-@pytest.mark.xfail(strict=True, reason="what a script's values held earlier is not known")
-def test_so_is_a_function_that_a_list_has_held(study):
+@pytest.mark.parametrize(
+    ("top", "main"),
+    [
+        ("jobs = [lambda: 0, lambda: other.echo(2)]", "jobs.pop()()"),
+        ("def up(): other.echo(2)\njobs = {'up': up}", "jobs['up'](); jobs.clear()"),
+        ("jobs = [other.in_c]", "jobs.pop()(2)"),
+        ("tables = [other.table['inner']]", "tables.pop()['x'] = 2"),
+        ("jobs = map(other.echo, [2])", "[*jobs]; del jobs"),
+        ("jobs = (other.echo(x) for x in [2])", "[*jobs]"),
+        ("class A: f = functools.partial(other.echo)", "A.f(2); del A.f"),
+        ("import numpy; jobs = numpy.array([other.echo])", "jobs[0](2); jobs[0] = 0"),
+        ("def run(jobs=[other.echo]): jobs.pop()(2)", "run()"),
+        ("def run(lib=other): lib.echo(2); unzip(pack(build())); sys.exit()", "run()"),
+        ("lib, = [other]", "lib.echo(2); import json as lib"),
+        ("job, = [other.echo]", "job(2); job = look"),
+    ],
+)
+def test_so_is_what_a_variable_no_longer_holds(study, top, main):
+    with refused("The nodes do not run this: study.py, line"):
+        study(f"{top}\n{GUARD}{main}; unzip(pack(build()))")
+
+
+@SOURCES
+@pytest.mark.parametrize(
+    "script",
+    [
+        "jobs = [lambda: other.echo(2)]\n" + GUARD + "jobs.pop()(); ",
+        "import queued\nqueued.jobs.pop()()\n",
+        "import queued\nqueued.jobs.pop()()\n" + GUARD,
+        "from queued import *\njobs.pop()()\n",
+        "import queued, emptying\n",
+        "import queued\nqueued.jobs[0]()\nimport clearing\n",
+        "def run(m): m.jobs.pop()()\ndef go():\n    import queued\n    run(queued)\ngo()\n",
+    ],
+)
+def test_wherever_that_variable_is(study, tmp_path, source, script):
+    queued = "import functools, other\njobs = [functools.partial(other.echo, 2)]\ndel other"
+    (tmp_path / "queued.py").write_text(queued)
+    (tmp_path / "emptying.py").write_text("from queued import jobs\njobs.pop()()")
+    (tmp_path / "clearing.py").write_text(
+        "import other, queued\nother.state(), queued.jobs.clear()"
+    )
+    with refused(r"line \d+, by what (jobs|queued) held, uses other"):
+        study(f"{script}unzip(pack({source}))")
+
+
+WARM = """import dataclasses as d
+def warm(x=1): other.echo(x)
+def make(f): return lockstep.Program(simulate=id, analyse=analyse, partitions=1, steps=1, warm_up=f)
+def second(x, f): print(x); return make(f=f)
+def get(): return warm
+"""
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "jobs = [warm]\njobs.pop()(2)\n",
+        "jobs = [warm]\n" + GUARD + "jobs.pop()(2); ",
+        "job = warm\njob(2)\njob = None\n",
+        "job = warm\n" + GUARD + "job(2); del job; ",
+        "def call(f): f(2)\ncall(warm)\n",
+        "def call(x, f): [*map(f, [x])]\ncall(2, f=warm)\n",
+        "def later(): return functools.partial(warm, 2)\njob = later()\njob()\ndel job\n",
+        "def go():\n    jobs = []\n    jobs.append(warm)\n    for job in jobs: job(2)\ngo()\n",
+        "(None or warm)(2)\n",
+        "class A: pass\nA.f = warm\nA.f(2)\ndel A.f\n",
+    ],
+)
+def test_a_function_of_the_program_counts_if_a_call_may_be_of_it(study, script):
     with refused("The nodes do not run this"):
-        study(f"jobs = [lambda: other.echo(2)]\n{GUARD}jobs.pop()(); unzip(pack(build()))")
+        study(f"{WARM}{script}unzip(pack(make(warm)))")
+
+
+@pytest.mark.parametrize(
+    "main",
+    [
+        "unzip(pack(make(functools.partial(warm, *[x for x in [1]], **{}))))",
+        "with open(__file__) as f: assert f, 0; unzip(pack(d.replace(build(), warm_up=warm)))",
+        "jobs.pop()(); unzip(pack(lockstep.Program("
+        "simulate=id, analyse=analyse, partitions=1, steps=1, warm_up=warm)))",
+        "jobs.pop()(); unzip(pack(make(functools.partial(warm, 1))))",
+        "jobs.pop()(); unzip(pack(second(3, get())))",
+        "symbols.pop(); print(len(symbols), other.LIGHT); unzip(pack(build))",
+    ],
+)
+def test_lists_and_calls_that_cannot_lead_to_the_library_are_free(study, main):
+    top = "jobs, symbols = [lambda: 0], [str(other.state())]"
+    assert study(f"{WARM}{top}\n{GUARD}{main}") == 1
 
 
 def test_a_version_follows_the_top_and_not_the_librarys_state_or_the_main_part(study, tmp_path):

@@ -7,6 +7,7 @@ In reading order:
     Packing             manifest, bundle, variables, command_line, relocation
     From a script       sending, factory, objects, reach, fingerprint
     Settings that go    library_settings, numerical_settings, earlier_settings
-    Those that cannot   hidden_settings, footprint, libraries, left_behind
+    Those that cannot   hidden_settings, footprint, handed, bytecode, first_values, clashes,
+                        libraries, left_behind
     Naming its code     sealing, places, stored
 """

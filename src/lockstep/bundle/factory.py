@@ -20,6 +20,7 @@ import numpy as np
 from lockstep.bundle import (
     bundle,
     command_line,
+    first_values,
     hidden_settings,
     left_behind,
     library_settings,
@@ -81,6 +82,7 @@ class Factory:
             self._state = needs.add_to(sender.imports, inputs.values(), script)
             reach = Reach(call, self._state)
         self._entry.first_imports, self._entry.environment = needs.imports, needs.environment
+        self._check = needs.check
         found = library_settings.numerical(sender.imports.installed)
         self._entry.library_settings, self._state.of_libraries = found
         self._state.digests = {at: each for at, each in reach.digests.items() if at[1] != NAMES}
@@ -136,7 +138,7 @@ class Factory:
         """Refuses a setting that the caller has made outside the factory, where it is lost."""
         sys.path[:], entry, state = self._search, self._entry, self._state
         undrawn = fingerprint(np.random.get_state())
-        with left_behind.noting_searches() as sought:
+        with left_behind.noting_searches() as sought, first_values.checking(self._check):
             call = loading.unpickled(
                 entry.content,
                 entry.library_settings,

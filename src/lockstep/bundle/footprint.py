@@ -2,40 +2,57 @@
 
 Code touches whatever it names, and all that it can get at from there. It does not matter what it
 does with that, so no kind of setting can hide. Only what it hands to Lockstep is not followed.
+This sees what variables hold now. It lists those that the code reads, for `first_values`.
 """
 
 import dis
+import functools
 import gc
 import importlib.util
-import inspect
 import re
 import sys
 from collections import defaultdict, deque
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from types import CodeType, FrameType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
+from lockstep.bundle import bytecode, handed
+from lockstep.bundle.bytecode import is_class, span, stores
 from lockstep.bundle.fingerprint import closure_of
 from lockstep.bundle.imports import with_inner
 from lockstep.bundle.libraries import PLAIN, home_of, library_of
 from lockstep.model.gang import Gang
 from lockstep.model.program import Program
-from lockstep.model.task import Task
+from lockstep.model.task import Task, task
 
 Space = dict[str, Any]
-Position = tuple[int, int]
 
 EVERY = "*"  # In place of a library, for code that can reach any.
 _ANYTHING = {"exec", "eval", "globals", "__import__"}
 _OWN_VARIABLES = {"vars", "locals"}  # Outside a function, these are `globals`.
 _ANY_MODULE = {"import_module", "exec_module", "run_path", "run_module", "modules"}
 _HANDED = Program, Gang, Task
-_CALLS = ("CALL", "CALL_KW", "CALL_FUNCTION_EX")
+
+
+class Read(NamedTuple):
+    """A variable of the user's that some code reads."""
+
+    module: str
+    name: str  # Nothing for all of them.
+    left_out: str  # The `label_of` its value, if the code does not touch that as a whole.
+
+
+class _Variable(NamedTuple):
+    """It is passed around with a variable's value, and stands for the earlier ones."""
+
+    module: str
+    name: str
+    value: Any
 
 
 @dataclass(frozen=True)
@@ -43,11 +60,20 @@ class Scope:
     """What all footprints of one submission know."""
 
     own: Mapping[int, str]  # The user's modules, by the `id` of their variables.
-    takers: Collection[object]  # Lockstep's calls that are handed functions.
-    entries: set[CodeType]  # The functions that they have been handed.
-    factory: set[CodeType]  # The one that is submitted, if any. The nodes call it too.
-    of_program: set[CodeType]  # All that the program can run.
+    entries: Container[CodeType]  # The functions that Lockstep has been handed.
+    settled: Container[CodeType]  # Such as the factory, which the nodes call too.
+    of_program: Container[CodeType | None]  # All that the program can run.
     holdings: Mapping[int, tuple[Any, str]]  # Of the libraries that matter.
+
+    @functools.cached_property
+    def holders(self) -> Mapping[int, list[_Variable]]:
+        """By a value's `id`, the variables that have it. `import *` does not name them."""
+        found = defaultdict[int, list[_Variable]](list)
+        for module in filter(None, self.own.values()):
+            for name, value in [*_variables(module).items()]:
+                if name[:2] != "__":
+                    found[id(value)].append(_Variable(module, name, value))
+        return found
 
 
 @dataclass
@@ -57,6 +83,7 @@ class Footprint:
     imports: list[str] = field(default_factory=list)  # In their order.
     texts: set[str] = field(default_factory=set)
     variables: set[tuple[str, str]] = field(default_factory=set)  # Of other modules of the user's.
+    scanned: set[CodeType] = field(default_factory=set)
 
     def __post_init__(self) -> None:
         self._ends: dict[CodeType, int] = {}  # How far the functions under way can have come.
@@ -64,14 +91,17 @@ class Footprint:
         self._callers: dict[CodeType, object] = {}  # The one place that calls each.
         self._bound = defaultdict[object, list[Any]](list)  # Names may be bound anew.
         self._seen: dict[int, Any] = {}
-        self._scanned: set[CodeType] = {*self.scope.factory}
+        self._read: dict[tuple[str, str], tuple[Any, str]] = {}  # Each value, and a line.
+        self._ways = handed.Ways()
         self._left = deque[tuple[Any, Space, str]]()
 
     def limit(self, frames: Iterable[FrameType]) -> None:
         """Leaves out what these frames, of which each has called the next, have yet to run."""
         for frame in frames:
             is_recursive = frame.f_code in self._ends
-            self._ends[frame.f_code] = end = sys.maxsize if is_recursive else _furthest(frame)
+            self._ends[frame.f_code] = end = (
+                sys.maxsize if is_recursive else bytecode.furthest(frame)
+            )
             self._spaces[frame.f_code] = frame.f_globals
             if end > frame.f_lasti:  # In a loop, the next one may have run to its end before.
                 return
@@ -88,8 +118,17 @@ class Footprint:
         self._left += ((each, {}, where) for each in values)
         self._follow()
 
+    def go_on_from(self, earlier: "Footprint") -> None:
+        """That code may have left functions of a program where this one calls them."""
+        self._ways.go_on_from(earlier._ways)
+        self._follow()
+
     def has_run(self, code: CodeType) -> bool:
-        return code in self._scanned
+        return code in self.scanned or code in self.scope.settled
+
+    def reads(self) -> Iterator[tuple[Read, str]]:
+        for (module, name), (value, where) in self._read.items():
+            yield Read(module, name, "" if id(value) in self._seen else label_of(value)), where
 
     def is_handed(self, value: Any) -> bool:
         if type(value) is FunctionType:
@@ -97,38 +136,45 @@ class Footprint:
         return type(value) in _HANDED or (type(value) is CodeType and value in self.scope.entries)
 
     def _scan(self, code: CodeType, space: Space, counts: Callable[[int], bool]) -> None:
-        steps = [each for each in dis.get_instructions(code) if each.opname != "EXTENDED_ARG"]
-        calls = [_span(each) for each in steps if each.opname in _CALLS]
-        starts, handing = {start for start, _ in calls}, set[Position]()
+        reader = handed.Reader(self._ways, code, space, self._is_own)
+        steps = reader.steps
         decorating = 0  # The last line that has named something which may call a function.
-        for at, step, made in self._binding(code, space, steps, counts):
-            start, named = _span(step)[0], self._named(code, space, steps, at)
-            is_called, line = start in starts, start[0] or code.co_firstlineno
+        for at, step, made in self._binding(code, space, reader, counts):
+            start, named = span(step)[0], self._named(code, space, steps, at)
+            is_called, line = start in reader.callees, start[0] or code.co_firstlineno
+            where = f"{Path(code.co_filename).name}, line {line}"
             if made:
-                is_stored = _is_stored(steps, at) or decorating < made.co_firstlineno < line
-                is_idle = is_stored or made in self.scope.of_program
-                named = [made] if is_called or _is_class(made) or not is_idle else []
+                is_idle = bytecode.is_stored(steps, at) or decorating < made.co_firstlineno < line
+                named = [made] if is_called or is_class(made) or not is_idle else []
             elif "FAST" in step.opname or not all(map(_is_passive, named)):
                 decorating = line
-            if any(each is taker for each in named for taker in self.scope.takers):
-                handing.add(start)
+            reader.load(at, [each for each in named if type(each) is not _Variable])
             for each in named:
                 inner = each.__code__ if type(each) is FunctionType else each
-                if type(inner) is CodeType and is_called and self._is_only_call(inner, (code, at)):
+                if type(inner) is not CodeType:
+                    self._left += [(each, space, where)] * (is_called or not self.is_handed(each))
+                elif is_called and self._is_only_call(inner, (code, at)):
                     self._run(inner, self._spaces[inner], is_only_call=True)
-                elif is_called or not (
-                    self.is_handed(each)
-                    or (type(inner) is CodeType and _call_around(step, calls) in handing)
-                ):
-                    self._left.append((each, space, f"{Path(code.co_filename).name}, line {line}"))
+                    if each is not inner:
+                        self._seen[id(each)] = each
+                        self._left.append((_attached(each), {}, where))
+                elif is_called or (made and is_class(made)):
+                    self._left.append((each, space, where))
+                elif any(map(_is_taker, reader.callees_around(at))):
+                    continue
+                elif self.is_handed(each) or made in self.scope.of_program:
+                    self._ways.held.append(((each, space, where), reader.places(at)))
+                else:
+                    self._left.append((each, space, where))
 
     def _binding(
-        self, code: CodeType, space: Space, steps: list[Any], counts: Callable[[int], bool]
+        self, code: CodeType, space: Space, reader: handed.Reader, counts: Callable[[int], bool]
     ) -> Iterator[tuple[int, dis.Instruction, CodeType | None]]:
         """Notes imports and definitions. Yields the steps that count, with any code they define."""
         end, defined, imported = self._ends.get(code, sys.maxsize), list[Any](), list[Any]()
+        steps = reader.steps
         for at, step in enumerate(each for each in steps if each.offset <= end):
-            name, is_counted = step.opname, counts(_span(step)[0][0] or code.co_firstlineno)
+            name, is_counted = step.opname, counts(span(step)[0][0] or code.co_firstlineno)
             made = step.argval if isinstance(step.argval, CodeType) else None
             if name == "IMPORT_NAME":
                 module = _absolute(step.argval, steps[at - 2].argval, space)
@@ -137,14 +183,18 @@ class Footprint:
                 self.imports += [module, *(f"{module}.{m}" for m in members or ())] * is_counted
             elif name == "IMPORT_FROM":
                 defined = self._attribute(imported[0], step.argval, space) if imported else []
-                imported = imported if _stores(steps[at + 1]) else defined
+                imported = imported if stores(steps[at + 1]) else defined
             elif made:
-                defined = [*with_inner(made)][1:] if _is_class(made) else [made]
-            elif name in ("LOAD_GLOBAL", "LOAD_NAME") and _is_alias(steps, at):
-                defined = self._named(code, space, steps, at)
-            elif _stores(step):
-                self._bound[_variable(space, step, _names(step)[0])] += defined
+                defined = [*with_inner(made)][1:] if is_class(made) else [made]
+            elif stores(step):
+                self._bound[_variable(space, step, bytecode.names(step)[0])] += defined
+                if is_counted and not defined:
+                    reader.store(step)
                 defined = []
+            elif name in ("STORE_ATTR", "DELETE_ATTR"):
+                reader.store(step)
+            elif name in bytecode.CALLS and is_counted:
+                reader.call(at)
             elif name == "POP_TOP":
                 defined = []
             if is_counted and name.startswith(("LOAD_", "STORE_FAST_")):
@@ -163,18 +213,19 @@ class Footprint:
             return [sys.modules[module]] if is_path else []
         if step.opname in ("LOAD_GLOBAL", "LOAD_NAME"):
             values = [space[step.argval]] if step.argval in space else []
-            if values and type(values[0]) is Task:
-                return []  # It is pure, so to try it out sets nothing.
+            if values and type(values[0]) is Task:  # It is pure, so to try it out sets nothing.
+                return self._earlier(space, step.argval)
             if step.argval == "get_ipython":
                 return [*self._of_magic(code, space)]
-            is_bare = step.argval in _OWN_VARIABLES and not _has_arguments(steps, at)
-            if (step.argval in _ANYTHING or (is_bare and _is_class(code))) and not values:
+            is_bare = step.argval in _OWN_VARIABLES and not bytecode.has_arguments(steps, at)
+            if (step.argval in _ANYTHING or (is_bare and is_class(code))) and not values:
                 return [_Anything]
+            values += self._earlier(space, step.argval)
         elif "FAST" in step.opname and step.argval in (*code.co_cellvars, *code.co_freevars):
             return []  # It only goes into a closure.
-        elif not ("FAST" in step.opname or "DEREF" in step.opname):
+        elif not bytecode.is_local(step):
             return []
-        *others, last = _names(step)
+        *others, last = bytecode.names(step)
         values += self._bound[_variable(space, step, last)]
         values = [*{id(each): each for each in values}.values()]
         for after in steps[at + 1 :]:
@@ -189,6 +240,10 @@ class Footprint:
             each for name in others for each in self._bound[_variable(space, step, name)]
         ]
 
+    def _earlier(self, space: Space, name: str) -> list[Any]:
+        module = self.scope.own.get(id(space))
+        return [_Variable(module, name, space.get(name))] if module and name[:2] != "__" else []
+
     def _attribute(self, holder: Any, name: str, space: Space) -> list[Any]:
         if type(holder) is Program:
             return [getattr(holder, name, None)]
@@ -200,13 +255,13 @@ class Footprint:
         if name in _ANY_MODULE and home.partition(".")[0] in sys.stdlib_module_names:
             return [_Anything]
         if type(value := inner.get(name, holder)) is Task:
-            return []
+            return self._earlier(inner, name)
         if id(inner) in self.scope.own and inner is not space and name in inner:
             if type(value) in (*PLAIN, list, tuple, dict, set):
                 self.variables.add((self.scope.own[id(inner)], name))
         elif library_of(home) and not (type(value) in PLAIN or self.is_handed(value)):
             return [value if issubclass(type(value), ModuleType) else holder]
-        return [value]
+        return [value, *self._earlier(inner, name)]
 
     def _of_magic(self, code: CodeType, space: Space) -> Iterator[Any]:
         """IPython gets the code behind `%time` as a text."""
@@ -215,16 +270,22 @@ class Footprint:
         for word in re.findall(r"[^\W\d]\w*", " ".join(t for t in texts if not t.isidentifier())):
             yield space.get(word, sys.modules.get(word) if library_of(word) else None)
 
+    def _is_own(self, home: str) -> bool:
+        return home == "__main__" or id(_variables(home)) in self.scope.own
+
     def _is_own_module(self, value: Any) -> bool:
         return issubclass(type(value), ModuleType) and id(vars(value)) in self.scope.own
 
     def _follow(self) -> None:
-        while self._left:
+        while self._left or self._finds_more():
             value, space, where = self._left.popleft()
             if type(value) is CodeType:
                 self._run(value, space)
+            elif type(value) is _Variable:
+                self._read.setdefault(value[:2], (value.value, where))
             elif type(value) not in PLAIN and id(value) not in self._seen:
                 self._seen[id(value)] = value
+                self._left += ((each, {}, where) for each in self.scope.holders.get(id(value), ()))
                 held = self.scope.holdings.get(id(value), (None, ""))[1]
                 library = EVERY if value is _Anything else library_of(home_of(value))
                 for each in filter(None, (library, held)):
@@ -232,32 +293,38 @@ class Footprint:
                 parts = (each for each in self._parts(value) if type(each) not in PLAIN)
                 self._left += ((each, {}, where) for each in parts if type(each) not in _HANDED)
 
+    def _finds_more(self) -> bool:
+        self._left += self._ways.take_called()
+        return bool(self._left)
+
     def _run(self, code: CodeType, space: Space, is_only_call: bool = False) -> None:
         if code in self._ends and not is_only_call:  # An earlier call may have run all of it.
             for each in [*self._ends][1:]:
                 del self._ends[each]
-                self._scanned.discard(each)
+                self.scanned.discard(each)
                 self._left.append((each, self._spaces[each], ""))
-        if space and code not in self._scanned:
-            self._scanned.add(code)
+        if space and not self.has_run(code):
+            self.scanned.add(code)
             self._scan(code, space, lambda line: True)
 
     def _parts(self, value: Any) -> list[Any]:
         kind, top = type(value), home_of(value).partition(".")[0]
         if issubclass(kind, ModuleType):
             pairs = [*vars(value).items()] if self._is_own_module(value) else []
-            return [each for name, each in pairs if name[:2] != "__"]
+            whole = self._earlier(vars(value), "")
+            return [*whole, *(each for name, each in pairs if name[:2] != "__")]
         if kind is FunctionType:
             if id(value.__globals__) in self.scope.own:
                 self._run(value.__code__, value.__globals__)
-            return [closure_of(value), value.__defaults__, value.__kwdefaults__, vars(value)]
+            return _attached(value)
         if issubclass(kind, type):
-            is_own = top == "__main__" or id(_variables(home_of(value))) in self.scope.own
+            is_own = self._is_own(home_of(value))
             return [*value.__bases__, *vars(value).values()] if is_own else []
         if kind in _HANDED:
             return [*vars(value).values()]
         if issubclass(kind, np.ndarray):  # It may be a view of a library's table.
-            return [kind, value.base, *gc.get_referents(value)]
+            items = np.asarray(value).tolist() if value.dtype.hasobject else None
+            return [kind, value.base, items, *gc.get_referents(value)]
         if top == "numba":  # Its compiler leads to all that is imported.
             return [getattr(value, "__wrapped__", None)]
         return [] if top == "lockstep" or kind is FrameType else [kind, *gc.get_referents(value)]
@@ -267,41 +334,33 @@ class _Anything:
     """What `exec` and the like can get at."""
 
 
+def label_of(value: Any) -> str:
+    """For the kinds of value that code can name without touching them. It holds in any process."""
+    if issubclass(type(value), ModuleType):
+        return f"module {home_of(value)}"
+    if type(value) is FunctionType:
+        return f"{value.__code__.co_qualname}, line {value.__code__.co_firstlineno}"
+    return type(value).__name__ if type(value) in _HANDED else ""
+
+
 def _variables(module: str) -> Any:
     return getattr(sys.modules.get(module), "__dict__", {})
 
 
-def _span(step: dis.Instruction) -> tuple[Position, Position]:
-    """In the source. A call begins where its function is named."""
-    line, last_line, column, last_column = (each or 0 for each in step.positions or [0] * 4)
-    return (line, column), (last_line, last_column)
-
-
-def _call_around(step: dis.Instruction, calls: list[tuple[Position, Position]]) -> Position | None:
-    start, end = _span(step)
-    return max((first for first, last in calls if first <= start and end <= last), default=None)
-
-
 def _variable(space: Space, step: dis.Instruction, name: str) -> object:
     """All functions of a module count as having the same local variables."""
-    return id(space), step.opname.endswith(("_NAME", "_GLOBAL")), name
+    return id(space), bytecode.is_global(step), name
 
 
-def _stores(step: dis.Instruction) -> bool:
-    return step.opname.startswith(("STORE_NAME", "STORE_GLOBAL", "STORE_FAST", "STORE_DEREF"))
+def _attached(function: FunctionType) -> list[Any]:
+    return [closure_of(function), function.__defaults__, function.__kwdefaults__, vars(function)]
 
 
-def _is_alias(steps: list[dis.Instruction], at: int) -> bool:
-    """Whether the variable that is loaded there, or an attribute of it, only gets a second name."""
-    return _stores(next(each for each in steps[at + 1 :] if each.opname != "LOAD_ATTR"))
-
-
-def _has_arguments(steps: list[dis.Instruction], at: int) -> bool:
-    return "CALL" not in next(each for each in steps[at + 1 :] if each.opname != "PUSH_NULL").opname
-
-
-def _is_class(code: CodeType) -> bool:
-    return not code.co_flags & inspect.CO_OPTIMIZED
+def _is_taker(value: Any) -> bool:
+    """Whether it is one of Lockstep's calls that are handed functions."""
+    public = _variables("lockstep")  # It has the names that have been asked for.
+    asked = (public[name] for name in ("run", "run_inline", "sweep") if name in public)
+    return any(value is each for each in (Program, Gang, task, *asked))
 
 
 def _is_passive(decorator: Any) -> bool:
@@ -310,25 +369,7 @@ def _is_passive(decorator: Any) -> bool:
     return home in ("lockstep", "numba", "functools", "builtins")
 
 
-def _names(step: dis.Instruction) -> tuple[str, ...]:
-    return step.argval if isinstance(step.argval, tuple) else (step.argval,)
-
-
-def _is_stored(steps: list[dis.Instruction], at: int) -> bool:
-    """Whether the function that is made there only gets a name. A decorator might call it."""
-    return _stores(next(each for each in steps[at + 1 :] if "FUNCTION" not in each.opname))
-
-
 def _absolute(name: str, level: Any, space: Space) -> str:
     with suppress(ImportError, TypeError):
         return importlib.util.resolve_name("." * level + name, space.get("__package__"))
     return name
-
-
-def _furthest(frame: FrameType) -> int:
-    """The last instruction that can have run: a later one may have jumped back."""
-    end = frame.f_lasti
-    for step in dis.get_instructions(frame.f_code):
-        if step.opcode in dis.hasjrel and step.argval <= end < step.offset:
-            end = step.offset
-    return end

@@ -20,7 +20,9 @@ from types import CodeType, FrameType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 from lockstep.bundle import libraries, variables
-from lockstep.bundle.footprint import EVERY, Footprint, Scope, Space
+from lockstep.bundle.clashes import Clashes
+from lockstep.bundle.first_values import Check, Codes
+from lockstep.bundle.footprint import EVERY, Footprint, Read, Scope, Space
 from lockstep.bundle.imports import (
     Imports,
     code_on_a_node,
@@ -29,12 +31,11 @@ from lockstep.bundle.imports import (
     own_modules,
     with_inner,
 )
-from lockstep.bundle.reach import PER_PROCESS, UNREADABLE, Reach, State, warmed_up
+from lockstep.bundle.reach import UNREADABLE, Reach, State, warmed_up
 from lockstep.errors import ProgramError
 from lockstep.model.gang import Gang
 from lockstep.model.program import Program
-from lockstep.model.task import Task, task
-from lockstep.words import few
+from lockstep.model.task import Task
 
 _GUARD = '`if __name__ == "__main__":`'
 _ELSEWHERE = "into a factory, into warm_up, or to the top of a module of your own"
@@ -51,6 +52,7 @@ class Needs:
     reason: str = ""  # For which it is.
     variables: set[tuple[str, str]] = field(default_factory=set)  # Which those imports read.
     environment: set[str] = field(default_factory=set)  # Variables that the script has set.
+    check: Check | None = None  # For the child that repeats those imports.
 
     def add_to(self, imports: Imports, inputs: Iterable[Path], script: str) -> State:
         """Makes those modules travel, and gives the state to compare with them."""
@@ -71,14 +73,15 @@ def needs_of(source: Program | functools.partial[Any], reach: Reach) -> Needs:
 
 class _Review:
     def __init__(self, used: set[str], reach: Reach, factory: set[CodeType]) -> None:
-        self._used, self._travelling = used, reach.state.modules
-        self._declared = declared = reach.state.declared
-        self._family = functools.cache(lambda name: libraries.family_of(name, declared))
+        self._clashes, self._travelling = Clashes(used, reach.state.declared), reach.state.modules
+        self._factory, self._of_program, self._entries = factory, reach.codes, _entries()
         self._own, self._main = own_modules(), vars(sys.modules["__main__"])
         names = {id(vars(each)): name for name, each in self._own.items()}
         names[id(self._main)] = guarded_script()
-        held = libraries.holdings({each for name in used for each in self._family(name).all()})
-        self._scope = Scope(names, _takers(), _entries(), factory, reach.codes, held)
+        held = libraries.holdings(self._clashes.related)
+        self._scope = Scope(names, self._entries, factory, reach.codes, held)
+        self._unrun: list[tuple[Footprint, str]] = []  # By the nodes. Each with its remedy.
+        self._tops: list[Footprint] = []  # Of the user's modules.
         self._needs, self._visited = Needs(), set[str]()
 
     def needs(self) -> Needs:
@@ -96,7 +99,7 @@ class _Review:
         is_session = "_ih" in self._main or hasattr(sys, "ps1")  # It cannot take back what has run.
         self._refuse(unrun, f"Move that {_ELSEWHERE}" + ", and restart Python" * is_session)
         self._repeat(unrun)
-        return self._needs
+        return self._finish()
 
     def _of_script(self, frames: list[FrameType]) -> Needs:
         code, name = frames[0].f_code, guarded_script()
@@ -113,17 +116,18 @@ class _Review:
                 f"Put the start of the run, and all else that must happen only once, under {_GUARD}"
                 " in a file, and the nodes will run the rest"
             )
-        self._refuse(main, advice)
         top.add_code(code, self._main, lambda line: not is_main(line))
-        if clash := self._clash(top):
+        main.go_on_from(top)
+        self._refuse(main, advice)
+        if clash := self._clashes.first(top.touched):
             if not _is_unchanged(code, self._main["__file__"], is_main):
                 raise ProgramError(f"{code.co_filename} has changed since it began: start it again")
             self._needs.script, self._needs.reason = name, clash[0]
             self._import(name, top)
         else:
-            self._repeat(top)
+            self._leave_out(top)
         self._repeat(main)
-        return self._needs
+        return self._finish()
 
     def _add_cells(self, unrun: Footprint) -> None:
         for number, cell in enumerate(self._main["_ih"]):
@@ -153,39 +157,26 @@ class _Review:
 
     def _add_others(self, unrun: Footprint, values: Iterable[Any], where: str) -> None:
         """Those that are no part of the program."""
-        of_program = self._scope.of_program
+        of_program = self._of_program
         unrun.add_values([v for v in values if of_program.isdisjoint(_codes_of([v]))], where)
 
-    def _clash(self, code: Footprint) -> tuple[str, set[str]] | None:
-        """Says how the code may have changed a library of the program, and names the libraries."""
-        for library, where in code.touched.items():
-            if library == EVERY:
-                is_loaded = libraries.is_loaded
-                if loaded := {n for n in self._used if any(map(is_loaded, self._family(n).all()))}:
-                    return f"{where} may have set anything in {few(sorted(loaded))}", loaded
-            elif users := self._users_of(library):
-                if library in users:
-                    return f"{where} uses {library}", {library}
-                return f"{where} uses {library}, which can affect {few(users)}", {library}
-        return None
-
-    def _users_of(self, library: str) -> list[str]:
-        """Those of the program that a setting by this library can reach."""
-        if not library or library in self._declared:
-            return []
-        return sorted(
-            name for name in self._used if self._family(name).overlaps(self._family(library))
-        )
-
     def _refuse(self, unrun: Footprint, advice: str) -> None:
-        if clash := self._clash(unrun):
-            listed = ", ".join(f'"{name}"' for name in sorted(clash[1]))
-            raise ProgramError(
-                f"the program uses {few(sorted(self._used))}, whose settings cannot be copied. "
-                f"The nodes do not run this: {clash[0]}. {advice}. If it sets "
-                f"nothing that the program depends on, say so: {PER_PROCESS} = [{listed}]."
-            )
-        self._needs.environment |= variables.of_script() & unrun.texts
+        self._clashes.refuse(unrun.touched, advice)
+        self._unrun.append((unrun, advice))
+
+    def _finish(self) -> Needs:
+        """Once it is known what the nodes import, and what the tops of all modules have named."""
+        reads: dict[Read, tuple[str, str]] = {}
+        for unrun, advice in self._unrun:
+            for top in self._tops:
+                unrun.go_on_from(top)
+            self._clashes.refuse(unrun.touched, advice)
+            self._needs.environment |= variables.of_script() & unrun.texts
+            reads |= {read: (where, advice) for read, where in unrun.reads()}
+        if reads:
+            scanned = self._factory.union(*(unrun.scanned for unrun, _ in self._unrun))
+            self._needs.check = Check(self._clashes, reads, Codes(scanned), Codes(self._entries))
+        return self._needs
 
     def _repeat(self, code: Footprint) -> None:
         """Has the nodes repeat those of its imports that can affect the program's libraries."""
@@ -193,7 +184,7 @@ class _Review:
             if name in self._visited or name not in sys.modules:
                 continue
             self._visited.add(name)
-            if self._users_of(libraries.library_of(name)):
+            if self._clashes.users_of(libraries.library_of(name)):
                 self._needs.imports.append(name)
             elif name.partition(".")[0] in self._own or name in self._own:
                 self._repeat_module(name)
@@ -203,11 +194,15 @@ class _Review:
         top.imports.append(name.rpartition(".")[0])
         if code := _code_of(sys.modules[name]):
             top.add_code(code, vars(sys.modules[name]))
-        if self._clash(top):
+        self._tops.append(top)
+        if self._clashes.first(top.touched):
             self._import(name, top)
         else:
-            self._needs.environment |= variables.of_script() & top.texts
-            self._repeat(top)
+            self._leave_out(top)
+
+    def _leave_out(self, top: Footprint) -> None:
+        self._unrun.append((top, "Move that into a factory, or into warm_up"))
+        self._repeat(top)
 
     def _import(self, name: str, top: Footprint) -> None:
         self._needs.imports.append(name)
@@ -228,16 +223,6 @@ def _users_frames() -> list[FrameType]:
     main = vars(sys.modules["__main__"])
     starts = [at for at, each in enumerate(frames) if each.f_globals is main]
     return frames[starts[0] :] if starts else frames
-
-
-def _takers() -> list[object]:
-    public = vars(sys.modules["lockstep"])  # It has the names that have been asked for.
-    return [
-        Program,
-        Gang,
-        task,
-        *(public[n] for n in ("run", "run_inline", "sweep") if n in public),
-    ]
 
 
 def _entries() -> set[CodeType]:

@@ -45,6 +45,9 @@ PICKLE_NAME = "program.pickle"
 APPS = ("synthetic", "md", "lammps", "dump")
 _LAMMPS_COMMAND = re.compile(rb"(?m)^[ \t]*(run|minimize|include|jump|units|pair_style)[ \t]")
 
+import_watchers: list[Callable[[str], None]] = []
+"""Each is told of the imports that a pickle needs first, one by one."""
+
 
 @dataclass
 class _Origin:
@@ -277,6 +280,8 @@ def unpickled(
     earlier_settings.begin(settings)
     for name in imports:
         importlib.import_module(name)
+        for watcher in import_watchers:
+            watcher(name)
     sent, origin.functions = load_program(data, is_shared)
     library_settings.apply_numerical(settings)
     return sent

@@ -24,6 +24,7 @@ import xxhash
 from lockstep.bundle import (
     bundle,
     command_line,
+    first_values,
     hidden_settings,
     left_behind,
     library_settings,
@@ -82,7 +83,7 @@ def pack(program: Program, output: IO[bytes]) -> None:
         problem, read = "", variables.if_named(variables.of_script())
         if state.modules or sender.copied or state.of_libraries or needs.imports:
             has_options = len(sys.argv) > 1 and not {*needs.imports}.isdisjoint(state.modules)
-            problem, read = _try(contents, state, has_options)
+            problem, read = _try(contents, state, needs.check, has_options)
         if not problem:
             return contents.write(output, read)
         problems.append(problem)
@@ -147,7 +148,9 @@ def _contents(
     return bundle.contents_of(program, entry, inputs, loading.script_fixed, {}, {*inputs} - texts)
 
 
-def _try(contents: bundle.Contents, state: State, has_options: bool) -> tuple[str, variables.Reads]:
+def _try(
+    contents: bundle.Contents, state: State, check: first_values.Check | None, has_options: bool
+) -> tuple[str, variables.Reads]:
     """What is wrong in a child process, if anything, and the environment variables that it read."""
     with tempfile.TemporaryDirectory() as scratch:
         folder, manifest = Path(scratch).resolve(), contents.manifest
@@ -162,7 +165,7 @@ def _try(contents: bundle.Contents, state: State, has_options: bool) -> tuple[st
         homes = {(folder / name).parent: path.parent for name, path in contents.files.items()}
         homes[(folder / manifest.entry).parent] = Path.cwd()
         answer = folder / "answer"
-        given = pickle.dumps([state, has_options, variables.of_script(), homes, answer])
+        given = pickle.dumps([state, check, has_options, variables.of_script(), homes, answer])
         child = subprocess.run(
             [sys.executable, *["-O"] * sys.flags.optimize, "-B", "-P", "-c", _CHILD],
             input=pickle.dumps([search, given]),
@@ -180,7 +183,12 @@ def _try(contents: bundle.Contents, state: State, has_options: bool) -> tuple[st
 
 
 def _child(
-    state: State, has_options: bool, assigned: set[str], homes: dict[Path, Path], answer: Path
+    state: State,
+    check: first_values.Check | None,
+    has_options: bool,
+    assigned: set[str],
+    homes: dict[Path, Path],
+    answer: Path,
 ) -> None:
     variables.of_submitter, home = assigned, homes[Path.cwd()]
     if landlock.is_available():  # An import must not write the user's files a second time.
@@ -190,7 +198,8 @@ def _child(
         options = command_line.refusing_reads("an import") if has_options else nullcontext()
         searches = left_behind.noting_searches()
         with bundle.users_errors(), noting as read, searches as sought, options:
-            program = bundle.load(answer.parent)
+            with first_values.checking(check):
+                program = bundle.load(answer.parent)
             with loading.in_progress():
                 state.import_reached()
         problem = state.lost(program, Reach(program, state).digests)
