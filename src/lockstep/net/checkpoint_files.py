@@ -21,7 +21,7 @@ from lockstep.protocol.doubts import Doubt, through
 from lockstep.protocol.graph import add_digests
 from lockstep.protocol.record import Kind, RunRecord, RunSpec
 
-CHECKPOINT_FORMAT = 2
+CHECKPOINT_FORMAT = 3
 HEAD = "checkpoint.json"
 CHECKSUM = "checksum"
 BUNDLE = "bundle.zip"

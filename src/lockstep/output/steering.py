@@ -26,12 +26,17 @@ log = logging.getLogger(__name__)
 class _Entry(msgspec.Struct, forbid_unknown_fields=True):
     from_step: int
     settings: dict[str, Any]
+    overrides: bool = False
 
 
 def write(out: Path, steering: Steering, racing: bool = False) -> None:
     """One who does not hold the folder is `racing` with the one who does."""
     if steering:
-        entries = [{"from_step": each.step, "settings": parse(each.settings)} for each in steering]
+        entries = [
+            {"from_step": each.step, "settings": parse(each.settings)}
+            | ({"overrides": True} if each.overrides else {})
+            for each in steering
+        ]
         written = json.dumps(entries, indent=2, ensure_ascii=False)
         text = _INFINITY.sub(lambda found: found[1] or "1e999", written).encode() + b"\n"
         durable.replace_file(out / NAME, text, racing=racing)
@@ -86,7 +91,8 @@ def read(path: str | os.PathLike[str] | None) -> Steering:
     except (OSError, ValueError, RecursionError, msgspec.ValidationError) as error:
         raise LockstepError(f"{path} cannot be read as a run's {NAME}: {error}") from None
     steering = tuple(
-        Change(each.from_step, json.dumps(each.settings, separators=(",", ":"))) for each in entries
+        Change(each.from_step, json.dumps(each.settings, separators=(",", ":")), each.overrides)
+        for each in entries
     )
     if problem := flaw(steering):
         raise LockstepError(f"{path}: {problem}")

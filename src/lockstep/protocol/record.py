@@ -17,7 +17,7 @@ from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.steering import Steering
 
-RECORD_FORMAT = 11
+RECORD_FORMAT = 12
 """Earlier formats are the same with fewer fields, whose defaults are right for them."""
 
 PARTITIONS_MAX = 65_536

@@ -1,25 +1,27 @@
 """Changes to a run's analysis, each from one step on, and the settings that they add up to."""
 
 import functools
+import itertools
 import json
 from collections.abc import Sequence
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
-NOTE_FORMAT = 1
+NOTE_FORMAT = 2
 CHARS_MAX = 16_384
 """Of all changes of a run, which travel with its record."""
 _CHARS_OF_A_STEP = 16
 
 
-class Change(Struct, frozen=True, array_like=True):
+class Change(Struct, frozen=True, array_like=True, omit_defaults=True):
     step: int
     settings: str  # A JSON object. A null takes back what earlier changes did to its key.
+    overrides: bool = False  # Also the changes before it in the list that have later steps.
 
 
 Steering = tuple[Change, ...]
-"""In the order in which they were made. Of two for one step, the later wins."""
+"""In the order in which they were made. They add up in that of their steps, but see `overrides`."""
 
 
 class SteeringNote(Struct, frozen=True, kw_only=True):
@@ -36,6 +38,11 @@ class Settings(dict[str, Any]):
     def __init__(self, changes: Sequence[dict[str, Any]] = ()) -> None:
         super().__init__(functools.reduce(merged, changes, dict[str, Any]()))
         self.changes = changes
+
+
+def as_newest(change: Change, earlier: Steering) -> Change:
+    """From its step on it wins over all of them, even those that have yet to take effect."""
+    return structs.replace(change, overrides=any(each.step > change.step for each in earlier))
 
 
 def in_force(steering: Steering, step: int) -> str:
@@ -71,5 +78,7 @@ def flaw(steering: Steering) -> str:
 
 @functools.lru_cache(maxsize=256)
 def _listed(steering: Steering) -> str:
-    texts = [each.settings for each in sorted(steering, key=lambda each: each.step)]
+    lasts = itertools.accumulate((each.step for each in steering), max)
+    ranks = [last if c.overrides else c.step for c, last in zip(steering, lasts, strict=True)]
+    texts = [steering[at].settings for at in sorted(range(len(ranks)), key=ranks.__getitem__)]
     return f"[{','.join(texts)}]" if texts else ""

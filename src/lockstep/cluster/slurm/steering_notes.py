@@ -60,7 +60,7 @@ def _read(path: Path) -> SteeringNote:
         raise LockstepError(
             f"{path} is damaged ({error}): delete that file, and check the run's {steering.NAME}"
         ) from None
-    check_format(note.format, NOTE_FORMAT, path)
+    check_format(max(note.format, NOTE_FORMAT), NOTE_FORMAT, path)
     return note
 
 

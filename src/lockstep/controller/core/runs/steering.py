@@ -14,8 +14,7 @@ def with_change(request: Steer, record: RunRecord) -> RunRecord | str:
         if made.settings == wanted.settings and (request.or_later or made.step == wanted.step):
             return record  # The reply to the same request was lost.
     step = max(wanted.step, first) if request.or_later else wanted.step
-    overtakes = any(wanted.step < each.step <= step for each in spec.steering)
-    if (len(spec.steering), spec.bundle) != (request.after, request.bundle) or overtakes:
+    if (len(spec.steering), spec.bundle) != (request.after, request.bundle):
         return f"run {record.id} has changed while the settings were checked: steer it again"
     if record.phase is Phase.UPLOADING:
         return f"run {record.id} cannot be steered until it is uploaded"
