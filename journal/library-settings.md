@@ -40,7 +40,7 @@ pint's registry also needs `__per_process__`, since its contents follow the hash
 
 ## Values that are gone
 
-`footprint.py` followed what variables hold at the submission. After `jobs.pop()()` the list is empty, so the setting was lost. So were those by a spent generator, a deleted attribute or a default argument.
+`footprint.py` followed what variables hold at the submission. After `jobs.pop()()` the list is empty, so the setting was lost. So were those by a deleted iterator, a deleted attribute or a default argument.
 
 Code can get only at what it names, and at what those variables held when it began. What it puts into them later, it has named itself. And an import that can have put a library into a variable has touched it, so the nodes repeat that import, and so does the child that checks the program.
 That child therefore has the very values that the script has lost. It is told which variables the other code reads, and follows their values after each import (`first_values.py`). This replaced the tracing of second names, which caught only `a = b`.

@@ -3,7 +3,7 @@
 **Found by** an independent test of [library settings](../library-settings.md). It was a known issue.
 
 **How it showed.** With `jobs = [lambda: other.echo(2)]` at a script's top and `jobs.pop()()` in its main part, the nodes computed with the library's default.
-Other ways were a spent iterator, an array of objects, a default argument of the function that submits, and the program's own `warm_up` called through a list or a parameter.
+Other ways were a deleted iterator, an array of objects, a default argument of the function that submits, and the program's own `warm_up` called through a list or a parameter.
 
 **Cause.** The review followed only the values that variables had at the submission.
 
