@@ -329,13 +329,14 @@ def test_a_change_is_taken_if_the_run_passes_an_earlier_one_during_its_check(
 
 
 def test_the_newest_change_wins_from_its_step_on(cluster, tmp_path, file, cli, caplog):
+    (run := cluster.submit(growing.write(file, 2))).wait()
     (hold := tmp_path / "hold").touch()
-    run = cluster.submit(growing.write(file, 20, held_from=2))
-    eventually(lambda: run.status().record.published == 1, 240)
+    run.resume(growing.write(file, 20))
+    eventually(lambda: run.status().record.saved >= 2, 240)
     older = run.steer({"k": 1})
     run.cancel()
     newer = run.steer({"k": 2})
-    assert newer < older and f"from step {older} on" in caplog.text
+    assert 2 == newer < older and f"from step {older} on" in caplog.text
     hold.unlink()
     run.resume()
     run.fetch(out := tmp_path / "out", follow=True)
