@@ -122,6 +122,24 @@ def test_the_table_gains_columns_and_keeps_text_as_text(tmp_path):
     assert rows == [("0", "", 0), ("-1", "", 0), ("-2", "'=1,\"\n", 0), ("-3", "", 0)]
 
 
+def test_the_table_has_the_entries_of_dictionaries_and_room_for_later_values(tmp_path):
+    def values(step):
+        counts = {"fcc": step, "by type": {"Cu": 2.5, "all": [1]}, "=x": "=y"}
+        ids = {str(1000 * step + each): 0 for each in range(600)}
+        return {"counts": counts, "ids": ids} | ({"counts.fcc": -1, "late": 7} if step == 2 else {})
+
+    with Output(tmp_path) as output:
+        for each in results(3, values):
+            output.append([each])
+    with (tmp_path / "values.csv").open(newline="") as file:
+        rows = [*csv.DictReader(file)]
+    names = "counts.fcc", "counts.by type.Cu", "counts.=x", "late"
+    assert [[row[name] for name in names] for row in rows[1:]] == [
+        ["1", "2.5", "'=y", ""],
+        ["-1", "2.5", "'=y", "7"],
+    ]
+
+
 @pytest.mark.parametrize(
     ("name", "change", "problem"),
     [

@@ -19,6 +19,12 @@ _FORMULA_STARTS = ("=", "+", "-", "@", "\t", "\r")
 Row = dict[str, Any]
 
 
+class _Entry(str):
+    """The name of a dictionary's. Those may vary without end, so they leave half the columns."""
+
+    __slots__ = ()
+
+
 class Table:
     def __init__(self, path: Path) -> None:
         self._folder = path
@@ -47,7 +53,7 @@ class Table:
         before = len(self._columns)
         for row in rows:
             for name in row:
-                if len(self._columns) < COLUMNS_MAX:
+                if len(self._columns) < COLUMNS_MAX // (1 + isinstance(name, _Entry)):
                     self._columns.setdefault(name)
                 elif name not in self._columns and not self._has_warned:
                     log.warning("%s is full, so only %s has %s", *_FILES, name)
@@ -67,7 +73,17 @@ def _scalars(line: bytes) -> Row:
     """Without the parts of files in whole/, since each step may bring new names of those."""
     values = not_finite.restored(json.loads(line))
     parts = whole_files.names_of_parts(values)
-    return {k: v for k, v in values.items() if k not in parts and not isinstance(v, list | dict)}
+    own = {k: v for k, v in values.items() if k not in parts and not isinstance(v, list | dict)}
+    tables = (e for e in values.items() if isinstance(e[1], dict) and not whole_files.is_note(e[0]))
+    return own | {_Entry(k): v for each in tables for k, v in _entries(*each) if k not in own}
+
+
+def _entries(name: str, table: dict[str, Any]) -> Iterator[tuple[str, Any]]:
+    for key, value in table.items():
+        if isinstance(value, dict):
+            yield from _entries(f"{name}.{key}", value)
+        elif not isinstance(value, list):
+            yield f"{name}.{key}", value
 
 
 def cell(value: Any) -> Any:

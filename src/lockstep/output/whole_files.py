@@ -265,6 +265,11 @@ def joined_in(out: Path) -> set[str]:
     return {str(path) for path in paths if not path.is_absolute() and ".." not in path.parts}
 
 
+def is_note(name: str) -> bool:
+    """Whether a result's dictionary of that name says how to join files."""
+    return name.rpartition(".")[2] in (_PATHS, _HEADS, _TAKEN_BACK)
+
+
 def names_of_parts(line: dict[str, Any]) -> set[str]:
     return {file.prefix + file.latest_name for _, file in _files_in(line)}
 

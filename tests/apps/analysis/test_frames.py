@@ -165,3 +165,16 @@ def test_bands_join_into_a_valid_png():
     # Pillow does not check the stream's own checksum, but other readers do.
     stream = b"\x78\x01" + b"".join(band.chunk[8:-4] for band in bands) + data[-22:-16]
     assert len(zlib.decompress(stream)) == 300 * (1 + 211 * 3)
+
+
+def test_a_transparent_frame_on_white_is_the_white_one():
+    atoms = liquid(8)
+    system = system_of(8, (2, 1, 1), len(atoms))
+    table = {"width": 320, "height": 240, "samples": 4}
+    white = pixels_of(analyse(system, atoms, **table))
+    clear = pixels_of(analyse(system, atoms, background="transparent", **table))
+    colours, cover = clear[..., :3], clear[..., 3:] / 255
+    assert not cover[0, 0] and cover[110, 160] == 1 and 0 < cover[-18:].mean() < 0.5
+    laid = np.sqrt(colours**2 * cover + 255**2 * (1 - cover))  # Samples add up as light does.
+    assert np.abs(laid - white)[:-18].max() <= 1.5
+    assert np.abs(colours * cover + 255 * (1 - cover) - white)[-18:].max() <= 1

@@ -67,6 +67,15 @@ def test_a_dump_for_mdanalysis_lacks_only_the_units(alloy, tmp_path):
     assert usual == "ITEM: UNITS\nmetal\n" + plain
 
 
+def test_extended_xyz_is_an_input_again(alloy, tmp_path):
+    found, step = read_configuration(export(alloy, tmp_path / "a.extxyz.gz")), alloy[2][2]
+    for block in ("ids", "types", "positions"):
+        assert (getattr(found.atoms, block) == getattr(step, block)).all()
+    [same] = run(tmp_path, input="a.extxyz.gz", dt=INSTANT, **alloy[1])
+    assert same.velocities == pytest.approx(step.velocities, rel=1e-14)
+    assert same.potential_energy == step.potential_energy
+
+
 def test_lammps_goes_on_from_an_export(alloy, tmp_path):
     export(alloy, tmp_path / "a.data")
     export(alloy, tmp_path / "a.dump")
@@ -78,10 +87,12 @@ def test_lammps_goes_on_from_an_export(alloy, tmp_path):
             assert getattr(theirs, name) == pytest.approx(getattr(alloy[2][3], name), rel=1e-9)
 
 
-@pytest.mark.parametrize(("name", "kind"), [("a.data", "lammps-data"), ("a.dump", None)])
+@pytest.mark.parametrize(
+    ("name", "kind"), [("a.data", "lammps-data"), ("a.dump", None), ("a.xyz", None)]
+)
 def test_ase_reads_an_export(alloy, tmp_path, name, kind):
     atoms = pytest.importorskip("ase.io").read(export(alloy, tmp_path / name), format=kind)
-    step = alloy[2][2]
+    atoms, step = atoms[atoms.arrays["id"].argsort()] if "xyz" in name else atoms, alloy[2][2]
     assert atoms.get_chemical_symbols() == [["Cu", "Ni"][kind - 1] for kind in step.types]
     assert atoms.get_kinetic_energy() == pytest.approx(step.kinetic_energy, rel=1e-4)
 

@@ -62,6 +62,7 @@ def render_again(
         msd=False,
         measure=[],
         total=[],
+        every={},
     )
     own, saved = workshop or Workshop(arrays), {*piece(0)}
 

@@ -11,9 +11,9 @@ import numpy as np
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.analysis import custom, dump, halo, placing, steered
+from lockstep.apps.analysis import custom, dump, halo, periods, placing, steered
 from lockstep.apps.analysis.custom import UserFunction, Workshop
-from lockstep.apps.analysis.materials.survey import Survey
+from lockstep.apps.analysis.materials.survey import Survey, Wishes
 from lockstep.apps.analysis.measures import (
     clusters,
     displacement,
@@ -25,6 +25,7 @@ from lockstep.apps.analysis.measures import (
 )
 from lockstep.apps.analysis.measures.centrosymmetry import centrosymmetry_of
 from lockstep.apps.analysis.measures.shells import GAP, agree_on_gap, gap_max, has_gap
+from lockstep.apps.analysis.periods import CLUSTER_ARRAYS, Periods
 from lockstep.apps.analysis.quantities import MEASURED_BY, Values
 from lockstep.apps.analysis.render import bonds
 from lockstep.apps.analysis.settings import (
@@ -44,7 +45,6 @@ from lockstep.apps.kernels.kernel import Array
 
 _ALWAYS = (snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS)
 _UNWRAPPING, _AS_SAVED = (snapshot.POSITIONS, snapshot.IMAGES), "as saved: "
-_CLUSTER_ARRAYS = ("cluster", "cluster_size")
 _NEW_DISTANCES = (0, 8, 1)
 _NO_NEIGHBOURS = (
     "the first particles are too sparse or too crowded for atoms in these units: "
@@ -68,6 +68,7 @@ class Analysis:
 
     is_foreign = False
     """Whether other code than Lockstep's has saved the atoms."""
+    _periods = Periods()  # For an analysis that an earlier release has stored.
 
     def __init__(
         self,
@@ -109,6 +110,7 @@ class Analysis:
             except ProgramError as error:
                 raise in_view(name, error) from None
         self._functions = own.functions
+        self._periods = Periods.of(settings, self._measures + self._totals, self._views)
         if any(system.tilts):
             self.check_for_tilts()
 
@@ -120,7 +122,7 @@ class Analysis:
         self._picture_depth = max(each.depth for each in self._views)
         for name in sorted(self.needs & own.lacking.keys()):
             raise ProgramError(f"[analysis] needs {name}, {own.lacking[name]}")
-        needs_neighbours = self._survey.is_wanted or not self.needs.isdisjoint(_CLUSTER_ARRAYS)
+        needs_neighbours = self._survey.is_wanted or not self.needs.isdisjoint(CLUSTER_ARRAYS)
         if needs_neighbours and not distances.neighbour:
             raise ProgramError(_NO_NEIGHBOURS)
 
@@ -209,6 +211,8 @@ class Analysis:
         if any(system.tilts):
             self.check_for_tilts()
         prism, box = system.prism, system.true_box
+        skipped = now.when(step, self._periods.skipped) if self._periods.every else frozenset[str]()
+        needs = periods.without(self.needs, skipped)
         follows_atoms = settings.msd or "displacement" in self.needs
         if follows_atoms:
             step.snapshot(snapshot.IMAGES)  # It refuses a piece without them.
@@ -231,6 +235,8 @@ class Analysis:
 
         ids, positions = values[snapshot.IDS], values[snapshot.POSITIONS]
         distances, rule, near_rule = self._distances, self._rule, self._near
+        if "rdf" in skipped:
+            rule, near_rule = rule._replace(rdf_bins=0), near_rule._replace(rdf_bins=0)
         atoms, neighbour = [ids, positions], distances.neighbour
         is_settled = settings.neighbour_distance or not neighbour
         gap = None if is_settled else self.declare_first_gap(step, now, atoms)
@@ -238,33 +244,35 @@ class Analysis:
             neighbour = gap_max(self.system)
             near_rule = up_to_gap(gap, neighbour, near_rule)
         searched = distances.structure(system)
-        reach = max(distances.halo, neighbour, searched[1] * ("structure" in self.needs))
+        reach = max(distances.halo, neighbour, searched[1] * ("structure" in needs))
         reach = max(reach, self._opposite * ("centrosymmetry" in self.needs))
         reach = max(reach, distances.longest_bond * any(each.has_bonds for each in self._views))
         around = halo.Around.within(system, step.partition, reach, self._picture_depth)
         core = halo.core_of(system, step.partition, max(reach, self._picture_depth))
         border, rows = halo.find_border(positions, values[snapshot.TYPES], prism, core)
-        per_atom = not self.needs.isdisjoint(_CLUSTER_ARRAYS)
-        to_label = (ids, rows) if (settings.clusters or per_atom) and distances.neighbour else None
+        per_atom = not needs.isdisjoint(CLUSTER_ARRAYS)
+        has_clusters = per_atom or (settings.clusters and "clusters" not in skipped)
+        to_label = (ids, rows) if has_clusters and distances.neighbour else None
         examine = find_neighbours.options(outputs=5 if to_label else 3)
         ghosts, counts, values["coordination"], *labelled = examine(
             positions, around.swap(step, border), around, prism, near_rule, to_label
         )
         counts, far = step.reduce(np.add, counts), None
-        if self._distances.rdf_is_far:
+        if self._distances.rdf_is_far and rule.rdf_bins:
             far = far_pairs.declare_histogram(step, system, values, rule)
         sides = box.lengths[: system.dimensions]
         step.publish_all(pairs.summarise_pairs(counts, sides, rule, near_rule, far))
         if not distances.neighbour:
             step.publish("neighbours_not_measured", _NO_NEIGHBOURS)
             del values["coordination"]
-        if settings.partial_rdf:
-            partial_pairs.declare(step, system, values, rule)
+        if settings.partial_rdf and "partial_rdf" not in skipped:
+            partial_pairs.declare(step, system, values, self._rule)
         has_images = snapshot.IMAGES not in self._workshop.lacking
-        self._survey.declare(step, system, values, self.needs, near_rule, neighbour, has_images)
+        wishes = Wishes(needs, skipped, has_images)
+        self._survey.declare(step, system, values, wishes, near_rule, neighbour)
         if labelled:
             arrays = clusters.declare_clusters(step, around, ids, labelled, ghosts, per_atom)
-            values.update(zip(_CLUSTER_ARRAYS, arrays, strict=False))
+            values.update(zip(CLUSTER_ARRAYS, arrays, strict=False))
         if follows_atoms:
             places = [values[_AS_SAVED * (not now.is_placed) + name] for name in _UNWRAPPING]
             are_near = now.is_placed or snapshot.STARTS not in step.names
@@ -275,7 +283,7 @@ class Analysis:
             if "displacement" in self.needs:
                 values["displacement"] = displacement.distances_of(squares)
         near = (positions, ghosts, prism)
-        if "structure" in self.needs:
+        if "structure" in needs:
             values["structure"], counts = structure.declare(step, around, near, rows, searched)
             values["structures"] = structure.name_counts(step.reduce(np.add, counts))
             step.publish("structures", values["structures"])
@@ -284,9 +292,9 @@ class Analysis:
             step, values, near, (around, rows), distances.longest_bond
         )
 
-        for function in self._measures:
+        for function in (each for each in self._measures if each.name not in skipped):
             function.declare_measure(step, values)
-        for function in self._totals:
+        for function in (each for each in self._totals if each.name not in skipped):
             function.declare_total(step, values)
         for view in self._views:
             view.declare(step, now, values, ghosts, (around, rows))

@@ -174,6 +174,7 @@ class AnalysisSettings(ViewSettings, forbid_unknown_fields=True, frozen=True):
     strain_distance: Length | None = None
     vacancies: bool = False
     reference: Step | None = None
+    every: dict[str, Annotated[int, Meta(ge=1)]] = field(default_factory=dict)
 
     @property
     def has_reference(self) -> bool:

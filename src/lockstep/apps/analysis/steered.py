@@ -13,6 +13,7 @@ from lockstep.apps.atoms import snapshot
 _OF_SNAPSHOTS = (snapshot.VELOCITIES, snapshot.ENERGIES, snapshot.FORCES, snapshot.VIRIALS)
 _SINCE_THE_START = ("msd", "strain", "vacancies", "reference")
 """These hand a state on from step to step, so they cannot begin later or have a break."""
+_BY_KEY = ("camera", "every")
 _ONLY_THESE_VIEWS = "only these views"
 """In a sum: a change has removed the views of the run file."""
 
@@ -74,7 +75,7 @@ def _added(table: Mapping[str, Any], change: Mapping[str, Any]) -> dict[str, Any
     for key, value in change.items():
         new[key] = value
         if isinstance(value, dict) and value:
-            is_by_key = key == "camera" or not _without_resets(value)
+            is_by_key = key in _BY_KEY or not _without_resets(value)
             new[key] = (
                 _without_resets(_by_key(table.get(key), value) if is_by_key else value) or None
             )
@@ -111,6 +112,7 @@ def _without_range(view: dict[str, Any]) -> dict[str, Any]:
 def _in_view(table: Mapping[str, Any], steering: Mapping[str, Any]) -> dict[str, Any]:
     """As for a named view: the camera changes key by key, and a new colour finds its own range."""
     new = {**table, **({"colour_range": None} if "colour" in steering else {}), **steering}
-    if isinstance(camera := steering.get("camera"), dict):
-        new["camera"] = table.get("camera", {}) | camera
+    for key in _BY_KEY:
+        if isinstance(change := steering.get(key), dict):
+            new[key] = table.get(key, {}) | change
     return new

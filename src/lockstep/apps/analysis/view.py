@@ -64,6 +64,14 @@ class View:
         if settings.colour == "structure":
             self.needs.add("structure")  # For its counts, even without frames.
 
+    def needs_in(self, step: int) -> set[str]:
+        needs = set[str]()
+        if is_due(self.settings.frame_every, step):
+            needs.update(self._colouring.needs, self._selection.needs)
+        if is_due(self.settings.dump_every, step):
+            needs.update(self._dump.needs, self._selection.needs)
+        return needs
+
     def declare(
         self, step: lockstep.AnalysisStep, now: Moment, values: Values, ghosts: Any, border: Any
     ) -> None:
@@ -81,7 +89,7 @@ class View:
             atoms = [values[snapshot.POSITIONS], values[snapshot.TYPES], colours]
             seen = None if shown is None else selection.declare_seen(step, shown, ghosts, *border)
             sticks = lines = None
-            if self._line_stick:
+            if self._line_stick and dislocations.LINES in values:
                 found = values[dislocations.LINES], self.settings.dislocations
                 lines = dislocations.declare_sticks(
                     step, *found, now.system, self._line_stick, border[0]

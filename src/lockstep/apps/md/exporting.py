@@ -1,5 +1,6 @@
-"""Writes a kept snapshot as a LAMMPS data file or dump, with every digit, on all cores."""
+"""Writes a kept snapshot as a LAMMPS data file, a dump or extended XYZ, on all cores."""
 
+import math
 import struct
 import zlib
 from collections.abc import Callable, Iterator
@@ -14,9 +15,11 @@ from lockstep.apps.analysis.dump import element_symbols, format_columns, format_
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.formats.kept import Kept, Slice
 from lockstep.apps.atoms.formats.source import Atoms
+from lockstep.apps.atoms.units import UNITS
 
 _GZIP_HEADER = b"\x1f\x8b\x08\0\0\0\0\0\0\xff"
 _OWN_COLUMNS = {"mass": snapshot.MASSES, "q": snapshot.CHARGES, "mol": snapshot.MOLECULES}
+_OWN_PROPERTIES = {"initial_charges:R:1": snapshot.CHARGES, "mol:I:1": snapshot.MOLECULES}
 
 Section = tuple[str, Callable[[list[Slice]], bytes]]
 """A heading, and how to write the rows below it."""
@@ -134,10 +137,43 @@ def _dump(kept: Kept, states_units: bool = True) -> list[Section]:
     return [(f"ITEM: UNITS\n{header.units}\n" * states_units + heading, rows)]
 
 
+def _extended_xyz(kept: Kept) -> list[Section]:
+    """In `metal` units it has ASE's momenta, since the format gives velocities no units."""
+    header, prism = kept.header, kept.header.prism
+    kinds = range(1, len(header.masses) + 1)
+    elements = element_symbols(tuple(header.type_names.get(kind, "") for kind in kinds))
+    has_momenta = header.units == "metal"
+    own = {title: name for title, name in _OWN_PROPERTIES.items() if name in kept.names}
+    properties = [
+        *["species:S:1"] * bool(elements),
+        *("pos:R:3", "momenta:R:3" if has_momenta else "velo:R:3", "masses:R:1"),
+        *("id:I:1", "type:I:1", "images:I:3", *own),
+    ]
+    numbers = {"Lattice": prism.vectors.ravel().tolist(), "Origin": prism.origin}
+    entries = [f'{key}="{" ".join(map(str, each))}"' for key, each in numbers.items()]
+    entries.append('pbc="{} {} {}"'.format(*("FT"[each] for each in header.periodic)))
+    entries.append(f"Properties={':'.join(properties)} timestep={header.timestep}")
+
+    def rows(batch: list[Slice]) -> bytes:
+        ids, types, positions, motion, images = kept.rows(Atoms._fields, batch)
+        masses = np.take(header.masses, types - 1)
+        if snapshot.MASSES in kept.names:
+            [masses] = kept.rows([snapshot.MASSES], batch)
+        if has_momenta:
+            motion = motion * (masses * math.sqrt(UNITS["metal"].kinetic))[:, None]
+        names = [np.take(elements, types - 1)] if elements else []
+        columns = *names, *positions.T, *motion.T, masses, ids, types, *images.T
+        return format_columns(*columns, *kept.rows(own.values(), batch))
+
+    return [(f"{kept.count}\n{' '.join(entries)} units={header.units}\n", rows)]
+
+
 _FORMATS: dict[str, Callable[[Kept], list[Section]]] = {
     ".data": _data_file,
     ".lmp": _data_file,
     ".dump": _dump,
     ".lammpstrj": _dump,
     ".lammpsdump": partial(_dump, states_units=False),  # MDAnalysis cannot read that item.
+    ".xyz": _extended_xyz,
+    ".extxyz": _extended_xyz,
 }

@@ -2,7 +2,7 @@
 
 import importlib
 import math
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -22,7 +22,7 @@ from lockstep.apps.analysis.materials import (
 from lockstep.apps.analysis.materials.bearings import Given
 from lockstep.apps.analysis.materials.tiles import Tiling
 from lockstep.apps.analysis.measures.pairs import PairRule
-from lockstep.apps.analysis.quantities import Values
+from lockstep.apps.analysis.quantities import MEASURED_BY, Values
 from lockstep.apps.analysis.settings import AnalysisSettings, Distances
 from lockstep.apps.atoms.snapshot import IDS, IMAGES, POSITIONS, System
 
@@ -35,6 +35,14 @@ _TEMPLATE_DEPTH, LINE_DEPTH, _SITE_DEPTH = 3.0, 10.0, 1.5  # In atomic spacings.
 _PROBE_MAX, _LINE_SIDE_MIN = 10, 14  # Likewise.
 _STAYS = 0.4  # Likewise. The faces of a Wigner-Seitz cell lie further from its site.
 _SPARSEST = 3  # Templates have no scale, so they also fit a gas that begins as a lattice.
+
+
+class Wishes(NamedTuple):
+    """Of one step."""
+
+    needs: set[str]
+    skipped: frozenset[str]
+    has_images: bool
 
 
 class Survey:
@@ -86,17 +94,18 @@ class Survey:
         step: lockstep.AnalysisStep,
         system: System,
         values: Values,
-        needs: set[str],
+        wishes: Wishes,
         rule: Any,
         neighbour_max: float,
-        has_images: bool,
     ) -> None:
         """Adds the per-atom arrays among `needs` to `values`.
 
         `rule` has the neighbour distance. It is a block if that is measured during the run.
         """
         self._check(system)
-        settings, ids = self._settings, values[IDS]
+        settings, ids, (needs, skipped, has_images) = self._settings, values[IDS], wishes
+        has_grains = settings.grains and "grains" not in skipped
+        has_templates = settings.templates or not needs.isdisjoint(MEASURED_BY["templates"])
         atoms, volume = {IDS: ids, POSITIONS: values[POSITIONS]}, math.prod(system.true_box.lengths)
         mean = float(f"{(volume / max(system.atoms, 1)) ** (1 / 3):.3g}")
         is_measured = isinstance(rule, lockstep.Block)
@@ -108,7 +117,7 @@ class Survey:
             if wanted := {name: np.array(each) for name, each in blanks.items() if name in needs}:
                 values.update(tiles.declare_return(step, parcels, ids, wanted))
 
-        if self._templates:
+        if self._templates and (has_grains or (has_templates and "templates" not in skipped)):
             depth = max(_TEMPLATE_DEPTH * min(mean, _SPARSEST * spacing), self._shell_max)
             mine = tiles.declare(step, Tiling.of(system, count, depth, 2 * depth), atoms)
             matching = templates.Rule(self._templates, settings.rmsd_max, settings.grains)
@@ -116,15 +125,15 @@ class Survey:
             values[templates.COUNTS] = counts
             step.publish("templates", counts)
             values.update(templates.declare_per_atom(step, mine, matches, ids, needs))
-            if settings.grains:
+            if has_grains:
                 limits = settings.grain_angle, settings.grain_atoms_min
                 hand_back(grains.declare(step, mine, matches, pairs, *limits), {"grain": 0})
-        if settings.surface:
+        if settings.surface and "surface" not in skipped:
             depth = 2.05 * (settings.probe_radius or neighbour_max)
             tiling = Tiling.of(system, count, depth)
             mine = tiles.declare(step, tiling, atoms, step.partitions // 3)
             surface.declare(step, mine, settings.probe_radius or _neighbour_distance(rule), volume)
-        if lattice := settings.dislocations:
+        if (lattice := settings.dislocations) and "dislocations" not in skipped:
             few = system.atoms / LINE_TILE_ATOMS
             few = few * room if few > 1.25 else 1
             tiling = Tiling.of(system, few, LINE_DEPTH * spacing, _LINE_SIDE_MIN * spacing)
@@ -138,9 +147,9 @@ class Survey:
             then = reference.declare(
                 step, given, values, settings.reference, depth, follows_atoms=settings.strain
             )
-            if settings.strain:
+            if settings.strain and "strain" not in skipped:
                 hand_back([strain.declare(step, then, system.dimensions, cutoff)], strain.BLANKS)
-            if settings.vacancies:
+            if settings.vacancies and "vacancies" not in skipped:
                 hand_back([sites.declare(step, [*atoms.values()], then)], {"occupancy": 0})
 
 

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from lockstep.apps.analysis.render.camera import CORNERS, Camera
+from lockstep.apps.analysis.render.png import TRANSPARENT
 from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.kernels.kernel import Array, Kernel, frozen, inlined
 
@@ -42,10 +43,16 @@ def merge(tiles: list[Array], band: Band) -> Array:
 
 
 def resolve(tiles: list[Array], band: Band, background: int) -> Array:
-    """The band's pixels, with shape (rows, width, 3)."""
+    """The band's pixels, with shape (rows, width, 3 or 4)."""
     image = np.empty(((band.bottom - band.top) * band.width, 3), np.uint8)
-    _average(_nearest(tiles, band), background, image)
-    return image.reshape(-1, band.width, 3)
+    _average(
+        nearest := _nearest(tiles, band), 0 if background == TRANSPARENT else background, image
+    )
+    if background == TRANSPARENT:  # Black has added nothing, so only the weights are left to mend.
+        cover = (nearest != _EMPTY).mean(axis=1, keepdims=True)
+        colours = np.minimum(image / np.sqrt(np.where(cover, cover, 1)), 255)
+        image = np.rint(np.hstack([colours, 255 * cover])).astype(np.uint8)
+    return image.reshape(-1, band.width, image.shape[1])
 
 
 def _nearest(tiles: list[Array], band: Band) -> Array:

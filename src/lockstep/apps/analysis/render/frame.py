@@ -22,6 +22,7 @@ from lockstep.apps.analysis.render.bonds import Sticks
 from lockstep.apps.analysis.render.camera import CORNERS, Camera, aim, drawn_box
 from lockstep.apps.analysis.render.colours import parse_colour
 from lockstep.apps.analysis.render.fragments import Band
+from lockstep.apps.analysis.render.png import TRANSPARENT
 from lockstep.apps.analysis.render.tracer import SQUARE, Look
 from lockstep.apps.analysis.settings import AnalysisSettings, Distances
 from lockstep.apps.atoms import snapshot
@@ -76,7 +77,8 @@ class Renderer:
         self._radii, self._drawn = tuple(distances.radii), distances.drawn
         self._outline = settings.outline
         self.camera = aim(system, settings, max(self._radii))
-        background = parse_colour("background", settings.background)
+        colour = settings.background
+        background = TRANSPARENT if colour == "transparent" else parse_colour("background", colour)
         girths = distances.bond_radius, distances.line_radius
         self.look = Look(settings.samples, distances.occlusion, background, settings.fog, *girths)
         self._band_rows = rows = max(_BAND_PIXELS // settings.width // SQUARE, 1) * SQUARE
@@ -131,7 +133,8 @@ class Renderer:
         finished = [step.receive(("finished", self._name, b.top), team.root) for b, team in pairs]
         if rows := self._legend_rows:
             finished.append(draw_legend(caption, self.camera.width, rows, self.look.background))
-        return join_bands(finished, self.camera.width, self.camera.height + rows)
+        has_alpha = self.look.background == TRANSPARENT
+        return join_bands(finished, self.camera.width, self.camera.height + rows, has_alpha)
 
     def cut(self, positions: Array, area: Array) -> list[int]:
         """The rows at which to cut a partition's tile into tasks. Dense rows make thin strips.
@@ -318,5 +321,7 @@ def draw_legend(caption: legend.Caption, width: int, rows: int, background: int)
 
 
 @lockstep.task
-def join_bands(bands: list[png.Compressed], width: int, height: int) -> lockstep.File:
-    return lockstep.File(png.assemble(bands, width, height), ".png")
+def join_bands(
+    bands: list[png.Compressed], width: int, height: int, has_alpha: bool = False
+) -> lockstep.File:
+    return lockstep.File(png.assemble(bands, width, height, has_alpha), ".png")

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from lockstep.apps.analysis.render.png import TRANSPARENT
 from lockstep.apps.kernels.kernel import Array
 
 _SMALLEST_FRAME = (240, 120)
@@ -48,7 +49,7 @@ def name_time(time: float, units: str) -> str:
 
 
 def draw(caption: Caption, width: int, rows: int, background: int) -> Array:
-    """Pixels, with shape (rows, width, 3). What is too long is set smaller, and then cut."""
+    """Pixels, with shape (rows, width, 3 or 4). What is too long is set smaller, and then cut."""
     ink = 0x25282E if is_light(background) else 0xE4E6EA
     for size in range(rows * 3 // 5, min(rows * 3 // 5, max(rows // 3, 9)) - 1, -1):
         left, right = [(_text(caption.time, size), ink)], _key(caption.key, size, ink)
@@ -56,14 +57,16 @@ def draw(caption: Caption, width: int, rows: int, background: int) -> Array:
         if needed <= width:
             break
     strip = np.empty((rows, max(width, needed), 3), np.uint8)
-    strip[:] = _channels(background)
+    strip[:], alpha = _channels(background), np.zeros((*strip.shape[:2], 1), np.uint8)
     x, top = size, (rows - size) // 2
     for cover, colour in [*left, (_blank(size, strip.shape[1] - needed + size), ink), *right]:
         if cover.any():
-            cover = cover[..., None]
+            alpha[top : top + size, x : x + cover.shape[1]] = cover = cover[..., None]
+            cover = np.full_like(cover, 255) if background == TRANSPARENT else cover
             mixed = _channels(colour) * cover + _channels(background) * (255 - cover)
             strip[top : top + size, x : x + cover.shape[1]] = (mixed + 127) // 255
         x += cover.shape[1]
+    strip = np.dstack([strip, alpha]) if background == TRANSPARENT else strip
     return np.ascontiguousarray(strip[:, :width])
 
 

@@ -12,6 +12,9 @@ import numpy as np
 
 from lockstep.apps.kernels.kernel import Array
 
+TRANSPARENT = 0x1FFFFFF
+"""A background. Fog, edges and letters are as on white, since only its low bytes count there."""
+
 _ADLER_MODULUS = 65521
 _FILTER_LEFT, _FILTER_ABOVE = 1, 2
 
@@ -23,19 +26,19 @@ class Compressed(NamedTuple):
 
 
 def compress(pixels: Array) -> Compressed:
-    """`pixels` are some rows of the image: uint8, with shape (rows, width, 3)."""
+    """`pixels` are some rows of the image: uint8, with shape (rows, width, 3 or 4)."""
     rows = pixels.reshape(len(pixels), -1)
     filtered = np.empty((len(rows), 1 + rows.shape[1]), np.uint8)
     filtered[1:, 0] = _FILTER_ABOVE
     np.subtract(rows[1:], rows[:-1], out=filtered[1:, 1:])
     filtered[0, 0], filtered[0, 1:] = _FILTER_LEFT, rows[0]  # The row above is another band's.
-    filtered[0, 4:] -= rows[0, :-3]
+    filtered[0, 1 + pixels.shape[2] :] -= rows[0, : -pixels.shape[2]]
     deflate = zlib.compressobj(1, wbits=-15, strategy=zlib.Z_RLE)
     data = deflate.compress(filtered.data) + deflate.flush(zlib.Z_SYNC_FLUSH)
     return Compressed(_chunk(b"IDAT", data), zlib.adler32(filtered.data), filtered.size)
 
 
-def assemble(bands: list[Compressed], width: int, height: int) -> bytes:
+def assemble(bands: list[Compressed], width: int, height: int, has_alpha: bool = False) -> bytes:
     low, high = 1, 0
     for band in bands:
         high = (high + (band.adler >> 16) + band.length * (low - 1)) % _ADLER_MODULUS
@@ -44,7 +47,9 @@ def assemble(bands: list[Compressed], width: int, height: int) -> bytes:
     return b"".join(
         [
             b"\x89PNG\r\n\x1a\n",
-            _chunk(b"IHDR", struct.pack(">IIBBBBB", width, height, 8, 2, 0, 0, 0)),
+            _chunk(
+                b"IHDR", struct.pack(">IIBBBBB", width, height, 8, 6 if has_alpha else 2, 0, 0, 0)
+            ),
             _chunk(b"IDAT", b"\x78\x01"),
             *(band.chunk for band in bands),
             _chunk(b"IDAT", last_block + struct.pack(">HH", high, low)),
