@@ -6,16 +6,15 @@
 
 **Cause.** Changes added up in the order of their steps.
 
-**Fix.** A change that is made while an older one has a later step is marked `overrides`, and is added after all that were made before it. So the newest wins from its step on, whether the steps were named or given.
+**Fix.** A change that names no step is added after the older ones that named none. The record's `last_unplanned` has the latest of their steps, and the change keeps it as `overrides_to`.
 Unmarked changes add up as they did, so stored runs and `steering.json` files keep their meaning.
 
 | Option | Outcome |
 |---|---|
 | Add all changes up in the order in which they were made | No new field, but a stored run would change its settings at its next step, and a rerun from its file would give other bytes. Not built. |
 | Repeat the new change at each later step | No new field. But after 200 planned camera steps, the second `steer` would pass the limit of 16,384 characters. To repeat only for the same keys is wrong, since a `colour` drops a `colour_range`. Not built. |
-| Let a named step keep its place | It keeps schedules that are given out of order, but a forgotten `--from-step` would still undo a later order. Not built. |
+| The newest always wins from its step on | Built in dd446870. It broke the documented schedule that is given out of order, such as a reset for step 400 and then the change that it is to end. |
 
-**Cost.** A schedule must be given in the order of its steps. `steer` warns if it overrides a later value, and a reset of what was never steered is now refused for any step, since it can no longer end a change that is yet to be made.
 The run record has format 12, a checkpoint format 3, and a job's note of steering format 2.
 
-**Test.** `test_the_newest_change_wins_from_its_step_on` in `tests/client/test_going_on.py`, and `test_any_orders_add_up_as_they_were_made` in `tests/client/test_steering.py`.
+**Test.** `test_an_older_change_undoes_a_newer_one_only_if_it_is_planned` in `tests/client/test_going_on.py`.

@@ -313,7 +313,7 @@ def test_a_fetch_takes_one_folder(cli):
     assert "one folder" in cli("fetch", "some-run", "a", "--out", "b", code=2)
 
 
-def test_a_change_is_taken_if_the_run_passes_an_earlier_one_during_its_check(
+def test_a_change_is_checked_again_if_the_run_passes_an_earlier_one(
     cluster, tmp_path, file, monkeypatch
 ):
     (hold := tmp_path / "hold").touch()
@@ -328,20 +328,22 @@ def test_a_change_is_taken_if_the_run_passes_an_earlier_one_during_its_check(
     assert next(run.results(run.steer({"k": 2})))["k"] == 2
 
 
-def test_the_newest_change_wins_from_its_step_on(cluster, tmp_path, file, cli, caplog):
+def test_an_older_change_undoes_a_newer_one_only_if_it_is_planned(cluster, tmp_path, file, cli):
     (run := cluster.submit(growing.write(file, 2))).wait()
     (hold := tmp_path / "hold").touch()
     run.resume(growing.write(file, 20))
     eventually(lambda: run.status().record.saved >= 2, 240)
     older = run.steer({"k": 1})
+    run.steer({"k": 3}, older + 1)
     run.cancel()
     newer = run.steer({"k": 2})
-    assert 2 == newer < older and f"from step {older} on" in caplog.text
+    assert 2 == newer < older
     hold.unlink()
     run.resume()
     run.fetch(out := tmp_path / "out", follow=True)
     cli("run", file, "--inline", "--out", tmp_path / "again", "--steering", out / "steering.json")
-    assert column(out, "k") == column(tmp_path / "again", "k") == [0] * newer + [2] * (20 - newer)
+    expected = [0] * newer + [2] * (older + 1 - newer) + [3] * (19 - older)
+    assert column(out, "k") == column(tmp_path / "again", "k") == expected
 
 
 def test_a_reader_is_told_if_its_step_is_no_longer_published(cluster, file):

@@ -1,9 +1,7 @@
 """Steering as users do it: of a program of their own, of md and of scripts."""
 
-import itertools
 import math
 
-import msgspec
 import pytest
 
 import lockstep
@@ -11,7 +9,7 @@ from lockstep.client.inline import inline_results
 from lockstep.client.steering import change_of
 from lockstep.output.folder import last_step, values_of
 from lockstep.output.steering import read as read_steering
-from lockstep.protocol.steering import Steering, as_newest, in_force, settings_of
+from lockstep.protocol.steering import in_force, settings_of
 from tests.client.test_shared_cluster import running
 from tests.waiting import eventually
 
@@ -71,8 +69,8 @@ def test_a_running_run_is_steered_and_ended_and_a_rerun_gives_its_bytes(tmp_path
         with pytest.raises(lockstep.LockstepError, match="from steps 9 to 99, not 8"):
             run.steer({"factor": 2}, 8)
         assert not run.status().record.spec.steering
-        assert run.steer({"factor": 10}) == 9
         cli("steer", run.id, "--reset", "factor", "--from-step", "14")
+        assert run.steer({"factor": 10}) == 9
         run.resume(file)
         gate.touch()
         run.fetch(out, follow=True)
@@ -100,7 +98,7 @@ def test_a_checkpoint_has_every_change_that_came_before_it(tmp_path, cli):
         assert read_steering(out / "steering.json") == run.status().record.spec.steering
         run.checkpoint(tmp_path / "saved", out)
         later = lockstep.connect().submit(checkpoint=tmp_path / "saved")
-        assert [each["x"] for each in later] == [n * 2 for n in range(9, 17)]
+        assert [each["x"] for each in later] == [n * (2 if n < 12 else 10) for n in range(9, 17)]
 
 
 def test_a_local_run_that_a_result_has_ended_goes_on_with_more_steps(tmp_path):
@@ -175,24 +173,7 @@ def test_so_is_one_after_several_changes(tmp_path, table, changes, later):
     )
 
 
-def test_any_orders_add_up_as_they_were_made():
-    for steps in itertools.product(range(4), repeat=4):
-        steering = ()
-        for number, step in enumerate(steps):
-            steering += (as_newest(change_of(step, {"k": number}), steering),)
-        for now in range(4):
-            made = [{"k": number} for number, step in enumerate(steps) if step <= now]
-            assert [*settings_of(in_force(steering, now)).changes] == made
-
-
-def test_a_newer_change_wins_over_stored_ones_which_keep_their_order():
-    stored = msgspec.convert([[9, '{"a":1,"b":1}'], [5, '{"a":2,"b":2}']], Steering)
-    steering = (*stored, as_newest(change_of(7, {"b": 3}), stored))
-    tables = [settings_of(in_force(steering, step)) for step in (6, 7, 9)]
-    assert tables == [{"a": 2, "b": 2}, {"a": 2, "b": 3}, {"a": 1, "b": 3}]
-
-
-def test_a_files_changes_add_up_in_the_order_of_their_steps():
+def test_changes_add_up_in_the_order_of_their_steps():
     changes = [(9, {"a": {"x": None}}), (3, {"a": {"x": 1}, "b": 1}), (3, {"a": {"y": 2}, "b": 2})]
     steering = tuple(change_of(*each) for each in changes)
     assert in_force(steering, 2) == ""

@@ -24,12 +24,7 @@ from lockstep.client.leader import Leader, Unreachable, warn_of_wait
 from lockstep.client.logs import read_log, save_logs
 from lockstep.client.packing import Packed, Source, pack, with_arguments
 from lockstep.client.rank_count import Offer
-from lockstep.client.steering import (
-    change_of,
-    require_known_resets,
-    warn_of_overridden,
-    warn_of_steering,
-)
+from lockstep.client.steering import change_of, require_known_resets, warn_of_steering
 from lockstep.client.steering import check as check_steering
 from lockstep.client.steering import note as note_steering
 from lockstep.errors import LockstepError, whole_number
@@ -44,7 +39,7 @@ from lockstep.protocol.bulk import TRACE_LOGS
 from lockstep.protocol.client import ClusterStatus, RunStatus
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.record import Phase, RunRecord, RunSpec, steps_if_ended_by
-from lockstep.protocol.steering import as_newest
+from lockstep.protocol.steering import at_once
 from lockstep.words import count, few, span
 
 log = logging.getLogger(__name__)
@@ -297,8 +292,10 @@ class Run:
             )
         spec, first = record.spec, record.first_steerable
         step = first if from_step is None else whole_number("from_step", from_step)
-        change, known = as_newest(change_of(step, settings), spec.steering), len(spec.steering)
-        require_known_resets(change, spec.steering)
+        change, known = change_of(step, settings), len(spec.steering)
+        if from_step is None:  # A later reset may be meant for a change that is yet to be made.
+            require_known_resets(change, spec.steering)
+            change = at_once(change, spec.steering, record.last_unplanned)
         packed = stores.download_bundle(self._leader, self.id)
         if packed.is_foreign and not trust:
             raise LockstepError(
@@ -307,8 +304,15 @@ class Run:
             )
         check_steering(packed, (*spec.steering, change), step)
         order = ask.Steer(self.id, change, packed.digest, known, or_later=from_step is None)
-        record = self._leader.ask(order).record
-        warn_of_overridden(record.spec.steering[known], spec.steering)
+        try:
+            record = self._leader.ask(order).record
+        except Unreachable:
+            raise
+        except LockstepError:
+            passed = range(step + 1, self.status().record.first_steerable + 1)
+            if from_step is None and any(each.step in passed for each in spec.steering):
+                return self.steer(settings, trust=trust)  # It now follows that change.
+            raise
         try:
             if self._out:
                 note_steering(self._leader, record, self._out, racing=True)

@@ -19,7 +19,6 @@ from lockstep.protocol.client import Cancel, Inspect, Steer
 from lockstep.protocol.record import RunRecord
 from lockstep.protocol.result import Result
 from lockstep.protocol.steering import Change, Steering, flaw, in_force, settings_of
-from lockstep.words import few
 
 log = logging.getLogger(__name__)
 
@@ -84,18 +83,6 @@ def warn_of_steering(record: RunRecord) -> None:
     if settings := settings_of(in_force(record.spec.steering, record.published + 1)):
         table = json.dumps(settings)
         log.warning("The run was steered, so these settings override its program's: %s", table)
-
-
-def warn_of_overridden(change: Change, earlier: Steering) -> None:
-    """The user may have meant those to take over at their steps."""
-    named = _values_in(change)
-    if steps := [str(c.step) for c in earlier if c.step > change.step and named & _values_in(c)]:
-        log.warning("This also overrides what earlier changes set from step %s on", few(steps))
-
-
-def _values_in(change: Change) -> set[tuple[str, ...]]:
-    entries = _entries(json.loads(change.settings))
-    return {path for path, value in entries if not (isinstance(value, dict) and value)}
 
 
 def tables_from(steering: Steering, first: int) -> list[str]:

@@ -26,7 +26,7 @@ log = logging.getLogger(__name__)
 class _Entry(msgspec.Struct, forbid_unknown_fields=True):
     from_step: int
     settings: dict[str, Any]
-    overrides: bool = False
+    overrides_to: int = 0
 
 
 def write(out: Path, steering: Steering, racing: bool = False) -> None:
@@ -34,7 +34,7 @@ def write(out: Path, steering: Steering, racing: bool = False) -> None:
     if steering:
         entries = [
             {"from_step": each.step, "settings": parse(each.settings)}
-            | ({"overrides": True} if each.overrides else {})
+            | ({"overrides_to": each.overrides_to} if each.overrides_to else {})
             for each in steering
         ]
         written = json.dumps(entries, indent=2, ensure_ascii=False)
@@ -91,7 +91,7 @@ def read(path: str | os.PathLike[str] | None) -> Steering:
     except (OSError, ValueError, RecursionError, msgspec.ValidationError) as error:
         raise LockstepError(f"{path} cannot be read as a run's {NAME}: {error}") from None
     steering = tuple(
-        Change(each.from_step, json.dumps(each.settings, separators=(",", ":")), each.overrides)
+        Change(each.from_step, json.dumps(each.settings, separators=(",", ":")), each.overrides_to)
         for each in entries
     )
     if problem := flaw(steering):

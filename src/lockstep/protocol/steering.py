@@ -1,7 +1,6 @@
 """Changes to a run's analysis, each from one step on, and the settings that they add up to."""
 
 import functools
-import itertools
 import json
 from collections.abc import Sequence
 from typing import Any
@@ -17,11 +16,11 @@ _CHARS_OF_A_STEP = 16
 class Change(Struct, frozen=True, array_like=True, omit_defaults=True):
     step: int
     settings: str  # A JSON object. A null takes back what earlier changes did to its key.
-    overrides: bool = False  # Also the changes before it in the list that have later steps.
+    overrides_to: int = 0  # It also wins over older changes for later steps, up to this one.
 
 
 Steering = tuple[Change, ...]
-"""In the order in which they were made. They add up in that of their steps, but see `overrides`."""
+"""In the order in which they were made. They add up by their steps, but see `overrides_to`."""
 
 
 class SteeringNote(Struct, frozen=True, kw_only=True):
@@ -40,9 +39,10 @@ class Settings(dict[str, Any]):
         self.changes = changes
 
 
-def as_newest(change: Change, earlier: Steering) -> Change:
-    """From its step on it wins over all of them, even those that have yet to take effect."""
-    return structs.replace(change, overrides=any(each.step > change.step for each in earlier))
+def at_once(change: Change, earlier: Steering, last_unplanned: int) -> Change:
+    """A stopped run takes it sooner than it took those while it ran, so they must not undo it."""
+    waiting = (each.step for each in earlier if change.step < each.step <= last_unplanned)
+    return structs.replace(change, overrides_to=max(waiting, default=0))
 
 
 def in_force(steering: Steering, step: int) -> str:
@@ -78,7 +78,5 @@ def flaw(steering: Steering) -> str:
 
 @functools.lru_cache(maxsize=256)
 def _listed(steering: Steering) -> str:
-    lasts = itertools.accumulate((each.step for each in steering), max)
-    ranks = [last if c.overrides else c.step for c, last in zip(steering, lasts, strict=True)]
-    texts = [steering[at].settings for at in sorted(range(len(ranks)), key=ranks.__getitem__)]
+    texts = [e.settings for e in sorted(steering, key=lambda e: max(e.step, e.overrides_to))]
     return f"[{','.join(texts)}]" if texts else ""

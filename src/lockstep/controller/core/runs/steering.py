@@ -14,7 +14,8 @@ def with_change(request: Steer, record: RunRecord) -> RunRecord | str:
         if made.settings == wanted.settings and (request.or_later or made.step == wanted.step):
             return record  # The reply to the same request was lost.
     step = max(wanted.step, first) if request.or_later else wanted.step
-    if (len(spec.steering), spec.bundle) != (request.after, request.bundle):
+    overtakes = any(wanted.step < each.step <= step for each in spec.steering)
+    if (len(spec.steering), spec.bundle) != (request.after, request.bundle) or overtakes:
         return f"run {record.id} has changed while the settings were checked: steer it again"
     if record.phase is Phase.UPLOADING:
         return f"run {record.id} cannot be steered until it is uploaded"
@@ -24,6 +25,8 @@ def with_change(request: Steer, record: RunRecord) -> RunRecord | str:
         return f"run {record.id} can be steered from steps {first} to {spec.steps - 1}, not {step}"
     if step <= record.last_credited and not record.is_outdated(record.attempt, step):
         record = structs.replace(record, outdated=(record.attempt, step))
+    if request.or_later:
+        record = structs.replace(record, last_unplanned=max(record.last_unplanned, step))
     changes = (*spec.steering, structs.replace(wanted, step=step))
     return steering.flaw(changes) or structs.replace(
         record, spec=structs.replace(spec, steering=changes)
