@@ -36,6 +36,7 @@ The same holds for a request to a server outside the ranks. The manual leaves bo
 
 - That a thread has its signal mask from its birth. glibc blocks all signals until it first runs, which on the rank's one core is after the look. Such a thread now counts until it shows its mask.
 - That a look is cheap beside busy Python threads. Each system call gives up the GIL for some ms, and 200 steps beside two such threads took 106 s, against 10 s in 0.9.2. With fewer calls they take 12 s, on a crowded machine.
+- That three looks in a row show that a lasting thread has ceased. It waited for a lock, and the looks kept the core from the holder. A step then waited 30 s for it, in about every second run of that test. Now there are pauses between the looks.
 
 ## Cost
 

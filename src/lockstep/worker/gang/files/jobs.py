@@ -62,10 +62,7 @@ class Jobs:
         limit_s, began = WORK_S if self._has_started else _START_S, time.monotonic()
         streaks, looks, calm = Counter[Sign](), 0, 0
         latest = deque[Set[Sign]](maxlen=_CALM_LOOKS)
-        ceased = {*self._lasting}
-        for _ in range(_STREAK):
-            ceased = ceased and ceased - at_work()
-        self._lasting -= ceased
+        self._lasting -= self._ceased(at_work)
         while calm < _CALM_LOOKS:
             had_some, looks = bool(streaks), looks + 1
             latest.append(at_work() - self._lasting)
@@ -82,6 +79,15 @@ class Jobs:
             if streaks:
                 self._pause(_NAP_S + waited_s / 50)
         self._has_started = True
+
+    def _ceased(self, at_work: Callable[[], Set[Sign]]) -> set[Sign]:
+        """A thread may only seem to rest, behind a lock whose holder needs this core."""
+        ceased = {*self._lasting}
+        for _ in range(_CALM_LOOKS):
+            if not (ceased := ceased and ceased - at_work()):
+                break
+            self._pause(_NAP_S)
+        return ceased
 
     def _give_up(self, busy: set[Sign]) -> None:
         if self._has_started and (new := busy - self._may_last):
