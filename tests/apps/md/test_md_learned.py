@@ -285,6 +285,18 @@ def test_nep_agrees_with_calorine(tmp_path, monkeypatch, labels, options):
     assert ours.pressure == pytest.approx(-theirs.get_stress()[:3].mean() * 1.6021765e6, rel=1e-9)
 
 
+@pytest.mark.parametrize(
+    ("factors", "cutoffs", "zbl"), [("-1 -1 0.75", "5 4", "0.75 1.5"), ("3 1.5 -1", "5 3", "1 2")]
+)
+def test_nep_with_the_older_typewise_cutoffs(tmp_path, factors, cutoffs, zbl):
+    """Carbon's radius counts as 1 Å."""
+    keys = nep(tmp_path, ["C"]) | {"dt": INSTANT, "timesteps_per_step": 1}
+    write_nep(file := tmp_path / "nep.txt", ["C"], cutoffs=cutoffs, zbl=zbl)
+    [plain], _ = run(tmp_path, **keys), write_nep(file, ["C"])
+    file.write_text(file.read_text().replace("200 100", f"200 100 {factors}"))
+    assert run(tmp_path, **keys)[0].velocities.tobytes() == plain.velocities.tobytes()
+
+
 def test_nep_with_a_format_version(tmp_path):
     keys = nep(tmp_path, zbl="0 0") | {"dt": INSTANT, "timesteps_per_step": 1}
     [before] = run(tmp_path, **keys)
@@ -309,6 +321,10 @@ HYBRIDS = {
     "hybrid/overlay pace mlip load_from=a.mtp": ["* * mlip", "* * pace a.yace Cu NULL Y"],
     "hybrid/overlay eam/alloy pace": [
         "* * eam/alloy Cu_mishin1.eam.alloy Cu NULL NULL",
+        "* * pace a.yace Cu O Y",
+    ],
+    "hybrid/scaled 0.3 eam/alloy 0.7 pace": [
+        "* * eam/alloy Cu_mishin1.eam.alloy Cu NULL Cu",
         "* * pace a.yace Cu O Y",
     ],
     "hybrid pace meam zbl 2 3": [
@@ -431,7 +447,7 @@ def test_they_need_no_lammps(tmp_path):
         ("nep.txt", "nep4_zbl", "nep4_dipole", "the model nep4_dipole"),
         ("nep.txt", "zbl 1 2", "zbl 0 0", "parameters in place of"),
         ("nep.txt", "zbl 1 2", "zbl 1 4.5", "zbl 1 4.5"),
-        ("nep.txt", "200 100", "200 100 2.5 2 0.65", "cutoff 5 4 200 100 2.5 2 0.65"),
+        ("nep.txt", "200 100", "200 100 2.5", "cutoff 5 4 200 100 2.5"),
         ("nep.txt", "l_max 4 2 1", "l_max 4 3 1", "l_max 4 3 1"),
         ("nep.txt", "l_max 4 2 1", "l_max 2 2 1 1 1", "l_max 2 2 1 1 1"),
         ("nep.txt", "ANN 11 0", "ANN 11 5", "ann 11 5"),

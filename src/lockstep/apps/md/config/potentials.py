@@ -151,7 +151,7 @@ def _by_atoms(style: PairStyle, types: int, units: str) -> tuple[Potential, list
         with contextlib.suppress(ProgramError):
             split_check.check(style, types, units, faster)
             return faster, [*faster.parts]
-    if style.chunks is not Chunks.NEIGHBOURS:
+    if not style.try_by_atoms():
         raise Unsupported("a hybrid whose other parts cannot be computed atom by atom")
     split_check.check(style, types, units)
     return style, []

@@ -28,7 +28,7 @@ class Nep:
 
     def bonds(self, centre: int, other: int) -> list[Bond]:
         angular, radial = (
-            Bond(Family.CHEB_SQUARE, mixing.shape[3], float(each[centre] + each[other]) / 2, 0.0)
+            Bond(Family.CHEB_SQUARE, mixing.shape[3], float(each[centre, other]), 0.0)
             for mixing, each in zip(self._mixing, self._cutoffs, strict=True)
         )
         if self._repulsions is not None:
@@ -66,7 +66,7 @@ class Nep:
     def plain_energy(self, centre: int, others: Array, arms: Reals) -> float:
         r, functions, element = np.sqrt((arms * arms).sum(axis=1)), [], self.elements[centre]
         for mixing, cutoffs in zip(self._mixing, self._cutoffs, strict=True):
-            x, terms = np.minimum(2 * r / (cutoffs[centre] + cutoffs[others]), 1), mixing.shape[3]
+            x, terms = np.minimum(r / cutoffs[centre, others], 1), mixing.shape[3]
             basis = (chebyshev.chebvander(2 * (x - 1) ** 2 - 1, terms - 1) + 1) / 2
             fade = (1 + np.cos(np.pi * x)) / 2
             functions.append(np.einsum("jnk,jk,j->nj", mixing[centre, others], basis, fade))

@@ -29,7 +29,7 @@ class Contents(NamedTuple):
     invariants: list[tuple[int, ...]]
     """The degrees of each."""
     cutoffs: Reals
-    """For each basis and element."""
+    """For each basis and two elements."""
     mixing: list[Reals]
     """For each basis: by centre, neighbour, function and term."""
     repulsions: Reals | None
@@ -147,28 +147,43 @@ def _invariants(text: _Text) -> list[tuple[int, ...]]:
 
 
 def _cutoffs(text: _Text) -> Reals:
-    """The line may end with two numbers of neighbours."""
+    """Two numbers of neighbours may follow them, and in older files three typewise factors."""
     given, kinds = text.keys["cutoff"], len(text.names)
-    text.require("cutoff", len(given) in (2, 4, 2 * kinds + 2))
-    radial, angular = np.resize(given[: max(len(given) - 2, 2)], (kinds, 2)).T
+    text.require("cutoff", len(given) in (2, 4, 2 * kinds + 2) or _factors(text))
+    given = given[: 2 * kinds if len(given) == 2 * kinds + 2 else 2]
+    radial, angular = (np.add.outer(each, each) / 2 for each in np.resize(given, (kinds, 2)).T)
+    if factors := _factors(text):
+        radial, angular = _typewise(text, radial, factors[0]), _typewise(text, angular, factors[1])
     text.require("cutoff", ((angular > 0) & (angular <= radial)).all())
     return np.array([angular, radial])
 
 
-def _repulsions(text: _Text, screenings: Reals, cutoffs: Reals) -> Reals:
-    given, kinds = text.keys["zbl"], len(text.names)
-    text.require("zbl", len(given) in (2, 3))
+def _factors(text: _Text) -> list[float]:
+    """For the radial, the angular and the nuclear cutoff. A negative one is not in use."""
+    factors = text.keys["cutoff"][4:]
+    is_known = len(factors) == 3 and all(factors) and (factors[0] > 0) == (factors[1] > 0)
+    return factors * (is_known and text.lengths is None)
+
+
+def _typewise(text: _Text, cutoff: Reals, factor: float) -> Reals:
+    """The format has four thirds of each radius, to six digits."""
+    if factor < 0:
+        return cutoff
+    radii = [int(_RADII[periodic_table.number_of(name) - 1]) / 75 for name in text.names]
+    radii = [float(f"{each:.6g}") for each in radii]
+    return np.asarray(np.minimum(np.add.outer(radii, radii) * factor, cutoff))
+
+
+def _repulsions(text: _Text, screenings: Reals, reach: Reals) -> Reals:
+    given, kinds, older = text.keys["zbl"], len(text.names), _factors(text)[2:]
+    text.require("zbl", len(given) == 2 or (len(given) == 3 and given[2] > 0 and not older))
     table = np.tile(given[:2], (kinds, kinds, 1))
     if len(screenings):
         table, (rows, columns) = np.zeros((kinds, kinds, 10)), np.triu_indices(kinds)
         table[rows, columns] = table[columns, rows] = screenings.reshape(-1, 10)
-    elif given[2:]:  # The format has four thirds of each radius, to six digits.
-        radii = [int(_RADII[periodic_table.number_of(name) - 1]) / 75 for name in text.names]
-        radii = [float(f"{each:.6g}") for each in radii]
-        table[..., 0], table[..., 1] = (
-            0,
-            np.minimum(np.add.outer(radii, radii) * given[2], given[1]),
-        )
-    inner, outer, reach = table[..., 0], table[..., 1], np.add.outer(cutoffs, cutoffs) / 2
+    elif (factor := max([-1, *given[2:], *older])) > 0:
+        table[..., 1] = _typewise(text, table[..., 1], factor)
+        table[..., 0] = table[..., 1] / 2 if older else 0
+    inner, outer = table[..., 0], table[..., 1]
     text.require("zbl", ((inner >= 0) & (inner < outer) & (outer <= reach)).all())
     return table

@@ -104,10 +104,16 @@ class PairStyle(ManyBody):
         self._goes_by_atom = not (
             self.widths or self._shim.ghost_cutoff or styles.takes_many_at_once(names)
         )
-        if self._goes_by_atom and not self._is_local:  # Or each pair would be computed three times.
+        if not self._is_local:  # Or each pair would be computed three times.
+            self.try_by_atoms()
+        self.lists, _ = self._shim.lists_of(None, types)
+
+    def try_by_atoms(self) -> bool:
+        """From now on, if it can. Returns whether it does."""
+        if self._goes_by_atom:
             self.chunks, self.chunk_atoms = Chunks.NEIGHBOURS, 32
             self.is_halved = self._shim.is_halved()
-        self.lists, _ = self._shim.lists_of(None, types)
+        return self._goes_by_atom
 
     def cost_with(self, replaced: Mapping[str, Cost]) -> Cost:
         """Where some parts have other costs than in LAMMPS."""
