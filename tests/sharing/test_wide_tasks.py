@@ -14,7 +14,7 @@ class ReadyQueue:
     def __init__(self, side, borrows):
         self.side, self.tenant, self.family = side, ("run", side), [("run", each) for each in Side]
         self.borrows, self.open, self.loan, self.items = borrows, True, 0, []
-        self.width, self.keeps_rows = 0, False
+        self.width, self.keeps_rows, self.hosts, self.is_malleable = 0, False, False, False
 
     def add(self, cost_s):
         wide = self.side is Side.SIMULATION

@@ -14,7 +14,15 @@ from tests.promises import history
 from tests.simulation.faults import FAULTS
 from tests.simulation.ordering import give_orders, give_orders_apart, give_orders_with_wrong_dates
 from tests.simulation.resting import rest
-from tests.simulation.scenario import elastic_gangs, gangs, heal, play, shuffle
+from tests.simulation.scenario import (
+    elastic_gangs,
+    gangs,
+    heal,
+    malleable_gangs,
+    play,
+    shuffle,
+    waiting_gangs,
+)
 from tests.simulation.sickness import sicken
 from tests.simulation.storage import store
 
@@ -106,6 +114,10 @@ def main():
     parser.add_argument(
         "--elastic", dest="kind", action="store_const", const=elastic_gangs, help="or elastic ones"
     )
+    for name, kind in {"malleable": malleable_gangs, "waiting": waiting_gangs}.items():
+        parser.add_argument(
+            f"--{name}", dest="kind", action="store_const", const=kind, help=f"or {name} ones"
+        )
     parser.add_argument(
         "--sick",
         dest="play",

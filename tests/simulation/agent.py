@@ -104,6 +104,9 @@ class Agent(Shell):
                 case effects.SuspendProgram(run, suspended):
                     if pool := self.pools.get(run):
                         pool.suspend(suspended)
+                case effects.SuspendTask(run, row, suspended):
+                    if pool := self.pools.get(run):
+                        pool.suspend_task(row, suspended)
                 case effects.EndTask(run, row):
                     if pool := self.pools.get(run):
                         pool.end_task(row)
@@ -121,7 +124,10 @@ class Agent(Shell):
             (self._peers.get(peer) or self._open(peer)).send(messages)
 
     def _tick(self):
-        self.tell(events.Tick())
+        tick = events.Tick()
+        for pool in self.pools.values():
+            tick.suspended_s |= pool.suspended_s()
+        self.tell(tick)
         self.wake()
         self.node.validate()
         self.halos.watch()

@@ -14,6 +14,7 @@ from tests.simulation.workers import Pool, Worker
 
 DAWDLING_S = 20
 _POLL_S = 0.02
+_WAITS_MIN = 0.01
 _LOSSES = {
     "dies": ("rank {} was killed", work.KILLS_MAX),
     "breaks": ("rank {} lost a connection", work.BREAKS_MAX),
@@ -25,10 +26,12 @@ class GangProgram(Program):
     state_bytes: int = 100_000_000  # As the cores see it.
     launch_s: float = 0.2
     ranks_max: int = 0
+    waits: float = 0.0  # The share of each turn for which the ranks wait for each other.
     # By a gang's name: its launchers. Through these its ranks reach each other.
     wires: dict = field(default_factory=lambda: defaultdict(dict))
     mishaps: set = field(default_factory=set)
     turns: list = field(default_factory=list)  # Those that rank 0 has ended.
+    moves: list = field(default_factory=list)  # Of single cores: the step, and a node's new count.
 
     @property
     def identity(self):
@@ -54,6 +57,8 @@ class Launcher(Worker):
         self.sent = {}  # By step: the states from which it began.
         self.is_dead = False
         self.began_at = self.looked_at = 0.0
+        self.moved_at = self.held_s = 0.0  # When its cores last changed, and its time until then.
+        self.left_s = None  # Of a malleable turn that computes: the core-seconds, as of then.
 
 
 class GangPool(Pool):
@@ -73,6 +78,10 @@ class GangPool(Pool):
             return
         assert launcher.effect is None and launcher.step == turn.step
         launcher.effect, launcher.began_at = effect, agent.clock.now
+        launcher.hosted = [*(turn.present or turn.gates)]
+        launcher.moved_at, launcher.held_s, launcher.left_s = agent.clock.now, 0.0, None
+        for core in launcher.hosted:
+            self._set_pace(core, max(program.waits, _WAITS_MIN))
         agent.host.occupy(len(effect.rows))
         launcher.fate = agent.host.ailment(turn) if agent.host.ailment else ""
         if turn.launch:
@@ -108,13 +117,59 @@ class GangPool(Pool):
                 program.cost_s(Side.SIMULATION, turn.step, p) for p in range(program.partitions)
             )
             costs = [all_s / len(unpack_indices(launcher.launch.owners))] * len(launcher.hands)
+        if turn.present:  # Its part follows the node's ranks, and not its cores.
+            self._note_move(launcher)
+            launcher.left_s = sum(costs) / (1 - program.waits) / agent.host.speed / agent.host.clock
+            self._await_end(launcher)
+            return
         ring_s = max(sum(costs[at] for at in ring) for ring in rings(len(costs), len(effect.rows)))
+        ring_s /= 1 - program.waits
         agent.after(ring_s / agent.host.speed / agent.host.clock, self._step, launcher, effect)
+
+    def _await_end(self, launcher):
+        def end(token):
+            if launcher.token is token:
+                launcher.left_s = None
+                self._step(launcher, effect)
+
+        effect, launcher.token = launcher.effect, object()
+        self._agent.after(launcher.left_s / len(launcher.hosted), end, launcher.token)
+
+    def _note_move(self, launcher):
+        since, launcher.moved_at = launcher.moved_at, self._agent.clock.now
+        held_s = (launcher.moved_at - since) * len(launcher.hosted or launcher.effect.rows)
+        launcher.held_s += held_s
+        if launcher.left_s is not None:
+            launcher.left_s = max(0.0, launcher.left_s - held_s)
+
+    def _move(self, launcher, core, comes):
+        self._note_move(launcher)
+        (launcher.hosted.append if comes else launcher.hosted.remove)(core)
+        if self._suspended_at is None and not comes:
+            self._agent.host.occupy(-1)
+        self._set_pace(core, max(self._program.waits, _WAITS_MIN) if comes else 1.0)
+        if comes:
+            self._agent.host.occupy(1)
+        self._program.moves.append((launcher.effect.message.step, len(launcher.hosted)))
+        if launcher.left_s is not None:
+            self._await_end(launcher)
+
+    def _hand_over(self, launcher, effect, core):
+        if launcher.effect is effect:
+            self._move(launcher, core, comes=False)
+            self._from_launcher(launcher, work.Vacated(core))
 
     def tell_launcher(self, effect):
         if (launcher := self.workers.get(effect.launcher)) is None or launcher.is_dead:
             return
-        if isinstance(effect.message, work.Dismiss):
+        if isinstance(effect.message, work.Offer):
+            self._move(launcher, effect.message.core, comes=True)
+        elif isinstance(effect.message, work.Recall):
+            delay_s = self._random.uniform(0, _POLL_S)
+            self._agent.after(
+                delay_s, self._hand_over, launcher, launcher.effect, effect.message.core
+            )
+        elif isinstance(effect.message, work.Dismiss):
             self._agent.after(0.01, self.kill, launcher, None)
             self._agent.after(0.01, self._agent.wake)
         else:
@@ -197,9 +252,11 @@ class GangPool(Pool):
             turn_s = self._agent.clock.now - launcher.began_at
             for each in reports if effect.message.is_probed else ():
                 each.probed = Probed(bytes([launcher.fate == "errs"]), cost_s=0.01)
-            wall_s = turn_s * len(effect.rows)
+            self._note_move(launcher)
+            wall_s = launcher.held_s
             usage = work.Usage(
                 wall_s, wall_s * self._agent.host.speed, sum(r.cpu_s for r in reports)
             )
             self._program.turns.extend([effect.message] * (0 in launcher.states))
-            self._reply(launcher, work.Turned(reports, usage, turn_s, True))
+            waits_s = self._program.waits * wall_s
+            self._reply(launcher, work.Turned(reports, usage, turn_s, True, waits_s=waits_s))

@@ -95,6 +95,8 @@ class Program:
     all_wide: bool = False  # Not just the brief last task of each partition's simulation.
     flaw: str = ""  # "crashes", "raises" or "stalls", in partition 0 of `flawed_step`.
     flawed_step: int = 2
+    has_threads: bool = False  # So its tasks cannot be suspended.
+    malleable: bool = False  # Only a gang can be.
 
     @property
     def identity(self):

@@ -108,12 +108,12 @@ class WideStory(GangStory):
 
 def test_short_steps_leave_a_core_to_the_analysis_and_do_not_wait_for_it():
     story = WideStory(0.2, 0.08)
-    assert counts(story.program) == [14]
+    assert counts(story.program) == [16, 14]
     assert story.step_s(5, 25) < 1.1 * 0.2 * 16 / 14 < WideStory(0.2, 0.08, "turns").step_s(5, 25)
 
 
 def test_long_steps_take_all_cores():
-    assert counts(WideStory(2, 0.08).program) == [14, 16]
+    assert counts(WideStory(2, 0.08).program) == [16]
 
 
 def test_an_analysis_that_outgrows_its_core_gets_the_others():

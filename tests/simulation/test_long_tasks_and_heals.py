@@ -18,11 +18,11 @@ from tests.simulation.world import World
 def brief_tasks_do_not_count(monkeypatch):
     end = workers.Pool._end
 
-    def end_unnoted(pool, worker, effect, message, usage):
+    def end_unnoted(pool, worker, task):
         with monkeypatch.context() as patch:
-            if usage.cost_s < 0.01:
+            if task[-1].cost_s < 0.01:
                 patch.setattr(pool._agent.host, "worked", lambda run, side: None)
-            end(pool, worker, effect, message, usage)
+            end(pool, worker, task)
 
     monkeypatch.setattr(workers.Pool, "_end", end_unnoted)
 
@@ -82,11 +82,19 @@ def test_tasks_that_are_sampled_in_every_step_still_go_to_a_healed_node():
 
 
 def healed(
-    victims, phase_s, restarts=False, nodes=3, costs_s=(14, 4), steps=60, policy="auto", after=1
+    victims,
+    phase_s,
+    restarts=False,
+    nodes=3,
+    costs_s=(14, 4),
+    steps=60,
+    policy="auto",
+    after=1,
+    **options,
 ):
     """Nodes are cut off for 6 s. The first of them may restart meanwhile."""
     world = World(victims[0], [2] * nodes, controllers=1)
-    program = Program(nodes, steps, lambda side, *_: costs_s[side], tasks=1)
+    program = Program(nodes, steps, lambda side, *_: costs_s[side], tasks=1, **options)
     world.submit(RUN, program, policy, nodes_min=nodes)
     world.run_until(lambda: world.audit.published[RUN] >= after, limit_s=300, every_s=0.2)
     world.clock.run_for(phase_s)
@@ -142,13 +150,13 @@ def test_a_healed_owner_of_two_partitions_gives_a_task_to_another_healed_node(vi
     assert misses(healed(victims, phase_s, restarts=True, after=2)) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their tasks follow each other")
-def test_also_if_only_one_task_of_the_step_is_left_to_compute():
-    for victims, phase_s in [([0, 1], 0), ([2, 0], 5)]:
-        assert misses(healed(victims, phase_s, restarts=True)) == []
+@pytest.mark.parametrize(
+    ("victims", "phase_s"), [([0, 1], 0), ([2, 0], 5), ([2, 0], 7), ([1, 0], 6), ([0, 1], 9)]
+)
+def test_also_if_only_one_task_of_the_step_is_left_to_compute(victims, phase_s):
+    assert misses(healed(victims, phase_s, restarts=True)) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one of them is left without a task")
 def test_also_if_neither_of_them_restarts():
     assert [miss for phase_s in (0, 4, 5) for miss in misses(healed([1, 2], phase_s))] == []
 
@@ -158,7 +166,22 @@ def test_a_healed_node_relieves_the_fullest_owner_if_no_other_will(victim, phase
     assert misses(healed([victim], phase_s, nodes=4, costs_s=(14, 11), policy="static:1")) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="three long tasks follow each other")
 def test_a_result_comes_in_time_if_both_programs_have_long_tasks_on_all_cores():
     for phase_s, victim in itertools.product([2, 1, 3], range(4)):
         assert misses(healed([victim], phase_s, nodes=4, costs_s=(14, 12))) == []
+
+
+def test_a_task_that_makes_way_for_that_loses_no_work():
+    world = healed([0], 2, nodes=4, costs_s=(14, 12))
+    table = world.hosts[1].agent.node.table
+    [row] = [table.rows[core] for core in table.hosts]
+    task, worker = row.item, world.hosts[1].agent.pools[RUN].workers[row.index]
+    world.run_until(lambda: row.index not in table.hosts)
+    world.clock.run_for(0.01)
+    assert task.step == 3 and row.item is task and worker.pace == 1
+
+
+def test_one_that_cannot_be_suspended_runs_on():
+    world = healed([0], 2, nodes=4, costs_s=(14, 12), has_threads=True)
+    assert not any(host.agent.node.table.hosts for host in world.hosts)
+    world.run_until(lambda: world.audit.published[RUN] >= 3, every_s=1)

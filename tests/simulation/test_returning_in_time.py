@@ -186,10 +186,13 @@ def test_a_healed_node_does_not_wait_for_the_end_of_a_long_replay():
     world.run_until(lambda: world.hosts[-1].name in plan_of(world).layouts[-1].nodes, 10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an evicted node is owed ranks")
-def test_a_node_that_has_just_joined_a_gang_simulates_in_time_after_a_cut_of_a_second():
+@pytest.mark.parametrize(("cost_s", "ranks_max"), [(6, 0), (1.5, 0), (7, 0), (9, 99)])
+def test_a_node_that_has_just_joined_a_gang_simulates_in_time_after_a_cut_of_a_second(
+    cost_s, ranks_max
+):
     world = World(0, [1] * 2, controllers=1)
-    program = GangProgram(3, 10_000, lambda side, *_: (6, 0.5)[side], 1, state_bytes=1000)
+    about = (3, 10_000, lambda side, *_: (cost_s, 0.5)[side], 1)
+    program = GangProgram(*about, state_bytes=1000, ranks_max=ranks_max)
     world.submit(RUN, program, nodes_min=2, nodes_max=3)
     world.run_until(lambda: world.audit.published[RUN] >= 2, limit_s=300, every_s=0.1)
     host = world.add_node("machine-2", 1)

@@ -116,7 +116,7 @@ def test_a_worker_has_no_other_runs_memory(cluster, tmp_path):
     looks = """
         time.sleep(0.05)
         maps = [each.split() for each in open("/proc/self/maps") if "lockstep-" in each]
-        assert len({each[4] for each in maps if "memfd" in each[5]}) == 2  # A board and an arena.
+        assert len({each[4] for each in maps if "memfd" in each[5]}) == 3  # Board, arena and gates.
     """
     runs = [cluster.submit(write(tmp_path, looks), nodes_min=2) for _ in range(2)]
     assert [list(run.results()) for run in runs] == [RIGHT, RIGHT]

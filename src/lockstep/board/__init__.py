@@ -11,15 +11,17 @@ It is Cython. `native.pyi` says what each call does, and `native.pyx` joins thes
     For the agent     board, posting, queue
     For a worker      packing, prefetch, spinning, worker, apart, values, calls
     Between nodes     links
-    For all           window
+    For all           window, gates
 """
 
 from lockstep.board.native import (
     BOARD_BYTES_MAX,
+    GATE_BYTES,
     Attachment,
     Board,
     Broken,
     Caller,
+    Gates,
     Job,
     Outputs,
     PostedGraph,
@@ -34,14 +36,17 @@ from lockstep.board.native import (
     board_of,
     bytes_of,
     pack,
+    suspended_s,
 )
 
 __all__ = [
     "BOARD_BYTES_MAX",
+    "GATE_BYTES",
     "Attachment",
     "Board",
     "Broken",
     "Caller",
+    "Gates",
     "Job",
     "Outputs",
     "PostedGraph",
@@ -56,4 +61,5 @@ __all__ = [
     "board_of",
     "bytes_of",
     "pack",
+    "suspended_s",
 ]

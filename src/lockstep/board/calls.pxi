@@ -13,7 +13,7 @@ cdef class Caller:
     cdef readonly object receipt, unfiled
     cdef public bint is_marking
     cdef public int cores
-    cdef public double slept_s, marked_at
+    cdef public double slept_s, marked_at, marked_away_s
     cdef bint timers
     cdef dict templates  # By call.
     cdef Spent spent
@@ -43,18 +43,20 @@ cdef class Caller:
         return made, Usage(**<object>self.spent)
 
     cdef object hash(self, made, index):
-        cdef double began = seconds_now()
+        cdef double began = seconds_now() - guest_suspended_s()
         made.set_digest(index, self.heap.checksum(made.blob(index)))
-        self.spent.wall_s += seconds_now() - began
-        self.spent.cost_s += seconds_now() - began
+        cdef double took_s = max(0.0, seconds_now() - guest_suspended_s() - began)
+        self.spent.wall_s += took_s
+        self.spent.cost_s += took_s
 
     cdef object run(self, WorkerHandle seat, list blobs, bytes call, int64_t turn):
         cdef TaskClock clock = seat.clock
         cdef Spent *spent = &self.spent
         cdef double cpu_began = clock.cpu_s(), began = seconds_now()
         cdef int64_t waits = clock.waits
-        cdef double delay_s = clock.delay_s
+        cdef double delay_s = clock.delay_s, suspended_s = guest_suspended_s()
         self.slept_s, self.marked_at, self.in_task, self.heap.seat = 0, began, True, seat
+        self.marked_away_s = suspended_s
         try:
             made = self.compute(clock, blobs, call, turn)
         except BaseException as error:
@@ -70,7 +72,8 @@ cdef class Caller:
         spent.cost_s = max(spent.useful_s, clock.cpu_s() - cpu_began) + self.slept_s
         spent.useful_s += self.slept_s
         spent.owed_s, spent.blocked_s = self.slept_s * self.timers, 0
-        spent.wall_s = spent.cost_s if self.timers else (seconds_now() - began) * self.cores
+        began += guest_suspended_s() - suspended_s
+        spent.wall_s = spent.cost_s if self.timers else max(0.0, seconds_now() - began) * self.cores
         if clock.waits > waits and not self.slept_s:
             # It waited for something of its own, so the core is to blame only for the delay.
             delay_s = min((clock.delay_s - delay_s) * self.cores, DELAY_FACTOR_MAX * spent.cost_s)

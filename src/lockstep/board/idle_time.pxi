@@ -38,6 +38,13 @@ cdef inline double explained(State *state) noexcept nogil:
     return idle_s
 
 
+cdef inline void discount(Place *place, double suspended_s) noexcept nogil:
+    """For so long, a rank has had the core of the row's task."""
+    suspended_s = min(suspended_s, place.state.now - place.since)
+    place.since += suspended_s
+    place.state.times.busy_s[place.task.part.side] -= suspended_s
+
+
 cdef void count_task(
     Place *place, double useful_s, double off_cpu_s, double blocked_s
 ) noexcept nogil:

@@ -309,6 +309,7 @@ class Caller:
     cores: int
     slept_s: float
     """The running task's `lockstep.sleep`."""
+    marked_away_s: float  # What `suspended_s` was at the last mark.
     marked_at: float
     """When it began, or last marked its progress."""
     def __init__(self, heap: Values, timers: bool = False) -> None:
@@ -384,3 +385,46 @@ class Window:
     def take_back(self) -> bool:
         """Turns every span that is still lent into a private copy, at the same address. Returns
         whether a window that is not writable has been written to."""
+
+GATE_BYTES: int
+
+class Gates:
+    """Each stands between a core and one run's worker for it. See gate.h."""
+
+    count: int
+    @property
+    def address(self) -> int: ...
+    def __init__(self, fd: int) -> None:
+        """Maps a file that has `GATE_BYTES` for each row."""
+    def offer(self, row: int) -> None:
+        """For the agent: it has sent the worker a request."""
+    def host(self, row: int, is_hosted: bool) -> None:
+        """For the agent: the core goes to a host, or comes back."""
+    def reset(self, row: int) -> None:
+        """For the agent: the worker has died."""
+    def take_move(self, row: int) -> bool:
+        """For the agent: whether a rank has bound the worker to a CPU since the last call."""
+    def suspended_s(self, row: int) -> float:
+        """For how long the last request has been without its core."""
+    def evict(self, row: int, process: int | None = None) -> bool:
+        """Whether the worker still has a core that is a host's. If so, it is told to stop.
+
+        The agent names its `process`, since a task can write to the gates.
+        """
+    def bar(self, is_barred: bool) -> bool:
+        """For the agent: no further loans begin, or they may again. Returns whether one lasts."""
+    def has_company(self, row: int) -> bool:
+        """Whether the worker cannot be suspended, since it has threads or child processes."""
+    def have_refused(self) -> bool:
+        """Whether any task has kept a core from its host."""
+    def join(self, row: int) -> None:
+        """Makes this process that row's worker. The next three are for it."""
+    def enter(self) -> None:
+        """Sleeps until there is a request and a core. From then on, it may be suspended."""
+    def hold(self) -> None:
+        """It is about to leave, and may no longer be suspended."""
+    def leave(self) -> None:
+        """The request is done."""
+
+def suspended_s() -> float:
+    """For how long this worker's present request has been without its core."""

@@ -85,6 +85,25 @@ cdef extern from "bell.h" nogil:
     Futex *take_arrival(int arrivals)
 
 
+cdef extern from "guest.h" nogil:
+    ctypedef struct Gate:
+        int process, cpu
+        short has_company, has_refused
+
+    Gate *own_gate
+    bint may_be_suspended
+    int guest_join(Gate *)
+    void guest_enter()
+    void guest_leave()
+    double guest_suspended_s()
+    void gate_offer(Gate *)
+    void gate_host(Gate *, bint is_hosted)
+    double gate_suspended_s(Gate *)
+    bint gate_bar(Gate *, bint is_barred)
+    void gate_reset(Gate *)
+    bint gate_evict(Gate *, int process)
+
+
 cdef extern from "pages.h" nogil:
     int leading_zeros(uint64_t)
     int trailing_zeros(uint64_t)
@@ -145,3 +164,4 @@ include "notes.pxi"
 include "values.pxi"
 include "calls.pxi"
 include "links.pxi"
+include "gates.pxi"

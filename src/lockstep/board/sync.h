@@ -29,6 +29,8 @@ typedef struct {
 } __attribute__((aligned(64))) Lock;
 
 static __thread int is_host;         /* This thread is bound to a core: see bell.h. */
+/* It has a lock or waits for one, and so must not be suspended: see guest.h. */
+static __thread volatile int is_locking;
 static __thread int64_t lock_sleeps; /* How often this thread found the lock taken for long. */
 
 static double seconds_now(void) {
@@ -67,13 +69,14 @@ static int lock_spin(Lock *lock) {
    so that a pause of the whole machine costs only one. After a holder's death, glibc can leave the
    mutex taken for good, so the wait also ends once somebody has set `broken`. */
 static int lock_take(Lock *lock, int tenths_max, const volatile int *broken) {
+    is_locking++;
     int outcome = pthread_mutex_trylock(&lock->mutex);
     if (outcome == EBUSY)
         outcome = lock_spin(lock);
     for (int tenth = 0; tenth < tenths_max && (outcome == EBUSY || outcome == ETIMEDOUT); tenth++) {
         struct timespec until;
         if (*broken)
-            return 0;
+            break;
         lock_sleeps++;
         clock_gettime(CLOCK_REALTIME, &until);
         until.tv_nsec += SECOND_NS / 10;
@@ -85,12 +88,14 @@ static int lock_take(Lock *lock, int tenths_max, const volatile int *broken) {
         pthread_mutex_unlock(&lock->mutex); /* Unrepaired, so that it fails for all from now on. */
     if (outcome == 0)
         lock->taken = sched_getcpu() + 1;
+    is_locking -= outcome != 0;
     return outcome == 0;
 }
 
 static void lock_release(Lock *lock) {
     lock->taken = 0;
     pthread_mutex_unlock(&lock->mutex);
+    is_locking--;
 }
 
 static double process_seconds(void) {

@@ -41,7 +41,7 @@ cdef class WorkerHandle:
     cdef Place *place
     cdef Task *task
     cdef Spinner spinner
-    cdef double linger_s
+    cdef double linger_s, suspended_s
     cdef uint32_t bell
     cdef int64_t wanted[SPARES_A_TASK]  # The sizes of spares that its task could have used.
     cdef int wanted_count
@@ -153,6 +153,8 @@ cdef class WorkerHandle:
             kind.wall_s += spent.wall_s
             kind.cost_s += spent.cost_s
             kind.useful_s += useful_s
+            discount(place, guest_suspended_s() - self.suspended_s)
+            self.suspended_s = guest_suspended_s()
             count_task(place, useful_s, spent.wall_s - spent.cost_s, spent.blocked_s)
             outputs = made if type(made) is Outputs else self.outputs_of(made)
             for index in range(task.output_count):

@@ -8,6 +8,9 @@ from dataclasses import KW_ONLY, dataclass
 from pathlib import Path
 from typing import Any, NoReturn
 
+import numpy as np
+from numpy.typing import NDArray
+
 from lockstep.errors import ProgramError, whole_number
 from lockstep.protocol.gang import HIDDEN, RANKS_MAX, STATE
 
@@ -35,6 +38,8 @@ class Gang:
     """No rank computes alone for long while the others wait, so one that does so hangs."""
     independent: bool = False
     """No rank waits for another within a step, so each core takes one rank after the other."""
+    malleable: bool = False
+    """Its ranks can leave a step and join it, so its cores follow the grants within a step."""
 
     def __post_init__(self) -> None:
         if not callable(self.main):
@@ -43,6 +48,8 @@ class Gang:
             raise ProgramError(f"a gang's probe must be a function, not {self.probe!r}")
         if self.independent and self.ranks_max:
             raise ProgramError("a gang with ranks_max has a core for each rank: drop independent")
+        if self.malleable and (self.mpi or not self.ranks_max):
+            raise ProgramError("a malleable gang needs ranks_max and mpi=False")
         most = self.ranks_max
         if most is not None and not 1 <= whole_number("ranks_max", most) <= RANKS_MAX:
             raise ProgramError(f"ranks_max must be from 1 to {RANKS_MAX:,}, not {most}")
@@ -59,6 +66,8 @@ class RankStep:
         first_on_cores: tuple[int, ...],
         rank: "Rank",
         keep: Callable[[int, str, Any, bool], None],
+        should_leave: NDArray[np.int32] | None = None,
+        is_joining: bool = False,
     ) -> None:
         self.number = number
         self.wants_state = wants_state
@@ -66,7 +75,11 @@ class RankStep:
         self.is_replay = is_replay
         """The step is saved already. It is computed again, on the way from an older state."""
         self.first_on_cores = first_on_cores
-        """Of the ranks `beside`, one for each core that they have in this step."""
+        """Of the ranks `beside`, one for each core that they have as this step begins."""
+        self.should_leave = np.zeros(1, np.int32) if should_leave is None else should_leave
+        """In a malleable gang, its one element becomes 1 when the rank's core is wanted back."""
+        self.is_joining = is_joining
+        """The rank has ended this step before, and has been given a core while it goes on."""
         self._rank = rank
         self._keep: Callable[[int, str, Any, bool], None] | None = keep
         self._names: set[tuple[int, str]] = set()

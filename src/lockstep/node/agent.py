@@ -118,7 +118,10 @@ class Agent:
                 async for now in service.ticks(TICK_S):
                     memory_bytes = self._boards.share_out(self._node.boards().values())
                     used = (memory_bytes, self._services_cpu_s(), self._private_bytes)
-                    self._node.handle(events.Tick(*used, self._oom_kills.count), now)
+                    tick = events.Tick(*used, self._oom_kills.count)
+                    for pool in self._pools.values():
+                        tick.suspended_s |= pool.suspended_s()
+                    self._node.handle(tick, now)
                     self._keep_to(self._node.table.beside_gang())
                     self._wake()
             finally:  # From here on, nothing may start a task, as by dialling a peer again.
@@ -218,6 +221,8 @@ class Agent:
             case effects.SuspendProgram():
                 if pool := self._pools.get(effect.run):
                     pool.suspend(effect.suspended)
+            case effects.SuspendTask() if effect.run in self._pools:
+                self._pools[effect.run].suspend_task(effect.row, effect.suspended)
             case effects.EndTask() if effect.run in self._pools:
                 self._pools[effect.run].end_task(effect.row)
             case effects.Log():

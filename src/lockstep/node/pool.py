@@ -24,28 +24,22 @@ from lockstep.node.config import NodeConfig
 from lockstep.node.core import events
 from lockstep.node.core.effects import Execute, StartProgram, TellLauncher
 from lockstep.node.core.node import Node
-from lockstep.node.core.scheduling.core_table import Row
-from lockstep.node.core.scheduling.ready_queue import (
-    GangTurn,
-    Item,
-    OwnTask,
-    Rerun,
-    StolenTask,
-    Unfolding,
-    WorkerLease,
-)
+from lockstep.node.core.scheduling.ready_queue import GangTurn, Item
+from lockstep.node.core.scheduling.rows import Row
 from lockstep.node.disk_use import DiskUse
+from lockstep.node.gates import Gatekeeper
+from lockstep.node.replies import answers, claim_pieces
 from lockstep.protocol import work
 from lockstep.protocol.arena import Source
 from lockstep.protocol.environment import OF_TASKS
 from lockstep.protocol.gang import KNOCK
-from lockstep.protocol.graph import COUNTER, DIGEST, Blob
 
 _FROM_WORKER: Codec[work.FromWorker] = Codec(work.FromWorker)
 _FROM_SERVER: Codec[work.FromServer] = Codec(work.FromServer)
 
 TIMER_STEP_S = 0.001  # The loop's timers may be this early, and no task may end early.
 _DOZE_S = 0.0002  # Ample for a worker that has a CPU to get from its reply to sleep.
+_SUSPENDING_S = 1.0  # A task that has not slept by then has blocked the signal.
 _FORKS_ASKED_MAX = 64  # The server's socket holds some 270 requests, fewer than a large node makes.
 
 _ENVIRONMENT = OF_TASKS | {
@@ -114,7 +108,7 @@ class Pool:
 
     def __init__(self, host: Host, start: StartProgram) -> None:
         self._host = host
-        self._run = start.run
+        self._run, self._is_gang = start.run, start.spec.is_gang
         # On virtual cores, only a gang's launcher takes turns with the worker of a row.
         self._awaits_sleep = start.spec.is_gang or not host.config.virtual
         self._numbers = itertools.count()
@@ -122,11 +116,14 @@ class Pool:
         self._placed: dict[Place, Worker] = {}
         self._outbox: defaultdict[Worker, list[work.ToWorker | work.ToLauncher]] = defaultdict(list)
         self._unasked: deque[tuple[work.Fork, socket.socket, socket.socket]] = deque()
-        self._forks_asked = self._timeouts = self._ranks_max = 0
+        self._forks_asked = self._timeouts = 0
         self._loaded = self._stopping = self._suspended = False
-        self._last_words = self._release = ""
+        self._last_words, self._program = "", work.Loaded()
         self._server_fate: str | None = None
         self._arrivals = select.epoll()
+        inherited = [*host.core_locks, self._arrivals.fileno()]
+        self._keeper = Gatekeeper(2 * len(host.cpus)) if self.mode == "real" else None
+        inherited += [self._keeper.fd] if self._keeper else []
         environment, folder, wrapper = os.environ | _ENVIRONMENT, start.files.folder, []
         environment.setdefault("UCX_MEM_EVENTS", "yes")  # Only a client turns these hooks off.
         if host.config.allowance:
@@ -137,7 +134,7 @@ class Pool:
             self._server, connection = children.spawn(
                 "lockstep.worker",
                 [start.files.folder, self.mode],
-                [*host.core_locks, self._arrivals.fileno()],
+                inherited,
                 wrapper,
                 cwd=folder,
                 env=environment,
@@ -163,12 +160,18 @@ class Pool:
         if isinstance(message, work.Call):
             message.seat = board.seat(row)
         elif isinstance(message, work.Turn):
-            message.seats = [*map(board.seat, effect.rows)]
+            message.seats = [*map(board.seat, self._seats_of(row))]
             worker.hosts = message.launch.hosts if message.launch else worker.hosts
             message.is_pinned = not self._host.config.virtual
+            if self._keeper:
+                self._keeper.close(message.present or message.gates)
+        if self._keeper and not isinstance(message, work.Turn):
+            self._keeper.offer(row)
         self._outbox[worker].append(message)
 
     def tell_launcher(self, effect: TellLauncher) -> None:
+        if self._keeper and isinstance(effect.message, work.Offer):
+            self._keeper.close([effect.message.core])
         if worker := self._placed.get(effect.launcher):
             self._outbox[worker].append(effect.message)
 
@@ -187,10 +190,25 @@ class Pool:
         for worker in [each for each in self._workers.values() if [*each.rows] == [row]]:
             worker.link.close()
 
+    def suspend_task(self, row: int, suspended: bool) -> None:
+        if not suspended:
+            self._open(row)
+        elif self._keeper and row in self._placed and self._placed[row].rows:
+            self._keeper.close([row])
+            looks = round(_SUSPENDING_S / TIMER_STEP_S)
+            asyncio.get_running_loop().call_soon(self._evict, row, self._item(row), looks)
+
+    def suspended_s(self) -> dict[tuple[str, int], float]:
+        """For how long each suspended request has been."""
+        keeper = self._keeper
+        return {(self._run, n): keeper.gates.suspended_s(n) for n in keeper.shut} if keeper else {}
+
     def flush(self) -> None:
         while self._outbox:
             worker, messages = self._outbox.popitem()
             worker.link.send_all(messages)
+        if self._keeper:
+            self._keeper.flush()
 
     def stop(self) -> None:
         self._stopping = True
@@ -198,6 +216,8 @@ class Pool:
 
     def suspend(self, suspended: bool) -> None:
         self._suspended = suspended
+        if self._keeper:
+            self._keeper.bar(suspended)
         if not self._link.closed:  # Or else they are all being killed.
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(self._server.pid, signal.SIGSTOP if suspended else signal.SIGCONT)
@@ -224,12 +244,55 @@ class Pool:
             self._tell(events.FromLauncher(self._run, launcher.rows[0], work.Unanswered(nodes)))
             self._host.wake()
 
+    def _evict(self, row: int, item: Item, looks_left: int) -> None:
+        """Tells the core once the task sleeps, or will not. One that ends first needs no word."""
+        worker = self._placed.get(row)
+        if not (self._keeper and worker and worker.rows and self._item(row) is item):
+            return
+        gates = self._keeper.gates
+        is_awake = gates.evict(row, worker.pid) or (
+            self._awaits_sleep and not worker.falls_asleep()
+        )
+        if is_awake and looks_left and not gates.has_company(row):
+            loop = asyncio.get_running_loop()
+            loop.call_later(TIMER_STEP_S, self._evict, row, item, looks_left - 1)
+            return
+        if is_awake:
+            self._open(row)
+        self._tell(events.TaskSuspended(self._run, row, not is_awake))
+        self._host.wake()
+
+    def _open(self, row: int) -> None:
+        if self._keeper:
+            guest = self._placed.get(row)
+            self._keeper.open(row, *((guest.pid, guest.cpu) if guest else ()))
+
+    def _open_after(self, index: int) -> None:
+        """The gates that were shut for a request that has ended, or for its suspension."""
+        row, table = self._row(index), self._host.node.table
+        if not isinstance(row.item, GangTurn):
+            if not self._is_gang:
+                self._open(index)
+        elif row.item.turn.gates:
+            for core in table.cores_of(row):
+                self._open(core)
+
+    def _reset_gate(self, place: Place) -> None:
+        if self._keeper and isinstance(place, int):
+            self._keeper.gates.reset(place)
+
+    def _seats_of(self, index: int) -> tuple[int, ...]:
+        """The rows whose memory a turn's ranks may use."""
+        row, cores = self._row(index), len(self._host.cpus)
+        is_malleable = isinstance(row.item, GangTurn) and row.item.turn.present is not None
+        return tuple(range(cores, 2 * cores)) if is_malleable else row.rows
+
     def _place_of(self, effect: Execute) -> int:
         """Which worker is to do it."""
         return effect.rows[0]
 
     def _cpu_of(self, place: int) -> int | None:
-        return self._host.cpus[place]
+        return self._host.cpus[place % len(self._host.cpus)]
 
     def _worker(self, place: Place) -> Worker:
         if worker := self._placed.get(place):
@@ -241,7 +304,9 @@ class Pool:
         worker.link.on_message = functools.partial(self._on_worker, worker)
         worker.link.on_close = functools.partial(self._on_worker_closed, worker)
         ours, theirs = socket.socketpair()
-        fork = work.Fork(worker.number, cpu, isinstance(place, str))
+        self._reset_gate(place)
+        gate = (self._keeper.fd if self._keeper else None, place if isinstance(place, int) else 0)
+        fork = work.Fork(worker.number, cpu, isinstance(place, str), *gate)
         self._unasked.append((fork, theirs, their_memory))
         self._ask_for_forks()
         self._host.tasks.create_task(children.attach(worker.link, ours))
@@ -261,8 +326,8 @@ class Pool:
 
     def _on_server(self, message: work.FromServer) -> None:
         match message:
-            case work.Loaded(ranks_max, release):
-                self._ranks_max, self._release = ranks_max, release
+            case work.Loaded():
+                self._program = message
                 self._on_loaded()
             case work.Raised(error) if self._loaded or message.may_be_local:
                 self._last_words = f" after {error}"
@@ -273,6 +338,8 @@ class Pool:
                 worker = self._workers[number]
                 worker.pid = pid
                 worker.thread = syscalls.Thread(pid) if self._awaits_sleep else None
+                if worker.link.closed:  # At its gate, it would never notice.
+                    self._on_worker_closed(worker)
                 self._forks_asked -= 1
                 self._ask_for_forks()
             case work.Exited(number, code):
@@ -288,7 +355,7 @@ class Pool:
 
     def _on_loaded(self) -> None:
         self._loaded = True
-        self._tell(events.ProgramLoaded(self._run, self._ranks_max, self._release))
+        self._tell(events.ProgramLoaded(self._run, self._program))
 
     def _on_server_closed(self) -> None:
         self._host.tasks.create_task(self._bury_server())
@@ -319,7 +386,9 @@ class Pool:
             worker.memory.close()
             while worker.rows:
                 row = worker.rows.popleft()
-                for each in self._row(row).rows:
+                self._reset_gate(worker.place)
+                self._open_after(row)
+                for each in self._seats_of(row):
                     self._item(row).lane.board.claim(each, [])
                 self._tell(events.WorkerDied(self._run, row, worker.fate))
             self._host.wake()
@@ -330,6 +399,10 @@ class Pool:
         elif isinstance(message, work.Marked) and worker.rows:
             self._tell(events.TaskMarked(self._run, worker.rows[0], message))
         elif isinstance(message, work.Fenced | work.Straggling) and worker.rows:
+            self._tell(events.FromLauncher(self._run, worker.rows[0], message))
+            self._host.wake()
+        elif isinstance(message, work.Vacated) and self._may_vacate(worker, message.core):
+            self._open(message.core)
             self._tell(events.FromLauncher(self._run, worker.rows[0], message))
             self._host.wake()
         elif isinstance(message, work.Reply) and worker.rows and self._accepts(worker, message):
@@ -348,13 +421,17 @@ class Pool:
         error = f"{death.error}, as memory ran out"
         return structs.replace(death, error=error, tries=work.CRASHES_MAX)
 
+    def _may_vacate(self, worker: Worker, core: int) -> bool:
+        row = self._row(worker.rows[0]) if worker.rows else None
+        is_malleable = row and isinstance(row.item, GangTurn) and row.item.turn.present
+        return bool(row and is_malleable and core in self._host.node.table.cores_of(row)[1:])
+
     def _accepts(self, worker: Worker, reply: work.Reply) -> bool:
-        """Workers run user code, so the cores get only replies that fit what they asked."""
         item = self._item(row := worker.rows[0])
         if isinstance(item, GangTurn):
-            return _claim_pieces(item, self._row(row).rows, reply)
+            return claim_pieces(item, self._seats_of(row), reply)
         outputs = reply.outputs if isinstance(reply, work.Called) else []
-        return _answers(item, row, reply) and item.lane.board.claim(row, outputs)
+        return answers(item, row, reply) and item.lane.board.claim(row, outputs)
 
     def _on_reply(self, worker: Worker, row: int, reply: work.Reply) -> None:
         """The worker keeps its row until it sleeps, or two threads would want one core."""
@@ -364,7 +441,10 @@ class Pool:
             asyncio.get_running_loop().call_later(TIMER_STEP_S, self._on_reply, worker, row, reply)
 
     def _finish(self, row: int, reply: work.Reply) -> None:
-        self._tell(events.WorkerReplied(self._run, row, reply))
+        self._open_after(row)
+        is_task = not isinstance(self._item(row), GangTurn)
+        suspended_s = self._keeper.gates.suspended_s(row) if self._keeper and is_task else 0.0
+        self._tell(events.WorkerReplied(self._run, row, reply, suspended_s))
         self._host.wake()
 
     def _tell(self, event: events.Event) -> None:
@@ -377,38 +457,3 @@ class Pool:
         item = self._row(row).item
         assert item is not None
         return item
-
-
-def _claim_pieces(item: GangTurn, rows: tuple[int, ...], reply: work.Reply) -> bool:
-    reports = reply.reports if isinstance(reply, work.Turned) else []
-    fits = isinstance(reply, work.Raised) or len(reports) == len(item.ranks)
-    blobs: defaultdict[int, list[Blob]] = defaultdict(list)
-    for report in reports:
-        for piece in (report.pieces or {}).values():
-            blobs[report.row] += piece.values()
-    for at, row in enumerate(rows):
-        fits &= item.lane.board.claim(row, blobs.pop(at, []))
-    return fits and not blobs
-
-
-def _answers(item: Item, row: int, reply: work.Reply) -> bool:
-    match reply:
-        case work.Turned():
-            return False
-        case work.Served():
-            return isinstance(item, WorkerLease) and item.lane.board.running(row) is None
-        case work.Called(outputs):
-            task = item.task if isinstance(item, WorkerLease) else item
-            own = isinstance(task, OwnTask) and len(outputs) == task.job.outputs
-            return own or isinstance(item, StolenTask | Rerun)
-        case work.Unfolded(graph):
-            if not isinstance(item, Unfolding) or graph.given.keys() - {
-                *item.piece,
-                COUNTER,
-                DIGEST,
-            }:
-                return False
-            return all(
-                0 <= each < item.lane.partitions for group in graph.targets for each in group
-            )
-    return True

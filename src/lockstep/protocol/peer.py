@@ -75,13 +75,14 @@ class Steal(Message):
 
 
 class Volunteer(Message):
-    """From a node without partitions: asks for the next ready task of each of these programs.
+    """From a node without work: asks for the next ready task of each of these programs.
 
     It takes back what the node has asked for before.
     """
 
     sides: list[Side]
     insists: list[Side] = []  # Of these it would also take a long task that has just begun.
+    is_back: bool = False  # It has just been cut off, which another such node may not have heard.
 
 
 class Shipped(Struct, array_like=True):

@@ -78,6 +78,27 @@ class Turn(Message):
     is_retry: bool = True
     is_probed: bool = False
     is_last: bool = False  # Of the run, which a result may have ended early.
+    gates: list[int] = []  # For each row, its core, if the ranks lend those while they wait.
+    # A malleable turn lists all cores above. It begins on these, and never loses the first.
+    present: list[int] | None = None
+
+
+class Offer(Message):
+    """A malleable turn has got this core. It answers with `Vacated` if it has no use for it."""
+
+    core: int
+
+
+class Recall(Message):
+    """Asks a malleable turn for a core."""
+
+    core: int
+
+
+class Vacated(Message):
+    """From a malleable turn: no rank is awake on this core any more."""
+
+    core: int
 
 
 class Fenced(Message):
@@ -107,7 +128,7 @@ class Dismiss(Message):
 
 Work = Call | Unfold | Serve
 ToWorker = Work | Attach
-ToLauncher = Attach | Turn | Fenced | Dismiss
+ToLauncher = Attach | Turn | Fenced | Offer | Recall | Dismiss
 
 
 class Usage(Struct, array_like=True, gc=False):
@@ -134,6 +155,9 @@ class Turned(Message):
     usage: Usage
     turn_s: Seconds
     may_replay: bool
+    lent_s: Seconds = 0.0  # Of all ranks: they waited, and a task had the core.
+    waits_s: Seconds = 0.0  # That, and the time for which they spun.
+    may_lend: bool = True  # False once a task could not be suspended.
 
 
 class Span(Struct, array_like=True, gc=False):
@@ -168,7 +192,7 @@ class Nudge(Message):
 
 
 Reply = Called | Unfolded | Served | Turned | Raised
-FromWorker = Reply | Marked | Nudge | Fenced | Straggling
+FromWorker = Reply | Marked | Nudge | Fenced | Straggling | Vacated
 
 
 class Fork(Message):
@@ -177,6 +201,8 @@ class Fork(Message):
     worker: int
     cpu: int | None  # None on virtual cores.
     is_launcher: bool = False
+    gates: int | None = None  # An inherited descriptor.
+    row: int = 0  # Whose gate is the worker's.
 
 
 class Loaded(Message):
@@ -184,6 +210,7 @@ class Loaded(Message):
 
     ranks_max: Annotated[int, Meta(ge=0, le=RANKS_MAX)] = 0
     release: str = ""  # Of the code that is installed now, and so of what it has imported.
+    is_malleable: bool = False
 
 
 class Forked(Message):

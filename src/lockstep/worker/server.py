@@ -16,6 +16,9 @@ import time
 import traceback
 from pathlib import Path
 
+from msgspec import structs
+
+from lockstep.board import Gates
 from lockstep.bundle import bundle, sealing, seeds, stored
 from lockstep.errors import LockstepError
 from lockstep.linux import oom, syscalls
@@ -29,21 +32,21 @@ from lockstep.worker import canonical, execute, orphans, prints, threads
 from lockstep.worker.handover import Handover
 from lockstep.worker.worker import Worker
 
-NO_PRELOAD = "--no-preload"
+NO_PRELOAD, MALLEABLE = "--no-preload", "--malleable"
 _ROOM_BYTES_MIN, _FULL_DISK_RETRY_S = 4 << 20, 0.5
 
 
-def serve(agent: socket.socket, folder: Path, mode: str, ranks_max: int | None) -> None:
+def serve(agent: socket.socket, folder: Path, mode: str, loaded: Loaded | None) -> None:
     """`mode` is "timers" where the agent serves the tasks' sleep, and else "real".
 
-    `ranks_max` is None at first. A server that starts again without the program is told it.
+    `loaded` is None at first. A server that starts again without the program is told it.
     """
     oom.die_early(oom.USER_CODE)
     syscalls.keep_freed_memory()
     prints.take_over()
     environment = dict(os.environ)  # The program may change it.
     program = None
-    if ranks_max is None:
+    if loaded is None:
         try:
             program = _load(folder)
         except LockstepError as error:
@@ -53,15 +56,17 @@ def serve(agent: socket.socket, folder: Path, mode: str, ranks_max: int | None) 
             is_local = execute.may_be_local(error.__context__ or error)
             agent.sendall(frame(Raised(str(error), may_be_local=is_local)))
             return
-        ranks_max = program.ranks_max
+        is_malleable = isinstance(program.simulate, Gang) and program.simulate.malleable
+        loaded = Loaded(program.ranks_max, is_malleable=is_malleable)
         prints.flush()  # Or each worker would print the rest again.
         if threads.prevent_forking():
             os.chdir(folder)
-            os.execve(sys.executable, [*sys.orig_argv, NO_PRELOAD, str(ranks_max)], environment)
+            known = [NO_PRELOAD, str(loaded.ranks_max), *[MALLEABLE] * is_malleable]
+            os.execve(sys.executable, [*sys.orig_argv, *known], environment)
     if program and isinstance(program.simulate, Gang):
         _prepare_launches()
     gc.freeze()  # Keeps the collector off the pages that workers share.
-    agent.sendall(frame(Loaded(ranks_max, release())))
+    agent.sendall(frame(structs.replace(loaded, release=release())))
     try:
         _Server(agent, program, folder, mode == "timers").run()
     except Exception as error:
@@ -88,6 +93,18 @@ def _prepare_launches() -> None:
     for name in ("lockstep.worker.gang.service", "encodings.idna"):
         importlib.import_module(name)
     Streams()  # The start of a compressed file must be written only once.
+
+
+def _open_gates(request: Fork) -> Gates | None:
+    """A worker returns once it has a core."""
+    if request.gates is None:
+        return None
+    gates = Gates(request.gates)
+    os.close(request.gates)
+    if not request.is_launcher:
+        gates.join(request.row)
+        gates.enter()
+    return gates
 
 
 def _load(folder: Path) -> Program:
@@ -162,12 +179,14 @@ class _Server:
                 os.sched_setaffinity(0, {request.cpu})
             # A batch process never preempts the agent that has just woken it.
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+            gates = _open_gates(request)
             if request.is_launcher:
                 from lockstep.worker.gang.service import Service  # It loads a library.
 
-                Service(link, Handover(memory), self._loaded, self._folder).run()
+                Service(link, Handover(memory), self._loaded, self._folder, gates).run()
             else:
-                Worker(link, Handover(memory), self._loaded(), request.cpu, self._timers).run()
+                program = self._loaded()
+                Worker(link, Handover(memory), program, request.cpu, self._timers, gates).run()
         except ConnectionError:
             pass  # The agent has let this worker go.
         except BaseException:

@@ -9,7 +9,7 @@ from typing import Any
 
 from numpy.typing import DTypeLike, NDArray
 
-from lockstep.board import Attachment, WorkerHandle, pack
+from lockstep.board import Attachment, Gates, WorkerHandle, pack, suspended_s
 from lockstep.model import context
 from lockstep.model.program import Program
 from lockstep.protocol import work
@@ -29,8 +29,16 @@ class Worker(context.Context):
     _arrivals: int
 
     def __init__(
-        self, link: socket.socket, memory: Handover, program: Program, cpu: int | None, timers: bool
+        self,
+        link: socket.socket,
+        memory: Handover,
+        program: Program,
+        cpu: int | None,
+        timers: bool,
+        gates: Gates | None = None,
     ) -> None:
+        """It has joined its run's `gates`, if that has any, and entered."""
+        self._gates = gates
         self._agent = Line(link)
         self._memory = memory
         self._program = program
@@ -61,7 +69,7 @@ class Worker(context.Context):
             prints.flush()
             if has_threads:
                 threads.wait_for_others()  # The reply gives up the core.
-            self._agent.reply(reply)
+            self._reply(reply)
 
     def empty(self, shape: int | Sequence[int], dtype: DTypeLike) -> NDArray[Any]:
         return self._heap.empty(shape, dtype)
@@ -79,8 +87,17 @@ class Worker(context.Context):
                 since, runner.marked_at = runner.marked_at, time.monotonic()
                 where = self._seat.where() if self._seat else None
                 at = (Side(where[0]), where[1], where[2]) if where else None
-                wall_s = (runner.marked_at - since) * self.cores
+                away_s, runner.marked_away_s = suspended_s() - runner.marked_away_s, suspended_s()
+                wall_s = max(0.0, runner.marked_at - since - away_s) * self.cores
                 self._agent.tell(work.Marked(min(float(fraction), 1.0), wall_s, at))
+
+    def _reply(self, reply: work.Reply) -> None:
+        if self._gates:
+            self._gates.hold()  # Or it would wake later, without a row.
+        self._agent.reply(reply)
+        if self._gates:
+            self._gates.leave()
+            self._gates.enter()
 
     def _leave_to_parent(self) -> None:
         context.current = context.OUTSIDE

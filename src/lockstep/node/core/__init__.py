@@ -3,7 +3,7 @@
 From the top down. Each line imports only from the lines below it.
 
     node, run, attempt               The whole, one run on it, and one generation of that run
-    gang/                            A simulation whose ranks wait for each other
+    gang/ preemption                 Ranks that wait for each other; suspending a task for another
     replication/ stealing/ metrics/  Copies on two machines; tasks on other nodes; measuring
     scheduling/                      Which task gets a core
     events                           What the shell tells the node

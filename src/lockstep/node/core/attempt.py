@@ -193,16 +193,16 @@ class Attempt:
         """Before cores are given out: settles which program wins one that both want."""
         behind = self.simulation.computed_through() - self.analysis.computed_through()
         # On a crowded node other runs fill the simulation's waits, so a reserve would only delay.
-        overdue = is_crowded or self._deadline.has_passed or self._is_overdue()
+        overdue = is_crowded or self._deadline.has_passed or self.is_overdue()
         circumstances = (bool(self.shipping.away), self.reserve.wanted, overdue)
         is_open, loan = (
             ((True, True), self.gang.loan)
             if self.gang
             else arrange(self.lanes, self.record.spec.policy, behind, owned, *circumstances)
         )
-        self.shipping.is_overdue = self._is_overdue()
+        self.shipping.is_overdue = self.is_overdue()
         for lane, sign in zip(self.lanes, (1, -1), strict=True):
-            yields = not self.gang and would_delay_result(lane, self.record) and self._is_overdue()
+            yields = not self.gang and would_delay_result(lane, self.record) and self.is_overdue()
             is_wanted = lane.side in self.homecoming.volunteers
             lane.steer(is_open[lane.side] and not yields, sign * loan, is_wanted)
 
@@ -299,13 +299,17 @@ class Attempt:
         self.reserve.add_idle((self._lingered_s - before_s) * counts)
         self.reserve.observe(simulated, free * counts, traded, now)
         analysed = self.analysis.computed_through()
-        self._deadline.observe(simulated, analysed, self._is_overdue(), now)
+        self._deadline.observe(simulated, analysed, self.is_overdue(), now)
 
     def progress(self, now: float) -> Progress:
         self.has_news = False
         stored, analysed = (pipeline.done_work(now) for pipeline in self.pipelines)
         receipts = [self._receipts[step] for step in sorted(self._results)]
         return Progress(self.record.id, self.record.generation, stored, analysed, receipts)
+
+    def is_overdue(self) -> bool:
+        """Whether readers have had no result since a recovery, or a node has just come back."""
+        return is_overdue(self.record) or bool(self._healed)
 
     def held_back(self) -> bool:
         """Whether the simulation has finished all that the lag limit and memory allow."""
@@ -387,10 +391,6 @@ class Attempt:
         self.shipping.give_back(guest, reply.outputs, reply.usage)
         ended = self.analysis.computed_through() >= self.record.last_step
         self.has_news |= ended and not self.shipping.guests  # No report may follow.
-
-    def _is_overdue(self) -> bool:
-        """Whether readers have had no result since a recovery, or a node has just come back."""
-        return is_overdue(self.record) or bool(self._healed)
 
     def _awaits_placement(self) -> bool:
         """Whether only the saving of an earlier step keeps the simulation from going on."""

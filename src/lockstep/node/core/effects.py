@@ -7,7 +7,7 @@ from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import PeerMessage
 from lockstep.protocol.record import Member, RunSpec
 from lockstep.protocol.vault import Request, Unpacked
-from lockstep.protocol.work import Dismiss, Fenced, Turn, Work
+from lockstep.protocol.work import Dismiss, Fenced, Offer, Recall, Turn, Work
 
 
 @dataclass(slots=True)
@@ -85,6 +85,15 @@ class SuspendProgram:
 
 
 @dataclass(slots=True)
+class SuspendTask:
+    """Has the worker on a row sleep where it is, or go on."""
+
+    run: str
+    row: int
+    suspended: bool
+
+
+@dataclass(slots=True)
 class EndTask:
     """Kills the worker on a row. Its task is reported as crashed, unless it has just ended."""
 
@@ -105,7 +114,7 @@ class TellLauncher:
 
     run: str
     launcher: str
-    message: Fenced | Dismiss
+    message: Fenced | Offer | Recall | Dismiss
 
 
 @dataclass(slots=True)
@@ -135,6 +144,7 @@ Effect = (
     | StartProgram
     | StopProgram
     | SuspendProgram
+    | SuspendTask
     | EndTask
     | SettleAgain
     | TellLauncher

@@ -15,6 +15,8 @@ class Tick:
     services_cpu_s: Amounts = ()  # Since the node started.
     private_bytes: dict[str, int] = field(default_factory=dict)  # By run: of its processes.
     oom_kills: int = 0
+    # By run and row: for how long its present request has been suspended.
+    suspended_s: dict[tuple[str, int], float] = field(default_factory=dict)
 
 
 @dataclass(slots=True)
@@ -71,8 +73,7 @@ class FromVault:
 @dataclass(slots=True)
 class ProgramLoaded:
     run: str
-    ranks_max: int = 0
-    release: str = ""  # Of Lockstep, as the program's process has found it.
+    program: work.Loaded = field(default_factory=work.Loaded)
 
 
 @dataclass(slots=True)
@@ -96,6 +97,7 @@ class WorkerReplied:
     run: str
     row: int
     reply: work.Reply
+    suspended_s: float = 0.0  # For so long, a host had its core.
 
 
 @dataclass(slots=True)
@@ -103,6 +105,15 @@ class WorkerDied:
     run: str
     row: int
     cause: str | None  # None if its task is not to blame.
+
+
+@dataclass(slots=True)
+class TaskSuspended:
+    """The answer to `SuspendTask`, unless the task ends first."""
+
+    run: str
+    row: int
+    is_asleep: bool  # Or else it cannot be suspended, and runs on.
 
 
 @dataclass(slots=True)
@@ -116,7 +127,7 @@ class TaskMarked:
 class FromLauncher:
     run: str
     row: int
-    message: work.Fenced | work.Unanswered | work.Straggling
+    message: work.Fenced | work.Unanswered | work.Straggling | work.Vacated
 
 
 Event = (
@@ -135,6 +146,7 @@ Event = (
     | ProgramDied
     | WorkerReplied
     | WorkerDied
+    | TaskSuspended
     | TaskMarked
     | FromLauncher
 )

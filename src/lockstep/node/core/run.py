@@ -71,8 +71,10 @@ from lockstep.protocol.work import (
     STARVED,
     Dismiss,
     Fenced,
+    Loaded,
     Straggling,
     Unanswered,
+    Vacated,
 )
 
 TRIES_MAX, _STARVED_MAX = 4, 2
@@ -104,11 +106,12 @@ class Run:
         self.board: Board | None = None
         self.logs = RunLogs(record.id, out)
         self.story = Story()
-        self.healed = Healed()
+        self.healed = Healed(me.name)
         self.memo = Memo(hardware.memory_bytes)
         self.lookahead = MemoryWindow(hardware.memory_bytes)
         self.sampling = Sampling(hardware.processor)
         self.program: Literal["absent", "unpacking", "loading", "loaded"] = "absent"
+        self.is_malleable = False  # Its gang, as the loaded program has it.
         self.busy_s = self.paused_s = 0.0
         self.inspected: set[int] = set()  # For its meter.
         self._me = me
@@ -156,7 +159,7 @@ class Run:
         was_evicted = fresh or not (name in plan.workers or name in old.plan.away)
         self._returning = name in plan.away and (was_evicted or self._returning)
         self.story.follow(record, now)
-        self.healed.follow(old.plan, plan, now)
+        self.healed.follow(old, record, now)
         self._out.append(AskVault(vault.KeepRecord(record)))
         if fresh or not record.phase.active:
             self.attempt, self._rebuild, self._surveyed, self._news = None, None, False, []
@@ -371,7 +374,8 @@ class Run:
             self._distrust_files(f"found that {reply.detail}" if altered else "")
             self._reload()
 
-    def on_program_loaded(self, ranks_max: int, release: str) -> None:
+    def on_program_loaded(self, program: Loaded) -> None:
+        ranks_max, release = program.ranks_max, program.release
         if self.program != "loading":  # The shell has yet to stop it.
             return
         if release and engine_of(release) != engine_of(self._hardware.version):
@@ -386,7 +390,7 @@ class Run:
             self._recast = ranks_max
             self._manage_program()
         else:
-            self.program = "loaded"
+            self.program, self.is_malleable = "loaded", program.is_malleable
 
     def on_program_failed(
         self, error: str, what: str = "does not load", retry: str = "", is_kill: bool = False
@@ -418,7 +422,9 @@ class Run:
         lanes = self.attempt.lanes if self.attempt else []
         return item.lane in lanes and not item.lane.board.broken
 
-    def on_launcher(self, item: Item | None, message: Fenced | Unanswered | Straggling) -> None:
+    def on_launcher(
+        self, item: Item | None, message: Fenced | Unanswered | Straggling | Vacated
+    ) -> None:
         if isinstance(message, Straggling):
             if item and self.is_current(item):
                 self._tell_leader(Straggler(self.record.id, self.record.generation, message))
@@ -453,15 +459,19 @@ class Run:
         self._out.append(EndTask(record.id, seen.row.index))
 
     def on_just_begun(self, seen: Sighting, now: float) -> None:
-        """Makes a long task ready again, if a healed node would wait a whole step for the next."""
-        task, attempt = seen.item, self.attempt
+        """Shares a task or makes it ready again, lest a healed node wait a step for the next."""
+        attempt = self.attempt
+        if not (attempt and attempt.homecoming.volunteers and self._has_workers()):
+            return
+        is_needed = attempt.homecoming.is_needed_here(seen.item)
+        if not (seen.is_weighty if is_needed else seen.has_far_to_go) or not (task := seen.task()):
+            return
         is_own = isinstance(task, OwnTask) and task.may_go_to_healed and not task.crashes
-        may_move = is_own or isinstance(task, StolenTask)
-        if not (attempt and may_move and self._has_workers()) or task.is_moot:
+        if not (is_own or isinstance(task, StolenTask)) or task.is_moot:
             return
         if (node := attempt.homecoming.claimant(task, now)) is None:
             return
-        if isinstance(task, OwnTask | StolenTask) and attempt.homecoming.is_needed_here(task):
+        if isinstance(task, OwnTask | StolenTask) and is_needed:
             attempt.comparisons.run_beside(task, node)
             return
         self._out.append(EndTask(self.record.id, seen.row.index))
@@ -472,6 +482,11 @@ class Run:
             task.lane.push(OwnTask(task.lane, task.job))
         elif isinstance(task, StolenTask) and self.is_current(task):
             attempt.shipping.give_back(task, [], None, is_untried=True)
+
+    def may_preempt(self) -> bool:
+        """Whether the tasks of its next result go before those that are running."""
+        attempt, is_loaded = self.attempt, self.program == "loaded" and self._has_workers()
+        return bool(attempt and is_loaded and not attempt.gang and attempt.is_overdue())
 
     def _has_workers(self) -> bool:
         return not (self._hardware.virtual and self.record.spec.sleeping)
@@ -693,7 +708,8 @@ class Run:
             self.attempt.update(record)
         elif record.phase is Phase.RUNNING and self._surveyed:
             start = structs.replace(record, saved=record.reach)  # Adopted steps are not redone.
-            self.board = self.board or self._hardware.make_board(len(self._hardware.cpus))
+            rows = 2 * len(self._hardware.cpus)  # Each core has a second, for its host.
+            self.board = self.board or self._hardware.make_board(rows)
             if thrift := self.lookahead.thrift:
                 self.board.economise(strictly=thrift is Thrift.STRICT)
             self.memo.begin_attempt(self.board, len(self._hardware.cpus))

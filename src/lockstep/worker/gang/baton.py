@@ -4,17 +4,19 @@ import contextlib
 import ctypes
 import mmap
 import os
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy as np
+from numpy.typing import NDArray
 
+from lockstep.board import Gates
 from lockstep.linux import preload, syscalls
 
+# As in C.
 _FIELDS = ["may_run", "is_parked", "next", "is_pinned", "process", "is_asleep", "giver", "broken"]
-_FIELDS += ["waits", "waited_ns", "was_hung_up_on"]  # As in `native.c`.
-_SEAT = np.dtype(
-    {"names": _FIELDS, "formats": ["i4"] * 9 + ["i8", "i4"], "itemsize": 64}, align=True
-)
+_FIELDS += ["waits", "waited_ns", "was_hung_up_on", "claimant", "lent_ns", "core", "should_leave"]
+_FORMATS = ["i8" if name.endswith("_ns") else "i4" for name in _FIELDS]
+_SEAT = np.dtype({"names": _FIELDS, "formats": _FORMATS, "itemsize": 128}, align=True)
 
 native = ctypes.CDLL(preload.library(), use_errno=True)
 
@@ -26,6 +28,7 @@ class Batons:
         self.fd = syscalls.shared_memory("lockstep-batons", count * _SEAT.itemsize)
         self._seats = np.frombuffer(mmap.mmap(self.fd, 0), _SEAT)
         self._address = self._seats.ctypes.data
+        self._seats["core"] = -1
 
     def start(self, rings: list[list[int]], is_pinned: bool, giver: int | None = None) -> None:
         """Wakes the first seat of each ring, once a `giver` sleeps. All must be parked."""
@@ -36,15 +39,32 @@ class Batons:
         for ring in rings:
             native.lockstep_baton_give(ctypes.c_void_p(self._address + ring[0] * _SEAT.itemsize))
 
+    def lend_at(self, seat: int, core: int | None) -> None:
+        """While the rank waits, it lets the worker at that core's gate run."""
+        self._seats["core"][seat] = -1 if core is None else core
+
+    def should_leave(self, seat: int) -> NDArray[np.int32]:
+        """One element, which the ranks that this process forks see too."""
+        return self._seats["should_leave"][seat, ...].reshape(1)
+
+    def in_rings_of(self, seats: Iterable[int]) -> set[int]:
+        """These, and all to which they may yet pass a baton."""
+        following, found = self._seats["next"].tolist(), set[int]()
+        for seat in seats:
+            while seat not in found:
+                found.add(seat)
+                seat = following[seat]
+        return found
+
     def waits(self) -> list[int]:
         """How often each rank has let others have its core, which is how it waits for them."""
         return [*map(int, self._seats["waits"])]
 
-    def take_waits_s(self) -> list[float]:
-        """For how long each seat has polled since the last call. All must be parked."""
-        waits_s = [each / 1e9 for each in self._seats["waited_ns"].tolist()]
-        self._seats["waited_ns"] = 0
-        return waits_s
+    def take_waits_s(self) -> list[tuple[float, float]]:
+        """For how long each seat has polled, and lent, since the last call. All must be parked."""
+        times = self._seats[["waited_ns", "lent_ns"]].tolist()
+        self._seats["waited_ns"] = self._seats["lent_ns"] = 0
+        return [(polled_ns / 1e9, lent_ns / 1e9) for polled_ns, lent_ns in times]
 
     def connection_errors(self) -> list[int]:
         """The errno with which each rank has lost a connection to another, or 0."""
@@ -53,6 +73,11 @@ class Batons:
     def hang_ups(self) -> list[bool]:
         """Whether another rank has closed a connection to each."""
         return [*map(bool, self._seats["was_hung_up_on"])]
+
+
+def lend_through(gates: Gates) -> None:
+    """For this process, and the ranks that it forks."""
+    native.lockstep_lend_through(ctypes.c_void_p(gates.address), gates.count)
 
 
 def join(fd: int, seat: int) -> None:

@@ -12,17 +12,17 @@ import socket
 import time
 import traceback
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple, NoReturn, TypeVar
 
+from lockstep.board import Gates
 from lockstep.bundle import seeds
 from lockstep.errors import ProgramError
 from lockstep.linux import syscalls
 from lockstep.model.program import Program
 from lockstep.net.frames import Channel, Codec
 from lockstep.protocol import work
-from lockstep.protocol.gang import RankReport, rings, unfinished_in
+from lockstep.protocol.gang import RankReport, unfinished_in
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, orphans
 from lockstep.worker.gang import baton, proc
@@ -36,17 +36,9 @@ from lockstep.worker.gang.links.door import Door, Doorway
 from lockstep.worker.gang.mpi.meetings import Meetings
 from lockstep.worker.gang.mpi.pmi import Aborted
 from lockstep.worker.gang.mpi.wiring import ALL_SEATS, PathClosed, Wiring
-from lockstep.worker.gang.rank import (
-    Begin,
-    Closing,
-    Exited,
-    FromRank,
-    Leaving,
-    NeedsPmix,
-    Parked,
-    RankProcess,
-)
+from lockstep.worker.gang.rank import Closing, Exited, FromRank, Leaving, NeedsPmix, RankProcess
 from lockstep.worker.gang.scratch import Scratch, remove_segments
+from lockstep.worker.gang.seating import Child, Seating, await_sleep
 from lockstep.worker.gang.stragglers import Stragglers, await_helpers, is_in_own_code
 
 T = TypeVar("T")
@@ -57,7 +49,6 @@ _FINALIZING_S = 0.3  # From a reset in MPI_Finalize to the end of the turn.
 _CAUSE_S = 1.0  # For the news of a failure to catch up with the failures that it has caused.
 _VERDICT_S = 10.0  # For the leader to act on that first one.
 _STOPPED_LOOKS_MAX = 3
-_NAP_S = 50e-6
 
 _UNKNOWN_MPI = (
     "rank {} has initialised an MPI library that did not ask for the other ranks. "
@@ -68,32 +59,16 @@ _UNKNOWN_MPI = (
 class Agent(NamedTuple):
     """What a launcher has of its node."""
 
-    tell: Callable[[work.Fenced | work.Straggling], None]
+    tell: Callable[[work.Fenced | work.Straggling | work.Vacated], None]
     calls: socket.socket  # Connections for the ranks come over it.
     bundle: Path
+    gates: Gates | None = None
 
 
 class _Failed(Exception):
     def __init__(self, reply: work.Raised, seats: slice = slice(0)) -> None:
         """If one of these `seats` has lost a connection, that may be the cause."""
         self.reply, self.seats = reply, seats
-
-
-@dataclass
-class _Child:
-    rank: int
-    pid: int
-    link: Channel[FromRank]
-    output: Printed
-    errors: Printed
-    cpu: int | None = None
-    row: int = 0
-    cpu_s: float = 0.0  # In its last turn.
-    report: RankReport | None = None
-    parked: Parked | None = None
-    stopped_looks: int = 0
-    is_closing: bool = False
-    waits: int = 0  # As of the last look.
 
 
 class Launcher:
@@ -121,8 +96,6 @@ class Launcher:
         self._ranks = [rank for rank, node in enumerate(owners) if node == first.launch.node]
         self._count = len(owners)
         self._may_replay = self._is_steady = self._is_independent = False
-        self._turn = first
-        self._queued: list[int] = []  # Seats that wait for a row, the next one last.
         self._is_linked = True  # Until the ranks say otherwise.
         self._agent, self._door = agent, Door()
         self._batons = baton.Batons(len(self._ranks))
@@ -132,7 +105,9 @@ class Launcher:
         self._scratch = Scratch(first.launcher)
         self._streams = Streams(self._scratch.path)
         self._folder = self._scratch.path / f"node-{first.launch.node}"
-        self._children: list[_Child] = []
+        self._children: list[Child] = []
+        gates = agent.gates if agent else None
+        self.seating = Seating(self._children, self._batons, gates, first, self._tell, self._mourn)
         self._orphans = orphans.Orphans() if agent else None
         self._working: WorkingFolder | None = None
         if agent:
@@ -146,23 +121,25 @@ class Launcher:
             )
 
     def turn(self, turn: work.Turn) -> work.Turned | work.Raised:
-        began = time.monotonic()
         try:
+            self.seating.prepare(turn)
             for rank in self._ranks[len(self._children) :]:
                 self._fork(rank)
             if turn.launch and self._agent and not self._wiring.is_on_one_host:
                 self._door.open(self._agent.calls)
-            self._wake(turn)
+            # Linked ranks may wait for each other outside the steps, as in MPI_Finalize.
+            self.seating.wake(may_queue=self._is_independent and not self._is_linked)
             reports = self._await_reports(turn.launch is not None)
             if all(each.has_left for each in reports):
                 await_helpers(self._helpers, self._serve_for)
-            self._await_sleep()
+            await_sleep(self._pids())
             try:
                 self._check_files(reports)
             finally:
                 if self._working:
                     self._working.keep(self._pids(), turn)
         except _Failed as failure:
+            self.seating.close()
             reply = self._judge(failure)
             # Killed, they would close their links, and ranks elsewhere would fail with that.
             orphans.signal_trees(self._pids(), signal.SIGSTOP)
@@ -174,15 +151,9 @@ class Launcher:
         except ProgramError as error:
             return work.Raised(str(error))
         finally:
+            self.seating.close()
             self._pass_on()
-        turn_s = time.monotonic() - began
-        for report, polled_s in zip(reports, self._batons.take_waits_s(), strict=True):
-            on_cpu = report.cpu_s / (report.cpu_s + report.delay_s or 1)  # Its own are wall time.
-            report.waited_s = min(max(report.waited_s * on_cpu, polled_s), report.cpu_s)
-        wall_s = turn_s * len(turn.cpus)
-        cpu_s = sum(each.cpu_s - each.waited_s for each in reports)
-        cost_s = max(0.0, wall_s - sum(each.delay_s for each in reports))
-        return work.Turned(reports, work.Usage(wall_s, cost_s, cpu_s), turn_s, self._may_replay)
+        return self.seating.account_for(reports, self._may_replay)
 
     def close(self) -> None:
         """On a node, it may hold no core now, so it leaves the costly work to the janitor."""
@@ -248,7 +219,7 @@ class Launcher:
             self._become_rank(theirs, streams, doorway, variables)
         for each in (theirs, wire, doorway):
             each.close()
-        self._children.append(child := _Child(rank, pid, Channel(ours, Codec(FromRank)), *streams))
+        self._children.append(child := Child(rank, pid, Channel(ours, Codec(FromRank)), *streams))
         for stream in streams:
             stream.watch(self.selector)
         read = functools.partial(self._read_report, child)
@@ -306,6 +277,7 @@ class Launcher:
                 self._folder,
                 self._streams,
                 doorway,
+                self._batons.should_leave(seat),
             )
             process.run(program, variables)
         except BaseException:
@@ -313,58 +285,12 @@ class Launcher:
         finally:
             os._exit(1)
 
-    def _wake(self, turn: work.Turn) -> None:
-        self._turn, count = turn, len(turn.cpus)
-        sharing = [[*ring] for ring in rings(len(self._children), count)]
-        # Linked ranks may wait for each other outside the steps, as in MPI_Finalize.
-        if self._is_independent and not self._is_linked and len(self._children) > count:
-            self._queued = sorted(range(len(self._children)), key=lambda n: self._children[n].cpu_s)
-            sharing = [[self._queued.pop()] for _ in turn.cpus]
-        for child in self._children:
-            child.report = None
-        for row, ring in enumerate(sharing):
-            for seat in ring:
-                self._prepare(self._children[seat], row)
-        # The rank on this process's own core may take it, and would then wait for unwoken ones.
-        here = syscalls.current_cpu()
-        in_turn = sorted(zip(turn.cpus, sharing, strict=True), key=lambda each: each[0] == here)
-        self._batons.start([ring for _, ring in in_turn], turn.is_pinned)
-
-    def _hand_on(self, giver: _Child) -> None:
-        """Its row goes to the costliest of the independent ranks that are left."""
-        self._prepare(self._children[seat := self._queued.pop()], giver.row)
-        self._batons.start([[seat]], self._turn.is_pinned, self._children.index(giver))
-
-    def _prepare(self, child: _Child, row: int) -> None:
-        turn, child.row = self._turn, row
-        try:
-            if turn.is_pinned and child.cpu != turn.cpus[row]:
-                child.cpu = turn.cpus[row]
-                for thread in syscalls.threads_below(child.pid):
-                    with contextlib.suppress(ProcessLookupError):
-                        os.sched_setaffinity(thread, {child.cpu})
-            if turn.launch is None:
-                child.link.send(
-                    Begin(
-                        turn.step,
-                        turn.wants_state,
-                        turn.is_replay,
-                        turn.seats[row],
-                        len(turn.cpus),
-                        all_are_idle=turn.all_are_idle,
-                        is_probed=turn.is_probed,
-                        is_retry=turn.is_retry,
-                        is_last=turn.is_last,
-                    )
-                )
-        except ConnectionError:
-            self._mourn(child)
-
     def _await_reports(self, is_launch: bool) -> list[RankReport]:
         look_at, whole_at = time.monotonic() + _WATCH_EVERY_S, time.monotonic()
         stragglers = Stragglers(self._waits(), self._count, self._is_steady, is_launch)
         while not all(child.report for child in self._children):
             self._serve()
+            self.seating.seat_joiners()
             if not self._wiring.connection_error():
                 whole_at = time.monotonic()
             elif time.monotonic() > whole_at + _FINALIZING_S:
@@ -377,12 +303,6 @@ class Launcher:
         if not all(each.has_left for each in reports):  # MPI_Finalize may reset connections.
             self._look_for_lost_connections()
         return reports
-
-    def _await_sleep(self) -> None:
-        """A rank reports before it sleeps, and this process often takes its core in between."""
-        for rank in map(syscalls.Thread, self._pids()):
-            while rank.is_runnable():
-                time.sleep(_NAP_S)
 
     def _serve(self, wait_s: float = _GLANCE_EVERY_S) -> None:
         """Answers what has come, after a short wait for it."""
@@ -430,7 +350,7 @@ class Launcher:
         busy = {
             child.rank: child.pid
             for seat, child in enumerate(self._children)
-            if not (child.report or seat in self._queued)
+            if not (child.report or seat in self.seating.queued)
         }
         if news := stragglers.look(busy, self._waits()):
             self._tell(news)
@@ -464,7 +384,7 @@ class Launcher:
             if has_ended or child.stopped_looks == _STOPPED_LOOKS_MAX:
                 self._mourn(child)
 
-    def _read_report(self, child: _Child) -> None:
+    def _read_report(self, child: Child) -> None:
         try:
             message = receive(child.link.socket, child.link.codec)
         except OSError:
@@ -489,24 +409,22 @@ class Launcher:
             raise _Failed(message, ALL_SEATS)  # An exception closes no connection of the others.
         if message.uses_mpi and not self._wiring.has_joined(child.rank):
             raise _Failed(work.Raised(_UNKNOWN_MPI.format(child.rank)))
-        child.parked, child.report, self._may_replay = message, message.report, message.may_replay
+        child.parked, self._may_replay = message, message.may_replay
         self._is_steady, self._is_independent = message.is_steady, message.is_independent
         self._is_linked = message.is_linked
-        child.report.row, child.cpu_s = child.row, child.report.cpu_s
-        if self._queued:
-            self._hand_on(child)
+        self.seating.on_report(child, message.report)
 
     def _on_abort(self, rank: int, code: int) -> NoReturn:
         abort = work.Raised(f"rank {rank} called MPI_Abort with code {code}", tries=2)
         self._fail_with(self._children[self._ranks.index(rank)], abort)
 
-    def _mourn(self, child: _Child) -> NoReturn:
+    def _mourn(self, child: Child) -> NoReturn:
         orphans.signal_trees([child.pid], signal.SIGKILL)
         code, child.pid = os.waitstatus_to_exitcode(os.waitpid(child.pid, 0)[1]), 0
         self.selector.unregister(child.link.socket)
         self._fail_with(child, _death_of(child.rank, code))
 
-    def _fail_with(self, child: _Child, end: work.Raised) -> NoReturn:
+    def _fail_with(self, child: Child, end: work.Raised) -> NoReturn:
         end.error += self._scratch.shortage() + child.errors.last_words()
         raise _Failed(end, slice(seat := self._children.index(child), seat + 1))
 

@@ -11,7 +11,9 @@ from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NoReturn
 
+import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from lockstep.board import Attachment, WorkerHandle
 from lockstep.errors import Ended, LockstepError, ProgramError
@@ -47,6 +49,7 @@ class Begin(Struct, array_like=True):
     is_retry: bool
     is_probed: bool
     is_last: bool
+    is_joining: bool
 
 
 class Parked(Struct, tag=True, array_like=True):
@@ -126,7 +129,9 @@ class RankProcess(Rank):
         scratch: Path,
         streams: Streams,
         doorway: Doorway,
+        should_leave: NDArray[np.int32],
     ) -> None:
+        self._should_leave = should_leave
         self._streams, self._exit_handlers, self._threads = streams, ExitHandlers(), Threads()
         self._open_files: list[OpenFile] = []
         self._child_files: list[OpenFile] = []
@@ -239,6 +244,7 @@ class RankProcess(Rank):
             self._threads.wait(os.getpid(), self._kept_open)
         self._open_files = self._streams.flush()
         begin = self._park()
+        self._steps_left += begin.is_joining
         if begin.is_last:
             self._steps_left = 1
         self.all_are_idle, self.is_retry = begin.all_are_idle, begin.is_retry
@@ -246,9 +252,8 @@ class RankProcess(Rank):
         self._heap.begin(WorkerHandle(begin.seat))
         firsts = tuple(self.beside[ring[0]] for ring in rings(len(self.beside), begin.rows) if ring)
         self._saved, self._checked = {each: {} for each in self.partitions}, {}
-        self._step = RankStep(
-            begin.step, begin.wants_state, begin.is_replay, firsts, self, self._keep
-        )
+        about = (begin.step, begin.wants_state, begin.is_replay, firsts)
+        self._step = RankStep(*about, self, self._keep, self._should_leave, begin.is_joining)
         return self._step
 
     def end_step(self) -> None:

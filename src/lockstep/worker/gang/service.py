@@ -5,6 +5,7 @@ import socket
 from collections.abc import Callable
 from pathlib import Path
 
+from lockstep.board import Gates
 from lockstep.linux import syscalls
 from lockstep.model.program import Program
 from lockstep.net.frames import Codec, frame
@@ -21,10 +22,15 @@ class _Dismissed(BaseException):
 
 class Service:
     def __init__(
-        self, link: socket.socket, memory: Handover, program: Callable[[], Program], folder: Path
+        self,
+        link: socket.socket,
+        memory: Handover,
+        program: Callable[[], Program],
+        folder: Path,
+        gates: Gates | None,
     ) -> None:
         """`folder` has the unpacked bundle."""
-        self._folder = folder
+        self._folder, self._gates = folder, gates
         self._link = link
         self._memory = memory
         self._codec: Codec[work.ToLauncher] = Codec(work.ToLauncher)
@@ -51,7 +57,7 @@ class Service:
             return work.Raised("the process that starts its ranks was killed", tries=work.KILLS_MAX)
         try:
             if self._launcher is None:
-                agent = Agent(self._tell, self._memory.line, self._folder)
+                agent = Agent(self._tell, self._memory.line, self._folder, self._gates)
                 self._launcher = Launcher(self._program, attach, turn, self._fence, agent)
                 self._launcher.selector.register(self._link, selectors.EVENT_READ, self._next)
             return self._launcher.turn(turn)
@@ -59,7 +65,7 @@ class Service:
             tries = work.CRASHES_MAX if execute.may_be_local(error) else 1
             return work.Raised(execute.describe(error), tries=tries)
 
-    def _tell(self, news: work.Fenced | work.Straggling) -> None:
+    def _tell(self, news: work.Fenced | work.Straggling | work.Vacated) -> None:
         self._link.sendall(frame(news))
 
     def _fence(self, data: bytes) -> bytes:
@@ -71,7 +77,7 @@ class Service:
                 return answer.data
 
     def _next(self) -> work.ToLauncher:
-        """Within a turn, nothing comes unasked but notices and a dismissal."""
+        """Within a turn, nothing comes unasked but notices, moves of cores and a dismissal."""
         try:
             request = receive(self._link, self._codec)
         except ConnectionError:
@@ -81,4 +87,6 @@ class Service:
         if isinstance(request, work.Fenced) and request.topic and (launcher := self._launcher):
             listener = launcher.meetings if is_of_a_meeting(request) else launcher.departures
             listener.hear(request)
+        if isinstance(request, work.Offer | work.Recall) and self._launcher:
+            self._launcher.seating.hear(request)
         return request

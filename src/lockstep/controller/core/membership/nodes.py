@@ -41,6 +41,7 @@ class NodeState:
     usable_at: float = 0.0  # When it was last heard while it was not set aside.
     back_at: list[float] = field(default_factory=list)  # When this process last came back.
     reported_at: float | None = None
+    lapse: int = 0  # The number of its last one: see `Membership.lapses`.
     late_s: float = 0.0  # The recent mean, beyond the time between two reports.
     silent: bool = False
     is_excused: bool = False  # It fell silent together with a large part of the cluster.
@@ -81,6 +82,7 @@ class Membership:
         # Those of `up` that are on probation. They serve what they hold, and get nothing more.
         self.aside: dict[str, Case] = {}
         self.changes = 0  # Counts changes of `up`, `draining` and the probations.
+        self.lapses = 0  # Counts overdue reports. Each may have been a cut too brief to evict for.
         self.late_s = 0.0  # Of the median node.
         self.places: dict[str, Place] = {}  # Of every node that is not forgotten.
         self._racks: tuple[object, Racks] | None = None
@@ -263,6 +265,8 @@ class Membership:
             # Reports that were held up on their way come in a burst, and even out again.
             late_s = min(now - node.reported_at - REPORT_EVERY_S, 2 * REPORT_EVERY_S)
             node.late_s += (late_s - node.late_s) / 8
+            if now - node.reported_at >= _QUIET_S:
+                node.lapse = self.lapses = self.lapses + 1
         node.reported_at = now
         self.heard(node, now)
         node.roomy_at = max(node.roomy_at, node.greeted_at) if report.disk.full else now

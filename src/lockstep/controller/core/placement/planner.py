@@ -44,6 +44,7 @@ class Planner:
         self._benched: frozenset[str] = frozenset()
         self._fitted: frozenset[str] | None = None  # The nodes that the last layout was made for.
         self._changes_seen = -1
+        self._lapses_seen = membership.lapses
         self._moved_at = -_RESTLESS_STEPS  # The first step of the last move.
         self._housed: object = None  # What the homes were last found right for.
 
@@ -201,6 +202,20 @@ class Planner:
         if layouts != plan.layouts or restores != plan.restores:
             record = self.amend(record, layouts=layouts, restores=restores)
         return self.end_filling(self.with_homes(record)) if ready else record
+
+    def with_debts(self, record: RunRecord) -> RunRecord:
+        """Owes ranks to a node that is due some and may have been cut off. A move is too slow."""
+        since, self._lapses_seen = self._lapses_seen, self._membership.lapses
+        if since == self._lapses_seen or not (record.spec.is_gang and self.returns.moves_slowly):
+            return record
+        plan, up = record.plan, self._membership.up
+        crew, present = [n for n in plan.crew if n in up], plan.placement(record.reach + 1)
+        lapsed = {name for name in crew if up[name].lapse > since}
+        if not (lapsed := lapsed.difference(present.nodes, plan.owed)):
+            return record
+        _, rates = self._measure(record, crew)
+        due = lapsed.intersection(self._of_gang(record, _owners(present, record), [*rates]))
+        return self.amend(record, owed=tuple(sorted({*plan.owed, *due}))) if due else record
 
     def end_filling(self, record: RunRecord) -> RunRecord:
         homes = record.plan.homes

@@ -16,6 +16,7 @@ from lockstep.protocol.record import RunRecord
 _PROBATION_S = 12.0
 _WAIT_S_MAX = 15.0  # A replay may follow.
 _WAIT_AND_TURNS_S_MAX = 21.0  # The rest is for the node's redial, the recovery and the analysis.
+_MOVE_STEPS = 6  # Until a move is decided, takes effect, and has brought a step.
 _TRIES_MAX = 2  # Returns in a row without a whole step. More would keep the gang from any.
 
 
@@ -37,6 +38,11 @@ class Returns:
         self._saved_at, self._step_s = 0.0, math.inf
         self._first_step_s = 0.0  # Of the last attempt that saved one. It has a launch and replays.
         self._has_saved = False  # This attempt has.
+
+    @property
+    def moves_slowly(self) -> bool:
+        """Whether a node that gets its ranks by a move would not end a step in time."""
+        return _MOVE_STEPS * self._step_s > _WAIT_AND_TURNS_S_MAX
 
     def trouble(self, record: RunRecord, can_work: Callable[[str], bool], now: float) -> str:
         """Why a running gang should recover now, if so."""

@@ -516,6 +516,7 @@ class Coordinator:
                 # The members first, or a node that has restarted stays listed as its old process.
                 record = self.planner.with_keepers(self.planner.amend(record), record.plan.crew)
             record = self._following_crew(record)
+        record = self.planner.with_debts(record)
         record = crews.let_finish(
             self.record, record, self._membership, self.accounts, self.planner
         )

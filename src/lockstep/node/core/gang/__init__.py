@@ -1,4 +1,4 @@
 """Runs a simulation whose partitions are long-lived ranks, which wait for each other.
 
-In reading order: gang, schedule, sizing, fences, sharing, probes, failures.
+In reading order: gang, states, schedule, sizing, fences, sharing, following, probes, failures.
 """

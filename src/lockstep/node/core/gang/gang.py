@@ -17,10 +17,12 @@ from lockstep.node.core.effects import Effect, Log, SettleAgain, TellLauncher
 from lockstep.node.core.gang import sharing
 from lockstep.node.core.gang.failures import Failure, Failures
 from lockstep.node.core.gang.fences import Fences
+from lockstep.node.core.gang.following import Following
 from lockstep.node.core.gang.probes import Probes
 from lockstep.node.core.gang.replay import DIFFERS, Replay, checked_in, have_same_state
 from lockstep.node.core.gang.schedule import Order, Schedule
 from lockstep.node.core.gang.sizing import Sizing
+from lockstep.node.core.gang.states import Event, State
 from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.priority import is_overdue
 from lockstep.node.core.scheduling.ready_queue import GangTurn, Tenant
@@ -44,6 +46,10 @@ from lockstep.protocol.record import RunRecord
 
 _ONE_TASK = Packed(b"", b"", 0, {GangTurn.NAME: 1}, 1, [], {}, {}, {}, None, width=1)
 _NOTICE = " notice "  # In a key, between the launcher's name and the topic.
+_NO_LOANS = (
+    "a task could not be suspended, since it has threads or child processes or blocks a signal. "
+    "So the analysis no longer runs while the ranks wait"
+)
 
 
 @dataclass
@@ -59,8 +65,7 @@ class _Stint:
     replay: Replay | None
     figures: Figures = field(default_factory=Figures)
     order: Order | None = None  # Of the last turn.
-    is_busy: bool = False  # In a fence or a turn.
-    is_in_turn: bool = False  # Also after one that has failed.
+    state: State = State.RESTING
     pauses: bool = True  # For the analysis, after the present turn.
     keeps_rows_until: float = 0.0
     has_spare: bool = False
@@ -69,15 +74,22 @@ class _Stint:
     turns: int = 0
     fences: int = 0
     sizes: int = 0  # How many it has had.
-    has_left: bool = False  # One of its ranks has, without ending the step.
     notices: list[TellLauncher] = field(default_factory=list)
 
     @property
     def ranks(self) -> list[int]:
         return self.sizing.own if self.sizing and self.sizes else self.partitions
 
+    @property
+    def has_left(self) -> bool:
+        """Whether one of its ranks has in the last turn, without ending the step."""
+        return self.figures.left >= 0 and self.state in (State.RESTING, State.MEETING)
+
+    def on(self, event: Event) -> None:
+        self.state = self.state.after(event)
+
     def launcher(self, is_trial: bool) -> str:
-        return f"{self.name}{self.sizes or ''}" + "t" * is_trial
+        return f"{self.name}{self.sizes or ''}{'t' if is_trial else ''}"
 
 
 class Gang:
@@ -109,18 +121,31 @@ class Gang:
         self._pieces: defaultdict[int, dict[int, Piece]] = defaultdict(dict)
         self._stint: _Stint | None = None
         self._has_stopped = False
+        self._may_lend = True  # Until a task could not be suspended.
+        self._waiting = 0.0  # The cores whose ranks waited in its last turn, if worth filling.
+        self._following: Following | None = None  # While cores may come and go.
 
     def offer(self, step: int, partition: int, piece: Piece) -> None:
         """A step has its credit, and this is the partition's piece of the step before."""
         self._pieces[step][partition] = piece
 
-    def arrange(self, table: CoreTable, now: float) -> None:
+    def arrange(self, table: CoreTable, is_malleable: bool, now: float) -> None:
         """Asks for the next turn if it is time."""
         owned, running = table.owned, table.running
         lane, policy, stint = self._lane, self.record.spec.policy, self._current_stint()
+        lane.is_malleable = is_malleable
+        may_suspend = self._may_lend and sharing.may_have_guests(self.record)
+        lane.has_guests = may_suspend and self._waiting > 0
+        # Without a pause, waits or a recall, a guest would never go on.
+        goes_on = lane.has_guests or is_malleable or stint is None or stint.pauses
+        lane.hosts = may_suspend and goes_on and sharing.may_host(self.record, table)
         if stint is not None:
-            lane.width = sharing.rows_for(len(stint.ranks), self.record, table)
-            if not stint.is_busy and self._is_ready(stint, owned, running, now):
+            lane.width = self._width(stint, table)
+            if self._following and (turn := table.host_of(lane)):
+                may_suspend &= not table.overdue[self.record.id]
+                guests = self._analysis.lane.tenant if may_suspend else None
+                self._following.follow(table, turn, lane.width, guests, now)
+            if stint.state is State.RESTING and self._is_ready(stint, owned, running, now):
                 if not stint.pauses:
                     stint.keeps_rows_until = now + sharing.FENCE_S
                     self._out.append(SettleAgain(sharing.FENCE_S))
@@ -132,7 +157,8 @@ class Gang:
 
     def tick(self, now: float) -> None:
         """Repeats the notices that may have come before their launcher was there."""
-        if (stint := self._stint) and stint.order and stint.order.is_launch and stint.is_in_turn:
+        stint = self._stint
+        if stint and stint.order and stint.order.is_launch and stint.state.has_begun_turn:
             self._out += stint.notices
 
     def on_peer(self, fence: Fence) -> None:
@@ -144,10 +170,15 @@ class Gang:
             stint.notices.append(TellLauncher(self.record.id, name, work.Fenced(fence.data, topic)))
             self._out.append(stint.notices[-1])
 
-    def on_launcher(self, item: GangTurn, message: work.Fenced | work.Unanswered) -> None:
+    def on_launcher(
+        self, item: GangTurn, message: work.Fenced | work.Unanswered | work.Vacated
+    ) -> None:
         if not (stint := self._stint) or (name := item.turn.launcher) not in self.launchers:
             return
-        if isinstance(message, work.Unanswered):
+        if isinstance(message, work.Vacated):
+            if self._following:
+                self._following.on_vacated(message.core)
+        elif isinstance(message, work.Unanswered):
             # If the agents' link breaks too, the run recovers. A fence that is not open is ignored.
             for at, node in enumerate(stint.layout.nodes):
                 if at in message.nodes and node != self._here:
@@ -166,7 +197,12 @@ class Gang:
             return
         order, reports = stint.order, dict(zip(stint.ranks, reply.reports, strict=True))
         left = [rank for rank, each in reports.items() if each.has_left and each.pieces is None]
-        stint.is_busy, stint.is_in_turn, stint.may_replay = False, False, reply.may_replay
+        stint.on(Event.TURNED)
+        stint.may_replay = reply.may_replay
+        if self._may_lend and not reply.may_lend:
+            self._may_lend = False
+            self._out.append(Log(f"run {self.record.id}: {_NO_LOANS}"))
+        self._waiting = sharing.waiting_cores(reply)
         has_work = not all(each.is_idle for each in reply.reports)
         if not order.is_trial:
             stint.has_work = has_work
@@ -181,9 +217,7 @@ class Gang:
         )
         if item.turn.is_probed and not left:
             self._vote(stint, reply.reports)
-        if left:
-            stint.has_left = True
-        elif order.is_new:
+        if order.is_new and not left:
             self._keep(stint, order, reply.reports, now)
 
     def on_lost(self, item: GangTurn, error: str, tries: int) -> None:
@@ -196,14 +230,14 @@ class Gang:
         assert stint is not None
         is_trial = bool(stint.order and stint.order.is_trial)
         self.failures.append(Failure(stint.step, error, tries, is_end, is_trial))
-        stint.is_busy, stint.has_left = True, False
+        stint.on(Event.FAILURE)
 
     @property
     def in_flight(self) -> int:
         return self._fences.in_flight
 
     def waits(self) -> list[str]:
-        if (stint := self._stint) is None or not stint.is_busy:
+        if (stint := self._stint) is None or stint.state is State.RESTING:
             return []
         if stint.has_left:
             return [work.LEFT_ALONE.format(stint.figures.left)]
@@ -211,7 +245,9 @@ class Gang:
 
     def _current_stint(self) -> _Stint | None:
         stint, record = self._stint, self.record
-        if stint and stint.is_in_turn and stint.step > record.last_step:  # The run has failed.
+        if (
+            stint and stint.state.has_begun_turn and stint.step > record.last_step
+        ):  # The run has failed.
             while self._lane.heap:
                 self._lane.pop()
             self._lane.ticket = None
@@ -252,6 +288,20 @@ class Gang:
         schedule = Schedule(replay.state_step, step)
         return _Stint(name, layout, partitions, sizing, step, schedule, replay)
 
+    def _width(self, stint: _Stint, table: CoreTable) -> int:
+        """The rows that the present turn should have, or else the next."""
+        record, lane, analysis = self.record, self._lane, self._analysis.lane
+        if not lane.is_malleable:
+            return sharing.rows_for(len(stint.ranks), record, table)
+        behind, left = stint.step - 1 - self._analysis.computed_through(), 0
+        if self._following:
+            waiting = self._waiting * lane.has_guests
+            left = sharing.analysis_share(record, table, waiting, behind > 1)
+            if table.running[lane.tenant] or behind <= 0:  # Or else its tasks are about to come.
+                tasks = table.running[analysis.tenant] + table.suspended_of(analysis.tenant)
+                left = min(left, analysis.waiting + tasks - analysis.short.idle)
+        return max(1, min(len(stint.ranks), sharing.cores_for(record, table) - max(left, 0)))
+
     def _is_ready(
         self, stint: _Stint, owned: Mapping[Tenant, int], running: Mapping[Tenant, int], now: float
     ) -> bool:
@@ -268,7 +318,12 @@ class Gang:
             return True
         if policy.name == "turns":
             return False
-        spare = max(0, sum(owned[tenant] for tenant in analysis.family) - rows)
+        cores = sum(owned[tenant] for tenant in analysis.family)
+        shares = self._lane.is_malleable and cores > 1 and not is_overdue(self.record)
+        overlaps = shares or (self._lane.hosts and self._lane.has_guests)
+        if overlaps and self._analysis.computed_through() >= stint.step - 2:
+            return True
+        spare = max(0, cores - rows)
         busy = running[analysis.tenant] - analysis.short.idle - spare
         limit_s = sharing.patience_s(self.record, stint.figures.turn_s)
         wait_s = self._courtesy.wait_s(analysis.waiting, busy, rows, limit_s, now)
@@ -289,10 +344,14 @@ class Gang:
             needs_pause=self._lane.width >= cores or self._analysis.computed_through() < step - 2,
             is_shared=table.granted != [record.id],
         )
-        stint.is_busy, stint.turns = True, stint.turns + 1
+        stint.on(Event.READY)
+        stint.turns += 1
         self._courtesy.reset()
         news, step_s = b"", stint.schedule.step_s
-        if stint.sizing:
+        if stint.sizing and self._lane.is_malleable:
+            most = record.spec.policy.simulation_cores or len(table.rows)
+            news = stint.sizing.news(min(most, len(table.rows)))
+        elif stint.sizing:
             if step_s or not stint.sizes:
                 stint.has_spare = sharing.wants_spare(record, cores, step_s, stint.has_spare)
             news = stint.sizing.news(cores - stint.has_spare)
@@ -321,7 +380,7 @@ class Gang:
         if stint.sizing and stint.sizing.follow(
             total.data, figures.turn_s, stint.schedule.launch_s
         ):
-            self._resize(stint, table)
+            self._resize(stint)
         order = stint.order = stint.schedule.next(figures, self.record.last_step)
         stint.pauses, stint.keeps_rows_until = sharing.wants_pause(self.record, figures), 0.0
         if was_trial and not order.is_trial:
@@ -330,8 +389,8 @@ class Gang:
             self._out.append(Log(f"run {self.record.id}: the gang's replays are {verdict}"))
         if order.is_new:
             self._begin_step(stint, order)
-        name, stint.has_left, stint.is_in_turn = stint.launcher(order.is_trial), False, True
-        self.launchers.add(name)
+        stint.on(Event.MET)
+        self.launchers.add(name := stint.launcher(order.is_trial))
         launch = self._launch(stint, order) if order.is_launch else None
         turn = work.Turn(name, order.step, order.wants_state, order.is_replay, launch)
         turn.all_are_idle = not (figures.trial_has_work if order.is_trial else figures.has_work)
@@ -341,15 +400,19 @@ class Gang:
         if not {*stint.layout.nodes} <= {*self.record.plan.placement(stint.step + 1).nodes}:
             end = min(end, stint.step + 1)  # No later probe would try the node that leaves.
         turn.is_probed = self._probes.is_due(order, figures.turn_s, end)
-        self._lane.ticket = figures.ticket
+        self._following = None
+        # A rank that has ended the last step has left `main`, and could not join again.
+        if self._lane.is_malleable and order.is_new and not turn.is_last:
+            tell = functools.partial(self._tell, name)
+            self._following = Following(stint.schedule.step_s, tell, self._settle_after)
+        self._lane.width, self._lane.ticket = self._width(stint, table), figures.ticket
         self._lane.push(GangTurn(self._lane, turn, stint.ranks, figures.turn_s))
 
-    def _resize(self, stint: _Stint, table: CoreTable) -> None:
+    def _resize(self, stint: _Stint) -> None:
         """The old ranks can go at once, since those of all nodes have ended their turn."""
         self.launchers.discard(stint.launcher(is_trial=False))
         stint.schedule, stint.sizes = Schedule(stint.step - 1, stint.step), stint.sizes + 1
         stint.replay = self._replay_from_here(stint)
-        self._lane.width = sharing.rows_for(len(stint.ranks), self.record, table)
 
     def _replay_from_here(self, stint: _Stint) -> Replay:
         pieces = [self._pieces[stint.step][each] for each in stint.partitions]
@@ -447,7 +510,13 @@ class Gang:
             self._made(stage, partition, piece, now)
 
     def _fenced(self, launcher: str, total: Fence) -> None:
-        self._out.append(TellLauncher(self.record.id, launcher, work.Fenced(total.data)))
+        self._tell(launcher, work.Fenced(total.data))
+
+    def _tell(self, launcher: str, message: work.Fenced | work.Offer | work.Recall) -> None:
+        self._out.append(TellLauncher(self.record.id, launcher, message))
+
+    def _settle_after(self, seconds: float) -> None:
+        self._out.append(SettleAgain(seconds))
 
     def _send(self, node: str, fence: Fence) -> None:
         self._send_reliably(node, fence, self.record.last_credited)

@@ -155,7 +155,7 @@ class Waits:
         counted_s, self._counted_s = self._counted_s, {}
         for row in table.taken():
             if (item := row.item) and item.lane in self._lanes and type(item) is not WorkerLease:
-                self._counted_s[item] = held_s = (now - row.started_at) * len(row.rows)
+                self._counted_s[item] = held_s = row.held_s(now) - row.away_s
                 self._core_s[_use_of(item)] += held_s - counted_s.get(item, 0.0)
 
     def _harvest(self, part: Part) -> None:

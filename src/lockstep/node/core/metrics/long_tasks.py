@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from msgspec import structs
 
-from lockstep.node.core.scheduling.core_table import CoreTable, Row
+from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.ready_queue import (
     GangTurn,
     Item,
@@ -17,12 +17,13 @@ from lockstep.node.core.scheduling.ready_queue import (
     Unfolding,
     WorkerLease,
 )
+from lockstep.node.core.scheduling.rows import Row
 from lockstep.protocol.control import LONG_TASK_S, LongTask
 from lockstep.protocol.gang import IN_DOUBT
 from lockstep.protocol.work import Straggling
 
 _UNSEEN_S_MAX = 1.0  # In a longer gap between two looks, the whole machine may have stood still.
-_FAR_S = 2.0
+_FAR_S, _WEIGHTY_S = 2.0, 0.4
 _BEGUN_S = 7.5  # Half of the longest step with which a heal must take under 30 s.
 
 
@@ -37,13 +38,23 @@ class Sighting:
     partition: int | None
     began_at: float
     serial: int = 0  # Of a task that a worker took from the board.
-    age_s: float = 0.0
-    ran_s: float = 0.0  # Of its age: it was not suspended.
+    away_s: float = 0.0  # The row's, when it began.
+    age_s: float = 0.0  # Without the time for which a host has had its core.
+    ran_s: float = 0.0  # Of its age: its run was not suspended.
     told_s: float = 0.0
 
     @property
     def run(self) -> str:
         return self.item.lane.tenant[0]
+
+    @property
+    def has_far_to_go(self) -> bool:
+        return self.item.predicted_s / len(self.row.rows) - self.ran_s > _BEGUN_S
+
+    @property
+    def is_weighty(self) -> bool:
+        """A node that has restarted knows no costs, and sees that only from the age."""
+        return max(self.item.predicted_s, self.ran_s) > _WEIGHTY_S
 
     def task(self) -> Item | None:
         """The agent takes charge of a task from the board, unless that has just ended."""
@@ -71,11 +82,12 @@ class LongTaskWatch:
             key = row.item, row.started_at
             if (seen := _sight(row, row.item, before.get(key), now)) is None:
                 continue
-            if not table.has_suspended(seen.run):
-                seen.ran_s += min(now - seen.began_at - seen.age_s, _UNSEEN_S_MAX)
-            self._seen[key], seen.age_s = seen, now - seen.began_at
+            age_s = now - seen.began_at - row.away_s + seen.away_s
+            if not (is_stopped := table.has_suspended(seen.run)):
+                seen.ran_s += min(age_s - seen.age_s, _UNSEEN_S_MAX)
+            self._seen[key], seen.age_s = seen, age_s
             if seen.age_s >= LONG_TASK_S:
-                cores = 0 if table.has_suspended(seen.run) else len(row.rows)
+                cores = 0 if is_stopped or row.index in table.hosts else len(row.rows)
                 about = (*seen.item.lane.tenant, seen.name, seen.step, seen.partition)
                 by_run[seen.run].append(LongTask(*about, seen.age_s, _usual_s(seen), cores))
         return [
@@ -86,6 +98,10 @@ class LongTaskWatch:
     def forget(self, item: Item) -> None:
         """The item has ended. Until the next look, a sighting would keep its inputs in memory."""
         self._seen = {key: seen for key, seen in self._seen.items() if seen.item is not item}
+
+    def sightings(self) -> list[Sighting]:
+        """As of the last look."""
+        return [*self._seen.values()]
 
     def overdue(self, table: CoreTable, speed: float) -> Iterator[Sighting]:
         """As of the last look. A rerun has no usual time."""
@@ -106,10 +122,10 @@ class LongTaskWatch:
                 yield seen
 
     def just_begun(self, table: CoreTable) -> Iterator[Sighting]:
-        """As of the last look: the long tasks that would lose little by beginning again."""
+        """As of the last look: the tasks that would lose little by beginning again."""
         for seen in self._seen.values():
-            left_s = seen.item.predicted_s / len(seen.row.rows) - seen.ran_s
-            if seen.ran_s < _BEGUN_S < left_s and not table.has_suspended(seen.run):
+            is_suspended = table.has_suspended(seen.run) or seen.row.index in table.hosts
+            if seen.ran_s < _BEGUN_S and not is_suspended:
                 yield seen
 
 
@@ -129,7 +145,7 @@ def _sight(row: Row, item: Item, last: Sighting | None, now: float) -> Sighting 
         return last if item.task else None
     _, step, partition, serial, name = running
     is_same = last is not None and last.serial == serial
-    return last if is_same else Sighting(row, item, name, step, partition, now, serial)
+    return last if is_same else Sighting(row, item, name, step, partition, now, serial, row.away_s)
 
 
 def _partition(item: Item) -> int | None:

@@ -1,7 +1,7 @@
 """The core table: a row for each core, and who runs on it.
 
 A task runs only while it holds a row, so the cap holds whatever any controller says. A grant
-only changes who gets the next free row, so no move ever interrupts a task. A worker on a shift
+only changes who gets the next free row, so no move ever costs a task its work. A worker on a shift
 keeps its row from one short task to the next, until `steer` says that another program is owed it.
 """
 
@@ -19,6 +19,7 @@ from lockstep.node.core.scheduling.ready_queue import (
     Tenant,
     WorkerLease,
 )
+from lockstep.node.core.scheduling.rows import Row, Rows
 from lockstep.protocol.control import LONG_TASK_S, Share
 from lockstep.protocol.graph import Side
 
@@ -53,24 +54,11 @@ class Terms(NamedTuple):
     linger_s: float = 0.0  # How long one that finds no task waits for one.
 
 
-class Row:
-    __slots__ = ("index", "item", "rows", "started_at")
-
-    def __init__(self, index: int) -> None:
-        self.index = index
-        self.item: Item | None = None
-        self.rows: tuple[int, ...] = (index,)  # With those that a wide task holds besides.
-        self.started_at = 0.0
-
-
-class CoreTable:
+class CoreTable(Rows):
     def __init__(self, cores: int) -> None:
-        self.rows = [Row(index) for index in range(cores)]
-        self.free = self.rows[::-1]
-        self._suspended: dict[tuple[str, int], Row] = {}  # Their cores have other rows meanwhile.
+        super().__init__(cores)
         self.owned: Counter[Tenant] = Counter()
         self.granted: list[str] = []  # The runs, in the grant's order.
-        self.running: Counter[Tenant] = Counter()
         self.last_ticket = 0  # The highest that a gang's turn has had here.
         self.overdue = Counter[str]()  # By run: the rows whose tasks may hang.
         self._expecting: set[str] = set()
@@ -100,10 +88,18 @@ class CoreTable:
     def assign(self, lanes: Sequence[ReadyQueue], now: float) -> Iterator[tuple[Row, Item]]:
         """Gives out free rows: to owners first, then on loan."""
         self._follow_shifts()
+        for gang in lanes:
+            if gang.hosts and gang.waiting and not self.running[gang.tenant]:
+                cores = self.cores_for(gang.family[Side.ANALYSIS])
+                if len(cores) >= gang.width:
+                    yield self._begin_hosting(gang, cores, now)
         while (
             self.free
             and (lane := self._next_lane(self._unbarred(_in_order(lanes), now))) is not None
         ):
+            if lane.is_malleable:
+                yield self._begin_hosting(lane, self.cores_for(None), now)
+                continue
             if lane.width:  # So that each rank finds its caches and its memory where they were.
                 self.free.sort(key=lambda row: -row.index)
                 lane.ticket = None
@@ -123,10 +119,12 @@ class CoreTable:
                 self._analysis_s[run] = [self._analysis_s.get(run, [0.0])[-1], 0.0]
             elif type(item) is WorkerLease:
                 self._shifts[lane] += 1
-            row.item, row.started_at = item, now
+            row.begin(item, now)
             self._typical_s += (item.predicted_s - self._typical_s) / 64
             self.running[lane.tenant] += len(row.rows)
             yield row, item
+        for lane in lanes if self.hosts else ():
+            yield from self._seat_guests(lane, now)
 
     def steer(self, lanes: Sequence[ReadyQueue]) -> None:
         """After `assign`: sets the terms on which workers go on without the agent."""
@@ -147,21 +145,11 @@ class CoreTable:
     def shifts(self, lane: ReadyQueue) -> int:
         return self._shifts[lane]
 
-    def row(self, run: str, index: int) -> Row:
-        return self._suspended.get((run, index)) or self.rows[index]
-
-    def taken(self) -> list[Row]:
-        """The rows that have a task, with the suspended ones."""
-        return [*(row for row in self.rows if row.item), *self._suspended.values()]
-
     def beside_gang(self) -> set[int]:
-        """The rows that a gang's turn leaves, if its run is alone on the node."""
-        ranks = [row.rows for row in self.rows if row.item and row.item.lane.width]
+        """The cores that a gang's turn leaves, if its run is alone on the node."""
+        ranks = [self.cores_of(row) for row in self.taken() if row.item and row.item.lane.width]
         is_alone = ranks and len(self.granted) == 1
         return {*range(len(self.rows))}.difference(*ranks) if is_alone else set()
-
-    def held_by(self, run: str) -> int:
-        return sum(self.running[run, side] for side in Side)
 
     def needed_by(self, lanes: Sequence[ReadyQueue]) -> int:
         """The rows without which one run's tasks cannot start, or get under half their share."""
@@ -176,40 +164,16 @@ class CoreTable:
         waiting = (entry[2] for entry in lane.heap[:_LOOKED_AT_MAX])
         return 0 if lane.width else sum(item.wide for item in (*running, *waiting))
 
-    def has_suspended(self, run: str) -> bool:
-        return any(name == run for name, _ in self._suspended)
+    def release(self, run: str, index: int, now: float, away_s: float = 0.0) -> tuple[Item, float]:
+        """Frees a row. Returns what ran on it, with the core-seconds that it held.
 
-    def suspended_of(self, tenant: Tenant) -> int:
-        return sum(row.item.lane.tenant == tenant for row in self._suspended.values() if row.item)
-
-    def suspend(self, run: str) -> None:
-        """Frees the cores of a run whose processes are being stopped."""
-        for row in self.rows[:]:
-            if row.item and row.item.lane.tenant[0] == run:
-                self._suspended[run, row.index] = row
-                self.rows[row.index] = Row(row.index)
-                self._vacate(row, row.item)
-
-    def resume(self, run: str) -> bool:
-        """Gives suspended tasks their cores back, if all of those are free."""
-        rows = [row for (name, _), row in self._suspended.items() if name == run]
-        needed = {index for row in rows for index in row.rows}
-        if not needed <= {row.index for row in self.free}:
-            return False
-        self.free = [row for row in self.free if row.index not in needed]
-        for row in rows:
-            assert row.item is not None
-            self.rows[row.index] = self._suspended.pop((run, row.index))
-            self.running[row.item.lane.tenant] += len(row.rows)
-        return True
-
-    def release(self, run: str, index: int, now: float) -> tuple[Item, float]:
-        """Frees a row. Returns what ran on it, with the core-seconds that it held."""
+        For `away_s` of them, its host or its guests had the cores.
+        """
         row = self.row(run, index)
-        item, row.item = row.item, None
+        item = row.item
         assert item is not None
         self._left_at[run] = now
-        held_s = (now - row.started_at) * len(row.rows)
+        held_s = max(0.0, row.held_s(now) - away_s)
         if type(item) is WorkerLease:
             self._shifts -= Counter([item.lane])
             held_s = max(0.0, held_s + item.idle_before_s - item.lane.board.idle_s([index]))
@@ -220,9 +184,7 @@ class CoreTable:
             paid_s = (now - since) * len(row.rows) * len(self.granted) / len(self.rows)
             even_at = max(self._even_at.get(run, since), since) + paid_s
             self._even_at[run] = min(even_at, now + _CHARGED_MAX_S)
-        if not self._suspended.pop((run, index), None):
-            self._vacate(row, item)
-        row.rows = (index,)
+        self._release(run, row)
         return item, held_s
 
     def forget(self, run: str) -> bool:
@@ -237,14 +199,36 @@ class CoreTable:
         return True
 
     def validate(self) -> None:
-        held = [each for row in self.rows if row.item for each in row.rows]
-        assert sorted(held + [row.index for row in self.free]) == list(range(len(self.rows)))
-        assert sum(self.running.values()) == len(held)
+        super().validate()
         assert sum(self.owned.values()) <= len(self.rows)
 
-    def _vacate(self, row: Row, item: Item) -> None:
-        self.running[item.lane.tenant] -= len(row.rows)
-        self.free += [self.rows[each] for each in reversed(row.rows)]
+    def _begin_hosting(self, gang: ReadyQueue, cores: list[int], now: float) -> tuple[Row, Item]:
+        item, gang.ticket, cores = gang.pop(), None, cores[: gang.width]
+        if not gang.is_malleable:  # So that each rank finds its caches where they were.
+            cores.sort()
+        return self.host(item, cores, now), item
+
+    def _vacant_for(self, lane: ReadyQueue) -> list[Row]:
+        """The rows on which a gang's analysis can have guests."""
+        gang = lane.siblings[Side.SIMULATION]
+        if lane is gang or not gang.has_guests:
+            return []
+        return [
+            self.rows[core]
+            for core, host in self.hosts.items()
+            if host.item and host.item.lane is gang and not self.rows[core].item
+            # Its first core is never recalled, so a guest could be stuck there.
+            if not (gang.is_malleable and host.index == len(self.rows) + core)
+        ]
+
+    def _seat_guests(self, lane: ReadyQueue, now: float) -> Iterator[tuple[Row, Item]]:
+        for row in self._vacant_for(lane) if lane.open and lane.waiting else ():
+            if not lane.waiting or lane.head().wide:
+                return
+            row.begin(item := lane.start(row.index), now)
+            if type(item) is WorkerLease:
+                self._shifts[lane] += 1
+            yield row, item
 
     def _follow_shifts(self) -> None:
         """Counts the rows that have gone over to their run's other program."""
@@ -253,7 +237,7 @@ class CoreTable:
                 row = self.row(lane.tenant[0], index)
                 if isinstance(item := row.item, WorkerLease) and item.lane is not lane:
                     self._shifts += Counter({lane: 1, item.lane: -1})
-                    if row is self.rows[index]:
+                    if row is self.rows[index] and index not in self.hosts:
                         self.running.update({lane.tenant: 1, item.lane.tenant: -1})
                     item.follow(lane)
 
@@ -270,7 +254,8 @@ class CoreTable:
                 if not (self._has_its_share(each.tenant[0]) and _would_stall(each.head(), lane))
             ]
         # If it waits already, the rows that it is owed are on their way.
-        more = 0 if lane.waiting else max(claim, len(self.free) * lane.borrows)
+        unheld = len(self.free) * lane.borrows + len(self._vacant_for(lane))
+        more = 0 if lane.waiting else max(claim, unheld)
         linger_s = _LINGER_BESIDE_GANG_S if lane.siblings[Side.SIMULATION].width else LINGER_S
         rival = lane.heap[0][2] if lane.heap else None
         owed = self._owed(sharing, -claim, others)

@@ -263,6 +263,9 @@ class ReadyQueue:
         self.low = 0  # The agent must hear when fewer short tasks than this are waiting.
         self.loan = 0  # Cores that it has from the run's other program for now, or gives to it.
         self.width = 0  # Of a gang: the rows that its next turn takes.
+        self.hosts = False  # That turn suspends the analysis, and so need not wait for it.
+        self.has_guests = False  # Analysis tasks begin in the waits of a turn that hosts.
+        self.is_malleable = False  # The turn gives up and takes single cores, so it always hosts.
         self.keeps_rows = False  # That turn is about to be queued.
         self.ticket: int | None = None  # Of that turn, until it has them.
         self.predictor = predictor

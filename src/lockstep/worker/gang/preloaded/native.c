@@ -26,7 +26,10 @@ enum {
     SLICE_NS = 10000000,  // For waits that never yield, such as a read.
     HOLD_NS_MIN = 50000,  // Two ranks that both wait would otherwise do nothing but switch.
     POLL_NS_MAX = 20000,  // Between two calls of sched_yield that are so close, a rank has waited.
+    POLL_NS_MIN = 5000,   // Between two loans, so that a message of several parts gets through.
     POLLS_A_YIELD = 64,   // Alone on a core. The node's own services then run during the wait.
+    AWAY_NS_MAX = 500000,  // After a longer yield, none follows for so many times its length.
+    AWAY_TIMES = 50,
 };
 
 typedef struct {  // `baton.py` lays out the rings.
@@ -40,8 +43,10 @@ typedef struct {  // `baton.py` lays out the rings.
     int64_t waited_ns;
     _Atomic int32_t was_hung_up_on;
     int32_t claimant;  // The process that is known to be the rank's program, and not its helper.
-    int32_t padding[2];
-} Seat;
+    int64_t lent_ns;
+    int32_t core;  // Whose gate it has in this turn, or -1.
+    int32_t should_leave;  // From the launcher to the rank's program.
+} __attribute__((aligned(64))) Seat;
 
 static Seat *seats, *mine;
 static int process;
@@ -55,9 +60,11 @@ int64_t lockstep_now_ns(void) {
     return now.tv_sec * 1000000000L + now.tv_nsec;
 }
 
+// It drops parked seats from the ring, so that the launcher can give them other cores.
 static Seat *successor(void) {
     Seat *seat = seats + mine->next;
     while (seat != mine && seat->is_parked) seat = seats + seat->next;
+    mine->next = seat - seats;
     return seat;
 }
 
@@ -65,8 +72,10 @@ static Seat *successor(void) {
 void lockstep_baton_allow(int allowed) {
     if (!mine) return;
     if ((may_pass = allowed)) mine->process = process;
-    if (seats + mine->next != mine)
-        timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = allowed * SLICE_NS}, NULL);
+    static int is_timed;
+    int was_timed = is_timed;
+    if ((is_timed = allowed && seats + mine->next != mine) || was_timed)
+        timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = is_timed * SLICE_NS}, NULL);
 }
 
 void lockstep_baton_give(Seat *seat) {
@@ -86,7 +95,9 @@ void lockstep_baton_await(void) {
     // The kernel often preempts the giver as it wakes this rank, and both would then want the core.
     while (!seats[mine->giver].is_asleep && !seats[mine->giver].may_run) syscall(SYS_sched_yield);
     mine->is_asleep = 0;
+    if (mine->core >= 0) lockstep_await_core(mine->core);
     taken_ns = lockstep_now_ns();
+    successor();
     lockstep_baton_allow(1);
 }
 
@@ -141,16 +152,32 @@ int lockstep_baton_join(int fd, int seat) {
 int sched_yield(void) {
     static unsigned polls;
     if (mine) mine->waits++;
-    static int64_t polled_ns;
+    static int64_t polled_ns, began_ns, returned_ns;
     if (!may_pass) return syscall(SYS_sched_yield);
     int64_t now_ns = lockstep_now_ns(), since_ns = now_ns - polled_ns;
     if (since_ns < POLL_NS_MAX) mine->waited_ns += since_ns;
+    else began_ns = now_ns;
     polled_ns = now_ns;
     if (successor() != mine) {
         if (now_ns - taken_ns > HOLD_NS_MIN) pass(0);
         return 0;
     }
-    return mine->is_pinned && ++polls % POLLS_A_YIELD ? 0 : syscall(SYS_sched_yield);
+    int64_t cost_ns;
+    if (mine->core >= 0 && now_ns > returned_ns + POLL_NS_MIN &&
+        lockstep_lend(mine->core, mine->is_pinned, now_ns, now_ns - began_ns, &cost_ns)) {
+        polled_ns = returned_ns = lockstep_now_ns();
+        mine->waited_ns += cost_ns;
+        mine->lent_ns += returned_ns - now_ns - cost_ns;
+        return 0;
+    }
+    if (!mine->is_pinned) return syscall(SYS_sched_yield);
+    static int64_t again_ns;
+    if (++polls % POLLS_A_YIELD || now_ns < again_ns) return 0;
+    syscall(SYS_sched_yield);
+    // A stranger keeps the core for a whole slice, and would get one in every wait of the timestep.
+    int64_t away_ns = lockstep_now_ns() - now_ns;
+    if (away_ns > AWAY_NS_MAX) again_ns = now_ns + AWAY_TIMES * away_ns;
+    return 0;
 }
 
 void lockstep_note_broken(int error) {

@@ -24,6 +24,8 @@ int lockstep_baton_is_claimed(void);
 void lockstep_baton_claim(void);
 int lockstep_baton_join(int fd, int seat);
 void lockstep_baton_allow(int allowed);
+void lockstep_await_core(int core);
+int lockstep_lend(int core, int is_pinned, int64_t now_ns, int64_t waited_ns, int64_t *cost_ns);
 void lockstep_watch_socket(int fd, void *caller);
 void lockstep_cpp_watch(void);
 int lockstep_cpp_flush(void);

@@ -1,0 +1,36 @@
+# Suspending a task for an overdue result
+
+## The problem
+
+With tasks of over 10 s in both programs, the first result after a heal took up to 53 s. The simulation's timeline showed why. A survivor took over the lost partition while both its cores had long tasks from before the recovery.
+Even the unfolding of the lost step waited 10 s for a core, so the healed node had no task to take. One of those long tasks was a simulation's, of a step that the result did not need.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Kill the task of the later step | It works for tasks with threads too. But a recovery would again cost [costly tasks](cheaper-recovery.md) their work, hours of it at worst. Not built. |
+| Suspend analysis tasks for simulation tasks, as first designed | It misses the case above, in which the task in the way is a simulation's. |
+| **Suspend any long task of a later step, for a task that the overdue result needs** | Chosen. |
+
+## The design
+
+Every worker has a [gate](lending-cores.md). The agent shuts the task's gate, and hears when it sleeps, or that it cannot. Only then does the urgent task begin, on the core's second row and in a second worker.
+So P4 needs no agreement between the two workers, and an urgent task never queues behind one that refuses. The suspended task goes on when no urgent one wants its core.
+
+Of 56 simulated heals with tasks of 14 s and 12 s on all cores, none misses the 30 s.
+
+## Two nodes that heal at once
+
+P5 wants each to finish a task of each program, and one task may be all that is left of the step. 12 of 80 such heals missed, for four reasons.
+
+- A node that is cut off may miss every record that names it as away. It now concludes that from a gap in the revisions, and says so when it volunteers.
+- Only owners were asked for work, although the other healed node had taken the task. Healed nodes now ask each other too.
+- A healed owner whose tasks had all ended during the cut asked nobody. It now volunteers while it is idle.
+- A healed owner gave away its only task, by a count of partitions. It now keeps one of each program until it has finished one, and shares it.
+
+## Open
+
+- A suspended task stays on its core, even if another falls idle.
+- A task with threads or child processes is not suspended. `SIGSTOP` could do that, if the board's lock were known to be free.
+- **More nodes may return than a gang has ranks.** Three nodes cannot each compute a step of 13 s of one rank within 30 s. Only twin gangs that repeat each other's work could do that, and their ranks would write the same files twice. Not built.

@@ -1,0 +1,76 @@
+"""Suspends long tasks of later steps for those that an overdue result waits for.
+
+The urgent task becomes the core's host, and the other goes on afterwards, so no work is lost.
+See journal/suspending-tasks.md.
+"""
+
+from collections.abc import Iterator, Sequence
+
+from lockstep.node.core.effects import Effect, SuspendTask
+from lockstep.node.core.metrics.long_tasks import Sighting
+from lockstep.node.core.scheduling.core_table import CoreTable
+from lockstep.node.core.scheduling.ready_queue import Item, ReadyQueue
+from lockstep.node.core.scheduling.rows import Row, Yield
+
+_LONG_S = 1.0  # A task is waited for if it is due to end sooner, and has not yet run for so long.
+_LOOKED_AT_MAX = 64
+
+
+class Preemption:
+    def __init__(self, table: CoreTable, out: list[Effect]) -> None:
+        self._table, self._out = table, out
+        self._has_asked = False  # Some task has been, and has yet to go on or end.
+
+    def serve(
+        self, lanes: Sequence[ReadyQueue], step: int, seen: Sequence[Sighting], now: float
+    ) -> Iterator[tuple[Row, Item]]:
+        """After free cores are given out. Tasks of one run's `lanes` are urgent up to `step`."""
+        table, run = self._table, lanes[0].tenant[0]
+        urgent = [] if table.free else _urgent(lanes, step)
+        coming = (row for row in self._rows(Yield.ASLEEP, Yield.ASKED) if _run_of(row) == run)
+        for row, task in zip(coming, urgent[:], strict=False):
+            urgent.remove(task)
+            if row.yielding is Yield.ASLEEP:
+                task.lane.discard(task)
+                yield table.host(task, [row.index], now), task
+        running = {*self._rows(Yield.NO)} if urgent else set()
+        own = (each for each in seen if each.run == run and each.row in running)
+        victims = [each for each in own if each.step > step and _is_worth_suspending(each)]
+        for victim in sorted(victims, key=lambda each: (-each.step, each.ran_s))[: len(urgent)]:
+            victim.row.yielding, self._has_asked = Yield.ASKED, True
+            self._out.append(SuspendTask(run, victim.row.index, True))
+
+    def resume(self) -> None:
+        """Last of all: lets those go on whose cores no urgent task has wanted."""
+        if not self._has_asked:
+            return
+        for row in self._rows(Yield.ASLEEP):
+            row.yielding = Yield.NO
+            self._out.append(SuspendTask(_run_of(row), row.index, False))
+        self._has_asked = any(row.yielding is not Yield.NO for row in self._table.taken())
+
+    def _rows(self, *states: Yield) -> list[Row]:
+        """Those whose cores have no host."""
+        rows = [row for row in self._table.rows if row.item and row.index not in self._table.hosts]
+        return [row for state in states for row in rows if row.yielding is state]
+
+
+def _run_of(row: Row) -> str:
+    assert row.item is not None
+    return row.item.lane.tenant[0]
+
+
+def _is_worth_suspending(seen: Sighting) -> bool:
+    is_long = max(seen.item.predicted_s - seen.ran_s, seen.ran_s) > _LONG_S
+    return is_long and seen.row.item is seen.item and not seen.item.wide
+
+
+def _urgent(lanes: Sequence[ReadyQueue], step: int) -> list[Item]:
+    """A shift might go on to later steps, so a task from the board is taken into the queue."""
+    found = []
+    for lane in (each for each in lanes if each.open):
+        if lane.short.count and lane.short.priority[0] <= step:
+            lane.claim_head()
+        entries = sorted(lane.heap[:_LOOKED_AT_MAX])
+        found += [item for *_, item in entries if item.step <= step and not item.wide]
+    return found

@@ -1,0 +1,38 @@
+"""The analysis runs in the waits of a gang's ranks, on real processes."""
+
+import pytest
+
+from tests.gang.programs import gang, values
+
+pytest.importorskip("mpi4py")
+
+# The first node's ranks compute until the analysis of the step before has written its files, and
+# that does so only during this step. So the run ends only if the two overlap.
+OVERLAPPING = """
+@lockstep.task
+def look(x, partition, step):
+    if step in (2, 3) and partition == 3:
+        while not (HERE / f"began {step + 1}").exists():
+            time.sleep(0.001)
+        (HERE / f"analysed {step}").touch()
+    return x
+
+def analyse(step):
+    step.publish("x", step.gather(look(step.snapshot("x"), step.partition, step.number)))
+
+def main(rank):
+    from mpi4py import MPI
+    for step in rank.steps():
+        if rank.number == 0:
+            time.sleep(0.3)
+            (HERE / f"began {step.number}").touch()
+            while step.number in (3, 4) and not (HERE / f"analysed {step.number - 1}").exists():
+                time.sleep(0.001)
+        step.save("x", MPI.COMM_WORLD.allreduce(step.number))
+"""
+
+
+def test_a_task_runs_on_the_core_of_a_rank_that_waits_in_mpi(cluster, tmp_path):
+    run = cluster.submit(gang(tmp_path, OVERLAPPING, ranks=4, steps=6))
+    assert values(run) == [[4 * step] * 4 for step in range(6)]
+    assert run.status().record.totals.recoveries == 0

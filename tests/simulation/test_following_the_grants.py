@@ -1,0 +1,82 @@
+"""A malleable gang gives up and takes back single cores within its steps."""
+
+import pytest
+
+from lockstep.protocol.graph import Side
+from tests.simulation import faults
+from tests.simulation.gangs import GangProgram
+from tests.simulation.program import Program
+from tests.simulation.scenario import heal, malleable_gangs, play
+from tests.simulation.stories import RUN
+from tests.simulation.test_elastic_gangs import counts
+from tests.simulation.test_gangs import GangStory
+from tests.simulation.world import World
+
+
+class Malleable(GangStory):
+    """Two nodes of eight cores. The costs are seconds on all cores, and may depend on the step."""
+
+    def __init__(self, costs_s, policy="auto", steps=20, **options):
+        World.__init__(self, 0, cores=[8, 8])
+        self.program = GangProgram(
+            16,
+            steps,
+            lambda side, step, _: costs_s(step)[side],
+            tasks=5,
+            **{"state_bytes": 1000, "ranks_max": 99, "malleable": True} | options,
+        )
+        self.submit(RUN, self.program, policy, nodes_min=2)
+
+    def held(self, side=Side.SIMULATION):
+        return self.hosts[1].agent.node.table.running[RUN, side]
+
+
+def test_the_cores_follow_the_costs_without_a_launch_or_idle_time():
+    story = Malleable(lambda step: (3, 1) if step < 10 else (2, 6), steps=24)
+    story.reach(6).run_until(lambda: story.held(Side.ANALYSIS) == 2)
+    assert story.held() == 6
+    story.reach(18).run_until(lambda: story.held(Side.ANALYSIS) == 6)
+    assert story.held() == 2
+    story.finish()
+    assert counts(story.program) == [16] and story.program.moves
+    assert story.step_s(3, 8) < 1.04 * 4 and story.step_s(14, 21) < 1.04 * 8
+
+
+def test_another_run_gets_its_share_within_a_step():
+    story = Malleable(lambda _: (15, 0.1)).reach(1)
+    step = len(story.new_steps())
+    story.submit("other", Program(16, 2, lambda *_: 0.5), nodes_min=2)
+    story.run_until(lambda: story.held() == 4)
+    story.run_until(lambda: story.held() == 8)
+    assert len(story.new_steps()) == step and counts(story.program) == [16]
+
+
+@pytest.mark.parametrize(("policy", "most"), [("static:3", 3), ("turns", 8)])
+def test_other_policies_keep_their_cores(policy, most):
+    story = Malleable(lambda _: (1, 0.5), policy, steps=6)
+    story.finish()
+    assert counts(story.program) == [2 * most] and not story.program.moves
+
+
+def test_an_analysis_that_fits_the_waits_gets_no_core():
+    story = Malleable(lambda _: (2, 0.5), waits=0.5)
+    story.finish()
+    assert story.step_s(5, 15) < 1.05 * 4
+
+
+@pytest.mark.parametrize(
+    "fault", [faults.kill_worker, faults.kill_fork_server, faults.kill_node, faults.pause_node]
+)
+def test_a_fault_may_strike_while_a_core_moves(fault):
+    story = Malleable(lambda _: (3, 1), steps=8).reach(2)
+    moves = len(story.program.moves)
+    story.run_until(lambda: len(story.program.moves) > moves)
+    story.begin(fault, 3)
+    story.finish()
+    assert story.record.published == 7
+
+
+@pytest.mark.parametrize("like", [play, heal])
+def test_the_promises_hold(like):
+    outcomes = {seed: malleable_gangs(seed, like=like)[1] for seed in range(8)}
+    assert {seed: problems for seed, problems in outcomes.items() if problems} == {}
