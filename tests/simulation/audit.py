@@ -52,6 +52,7 @@ class Audit:
         self.tombstones = set()  # The runs that some ledger has called deleted.
         self.pairings = set()  # Of every layout: its pairs of holders, and its voters.
         self._lives = 0
+        self._began_at = {}  # By run and generation.
         self._inherited = {}  # By run: its record when a leader last took it over while active.
         self._ruined_at = {}  # By run: when a fault last destroyed the last copy of something.
         self._world = world
@@ -164,6 +165,7 @@ class Audit:
             self.pairings.add((frozenset(map(frozenset, layout.partner_of.items())), layout.voters))
         self._written_to[run, record.mark] = self.ledgers
         self._last_in[run, self.ledgers] = record
+        self._began_at.setdefault((run, record.generation), world.clock.now)
         old = self.records.get(run)
         if old is not None and record.mark < old.mark and record.generation <= old.generation:
             return  # A late write to a restored ledger. A later generation is a real restart.
@@ -204,7 +206,8 @@ class Audit:
             return  # It is a node's record, which was checked when it was first written.
         self._check_copies(old, record)
         self._check_layouts(old, record)
-        result_rules.check_write(self._world, old, record, self._machines)
+        began_at = self._began_at.get((run, old.attempt))
+        result_rules.check_write(self._world, old, record, self._machines, began_at)
         if record.phase is Phase.FAILED and (old.phase, old.error) != (record.phase, record.error):
             self.failures[run].append(record)
         for change in record.spec.steering[len(old.spec.steering) :] * (not old.phase.active):
@@ -243,7 +246,7 @@ class Audit:
         lost = (key.step for key in self.lost if key.run == record.id)
         gone = any(old.published <= step <= record.published for step in lost)
         cause = self.ledgers or (record.degraded and self.given_up) or gone
-        cause = cause or self._looks_restored(old)
+        cause = cause or self._has_no_witness(old, record.published)
         found = cause and old.phase is not Phase.RUNNING and record.fallback
         for key in keys:
             if found and key.kind is Kind.CARRY and record.phase.stopped != old.phase.stopped:
@@ -251,11 +254,15 @@ class Audit:
             least = 1 if found and key.kind is not Kind.PIECE else 2
             assert len(self._machines[key]) >= least, f"{key} was committed with one copy"
 
-    def _looks_restored(self, old):
-        """Whether a leader has inherited the record, and readers may have seen the next result."""
-        inherited = self._inherited.get(old.id)
-        is_same = inherited and inherited.attempt == old.attempt
-        return is_same and old.published < inherited.published + LAG_MAX
+    def _has_no_witness(self, old, step):
+        """Whether a leader has inherited the record, and no holder can say what was sealed."""
+        inherited, leader = self._inherited.get(old.id), self._world.leader
+        if not (inherited and inherited.attempt == old.attempt and leader and leader.core.leader):
+            return False
+        names = old.plan.layout(step).all_holders if old.plan.layouts else ()
+        holders = (self._world.host(n) for n in names if n in leader.core.leader.membership.up)
+        has_lasted = (each.started_at < self._began_at[old.id, old.attempt] for each in holders)
+        return step <= inherited.published + LAG_MAX and not any(has_lasted)
 
     def _check_loss(self, old, record):
         """A run does not end before a saved step whose result is stored, with its settings."""

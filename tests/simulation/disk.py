@@ -13,6 +13,7 @@ import xxhash
 from lockstep.protocol.bulk import Manifest
 from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.record import RunRecord, Term
+from lockstep.protocol.result import Kept
 from tests.simulation.file_system import FOLDER, Volume
 
 ROOT = "/data"
@@ -50,6 +51,9 @@ class Disk(Volume):
     def bundles(self):
         """The runs whose program it has."""
         return {path.split("/")[3] for path in self.inodes if path.endswith(".zip")}
+
+    def seals(self, run):
+        return self._register(f"{ROOT}/runs/{run}/seals/seals", list[Kept]) or []
 
     def watch(self, on_stored, on_deleted):
         self._on_stored, self._on_deleted = on_stored, on_deleted

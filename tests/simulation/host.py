@@ -35,7 +35,7 @@ class Host:
         self._threads = self._threads_max = 0
 
     def mount(self, disk):
-        self.disk, audit = disk, self._world.audit
+        self.disk, self.mounted_at, audit = disk, self._world.clock.now, self._world.audit
         # Looked up at each call, since `storage` wraps the audit's methods later.
         disk.watch(lambda copy: audit.stored(self, copy), lambda key: audit.deleted(self, key))
 

@@ -3,10 +3,11 @@
 from lockstep.protocol.record import Key, Kind, Phase
 
 
-def check_write(world, old, record, machines):
-    """`machines` are those that have ever had a copy, by key."""
+def check_write(world, old, record, machines, began_at):
+    """`machines` are those that have ever had a copy, by key. The old attempt `began_at`."""
     if old.phase is Phase.RUNNING and record.published > old.published:
         _check_fate(old, record, machines)
+        _check_seals(world, record, began_at)
     if old.fallback and not record.fallback and record.published > old.fallback.published:
         _check_way_back(world, old, record, machines)
     if record.attempt > old.attempt and not _has_given_up(world):
@@ -28,6 +29,15 @@ def _check_fate(old, record, machines):
     pairs = old.plan.layout(key.step).partner_of.items()
     covered = ({member[name].machine for name in pair if name} <= machines[key] for pair in pairs)
     assert any(covered), f"{key} was published before both holders of some piece had it"
+
+
+def _check_seals(world, record, began_at):
+    """Every holder's disk has a new result's seal, unless a fault has replaced the disk since."""
+    for host in map(world.host, record.plan.layout(record.published).all_holders):
+        theirs = host.disk.records.get(record.id)  # It may have come from a forgotten ledger.
+        if host.mounted_at < began_at and not (theirs and theirs.published >= record.published):
+            hashes = [each.receipt.hash for each in host.disk.seals(record.id)]
+            assert record.chain in hashes, f"{host.name} has no seal of result {record.published}"
 
 
 def _check_way_back(world, old, record, machines):

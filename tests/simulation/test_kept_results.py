@@ -1,5 +1,8 @@
 """No result is lost while its snapshot lives, and none that was seen is replaced."""
 
+import random
+import re
+
 import pytest
 
 from lockstep.protocol import client
@@ -9,6 +12,7 @@ from tests.simulation.disk import Disk
 from tests.simulation.ordering import call
 from tests.simulation.stories import RUN, Story
 from tests.simulation.test_backups import order, restore, status_of
+from tests.simulation.users import Reader
 from tests.simulation.verdict import judge
 
 
@@ -77,6 +81,18 @@ def test_the_last_result_follows_its_snapshot_to_new_holders(is_paused):
     assert {*story.holders()} <= {*hosts_with(story, step)}
 
 
+class ReaderOf(Reader):
+    """At first it asks only one node."""
+
+    def __init__(self, story, host, for_s):
+        self._only, self._until = host.name, story.clock.now + for_s
+        super().__init__(story, "cyd", story.owners[RUN])
+
+    def _awake(self, stores):
+        is_free = self.now > self._until
+        return super()._awake([each for each in stores if is_free or each.name == self._only])
+
+
 def seen_from_one_keeper(story):
     """Only that keeper hears of the last commits. Returns it, a backup, and the lines seen."""
     story.wait(0.05)
@@ -84,6 +100,7 @@ def seen_from_one_keeper(story):
     for host in (each for each in story.hosts if each is not informed):
         story.begin(faults.cut_from_controllers, 1.8, host, "in")
     heard = story.record.published
+    story.readers[RUN].append(ReaderOf(story, informed, for_s=1.5))
     story.run_until(lambda: any(len(r.lines) > heard + 1 for r in story.readers[RUN]), limit_s=1.5)
     story.wait(0.2)
     return informed, backup, list(max((reader.lines for reader in story.readers[RUN]), key=len))
@@ -138,16 +155,58 @@ def test_a_result_whose_snapshot_is_gone_shows_that_disks_were_put_back(is_empti
     story.finish()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a put-back disk shows no loss")
 def test_the_run_stops_if_each_copy_of_such_a_result_was_emptied_or_put_back():
     story = Story(4).reach(3)
     images = {host: host.disk.image() for host in story.hosts}
-    informed, backup, _ = seen_from_one_keeper(story)
+    informed, backup, seen = seen_from_one_keeper(story)
     [other] = {*story.holders()} - {informed}
     story.begin(faults.empty_disk, 1, informed)
     story.begin(faults.old_disk, 1, other, images[other])
     restore(story, backup)
-    assert not [each for each in judge(story) if "that the output lacks" in each]
+    assert judge(story) == []
+    assert story.audit.failures[RUN][0].published < len(seen) - 1
+
+
+@pytest.mark.parametrize("first", range(0, 40, 10))
+def test_one_holder_s_disk_is_enough_to_keep_what_readers_have_seen(first):
+    for seed in range(first, first + 10):
+        assert problems_of(restored_but_for_one_disk(seed)) == [], seed
+
+
+def problems_of(story):
+    """The checker cannot tell that a put-back disk has also lost a piece that it had deleted."""
+    return [each for each in judge(story) if not re.match(r"P1: step \d+ of run was saved", each)]
+
+
+def restored_but_for_one_disk(seed):
+    """That disk has not heard what was published. Each other one is emptied, put back or kept."""
+    draw = random.Random(seed)
+    costs_s = draw.choice([(0.1, 0.4), (0.1, 0.05), (0.02, 0.02)])
+    story = Story(draw.randint(2, 6), costs_s, seed=seed, steps=14, deterministic=seed % 4 == 3)
+    story.reach(3)
+    images = {host: host.disk.image() for host in story.hosts}
+    informed, backup, _ = seen_from_one_keeper(story)
+    kept = draw.choice([host for host in story.hosts if host is not informed])
+    for host in story.hosts:
+        if host is informed or (host is not kept and draw.random() < 0.8):
+            story.begin(faults.old_disk, 1, host, images[host] if draw.random() < 0.7 else Disk())
+        elif draw.random() < 0.7:
+            story.begin(faults.lose_power, 1, host)
+    restore(story, backup)
+    return story
+
+
+def test_a_failover_and_a_death_publish_no_result_that_was_never_sealed():
+    story = Story(4).reach(3)
+    step, (owner, partner) = story.record.published + 1, story.holders()
+    story.begin(faults.kill_controllers, 1)
+    story.begin(faults.fill_disk, 8, partner, -1)
+    story.run_until(lambda: owner in hosts_with(story, step))
+    story.wait(0.5)
+    story.begin(faults.lose_power, 30, partner)
+    story.recover()
+    assert story.record.published == step - 1 and not story.record.fallback
+    story.finish()
 
 
 def test_a_new_leader_publishes_no_result_that_a_witness_lacks():
@@ -223,3 +282,19 @@ def test_a_power_cut_does_not_stop_a_random_program(seed):
     story.begin(faults.lose_all_power, 1)
     story.finish()
     assert not story.audit.failures[RUN]
+
+
+def test_a_former_holder_that_still_has_the_last_snapshot_fetches_its_result():
+    story = with_keepers_apart(costs_s=(costs_s := [0.1, 3]))
+    costs_s[0] = 500
+    story.wait(1)
+    _, former = story.holders()
+    story.begin(faults.lose_power, 20, former)
+    story.wait(25)
+    step, piece = story.record.published, story.record.key(Kind.PIECE, story.record.published, 0)
+    assert story.record.saved == step and former not in story.holders()
+    assert piece in former.disk.files
+    for host in {*story.holders(), *map(story.host, story.record.keepers)}:
+        story.begin(faults.empty_disk, 1, host)
+    story.wait(20)
+    assert {*story.record.keepers} <= {host.name for host in hosts_with(story, step)}

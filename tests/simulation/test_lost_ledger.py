@@ -106,10 +106,13 @@ def test_an_emptied_disk_is_no_witness_although_an_old_ledger_shows_it_an_old_ge
 
 @pytest.mark.parametrize("unkept", [1, 3])
 def test_a_step_is_saved_although_no_disk_has_the_record_that_allowed_it(unkept, monkeypatch):
+    def saving_only_seals(register, value, twice=False, save=Register.save):
+        save(register, value, twice) if isinstance(value, list) else threads.sleep(1000)
+
     story = Story().reach(3)
     story.wait(0.1)
     with monkeypatch.context() as patch:
-        patch.setattr(Register, "save", lambda *_, **__: threads.sleep(1000))
+        patch.setattr(Register, "save", saving_only_seals)
         story.reach(3 + unkept)
         story.run_until(lambda: story.record.saved == 6 + unkept)
         story.begin(faults.lose_ledger, 0.5)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from lockstep.node.core.replication import vouching
+from lockstep.node.core.replication import tree
 from lockstep.protocol.peer import Vouch
 from lockstep.protocol.record import Kind, Phase
 from lockstep.protocol.work import Call, Raised
@@ -150,7 +150,7 @@ def test_nor_does_it_stop_the_run_when_the_ledger_and_a_keeper_are_lost(misled):
 def test_no_result_is_stored_while_a_node_far_from_partition_0_has_a_bad_file(
     misled, monkeypatch, partition
 ):
-    monkeypatch.setattr(vouching, "_FAN_IN", 2)
+    monkeypatch.setattr(tree, "_FAN_IN", 2)
     end, analysed_on = Pool._end, []
 
     def counting(pool, worker, effect, message, usage):

@@ -109,7 +109,7 @@ def test_results_that_left_no_trace_are_replaced_only_when_the_user_resumes():
     world.run_until(lambda: world.audit.published[RUN] >= 3)
     world.spawn(faults.cut_from_all(world, 20, third, "both"))
     world.clock.run_for(1)
-    heard = max(key.step for key in third.disk.results)
+    heard = world.audit.published[RUN]  # What it has stored since was never sealed.
     stand_in = world.add_node("machine-3", 2)
     world.run_until(lambda: world.audit.published[RUN] > heard + 8, limit_s=15)
     stand_in.stop()

@@ -237,6 +237,7 @@ class Inventory(Message, frozen=True):
     results: list[Kept] = []
     unreadable: bool = False  # It began with ruined files, which hold nothing that it confirmed.
     behind: bool = False  # It lacks the last published result.
+    seals: list[Kept] = []
 
 
 class Fatal(Message, frozen=True):

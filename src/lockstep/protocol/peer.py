@@ -42,6 +42,25 @@ class Vouch(Message):
     step: int
 
 
+class Carried(Message):
+    """The sender and all below it have a step's carried state on both holders."""
+
+    step: int
+
+
+class Seal(Message):
+    """A result and all carried state after it have their copies. The receiver stores this."""
+
+    step: int
+    receipt: Receipt
+
+
+class Sealed(Message):
+    """The sender and all below it have stored a step's `Seal`."""
+
+    step: int
+
+
 class Fence(Message):
     """Among a gang's nodes: what a subtree has given, or else what all have."""
 
@@ -152,6 +171,9 @@ PeerMessage = (
     | Handover
     | PieceStored
     | Vouch
+    | Carried
+    | Seal
+    | Sealed
     | Fence
     | Offer
     | Steal

@@ -38,7 +38,7 @@ class Receipt(Struct, frozen=True):
 
 
 class Kept(Struct, frozen=True):
-    """A result on a keeper's disk, which its record does not call published."""
+    """A result on a disk, or its seal, which the record there does not call published."""
 
     generation: int
     receipt: Receipt

@@ -36,6 +36,13 @@ class KeepRecord(Message):
     same_plan: bool = False  # Only on the agent's socket: the record lacks the plan of the last.
 
 
+class KeepSeal(Message):
+    """Done once it is on disk. It stays until a record there says what became of the result."""
+
+    run: str
+    seal: Kept
+
+
 class Write(Message):
     """Done once the copy is fsynced here, file and directory."""
 
@@ -131,6 +138,7 @@ Request = (
     KeepTerm
     | KeepOrders
     | KeepRecord
+    | KeepSeal
     | KeepDeletions
     | Write
     | Send
@@ -177,6 +185,7 @@ class Surveyed(Message):
     results: list[Kept] = []
     unreadable: bool = False  # It has files that it could not read at its start.
     behind: bool = False  # It lacks the last published result.
+    seals: list[Kept] = []
 
 
 class Unpacked(Message):

@@ -127,6 +127,8 @@ class Service:
             case messages.KeepRecord(record):
                 run(record.id).keep(record, respond)
                 self._dispatcher.obey(run(record.id))
+            case messages.KeepSeal(name, seal):
+                run(name).seals.add(run(name).kept, seal, respond)
             case messages.Load():
                 self._shell.count(request.copy.nbytes)
                 self._loading.put((request, respond, arena))

@@ -20,6 +20,8 @@ from lockstep.node.core.replication.copies import Blobs, Copies
 from lockstep.node.core.replication.file_checks import FileChecks
 from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.node.core.replication.migration import Handovers
+from lockstep.node.core.replication.sealing import Sealing
+from lockstep.node.core.replication.tree import Words
 from lockstep.node.core.replication.vouching import Vouching
 from lockstep.node.core.scheduling.chores import Chores
 from lockstep.node.core.scheduling.costs import Predictor
@@ -100,7 +102,9 @@ class Attempt:
         self.pipelines = (self.simulation, self.analysis)
         self.copies = Copies(here, record, held, lookahead, checks, out, self._stored, self._loaded)
         self.handovers = Handovers(self.copies, self._send_reliably)
-        self.vouching = Vouching(here, self.copies, checks, self._send)
+        self.words = Words(self._send)
+        self.vouching = Vouching(here, self.copies, checks, self.words)
+        self.sealing = Sealing(here, record, self.words, out, self._note_news)
         self.shipping = Shipping(
             here, cores, hardware.memory_bytes, record, ring, self.lanes, self._send
         )
@@ -133,7 +137,6 @@ class Attempt:
         self._pieces: dict[tuple[int, int], Blobs] = {}  # By the step and partition they start.
         self._carries: dict[tuple[int, int], Blobs] = {}
         self._receipts: dict[int, Receipt] = {}
-        self._results: set[int] = set()  # On both keepers.
         self._lingered_s = board.idle_s(range(cores))
         self._cores = cores
         self._pace_at = 0.0
@@ -152,7 +155,8 @@ class Attempt:
         self._lookahead.on_published(record.published)
         self.copies.update(record)
         self.handovers.update(record)
-        self.vouching.forget_through(record.published)
+        self.words.forget_through(record.published)
+        self.sealing.update(record)
         self.shipping.update(record)
         self.homecoming.update(record)
         self.reruns.update(record)
@@ -161,8 +165,6 @@ class Attempt:
         if record.saved >= 0:
             self.simulation.close_through(record.saved)
         self.analysis.close_through(record.published)
-        self._results = {step for step in self._results if step > record.published}
-        self._receipts = {n: each for n, each in self._receipts.items() if n > record.published}
         self._carries = {at: each for at, each in self._carries.items() if at[0] > record.published}
         while record.may_start(self.analysis.next_step):
             self._open(self.analysis)
@@ -216,6 +218,8 @@ class Attempt:
         """A peer may have heard of a credit or a newcomer first. Its messages wait for ours."""
         if isinstance(message, peer.Want | peer.Repeat):
             return node in self.record.plan.member
+        if isinstance(message, peer.Seal):  # Its holders may not have heard of their step yet.
+            return message.step <= self.record.last_placed
         return not isinstance(message, peer.Volunteer) or node in self.record.plan.crew
 
     def on_peer(self, node: str, message: peer.PeerMessage, now: float) -> None:
@@ -228,7 +232,9 @@ class Attempt:
             case peer.PieceStored():
                 self.copies.stored_elsewhere(message.key)
             case peer.Vouch():
-                self.vouching.on_vouch(node, message.step)
+                self.vouching.on_vouch(node, message)
+            case peer.Carried() | peer.Seal() | peer.Sealed():
+                self.sealing.on_peer(node, message)
             case peer.Fence() if self.gang:
                 self.gang.on_peer(message)
             case peer.Offer():
@@ -304,7 +310,7 @@ class Attempt:
     def progress(self, now: float) -> Progress:
         self.has_news = False
         stored, analysed = (pipeline.done_work(now) for pipeline in self.pipelines)
-        receipts = [self._receipts[step] for step in sorted(self._results)]
+        receipts = list(self.sealing.receipts)
         return Progress(self.record.id, self.record.generation, stored, analysed, receipts)
 
     def is_overdue(self) -> bool:
@@ -336,13 +342,13 @@ class Attempt:
         if behind and not self.copies.keeping:
             return Use.WAIT_ANALYSIS
         delay = self.copies.delay(record.published + 1) or self.copies.delay(record.saved + 1)
-        return delay or Use.WAIT_COMMIT
+        return delay or (Use.WAIT_DISK if self.sealing.requests else Use.WAIT_COMMIT)
 
     def stuck(self, lanes: list[ReadyQueue]) -> str | None:
         """When nothing here is queued, away or with the vault: what waits for what."""
         busy = self.copies.busy or self.shipping.away or self._unposted or self._chores
         has_tasks = self._unqueued or any(one.waiting for one in lanes if one.open)
-        if busy or self._checks.busy or has_tasks:
+        if busy or self._checks.busy or self.sealing.requests or has_tasks:
             return None
         # The analysis of a step that may not be saved yet waits for that, which is no stall.
         record = self.record
@@ -550,14 +556,18 @@ class Attempt:
 
     def _stored(self, key: Key) -> None:
         if key.kind is Kind.RESULT:
-            self._results.add(key.step)
-            self.has_news = True
+            self.sealing.stored(self._receipts.pop(key.step))
         else:
             pipeline = self.simulation if key.kind is Kind.PIECE else self.analysis
             stage = pipeline.stages[key.step]
             stage.stored()
             self.has_news |= not stage.storing
+            if key.kind is Kind.CARRY and not stage.storing:
+                self.sealing.carried(key.step)
             self.handovers.on_stored(key)
+
+    def _note_news(self) -> None:
+        self.has_news = True
 
     def _loaded(self, key: Key, blobs: Blobs, now: float) -> None:
         self.board.adopt(blobs.values())

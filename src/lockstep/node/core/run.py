@@ -65,6 +65,7 @@ from lockstep.protocol.knots import Waits
 from lockstep.protocol.peer import PeerMessage, Returned
 from lockstep.protocol.record import Copy, Key, Member, Phase, RunRecord
 from lockstep.protocol.releases import AWAITS_RESTART, engine_of
+from lockstep.protocol.result import Kept
 from lockstep.protocol.work import (
     CRASHES_MAX,
     KILLS_MAX,
@@ -293,7 +294,7 @@ class Run:
             self.story.mishap(f"the link to {peer.name} broke", now)
             self.attempt.shipping.lost(peer.name, now)
             self.attempt.reruns.lost(peer.name)
-            mended = peer not in self.attempt.relied_on and self.attempt.vouching.repeat_to(peer)
+            mended = peer not in self.attempt.relied_on and self.attempt.words.repeat_to(peer.name)
             if not mended and peer.name in self.record.plan.holders:
                 self._announce(Broken(self.record.id, self.record.generation, peer.name))
 
@@ -319,7 +320,7 @@ class Run:
         self._surveyed = True
         if self._is_asked():
             found = (Holding.of(reply.copies), reply.damaged, reply.results, reply.unreadable)
-            self._announce(Inventory(self.record.id, generation, *found, reply.behind))
+            self._announce(Inventory(self.record.id, generation, *found, reply.behind, reply.seals))
         self._proceed(now)
 
     def on_copied(
@@ -342,6 +343,13 @@ class Run:
             away = isinstance(request, vault.Send) and reply.cause is vault.Cause.UNREACHABLE
             peer = request.target.name if isinstance(request, vault.Send) and away else ""
             self._announce(Broken(self.record.id, generation, peer))
+
+    def on_sealed(self, seal: Kept, reply: vault.Reply) -> None:
+        if self.attempt and seal.generation == self.record.generation:
+            if isinstance(reply, vault.Done):
+                self.attempt.sealing.kept(seal.receipt.step)
+            else:
+                self._announce(Broken(self.record.id, seal.generation))
 
     def on_unpacked(self, bundle: bytes, reply: vault.Reply) -> None:
         if self.program != "unpacking" or bundle != self._bundle:

@@ -24,6 +24,7 @@ from lockstep.vault.store.bundles import Bundles
 from lockstep.vault.store.interface import Store
 from lockstep.vault.store.logs import Logs
 from lockstep.vault.store.piece_store import PieceStore
+from lockstep.vault.store.seals import Seals
 from lockstep.vault.store.segment_store import SegmentStore
 from lockstep.vault.store.space import Space
 from lockstep.vault.util import threads
@@ -98,6 +99,7 @@ class Run:
         }
         self._vouching = threads.lock()  # It never vouches for a copy that it is deleting.
         self.bundles = Bundles(fs, folder / "bundles", self._make_folder, space, self.tidy)
+        self.seals = Seals(fs, run, folder / "seals", self._make_folder, space)
         self.logs = Logs(fs, folder / "logs", self._make_folder)
         self.stores: dict[Kind, Store[Any]] = {
             Kind.PIECE: self.pieces,
@@ -134,11 +136,14 @@ class Run:
 
     def lacking_result(self, kept: RunRecord) -> Key | None:
         """The last result, if it belongs beside a copy on this disk and is not here."""
-        if kept.phase is Phase.RUNNING and kept.era(kept.published) == kept.attempt:
-            return None  # It was published only once it was here.
-        is_due = self._node in homes.beside_snapshot(kept, kept.published)
-        lacks = is_due and kept.published >= 0 and self.archive.lacks_latest(kept)
-        return rules.result_key(kept, kept.published) if lacks else None
+        step = kept.published
+        if self._node in homes.beside_snapshot(kept, step):
+            # The running attempt published it only once it was here.
+            is_due = kept.phase is not Phase.RUNNING or kept.era(step) != kept.attempt
+        else:  # A former holder's copy may yet be the last.
+            is_due = step == kept.saved and self.pieces.lists(kept.key(Kind.PIECE, step, 0))
+        lacks = is_due and step >= 0 and self.archive.lacks_latest(kept)
+        return rules.result_key(kept, step) if lacks else None
 
     def lies_still(self, kept: RunRecord) -> bool:
         """Whether its snapshots stay for long. An active run, too, can wait for days."""
@@ -277,6 +282,7 @@ class Run:
                 self.stores[manifest.key.kind].verify(manifest.key)
         results, damaged = self.archive.unpublished(self.kept) if self.kept else ([], False)
         behind = self.kept is not None and self.archive.lacks_latest(self.kept)
+        seals = self.seals.beyond(self.kept)
         with self.changed:
             if rules.is_fenced(self.latest, generation):
                 respond(FENCED)
@@ -286,7 +292,7 @@ class Run:
                 copies = [manifest.copy for manifest in self._manifests()]
                 damaged |= self.pieces.is_damaged(self.kept) or self.carried.is_damaged(self.kept)
                 unreadable = bool(self.pieces.unreadable or self.carried.unreadable)
-                respond(Surveyed(copies, damaged, results, unreadable, behind))
+                respond(Surveyed(copies, damaged, results, unreadable, behind, seals))
 
     def _may_survey(self, generation: int) -> bool:
         if self._keep_error is not None or rules.is_fenced(self.latest, generation):

@@ -39,6 +39,7 @@ class Inventories:
         """`members` are the processes that sent the answers. `blank` ones did not know the run."""
         self.answers = answers
         self.results = [kept for each in answers.values() for kept in each.results]
+        self.seals = list({kept for each in answers.values() for kept in each.seals})
         self._record = record
         self._members = {**record.plan.member, **members}
         self._given_up = given_up
@@ -155,6 +156,16 @@ class Inventories:
             if is_latest or any(self.has_lasted(name, key.generation) for name in makers):
                 return True
         return self.was_single(structs.replace(key, partition=self._first_of[key.partition]))
+
+    def was_never_sealed(self, step: int) -> bool:
+        """Whether a node that has stayed up lacks the seal of the record's attempt for a result."""
+        record = self._record
+        if step > record.last_credited or not record.plan.layouts:
+            return False  # Its holders are not known.
+        holders = record.plan.layout(step).all_holders
+        lasted = (self.answers[name] for name in holders if self.has_lasted(name, record.attempt))
+        sealed = ({(s.generation, s.receipt.step) for s in each.seals} for each in lasted)
+        return any((record.attempt, step) not in each for each in sealed)
 
     def is_witness(self, name: str, generation: int) -> bool:
         return self.has_lasted(name, generation) and not self.answers[name].damaged

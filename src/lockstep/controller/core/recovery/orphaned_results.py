@@ -58,7 +58,8 @@ def maybe_seen(
 ) -> tuple[tuple[Kept, ...], tuple[Kept, ...]]:
     """What readers may have seen: as far as the run can go on from it, and as far as it goes.
 
-    A result is published only once it, its snapshot and its carried state have two copies.
+    A result is published only once it, its snapshot and its carried state have two copies, and
+    all holders of its step have then stored its seal.
     """
     if record.degraded or not (stale or record.may_have_shown_more):
         return (), ()
@@ -80,13 +81,15 @@ def maybe_seen(
     while usable and not can_go_on(usable[-1]):
         usable.pop()
     further = seen[len(usable) :] if stale else _despite_disks(record, held, seen[len(usable) :])
-    return tuple(usable), (*usable, *further) if further else ()
+    sealed = tuple(itertools.takewhile(may_be_published, chain(record, held.seals)))
+    pledged = max((*usable, *further), sealed, key=len)
+    return tuple(usable), pledged if len(pledged) > len(usable) else ()
 
 
 def _despite_disks(
     record: RunRecord, held: Inventories, results: tuple[Kept, ...]
 ) -> tuple[Kept, ...]:
-    """Those that may have been seen, even if every disk that shows no sign of a loss is believed.
+    """Those that may have been seen although no disk has their seal, as they may all be put back.
 
     A power cut leaves results without their carried state, and must not stop a random program.
     It never leaves one without its snapshot. So that is a sign of a loss, and one that no operator
@@ -146,7 +149,9 @@ def publish(record: RunRecord, results: Sequence[Kept]) -> RunRecord:
 
 
 def _was_missed(record: RunRecord, held: Inventories, result: Key) -> bool:
-    """Whether a witness lacks a result that is not published before that node has it."""
+    """Whether a witness lacks a result or its seal, before which it is not published."""
+    if held.was_never_sealed(result.step):
+        return True
     lacking = {*homes.beside_snapshot(record, result.step)} - {*held.holding.get(result, ())}
     is_placed = result.step <= record.last_credited
     return is_placed and any(held.is_witness(name, result.generation) for name in lacking)

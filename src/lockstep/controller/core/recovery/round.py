@@ -221,6 +221,9 @@ def _first_unfound(record: RunRecord, found: Found) -> int:
 
 def _may_have_shown(record: RunRecord, held: Inventories, found: Found) -> list[str]:
     """Silent nodes, if they may have served a result that no answer has and no witness denies."""
+    keys = (key for key in map(held.result_key, found.pledged) if key not in held.holding)
+    if awaited := held.silent({n: 0 for key in keys for n in homes.first_holders(record, key)}):
+        return awaited  # Only its seal was found.
     step = _first_unfound(record, found)
     if step > record.unheard.last or step in record.pledged or record.degraded:
         return []

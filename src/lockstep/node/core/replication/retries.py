@@ -19,7 +19,7 @@ def run_of(request: Request) -> str:
             return request.copy.key.run
         case vault.Survey(run=run) | vault.Unpack(run=run) | vault.Append(run=run):
             return run
-        case vault.Verify():
+        case vault.Verify() | vault.KeepSeal():
             return request.run
         case vault.KeepRecord():
             return request.record.id
