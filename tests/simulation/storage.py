@@ -19,7 +19,7 @@ from lockstep.protocol.record import Kind, Phase, RunSpec
 from tests.simulation import faults as scripts
 from tests.simulation import scenario
 from tests.simulation.program import receipt_of
-from tests.simulation.verdict import STANDSTILL_S, judge
+from tests.simulation.verdict import STANDSTILL_S, await_calm, judge
 
 _AT_REST = [
     *("kill_node", "lose_power", "lose_all_power", "destroy_machine", "empty_disk", "old_disk"),
@@ -79,7 +79,7 @@ def stored(record):
 
 def settle(world, amiss):
     """Waits for the faults to end, and then for `amiss` to yield nothing."""
-    world.run_until(lambda: not world.faults, limit_s=1000, every_s=0.25)
+    await_calm(world)
     calm_at = world.clock.now
     while (problems := list(amiss())) and world.clock.now < calm_at + STANDSTILL_S:
         if world.clock.now > calm_at + STANDSTILL_S / 2 and world.may_wait_for_the_dead:

@@ -120,13 +120,16 @@ def test_a_restarted_node_is_compared_on_its_first_long_task_and_delays_no_resul
     assert misses(healed([2 * bool(phase_s)], phase_s, restarts=True, steps=10_000)) == []
 
 
-def test_and_is_found_out_before_its_step_is_saved():
-    world = healed([0], 0, restarts=True, steps=10_000)
+@pytest.mark.parametrize("phase_s", [0, 1, 2])
+def test_and_is_found_out_before_anything_that_it_computed_is_saved(phase_s):
+    """The task's owner may lose patience first, and save the step without it."""
+    world = healed([0], phase_s, restarts=True, steps=10_000)
     world.spawn(sickness.miscompute(world, 1e6, world.hosts[0]))
-    saved = world.audit.records[RUN].saved
     world.run_until(lambda: world.audit.records[RUN].doubts, limit_s=900, every_s=1)
-    assert world.audit.records[RUN].saved == saved
     assert [each.nodes for each in world.audit.records[RUN].doubts] == [("node-0",)]
+    steps, lines = world.audit.records[RUN].saved + 1, world.readers[RUN][0].lines
+    world.run_until(lambda: len(lines) >= steps, limit_s=300, every_s=1)
+    assert [each.content for each in lines[:steps]] == Program(3, steps, None, tasks=1).expected()
 
 
 @pytest.mark.parametrize(

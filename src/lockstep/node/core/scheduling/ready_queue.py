@@ -202,7 +202,8 @@ class Rerun(Item):
         self.call.inputs = order.blobs
 
     def is_obsolete(self, record: RunRecord) -> bool:
-        return _is_done(self.side, self.step, record)
+        """A comparison goes on when the task's owner has done without the node in question."""
+        return not self.is_check and _is_done(self.side, self.step, record)
 
     def message(self) -> Call:
         return self.call
