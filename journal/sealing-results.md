@@ -24,6 +24,7 @@ The mark, or *seal*, is the result's receipt. The leader gets that receipt only 
 - **One witness without it shows that nobody saw the result.** Before, a failover and a death made a recovery publish results with one copy, in case the ledger was a backup. Now that takes a restart of every holder that answers.
   The audit's excuse for such results has shrunk to that case.
 
+That holds after `drain --give-up` too, which used to let such a result be replaced without a stop.
 None of 400 seeds replaces a result now (`restored_but_for_one_disk` in `tests/simulation/test_kept_results.py`).
 A run of an earlier release has no seals. Its nodes have all restarted for the upgrade, so the lack of one proves nothing.
 

@@ -116,7 +116,11 @@ def test_a_drain_gives_a_silent_node_up_only_if_it_says_so(keeps):
     results = f"its share of the results of steps 0 to {published} and " * keeps
     assert risks(story, silent) == [f"{results}steps 5 to {published + 3} in run {RUN}"]
     story.spawn(story.request(client.Drain(silent.name, give_up=True)))
+    story.add_node("machine-5", 2)
     story.reach(29)
+    # Result 5 was sealed, and the new leader cannot know that no reader has seen it.
+    [failed] = story.audit.failures[RUN]
+    assert failed.published == 4 and "comes out differently" in failed.error
 
 
 def test_a_node_that_was_given_up_is_waited_for_again_once_it_has_returned():
