@@ -139,8 +139,9 @@ class HolderRepair(Repair):
 
     def _pass(self, run: Run, kept: RunRecord, links: Links) -> bool:
         before, stored = run.count_lacking(), True
-        if result := run.lacking_result(kept):
-            self._fetch(run, kept, [result], homes.sources, links)
+        result = run.lacking_result(kept)
+        if result and not self._fetch(run, kept, [result], homes.sources, links):
+            return False  # The state after it must not come first.
         for keys in replicas.lacking(kept, self._node, run.holds):
             stored &= self._fetch(run, kept, keys, replicas.sources, links)
         for keys in run.rotten(kept):  # Also those that the record does not know of yet.
