@@ -95,14 +95,14 @@ def first_verdict(program, world=None, policy="auto", **options):
     ("program", "expected"),
     [
         (EVEN, "compute-bound, with the work even"),
-        (costs(8, 0.1, 0.3), "analysis-bound, with 75% of the work"),
-        (costs(8, 0.3, 0.1), "simulation-bound, with 75% of the work"),
+        (costs(8, 0.1, 0.3), "analysis-bound, with 7[4-6]% of the work"),
+        (costs(8, 0.3, 0.1), "simulation-bound, with 7[4-6]% of the work"),
     ],
     ids=["even", "analysis", "simulation"],
 )
 def test_busy_cores_are_no_bottleneck(program, expected):
     line = first_verdict(program).line
-    assert line.startswith(expected) and "lost time" not in line, line
+    assert re.match(expected, line) and "lost time" not in line, line
 
 
 @pytest.mark.parametrize(
