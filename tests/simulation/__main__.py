@@ -24,7 +24,7 @@ from tests.simulation.scenario import (
     waiting_gangs,
 )
 from tests.simulation.sickness import sicken
-from tests.simulation.storage import store
+from tests.simulation.storage import store, write
 
 
 def _seeds(text):
@@ -72,6 +72,13 @@ def main():
         action="store_const",
         const=store,
         help="also spread results, keep snapshots and delete a run",
+    )
+    parser.add_argument(
+        "--writing",
+        dest="play",
+        action="store_const",
+        const=write,
+        help="the same, with files that the results only name",
     )
     parser.add_argument(
         "--resting",

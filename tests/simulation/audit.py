@@ -51,6 +51,8 @@ class Audit:
         self.given_up = False  # Whether an operator has given up any node.
         self.tombstones = set()  # The runs that some ledger has called deleted.
         self.pairings = set()  # Of every layout: its pairs of holders, and its voters.
+        self.written = {}  # By key: the manifest of each written copy that any disk has had.
+        self.alone = set()  # The runs and attempts that had one machine.
         self._lives = 0
         self._began_at = {}  # By run and generation.
         self._inherited = {}  # By run: its record when a leader last took it over while active.
@@ -103,6 +105,9 @@ class Audit:
             self._first_at.setdefault(key, self._world.clock.now)
             self._lines[key] = value_of(host.disk.results[key].blobs["result"])
             assert self._was_saved(key), f"{key} was stored before its step was saved"
+            result_rules.check_files(self._world, host, key, self._machines)
+        elif key.kind is Kind.WRITTEN:
+            self.written[key] = host.disk.results[key]
         elif key.kind is Kind.CARRY and key.run in self.records:
             result_rules.check_company(self._world, self.records[key.run], host, key)
 
@@ -163,6 +168,8 @@ class Audit:
             self.tombstones.add(run)
         for layout in record.plan.layouts:
             self.pairings.add((frozenset(map(frozenset, layout.partner_of.items())), layout.voters))
+        if record.degraded:
+            self.alone.add((run, record.attempt))
         self._written_to[run, record.mark] = self.ledgers
         self._last_in[run, self.ledgers] = record
         self._began_at.setdefault((run, record.generation), world.clock.now)

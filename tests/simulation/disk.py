@@ -30,7 +30,7 @@ class Disk(Volume):
     def __init__(self):
         super().__init__()
         self.files = {}  # By key: the manifest of each good piece or carried state.
-        self.results = {}  # And kept pieces.
+        self.results = {}  # And all else that has homes.
         self._copies = {}  # By file and key.
         self._on_stored = self._on_deleted = lambda _: None
 

@@ -17,6 +17,7 @@ from lockstep.protocol.graph import (
     FORM_LITERAL,
     FORM_NONE,
     START,
+    WRITTEN,
     Blob,
     Export,
     Graph,
@@ -67,6 +68,11 @@ def receipt_of(blob):
     return results.receipt_of(_load(blob).data)
 
 
+def extents_of(blob):
+    """Those that a result names."""
+    return (results.unpack(_load(blob).data).joined or {}).get("g", [])
+
+
 class Packed(NamedTuple):
     """A result, and its bytes."""
 
@@ -80,6 +86,7 @@ class Sums(NamedTuple):
     state: int
     parent: int
     snapshot: bytes
+    extents: tuple = ()
 
 
 @dataclass(frozen=True)
@@ -97,6 +104,7 @@ class Program:
     flawed_step: int = 2
     has_threads: bool = False  # So its tasks cannot be suspended.
     malleable: bool = False  # Only a gang can be.
+    writes: Callable[[int], bool] = lambda step: False  # Whether a step has written copies.
 
     @property
     def identity(self):
@@ -123,7 +131,7 @@ class Program:
         """The bytes of a block that goes to disk."""
         if isinstance(value := pickle.loads(form), Packed):
             return value.data
-        return (form * (self.stored_bytes // len(form) + 1))[: self.stored_bytes]
+        return _filled(form, self.stored_bytes)
 
     def expected(self):
         """Each step's content, worked out in one loop with none of the runtime."""
@@ -195,6 +203,8 @@ class Program:
             carried={"carry": carried},
             kept={"carry": carry},
         )
+        if self.writes(step):
+            self._write(graph, partition, carry)
         if partition:
             graph.exports.append(Export(sums, partition, 1))
         else:
@@ -205,6 +215,28 @@ class Program:
             graph.carried["receipt"], graph.kept["receipt"] = receipt, result + 1
             graph.result = result
         return graph
+
+    def _write(self, graph, partition, carry):
+        """A file of what each partition carries. The reduction names its parts."""
+        reduce, (block, extent) = graph.tasks.pop(), (graph.slots, graph.slots + 1)
+        code = Code(_store, 0.001, (partition, self.stored_bytes))
+        graph.tasks += [
+            _task("store", code, [carry], block, 2, 1, hashed=[0], builtin=True),
+            reduce,
+        ]
+        reduce.inputs.append(extent)
+        graph.slots += 2
+        graph.kept |= {WRITTEN: block, WRITTEN + "0": block}
+
+
+def _filled(form, nbytes):
+    return (form * (nbytes // len(form) + 1))[:nbytes]
+
+
+def _store(constant, inputs):
+    (partition, nbytes), [carry] = constant, inputs
+    digest = results.hash_of(_filled(pickle.dumps(carry), nbytes))
+    return [carry, Sums(0, 0, b"", (results.Extent(partition, "0", 0, nbytes, digest),))]
 
 
 def _mix(salt, inputs):
@@ -223,7 +255,8 @@ def _reduce(_, inputs):
     state, parent, digest, carry, carried, *children = inputs
     parts = [Sums(state + carry, parent + carried, digest), *children]
     snapshot = add_digests(*(each.snapshot for each in parts))
-    return [Sums(sum(p.state for p in parts), sum(p.parent for p in parts), snapshot)]
+    extents = tuple(each for part in parts for each in part.extents)
+    return [Sums(sum(p.state for p in parts), sum(p.parent for p in parts), snapshot, extents)]
 
 
 def _pack(constant, inputs):
@@ -231,5 +264,7 @@ def _pack(constant, inputs):
     state = str(sums.state)
     line = Line(step, state, sums.snapshot.hex(), state, str(sums.parent))
     heading = step, sums.snapshot, before.hash if before else b""
-    data = results.pack(results.Result(*heading, msgspec.json.encode(line), {"f": bytes(nbytes)}))
+    joined = (results.RESULT_FORMAT, {"g": [*sums.extents]}) if sums.extents else ()
+    files = {"f": bytes(nbytes)}
+    data = results.pack(results.Result(*heading, msgspec.json.encode(line), files, *joined))
     return [Packed(line, data), results.receipt_of(data)]

@@ -1,6 +1,7 @@
 """The rules that keep results. The audit applies them to every change of a disk or the ledger."""
 
 from lockstep.protocol.record import Key, Kind, Phase
+from tests.simulation.program import extents_of
 
 
 def check_write(world, old, record, machines, began_at):
@@ -8,6 +9,8 @@ def check_write(world, old, record, machines, began_at):
     if old.phase is Phase.RUNNING and record.published > old.published:
         _check_fate(old, record, machines)
         _check_seals(world, record, began_at)
+    for step in range(old.published + 1, record.published + 1):
+        _check_due(world, record, step, machines)
     if old.fallback and not record.fallback and record.published > old.fallback.published:
         _check_way_back(world, old, record, machines)
     if record.attempt > old.attempt and not _has_given_up(world):
@@ -21,6 +24,24 @@ def check_company(world, record, host, key):
         others = [each for each in world.hosts if each is not host and key in each.disk.files]
         if others and all(result in each.disk.results for each in others):
             assert result in host.disk.results, f"{host.name} got {key} without its result"
+
+
+def check_files(world, host, key, machines):
+    """Wherever a result is, all that it names has been on two machines, with those very bytes."""
+    for extent in extents_of(host.disk.results[key].blobs["result"]):
+        named = Key(key.run, key.step, Kind.WRITTEN, extent.partition, key.generation)
+        least = 1 if (key.run, key.generation) in world.audit.alone else 2
+        assert len(machines[named]) >= least, f"{key} was stored before {named}"
+        assert world.audit.written[named].blobs[extent.block].digest == extent.digest
+
+
+def _check_due(world, record, step, machines):
+    """The record tells the homes of every written copy, and of none that was never made."""
+    keys = [record.key(Kind.WRITTEN, step, each) for each in range(record.spec.partitions)]
+    if step in record.written:
+        assert all(machines[key] for key in keys), f"step {step} lacks a written copy"
+    else:
+        assert not world.programs[record.id].writes(step), f"step {step}'s files are forgotten"
 
 
 def _check_fate(old, record, machines):

@@ -13,7 +13,7 @@ from unittest import mock
 from lockstep.controller.core.api.tombstones import DELETIONS_KEY
 from lockstep.controller.core.placement import home_pairs
 from lockstep.controller.core.runs.stored import PLANS_PREFIX, RUNS_PREFIX
-from lockstep.protocol import client, homes
+from lockstep.protocol import client, homes, written
 from lockstep.protocol.graph import add_digests
 from lockstep.protocol.record import Kind, Phase, RunSpec
 from tests.simulation import faults as scripts
@@ -21,6 +21,12 @@ from tests.simulation import scenario
 from tests.simulation.program import receipt_of
 from tests.simulation.verdict import STANDSTILL_S, await_calm, judge
 
+_RHYTHMS = [
+    lambda step: True,
+    lambda step: step % 3 == 1,
+    lambda step: step >= 5,
+    lambda step: Random(step).random() < 0.5,
+]
 _AT_REST = [
     *("kill_node", "lose_power", "lose_all_power", "destroy_machine", "empty_disk", "old_disk"),
     *("join_node", "drain_node", "cut_from_all", "cut_from_peer", "pause_node", "fill_disk"),
@@ -41,6 +47,16 @@ def store(seed, nodes=None, faults=None):
             return world, judge(world) or _rest(world, faults) or _delete(world, faults)
         except Exception:
             return world, [traceback.format_exc(limit=-4)]
+
+
+def write(seed, nodes=None, faults=None, like=store):
+    """The same with written copies. An unsteady program soon has them in every step."""
+    rhythm = _RHYTHMS[seed % len(_RHYTHMS)]
+    with (
+        mock.patch.object(scenario, "Program", functools.partial(scenario.Program, writes=rhythm)),
+        mock.patch.object(written, "STRETCHES_MAX", 3),
+    ):
+        return like(seed, nodes, faults)
 
 
 def keeping_every(steps):
@@ -74,6 +90,8 @@ def stored(record):
     steps = range(record.published + 1) if record.phase is not Phase.DELETED else ()
     pieces = [(n, p) for n in steps if record.keeps(n) for p in range(record.spec.partitions)]
     results = [record.key(Kind.RESULT, step, 0) for step in steps]
+    for step in (step for step in steps if step in record.written):
+        results += [record.key(Kind.WRITTEN, step, p) for p in range(record.spec.partitions)]
     return results + [record.key(Kind.KEPT, *each) for each in pieces]
 
 

@@ -3,16 +3,19 @@
 import gc
 import weakref
 from collections import Counter
+from random import Random
 from unittest import mock
 
 import msgspec
 import pytest
 
 from lockstep.controller.core.sharing.queue import Queue
-from lockstep.protocol import client
+from lockstep.node.core.replication.copies import Copies
+from lockstep.protocol import client, homes
 from lockstep.protocol.control import Hello
 from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.record import Key, Kind, Phase
+from lockstep.protocol.written import STRETCHES_MAX, WrittenSteps
 from lockstep.vault.store.run import Run
 from tests.simulation import faults, storage
 from tests.simulation.file_system import FileSystem
@@ -29,6 +32,54 @@ _BATCH = 10
 def test_lasting_copies_stay_and_deleted_runs_go(first):
     outcomes = {seed: storage.store(seed)[1] for seed in range(first, first + _BATCH)}
     assert {seed: problems for seed, problems in outcomes.items() if problems} == {}
+
+
+@pytest.mark.parametrize("first", range(0, 20, _BATCH))
+def test_so_do_the_files_that_results_name(first):
+    outcomes = {seed: storage.write(seed)[1] for seed in range(first, first + _BATCH)}
+    assert {seed: problems for seed, problems in outcomes.items() if problems} == {}
+
+
+def test_the_audit_catches_a_result_that_does_not_wait_for_its_files():
+    with (
+        mock.patch.object(Copies, "when_written", lambda self, step, then: then()),
+        pytest.raises(AssertionError, match="was stored before Key"),
+    ):
+        Story(writes=lambda step: True).reach(3)
+
+
+def test_files_outlive_one_machine_after_another_and_fill_all_disks_alike():
+    story = Story(nodes=6, costs_s=(0.01, 0.01), steps=96, writes=lambda step: step % 2).reach(50)
+    for host in story.hosts[:2]:
+        story.begin(faults.destroy_machine, 0, host)
+        story.wait(25)
+    story.finish()
+    settled(story)
+    record = story.record
+    written = [key for key in storage.stored(record) if key.kind is Kind.WRITTEN]
+    assert len(written) == 48 * 6 and not story.audit.lost.intersection(written)
+    assert record.written == WrittenSteps(((1, 96, 2),))
+    of_one_rank = {homes.homes_of(record, key) for key in written if not key.partition}
+    assert of_one_rank == {*record.plan.homes.pairs}
+
+
+def test_a_run_that_writes_nothing_does_not_depend_on_its_homes():
+    story = Story(costs_s=(0.01, 0.01)).reach(20)
+    assert story.record.plan.homes.pairs and story.record.writes_to == story.record.keepers
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_written_steps_follow_from_the_results_however_often_they_are_published(seed):
+    random = Random(seed)
+    flags = [random.random() < 0.5 for _ in range(400)]
+    states = [WrittenSteps()]
+    for step, flag in enumerate(flags):
+        states.append(states[-1].after(step, flag, step + 4))
+    last = states[-1]
+    assert last.all_from and len(last.stretches) <= STRETCHES_MAX + 3
+    assert [step in last for step in range(last.all_from)] == flags[: last.all_from]
+    for step in range(last.all_from):  # A way back has taken the run to this step.
+        assert states[step + 3].after(step, flags[step], step + 4) == states[step + 1]
 
 
 def test_the_seeds_catch_a_keeper_that_does_not_wait_for_the_homes():

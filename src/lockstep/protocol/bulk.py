@@ -77,8 +77,8 @@ class Manifest(Struct, frozen=True, array_like=True):
 def describe(key: Key) -> str:
     if key.kind is Kind.RESULT:
         return f"the result of step {key.step}"
-    what = "the carried state" if key.kind is Kind.CARRY else "the piece"
-    return f"{what} of step {key.step}, partition {key.partition}"
+    names = {Kind.CARRY: "the carried state", Kind.WRITTEN: "the written copy"}
+    return f"{names.get(key.kind, 'the piece')} of step {key.step}, partition {key.partition}"
 
 
 class Message(Struct, tag=True, frozen=True):

@@ -201,6 +201,7 @@ class Progress(Message, frozen=True):
     receipts: list[Receipt]
     unrecorded_s: float = 0.0  # For a new leader: the node's work since it last got a record.
     spent: Spent | None = None  # With the last step.
+    awaits_homes: bool = False  # It has written copies, and the record has no homes for them.
 
 
 class Holding(Struct, frozen=True, array_like=True, gc=False):

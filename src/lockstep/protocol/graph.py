@@ -17,6 +17,12 @@ UNLISTED = "lockstep unlisted: "
 HIDDEN = "lockstep gang: "
 """Blocks whose names begin so are the runtime's. No analysis or reader sees them."""
 
+WRITTEN = "lockstep written: "
+"""What an analysis keeps under names that begin so is its written copy, and is not carried.
+
+That holds if the block of this very name is not None. Otherwise the result has the bytes.
+"""
+
 DIGEST_MODULUS = 1 << 128
 
 RANK_SHIFT = 39
@@ -185,6 +191,15 @@ def digest_of(step: int, partition: int, blobs: Mapping[str, Blob]) -> bytes:
         if not name.startswith(HIDDEN):  # Timing decides in which steps a gang saves its state.
             state.update(b"|%a %a %d %a" % (name, blob.form, blob.rows, blob.digest))
     return state.digest()
+
+
+def split_written(kept: Mapping[str, Blob]) -> tuple[dict[str, Blob], dict[str, Blob] | None]:
+    """An analysis's carried state, and its written copy if the step has those."""
+    carried = {name: blob for name, blob in kept.items() if not name.startswith(WRITTEN)}
+    if kept.get(WRITTEN, NOTHING).form == FORM_NONE:
+        return carried, None
+    names = (name for name in kept if name not in carried and name != WRITTEN)
+    return carried, {name.removeprefix(WRITTEN): kept[name] for name in names}
 
 
 def add_digests(*digests: bytes) -> bytes:

@@ -1,7 +1,9 @@
-"""Where a run's results and kept snapshots stay for good, as a function of its record.
+"""Where a run's results, their files and kept snapshots stay for good, as a function of its record.
 
-Each has two homes, on distinct machines. A kept piece goes straight there, before its step is
-published. A result waits on the keepers, where readers look for it, and on the holders of its
+Each has two homes, on distinct machines. A kept piece or a written copy goes straight there,
+before its step's result is stored.
+
+A result waits on the keepers, where readers look for it, and on the holders of its
 step's partition 0. So no crash takes a new result and spares its snapshot, and a recovery, which
 hears from a holder of every piece, meets every result that a reader may have seen.
 """
@@ -33,11 +35,17 @@ def homes_of(record: RunRecord, key: Key) -> tuple[str, ...]:
         return record.keepers
     if key.kind is Kind.RESULT:
         return homes.pairs[key.step // homes.stripe % len(homes.pairs)]
-    return homes.pairs[key.partition * len(homes.pairs) // record.spec.partitions]
+    index = key.partition * len(homes.pairs) // record.spec.partitions
+    return homes.pairs[(index + _turn(record, key.kind, key.step)) % len(homes.pairs)]
+
+
+def _turn(record: RunRecord, kind: Kind, step: int) -> int:
+    """One rank may write all of a run's files, and they must not fill one pair's disks."""
+    return step // record.plan.homes.stripe if kind is Kind.WRITTEN else 0
 
 
 def first_holders(record: RunRecord, key: Key) -> tuple[str, ...]:
-    """Where a new result or kept piece goes. On a lone machine, most homes are out of reach."""
+    """Where a new copy that has homes goes. On a lone machine, most homes are out of reach."""
     if key.kind is Kind.RESULT:
         return tuple(dict.fromkeys((*record.keepers, *beside_snapshot(record, key.step))))
     return record.keepers if record.degraded else homes_of(record, key)
@@ -62,10 +70,14 @@ def due(record: RunRecord, node: str, kind: Kind, first: int, last: int) -> Iter
     for step in range(max(first, record.first_result), last + 1) if mine else ():
         if kind is Kind.RESULT and step // homes.stripe % len(homes.pairs) in mine:
             yield record.key(kind, step, 0)
-        elif kind is Kind.KEPT and record.may_keep(step):
-            for index in mine:
+        elif record.may_keep(step) if kind is Kind.KEPT else _is_written(record, kind, step):
+            for index in ((at - _turn(record, kind, step)) % len(homes.pairs) for at in mine):
                 start, end = (-(-at * partitions // len(homes.pairs)) for at in (index, index + 1))
                 yield from (record.key(kind, step, partition) for partition in range(start, end))
+
+
+def _is_written(record: RunRecord, kind: Kind, step: int) -> bool:
+    return kind is Kind.WRITTEN and step in record.written
 
 
 def is_surplus(record: RunRecord, node: str, key: Key) -> bool:

@@ -16,6 +16,7 @@ from lockstep.protocol.layout import Layout, Topology, unpack_indices
 from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.policy import Policy
 from lockstep.protocol.steering import Steering
+from lockstep.protocol.written import WrittenSteps
 
 RECORD_FORMAT = 12
 """Earlier formats are the same with fewer fields, whose defaults are right for them."""
@@ -58,6 +59,11 @@ class Kind(IntEnum):
     CARRY = 1  # The state that one partition's analysis hands to the next step.
     RESULT = 2  # Always of partition 0, with one blob named "result".
     KEPT = 3  # A piece that stays until the run is deleted. The analysis of its step stores it.
+    WRITTEN = 4  # One partition's share of the files of a step's result. It stays as long.
+
+    @property
+    def has_homes(self) -> bool:
+        return self not in (Kind.PIECE, Kind.CARRY)
 
 
 class Key(Struct, frozen=True, array_like=True, order=True, gc=False):
@@ -165,7 +171,7 @@ class Restore(Struct, frozen=True, dict=True):
 
 
 class Homes(Struct, frozen=True, dict=True):
-    """The nodes that hold results and kept snapshots for good. `protocol.homes` says which."""
+    """The nodes that hold results, their files and kept snapshots for good: `protocol.homes`."""
 
     serial: int = 0  # It changes with the pairs, and with the keepers.
     pairs: tuple[tuple[str, str], ...] = ()
@@ -381,6 +387,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     # Ranges of published steps: those that a result may yet ask to keep, and those that one has.
     spare: tuple[int, int] = (0, 0)
     requested: tuple[tuple[int, int], ...] = ()
+    writes: bool = False  # Some node has had a written copy, and has asked for homes.
+    written: WrittenSteps = WrittenSteps()
     keepers: tuple[str, ...] = ()  # The nodes that keep the latest results, and the program.
     archives: tuple[str, ...] = ()  # Every node that ever did, or held partition 0 and so results.
     compared: int = 0  # All owners were found to compute alike, after all steps before this.
@@ -442,9 +450,13 @@ class RunRecord(Struct, frozen=True, kw_only=True):
         return bool(self.plan.layouts) and "" in self.plan.layouts[-1].partners
 
     @property
+    def sends_to_homes(self) -> bool:
+        return self.writes or self.spec.keeps_any
+
+    @property
     def writes_to(self) -> tuple[str, ...]:
-        """The nodes to which a running run sends results and kept pieces."""
-        homes = self.plan.homes.nodes if self.spec.keeps_any and not self.degraded else ()
+        """The nodes to which a running run sends results, kept pieces and written copies."""
+        homes = self.plan.homes.nodes if self.sends_to_homes and not self.degraded else ()
         return (*self.keepers, *homes)
 
     @property

@@ -5,15 +5,30 @@ from contextlib import suppress
 
 import msgspec
 import xxhash
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from lockstep.errors import KEEP_SNAPSHOTS, RUN_ENDED, RUN_FAILED
 
-RESULT_FORMAT = 2
+RESULT_FORMAT = 3
+WITHOUT_EXTENTS = 2
+"""The format of a result that holds all its files itself."""
 RESULT_BYTES_MAX = 512 << 20
 UNKNOWN_HASH = b""
 """In a record's `pledged` and `replaced`: of a result that may have been seen, and is gone."""
 _FAILURE_CHARS_MAX = 4000  # It goes into the ledger.
+
+
+class Extent(Struct, frozen=True, array_like=True, gc=False):
+    """Some bytes of a file. They lie in a block of a partition's written copy of the same step."""
+
+    partition: int
+    block: str
+    offset: int
+    nbytes: int
+    digest: bytes  # xxh3-128.
+
+    def __len__(self) -> int:
+        return self.nbytes
 
 
 class Result(Struct, frozen=True):
@@ -22,7 +37,8 @@ class Result(Struct, frozen=True):
     previous: bytes  # The hash of the result before, or empty for step 0.
     line: bytes  # The step's line of results.jsonl, without the newline.
     files: dict[str, bytes]  # By path within the output folder.
-    format: int = RESULT_FORMAT
+    format: int = WITHOUT_EXTENTS
+    joined: dict[str, list[bytes | Extent]] | UnsetType = UNSET  # The files that it only names.
 
 
 class Receipt(Struct, frozen=True):
@@ -35,6 +51,7 @@ class Receipt(Struct, frozen=True):
     failure: str = ""  # With which the run stops there.
     ends: bool = False  # It asks for the run to end.
     keeps: bool = False  # It asks to keep the latest snapshots.
+    has_written: bool = False  # Its step has written copies.
 
 
 class Kept(Struct, frozen=True):
@@ -51,12 +68,14 @@ class _Heading(Struct):
     snapshot: bytes
     previous: bytes
     line: bytes
+    joined: msgspec.Raw = msgspec.Raw()
 
 
 def receipt_of(packed: bytes | memoryview) -> Receipt:
     heading = msgspec.msgpack.decode(packed, type=_Heading)
     asked = failure_in(heading.line), asks_to_end(heading.line), asks_to_keep(heading.line)
-    return Receipt(heading.step, heading.snapshot, heading.previous, hash_of(packed), *asked)
+    digests = heading.snapshot, heading.previous, hash_of(packed)
+    return Receipt(heading.step, *digests, *asked, bool(len(heading.joined)))
 
 
 def asks_to_keep(line: bytes) -> bool:

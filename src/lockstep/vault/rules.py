@@ -87,7 +87,7 @@ def still_complete(kept: RunRecord, complete: int, holds: Callable[[Key], bool])
 
 
 def is_home(record: RunRecord | None, node: str, key: Key) -> bool:
-    if record is None or not record.plan.homes.pairs or key.kind not in (Kind.RESULT, Kind.KEPT):
+    if record is None or not record.plan.homes.pairs or not key.kind.has_homes:
         return False
     return 0 <= key.partition < record.spec.partitions and node in homes.homes_of(record, key)
 
@@ -105,7 +105,7 @@ def urgency(latest: RunRecord | None, key: Key) -> Urgency:
     oldest = latest is not None and key.step <= latest.published + 1
     if key.kind is Kind.PIECE:
         return Urgency.OLDEST if oldest else Urgency.LATER
-    if key.kind is Kind.KEPT:
+    if key.kind in (Kind.KEPT, Kind.WRITTEN):
         return Urgency.OLDEST
     return Urgency.ESSENTIAL if oldest or key.kind is Kind.RESULT else Urgency.OLDEST
 

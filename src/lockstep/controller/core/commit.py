@@ -41,10 +41,12 @@ class Steps:
     def __init__(self) -> None:
         self.works: defaultdict[tuple[Side, int], dict[str, Work]] = defaultdict(dict)
         self.computed_at: dict[int, float] = {}
+        self.await_homes = False
         self._receipts: dict[int, Receipt] = {}
         self._rebuilt: defaultdict[int, set[str]] = defaultdict(set)  # Who has its restored pieces.
 
     def add(self, record: RunRecord, node: str, progress: Progress, now: float) -> None:
+        self.await_homes |= progress.awaits_homes
         for work in progress.stored:
             if work.step > record.saved and node not in self.works[Side.SIMULATION, work.step]:
                 self.works[Side.SIMULATION, work.step][node] = work

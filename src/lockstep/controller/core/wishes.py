@@ -1,9 +1,9 @@
-"""What a result can ask of its run: to keep the latest snapshots, to end, or to fail."""
+"""What a result can ask of its run: to keep its files or some snapshots, to end, or to fail."""
 
 from msgspec import structs
 
 from lockstep.protocol.client import WITH_SPARES
-from lockstep.protocol.record import RunRecord
+from lockstep.protocol.record import RunRecord, steps_if_ended_by
 from lockstep.protocol.result import Receipt
 
 STRETCHES_MAX = 1000  # They travel with each record.
@@ -11,7 +11,9 @@ STRETCHES_MAX = 1000  # They travel with each record.
 
 def as_asked(record: RunRecord, receipt: Receipt) -> RunRecord:
     """`record` has just published that result."""
-    failure = receipt.failure
+    failure, step = receipt.failure, receipt.step
+    written = record.written.after(step, receipt.has_written, steps_if_ended_by(step) - 1)
+    record = structs.replace(record, written=written)
     if record.spec.keep_on_request:
         record = _with_spare(record, receipt)
         if receipt.keeps and len(record.requested) > STRETCHES_MAX:
@@ -19,7 +21,7 @@ def as_asked(record: RunRecord, receipt: Receipt) -> RunRecord:
                 failure or f"a run keeps {STRETCHES_MAX:,} stretches of steps on request at most"
             )
     if receipt.ends:
-        record = structs.replace(record, spec=record.spec.ended_by(receipt.step))
+        record = structs.replace(record, spec=record.spec.ended_by(step))
     return (
         structs.replace(record, error=failure, stop_after=record.published) if failure else record
     )

@@ -54,7 +54,7 @@ from lockstep.node.core.stealing.sampling import Sampling
 from lockstep.node.core.stealing.shipping import Ring, Shipping
 from lockstep.protocol import peer
 from lockstep.protocol.control import Progress
-from lockstep.protocol.graph import START, Blob, Packed, Side, digest_of
+from lockstep.protocol.graph import START, Blob, Packed, Side, digest_of, split_written
 from lockstep.protocol.record import Copy, Key, Kind, Member, RunRecord
 from lockstep.protocol.result import Receipt
 from lockstep.protocol.steering import in_force
@@ -311,7 +311,8 @@ class Attempt:
         self.has_news = False
         stored, analysed = (pipeline.done_work(now) for pipeline in self.pipelines)
         receipts = list(self.sealing.receipts)
-        return Progress(self.record.id, self.record.generation, stored, analysed, receipts)
+        heading, awaits = (self.record.id, self.record.generation), self.copies.await_homes
+        return Progress(*heading, stored, analysed, receipts, awaits_homes=awaits)
 
     def is_overdue(self) -> bool:
         """Whether readers have had no result since a recovery, or a node has just come back."""
@@ -540,6 +541,10 @@ class Attempt:
         self, stage: Stage, partition: int, blobs: Blobs, now: float, result: Blob | None = None
     ) -> None:
         step, pipeline = stage.flow.step, self.pipelines[stage.flow.side]
+        if stage.flow.side is Side.ANALYSIS:
+            blobs, written = split_written(blobs)
+            self.copies.write(step, partition, written)
+            self.has_news |= self.copies.await_homes
         nbytes = sum(blob.nbytes for blob in blobs.values())
         stage.computed(partition, digest_of(step, partition, blobs), nbytes, now)
         pipeline.lane.finish(step == self.record.last_step and not stage.computing)

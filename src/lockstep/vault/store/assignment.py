@@ -6,7 +6,7 @@ from typing import NamedTuple
 from lockstep.protocol import homes
 from lockstep.protocol.record import Key, Kind, RunRecord
 
-_STRETCH_STEPS = {Kind.RESULT: 256, Kind.KEPT: 16}
+_STRETCH_STEPS = {Kind.RESULT: 256, Kind.KEPT: 16, Kind.WRITTEN: 16}
 
 
 class Stretch(NamedTuple):

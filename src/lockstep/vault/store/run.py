@@ -92,6 +92,7 @@ class Run:
         self.archives = {
             Kind.RESULT: self.archive,
             Kind.KEPT: Archive(fs, folder / "kept", self._make_folder, space, self.doubt),
+            Kind.WRITTEN: Archive(fs, folder / "written", self._make_folder, space, self.doubt),
         }
         self.shares = {
             kind: Share(node, kind, functools.partial(archive.listed, run, kind))

@@ -10,7 +10,7 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 
 from lockstep.protocol.layout import Layout
-from lockstep.protocol.record import Key, Kind, RunRecord
+from lockstep.protocol.record import Key, RunRecord
 from lockstep.vault.rules import group_of
 from lockstep.vault.transfer.job import Job
 from lockstep.vault.util import threads
@@ -25,7 +25,7 @@ def share_of(record: RunRecord | None, node: str, holder: str, job: Job) -> int:
     key = job.key
     if record is None or not record.plan.layouts or key.generation != record.generation:
         return 1
-    if key.kind in (Kind.RESULT, Kind.KEPT) or job.blobs is None:
+    if key.kind.has_homes or job.blobs is None:
         return 1
     return _shares(record.plan.placement(key.step), record.plan.layout(key.step), node)[holder]
 

@@ -1,7 +1,7 @@
 """Compares what a run's record wants on this disk with what is here, and fetches the difference.
 
 It needs no leader and remembers nothing that a restart could lose, so it does not matter how a
-copy went missing, or in which phase. A result or a kept piece that belongs elsewhere is deleted
+copy went missing, or in which phase. A copy whose homes are other nodes is deleted
 only on the word of both its homes, which have just read theirs. No record decides that, so no
 lost or restored ledger can take away the last copies.
 """
@@ -186,7 +186,7 @@ class KeeperRepair(Repair):
 
 
 class HomeRepair(Repair):
-    """Results and kept pieces: a home fetches them, and other holders then let go."""
+    """All that has homes: a home fetches them, and other holders then let go."""
 
     def __init__(self, dialer: Dialer, node: str) -> None:
         super().__init__(dialer, node, Searches())

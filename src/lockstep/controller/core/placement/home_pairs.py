@@ -23,7 +23,7 @@ Pairs = tuple[tuple[str, str], ...]
 def are_needed(record: RunRecord) -> bool:
     """A short run's results never leave its keepers."""
     published = record.published + 1 - record.first_result
-    return bool(record.plan.homes.pairs or record.spec.keeps_any or published >= STRIPE_STEPS)
+    return bool(record.plan.homes.pairs or record.sends_to_homes or published >= STRIPE_STEPS)
 
 
 def arrange(record: RunRecord, racks: Racks) -> Homes:
@@ -61,7 +61,7 @@ def are_filled(record: RunRecord, membership: Membership) -> bool:
 def last_sent(record: RunRecord, meters: Mapping[str, Meter]) -> int:
     """The last step of which a former keeper or home can have been sent anything.
 
-    A kept piece waits until its step is saved, and a result until its sender has simulated it.
+    A kept piece waits until its step is saved, and the rest until its sender has simulated it.
     """
     homes = record.plan.homes
     assert homes.filling is not None

@@ -553,6 +553,9 @@ class Coordinator:
 
     def _advance(self, record: RunRecord, now: float) -> RunRecord:
         before = record
+        if self._generation.steps.await_homes and not record.writes:
+            record = structs.replace(self.planner.amend(record), writes=True)
+            record = self.planner.with_homes(record)
         if not retention.needs_fallback(record, self._membership):
             record = self._generation.steps.confirm(record)
         if not before.saving:
@@ -656,6 +659,8 @@ class Coordinator:
             if record.phase is not old.phase:
                 self._checked = -1
                 self._context.out.append(Note(f"run {record.id} is {record.phase}"))
+            if record.writes != old.writes:
+                self._checked = -1  # It now depends on its homes.
             if record.plan.serial != old.plan.serial or not record.phase.active:
                 self.accounts.keep_splits(record.plan.workers if record.phase.active else set())
             self._generation.steps.forget_through(record)

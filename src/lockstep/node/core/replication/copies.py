@@ -55,13 +55,21 @@ class Copies:
         self._turns: dict[tuple[str, int], deque[Key]] = {}  # By target and partition.
         self._keeping: dict[Key, Callable[[], None]] = {}
         self._doubling: dict[Key, Callable[[], None]] = {}
-        self._unsaved: list[tuple[Key, Blobs]] = []  # Pieces to keep, once their step is saved.
+        self._writing: Counter[int] = Counter()  # Written copies on their way, by step.
+        self._written: dict[int, Callable[[], None]] = {}
+        self._postponed: list[tuple[Key, Blobs]] = []  # For their homes, under a later record.
 
     @property
     def busy(self) -> bool:
         """The vault is at work, or a copy that exists elsewhere is on its way here."""
         exists = {Kind.PIECE: self.record.reach, Kind.CARRY: self.record.published}
-        return self.requests > 0 or any(key.step <= exists[key.kind] for key in self._awaited)
+        is_coming = any(key.step <= exists[key.kind] for key in self._awaited)
+        return self.requests > 0 or is_coming or self.await_homes
+
+    @property
+    def await_homes(self) -> bool:
+        """A run that has never written does not depend on its homes, if it has any."""
+        return bool(self._writing) and not self.record.sends_to_homes
 
     @property
     def keeping(self) -> bool:
@@ -82,6 +90,19 @@ class Copies:
         self._keeping[key] = then
         self.store(key, blobs)
 
+    def write(self, step: int, partition: int, blobs: Blobs | None) -> None:
+        """Gets what an analysis has written to its homes. None if the result has it all."""
+        if blobs is not None or self.record.written.demands(step):
+            self._writing[step] += 1
+            self.store(self.record.key(Kind.WRITTEN, step, partition), blobs or {})
+
+    def when_written(self, step: int, then: Callable[[], None]) -> None:
+        """Calls `then` once all that `write` has been given for a step is on its homes."""
+        if step in self._writing:
+            self._written[step] = then
+        else:
+            then()
+
     def when_doubled(self, step: int, partition: int, then: Callable[[], None]) -> None:
         """Calls `then` once a piece that is analysed here is known to be on two machines."""
         key = self.record.key(Kind.PIECE, step, partition)
@@ -92,10 +113,12 @@ class Copies:
 
     def store(self, key: Key, blobs: Blobs, is_checked: bool = False) -> None:
         record = self.record
-        if key.kind is Kind.KEPT and key.step > record.saved:
-            self._unsaved.append((key, blobs))  # Its homes would save it, ahead of the lag limit.
+        # Its homes would save a kept piece ahead of the lag limit.
+        is_early = key.kind is Kind.KEPT and key.step > record.saved
+        if is_early or (key.kind is Kind.WRITTEN and not record.sends_to_homes):
+            self._postponed.append((key, blobs))
             return
-        if key.kind in (Kind.RESULT, Kind.KEPT):
+        if key.kind.has_homes:
             holders = sorted(set(homes.first_holders(record, key)))
         else:
             holders = record.plan.layout(key.step).holders(key.partition)
@@ -174,11 +197,13 @@ class Copies:
                 del self._saving[key]
                 if key.kind is Kind.KEPT:
                     self._keeping.pop(key)()
-                    return
-                if then := self._doubling.pop(key, None):
-                    then()
-                self._stored(key)
-                self._double_if_allowed(_shifted(key, 1))
+                elif key.kind is Kind.WRITTEN:
+                    self._count_written(key.step)
+                else:
+                    if then := self._doubling.pop(key, None):
+                        then()
+                    self._stored(key)
+                    self._double_if_allowed(_shifted(key, 1))
 
     def update(self, record: RunRecord) -> None:
         self.record = record
@@ -191,9 +216,16 @@ class Copies:
             self.load(key)
         for key in sorted(self._saving):
             self._double_if_allowed(key)
-        unsaved, self._unsaved = self._unsaved, []
-        for key, blobs in unsaved:
+        postponed, self._postponed = self._postponed, []
+        for key, blobs in postponed:
             self.store(key, blobs)
+
+    def _count_written(self, step: int) -> None:
+        self._writing[step] -= 1
+        if not self._writing[step]:
+            del self._writing[step]
+            if then := self._written.pop(step, None):
+                then()
 
     def _begin(self, key: Key, holders: list[str], blobs: Blobs) -> None:
         # Whoever made a piece, its first copy goes to the first holder. Recoveries rely on that.

@@ -1,4 +1,5 @@
-"""Holds a result back until every node that had a part in it has found its files good.
+"""Holds a result back until every node that had a part in it has found its program's files
+good, and has got its written copies to their homes.
 
 A recovery may publish a stored result with nothing else to go by. The nodes' word travels up the
 tree to the owner of partition 0.
@@ -30,7 +31,9 @@ class Vouching:
         if result is not None:
             self._results[step] = result
         if is_last:
-            self._checks.after_step(Side.ANALYSIS, step, functools.partial(self._on_checked, step))
+            checked = functools.partial(self._on_checked, step)
+            written = functools.partial(self._copies.when_written, step, checked)
+            self._checks.after_step(Side.ANALYSIS, step, written)
 
     def on_vouch(self, node: str, word: Vouch) -> None:
         if self._words.hear(node, word.step, word):
