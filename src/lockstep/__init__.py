@@ -10,6 +10,7 @@ if TYPE_CHECKING:
     from lockstep.bundle.listing import input_names as input_names
     from lockstep.bundle.loading import earlier_identity as earlier_identity
     from lockstep.bundle.loading import earlier_release as earlier_release
+    from lockstep.bundle.loading import earlier_steps as earlier_steps
     from lockstep.bundle.loading import input_file as input_file
     from lockstep.bundle.opened import noting_inputs as noting_inputs
     from lockstep.bundle.parameters import parameter as parameter
@@ -46,6 +47,7 @@ if TYPE_CHECKING:
     from lockstep.model.step import AnalysisStep as AnalysisStep
     from lockstep.model.step import SimulationStep as SimulationStep
     from lockstep.model.step import Step as Step
+    from lockstep.model.storing import Stored as Stored
     from lockstep.model.task import naming as naming
     from lockstep.model.task import task as task
     from lockstep.output.snapshots import Snapshot as Snapshot
@@ -57,7 +59,7 @@ if TYPE_CHECKING:
 # Names load on first use, so that agents, controllers and `--help` never import NumPy.
 _MODULES = {
     "bundle.listing": ["input_names"],
-    "bundle.loading": ["earlier_identity", "earlier_release", "input_file"],
+    "bundle.loading": ["earlier_identity", "earlier_release", "earlier_steps", "input_file"],
     "bundle.opened": ["noting_inputs"],
     "bundle.parameters": ["parameter"],
     "bundle.prepared": ["prepared_input"],
@@ -75,6 +77,7 @@ _MODULES = {
     "model.publishing": ["File"],
     "model.settings": ["read_settings"],
     "model.step": ["AnalysisStep", "SimulationStep", "Step"],
+    "model.storing": ["Stored"],
     "model.task": ["naming", "task"],
     "output.snapshots": ["Snapshot", "kept_steps", "read_snapshot"],
     "output.verify": ["verify"],

@@ -166,6 +166,11 @@ def earlier_identity() -> dict[str, str]:
     return dict(origin.earlier.identity) if under_way and origin.earlier else {}
 
 
+def earlier_steps() -> int:
+    """How many steps that run's program had. 0 for a new run."""
+    return origin.earlier.steps if under_way and origin.earlier else 0
+
+
 def earlier_release(parts: int = 2) -> tuple[int, ...] | None:
     """The first parts of the version of Lockstep that last submitted that run, if there is one."""
     if not (under_way and origin.earlier):

@@ -16,7 +16,7 @@ from lockstep.cluster import daemon
 from lockstep.cluster.local import prints
 from lockstep.cluster.slurm import job_lock
 from lockstep.errors import LockstepError
-from lockstep.output import doubts, folder, ownership, snapshots
+from lockstep.output import doubts, folder, losses, ownership
 from lockstep.output.verify import verify
 from lockstep.words import count, span
 
@@ -48,7 +48,7 @@ def verify_command(out: Path, as_json: bool) -> None:
         raise LockstepError(
             f"{out} may hold wrong numbers: compute those steps again, from an earlier snapshot"
         )
-    if verdict.problems and (folder.read_gaps(out) or snapshots.losses(out)):
+    if verdict.problems and (folder.read_gaps(out) or losses.by_step(out)):
         advice = ": if the nodes come back with their disks, fetch again"
         is_over = job_lock.has_ended(out)  # A job takes its cluster with it.
         raise LockstepError(f"{out} is incomplete{'' if is_over else advice}")

@@ -28,7 +28,7 @@ from lockstep.cluster import daemon
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.slurm import job_lock
 from lockstep.errors import LockstepError
-from lockstep.output import doubts, ownership, snapshots, steering
+from lockstep.output import doubts, losses, ownership, steering
 from lockstep.output.folder import (
     INLINE_RUN,
     Provenance,
@@ -262,7 +262,7 @@ def _show_at_rest(out: Path, provenance: Provenance, as_json: bool, short: str =
     """For a `lockstep run` or a Slurm job that has ended, and taken its cluster with it."""
     last, steps = last_step(out), provenance.steps
     phase, lack = Phase.FINISHED if last + 1 == steps else short, what_it_lacks(out)
-    lack = lack or next(iter(snapshots.losses(out).values()), "")
+    lack = lack or next(iter(losses.by_step(out).values()), "")
     if failure := failure_of(out):
         phase, lack = Phase.FAILED, plain(f"{failure}; {lack}" if lack else failure)
     if as_json:

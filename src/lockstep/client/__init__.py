@@ -5,7 +5,7 @@ In reading order:
     The API             remote, outline
     Reaching a cluster  access, leader
     Submitting          packing, stores, continuing, rewind
-    Fetching results    feed, gaps, collect, interrupts
+    Fetching results    feed, gaps, written, collect, interrupts
     Fetching snapshots  kept, last_snapshot, checkpoint
     Fetching logs       logs, exports
     Without a cluster   inline, seeded

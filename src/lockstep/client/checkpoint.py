@@ -34,7 +34,7 @@ from lockstep.net.checked_files import read_chunks, read_manifest
 from lockstep.net.checkpoint_files import Head
 from lockstep.net.checkpoint_files import saved_in as saved_in
 from lockstep.net.vault_client import Unavailable
-from lockstep.output import snapshots
+from lockstep.output import losses
 from lockstep.protocol.bulk import Damaged
 from lockstep.protocol.client import WITH_SPARES, Hold, Inspect, Origin
 from lockstep.protocol.doubts import Doubt, through
@@ -151,7 +151,7 @@ def write_running(
 
 def require_nothing_left(written: Checkpoint, out: Path, first: int) -> Path:
     """People delete a run once its checkpoint has succeeded. `first` is its first result."""
-    if reason := next(filter(gaps.may_return, snapshots.all_losses(out, first)), ""):
+    if reason := next(filter(gaps.may_return, losses.reasons(out, first)), ""):
         error = LeftBehind(
             f"{written.path} is written, but {out} is not complete: {reason}. "
             "Keep the run, and fetch again when the nodes are back"

@@ -5,7 +5,7 @@ import logging
 import math
 import sys
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -18,10 +18,11 @@ from lockstep.client.interrupts import deferring_interrupts
 from lockstep.client.kept import Downloader, Stopped
 from lockstep.client.leader import PATIENCE_S, Leader, Unreachable
 from lockstep.client.packing import Packed
+from lockstep.client.written import Files
 from lockstep.durable import replace_file
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.net.vault_client import Unavailable
-from lockstep.output import doubts, folder, histories, ownership, snapshots, versions
+from lockstep.output import doubts, folder, histories, losses, ownership, snapshots, versions
 from lockstep.output.folder import LocalShape, NamedGap, Provenance
 from lockstep.output.meter import Meter
 from lockstep.output.output import Output
@@ -68,6 +69,7 @@ class Collector:
         self._allow_gaps = allow_gaps
         self._meter = Meter(output.path, status.record.published)
         self._downloader = Downloader(self.leader, status.record.id, output.path, self._go_on)
+        self._files = Files(self.leader, status.record.id, self._go_on)
         self._feed: Feed | None = None
         self._line = b""
         self._described = _programs(status.record)
@@ -85,14 +87,14 @@ class Collector:
         replace_file(output.path / folder.ACCESS_PATH, bytes(access_path))
         began, chain = output.next_step, output.chain
         self._meter.heard(self.status)
-        with suppress(Stopped):
+        with suppress(Stopped), closing(self._files):
             self._fill_gaps()
             while not self._read_feed():
                 self._read_past_gaps()
             if output.hash_at(self.status.record.published) not in (None, self.status.record.chain):
                 raise feed.put_back(self.status.record)
             self._describe()
-            if self._follow and (output.gaps or snapshots.losses(output.path)):
+            if self._follow and (output.gaps or losses.by_step(output.path)):
                 self._fill_gaps()
         joins = output.seal_at(began) if (output.path / folder.FORKED).exists() else None
         extended = joins is not None and (chain is None or joins.previous == chain.hex())
@@ -166,14 +168,15 @@ class Collector:
         output, record = self._output, self.status.record
         if not output.provenance or output.provenance.run == record.id or output.provenance.local:
             return False
-        lacking = [*snapshots.losses(output.path), *(gap.last for gap in output.gaps)]
+        lacking = [*losses.by_step(output.path), *(gap.last for gap in output.gaps)]
         last = max(
             (at for at in lacking if record.first_result <= at <= record.published), default=-1
         )
         if last < 0 or output.hash_at(last) != _hash_at(self._hasty_leader, self.status, last):
             return False
         self._observe, self._stop = observe, lambda: False
-        self._fill_gaps(last + 1)
+        with closing(self._files):
+            self._fill_gaps(last + 1)
         if summary := folder.read_summary(output.path):
             summary.pop("steps_missing", None)
             output.write_json(folder.SUMMARY, summary | self._missing())
@@ -191,6 +194,7 @@ class Collector:
             if is_ours and self._downloader.has_news_of(step, reason):
                 seal = output.seal_at(step)
                 self._downloader.download(step, bytes.fromhex(seal.snapshot) if seal else None)
+        self._fill_files(range(first, min(end, output.next_step, self.status.record.published + 1)))
         holes = [range(max(hole.start, first), min(hole.stop, end)) for hole in output.holes()]
         holes = [*filter(None, holes)]
         if not (output.gaps or holes) or output.last is None:
@@ -207,10 +211,24 @@ class Collector:
                     if isinstance(item, Gap):
                         remaining.append(_named(item))
                     else:
+                        output.join(item[0], self._files.fill)
                         yield item
 
         output.insert(found())
         output.name_gaps(remaining + beyond)
+
+    def _fill_files(self, steps: range) -> None:
+        output = self._output
+        if not (lacking := [step for step in losses.of_files(output.path) if step in steps]):
+            return
+        status = self.leader.ask(Inspect(self.status.record.id))
+        search = Search(self.leader.access.credential, status)
+        for step in lacking:
+            for item in self._read(search, range(step, step + 1)):
+                if not isinstance(item, Gap) and item[1] == output.hash_at(step):
+                    output.join(item[0], self._files.fill)
+        if not losses.of_files(output.path).keys() >= {*lacking}:
+            output.rejoin()
 
     def _describe(self) -> None:
         """Keeps run.json true when the run is resumed with another program meanwhile."""
@@ -251,15 +269,15 @@ class Collector:
     def _take(self, batch: Batch) -> None:
         start, record = 0, self.status.record
         self._describe()
-        for index in (
-            at
-            for at, (each, _) in enumerate(batch)
-            if record.keeps(each.step) or asks_to_keep(each.line)
-        ):
-            self._append(batch[start:index])
-            self._keep_earlier(batch[index][0])
-            self._downloader.download(batch[index][0].step, batch[index][0].snapshot)
-            start = index
+        for index, (result, _) in enumerate(batch):
+            is_kept = record.keeps(result.step) or asks_to_keep(result.line)
+            if is_kept or result.joined:
+                self._append(batch[start:index])
+                start = index
+            if is_kept:
+                self._keep_earlier(result)
+                self._downloader.download(result.step, result.snapshot)
+            self._output.join(result, self._files.fill)
         self._append(batch[start:])
         self._wait("")
 
@@ -340,8 +358,8 @@ def _named(gap: Gap) -> NamedGap:
 
 
 def require_whole(out: Path, first: int) -> None:
-    """Raises `Incomplete` if the folder went past a result or a snapshot, from step `first` on."""
-    if lacking := snapshots.all_losses(out, first):
+    """Raises `Incomplete` if the folder went past anything published, from step `first` on."""
+    if lacking := losses.reasons(out, first):
         more = f"`lockstep verify` lists all {len(lacking):,} gaps. " if lacking[1:] else ""
         raise Incomplete(
             f"{lacking[0]}. {more}Everything else is in {out}. "

@@ -1,6 +1,7 @@
 """Runs a program in the calling process, task by task, for debuggers and tests."""
 
 import contextlib
+import functools
 import os
 import sys
 import threading
@@ -27,13 +28,13 @@ from lockstep.model.program import Program
 from lockstep.node.boards import shared_board
 from lockstep.node.core.scheduling.partition_graph import Flow, Part, waits_on
 from lockstep.node.cpus import memory_bytes
-from lockstep.output import snapshots
+from lockstep.output import joining, snapshots
 from lockstep.output import steering as steering_file
 from lockstep.output.folder import INLINE_RUN, SUMMARY, Provenance, Release, values_of
 from lockstep.output.meter import SUMMARY_FORMAT
 from lockstep.output.output import Output
 from lockstep.protocol.bulk import Manifest
-from lockstep.protocol.graph import FORM_BYTES, START, Blob, Side
+from lockstep.protocol.graph import FORM_BYTES, START, Blob, Side, split_written
 from lockstep.protocol.knots import held_in_knots
 from lockstep.protocol.record import Key, Kind, Phase, steps_if_ended_by
 from lockstep.protocol.result import (
@@ -67,10 +68,8 @@ def run_inline(program: Source, **arguments: Any) -> Iterator[dict[str, Any]]:
     else:
         in_child = not isinstance(source, Program) and seeded.is_needed()
         source = Path(source) if in_child else source
-    if in_child:
-        results = seeded.results(inline_results, source)
-    else:
-        results = _in_turn(inline_results(source))
+    compute = functools.partial(inline_results, with_files=True)
+    results = seeded.results(compute, source) if in_child else _in_turn(compute(source))
     with contextlib.closing(results):
         yield from map(values_of, results)
 
@@ -130,6 +129,7 @@ def write_inline(path: Path, out: Path, steering: Steering = ()) -> Iterator[Res
             is_last = program.keep_last and result.step == program.steps - 1
             if is_last or (program.keep_every and result.step % program.keep_every == 0):
                 keep(result)
+            output.join(result, runner.fill)
             output.append([(result, hash_of(pack(result)))])
             yield result
         if output.provenance and output.next_step < program.steps:
@@ -153,17 +153,19 @@ def _noting_failure(output: Output) -> Iterator[None]:
 
 
 def inline_results(
-    source: Program | Factory | str | os.PathLike[str], steering: Steering = ()
+    source: Program | Factory | str | os.PathLike[str],
+    steering: Steering = (),
+    with_files: bool = False,
 ) -> Generator[Result, None, None]:
-    """The same results that a cluster would publish."""
+    """The same results that a cluster would publish, or else `with_files` in place of names."""
     if isinstance(source, Program):
         source.check()
-        yield from _Runner(source, False, steering).results()
+        yield from _Runner(source, False, steering).results(with_files)
         return
     path = Path(loading.PICKLE_NAME if isinstance(source, Factory) else source)
     program = source.load() if isinstance(source, Factory) else loading.load(path)
     program.check()
-    results = _Runner(program, True, steering).results()
+    results = _Runner(program, True, steering).results(with_files)
     path, origin = path.resolve(), loading.origin
     with contextlib.closing(results):
         for result in results:
@@ -184,12 +186,21 @@ class _Runner(context.Context):
         self._heap = Heap(self._board.source)
         self._tasks = execute.Runner(self._heap)
         self._result: Blob | None = None
+        self._written: Pieces = {}
         self._latest = deque[tuple[int, Pieces]](maxlen=program.keep_on_request or 1)
         self.empty = self._heap.empty  # type: ignore[method-assign]
 
-    def results(self) -> Generator[Result, None, None]:
+    def results(self, with_files: bool = False) -> Generator[Result, None, None]:
         with contextlib.closing(self._snapshots()) as simulated:
-            yield from self._results(simulated)
+            for result in self._results(simulated):
+                yield joining.in_memory(result, self.fill) if with_files else result
+
+    def fill(self, files: joining.Joining) -> str:
+        """With the written copies of the last result."""
+        for partition in [*files.lacking]:
+            key = Key("", files.step, Kind.WRITTEN, partition, 0)
+            files.add(*self._copy_of(key, self._written[partition]))
+        return ""
 
     def _is_last(self, step: int) -> bool:
         return step == self._steps - 1
@@ -233,7 +244,10 @@ class _Runner(context.Context):
                     if step == 0:
                         raise
                     return
-                carries = self._step(Side.ANALYSIS, step, pieces, carries)
+                self._written = {}
+                for partition, kept in self._step(Side.ANALYSIS, step, pieces, carries).items():
+                    carries[partition], written = split_written(kept)
+                    self._written[partition] = written or {}
             assert self._result is not None
             yield (result := unpack(self._heap.read(self._result)))
             if failure := failure_in(result.line):
@@ -244,9 +258,11 @@ class _Runner(context.Context):
     def write_pieces(self, step: int, writer: snapshots.Writer) -> None:
         """Of a step that the last result could ask to keep."""
         for partition, blobs in sorted(dict(self._latest)[step].items()):
-            manifest = Manifest.of(Key("", step, Kind.KEPT, partition, 0), blobs)
-            raw = (Blob(FORM_BYTES, -1, blob.offset, blob.nbytes) for blob in blobs.values())
-            writer.add(manifest, (self._heap.read(each) for each in raw if each.nbytes))
+            writer.add(*self._copy_of(Key("", step, Kind.KEPT, partition, 0), blobs))
+
+    def _copy_of(self, key: Key, blobs: dict[str, Blob]) -> tuple[Manifest, Iterator[bytes]]:
+        raw = (Blob(FORM_BYTES, -1, blob.offset, blob.nbytes) for blob in blobs.values())
+        return Manifest.of(key, blobs), (self._heap.read(each) for each in raw if each.nbytes)
 
     def _step(self, side: Side, step: int, pieces: Pieces, carries: Pieces) -> Pieces:
         outer, symbols.table = symbols.table, self._symbols

@@ -1,5 +1,6 @@
 """Brings a run's kept snapshots from their homes into an output folder, a chunk at a time."""
 
+import functools
 import itertools
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -32,6 +33,38 @@ class LinkFailed(Exception):
     """Unlike an `OSError` of the output folder's disk, this is reason to try another node."""
 
 
+class Patience:
+    """When to give up on copies that no node gives. A silent node is waited for only once."""
+
+    def __init__(self) -> None:
+        self.awaited: set[str] = set()  # Silent nodes that have had their time.
+        self._denials_max = _DENIALS
+        self.begin()
+
+    def begin(self) -> None:
+        self.timeout_s, self._moved_at, self._denials = _TIMEOUT_S, time.monotonic(), 0
+
+    def gives_up(self, has_moved: bool, silent: set[str]) -> bool:
+        """After a round of all nodes that has left something out."""
+        if has_moved:
+            self._moved_at, self._denials = time.monotonic(), 0
+        if time.monotonic() - self._moved_at > PATIENCE_S:
+            self.awaited |= silent
+        self._denials = self._denials + 1 if silent <= self.awaited else 0
+        if self._denials < self._denials_max:
+            return False
+        self.begin()
+        self._denials_max = 2  # One fault takes many copies, and each need not wait anew.
+        return True
+
+    def pause(self, say: Callable[[], None]) -> None:
+        """Before the next round."""
+        if self._denials_max == _DENIALS or not self._denials:
+            say()
+            time.sleep(_RETRY_S)
+            self.timeout_s = min(2 * self.timeout_s, PATIENCE_S)
+
+
 class Downloader:
     """A piece that cannot be had withholds no other piece, and no result."""
 
@@ -42,8 +75,7 @@ class Downloader:
         self._out = out
         self._go_on = go_on
         self._ask_at = 0.0
-        self._awaited: set[str] = set()  # Silent nodes that have had their time.
-        self._denials = _DENIALS
+        self._patience = Patience()
 
     def download(self, step: int, digest: bytes | None) -> None:
         """`digest` is the snapshot's, if the step's result is there to name it."""
@@ -63,31 +95,23 @@ class Downloader:
                     found = found or any(self._copies(member, keys, _TIMEOUT_S))
                 except LinkFailed:
                     silent.add(member.name)
-        self._awaited |= silent
+        self._patience.awaited |= silent
         return found or (gaps.may_return(reason) and not silent)
 
     def _fill(self, step: int, writer: Writer) -> RunRecord:
-        timeout_s, moved_at, denials = _TIMEOUT_S, time.monotonic(), 0
+        (patience := self._patience).begin()
         while True:
             record, before = self._inspect(), writer.pieces
-            silent, end = self._round(record, step, writer, timeout_s)
+            silent, end = self._round(record, step, writer, patience.timeout_s)
             if writer.pieces == record.spec.partitions:
                 return record
-            if writer.pieces > before:
-                moved_at, denials = time.monotonic(), 0
-            if time.monotonic() - moved_at > PATIENCE_S:
-                self._awaited |= silent
-            denials = denials + 1 if silent <= self._awaited else 0
             piece = f"partition {writer.pieces} of the kept snapshot of step {step}"
             trouble = gaps.absence(piece, sorted(silent))
-            if denials >= self._denials:
+            if patience.gives_up(writer.pieces > before, silent):
                 writer.skip(end, trouble)
-                timeout_s, moved_at, denials = _TIMEOUT_S, time.monotonic(), 0
-                self._denials = 2  # One fault takes many pieces, and each need not wait anew.
-            elif self._denials == _DENIALS or not denials:
-                self._ask(trouble if silent else f"looking for {piece}")
-                time.sleep(_RETRY_S)
-                timeout_s = min(2 * timeout_s, PATIENCE_S)
+            else:
+                trouble = trouble if silent else f"looking for {piece}"
+                patience.pause(functools.partial(self._ask, trouble))
 
     def _round(
         self, record: RunRecord, step: int, writer: Writer, timeout_s: float
@@ -105,7 +129,7 @@ class Downloader:
             for member in self._sources(record, keys[0], silent):
                 try:
                     end = min(end, self._take(member, keys, writer, timeout_s))
-                    self._awaited.discard(member.name)
+                    self._patience.awaited.discard(member.name)
                 except LinkFailed:
                     silent.add(member.name)
                 if writer.pieces > before:
@@ -117,7 +141,7 @@ class Downloader:
     def _sources(self, record: RunRecord, key: Key, silent: set[str]) -> Iterator[Member]:
         """A node that has had its time counts as silent, unless it is a home of the piece."""
         for name in homes.sources(record, key):
-            if name in self._awaited and name not in homes.homes_of(record, key):
+            if name in self._patience.awaited and name not in homes.homes_of(record, key):
                 silent.add(name)
             elif name in record.plan.member and name not in silent:
                 yield record.plan.member[name]
@@ -153,7 +177,9 @@ class Downloader:
 class Links:
     """To the vaults. They stay open, since a grid's partitions change their node in every row."""
 
-    def __init__(self, leader: Leader) -> None:
+    def __init__(self, leader: Leader, share: int = 1) -> None:
+        """So many of these `share` the process's open files."""
+        self._idle_max = _LINKS_MAX // share
         self._credential = leader.access.credential
         self._idle: dict[tuple[str, float], VaultClient] = {}  # The least recently used first.
 
@@ -174,7 +200,7 @@ class Links:
                 yield manifest, watched(chunks)
             unless_read_out.pop_all()
         self._idle[member.name, timeout_s] = vault
-        self.close(but=_LINKS_MAX)
+        self.close(but=self._idle_max)
 
     def close(self, but: int = 0) -> None:
         while len(self._idle) > but:

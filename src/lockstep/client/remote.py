@@ -9,7 +9,7 @@ import os
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -27,10 +27,11 @@ from lockstep.client.rank_count import Offer
 from lockstep.client.steering import change_of, require_known_resets, warn_of_steering
 from lockstep.client.steering import check as check_steering
 from lockstep.client.steering import note as note_steering
+from lockstep.client.written import Files
 from lockstep.errors import LockstepError, whole_number
 from lockstep.net.authority import read_identity
 from lockstep.net.vault_client import Unavailable
-from lockstep.output import doubts, folder, versions
+from lockstep.output import doubts, folder, joining, versions
 from lockstep.output.file_errors import own_errors
 from lockstep.output.output import Output
 from lockstep.output.steering import read as read_steering
@@ -187,11 +188,16 @@ class Run:
     def results(self, start: int = 0, follow: bool = True) -> Iterator[dict[str, Any]]:
         """To `follow` ends with the run, and raises `RunFailed` if that is before its last step."""
         status, start = self.status(), whole_number("start", start)
-        with Feed(self._leader, status, max(start, status.record.first_result), None) as feed:
+        leader = self._leader.patient(lambda _: None) if follow else self._leader
+        with (
+            Feed(self._leader, status, max(start, status.record.first_result), None) as feed,
+            closing(Files(leader, self.id, lambda _: True)) as files,
+        ):
             warn = _warn_of_doubt()
             for batch in feed.batches(follow):
                 warn(feed.status)
-                yield from (folder.values_of(each) for each, _ in batch)
+                for each, _ in batch:
+                    yield folder.values_of(joining.in_memory(each, files.fill))
         if follow:
             collect.require_finished(feed.status.record)
         collect.require_no_doubt(feed.status.record)

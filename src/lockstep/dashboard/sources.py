@@ -4,7 +4,7 @@ import math
 import threading
 from collections import OrderedDict
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Protocol
 
@@ -13,12 +13,13 @@ from msgspec import structs
 
 from lockstep.client import access
 from lockstep.client.leader import Leader, Unreachable
+from lockstep.client.written import Files
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.dashboard import offline
 from lockstep.errors import LockstepError
 from lockstep.net.credentials import Credential
 from lockstep.net.vault_client import Unavailable, VaultClient
-from lockstep.output import folder, meter
+from lockstep.output import folder, joining, meter
 from lockstep.output.ownership import cluster_of
 from lockstep.protocol import result
 from lockstep.protocol.client import ClusterStatus, RunStatus, StepStats
@@ -75,14 +76,14 @@ class ClusterSource:
         return self._leader.watch(run)
 
     def results(self) -> Results:
-        return _Stores(self._leader.access.credential)
+        return _Stores(self._leader)
 
 
 class _Stores:
     """One link for all viewers, who mostly want the same few steps."""
 
-    def __init__(self, credential: Credential) -> None:
-        self._credential = credential
+    def __init__(self, leader: Leader) -> None:
+        self._leader, self._credential = leader, leader.access.credential
         self._lock = threading.Lock()
         self._vault: VaultClient | None = None
         self._cache: OrderedDict[tuple[int, int | None], tuple[Result, int]] = OrderedDict()
@@ -105,7 +106,12 @@ class _Stores:
         return self._result(status, step).format
 
     def file(self, status: RunStatus, step: int, path: str) -> bytes:
-        if (data := self._result(status, step).files.get(path)) is None:
+        result = self._result(status, step)
+        if result.joined and path in result.joined:
+            result = msgspec.structs.replace(result, joined={path: result.joined[path]})
+            with closing(Files(self._leader, status.record.id, lambda _: True)) as files:
+                result = joining.in_memory(result, files.fill)
+        if (data := result.files.get(path)) is None:
             raise Unavailable(f"step {step} has no such file")
         return data
 

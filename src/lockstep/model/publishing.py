@@ -10,10 +10,12 @@ import msgspec
 import numpy as np
 
 from lockstep.errors import ProgramError
+from lockstep.model.storing import Blocks, Stored
 from lockstep.protocol import not_finite, result
-from lockstep.protocol.result import RESULT_BYTES_MAX, Receipt, Result
+from lockstep.protocol.result import RESULT_BYTES_MAX, RESULT_FORMAT, Extent, Receipt, Result
 
 _FILE_NAME_BYTES_MAX = 255
+_NONE_STORED: Blocks = {}
 _IMAGE_SUFFIXES = (".png", ".jpg", ".jpeg")
 
 
@@ -21,7 +23,7 @@ _IMAGE_SUFFIXES = (".png", ".jpg", ".jpeg")
 class File:
     """Publish this to get a file in the output folder. Images go to frames/, others to files/."""
 
-    data: bytes
+    data: bytes | Stored
     suffix: str
 
     def __post_init__(self) -> None:
@@ -30,17 +32,28 @@ class File:
 
 
 def pack_result(
-    step: int, snapshot: bytes, before: Receipt | None, published: list[tuple[str | None, Any]]
+    step: int,
+    snapshot: bytes,
+    before: Receipt | None,
+    published: list[tuple[str | None, Any]],
+    stored: Blocks | None = _NONE_STORED,
 ) -> tuple[bytes, Receipt]:
+    """Without the `stored` bytes, it only names the files that are made of them."""
     values: dict[str, Any] = {"step": step}
     files: dict[str, bytes] = {}
+    joined: dict[str, list[bytes | Extent]] = {}
     marks: dict[str, not_finite.Marks] = {}
     for name, value in _entries(published):
         if name in values or name == not_finite.NAME:
             raise ProgramError(f"the result already has a value named {name!r}")
         if (file := _as_file(value)) is not None:
             value = _path(name, step, file.suffix)
-            files[value] = bytes(file.data)
+            if not isinstance(data := file.data, Stored):
+                files[value] = bytes(data)
+            elif stored is None:
+                joined[value] = [*filter(len, data.of_step(step).parts)]
+            else:
+                files[value] = data.of_step(step).read(stored)
         values[name] = _json(name, value)
         if b"null" in bytes(values[name]) and (found := _marks(value)):
             marks[name] = found
@@ -48,9 +61,13 @@ def pack_result(
         values[not_finite.NAME] = marks
     previous = before.hash if before else b""
     line = msgspec.json.encode(values)
-    packed = result.pack(Result(step, snapshot, previous, line, files))
+    held = step, snapshot, previous, line, files
+    packed = result.pack(Result(*held, RESULT_FORMAT, joined) if stored is None else Result(*held))
     if len(packed) > RESULT_BYTES_MAX:
-        raise ProgramError(f"a result has at most {RESULT_BYTES_MAX:,} bytes, not {len(packed):,}")
+        raise ProgramError(
+            f"a result has at most {RESULT_BYTES_MAX:,} bytes, not {len(packed):,}: "
+            "give the bytes of its files to step.store()"
+        )
     return packed, result.receipt_of(packed)
 
 
@@ -61,7 +78,11 @@ def bytes_of(name: object, value: Any) -> bytes:
             [(str(key), bytes_of(key, each)) for key, each in value.items()]
         )
     file = _as_file(value)
-    return bytes(_json(str(name), value)) if file is None else bytes(file.data)
+    if file is None:
+        return bytes(_json(str(name), value))
+    if isinstance(file.data, Stored):
+        return b"".join(e.digest if isinstance(e, Extent) else e for e in file.data.parts)
+    return bytes(file.data)
 
 
 def _entries(published: list[tuple[str | None, Any]]) -> list[tuple[str, Any]]:
@@ -77,7 +98,7 @@ def _entries(published: list[tuple[str | None, Any]]) -> list[tuple[str, Any]]:
 
 
 def _as_file(value: Any) -> File | None:
-    if isinstance(value, bytes):
+    if isinstance(value, bytes | Stored):
         return File(value, ".bin")
     if (
         isinstance(value, np.ndarray)

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 import numpy as np
 
 from lockstep.errors import ProgramError
-from lockstep.model import loop
+from lockstep.model import loop, storing
 from lockstep.model.builder import COUNT, ELSEWHERE, Block, Builder, Turn
 from lockstep.protocol.gang import HIDDEN
 from lockstep.protocol.graph import COUNTER, DIGEST, REUSES_MAX, UNLISTED, Validity, rows_at_most
@@ -184,8 +184,7 @@ class Step:
 
     def allreduce(self, combine: Callable[[Any, Any], Any], block: Any) -> Block:
         """Like `reduce`, but every partition gets the result."""
-        label = self._next_label(_named("allreduce", combine))
-        return self._broadcast(f"the result of {label}", self._reduce(label, combine, block))
+        return self._allreduce(self._next_label(_named("allreduce", combine)), combine, block)
 
     def allsum(self, blocks: Sequence[Any]) -> Block:
         """Gives every partition the sum of all partitions' blocks: floats, or arrays of one shape.
@@ -253,6 +252,9 @@ class Step:
             return Block(builder, total.slot, reduced=True)
         self._give(label, total, [parent])
         return builder.elsewhere()
+
+    def _allreduce(self, label: str, combine: Callable[[Any, Any], Any], block: Any) -> Block:
+        return self._broadcast(f"the result of {label}", self._reduce(label, combine, block))
 
     def _broadcast(self, label: str, block: Any) -> Block:
         builder = self._builder
@@ -348,6 +350,7 @@ class AnalysisStep(Step):
         self._to_compare: list[tuple[str | None, bytes, Block]] = []  # See `tally`.
         self._carried: dict[str, Block] = {}
         self._carrying: set[str] = set()  # Also the names that only partition 0 keeps.
+        self._stored: dict[str, Block] | None = None  # Until the first call of `store`.
 
     def snapshot(self, name: str) -> Block:
         """A block that this partition saved in this step."""
@@ -367,6 +370,21 @@ class AnalysisStep(Step):
         if block.slot != ELSEWHERE:
             self._keep("carry", name, block)
         self._carrying.add(name)
+
+    def store(self, block: Any) -> Block:
+        """Leaves bytes with this partition, and returns a small `Stored` that stands for them.
+
+        A `File` made of those may have any size, since they pass through no other partition. A list
+        gives a list. In a step in which one partition calls it, all do, at least once.
+        """
+        self._outside_repeat("store")
+        builder, self._stored = self._builder, self._stored or {}
+        arguments = (self.counter, self.partition, name := str(len(self._stored)), block)
+        laid_out, stored = builder.call("store", storing.lay_out, arguments, outputs=2)
+        if laid_out.slot != ELSEWHERE:
+            builder.graph.tasks[-1].builtin = True
+            self._stored[name] = laid_out
+        return stored
 
     def publish(self, name: str, block: Any) -> None:
         """Makes a value of the whole step part of its result.

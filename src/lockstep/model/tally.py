@@ -6,6 +6,7 @@ import xxhash
 
 from lockstep.model import publishing
 from lockstep.model.step import of_one_partition
+from lockstep.model.storing import Blocks
 from lockstep.protocol.graph import add_digests
 
 Made = tuple[bytes, bytes]
@@ -17,16 +18,21 @@ class Tally(NamedTuple):
     reads: list[str]  # The names that `carried` was called for.
     carries: bool
     published: dict[str | None, set[Made]]  # What each makes for itself of reduced blocks.
+    stored: Blocks | None  # None in a step with written copies.
 
 
 def of_partition(
-    digest: bytes, reads: list[str], carries: bool, published: list[tuple[str | None, bytes, Any]]
+    digest: bytes,
+    reads: list[str],
+    carries: bool,
+    published: list[tuple[str | None, bytes, Any]],
+    stored: Blocks | None,
 ) -> Tally:
     made: dict[str | None, set[Made]] = {}
     for name, recipe, value in published:
         content = xxhash.xxh3_128_digest(publishing.bytes_of(name, value))
         made.setdefault(name, set()).add((recipe, content))
-    return Tally(digest, reads, carries, made)
+    return Tally(digest, reads, carries, made, stored)
 
 
 def add(one: Tally, other: Tally) -> Tally:
@@ -42,6 +48,7 @@ def add(one: Tally, other: Tally) -> Tally:
         sorted({*one.reads, *other.reads}),
         one.carries or other.carries,
         published,
+        None if one.stored is None or other.stored is None else {**one.stored, **other.stored},
     )
 
 

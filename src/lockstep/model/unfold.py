@@ -1,14 +1,15 @@
 """Calls a program's function for one step and partition, and returns the graph it declared."""
 
+import operator
 from typing import Any
 
 from lockstep.errors import ProgramError
-from lockstep.model import builder, look_ahead, tally
+from lockstep.model import builder, look_ahead, storing, tally
 from lockstep.model.builder import Builder
 from lockstep.model.program import Program
 from lockstep.model.publishing import pack_result
 from lockstep.model.step import AnalysisStep, Piece, SimulationStep, Step
-from lockstep.protocol.graph import COUNTER, DIGEST, START, Graph, Side
+from lockstep.protocol.graph import COUNTER, DIGEST, START, WRITTEN, Graph, Side
 from lockstep.protocol.result import Receipt
 from lockstep.protocol.steering import settings_of
 from lockstep.words import few
@@ -78,7 +79,7 @@ def _add_result(recorder: Builder, step: AnalysisStep, may_keep: bool) -> None:
     """Ties the result to the snapshot that it saw, and to the result before."""
     first = len(recorder.graph.tasks)
     said = (step._from_node(DIGEST), sorted(step._carried), bool(step._carrying), step._to_compare)
-    [own] = recorder.call("tally", tally.of_partition, said)
+    [own] = recorder.call("tally", tally.of_partition, (*said, _add_written(recorder, step)))
     total = step._reduce(step._next_label("the end of analyse()"), tally.add, own)
     if step.partition == 0:
         before = (step.carried(_HAS_CARRIED), step.carried(_CHAIN))
@@ -89,6 +90,19 @@ def _add_result(recorder: Builder, step: AnalysisStep, may_keep: bool) -> None:
         step.carry(_HAS_CARRIED, has_carried)
     for task in recorder.graph.tasks[first:]:
         task.builtin = True
+
+
+def _add_written(recorder: Builder, step: AnalysisStep) -> Any:
+    """Makes a written copy of what was stored. If all of that is small, it returns it instead."""
+    if (blocks := step._stored) is None:
+        return {}
+    [own] = recorder.call("store", storing.count_bytes, (blocks,))
+    total = step._allreduce(step._next_label("store"), operator.add, own)
+    arguments = (total, step.partition, blocks)
+    is_large, small = recorder.call("store", storing.choose, arguments, outputs=2)
+    for name, block in {"": is_large, **blocks}.items():
+        recorder.graph.kept[WRITTEN + name] = block.slot
+    return small
 
 
 def _conclude(
@@ -107,7 +121,7 @@ def _conclude(
             f"carried({name!r}) is read, but no step has carried anything: "
             f"call step.carry({name!r}, ...), with None until there is a value"
         )
-    packed, receipt = pack_result(step, total.snapshot, before, published)
+    packed, receipt = pack_result(step, total.snapshot, before, published, total.stored)
     if receipt.keeps and not may_keep:
         raise ProgramError("the result has keep_snapshots, so the run needs `keep_on_request`")
     return packed, has_carried, receipt  # The node looks for a receipt in a task's last output.

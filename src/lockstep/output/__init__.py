@@ -3,10 +3,10 @@
 In reading order:
 
     Writing it                folder, output, table, file_errors
-    Files made of parts       whole_files, compressed
+    Files made of parts       joining, whole_files, compressed
     Its figures               meter, spending, timeline
     A folder that has a past  histories, versions, aside
     Links out of it           data_link, linked_files
     Kept snapshots            snapshots, inert
-    Using it                  verify, movie
+    Using it                  losses, verify, movie
 """

@@ -18,7 +18,7 @@ import msgspec
 from msgspec import structs
 
 from lockstep import durable
-from lockstep.output import doubts, folder, steering, whole_files
+from lockstep.output import doubts, folder, losses, steering, whole_files
 from lockstep.output.folder import Provenance
 from lockstep.output.table import Table
 
@@ -81,6 +81,8 @@ def finish(out: Path) -> Aside | None:
         _cut(out / name, first)
     for name in folder.FILE_FOLDERS:
         _move(list(_files_from(out, name, first)), draft / name)
+    notes = [out / folder.LOST / str(step) for step in losses.of_files(out) if step >= first]
+    _move(notes, draft / folder.LOST)
     doubts.move(out, draft, first)
     moved = (_files_from(draft, name, first).values() for name in folder.FILE_FOLDERS)
     last = (

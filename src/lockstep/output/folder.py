@@ -12,12 +12,12 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from lockstep.bundle.manifest import Manifest
 from lockstep.errors import LockstepError, check_format
 from lockstep.protocol import not_finite, result
-from lockstep.protocol.result import Result
+from lockstep.protocol.result import Extent, Result
 from lockstep.protocol.steering import Steering
 from lockstep.words import few, span
 
@@ -40,6 +40,7 @@ HIDDEN = ".lockstep"
 DRAFTS = f"{HIDDEN}/drafts"
 SEALS = f"{HIDDEN}/seals.jsonl"
 JOINED = f"{HIDDEN}/joined.json"  # How far whole/ has come. Without it, that is made again.
+LOST = f"{HIDDEN}/lost"  # A note for each step that lacks a file, since no node could give it.
 TIMINGS = f"{HIDDEN}/timings.jsonl"
 LOGS = f"{HIDDEN}/logs"
 CLUSTER = f"{HIDDEN}/cluster"
@@ -109,14 +110,25 @@ class Seal(Struct, frozen=True):
     previous: str
     hash: str
     line: str
-    files: dict[str, str]
+    files: dict[str, str]  # Of the bytes that the result holds itself.
     format: int = 1  # Of the result.
+    # As in the result, with a length in place of such bytes.
+    joined: dict[str, list[int | Extent]] | UnsetType = UNSET
 
     @classmethod
     def of(cls, sealed: Result, hash: bytes) -> "Seal":
         files = {name: checksum(data) for name, data in sealed.files.items()}
         digests = sealed.snapshot.hex(), sealed.previous.hex(), hash.hex()
-        return cls(sealed.step, *digests, checksum(sealed.line), files, sealed.format)
+        seal = cls(sealed.step, *digests, checksum(sealed.line), files, sealed.format)
+        if sealed.joined is UNSET:
+            return seal
+        joined = {
+            name: [each if isinstance(each, Extent) else len(each) for each in parts]
+            for name, parts in sealed.joined.items()
+        }
+        for name, parts in sealed.joined.items():
+            files[name] = checksum(b"".join(each for each in parts if isinstance(each, bytes)))
+        return msgspec.structs.replace(seal, joined=joined)
 
 
 class NamedGap(Struct, frozen=True, omit_defaults=True):

@@ -17,9 +17,10 @@ import msgspec
 
 from lockstep import durable
 from lockstep.errors import LockstepError
-from lockstep.output import aside, folder, linked_files, ownership, steering
+from lockstep.output import aside, folder, joining, linked_files, losses, ownership, steering
 from lockstep.output.aside import Aside
 from lockstep.output.folder import NamedGap, Provenance, Seal
+from lockstep.output.joining import Fill
 from lockstep.output.table import Table
 from lockstep.output.whole_files import WholeFiles
 from lockstep.protocol.result import Result
@@ -105,7 +106,10 @@ class Output:
         durable.replace_file(self.path / name, text + b"\n")
 
     def append(self, batch: Sequence[tuple[Result, bytes]]) -> None:
-        """Takes the next results with their hashes. A batch shares its waits for the disk."""
+        """Takes the next results with their hashes. A batch shares its waits for the disk.
+
+        The files that a result only names need a `join` before.
+        """
         assert [each.step - self.next_step for each, _ in batch] == list(range(len(batch)))
         self.name_gaps(self.gaps_before(self.next_step))
         seals = self._seal(batch)
@@ -116,6 +120,24 @@ class Output:
         self.require_in_place()
         self.table.extend(lines)
         self._whole.catch_up()
+
+    def join(self, result: Result, fill: Fill) -> None:
+        """Writes the files that a result only names, or notes why it cannot."""
+        if not result.joined:
+            return
+        drafts = self._drafts_for([*result.joined])
+        try:
+            trouble = fill(files := joining.on_disk(result, drafts))
+            incomplete = files.incomplete
+            self._place({name: each for name, each in drafts.items() if name not in incomplete})
+        finally:
+            for draft in drafts.values():
+                draft.unlink(missing_ok=True)
+        losses.note_files(self.path, result.step, trouble)
+
+    def rejoin(self) -> None:
+        """After a `join` of steps whose lines were there before."""
+        self._whole.catch_up(again=True)
 
     def skip(self, gap: NamedGap) -> None:
         """Goes past the next steps."""
@@ -198,22 +220,28 @@ class Output:
 
     def _write_files(self, files: list[tuple[str, bytes]]) -> None:
         """No reader sees half a file, or a later step's file before an earlier one's."""
-        for name, _ in files:
+        drafts = self._drafts_for([name for name, _ in files])
+        for name, data in files:
+            durable.begin_file(drafts[name], data)
+        self._place(drafts)
+
+    def _drafts_for(self, names: list[str]) -> dict[str, Path]:
+        for name in names:
             if not folder.FILE_NAME.fullmatch(name):
                 raise LockstepError(f"a result names the file {name!r}, which is not allowed")
-        parents = {(self.path / name).parent for name, _ in files}
-        self._require_places(parents)
-        drafts = [folder.draft_for(self.path, name, str(n)) for n, (name, _) in enumerate(files)]
-        for draft, (_, data) in zip(drafts, files, strict=True):
-            durable.begin_file(draft, data)
+        self._require_places({(self.path / name).parent for name in names})
+        return {name: folder.draft_for(self.path, name, str(n)) for n, name in enumerate(names)}
+
+    def _place(self, drafts: dict[str, Path]) -> None:
+        parents = {(self.path / name).parent for name in drafts}
         for parent in parents:
             if not parent.exists():
                 parent.mkdir()
                 durable.sync(self.path)
-        for draft in drafts:
+        for draft in drafts.values():
             durable.sync(draft)
         self._require_places(parents)
-        for draft, (name, _) in zip(drafts, files, strict=True):
+        for name, draft in drafts.items():
             draft.replace(self.path / name)
         for parent in parents:
             durable.sync(parent)

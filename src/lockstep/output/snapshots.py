@@ -309,12 +309,6 @@ def losses(out: Path) -> dict[int, str]:
     return dict(sorted((int(name[1]), path.read_text().strip()) for name, path in notes if name))
 
 
-def all_losses(out: Path, first: int = 0) -> list[str]:
-    """Why the folder lacks each result or kept snapshot that it went past, from step `first` on."""
-    reasons = [gap.reason for gap in folder.read_gaps(out) if gap.last >= first]
-    return reasons + [why for step, why in losses(out).items() if step >= first]
-
-
 def surviving_pieces(out: Path, step: int) -> set[int]:
     """The partitions that the folder has of an incomplete snapshot."""
     return _pieces_of(_incomplete(out, step))

@@ -6,17 +6,19 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
-from msgspec import Struct
+import xxhash
+from msgspec import UNSET, Struct
 
 from lockstep.errors import LockstepError
-from lockstep.output import doubts, folder, snapshots
+from lockstep.output import doubts, folder, losses, snapshots
 from lockstep.output.file_errors import own_errors
 from lockstep.output.folder import NamedGap, Seal
 from lockstep.protocol import result
-from lockstep.protocol.result import Result
+from lockstep.protocol.result import Extent, Result
 from lockstep.words import span
 
 PROBLEMS_MAX = 100
+_READ_BYTES = 1 << 20
 
 
 class Verdict(Struct, frozen=True):
@@ -80,6 +82,7 @@ def _problems(out: Path, expected: int, promised: int) -> Iterator[str]:
     if (end := max(promised, gaps[-1].last + 1 if gaps else 0)) > expected:
         yield _missing(expected, end, gaps)
     yield from snapshots.losses(out).values()
+    yield from losses.of_files(out).values()
 
 
 def _missing(first: int, end: int, gaps: list[NamedGap]) -> str:
@@ -113,16 +116,41 @@ def _snapshot_damage(path: Path, step: int, digest: str | None) -> Iterator[str]
 
 def _damage(out: Path, line: bytes, seal: Seal) -> Iterator[str]:
     found = [] if folder.checksum(line) == seal.line else [f"step {seal.step}'s line was changed"]
-    files = {}
+    files, joined = dict[str, bytes](), {}
     for name, checksum in seal.files.items():
         if not (folder.FILE_NAME.fullmatch(name) and (out / name).is_file()):
             found.append(f"{name} is missing")
             continue
-        files[name] = (out / name).read_bytes()
-        if folder.checksum(files[name]) != checksum:
+        if seal.joined and name in seal.joined:
+            joined[name] = parts = _parts_in(out / name, seal.joined[name])
+            held = b"".join(each for each in parts if isinstance(each, bytes))
+            is_whole = (out / name).stat().st_size == sum(map(len, parts))
+            is_whole &= [e if isinstance(e, Extent) else len(e) for e in parts] == seal.joined[name]
+        else:
+            held, is_whole = files.setdefault(name, (out / name).read_bytes()), True
+        if folder.checksum(held) != checksum or not is_whole:
             found.append(f"{name} is damaged")
     digests = bytes.fromhex(seal.snapshot), bytes.fromhex(seal.previous)
-    whole = result.pack(Result(seal.step, *digests, line, files, seal.format))
+    whole = result.pack(
+        Result(
+            seal.step, *digests, line, files, seal.format, UNSET if seal.joined is UNSET else joined
+        )
+    )
     if not found and folder.checksum(whole) != seal.hash:
         found.append(f"step {seal.step} is not the result that was published")
     yield from found
+
+
+def _parts_in(path: Path, sealed: list[int | Extent]) -> list[bytes | Extent]:
+    """What a result would say of the file as it is now."""
+    parts: list[bytes | Extent] = []
+    with path.open("rb") as file:
+        for each in sealed:
+            if isinstance(each, int):
+                parts.append(file.read(each))
+                continue
+            state = xxhash.xxh3_128()
+            for at in range(0, each.nbytes, _READ_BYTES):
+                state.update(file.read(min(_READ_BYTES, each.nbytes - at)))
+            parts.append(msgspec.structs.replace(each, digest=state.digest()))
+    return parts

@@ -25,7 +25,7 @@ from lockstep.cluster.local.local import LocalCluster
 from lockstep.cluster.local.prints import Listener, Prints
 from lockstep.errors import LockstepError
 from lockstep.node.cpus import usable_cpus
-from lockstep.output import data_link, doubts, folder, ownership, snapshots
+from lockstep.output import data_link, doubts, folder, losses, ownership
 from lockstep.output.file_errors import own_errors
 from lockstep.output.folder import LocalShape
 from lockstep.output.output import Output
@@ -202,7 +202,7 @@ def complete_summary(
     if verdict is not Verdict.COMPLETE or not is_summed_up:
         return None
     doubts.require_none(output.path)
-    return None if output.gaps or snapshots.losses(output.path) or output.holes() else summary
+    return None if output.gaps or losses.by_step(output.path) or output.holes() else summary
 
 
 def await_nodes(leader: Leader, nodes: int, stopped: Callable[[], bool]) -> None:

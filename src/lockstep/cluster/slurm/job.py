@@ -37,7 +37,7 @@ from lockstep.cluster.slurm.sentinel import Sentinels
 from lockstep.cluster.slurm.slurm import Start
 from lockstep.cluster.slurm.step import Step
 from lockstep.errors import LockstepError, RunFailed
-from lockstep.output import doubts, folder, snapshots, steering
+from lockstep.output import doubts, folder, losses, snapshots, steering
 from lockstep.output.output import Output
 from lockstep.protocol.client import ClusterStatus
 from lockstep.protocol.record import Phase, RunRecord
@@ -309,7 +309,7 @@ class Job:
         if failure := folder.failure_of(self.out):
             raise RunFailed(failure)
         doubts.require_none(self.out)
-        if lost := snapshots.all_losses(self.out):
+        if lost := losses.reasons(self.out):
             raise LockstepError(
                 f"the run has ended, but {lost[0]}. `lockstep verify` lists all gaps"
             )

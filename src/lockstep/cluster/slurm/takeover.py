@@ -29,7 +29,7 @@ from lockstep.cluster.slurm.origins import Checkpoints
 from lockstep.cluster.slurm.starts import Seen
 from lockstep.errors import LockstepError, RunFailed
 from lockstep.net.vault_client import Unavailable, VaultClient
-from lockstep.output import folder, snapshots, steering
+from lockstep.output import folder, losses, steering
 from lockstep.output.output import Output
 from lockstep.protocol.client import Cancel, Inspect, Pause, RunStatus
 from lockstep.protocol.record import Member, Phase, RunRecord
@@ -223,7 +223,7 @@ def _silent(leader: Leader, hosts: set[str]) -> set[str]:
 def _is_past_mending(record: RunRecord, checkpoints: Checkpoints) -> bool:
     """Whether the folder lacks only what the newest checkpoint would not redo."""
     out = checkpoints.out
-    lost = [*snapshots.losses(out), *(gap.last for gap in folder.read_gaps(out))]
+    lost = [*losses.by_step(out), *(gap.last for gap in folder.read_gaps(out))]
     is_whole = folder.last_step(out) == record.published
     is_behind = bool(lost) and max(lost) <= checkpoints.last_step
     return is_whole and is_behind and record.phase is not Phase.FINISHED
