@@ -9,6 +9,7 @@ those that spread and have no random thermostat are shortened, and compared with
 
 import argparse
 import contextlib
+import gzip
 import io
 import json
 import multiprocessing
@@ -51,6 +52,8 @@ def differences(script: Path, program: lockstep.Program) -> list[str]:
 
 def _sorted(name: str, data: bytes) -> bytes:
     """LAMMPS writes atoms in its own order."""
+    if name.endswith(".gz"):
+        return gzip.compress(_sorted(name.removesuffix(".gz"), gzip.decompress(data)), 1)
     if data.startswith(b"ITEM:"):
         return _ROWS.sub(lambda m: m[1] + b"".join(sorted(m[2].splitlines(True), key=_id)), data)
     if not name.endswith(".data"):

@@ -165,7 +165,6 @@ def test_own_functions_see_all_atoms_or_add_up(own_code):
         ({"colour_map": "viridiss"}, "did you mean 'viridis'"),
         ({"colour_range": [1, 1]}, "two different numbers"),
         ({"background": "blurple"}, "no colour"),
-        ({"dump_every": 1}, "not 27,000,000; remove analysis.dump_every"),
         ({"measure": "{}:fine"}, "use analysis.total"),
         ({"total": "{}"}, "looks like"),
         ({"total": "{}:absent"}, "no function 'absent'"),
@@ -180,8 +179,6 @@ def test_bad_settings_are_refused_at_the_start(settings, message, own_code):
         program_of(system_of(LENGTH, (2, 2, 2), atoms=27_000_000), [], **settings)
 
 
-def test_the_dump_limit_holds_for_the_longest_row():
-    numbers = [2**63 - 1, 999, *[-1.2345678901234567e-100] * 6, *[-99_999] * 3]
-    row = dump.format_columns(*(np.array([each]) for each in [*numbers, "Cu"]))
-    assert len(row) <= dump.ROW_BYTES_MAX
-    assert len(dump.format_columns(np.array(numbers[2:3]))) <= dump.row_bytes(["x"])
+def test_a_dump_may_have_any_size():
+    system = system_of(LENGTH, (2, 2, 2), atoms=27_000_000)
+    assert program_of(system, [droplets(LENGTH)], dump_every=1).steps == 1

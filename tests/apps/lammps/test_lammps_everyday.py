@@ -8,8 +8,9 @@ import pytest
 import lockstep
 from benchmarks.lammps import differential
 from lockstep.apps.lammps import build, image
-from lockstep.apps.lammps.driver import outputs, stepping
+from lockstep.apps.lammps.driver import stepping
 from lockstep.client import rank_count
+from lockstep.client.inline import inline_results
 from tests.apps.lammps.styles import FLUID, NVE, SLAB
 
 pytest.importorskip("lammps")
@@ -134,13 +135,13 @@ def test_replicas_may_have_different_lengths(write):
     assert [each["replica1.timestep"] for each in results] == [20, 40, 60]
 
 
-def test_a_file_that_no_result_can_hold_is_published_over_several(write, monkeypatch):
-    monkeypatch.setattr(outputs, "bytes_per_step", lambda replicas: 5000)
-    path = write(f"{NVE}; run 20; write_data end.data; write_restart end.restart")
-    results = run(path)
-    for result in results:
-        assert sum(len(each) for each in result.values() if isinstance(each, bytes)) <= 5000
-    assert differential.differences(differential.unbroken(path), differential.joined(results)) == []
+def test_large_files_are_only_named_by_their_step_s_result(write):
+    path = write(f"{NVE}; replicate 4 4 4; run 20; write_data end.data; write_restart end.restart")
+    [result] = inline_results(build({"input": str(path), "analysis": QUIET}))
+    assert not result.files and "files/end.data-000000.data" in result.joined
+    assert (
+        differential.differences(differential.unbroken(path), differential.joined(run(path))) == []
+    )
 
 
 def test_a_script_writes_nowhere_but_in_its_results(write, tmp_path):

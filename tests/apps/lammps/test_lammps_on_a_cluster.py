@@ -16,6 +16,7 @@ from lockstep.bundle import loading
 from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster
 from tests.apps.lammps import styles
+from tests.waiting import eventually
 
 pytest.importorskip("lammps")
 
@@ -66,6 +67,43 @@ def test_sums_noise_and_files_are_exact_through_the_loss_of_each_node(tmp_path):
                 os.kill(local.pids()[node], signal.SIGKILL)
     expected = differential.unbroken(tmp_path / "in.test")
     assert differential.differences(expected, differential.joined(results)) == []
+
+
+def test_the_large_files_of_all_ranks_appear_once_through_the_loss_of_a_node(tmp_path):
+    script = (
+        f"{styles.NVE}; replicate 3 3 3; dump 1 all atom 1 all; dump 2 all atom 1 own.%; run 120"
+    )
+    (tmp_path / "in.test").write_text(script.replace("; ", "\n"))
+    run_file, out = tmp_path / "run.toml", tmp_path / "out"
+    settings = "ranks = 2\ntimesteps_per_step = 10\nanalysis.frame_every = 0"
+    run_file.write_text(f'app = "lammps"\ninput = "in.test"\n{settings}')
+    with LocalCluster(tmp_path / "state", 3, 1, virtual=True) as local:
+        run = lockstep.Cluster(Leader(local.access, 120)).submit(run_file)
+        eventually(lambda: run.status().record.published >= 2)
+        os.kill(local.pids()[run.status().record.plan.layouts[-1].owner(0)], signal.SIGKILL)
+        run.fetch(out, follow=True)
+        assert run.status().record.written.stretches == ((0, 12, 1),)
+    assert lockstep.verify(out).problems == []
+    frames = [
+        [each.splitlines() for each in (out / "whole" / name).read_text().split("TIMESTEP\n")[1:]]
+        for name in ("all", "own.0", "own.1")
+    ]
+    for timestep, (whole, *parts) in zip(range(121), zip(*frames, strict=True), strict=True):
+        rows = [[row for row in each[8:] if row != "ITEM: "] for each in (whole, *parts)]
+        assert int(whole[0]) == timestep and len(rows[0]) == int(whole[2])
+        assert sorted(rows[0]) == sorted(rows[1] + rows[2])
+
+
+def test_a_run_that_0_9_1_stopped_publishes_its_backlog_of_files(tmp_path):
+    """Its steps were let publish 500 bytes each. Its script has ended, and most has yet to come."""
+    with tarfile.open(Path(__file__).with_name("backlog-0.9.1.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    options = {"out": (out := tmp_path / "run"), "nodes": 2, "cores": 1, "virtual_cores": True}
+    lockstep.run(tmp_path / "run.toml", **options).wait()
+    expected = differential.unbroken(tmp_path / "in.test")._replace(thermo={})
+    found = differential.Outcome({}, differential.written_in(out / "whole"))
+    assert differential.differences(expected, found, 1e-8) == []
+    assert lockstep.verify(out).steps < 12
 
 
 def test_a_run_that_0_2_0_stopped_resumes(tmp_path, monkeypatch):

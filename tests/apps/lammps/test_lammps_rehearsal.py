@@ -5,7 +5,7 @@ import pytest
 import lockstep
 from benchmarks.lammps import differential
 from lockstep.apps.lammps import build
-from lockstep.apps.lammps.driver import interpreter, outputs
+from lockstep.apps.lammps.driver import interpreter
 from lockstep.apps.lammps.start import rehearsal
 from tests.apps.lammps import comparing
 from tests.apps.lammps.styles import NVE
@@ -65,8 +65,7 @@ def test_a_style_need_not_have_energies_of_single_atoms(tmp_path):
     "output",
     ["dump 1 all custom 1 a x y z; dump_modify 1 format float %30.20g", "restart 1 s.*"],
 )
-def test_files_that_are_larger_than_usual_get_their_steps(output, tmp_path, monkeypatch):
-    monkeypatch.setattr(outputs, "bytes_per_step", lambda _: 80_000)
+def test_files_that_are_larger_than_usual_arrive_whole(output, tmp_path):
     assert differences(tmp_path, f"{NVE}; {output}; run 20") == []
 
 

@@ -4,6 +4,7 @@ import json
 import re
 import subprocess
 import sys
+import zlib
 from dataclasses import replace
 from unittest import mock
 
@@ -12,10 +13,11 @@ import pytest
 
 import lockstep
 from benchmarks.lammps import spreading
-from lockstep.apps.lammps.driver import outputs
-from lockstep.apps.lammps.spread import fixes, translator, trial, vocabulary
+from lockstep.apps.lammps.spread import fixes, sorting, translator, trial, vocabulary, writing
 from lockstep.apps.md.config import sizing
 from lockstep.bundle import loading
+from lockstep.client.inline import inline_results
+from lockstep.model import storing
 from tests.apps.md.harness import in_crews
 
 LIQUID = """
@@ -489,10 +491,28 @@ def test_the_log_has_no_wall_clock_time(tmp_path, any_size):
 
 
 def test_a_large_data_file_gets_further_steps(tmp_path, any_size):
-    with mock.patch.object(outputs, "bytes_per_step", lambda _: 30_000):
+    with mock.patch.object(writing, "ROOM_BYTES", 30_000):
         program = loading.load(run_file(tmp_path, LIQUID + RUN + "write_data end.data"))
     assert program.steps == 1 + 4
     assert spreading.differences(tmp_path / "in.test", program) == []
+
+
+@pytest.mark.parametrize("groups_max", [2, 32])
+def test_large_files_are_sorted_and_stored_by_all_partitions(
+    groups_max, tmp_path, any_size, monkeypatch
+):
+    monkeypatch.setattr(sorting, "IDS_PER_RANGE", 900)
+    monkeypatch.setattr(sorting, "GROUPS_MAX", groups_max)
+    monkeypatch.setattr(storing, "IN_RESULT_BYTES_MAX", 0)
+    script = LIQUID.replace("0 5", "0 11") + "dump 1 all atom 5 d\ndump 2 all atom 5 d.*.gz\n"
+    program = loading.load(run_file(tmp_path, script + RUN + "write_data end.data"))
+    assert spreading.differences(tmp_path / "in.test", program) == []
+    [named] = inline_results(program)
+    assert len({each.partition for each in named.joined["files/d.txt-000000.txt"][1:7]}) == 6
+    [values] = lockstep.run_inline(program)
+    frame = (member := zlib.decompressobj(31)).decompress(values["d.5.gz"])
+    assert member.eof and not member.unused_data and frame in values["d.txt"]
+    assert np.loadtxt(frame.splitlines(), skiprows=9)[:, 0].tolist() == [*range(1, 4 * 11**3 + 1)]
 
 
 def lockstep_command(*words, cwd):

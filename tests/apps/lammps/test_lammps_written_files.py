@@ -15,6 +15,7 @@ from lockstep.apps.lammps.driver import outputs
 from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.image.files import Files
 from lockstep.apps.lammps.spread import translator
+from lockstep.apps.lammps.start.inputs import APPENDED_BYTES_MAX
 from lockstep.bundle import loading
 from tests.apps.lammps import comparing
 from tests.apps.lammps.styles import NVE
@@ -109,7 +110,7 @@ def test_results_are_kept_without_a_log_and_appended_files_whole(tmp_path, eithe
 
 def test_of_an_appended_series_only_files_of_past_timesteps_stay_at_home(tmp_path, either_engine):
     with (tmp_path / "s.1").open("wb") as file:
-        file.truncate(outputs.bytes_per_step(1) + 1)
+        file.truncate(APPENDED_BYTES_MAX + 1)
     files = whole_files(load(tmp_path, f"reset_timestep 15; {SERIES}; run 10"))
     assert files["s.15"].startswith(b"old 15\nITEM")
     assert {name for name in loading.inputs() if name.startswith("s.")} == {"s.15", "s.95"}
@@ -137,7 +138,7 @@ def test_what_cannot_arrive_whole_is_refused(tmp_path):
     with pytest.raises(lockstep.ProgramError, match=r"a\.lzma .* cannot be continued"):
         load(tmp_path, "dump 1 all atom 5 a.lzma; run 20")
     with (tmp_path / "large.txt").open("wb") as file:
-        file.truncate(outputs.bytes_per_step(1) + 1)
+        file.truncate(APPENDED_BYTES_MAX + 1)
     with pytest.raises(lockstep.ProgramError, match=r"appends to large\.txt"):
         load(tmp_path, "run 5; print a append large.txt")
     with pytest.raises(lockstep.ProgramError, match=r"appends to large\.txt"):
@@ -262,11 +263,8 @@ def test_it_closes_them_again_if_a_failed_extension_is_undone(run):
 
 
 def test_a_failed_step_gives_back_what_it_pushed_out_of_the_backlog():
-    backlog = [Piece("a.rs", b"sound and long", False)]
-    values, backlog = outputs.take(backlog, 5, [])
-    undoing = outputs.taking_back(failed := [Piece("a.rs", b"bad", False)], backlog)
-    for new in (failed, undoing):
-        values, backlog = outputs.take(backlog + new, 99, [])
+    backlog = [Piece("a.rs", b" and long", True)]
+    values = outputs.values_of(outputs.taking_back([Piece("a.rs", b"bad", False)], backlog), [])
     assert (values["a.rs"], values["taken_back"]) == (
         lockstep.File(b" and long", ".rs"),
         {"a.rs": 3},

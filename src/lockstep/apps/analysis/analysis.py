@@ -11,7 +11,7 @@ import numpy as np
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.analysis import custom, dump, halo, periods, placing, steered
+from lockstep.apps.analysis import custom, halo, periods, placing, steered
 from lockstep.apps.analysis.custom import UserFunction, Workshop
 from lockstep.apps.analysis.materials.survey import Survey, Wishes
 from lockstep.apps.analysis.measures import (
@@ -59,8 +59,8 @@ _MADE_OF = {
 class Analysis:
     """Make it while the program loads: it checks the settings and reads the user's files.
 
-    `replicas` is how many copies of the system share one result. `arrays` are the names of further
-    blocks in the snapshot, with a row for each atom. `needs` then says which of them are used.
+    `arrays` are the names of further blocks in the snapshot, with a row for each atom. `needs` then
+    says which of them are used.
     Centrosymmetry looks at least as far as `shells`, for a system whose cutoff is only a guess.
     `saved` names the blocks that every snapshot has, used or not, which steering can thus ask for.
     `atoms_max` is for a system that will grow.
@@ -74,7 +74,6 @@ class Analysis:
         self,
         system: System,
         settings: AnalysisSettings,
-        replicas: int = 1,
         *,
         arrays: Container[str] = (),
         shells: float = 0,
@@ -100,7 +99,7 @@ class Analysis:
 
         self._workshop = own = workshop or Workshop(arrays)
         own.measured = measured
-        self._replicas, self._shells, self._saved = replicas, shells, saved
+        self._shells, self._saved = shells, saved
         self._measures = [UserFunction("measure", each, own) for each in listed(settings.measure)]
         self._totals = [UserFunction("total", each, own) for each in listed(settings.total)]
         self._views = []
@@ -131,10 +130,6 @@ class Analysis:
                 f"analysis.measure gathers all atoms on one core, at most "
                 f"{custom.GATHERED_ATOMS_MAX:,}, not {atoms:,}; use analysis.total"
             )
-        if whole := [v for v in views.values() if v.dump_every and not (v.show or v.hide)]:
-            frames = sum(4 * v.width * v.height for v in views.values() if v.frame_every)
-            row_bytes = sum(dump.row_bytes(each.dump_columns) for each in whole)
-            dump.check_fits(replicas * atoms, row_bytes, replicas * frames + (4 << 20))
 
     def notes(self) -> list[str]:
         """For the first lines of a run that goes on with other distances than it may have had."""
@@ -162,7 +157,6 @@ class Analysis:
         new = type(self)(
             self.system,
             settings,
-            self._replicas,
             shells=self._shells,
             workshop=own,
             atoms_max=self._atoms_max,

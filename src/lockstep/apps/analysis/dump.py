@@ -1,4 +1,4 @@
-"""Writes atoms as a LAMMPS text dump, with every digit. Each partition formats its own."""
+"""Writes atoms as a LAMMPS text dump, with every digit. Each partition stores its own."""
 
 import functools
 from typing import Any, NamedTuple
@@ -7,7 +7,6 @@ import msgspec
 import numpy as np
 
 import lockstep
-from lockstep import RESULT_BYTES_MAX
 from lockstep.apps.analysis.custom import Workshop
 from lockstep.apps.analysis.halo import Periodic
 from lockstep.apps.analysis.quantities import Column, Quantity, Values
@@ -17,32 +16,14 @@ from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Array
 
-ROW_BYTES_MAX = 200
-"""An id of 19 digits, six floats of 24 characters, a type, an element, images and spaces."""
-_NUMBER_BYTES_MAX = 25
 _ROWS_PER_TASK = 30_000
 _USUAL = ("id", "type", "x", "y", "z", "vx", "vy", "vz", "ix", "iy", "iz")
 _ELEMENT = "element"
-_ADVICE = "In an md run, keep_every and `lockstep export` work at any size."
 
 
 class Rows(NamedTuple):
     atoms: int
-    parts: list[bytes]
-
-
-def row_bytes(columns: list[str] | None) -> int:
-    return _NUMBER_BYTES_MAX * len(columns) if columns else ROW_BYTES_MAX
-
-
-def check_fits(atoms: int, bytes_per_atom: int, other_bytes: int) -> None:
-    limit = max(RESULT_BYTES_MAX - other_bytes, 0) // bytes_per_atom
-    if atoms > limit:
-        raise lockstep.ProgramError(
-            f"a step's result holds at most {RESULT_BYTES_MAX >> 20} MiB, which is a dump of "
-            f"{limit:,} atoms, not {atoms:,}; remove analysis.dump_every, or choose fewer atoms "
-            f"with show or hide. {_ADVICE}"
-        )
+    text: lockstep.Stored
 
 
 class Dump:
@@ -77,41 +58,36 @@ class Dump:
             for each, title in zip(self._quantities, self._titles, strict=True)
         ]
         shares = [format_rows(columns, shown, self._elements, at, count) for at in range(count)]
-        rows = step.reduce(join_rows, join_shares(shares) if count > 1 else shares[0])
+        atoms, texts = map(list, zip(*shares, strict=True))
+        rows = step.reduce(join_rows, join_shares(atoms, step.store(texts)))
         return join_dump(rows, system, timestep, self._titles)
 
 
-@lockstep.task
+@lockstep.task(outputs=2)
 def format_rows(
     columns: list[Column], shown: Array | None, elements: tuple[str, ...], share: int, shares: int
-) -> Rows:
+) -> tuple[int, bytes]:
     rows = np.arange(len(columns[0].array)) if shown is None else np.flatnonzero(shown)
     rows, fields = np.array_split(rows, shares)[share], []
     for column in columns:
         numbers = column._replace(array=column.array.take(rows, axis=0)).numbers()
         fields.append(np.take(elements, numbers - 1) if column.name == _ELEMENT else numbers)
-    return Rows(len(rows), [format_columns(*fields).replace(b"null", b"nan")])
+    return len(rows), format_columns(*fields).replace(b"null", b"nan")
 
 
 def join_rows(a: Rows, b: Rows) -> Rows:
-    joined = Rows(a.atoms + b.atoms, a.parts + b.parts)
-    if sum(map(len, joined.parts)) > RESULT_BYTES_MAX:  # Before it all meets on one core.
-        raise lockstep.ProgramError(
-            f"a step's result holds at most {RESULT_BYTES_MAX >> 20} MiB, and the dump has more: "
-            f"choose fewer atoms with show or hide, or fewer dump_columns. {_ADVICE}"
-        )
-    return joined
+    return Rows(a.atoms + b.atoms, a.text + b.text)
 
 
 @lockstep.task
-def join_shares(shares: list[Rows]) -> Rows:
-    return functools.reduce(join_rows, shares)
+def join_shares(atoms: list[int], texts: list[lockstep.Stored]) -> Rows:
+    return functools.reduce(join_rows, map(Rows, atoms, texts))
 
 
 @lockstep.task
 def join_dump(rows: Rows, system: System, timestep: int, titles: list[str]) -> lockstep.File:
     header = format_header(timestep, rows.atoms, system.true_box, system.periodic, titles, ())
-    return lockstep.File(b"".join([header.encode(), *rows.parts]), ".lammpstrj")
+    return lockstep.File(header.encode() + rows.text, ".lammpstrj")
 
 
 def element_symbols(type_names: tuple[str, ...]) -> tuple[str, ...]:

@@ -21,7 +21,7 @@ from lockstep.apps.analysis.measures.displacement import CHANGES, ORIGINS, carri
 from lockstep.apps.analysis.measures.shells import with_gap
 from lockstep.apps.atoms.snapshot import ENERGIES, STARTS, VELOCITIES, VIRIALS, System
 from lockstep.apps.lammps import image, spread
-from lockstep.apps.lammps.driver import columns, edits, failures, outputs, stepping
+from lockstep.apps.lammps.driver import columns, edits, failures, stepping
 from lockstep.apps.lammps.driver.stepping import Replica, Report
 from lockstep.apps.lammps.gang import program as gang
 from lockstep.apps.lammps.gang.pieces import GRID, IS_IDLE, WAS_SKIPPED
@@ -45,6 +45,8 @@ _OPEN_STEPS = 1_000_000
 """The most steps of a script whose length depends on its results. The run ends when it does."""
 _MINIMISED_PER_STEP = 2_000_000
 """Atoms times iterations. Fewer are quick to repeat, and belong to the step of the next run."""
+_AT_ONCE = "files at once"
+"""In the identity. Earlier runs may have had further steps, which only published their files."""
 _MORE_RANKS = "start a new run with more `ranks`"
 _MORE_REPLICAS = "run more replicas at once, in [variables]"
 
@@ -122,7 +124,7 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
         description += f"\n{obstacle}, so they get no frames or measurements"
     if suspicion := next(filter(None, (each.suspicion for each in surveys)), None):
         description += f"\nWithout the dynamics this fails, and it may in the run: {suspicion}"
-    of_systems = [_Analyses(survey, settings, len(surveys)) for survey in surveys]
+    of_systems = [_Analyses(survey, settings) for survey in surveys]
     analyses = [each.first for each in of_systems]
     analyses[0].check_length(replicas[0].steps)
     wanted = per_atom.among(analyses[0].needs)
@@ -163,6 +165,7 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
         identity={
             "lammps format": "1",  # Of the run. Each snapshot names its own.
             **({"open length": "yes"} if is_open else {}),
+            **({_AT_ONCE: "yes"} if _AT_ONCE in earlier or not earlier else {}),
             **({gang.RANKS: str(ranks)} if ranks > 1 else {}),
             "input": replicas[0].script,
             "timesteps_per_step": str(settings.timesteps_per_step),
@@ -253,13 +256,11 @@ def as_reported(first: System, box: atoms.Box, report: Report) -> System:
 
 
 def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool) -> list[Replica]:
-    output_bytes = outputs.bytes_per_step(len(variables))
     request = Request(
         settings.input,
         settings.timesteps_per_step,
         settings.steps,
         settings.allow,
-        output_bytes,
         settings.files,
     )
     surveys = survey_all(request, variables)
@@ -285,11 +286,7 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
     paces = [_iterations_per_step(each, settings) * is_open for each in surveys]
     most = [_most_steps(each, pace, is_open) for each, pace in zip(surveys, paces, strict=True)]
     lengths = [settings.steps or each + 2 * edit for each in most]
-    publishing = max(
-        (steps if pace and not settings.steps else each.steps)
-        + math.ceil(max(0, each.unpublished_bytes) / output_bytes)
-        for each, pace, steps in zip(surveys, paces, most, strict=True)
-    )
+    planned = 0 if _AT_ONCE in earlier else lockstep.earlier_steps()
     is_whole = all(each.has_ended for each in surveys)
     return [
         Replica(
@@ -302,8 +299,7 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
             timesteps_per_step=settings.timesteps_per_step,
             last_step=length - 1,
             may_stop_early=settings.steps is not None,
-            steps=max(*lengths, publishing * is_whole),
-            output_bytes=output_bytes,
+            steps=max(*lengths, planned * is_whole),
             minimised_per_step=_MINIMISED_PER_STEP if pace else None,
             views=tuple(settings.analysis.views),
             scripts=scripts,
@@ -393,10 +389,10 @@ def _variables_of_replicas(settings: Settings) -> list[dict[str, str]]:
 class _Analyses:
     """Those of a replica's systems. Each that follows a `clear` has distances of its own."""
 
-    def __init__(self, survey: Survey, settings: Settings, replicas: int) -> None:
-        self._settings, self._replicas = settings, replicas
+    def __init__(self, survey: Survey, settings: Settings) -> None:
+        self._settings = settings
         self._workshop = Workshop(per_atom.AnyName())
-        self.first = _analysis_of(survey, settings, replicas, self._workshop)
+        self.first = _analysis_of(survey, settings, self._workshop)
         self._latest = repr(None), self.first
 
     def of(self, later: Counted | None) -> Analysis:
@@ -411,14 +407,13 @@ class _Analyses:
         sample, settings = msgspec.structs.replace(sample, masses=masses), self._settings
         return Analysis(
             *analysed_as(sample, count, settings.timesteps_per_step, settings.analysis),
-            self._replicas,
             shells=sample.outer_shells,
             saved=(VELOCITIES, ENERGIES),
             workshop=self._workshop.closed(),
         )
 
 
-def _analysis_of(survey: Survey, settings: Settings, replicas: int, own: Workshop) -> Analysis:
+def _analysis_of(survey: Survey, settings: Settings, own: Workshop) -> Analysis:
     assert survey.sample is not None
     system, chosen = analysed_as(
         survey.sample, survey.sampled_atoms, settings.timesteps_per_step, settings.analysis
@@ -426,7 +421,6 @@ def _analysis_of(survey: Survey, settings: Settings, replicas: int, own: Worksho
     analysis = Analysis(
         system,
         chosen,
-        replicas,
         workshop=own,
         shells=survey.sample.outer_shells,
         saved=(VELOCITIES, ENERGIES),

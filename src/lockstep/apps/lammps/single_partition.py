@@ -21,6 +21,7 @@ class Solo:
         self._carried: dict[str, Any] = {}
         self._added: dict[str, Any] = {}
         self.carry, self.when, self.steering = step.carry, step.when, step.steering
+        self.store = step.store
         self.outlook: Any = True, []  # A `failures.Outlook`, or a block of one.
         self.original_names: Mapping[str, str] = {}  # Of the thermo columns that a script renames.
 

@@ -1,4 +1,4 @@
-"""Publishes what the script wrote, over several steps if one result cannot hold it."""
+"""Publishes what the script wrote in a step."""
 
 import itertools
 import re
@@ -17,11 +17,6 @@ CONTINUED, HEADS, TAKEN_BACK, WHOLE_FILES = "continued", "heads", "taken_back", 
 _OF_A_VIEW = ("frame", "dump", "shown", "colour_range")
 
 
-def bytes_per_step(replicas: int) -> int:
-    """The other half of a result is for frames and for the analysis's own dump."""
-    return lockstep.RESULT_BYTES_MAX // 2 // replicas
-
-
 def paths_in(names: FileNames) -> list[str]:
     """Those that the script may write, as far as their published names could be equal."""
     return [local_name(each) for each in names.written().examples() if re.search("[./]", each)]
@@ -34,57 +29,63 @@ def names_of_views(views: Iterable[str], steering: Mapping[str, Any]) -> list[st
     ]
 
 
-def take(
-    backlog: list[Piece], size: int, others: list[str], reserved: Iterable[str] = ()
-) -> tuple[dict[str, Any], list[Piece]]:
-    """The values that publish the first `size` bytes, and the pieces that must wait.
+def values_of(
+    pieces: list[Piece], others: list[str], reserved: Iterable[str] = ()
+) -> dict[str, Any]:
+    """The values that publish them.
 
     With the `others` that the script may write, most files have the same name in every step.
     Only `whole_files` tells for sure which file a name stands for.
     """
-    queue = _merged(backlog)
-    names = published_names(sorted({*queue, *others}), reserved)
+    by_path = merged(pieces)
+    names = published_names(sorted({*by_path, *others}), reserved)
     values: dict[str, Any] = {CONTINUED: []}
-    waiting = []
-    for piece in sorted(queue.values(), key=lambda each: len(each.data)):
-        if size > 0:
-            name, suffix = names[piece.name]
-            values[name] = lockstep.File(piece.data[:size], suffix)
-            values[CONTINUED] += [name] * piece.continues
-            values.setdefault(WHOLE_FILES, {})[name] = piece.name
-            if piece.head:
-                values.setdefault(HEADS, {})[name] = piece.head.hex()
-            if piece.takes_back:
-                values.setdefault(TAKEN_BACK, {})[name] = piece.takes_back
-        if len(piece.data) > size:
-            continues = piece.continues or size > 0
-            void = 0 if size > 0 else piece.takes_back
-            waiting.append(Piece(piece.name, piece.data[size:], continues, piece.head, void))
-        size = max(0, size - len(piece.data))
-    values[CONTINUED].sort()
-    for key in values.keys() & {HEADS, TAKEN_BACK, WHOLE_FILES}:
-        values[key] = dict(sorted(values[key].items()))
-    return dict(sorted(values.items())), waiting
+    for (name, suffix), piece in sorted((names[path], each) for path, each in by_path.items()):
+        values[name] = lockstep.File(piece.data, suffix)
+        values[CONTINUED] += [name] * piece.continues
+        values.setdefault(WHOLE_FILES, {})[name] = piece.name
+        if piece.head:
+            values.setdefault(HEADS, {})[name] = piece.head.hex()
+        if piece.takes_back:
+            values.setdefault(TAKEN_BACK, {})[name] = piece.takes_back
+    return dict(sorted(values.items()))
+
+
+def declare_stored(step: lockstep.AnalysisStep, *pieces: Any) -> Any:
+    """From some lists of pieces, one for each file. Its bytes stay with this partition."""
+    emptied, texts = _taken_apart([*pieces])
+    return _put_together(emptied, step.store(texts))
+
+
+@lockstep.task(outputs=2)
+def _taken_apart(pieces: list[list[Piece] | None]) -> tuple[list[Piece], list[Any]]:
+    found = merged(itertools.chain(*filter(None, pieces))).values()
+    return [structs.replace(each, data=b"") for each in found], [each.data for each in found]
+
+
+@lockstep.task
+def _put_together(pieces: list[Piece], stored: list[lockstep.Stored]) -> list[Piece]:
+    return [structs.replace(each, data=its) for each, its in zip(pieces, stored, strict=True)]
 
 
 def of_ranks(pieces: list[list[Piece]]) -> list[Piece]:
     """A piece for each file of a step. Some styles open a file on every rank, and write on one."""
-    merged = [*itertools.chain(*(_merged(each).values() for each in pieces))]
-    filled = {each.name for each in merged if each.data}
-    return [each for each in merged if each.data or each.name not in filled]
+    found = [*itertools.chain(*(merged(each).values() for each in pieces))]
+    filled = {each.name for each in found if each.data}
+    return [each for each in found if each.data or each.takes_back or each.name not in filled]
 
 
 def taking_back(failed: list[Piece], backlog: list[Piece]) -> list[Piece]:
     """The pieces that undo those of a step which has `failed`, with this `backlog` before it."""
-    waiting, undoing = _merged(backlog), []
-    for name, piece in _merged(failed).items():
+    waiting, undoing = merged(backlog), []
+    for name, piece in merged(failed).items():
         undoing.append(Piece(name, b"", True, takes_back=len(piece.data)))
         if name in waiting and not piece.continues:  # That was never published.
             undoing.append(structs.replace(waiting[name], takes_back=0))
     return undoing
 
 
-def _merged(pieces: Iterable[Piece]) -> dict[str, Piece]:
+def merged(pieces: Iterable[Piece]) -> dict[str, Piece]:
     found: dict[str, Piece] = {}
     for piece in pieces:
         found[piece.name] = _joined(found[piece.name], piece) if piece.name in found else piece
@@ -96,7 +97,8 @@ def _joined(earlier: Piece, later: Piece) -> Piece:
         return structs.replace(later, takes_back=earlier.takes_back + later.takes_back)
     head = later.head + earlier.head[len(later.head) :]
     kept = len(earlier.data) - later.takes_back
-    data, void = earlier.data[: max(0, kept)] + later.data, earlier.takes_back + max(0, -kept)
+    data = earlier.own_bytes[: max(0, kept)] if later.takes_back else earlier.data
+    data, void = data + later.data, earlier.takes_back + max(0, -kept)
     is_void = later.takes_back > 0 and kept <= 0
     return Piece(earlier.name, data, earlier.continues or is_void, head, void)
 

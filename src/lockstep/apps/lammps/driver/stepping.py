@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import math
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -18,7 +17,6 @@ from lockstep.apps.lammps.driver import (
     edits,
     failures,
     interpreter,
-    outputs,
     ramps,
     replay,
     upgrade,
@@ -66,8 +64,7 @@ class Replica(Struct, frozen=True):
     timesteps_per_step: int
     last_step: int  # In which the script runs.
     may_stop_early: bool
-    steps: int  # Any further ones only publish its files.
-    output_bytes: int
+    steps: int  # Of the run, whose other replicas may be longer.
     minimised_per_step: int | None  # Atoms times iterations, if minimisations are cut.
     per_atom: tuple[str, ...] = ()  # The script's own values that the analysis uses.
     remembered: tuple[str, ...] = ()  # Those whose evaluation LAMMPS keeps.
@@ -529,18 +526,6 @@ def failure_of(replicas: Sequence[Replica], number: int, report: Report) -> str 
     varied = (f"{k} = {v}" for k, v in own if any(each.variables[k] != v for each in replicas))
     which = f" in replica {number}" + "".join(f", {each}" for each in varied)
     return failures.describe(replicas[0].script, report.values, which * (len(replicas) > 1))
-
-
-def publish(replica: Replica, step: int, pieces: list[Piece], reserved: list[str]) -> list[Any]:
-    """The blocks `backlog` and `outputs`."""
-    values, backlog = outputs.take(pieces, replica.output_bytes, replica.survey.paths, reserved)
-    if backlog and step == replica.steps - 1:
-        more = math.ceil(sum(len(each.data) for each in backlog) / replica.output_bytes)
-        raise ProgramError(
-            f"{backlog[-1].name} is larger than it seemed, and needs further steps to be "
-            f"published: set steps = {replica.steps + more}, and resume"
-        )
-    return [backlog, values]
 
 
 def _without_image(

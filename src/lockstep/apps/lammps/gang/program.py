@@ -5,8 +5,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 import lockstep
-from lockstep.apps.lammps.driver import failures, stepping
-from lockstep.apps.lammps.driver.outputs import names_of_views, of_ranks, taking_back
+from lockstep.apps.lammps.driver import failures, outputs
 from lockstep.apps.lammps.driver.stepping import PIECES, Replica
 from lockstep.apps.lammps.gang import rank, teams
 from lockstep.apps.lammps.gang.pieces import GOES_BACK
@@ -31,39 +30,41 @@ def simulation(replicas: Sequence[Replica], each: int) -> lockstep.Gang:
 def analysis(
     replicas: Sequence[Replica], each: int, analyse_replica: Analyse
 ) -> Callable[[lockstep.AnalysisStep], None]:
-    # A replay writes other timings, so what is left to publish cannot be the ranks' own state.
-    @lockstep.task(outputs=2)
-    def publish_files(
-        replica: int, step: int, backlog: Any, new: list[list[Piece]], reserved: list[str]
-    ) -> list[Any]:
-        pieces = [*(backlog or ()), *of_ranks(new)]
-        return stepping.publish(replicas[replica], step, pieces, reserved)
+    @lockstep.task
+    def publish_files(replica: int, stored: list[list[Piece]], reserved: list[str]) -> Any:
+        return outputs.values_of(outputs.of_ranks(stored), replicas[replica].survey.paths, reserved)
 
     def analyse(step: lockstep.AnalysisStep) -> None:
         members = rank.members_of(step.partition, step.partitions, len(replicas))
         team, number = teams.team_of(step, members), step.partition // each
         if PIECES in step.names:  # Before 0.8.0, a snapshot had its `outputs` and `backlog`.
-            files = team.gather(step.snapshot(PIECES))
-            outputs: Any = {}
-            backlog: Any = step.carried("backlog")
+            earlier = None if team.partition else _earlier_pieces(step)
+            stored = team.gather(outputs.declare_stored(step, earlier, step.snapshot(PIECES)))
+            values: Any = {}
             if not team.partition:
-                backlog = _follow_failures(step, backlog, files)
-                reserved = names_of_views(replicas[number].views, step.steering)
-                backlog, outputs = publish_files(number, step.number, backlog, files, reserved)
-            step.carry("backlog", backlog)
-            team.add_to_snapshot({"outputs": outputs, "backlog": backlog})
+                _follow_failure(step, earlier, stored)
+                reserved = outputs.names_of_views(replicas[number].views, step.steering)
+                values = publish_files(number, stored, reserved)
+            team.add_to_snapshot({"outputs": values, "backlog": None})
         analyse_replica(step, team, number)
 
     return analyse
 
 
-def _follow_failures(step: lockstep.AnalysisStep, backlog: Any, files: Any) -> Any:
-    """The backlog. If a corrected script goes on, it takes back what the failed step wrote."""
-    goes_back = GOES_BACK in step.names
-    backlog = _together(backlog, step.carried(_VOID)) if goes_back else backlog
+def _earlier_pieces(step: lockstep.AnalysisStep) -> Any:
+    """If a corrected script goes on, it takes back what the failed step wrote.
+
+    Releases before 0.10.0 carried a backlog of what had not fitted into their results.
+    """
+    backlog = step.carried("backlog")
+    step.carry("backlog", None)
+    return _together(backlog, step.carried(_VOID)) if GOES_BACK in step.names else backlog
+
+
+def _follow_failure(step: lockstep.AnalysisStep, earlier: Any, stored: Any) -> None:
     if step.snapshot("report").value.values.keys() & failures.ANY:
-        step.carry(_VOID, _taking_back(None if goes_back else step.carried(_VOID), files, backlog))
-    return backlog
+        before = None if GOES_BACK in step.names else step.carried(_VOID)
+        step.carry(_VOID, _taking_back(before, step.snapshot(PIECES), stored, earlier))
 
 
 def undo_following(step: lockstep.AnalysisStep, solo: Solo, names: Sequence[str]) -> None:
@@ -91,8 +92,12 @@ def _item(blocks: list[Any], at: int) -> Any:
 
 
 @lockstep.task
-def _taking_back(before: list[Piece] | None, new: list[list[Piece]], backlog: Any) -> list[Piece]:
-    return [*(before or ()), *taking_back(of_ranks(new), backlog or [])]
+def _taking_back(
+    before: list[Piece] | None, own: list[Piece], stored: list[list[Piece]], earlier: Any
+) -> list[Piece]:
+    """What the first rank has stored includes the `earlier` pieces, unlike its `own`."""
+    failed = outputs.of_ranks([own, *stored[1:]])
+    return [*(before or ()), *outputs.taking_back(failed, earlier or [])]
 
 
 @lockstep.task

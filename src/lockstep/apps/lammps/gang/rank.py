@@ -21,8 +21,8 @@ from lockstep.apps.lammps.system import final_state
 
 _LAST = (*stepping.SEEN, *final_state.BLOCKS, "report", "last report")
 _RESTORED = (*stepping.STATE, *_LAST)
-_OWED = "unpublished bytes"
-_MARGIN = 1.01  # A replay's logs are not quite as long as those that were published.
+_OWED = "unpublished bytes"  # Before 0.10.0: those of the analysis's backlog.
+_OWED_FROM_BYTES = 1 << 16  # A replayed step that writes less on every rank has left none.
 _SKIPPED = ("the box is tilted", "the system has two dimensions")
 """Why a release before 0.8.0 did not analyse a step, nor note where its atoms began."""
 
@@ -61,7 +61,7 @@ class _Loop:
         self._stepper = Stepper(instance, self._replica)
         self._remarks = self._stepper.restore(rank.first_step, saved)
         self._backlog = copy.deepcopy(saved.get("backlog") or [])  # Of a release before 0.8.0.
-        self._owed: int = saved.get(_OWED, 0)
+        self._owes = bool(saved.get(_OWED))
         self._grid = saved.get(pieces.GRID, (ranks.count(), 1, 1))
         self._blocks = {name: copy.deepcopy(saved[name]) for name in _LAST if name in saved}
         state = {name: saved[name] for name in _RESTORED if name in saved}
@@ -78,7 +78,7 @@ class _Loop:
     def _has_work(self) -> bool:
         stepper = self._stepper
         is_edited = stepper.has_edits or self._is_corrected
-        return not stepper.has_ended or is_edited or bool(self._owed or self._backlog)
+        return not stepper.has_ended or is_edited or self._owes or bool(self._backlog)
 
     def run(self) -> None:
         stepper = self._stepper
@@ -162,9 +162,8 @@ class _Loop:
     def _save(self, blocks: dict[str, Any]) -> None:
         step, survey, self._blocks = self._step, self._replica.survey, blocks
         blocks[PIECES], self._backlog = self._backlog + blocks[PIECES], []
-        written = ranks.total(sum(len(each.data) for each in blocks[PIECES]))
-        self._owed = max(0, self._owed + int(written * _MARGIN) - self._replica.output_bytes)
-        step.save_state(_OWED, self._owed)
+        may_owe = self._owes or sum(len(each.data) for each in blocks[PIECES]) > _OWED_FROM_BYTES
+        self._owes = ranks.anywhere(step.is_replay and may_owe)  # All meet, or hear an alarm.
         self._keep_way_back(blocks)
         if self._goes_back:
             blocks[pieces.GOES_BACK] = True

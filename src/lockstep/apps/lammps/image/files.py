@@ -14,7 +14,7 @@ from pathlib import Path, PurePath
 
 from msgspec import Struct, structs
 
-from lockstep import ProgramError
+from lockstep import ProgramError, Stored
 from lockstep.apps.lammps.image import ranks
 from lockstep.apps.lammps.image.descriptors import number_of, numbers
 from lockstep.apps.lammps.image.places import Places, ascii_name, plain_name, true_name
@@ -46,10 +46,16 @@ class Piece(Struct):
     """What was written to one file."""
 
     name: str
-    data: bytes
+    data: bytes | Stored
     continues: bool  # It follows the file's earlier pieces. Otherwise it replaces them.
     head: bytes = b""  # It replaces the start of those, as when `dump dcd` counts its frames.
     takes_back: int = 0  # So many bytes at the end of those are of a failed step, and void.
+
+    @property
+    def own_bytes(self) -> bytes:
+        """Where it was written, before it is stored."""
+        assert isinstance(self.data, bytes)
+        return self.data
 
 
 class Stream(Struct):

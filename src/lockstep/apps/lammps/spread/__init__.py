@@ -5,7 +5,7 @@ In reading order:
     What a script comes to      plan, formulas
     From a script to a plan     translation, translator, vocabulary, fixes, reports, potential
     Checking the plan           trial, translation
-    From a plan to a program    run, program, start, writing, atom_files
+    From a plan to a program    run, program, start, writing, atom_files, sorting, deflating
     Plans of earlier releases   earlier/
 """
 

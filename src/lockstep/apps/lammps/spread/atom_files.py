@@ -1,26 +1,32 @@
 """Writes atoms as LAMMPS's dumps and data files do. Each partition formats its own."""
 
-import gzip
+import functools
 import itertools
+import operator
 from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 import lockstep
 from lockstep.apps.analysis.dump import format_columns
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.lammps.image import Piece
-from lockstep.apps.lammps.spread import per_atom
+from lockstep.apps.lammps.spread import deflating, per_atom, sorting
 from lockstep.apps.lammps.spread.formulas import Values
 from lockstep.apps.lammps.spread.per_atom import Blocks, Constants
 from lockstep.apps.lammps.spread.plan import Data, Frame
+from lockstep.apps.lammps.spread.sorting import Rows
 
 WHOLE = ("id", "type", "element", "ix", "iy", "iz")
 DATA_ROW_BYTES = 110  # The longest of either section.
 
-Rows = tuple[NDArray[np.int64], bytes]
-"""Some atoms' ids, and their lines."""
+
+class Share(NamedTuple):
+    """One partition's lines of a file."""
+
+    atoms: int
+    text: Any  # Stored.
+    sum: deflating.Sum | None  # If that is compressed.
 
 
 class Section(NamedTuple):
@@ -65,8 +71,8 @@ def frame_rows(frame: Frame, blocks: Blocks, values: Values, ends: Any, given: C
 
 
 @lockstep.task
-def join_frame(frame: Frame, parts: list[list[Rows]], values: Values, given: Constants) -> Piece:
-    (count, rows), timestep = _in_order(parts), values["timestep"]
+def join_frame(frame: Frame, shares: list[Share], values: Values, given: Constants) -> Piece:
+    count, timestep = sum(each.atoms for each in shares), values["timestep"]
     head = [str(count), f" Atoms. Timestep: {timestep}"]
     if frame.style != "xyz":
         names, tilt = ("xy xz yz ", f" {0:.16e}") if given.is_triclinic else ("", "")
@@ -76,9 +82,7 @@ def join_frame(frame: Frame, parts: list[list[Rows]], values: Values, given: Con
             *(f"{low:.16e} {high:.16e}{tilt}" for _, low, high in _sides(values)),
             " ".join(["ITEM: ATOMS", *frame.headings]),
         ]
-    text = "\n".join([*head, ""]).encode() + rows
-    if frame.file.endswith(".gz"):
-        text = gzip.compress(text, 1, mtime=0)
+    text = _text_of("\n".join([*head, ""]).encode(), shares)
     name = frame.file.replace("*", str(timestep).zfill(frame.pad), 1)
     return Piece(name, text, name == frame.file and timestep != frame.opens_at)
 
@@ -96,9 +100,7 @@ def section_rows(section: Section, atoms: Blocks) -> Rows:
 
 
 @lockstep.task
-def join_section(
-    section: Section, parts: list[list[Rows]], values: Values, given: Constants
-) -> Piece:
+def join_section(section: Section, shares: list[Share], values: Values, given: Constants) -> Piece:
     data, head = section.data, "\nVelocities\n\n"
     if not section.is_velocities:
         head = (
@@ -107,7 +109,7 @@ def join_section(
             + "".join(f"{low} {high} {axis}lo {axis}hi\n" for axis, low, high in _sides(values))
             + f"{data.tables}Atoms # atomic\n\n"
         )
-    text = (b"" if section.first else head.encode()) + _in_order(parts)[1]
+    text = _text_of(b"" if section.first else head.encode(), shares)
     return Piece(data.file, text, section.is_velocities or section.first > 0)
 
 
@@ -116,8 +118,25 @@ def _sides(values: Values) -> list[tuple[str, float, float]]:
     return [(axis, origin[axis], origin[axis] + lengths[axis]) for axis in "xyz"]
 
 
-def _in_order(parts: list[list[Rows]]) -> tuple[int, bytes]:
-    ids, texts = zip(*itertools.chain(*parts), strict=True)
-    lines = b"".join(texts).splitlines(keepends=True)
-    order = np.argsort(np.concatenate(ids), kind="stable").tolist()
-    return len(lines), b"".join([lines[at] for at in order])
+def declare_shares(
+    step: lockstep.AnalysisStep, key: str, rows: list[Any], ids: range, is_compressed: bool = False
+) -> Any:
+    """The `Share` of each partition, on partition 0. They have all `rows`, ordered by id."""
+    atoms, text, summed = _finished(sorting.declare(step, key, rows, ids), is_compressed)
+    return step.gather(Share(atoms, step.store(text), summed))
+
+
+@lockstep.task(outputs=3)
+def _finished(rows: Rows, is_compressed: bool) -> tuple[int, bytes, deflating.Sum | None]:
+    ids, text = rows
+    text, summed = deflating.deflate(text) if is_compressed else (text, None)
+    return len(ids), text, summed
+
+
+def _text_of(head: bytes, shares: list[Share]) -> lockstep.Stored:
+    texts = (each.text for each in shares[1:] if each.atoms)
+    text: lockstep.Stored = functools.reduce(operator.add, texts, shares[0].text)
+    if not (sums := [each.sum for each in shares if each.sum]):
+        return head + text
+    head, tail = deflating.around(head, sums)
+    return head + text + tail

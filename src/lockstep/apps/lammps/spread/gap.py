@@ -170,6 +170,6 @@ class Gap:
             rf"(?m)^\d+ atoms in group ({'|'.join(self._defined.vocabulary.late)})\n".encode()
         )
         self.written += [
-            Text(each.name, counts.sub(b"", each.data), each.continues)
+            Text(each.name, counts.sub(b"", each.own_bytes), each.continues)
             for each in timings.zeroed(files)
         ]

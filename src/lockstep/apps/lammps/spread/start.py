@@ -93,4 +93,4 @@ class SetUp(Configuration):
         assert self._file is not None
         with Path(self._file).open("rb") as file:
             file.seek(self._start.pieces_at)
-            return msgspec.msgpack.decode(file.read(), type=list[Piece])
+            return [Piece(**each) for each in msgspec.msgpack.decode(file.read())]

@@ -13,9 +13,9 @@ def zeroed(files: Files) -> list[Piece]:
 
     def without(piece: Piece) -> bytes:
         start = files.inherited.pop(piece.name, 0) * piece.continues
-        data = piece.data[start:]
+        data = piece.own_bytes[start:]
         if b" CPU " not in data and b"Loop time of " not in data:
-            return piece.data
-        return piece.data[:start] + _SUMMARY.sub(b"", _SECONDS.sub(rb"\g<1>0", data))
+            return piece.own_bytes
+        return piece.own_bytes[:start] + _SUMMARY.sub(b"", _SECONDS.sub(rb"\g<1>0", data))
 
     return [Piece(each.name, without(each), each.continues) for each in files.take_pieces()]

@@ -49,6 +49,8 @@ _WRITTEN = "written by the set-up"  # A note of step 0.
 ENDS, _AVERAGES, _WARNED = "ends of runs", "averages", "last run that warned"
 _BOX = frozenset({"origin", "lengths"})  # As parameters of a function in [analysis].
 _PAUSES_MAX = 100
+ROOM_BYTES = lockstep.RESULT_BYTES_MAX // 2
+"""For what LAMMPS itself writes in a step, on one core. The other half is for frames."""
 _ROWS_PER_TASK = 20_000
 MARK = re.compile(reports.MARK.format(r"(\d+)").encode())
 
@@ -177,6 +179,7 @@ class Writer(Observer):
     ) -> None:
         number, run, _, _ = self._place(step.number)
         given, entries = constants(self._plan, system, groups), []
+        keys = (f"lines of file {at}" for at in itertools.count())
         for counted, piece in pieces.items():
             now = _pick(values, counted)
             due: list[Any] = [*run.due(run.first + counted - self._counted[number])]
@@ -187,7 +190,7 @@ class Writer(Observer):
                     break
                 # Only the dumps go on to this timestep, since they show which atom has left.
                 due = [each for each in due if isinstance(each, Frame) and each not in run.after]
-            files = self._declare_files(step, system, counted, due, piece, now, given)
+            files = self._declare_files(step, system, counted, due, piece, now, given, keys)
             entries.append((now, [*files]))
         written: Any = step.snapshot(_WRITTEN) if step.number == step.partition == 0 else []
         names = (ENDS, _AVERAGES, _WARNED)
@@ -208,12 +211,14 @@ class Writer(Observer):
         piece: dict[str, Any],
         values: Any,
         given: Constants,
+        keys: Iterator[str],
     ) -> Iterator[Any]:
         def slices(names: Any) -> list[dict[str, Any]]:
             count = len(piece[snapshot.IDS].value) // _ROWS_PER_TASK + 1
             parts = zip(*(piece[name].split(count) for name in names), strict=True)
             return [dict(zip(names, each, strict=True)) for each in parts]
 
+        all_ids = range(self._plan.start.last_id + 1)
         for output in due:
             if isinstance(output, Text | Dense | Average | Kept):
                 yield output
@@ -224,11 +229,16 @@ class Writer(Observer):
                 if formulas.AFTER in str([output.columns, output.where]):
                     ends = step.broadcast(step.carried(ENDS))
                 rows = [atom_files.frame_rows(output, e, now, ends, given) for e in slices(names)]
-                yield atom_files.join_frame(output, step.gather(rows), values, given)
+                shares = atom_files.declare_shares(
+                    step, next(keys), rows, all_ids, output.file.endswith(".gz")
+                )
+                yield atom_files.join_frame(output, shares, values, given)
             else:
                 for section in self._sections(output):
                     rows = [atom_files.section_rows(section, each) for each in slices(STATE)]
-                    yield atom_files.join_section(section, step.gather(rows), values, given)
+                    ids = all_ids[section.first : section.end]
+                    shares = atom_files.declare_shares(step, next(keys), rows, ids)
+                    yield atom_files.join_section(section, shares, values, given)
 
     def values(self, number: int, counted: int, of_md: Values, *sides: snapshot.Vector) -> Values:
         """md says nothing of a box that cannot change."""
@@ -285,7 +295,7 @@ class Writer(Observer):
             for name, each in run.columns.items()
             if last["timestep"] == run.last or averages.are_current(each, run, last["timestep"])
         }
-        files, _ = outputs.take(pieces, lockstep.RESULT_BYTES_MAX, self._plan.paths, reserved)
+        files = outputs.values_of(pieces, self._plan.paths, reserved)
         clock = {name: last[name] for name in ("timestep", "time", "atoms")}
         return clock | columns | files, known, sums, warned
 
@@ -294,7 +304,7 @@ class Writer(Observer):
         run, message = self._plan.runs[number], failure.message
         if run.heading is not None and isinstance(log := run.periodic[run.heading].output, Text):
             pieces = [*pieces, Piece(log.file, f"ERROR: {message}\n".encode(), True)]
-        files, _ = outputs.take(pieces, lockstep.RESULT_BYTES_MAX, self._plan.paths)
+        files = outputs.values_of(pieces, self._plan.paths)
         return {
             "timestep": run.first + failure.timestep - self._counted[number],
             failures.FAILED: message,
@@ -317,7 +327,7 @@ class Writer(Observer):
         return [Section(output, each, 0, self._plan.start.last_id + 1) for each in (False, True)]
 
     def _find_room(self) -> None:
-        plan, room = self._plan, outputs.bytes_per_step(1)
+        plan, room = self._plan, ROOM_BYTES
         atoms, ids = plan.start.summary["count"], plan.start.last_id + 1
         for run in plan.runs:
             timesteps, size = min(self._pace, run.last - run.first), 0
@@ -330,12 +340,13 @@ class Writer(Observer):
             frames += [
                 (e.output, e.at_first + -(-timesteps // e.every)) for e in run.periodic if e.every
             ]
-            size = plan.written_bytes * (run is plan.runs[0]) + sum(
+            held = plan.written_bytes * (run is plan.runs[0])
+            held += sum(n * e.row_bytes * atoms for e, n in frames if isinstance(e, Handover))
+            size = held + sum(
                 count * atom_files.frame_bytes(each, atoms)
                 for each, count in frames
                 if isinstance(each, Frame)
             )
-            size += sum(n * e.row_bytes * atoms for e, n in frames if isinstance(e, Handover))
             for data in (each for each in run.after if isinstance(each, Data)):
                 if (
                     size + 2 * DATA_ROW_BYTES * atoms > room
@@ -348,9 +359,9 @@ class Writer(Observer):
                     ]
                 else:
                     size += 2 * DATA_ROW_BYTES * atoms
-            if size > room:
+            if held > room:
                 raise Obstacle.at(
-                    run.line, f"a step might write {size:,} bytes, and it publishes {room:,}"
+                    run.line, f"one core might write {held:,} bytes in a step, and may {room:,}"
                 )
 
 

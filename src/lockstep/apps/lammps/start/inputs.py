@@ -10,13 +10,14 @@ from pathlib import Path, PurePath
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
-from lockstep.apps.lammps.driver import outputs
 from lockstep.apps.lammps.image import LAB, plain_name
 from lockstep.apps.lammps.text.file_names import FileNames, Patterns
 from lockstep.apps.lammps.text.script import Line, may_be_script, read_lines
 
 _POTENTIALS = "LAMMPS_POTENTIALS"
 _APPENDED = "appended files"
+APPENDED_BYTES_MAX = 256 << 20
+"""An earlier file that the script appends to travels to every node."""
 
 
 def has_earlier_inputs() -> bool:
@@ -140,7 +141,7 @@ class Inputs(Mapping[str, Path]):
         self._appendable = Patterns(self._appendable | names)
         self._written = Patterns()  # Or they would be taken for old outputs.
         for name in () if has_earlier_inputs() else self._find(names) - known:
-            if self[name].stat().st_size > outputs.bytes_per_step(1):
+            if self[name].stat().st_size > APPENDED_BYTES_MAX:
                 self._large.add(name)
                 del self.given[name]
             else:
@@ -170,7 +171,7 @@ class Inputs(Mapping[str, Path]):
         if names := self._large.intersection(appended):
             raise ProgramError(
                 f"the script appends to {min(names)}, and such a file can bring at most "
-                f"{outputs.bytes_per_step(1):,} bytes along. "
+                f"{APPENDED_BYTES_MAX:,} bytes along. "
                 "Move it aside, and join the two after the run"
             )
 

@@ -23,7 +23,7 @@ from lockstep.apps.lammps.image import gist
 from lockstep.apps.lammps.start.inputs import Inputs, has_earlier_inputs
 from lockstep.apps.lammps.system import atoms, newcomers, per_atom
 from lockstep.apps.lammps.system.sample import Sample
-from lockstep.apps.lammps.text import commands, mistakes, sizes
+from lockstep.apps.lammps.text import commands, mistakes
 from lockstep.apps.lammps.text.file_names import FileNames
 from lockstep.apps.lammps.text.result_dependence import Foresight
 from lockstep.apps.lammps.text.script import Line, commands_in, unquoted, words_of
@@ -34,7 +34,7 @@ _TURNS_MAX = 20
 """Of a loop that only a result can end. It is then taken to end there."""
 _MINIMISED_MAX = 2_000_000
 """Atoms times iterations, where the length of a later `run ... upto` depends on them."""
-_GROWTH = 4  # Of a written file, once its numbers are no longer those of a lattice at rest.
+
 _RESTARTS_MAX = 100  # Of those that one run would write, the rehearsal writes the last so many.
 _IN_RESTARTS = ("atom", "pair", "bond", "angle", "dihedral", "improper")  # Styles.
 _TILTING = re.compile(r"(?<! couple) (xy|xz|yz|tri) ")
@@ -51,7 +51,6 @@ class Request(Struct, frozen=True):
     timesteps_per_step: int
     steps: int | None
     allowed: list[str]
-    output_bytes: int
     files: list[str] = []
 
 
@@ -63,7 +62,7 @@ class Survey(Struct):
     has_ended: bool = False  # Within them.
     iterations: int = 0  # The most, of all minimisations.
     open_at: Line | None = None  # The first line at which a result may make it longer.
-    unpublished_bytes: int = 0  # Of written files, after those steps. It errs on the high side.
+
     suspicion: str | None = None  # The first error that the true dynamics may avoid, or may not.
     lacks_atom_energies_at: Line | None = None  # The first run whose styles cannot tally them.
     files: dict[str, str] = {}  # From the script's name for a file to the name for `input_file`.
@@ -137,11 +136,10 @@ def _survey(request: Request, variables: dict[str, str]) -> Survey:
                 break
             except _BeginAgain:
                 survey.set_up = []
-                survey.steps = survey.unpublished_bytes = survey.iterations = 0
+                survey.steps = survey.iterations = 0
     inputs.settle(survey.earliest or 0, instance.files.visited)
     inputs.refuse_large(instance.files.continued)
     inputs.refuse_aliases(instance.files.wanted)
-    survey.unpublished_bytes += sum(instance.files.inherited.values())
     lines = itertools.chain(*inputs.names.scripts.values())
     survey.names_norm = any(re.search(r"\bnorm\b", line.code) for line in lines)
     survey.files, survey.appended = inputs.given, inputs.appended
@@ -166,7 +164,7 @@ class _Rehearsal(Interpreter):
         self._restarts: dict[int, tuple[int, list[str]]] = {}  # By the number of their names.
         self._read = survey.names.read()
         self._line = Line(request.script, 1, "")
-        self._rates, self._commands = sizes.Rates(), 0
+        self._commands = 0
         self.has_atom_energies = survey.lacks_atom_energies_at is None
         self._turns: Counter[Line] = Counter()
         self._has_skipped = False  # Dynamics, so that its results are not the true ones.
@@ -187,7 +185,7 @@ class _Rehearsal(Interpreter):
         self.include(PurePath(request.script).name)
         for _ in range(RUNS_MAX):
             run = self.advance()
-            survey.unpublished_bytes += self._written() * (_GROWTH if self._has_skipped else 1)
+            self.instance.files.take_pieces()
             if run is None or survey.steps >= (request.steps or math.inf):
                 break
             self._skip(run)
@@ -305,7 +303,7 @@ class _Rehearsal(Interpreter):
                 if self._has_moved and is_sure and self.cursor.boxes.history.reboxings > before:
                     self._reboxed = self._line, self._survey.steps
                 self._has_moved &= words[0] != "clear"
-                self._note_outputs([unquoted(word) for word in words])
+                self._note_restarts([unquoted(word) for word in words])
                 if words[0] == "read_restart":
                     self._note_restored_styles()
 
@@ -333,20 +331,8 @@ class _Rehearsal(Interpreter):
             if is_new and any(self.cursor.pending):
                 again = functools.partial(super().execute, ["run", "0", "post", "no"])
                 self._attempt(again, depends=True, undo=True)
-        self._written()
-        timesteps = min(request.timesteps_per_step, run.last - run.first)
-        dumped = int(timesteps * sum(each.usual for each in self._rates.values()))
-        if dumped > request.output_bytes:
-            raise ProgramError(
-                f"{max(self._rates.values(), key=lambda each: each.usual).line}: dumps would write "
-                f"about {dumped:,} bytes in a step, and a step publishes {request.output_bytes:,}. "
-                "Lower timesteps_per_step, or dump less often"
-            )
-        steps = math.ceil((run.last - run.first) / request.timesteps_per_step)
-        survey.steps += steps
-        most = int(timesteps * sum(each.most for each in self._rates.values()))
-        spare = request.output_bytes - most  # In each step.
-        survey.unpublished_bytes = max(-spare, survey.unpublished_bytes - steps * spare)
+        self.instance.files.take_pieces()
+        survey.steps += math.ceil((run.last - run.first) / request.timesteps_per_step)
 
     def _set_up(self, words: list[str]) -> None:
         survey, execute = self._survey, super().execute
@@ -460,11 +446,7 @@ class _Rehearsal(Interpreter):
                 write = functools.partial(super().execute, ["write_restart", f'"{given}"'])
                 self._attempt(write, depends=True, undo=False)
 
-    def _written(self) -> int:
-        return sum(len(each.data) for each in self.instance.files.take_pieces())
-
-    def _note_outputs(self, words: list[str]) -> None:
-        self._rates.note(self._line, words, self.lammps)
+    def _note_restarts(self, words: list[str]) -> None:
         match words:
             case ["restart", "0"]:
                 self._restarts.clear()

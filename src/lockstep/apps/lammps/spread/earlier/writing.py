@@ -102,12 +102,13 @@ class HandingOver(Writer):
         piece: dict[str, Any],
         values: Any,
         given: Constants,
+        keys: Iterator[str],
     ) -> Iterator[Any]:
         number, run, _, _ = self._place(step.number)
         for output in due:
             if not isinstance(output, Handover):
                 yield from super()._declare_files(
-                    step, system, counted, [output], piece, values, given
+                    step, system, counted, [output], piece, values, given, keys
                 )
                 continue
             held = run.rebuilds and self._held_at(step, system, counted, piece)
