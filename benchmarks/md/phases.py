@@ -3,6 +3,7 @@
     python -m benchmarks.md.phases lj npt eam@30000 --shape 2 4
 
 The jobs are those of `grain`. A phase leaves out those within it. After a + come its waits.
+The first step is left out. Last come the tiles' own clocks, which divide the compiled code.
 """
 
 import json
@@ -14,12 +15,13 @@ import click
 import numpy as np
 
 from benchmarks.jobs import BIN, call, shape_option
-from benchmarks.md.studies import GRAIN, STUDIES
+from benchmarks.md.studies import GRAIN, STEP_S, STEPS, STUDIES
 
+_CLOCKS = ("terms", "helping", "adding", "links", "moving", "waiting")
 _TIMED = """
 import collections, json, time
 from lockstep.apps import md
-from lockstep.apps.md.timestep import crew, placement, rounds, simulation, sweep, worker
+from lockstep.apps.md.timestep import crew, legs, placement, rounds, simulation, worker
 
 spent, stack, found = collections.defaultdict(lambda: [0.0, 0.0]), [[0.0, 0.0]], []
 
@@ -27,8 +29,7 @@ def waited():
     if not found:
         return 0.0
     at = found[0]._placement
-    ns = at.crew.standing.item(crew.WAITED) + at.domain.progress.item(sweep.WAITED_FOR_POST)
-    return ns / 1e9 + at._post.waited_s
+    return at.crew.standing.item(crew.WAITED) / 1e9 + at._post.waited_s
 
 def timed(kind, method, name):
     function = getattr(kind, method)
@@ -43,17 +44,19 @@ def timed(kind, method, name):
             stack[-1][at] += times[at]
         if name == "read":
             found.append(self)
+        elif name == "rest" and not given[0].number:
+            spent.clear()
+            found.append(self._placement.domain.tile.clocks.copy())
         elif name == "rest" and given[0].number == KEYS["steps"] - 1:
+            clocks = (self._placement.domain.tile.clocks - found[1]) / 1e9
             with open(f"{FOLDER}/rank-{self._rank.number}.json", "w") as file:
-                json.dump(spent, file)
+                json.dump([spent, clocks.tolist()], file)
         return result
 
     setattr(kind, method, wrapper)
 
 for each in [
-    (simulation.Simulation, "__init__", "connect"),
     (simulation.Simulation, "_read", "read"),
-    (simulation.Simulation, "_open_stage", "open"),
     (simulation.Simulation, "_step", "rest"),
     (simulation.Simulation, "_state", "save"),
     (simulation.Simulation, "_save", "save"),
@@ -62,6 +65,7 @@ for each in [
     (placement.Placement, "renew", "sort"),
     (rounds.Rounds, "make_lists", "list"),
     (rounds.Rounds, "evaluate", "forces"),
+    (legs.Legs, "run", "legs"),
     (worker.Worker, "_move", "move"),
     (worker.Worker, "_find_forces", "vote"),
     (worker.Worker, "_add_up", "sums"),
@@ -74,21 +78,28 @@ program = md.build(KEYS)
 @click.command(epilog=f"The studies are {', '.join(STUDIES)}.")
 @click.argument("jobs", nargs=-1, required=True)
 @shape_option
-def main(jobs, shape) -> None:
+@click.option("--steps", default=STEPS)
+@click.option("--step-s", default=STEP_S)
+def main(jobs, shape, steps, step_s) -> None:
     cores, options = shape[0] * shape[1], ["--nodes", shape[0], "--cores", shape[1], "--out", "out"]
     for job in jobs:
         name, _, grain = job.partition("@")
         with tempfile.TemporaryDirectory(prefix="lockstep-phases-") as scratch:
             folder = Path(scratch)
-            atoms = STUDIES[name].write(folder, int(grain or GRAIN) * cores, cores, [])
+            atoms = STUDIES[name].write(folder, int(grain or GRAIN) * cores, cores, [], steps, step_s)
             keys = tomllib.loads((folder / "run.toml").read_text())
             del keys["app"]
             (folder / "timed.py").write_text(f"KEYS, FOLDER = {keys!r}, {scratch!r}\n{_TIMED}")
             call([BIN / "lockstep", "run", "timed.py", *options], folder)
             summary = json.loads((folder / "out/summary.json").read_text())
-            ranks = [json.loads(each.read_text()) for each in folder.glob("rank-*.json")]
-        unit = 1e9 / (atoms * keys["steps"] * keys["timesteps_per_step"])
-        phases = {name: np.sum([each[name] for each in ranks], axis=0) * unit for name in ranks[0]}
+            found = [json.loads(each.read_text()) for each in folder.glob("rank-*.json")]
+        ranks, clocks = zip(*found, strict=True)
+        unit, later = (1e9 / (atoms * keys["timesteps_per_step"] * n) for n in (steps, steps - 1))
+        phases = {
+            name: np.sum([each.get(name, [0, 0]) for each in ranks], axis=0) * later
+            for name in ranks[0]
+        }
+        tiles = (f"{name} {x:.0f}" for name, x in zip(_CLOCKS, np.sum(clocks, 0) * later, strict=False))
         shown = (
             f"{name} {whole - waits:.0f}" + f"+{waits:.0f}" * bool(waits >= 1)
             for name, (whole, waits) in phases.items()
@@ -97,7 +108,7 @@ def main(jobs, shape) -> None:
         click.echo(
             f"{job}: run {summary['core_s'] * unit:.0f} ({summary['wall_s']:.2f} s), analysis "
             f"{summary['spent']['analysis'] * unit:.0f}, {len(ranks)} ranks "
-            f"{sum(phases.values())[0]:.0f}: {', '.join(shown)}"
+            f"{sum(phases.values())[0]:.0f}: {', '.join(shown)}; {', '.join(tiles)}"
         )
 
 

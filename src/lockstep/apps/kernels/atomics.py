@@ -29,6 +29,13 @@ def add(builder: Any, array: Any, place: Any, value: Any) -> Any:
     return builder.atomic_rmw("add", builder.gep(array, [place]), value, "acq_rel")
 
 
+@_operation(types.boolean)
+def replace(builder: Any, array: Any, place: Any, old: Any, new: Any) -> Any:
+    """Only if it has the `old` value. Returns whether it had."""
+    both = builder.cmpxchg(builder.gep(array, [place]), old, new, "acq_rel", "acquire")
+    return builder.extract_value(both, 1)
+
+
 @_operation(types.none)
 def give_way(builder: Any) -> None:
     """`sched_yield`, by which a rank that waits passes its core on."""

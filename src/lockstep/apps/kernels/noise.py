@@ -32,6 +32,11 @@ bits = inlined(_bits)
 
 @Kernel
 def key(seed: int, stream: int) -> int:
+    return compiled_key(seed, stream)
+
+
+@inlined
+def compiled_key(seed: int, stream: int) -> int:
     start = unsigned(seed)
     return signed(bits(bits(start, start), unsigned(stream)))
 

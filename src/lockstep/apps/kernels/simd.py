@@ -261,12 +261,15 @@ def store(builder: Any, array: Any, index: Any, lanes: Any) -> None:
     builder.store(lanes, _address(builder, array, index, lanes.type), align=4)
 
 
-@_storing
-def prefetch_to_write(builder: Any, array: Any, index: Any) -> None:
-    """Asks for the cache line of `array.flat[index]`, which may lie beyond the array."""
+def _prefetch(builder: Any, array: Any, index: Any, writes: bool) -> None:
     kind = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, _INT32, _INT32, _INT32])
     hint = cgutils.get_or_insert_function(builder.module, kind, "llvm.prefetch.p0")
-    builder.call(hint, [_address(builder, array, index, _INT8), *map(_INT32, (1, 3, 1))])
+    builder.call(hint, [_address(builder, array, index, _INT8), *map(_INT32, (int(writes), 3, 1))])
+
+
+prefetch = _storing(lambda builder, array, index: _prefetch(builder, array, index, False))
+prefetch_to_write = _storing(lambda builder, array, index: _prefetch(builder, array, index, True))
+"""They ask for the cache line of `array.flat[index]`, which may lie beyond the array."""
 
 
 @inlined
@@ -305,6 +308,13 @@ def _listed(builder: Any, indices: Any, at: Any) -> list[Any]:
 def _add_to(builder: Any, address: Any, value: Any) -> None:
     address = builder.bitcast(address, value.type.as_pointer())
     builder.store(builder.fadd(builder.load(address, align=8), value), address, align=8)
+
+
+@_storing
+def add_four(builder: Any, array: Any, index: Any, source: Any, at: Any) -> None:
+    """Adds `source.flat[at : at + 4]` to `array.flat[index : index + 4]`."""
+    row = builder.load(_address(builder, source, at, _ROW), align=8)
+    _add_to(builder, builder.gep(array, [index]), row)
 
 
 @_four_columns

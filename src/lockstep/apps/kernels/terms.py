@@ -2,7 +2,9 @@
 
 A *term* takes a chunk of work, which is `firsts` and `others`, and adds its results to `out`. Its
 further arguments are bound beforehand. All of them lie in a row of 64-bit *words*: a number as it
-is, and an array as its address and then its shape.
+is, an array as its address and then its shape, and a tuple as its entries.
+
+A *call* is a kernel with all its arguments bound. Python calls it faster that way too.
 """
 
 import ctypes
@@ -39,9 +41,17 @@ class Term(NamedTuple):
 
 
 def of_kernel(kernel: Kernel[..., None], *bound: Any) -> Term:
+    return _bind(kernel, 3, bound)
+
+
+def call_of(kernel: Kernel[..., None], *bound: Any) -> Term:
+    return _bind(kernel, 0, bound)
+
+
+def _bind(kernel: Kernel[..., None], skipped: int, bound: tuple[Any, ...]) -> Term:
     address, kinds = _entry(kernel)
-    typed = (float(x) if kind == types.float64 else x for x, kind in zip(bound, kinds, strict=True))
-    return Term(address, (*typed,))
+    pairs = zip(bound, kinds[skipped:], strict=True)
+    return Term(address, (*(float(x) if kind == types.float64 else x for x, kind in pairs),))
 
 
 def of_function(function: Callable[[Indices, Indices, Reals], None]) -> Term:
@@ -75,6 +85,14 @@ class Terms:
         if not _add(self.table, firsts, others, out):
             raise self.failure()
 
+    def call(self) -> bool:
+        """If they are calls. Returns whether none has failed."""
+        return _call(self.table)
+
+    @property
+    def has_failed(self) -> bool:
+        return bool(self.table[:, _HAS_FAILED].any())
+
     def failure(self) -> BaseException:
         return self._terms[int(self.table[:, _HAS_FAILED].argmax())].failure()
 
@@ -98,12 +116,32 @@ def _add(table: Table, firsts: IndicesIn, others: IndicesIn, out: Out2) -> bool:
     return add(table, firsts, others, out)
 
 
+@inlined
+def call(table: Table, at: int) -> bool:
+    """One of a table of calls. Returns whether it has not failed."""
+    return not atomics.call_with_two(table[at, _ADDRESS], signed(table[at, _BOUND:].ctypes.data), 0)
+
+
+@Kernel
+def _call(table: Table) -> bool:
+    done = 0
+    while done < len(table) and call(table, done):
+        done += 1
+    return done == len(table)
+
+
+def load() -> None:
+    _call.load()
+
+
 def _words(values: tuple[Any, ...]) -> list[int]:
     words: list[int] = []
     for value in values:
         if isinstance(value, np.ndarray):
             assert value.flags.c_contiguous
             words += [value.ctypes.data, *value.shape]
+        elif isinstance(value, tuple):
+            words += _words(value)
         else:
             words += struct.unpack("q", struct.pack("d" if type(value) is float else "q", value))
     return words
@@ -117,7 +155,7 @@ def _array_at(address: int, count: int, dtype: Any) -> Any:
 @functools.cache
 @global_compiler_lock  # type: ignore[untyped-decorator]
 def _entry(kernel: Kernel[..., None]) -> tuple[int, tuple[Any, ...]]:
-    """A C function that hands the words on to the kernel, and the types of those that are bound."""
+    """A C function that hands the words on to the kernel, and the types of its parameters."""
     compiled = kernel.compiled()
     context, name = compiled.target_context, compiled.fndesc.llvm_func_name
     library, kinds = context.codegen().create_library("term"), compiled.signature.args
@@ -130,6 +168,8 @@ def _entry(kernel: Kernel[..., None]) -> tuple[int, tuple[Any, ...]]:
         return builder.load(builder.bitcast(place, kind.as_pointer()))
 
     def argument(kind: Any) -> Any:
+        if isinstance(kind, types.BaseTuple):
+            return context.make_tuple(builder, kind, [*map(argument, kind)])
         if not isinstance(kind, types.Array):
             return take(context.get_value_type(kind))
         item, array = context.get_data_type(kind.dtype), context.make_array(kind)(context, builder)
@@ -151,4 +191,4 @@ def _entry(kernel: Kernel[..., None]) -> tuple[int, tuple[Any, ...]]:
     )
     builder.ret(builder.zext(status.is_error, _INT))
     library.add_ir_module(module)
-    return library.get_pointer_to_function(entry.name), kinds[3:]
+    return library.get_pointer_to_function(entry.name), kinds

@@ -18,7 +18,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable
 from typing import Any, NamedTuple, Protocol
 
-from lockstep.apps.kernels.kernel import Reals
+from lockstep.apps.kernels.kernel import Indices, Reals
 from lockstep.apps.kernels.terms import Term
 from lockstep.apps.md.forces import cells
 from lockstep.apps.md.timestep.layout import FULL_TALLY, TALLY
@@ -76,6 +76,17 @@ class Region(Protocol):
         """
 
 
+class Pass(NamedTuple):
+    """A round, as compiled code makes it."""
+
+    width: int
+    terms: list[Term]
+    points: Reals
+    """What the terms read."""
+    then: Callable[[Indices, Reals], Term] | None = None
+    """Makes the call that follows it, from the bounds of a worker's rows and from all totals."""
+
+
 class Cost(NamedTuple):
     """Typical core-seconds in one timestep. What decides digits must not follow real timings."""
 
@@ -117,6 +128,12 @@ class Potential(ABC):
             return region.add_up(FORCES, self.terms)
         width = 8 if self.tally_width == TALLY else 16  # Kernels add to four columns at a time.
         return region.add_up(width, self.terms)
+
+    def passes(self, region: Region) -> list[Pass]:
+        """What `evaluate` does outside a tally. There are none if that needs Python."""
+        if self.chunks is Chunks.CELLS:
+            return []
+        return [Pass(FORCES, self.terms(region), region.points)]
 
     def note_force(self, strongest: float) -> None:
         """In a sample. The usual grid would round away the forces of a very weak potential."""

@@ -16,10 +16,11 @@ from lockstep.apps.kernels.kernel import (
     Reals,
     inlined,
     load_all,
+    signed,
     unsigned,
 )
-from lockstep.apps.kernels.terms import Term, of_kernel
-from lockstep.apps.md.forces import Cost, Region, pairwise, rounder, splines
+from lockstep.apps.kernels.terms import Term, call_of, of_kernel
+from lockstep.apps.md.forces import FORCES, Cost, Pass, Region, pairwise, rounder, splines
 from lockstep.apps.md.forces.eam_files import Tables
 from lockstep.apps.md.forces.pairwise import (
     BATCH,
@@ -41,6 +42,7 @@ _INTO = pairwise.SPARE  # How far its pairs are into their intervals.
 # These borrow the places of what is not known yet, or not needed any more.
 _DISTANCE, _PER_R, _EMBEDDING, _OWN, _OTHERS = PUSH, PUSH, FOURTH, FOURTH, PUSH
 _CROWD = 128.0  # In a table, distant neighbours can push as hard as near ones.
+_AHEAD = 48  # So many rows outlast a cache miss.
 _SLIGHT = 2.0**-14  # Of the densities' scale. It takes a quarter of a million such to spoil a sum.
 
 
@@ -71,7 +73,7 @@ class EmbeddedAtom(pairwise.Pairwise):
             self._deficits = splines.knots(np.minimum(self._pairs[..., 0], 0)).copy()
 
     def load(self) -> None:
-        load_all(_densities, _embed, _forces)
+        load_all(_densities, _embed, _embed_rows, _forces)
 
     def evaluate(self, region: Region) -> Reals:
         unit, rows, tables = (
@@ -94,6 +96,18 @@ class EmbeddedAtom(pairwise.Pairwise):
             totals[:, ENERGY] += energies + self.rounders[1] - self.rounders[1]
             totals[:, self.tally_width] = densities[:, 0] > tables.rho_max
         return totals
+
+    def passes(self, region: Region) -> list[Pass]:
+        if self._deficits is not None:
+            return []
+        sloped, tables = region.shared("sloped", POINT), self._tables
+
+        def embed(rows: Indices, densities: Reals) -> Term:
+            rules = (self._embedding, tables.drho, tables.rho_max)
+            return call_of(_embed_rows, rows, region.points, densities, *rules, sloped)
+
+        first = Pass(1, self._first(region, False), region.points, embed)
+        return [first, Pass(FORCES, self.terms(region), sloped)]
 
     def _first(self, region: Region, of_deficits: bool) -> list[Term]:
         knots = self._deficits if of_deficits else self._pairs
@@ -172,18 +186,40 @@ def _embed(
     points: In2, densities: In2, cubics: In4, drho: float, rho_max: float, sloped: Out2
 ) -> Reals:
     """Copies the points, with embedding slopes in place of their types. Returns their energies."""
-    energies, intervals = np.empty(len(densities)), cubics.shape[2]
+    energies = np.empty(len(densities))
     for i in range(len(densities)):
-        sloped[i, 0], sloped[i, 1], sloped[i, 2] = points[i, 0], points[i, 1], points[i, 2]
-        rho = densities[i, 0]
-        place = rho * (1 / drho)
-        interval = math.floor(min(place, intervals - 1.0)) if place > 0 else 0
-        t = min(place - interval, 1.0)
-        constant, linear, square, cube = cubics[0, unsigned(points[i, TYPE]), unsigned(interval)]
-        sloped[i, POINT - 1] = slope = ((3 * cube * t + 2 * square) * t + linear) * (1 / drho)
-        value = ((cube * t + square) * t + linear) * t + constant
-        energies[i] = value + slope * max(rho - rho_max, 0.0)
+        energies[i] = _embed_one(points, densities, cubics, drho, rho_max, sloped, i)
     return energies
+
+
+@Kernel
+def _embed_rows(
+    rows: IndicesIn,
+    points: In2,
+    densities: In2,
+    cubics: In4,
+    drho: float,
+    rho_max: float,
+    sloped: Out2,
+) -> None:
+    for i in range(unsigned(rows[0]), unsigned(rows[1])):
+        simd.prefetch_to_write(sloped, (signed(i) + _AHEAD) * POINT)
+        _embed_one(points, densities, cubics, drho, rho_max, sloped, i)
+
+
+@inlined
+def _embed_one(
+    points: Reals, densities: Reals, cubics: Reals, drho: float, rho_max: float, out: Reals, i: int
+) -> float:
+    out[i, 0], out[i, 1], out[i, 2] = points[i, 0], points[i, 1], points[i, 2]
+    rho = densities[i, 0]
+    place = rho * (1 / drho)
+    interval = math.floor(min(place, cubics.shape[2] - 1.0)) if place > 0 else 0
+    t = min(place - interval, 1.0)
+    constant, linear, square, cube = cubics[0, unsigned(points[i, TYPE]), unsigned(interval)]
+    out[i, POINT - 1] = slope = ((3 * cube * t + 2 * square) * t + linear) * (1 / drho)
+    value = ((cube * t + square) * t + linear) * t + constant
+    return float(value + slope * max(rho - rho_max, 0.0))
 
 
 @Kernel

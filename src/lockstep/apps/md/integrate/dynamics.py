@@ -28,6 +28,7 @@ from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.forces import loads
 from lockstep.apps.md.integrate import pacing
 from lockstep.apps.md.integrate.couplings import ROW, VIRIAL, Couplings, Moment
+from lockstep.apps.md.integrate.course import Course
 from lockstep.apps.md.integrate.groups import (
     ADDED,
     COUNTS,
@@ -102,6 +103,9 @@ class Dynamics(Integrator):
         dt = self._moment.dt
         self._end(timestep, sums)
         self._go_on(atoms, forces, timestep, dt / 2)
+
+    def compiled(self, course: Course) -> None:
+        return None
 
     def finish(self, atoms: Reals, forces: Reals, timestep: int, sums: Any) -> None:
         dt = self._moment.dt

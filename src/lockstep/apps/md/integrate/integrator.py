@@ -7,9 +7,10 @@ Bussi and Parrinello). Anywhere else they would hold other velocities at the tem
 
 import functools
 import math
-from typing import Any
+from typing import Annotated, Any
 
 import numpy as np
+from numba import types
 
 import lockstep
 from lockstep.apps.atoms.box import Box
@@ -28,9 +29,11 @@ from lockstep.apps.kernels.kernel import (
     signed,
     unsigned,
 )
+from lockstep.apps.kernels.terms import Term, call_of
 from lockstep.apps.md.config.conditions import Thermostat
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.forces import loads
+from lockstep.apps.md.integrate.course import TIMESTEP, WINDOW, Course, CourseIn, note_move, rows_of
 from lockstep.apps.md.timestep.layout import ANCHOR, ID, POINT, TYPE, VELOCITY
 
 MOVE_MAX = 0.49
@@ -47,6 +50,9 @@ _NOISE_BITS = 21  # Three components come from one draw.
 
 Strays = tuple[float, float, float]
 """The largest squares: of a distance from an anchor, of that after a like move, and of a move."""
+_Terms = Annotated[
+    tuple[float, float, float, float, int], types.Tuple((*[types.float64] * 4, types.int64))
+]
 
 
 class BlowUp(lockstep.LockstepError):
@@ -106,9 +112,11 @@ class Integrator:
         self._inertia = np.array(system.masses) * self._units.kinetic
         self._thermostat = thermostat = next(iter(stage.keys.thermostats), None)
         self._memory = remaining(self.dt, thermostat.damping) if thermostat else 1.0
+        self._heats = np.zeros(WINDOW)
 
     def load(self) -> None:
         _move.load()
+        _move_on.load()
         noise.load()
 
     def resume(self, saved: Reals | None, box: Box, is_new: bool) -> None:
@@ -132,6 +140,16 @@ class Integrator:
         """Moves the atoms on from `timestep`."""
         self._drift(atoms, forces, timestep, self.dt / 2)
 
+    def compiled(self, course: Course) -> Term | None:
+        """A call that does what `advance` does, if there is one."""
+        rules = (self._seed, self.dt, self._memory, self._heats, self._longest)
+        return call_of(_move_on, course, self._inertia, *rules)
+
+    def look_ahead(self, timesteps: range) -> None:
+        """Prepares that call to move on from these, which lie in one `WINDOW`."""
+        for each in timesteps if self._thermostat else ():
+            self._heats[each % WINDOW] = self._heat(each)
+
     def finish(self, atoms: Reals, forces: Reals, timestep: int, sums: Any) -> None:
         """Brings the velocities level with the positions."""
         self._move(atoms, forces, timestep, (self.dt / 2, 0.0, 1.0, 0.0, 0))
@@ -150,21 +168,23 @@ class Integrator:
         return None
 
     def _drift(self, atoms: Reals, forces: Reals, timestep: int, behind: float) -> None:
-        memory, heat, key = 1.0, 0.0, 0
-        if self._thermostat:
-            memory, key = self._memory, noise.key(self._seed, timestep)
-            heat = (1 - memory * memory) * self._thermal_energy(self._thermostat, timestep)
-        self._move(atoms, forces, timestep, (behind, self.dt, memory, heat, key))
+        bath = self._memory, self._heat(timestep), noise.key(self._seed, timestep)
+        self._move(atoms, forces, timestep, (behind, self.dt, *bath))
+
+    def _heat(self, timestep: int) -> float:
+        if not self._thermostat:
+            return 0.0
+        return (1 - self._memory * self._memory) * self._thermal_energy(self._thermostat, timestep)
 
     def _move(
         self,
         atoms: Reals,
         forces: Reals,
         timestep: int,
-        terms: tuple[float, float, float, float, int],
+        terms: _Terms,
     ) -> None:
         runaway, self.strays = _move(
-            atoms, forces, self.points, self._inertia, *terms, self._longest / self.dt
+            atoms, forces, self.points, self._inertia, terms, self._longest / self.dt
         )
         self._check(atoms, runaway, timestep, self.dt)
 
@@ -220,21 +240,35 @@ def drift(atoms: Reals, i: int, times: Vector, points: Reals, strays: Strays) ->
 
 @Kernel
 def _move(
+    atoms: Out2, forces: In2, points: Out2, inertia: In1, terms: _Terms, speed_max: float
+) -> tuple[int, Strays]:
+    return _move_rows(atoms, forces, points, inertia, terms, speed_max)
+
+
+@Kernel
+def _move_on(
+    course: CourseIn, inertia: In1, seed: int, dt: float, memory: float, heats: In1, limit: float
+) -> None:
+    """As `Integrator.advance`."""
+    (atoms, forces, points), timestep = rows_of(course), course.clock[TIMESTEP]
+    terms = dt / 2, dt, memory, heats[timestep % WINDOW], noise.compiled_key(seed, timestep)
+    note_move(course, _move_rows(atoms, forces, points, inertia, terms, limit / dt))
+
+
+@inlined
+def _move_rows(
     atoms: Out2,
     forces: In2,
     points: Out2,
     inertia: In1,
-    behind: float,
-    dt: float,
-    memory: float,
-    heat: float,
-    key: int,
+    terms: _Terms,
     speed_max: float,
 ) -> tuple[int, Strays]:
     """Kicks for the time that the velocities are `behind`, and for half of `dt`, and drifts.
 
     An atom that is too fast or overloaded stays put. The first result is the row `to_blame`, or -1.
     """
+    behind, dt, memory, heat, key = terms
     runaway, kind, push, jolt = -1, -1.0, 0.0, 0.0
     strays = (0.0, 0.0, 0.0)
     for i in range(len(atoms)):

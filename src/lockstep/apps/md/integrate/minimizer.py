@@ -15,6 +15,7 @@ from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import In1, In2, Indices, IndicesIn, Kernel, Out2, Reals, load_all
 from lockstep.apps.md.config.stages import Stage
+from lockstep.apps.md.integrate.course import Course
 from lockstep.apps.md.integrate.groups import Roles, felt, role_of
 from lockstep.apps.md.integrate.integrator import Integrator, Strays, drift, to_blame
 from lockstep.apps.md.timestep.layout import GROUPS, TYPE, VELOCITY
@@ -77,6 +78,9 @@ class Minimizer(Integrator):
             atoms, forces, self.points, *self._rules, kept, push, dt, move
         )
         self._check(atoms, broken, timestep, dt)
+
+    def compiled(self, course: Course) -> None:
+        return None
 
     def finish(self, atoms: Reals, forces: Reals, timestep: int, sums: Any) -> None:
         self.set_up(sums)

@@ -33,7 +33,7 @@ def shape(potential: Potential, system: System) -> tuple[int, ...]:
     return (*counts,)
 
 
-def build(listing: Listing, counts: tuple[int, ...]) -> Reals:
+def build(listing: Listing, counts: tuple[int, ...], workers: int) -> Reals:
     """Lists a worker's share of the cells, and returns their `cells.Grid.frame`."""
     bins, lists, worker = listing.bins, listing.lists, listing.worker
     frame, numbers = np.array([bins[ORIGIN], bins[LENGTH], counts, bins[PERIOD] > 0]), np.zeros(1)
@@ -42,8 +42,8 @@ def build(listing: Listing, counts: tuple[int, ...]) -> Reals:
         owned = np.flatnonzero((bins[LOW, axis] <= middles) & (middles < bins[CORNER, axis]))
         numbers = np.add.outer(numbers * count, owned).ravel()
     queue, listed, touched = lists.queues[worker], 0, 0
-    queue[: LISTED + INTERIOR + 1] = 0
-    for cell in map(int, np.array_split(numbers, len(lists.queues))[worker]):
+    queue[LISTED : LISTED + INTERIOR + 1] = 0
+    for cell in map(int, np.array_split(numbers, workers)[worker]):
         if not len(rows := _rows_near(listing, frame, cell)):
             continue
         blocks, end = np.unique(rows // BLOCK), listed - (-len(rows) // WIDTH)

@@ -1,31 +1,32 @@
-"""Shares out the pairs of a round among a crew's workers, a *chunk* at a time.
+"""A tile's pairs are in *chunks*, which its worker takes from the front and others from the back.
 
-A worker takes the chunks that it has listed itself from the front, and then others' from the back.
-Those of the *border*, which touch an atom that another domain holds too, all come first. Each
-worker adds to its own array, and clears and stamps a *block* of rows when it first touches it.
+Those of the *border*, which touch an atom that another domain holds too, all come first. A *helper*
+adds into an array of its own, and hands that in once the tile's worker has no chunk left.
 """
 
 from typing import Annotated, NamedTuple
 
-from lockstep.apps.kernels import atomics, simd
-from lockstep.apps.kernels.kernel import (
-    Reals,
-    inlined,
-    signed,
-    unsigned,
-)
+from lockstep.apps.kernels import atomics
+from lockstep.apps.kernels.kernel import inlined
 from lockstep.apps.md.timestep.crew import LINE, Indices2, Indices4, Longs2, fields_of
 
 BLOCK = 32
+"""So many rows are cleared, added up or given to a tile at once."""
+AHEAD = 192
+"""So many doubles outlast a miss in another core's cache."""
 BORDER, INTERIOR = 0, 1
-TAKEN, LISTED, _PAST_BORDER, QUEUE = 0, 2, LINE, 2 * LINE
-"""The entries of a queue. The first two are there for the border and for the interior."""
 
-_FROM_BACK = 1 << 32
+_TAKEN, _TERMS, _IS_LOCKED, _HANDED_IN, _CHUNK_NS, HELPED_NS, LISTED = range(7)
+QUEUE = LINE
+"""The entries of a queue. The last is there for the border and for the interior."""
+
+_BITS = 21  # `_TAKEN` has three such numbers: a tag, the end of what is left, and its beginning.
+_MASK = (1 << _BITS) - 1
+_WORTH_NS = 40_000  # Less work is done sooner than its rows reach another core's cache.
 
 
 class Lists(NamedTuple):
-    """Each array has a row for each worker."""
+    """Each array has a row for each tile."""
 
     queues: Longs2
     chunks: Indices4
@@ -34,68 +35,60 @@ class Lists(NamedTuple):
     others: Indices2
     """Point `firsts[n]` meets the eight `others` from `8 * n` on. That is an *entry*."""
     blocks: Indices2
-    stamps: Longs2
 
 
 ListsIn = Annotated[Lists, fields_of(Lists)]
 
 
 @inlined
-def take(lists: Lists, worker: int, stamp: int, pauses: bool, out: Reals) -> tuple[int, int, int]:
-    """Who has listed the next chunk, or -1, and its range in `firsts`.
-
-    A worker that `pauses` gets none once the border is complete.
-    """
-    queues, kind, owner, place = lists.queues, BORDER, -1, 0
-    if queues[worker, _PAST_BORDER] != stamp:
-        owner, place = _claim(queues, worker, BORDER)
-        if owner < 0:
-            atomics.store(queues, worker * QUEUE + _PAST_BORDER, stamp)
-    if owner < 0 and not (pauses and _is_border_complete(queues, stamp)):
-        kind, (owner, place) = INTERIOR, _claim(queues, worker, INTERIOR)
-    if owner < 0:
-        return -1, 0, 0
-    chunk, size = lists.chunks[owner, kind, place], BLOCK * out.shape[1]
-    for at in range(chunk[2], chunk[3]):
-        block = unsigned(lists.blocks[owner, at])
-        if lists.stamps[worker, block] != stamp:
-            lists.stamps[worker, block] = stamp
-            for entry in range(0, size, simd.DOUBLES):
-                simd.store(out, signed(block) * size + entry, simd.doubles(0.0))
-    return owner, signed(chunk[0]), signed(chunk[1])
+def open_queue(queues: Longs2, tile: int, kind: int, stamp: int, terms: int, chunk_ns: int) -> None:
+    """In the round with that `stamp`. Only helpers that have the same `terms` at hand can help."""
+    queue, tag = queues[tile], (2 * stamp + kind) & _MASK
+    queue[_TERMS], queue[_IS_LOCKED], queue[_HANDED_IN], queue[_CHUNK_NS] = terms, 1, 0, chunk_ns
+    atomics.store(queue, _TAKEN, (tag << _BITS | queue[LISTED + kind]) << _BITS)
 
 
 @inlined
-def await_border(queues: Longs2, stamp: int) -> None:
-    while not _is_border_complete(queues, stamp):
-        atomics.give_way()
+def take(queues: Longs2, tile: int) -> int:
+    """The place of its worker's next chunk, or -1."""
+    taken = atomics.add(queues[tile], _TAKEN, 1)
+    if taken & _MASK < taken >> _BITS & _MASK:
+        return int(taken & _MASK)
+    unlock(queues, tile, 0)
+    return -1
 
 
 @inlined
-def put_back(queues: Longs2, worker: int) -> None:
-    """Between two meetings."""
-    queues[worker, TAKEN + BORDER] = queues[worker, TAKEN + INTERIOR] = 0
+def take_over(queues: Longs2, tile: int, terms: int) -> tuple[int, int]:
+    """For a helper: the kind of a chunk, and its place or -1."""
+    queue = queues[tile]
+    while True:
+        taken = atomics.load(queue, _TAKEN)
+        end = taken >> _BITS & _MASK
+        if (end - (taken & _MASK)) * queue[_CHUNK_NS] < _WORTH_NS or queue[_TERMS] != terms:
+            return 0, -1
+        if atomics.replace(queue, _TAKEN, taken, taken - (1 << _BITS)):
+            return taken >> 2 * _BITS & 1, end - 1
 
 
 @inlined
-def _claim(queues: Longs2, worker: int, kind: int) -> tuple[int, int]:
-    """Whose chunk, or -1, and its place. Nearer workers' chunks share more atoms with its own."""
-    owner = worker
-    for _ in range(len(queues)):
-        counter, listed = owner * QUEUE + TAKEN + kind, queues[owner, LISTED + kind]
-        back, front = divmod(atomics.load(queues, counter), _FROM_BACK)
-        if front + back < listed:
-            step = 1 if owner == worker else _FROM_BACK
-            back, front = divmod(atomics.add(queues, counter, step), _FROM_BACK)
-            if front + back < listed:
-                return owner, front if owner == worker else listed - 1 - back
-        owner = (owner or len(queues)) - 1
-    return -1, 0
+def try_to_lock(queues: Longs2, tile: int) -> bool:
+    """Whoever has the lock may add to the tile's part."""
+    queue = queues[tile]
+    return bool(not atomics.load(queue, _IS_LOCKED) and atomics.replace(queue, _IS_LOCKED, 0, 1))
 
 
 @inlined
-def _is_border_complete(queues: Longs2, stamp: int) -> bool:
-    past = 0
-    for worker in range(len(queues)):
-        past += atomics.load(queues, worker * QUEUE + _PAST_BORDER) == stamp
-    return past == len(queues)
+def unlock(queues: Longs2, tile: int, handed_in: int) -> None:
+    """The count comes last, since the tile's worker may then open its next queue."""
+    atomics.store(queues[tile], _IS_LOCKED, 0)
+    if handed_in:
+        atomics.add(queues[tile], _HANDED_IN, handed_in)
+
+
+@inlined
+def is_complete(queues: Longs2, tile: int, kind: int) -> bool:
+    """Once its worker has found no more to `take`."""
+    queue = queues[tile]
+    taken_over = queue[LISTED + kind] - (queue[_TAKEN] >> _BITS & _MASK)
+    return bool(atomics.load(queue, _HANDED_IN) == taken_over)

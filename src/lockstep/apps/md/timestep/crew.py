@@ -26,10 +26,9 @@ Indices2 = Annotated[Indices, types.Array(types.int32, 2, "C")]
 Indices4 = Annotated[Indices, types.Array(types.int32, 4, "C")]
 Out3 = Annotated[Reals, types.Array(types.float64, 3, "C")]
 
-WORKER, SIZE, MEETING, WAITED = range(4)
-"""The entries of `Crew.standing`. A meeting's number never comes again. Waits are in ns."""
+WORKER, SIZE, MEETING, ROUND, WAITED = range(5)
+"""The entries of `Crew.standing`. No meeting's or round's number comes again. Waits are in ns."""
 
-_VOTE_BITS = 2
 _NOTE_BYTES_MIN = 1 << 20
 _VALUES_MAX = 1 << 14
 
@@ -46,7 +45,7 @@ class Crew:
         self._folder, self.seats = folder, seats
         self.worker, self.size = seat, seats
         """Among those that work in this step."""
-        self.standing = np.array([seat, seats, 0, 0])
+        self.standing = np.array([seat, seats, 0, 0, 0])
         self.arrivals = self.array("arrivals", (seats, LINE), np.int64)
         self._note_sizes = self.array("note sizes", (seats, LINE), np.int64)
         self._pads: dict[str, Any] = {}
@@ -65,7 +64,7 @@ class Crew:
     def muster(self, worker: int, size: int, turn: int) -> None:
         """For the gang's step number `turn`. This worker may have sat out the last."""
         self.worker, self.size = worker, size
-        self.standing[:] = worker, size, (turn + 1) << 32, 0
+        self.standing[:] = worker, size, (turn + 1) << 32, (turn + 1) << 36, 0
 
     def meet(self) -> None:
         _meet(self.arrivals, self.standing)
@@ -128,24 +127,20 @@ class Crew:
 
 @Kernel
 def _meet(arrivals: Longs2, standing: Longs) -> None:
-    meet(arrivals, standing, 0)
+    meet(arrivals, standing)
 
 
 @inlined
-def meet(arrivals: Longs2, standing: Longs, vote: int) -> int:
-    """Waits for all workers, and returns their highest vote, from 0 to 3."""
+def meet(arrivals: Longs2, standing: Longs) -> None:
+    """Waits for all workers."""
     standing[MEETING] += 1
-    worker, size, meeting, began = (
-        standing[WORKER],
-        standing[SIZE],
-        standing[MEETING],
-        atomics.now_ns(),
-    )
-    side = meeting & 1  # A worker may be one meeting ahead of another that still reads its vote.
-    atomics.store(arrivals, worker * LINE + side, meeting << _VOTE_BITS | vote)
-    for other in range(size):
-        while atomics.load(arrivals, other * LINE + side) >> _VOTE_BITS != meeting:
-            atomics.give_way()
-        vote = max(vote, arrivals[other, side] - (meeting << _VOTE_BITS))
+    meeting, began = standing[MEETING], atomics.now_ns()
+    atomics.store(arrivals, standing[WORKER] * LINE, meeting)
+    while True:
+        least = meeting
+        for other in range(standing[SIZE]):  # Without a branch on each, their misses overlap.
+            least = min(least, atomics.load(arrivals, other * LINE))
+        if least == meeting:
+            break
+        atomics.give_way()
     standing[WAITED] += atomics.now_ns() - began
-    return vote

@@ -6,26 +6,32 @@ totals for the atoms that both hold. That message is cut into *stripes*, each fo
 
 import functools
 import math
+import time
 from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.kernels.kernel import Reals
+from lockstep.apps.kernels import terms
+from lockstep.apps.kernels.kernel import Indices, Reals
+from lockstep.apps.md.forces import FORCES
 from lockstep.apps.md.forces.neighbours import FAR, WIDTH
-from lockstep.apps.md.timestep import sorting, sweep, totals, ulimits
+from lockstep.apps.md.integrate.course import CLOCK, Course
+from lockstep.apps.md.timestep import sorting, sweep, tile, ulimits
 from lockstep.apps.md.timestep.chunks import BLOCK, QUEUE, Lists
 from lockstep.apps.md.timestep.crew import MEETING, Crew
 from lockstep.apps.md.timestep.division import SHAPE, Layout
 from lockstep.apps.md.timestep.layout import ATOM, POINT
 from lockstep.apps.md.timestep.mail import Mail
-from lockstep.apps.md.timestep.post import Post, check
-from lockstep.apps.md.timestep.rounds import Rounds, Sweep
+from lockstep.apps.md.timestep.post import Post
+from lockstep.apps.md.timestep.rounds import Rounds
+from lockstep.apps.md.timestep.tiling import Tiling
 
 _ROWS_MIN, _ROWS_MAX = 1 << 20, 1 << 25
 _MANY_COPIES, _ROUTES_MAX = 500, 1 << 30  # In a tiny box, each image has a route to every other.
 _STRIPE_ROWS = 512  # Their forces fill one TLS record.
+_SPANS_MAX = 1 << 24
 _SIDE, _HELD, _WITH_ARRIVALS = range(3)  # The census. Its last entry is there for each side.
 
 
@@ -66,23 +72,39 @@ class Domain:
         self._columns = crew.array("columns", (seats, len(self._starts)), np.int32)
         self._shared, self._overlaps = crew.array("overlaps", (2, seats, routes), np.int32)
         self._marks = crew.array("marks", (rows // BLOCK,), np.int64)
-        self._all_lists = self._lists = Lists(
+        lists = Lists(
             crew.array("queues", (seats, QUEUE), np.int64),
             crew.array("chunks", (seats, 2, rows // BLOCK, 4), np.int32),
             crew.array("firsts", (seats, 8 * rows), np.int32),
             crew.array("others", (seats, 8 * rows * WIDTH), np.int32),
             crew.array("blocks", (seats, rows), np.int32),
-            crew.array("stamps", (seats, rows // BLOCK), np.int64),
         )
-        self._buffers: dict[int, list[Reals]] = {}
-        self._width = 0
+        self.tile = tile.Tile(
+            lists,
+            crew.arrivals,
+            crew.array("flags", (seats, tile.FLAGS), np.int64),
+            self._routes,
+            crew.array("touched", (seats, rows // BLOCK + 1), np.int32),
+            crew.array("carried", (seats, 2 * len(post.seated)), np.int32),
+            crew.standing,
+            np.zeros(3, np.int32),
+            np.zeros(tile.STATE, np.int64),
+            np.zeros(tile.CLOCKS, np.int64),
+            np.zeros(rows // BLOCK, np.int64),
+            np.zeros((2, rows // BLOCK + 1), np.int32),
+            np.zeros((min(routes, _SPANS_MAX), 3), np.int32),
+            np.zeros((len(post.seated), tile.STRIPE), np.int64),
+            post.votes,
+        )
+        self.tile.state[tile.CHUNK_NS] = 10**9  # Until it is known, any chunk is worth help.
+        self.tiling = Tiling(crew, self.tile, not rounds.cells)
+        self.boxes: Callable[[int], sweep.Boxes] = functools.cache(self._boxes)
+        """For the rounds of a width."""
+        self.width = 0
         """That of the last round."""
-        self._rounds: dict[int, sweep.Round] = {}
-        self.progress = np.zeros(sweep.PROGRESS, np.int64)
-        self.progress[sweep.OPENS_VOTE] = True
         self.first = self.end = 0
         self.atoms: Reals = self._sides[0, :0]
-        """This worker's rows, which are those from `first` to `end`."""
+        """The rows of this worker's tile, which are those from `first` to `end`."""
 
     @property
     def is_first_of_all(self) -> bool:
@@ -113,6 +135,7 @@ class Domain:
         crew, (side, count) = self._crew, self._census[:_WITH_ARRIVALS].tolist()
         worker, size, partners = crew.worker, crew.size, len(new.partners)
         before, atoms = self._sides[side], self._sides[1 - side]
+        self.tiling.post()
         keys, mark = self._swap_atoms(side, count, old, new, lead), int(crew.standing[MEETING])
         shared, overlaps = self._shared[worker], self._overlaps[worker]
         order, first, count = sorting.order_columns(
@@ -123,54 +146,67 @@ class Domain:
         sorting.mark_border(shared, overlaps, new.places, partners, self._marks, mark)
         self._turn_to(1 - side, count)
 
-        self.first, self.end = own = crew.share(count, BLOCK)
-        self.atoms = atoms[self.first : self.end]
-        if len(self._lists.queues) != size:
-            self._lists = Lists._make(each[:size] for each in self._all_lists)
         spans, heads = sorting.join_shared(
             shared, self._overlaps[:size], worker, new.places, partners, self._routes
         )
-        near = (atoms[:count], self._table, self._starts, new.bins, new.reach, *own)
-        self._potential.make_lists(
-            *near, len(atoms) - WIDTH, self._marks, mark, self._lists, worker
-        )
-        post = self._post.votes, self._stripes(new.partners, heads.tolist()), self._routes
-        crew.meet()
-        found, self.progress[: sweep.END + 1] = np.empty((len(spans) + 1, 3), np.int32), own
-        spans = found[: totals.own_spans(self._routes, spans, int(heads[-1]), *own, found)]
-        self._common = (self._lists, crew.arrivals, crew.standing, self.progress, *post, spans)
-        self._rounds.clear()
+        self._lay_stripes(new.partners, heads := heads.tolist())
+        self._sorted = 1 - side, count, new, mark, spans, heads[-1]
+        self._make_tiles()
 
-    def add_up(self, terms: Sweep, width: int, vote: int, last: bool = True) -> tuple[Reals, int]:
-        """One round: the totals of this worker's rows, and the highest of all workers' votes.
+    def even_out(self) -> bool:
+        """Cuts the tiles again if that pays, which leaves no totals. Returns whether it has."""
+        self.tiling.post()
+        self._crew.meet()
+        if is_uneven := self.tiling.is_uneven():
+            self._make_tiles()
+        else:
+            self._crew.meet()
+        return is_uneven
 
-        Of several rounds, the first takes the votes, and only the `last` waits for the outcome.
-        """
-        (kernel, arguments), job = terms, self._rounds.get(width) or self._round(width)
-        self._last = job.out, int(self._crew.standing[MEETING]) + 1
-        self._width, self.progress[sweep.CLOSES_VOTE] = width, last
-        vote = check(kernel(job, vote, *arguments))
-        self.progress[sweep.OPENS_VOTE] = last
-        return job.totals[self.first : self.end], vote
+    def course(self) -> Course:
+        arrays = self._sides, self.boxes(FORCES).totals, self.points
+        return Course(self.tile.rows, *arrays, np.zeros(CLOCK, np.int64), np.zeros(1))
+
+    def call_for(self, width: int, job: sweep.Round) -> terms.Term:
+        return terms.call_of(sweep.sweep, self.tile, self.boxes(width), job)
+
+    def own_totals(self) -> Reals:
+        """Of the last round."""
+        return self.boxes(self.width).totals[self.first : self.end]
 
     def share_again(self) -> Reals:
         """Among other workers. Returns the last round's totals of this one's new rows."""
-        atoms, width = self.all_atoms(), self._crew.tell(self._width)
+        atoms, self.width = self.all_atoms(), self._crew.tell(self.width)
         self.first, self.end = self._crew.share(len(atoms), BLOCK)
         self.atoms = atoms[self.first : self.end]
-        return self._buffers_of(width)[-1][self.first : self.end]
+        return self.own_totals()
 
-    def parts(self) -> tuple[Reals, Any, int]:
-        """What this worker has added in the last round, in the blocks whose stamps are that one."""
-        out, stamp = self._last
-        return out, self._lists.stamps[self._crew.worker], stamp
+    def part(self) -> tuple[Reals, Indices]:
+        """What this tile's chunks have added in the last round, and in which blocks."""
+        worker, count = self._crew.worker, self.tile.state[tile.BLOCKS]
+        return self.boxes(self.width).parts[worker], self.tile.touched[worker, :count]
+
+    def _make_tiles(self) -> None:
+        side, count, layout, mark, spans, mirrored = self._sorted
+        atoms, crew, began = self._sides[side], self._crew, time.perf_counter_ns()
+        self.first, self.end = own = self.tiling.cut(count)
+        self.atoms, self.tile.rows[:] = atoms[self.first : self.end], (*own, side)
+        near = (atoms[:count], self._table, self._starts, layout.bins, layout.reach, *own)
+        self._potential.make_lists(
+            crew.size, *near, len(atoms) - WIDTH, self._marks, mark, self.tile.lists, crew.worker
+        )
+        self.tiling.listing_ns = time.perf_counter_ns() - began
+        if len(spans) >= len(self.tile.spans):
+            raise MemoryError("a domain shares too many atoms")
+        tile.find_peers(self.tile, count, spans, mirrored)
 
     def _swap_atoms(
         self, side: int, count: int, old: Layout | None, new: Layout, lead: Reals
     ) -> Any:
         """Appends those that arrive. Returns the bins of all, as from `sorting.find_bins`."""
         atoms, total = self._sides[side], self._census[_WITH_ARRIVALS + side :]
-        (first, end), columns = self._crew.share(count, BLOCK), self._columns[self._crew.worker]
+        first, end = (self.first, self.end) if old else self._crew.share(count, BLOCK)
+        columns = self._columns[self._crew.worker]
         deep, across, high = map(int, new.bins[SHAPE])
         if deep * across * high >= len(self._starts):
             raise MemoryError("a node cannot hold so large a part of the box")
@@ -187,24 +223,19 @@ class Domain:
             self._census[[_SIDE, _HELD, _WITH_ARRIVALS + side]] = side, count, count
         self._crew.meet()
 
-    def _stripes(self, partners: list[int], heads: list[int]) -> Any:
-        firsts, found = dict(zip(partners, heads, strict=False)), []
+    def _lay_stripes(self, partners: list[int], heads: list[int]) -> None:
+        firsts = dict(zip(partners, heads, strict=False))
         sizes = {to: end - firsts[to] for to, end in zip(partners, heads[1:], strict=True)}
-        for to, (lane, count) in self._post.open_lanes(sizes, _STRIPE_ROWS).items():
+        lanes = self._post.open_lanes(sizes, _STRIPE_ROWS)
+        for at, (to, (lane, count)) in enumerate(lanes.items()):
             ends = (firsts[to] + sizes[to] * each // count for each in (lane, lane + 1))
-            found.append([*self._post.links[to].addresses, *ends, 0, 0])
-        return np.array(found, np.int64).reshape(-1, sweep.STRIPE)
+            self.tile.stripes[at, : tile.SENT] = *self._post.links[to].addresses, *ends
+        self.tile.state[tile.STRIPES] = len(lanes)
 
-    def _round(self, width: int) -> sweep.Round:
-        parts, *boxes = self._buffers_of(width)
-        self._rounds[width] = sweep.Round(*self._common, parts, parts[self._crew.worker], *boxes)
-        return self._rounds[width]
-
-    def _buffers_of(self, width: int) -> list[Reals]:
+    def _boxes(self, width: int) -> sweep.Boxes:
         crew, rows = self._crew, len(self.points)
-        if width not in self._buffers:
-            self._buffers[width] = [
-                crew.array(f"parts {width}", (crew.seats, rows, width)),
-                *(self.shared(f"{name} {width}", width) for name in ("outbox", "inbox", "totals")),
-            ]
-        return self._buffers[width]
+        return sweep.Boxes(
+            crew.array(f"parts {width}", (crew.seats, rows, width)),
+            self.shared(f"spare {width} {self._post.seat}", width),
+            *(self.shared(f"{name} {width}", width) for name in ("outbox", "inbox", "totals")),
+        )

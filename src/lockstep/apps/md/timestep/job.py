@@ -7,11 +7,11 @@ import numpy as np
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.formats.source import Source
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.kernels import exact_sums
+from lockstep.apps.kernels import exact_sums, terms
 from lockstep.apps.kernels.kernel import Kernel
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.observer import Observer
-from lockstep.apps.md.timestep import cells, crew, pieces, placement, points, totals
+from lockstep.apps.md.timestep import cells, crew, legs, pieces, placement, points, tile, tiling, totals
 from lockstep.apps.md.timestep.pieces import STATE, Piece
 from lockstep.apps.md.timestep.rounds import Rounds
 from lockstep.apps.md.timestep.staging import Staging
@@ -57,7 +57,8 @@ class Job(NamedTuple):
         self.rounds.load()
         placement.load()
         exact_sums.of_columns.load()
-        for module in (cells, crew, pieces, points, totals):
+        terms.load()
+        for module in (cells, crew, legs, pieces, points, tile, tiling, totals):
             for each in vars(module).values():
                 if isinstance(each, Kernel):
                     each.load()

@@ -23,7 +23,7 @@ from lockstep.apps.kernels.kernel import (
     unsigned,
 )
 from lockstep.apps.md.forces.neighbours import WIDTH
-from lockstep.apps.md.timestep.chunks import BLOCK, BORDER, INTERIOR, LISTED, ListsIn, put_back
+from lockstep.apps.md.timestep.chunks import BLOCK, BORDER, INTERIOR, LISTED, ListsIn
 from lockstep.apps.md.timestep.crew import Longs, fields_of
 from lockstep.apps.md.timestep.division import CORNER, LOW, RATE, SHAPE, bin_of
 from lockstep.apps.md.timestep.layout import ID
@@ -83,7 +83,6 @@ def _build(job: Listing, size: int, is_halved: bool, keys: Reals | None) -> None
     masks = np.empty(room * _GROUP, np.uint8)
     words = masks.view(np.int64)
     queue[LISTED + BORDER] = queue[LISTED + INTERIOR] = listed = touched = 0
-    put_back(lists.queues, worker)
     while i < end:
         chunk, left, kind, before = i + 1, size, INTERIOR, (listed, touched)
         while i < end and left:

@@ -19,7 +19,6 @@ from lockstep.apps.md.timestep.domain import Domain
 from lockstep.apps.md.timestep.post import Post, check
 from lockstep.apps.md.timestep.rounds import Rounds
 from lockstep.apps.md.timestep.space import Space
-from lockstep.apps.md.timestep.sweep import WAITED_FOR_POST
 from lockstep.apps.md.timestep.tuning import Record, Times
 
 _SAMPLE_MIN, _SAMPLE_PER_DOMAIN = 16_384, 512  # The atoms by which the box is cut.
@@ -78,7 +77,6 @@ class Placement:
             return False
         self.crew.muster(working.index(self._rank), len(working), self._turn)
         self._began, post.waited_s = time.perf_counter(), 0.0
-        self.domain.progress[WAITED_FOR_POST] = 0
         self._renewing_s = self._renewals = self._cutting_s = self._saving_s = 0.0
         times = self.crew.reduce(np.array([*self.times, self.times.all_s > 0]), np.add)
         verdict = (
@@ -88,6 +86,7 @@ class Placement:
         self._has_new_crews = seated is not None
         if seated:  # This worker may have sat out the last step.
             post.seated, self._trial = seated, anchors.Trial()
+            self.domain.tiling.forget()
             self.space, self._boxes, self._layout, self._survey, self._survey_left = self.crew.tell(
                 (self.space, self._boxes, self._layout, self._survey, self._survey_left)
             )
@@ -190,8 +189,7 @@ class Placement:
         return self._trial.lead(self._skin)
 
     def _times(self) -> Times:
-        for_post_s = self._post.waited_s + self.domain.progress[WAITED_FOR_POST] / 1e9
-        waits = (self.crew.standing[WAITED] / 1e9, for_post_s)
+        waits = (self.crew.standing[WAITED] / 1e9, self._post.waited_s)
         parts = (self._renewing_s, self._renewals, self._cutting_s, self._saving_s)
         return Times(time.perf_counter() - self._began, *waits, *parts, self._renewal_s)
 

@@ -9,20 +9,53 @@ import math
 import numpy as np
 
 from lockstep.apps.kernels import simd
-from lockstep.apps.kernels.kernel import In1, In2, Kernel, Out2, Reals
-from lockstep.apps.md.timestep.layout import POINT
+from lockstep.apps.kernels.kernel import In1, In2, Kernel, Out2, Reals, also_compiled, inlined
+from lockstep.apps.md.timestep.layout import ANCHOR, POINT, VELOCITY
 
 HOLD, EXPIRE, BROKEN, BLOWN_UP = range(4)
-"""Votes: the lists will hold in the next timestep, may not, or have not held in this one."""
+"""Votes: the lists will hold in the next timestep, may not, or have not held in this one.
+
+The highest counts. One below `HOLD` is the negative of a `forecast`.
+"""
 
 _CAUTION = 0.98  # Of the skin. The rest is for what the next kick adds to a move.
+_FORECAST_MAX = 64
+
+
+@also_compiled
+def have_broken(now: float, leeway: float) -> bool:
+    return not math.sqrt(now) < leeway * (1 - 1e-9)
 
 
 def vote(now: float, soon: float, leeway: float) -> int:
     """From the first two of the `Strays`, and how far an atom may be from its anchor."""
-    if not math.sqrt(now) < leeway * (1 - 1e-9):
+    if have_broken(now, leeway):
         return BROKEN
     return HOLD if math.sqrt(soon) < _CAUTION * leeway else EXPIRE
+
+
+@Kernel
+def forecast(atoms: In2, dt: float, leeway: float) -> int:
+    """For how many more timesteps the lists would hold if the atoms flew straight on."""
+    return timesteps_left(atoms, dt, leeway)
+
+
+@inlined
+def timesteps_left(atoms: Reals, dt: float, leeway: float) -> int:
+    time, limit = _FORECAST_MAX * dt, (_CAUTION * leeway) ** 2
+    for i in range(len(atoms)):
+        then = 0.0
+        for axis in range(3):
+            away = atoms[i, axis] - atoms[i, ANCHOR + axis]
+            then += (away + atoms[i, VELOCITY + axis] * time) ** 2
+        if then > limit:
+            speed = along = now = 0.0
+            for axis in range(3):
+                away, velocity = atoms[i, axis] - atoms[i, ANCHOR + axis], atoms[i, VELOCITY + axis]
+                speed, along, now = speed + velocity**2, along + away * velocity, now + away**2
+            left = (math.sqrt(along * along + speed * (limit - now)) - along) / speed
+            time = left if left > 0 else 0.0
+    return int(time / dt)
 
 
 @Kernel

@@ -122,5 +122,9 @@ class Post:
 def check(result: int) -> int:
     """Of compiled code that has used the links."""
     if result == tree.CUT_OFF:
-        raise ConnectionResetError("the link to another rank has broken")
+        raise broken_link()
     return result
+
+
+def broken_link() -> OSError:
+    return ConnectionResetError("the link to another rank has broken")

@@ -1,23 +1,23 @@
 """A potential as the *rounds* of a timestep. In each, some of its terms sweep over all chunks."""
 
+import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+import numpy as np
+
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.kernels import terms
-from lockstep.apps.kernels.kernel import Kernel, Reals
+from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.kernels.terms import Term, Terms
 from lockstep.apps.md.forces import Chunks, Potential, cells
-from lockstep.apps.md.forces.neighbours import WIDTH
 from lockstep.apps.md.timestep import cell_lists, pair_lists, sweep
+from lockstep.apps.md.timestep.crew import ROUND
 from lockstep.apps.md.timestep.layout import ID
-from lockstep.apps.md.timestep.sweep import CHUNK, RoundIn
+from lockstep.apps.md.timestep.post import broken_link
+from lockstep.apps.md.timestep.tile import HAS_FAILED, MUST_CAST, SINCE, VOTE
 
 if TYPE_CHECKING:
     from lockstep.apps.md.timestep.domain import Domain
-
-Sweep = tuple[Callable[..., int], tuple[Any, ...]]
-"""A kernel, and what it gets after a `sweep.Round` and a vote."""
 
 _LISTERS = {Chunks.PAIRS: pair_lists.list_pairs, Chunks.NEIGHBOURS: pair_lists.list_neighbours}
 
@@ -44,23 +44,24 @@ class Rounds:
             cell_lists.shape(potential, system) if potential.chunks is Chunks.CELLS else None
         )
         """If the box may be cut only between cells: their number along each axis."""
-        self._terms: dict[Any, Terms] = {}
+        self._bound: dict[Any, tuple[Terms, sweep.Round, Terms]] = {}
+        self._passes: list[tuple[Terms, sweep.Round]] = []
 
     def load(self) -> None:
         self._potential.load()
-        _sweep.load()
+        sweep.sweep.load()
         if not self.cells:
             _LISTERS[self._potential.chunks].load()
 
-    def make_lists(self, atoms: Reals, *given: Any) -> None:
-        """From all the domain's atoms, and the further fields of a `Listing`."""
+    def make_lists(self, tiles: int, atoms: Reals, *given: Any) -> None:
+        """For one of so many `tiles`, from all the domain's atoms, and the further fields of a `Listing`."""
         self.atoms, self._has_ids, listing = (
             atoms,
             not self.looks_around,
             pair_lists.Listing(atoms, *given),
         )
         if self.cells:
-            self._frame = cell_lists.build(listing, self.cells)
+            self._frame = cell_lists.build(listing, self.cells, tiles)
         else:
             own = self._potential
             _LISTERS[own.chunks](listing, own.chunk_atoms, own.is_halved)
@@ -68,14 +69,37 @@ class Rounds:
     def evaluate(self, domain: "Domain", scene: Scene, vote: int) -> tuple[Reals, int]:
         """The totals of this worker's rows, whose points are in place, and the highest vote."""
         if domain is not getattr(self, "_domain", None):
-            self._terms.clear()
-        self._domain, self._scene, self._vote, self.tally = domain, scene, vote, scene.tally
+            self._bound.clear()
+        self._domain, self._scene, self.tally = domain, scene, scene.tally
+        state = domain.tile.state
+        state[VOTE], state[MUST_CAST] = vote, True
         self.points, self.rows = domain.points, slice(domain.first, domain.end)
         if not self._has_ids:
             self.ids, self._has_ids = domain.shared("ids", 1), True
             self.ids[self.rows, 0] = self.atoms[self.rows, ID]
-        totals = self._potential.evaluate(self)
-        return totals, self._vote
+        return self._potential.evaluate(self), state.item(VOTE)
+
+    def compiled(self) -> list[Term]:
+        """Calls that do what the last `evaluate` did, which was no tally. There may be none."""
+        passes, domain, calls = self._potential.passes(self), self._domain, []
+        self._passes.clear()
+        for each in passes:
+            bound = Terms(each.terms)
+            job = _round(bound, each.points, each is passes[-1])
+            self._passes.append((bound, job))
+            calls.append(domain.call_for(each.width, job))
+            if each.then:
+                calls.append(each.then(domain.tile.rows, domain.boxes(each.width).totals))
+        return calls
+
+    def name_passes(self) -> None:
+        """Before those calls, so that tiles in the same one can help each other."""
+        for at, (_, job) in enumerate(self._passes):
+            job.name[0] = -self._domain.tile.standing[ROUND] - at
+
+    def check_passes(self) -> None:
+        if self._domain.tile.state[HAS_FAILED]:
+            raise next(bound for bound, _ in self._passes if bound.has_failed).failure()
 
     @property
     def grid(self) -> cells.Grid:
@@ -86,31 +110,23 @@ class Rounds:
         return self._domain.shared(name, width)
 
     def add_up(self, width: int, make: Callable[..., list[Term]], *given: Any) -> Reals:
-        if not (bound := self._terms.get(key := (width, make, given, self._potential.rounders))):
-            bound = self._terms[key] = Terms(make(self, *given))
-        work, is_last = (_sweep.load(), (bound.table,)), make == self._potential.terms
-        try:
-            totals, self._vote = self._domain.add_up(work, width, self._vote, is_last)
-        except _TermFailed:
-            raise bound.failure() from None
-        return totals
+        domain, tile = self._domain, self._domain.tile
+        if (key := (width, make, given, self._potential.rounders)) not in self._bound:
+            bound = Terms(make(self, *given))
+            job = _round(bound, self.points, make == self._potential.terms)
+            self._bound[key] = bound, job, Terms([domain.call_for(width, job)])
+        bound, job, calls = self._bound[key]
+        job.name[0], tile.clocks[SINCE], domain.width = tile.standing[ROUND], time.monotonic_ns(), width
+        if not calls.call():
+            raise broken_link()
+        if tile.state[HAS_FAILED]:
+            raise bound.failure()
+        return domain.own_totals()
 
 
-class _TermFailed(Exception):
-    pass
+def _round(bound: Terms, points: Reals, is_last: bool) -> sweep.Round:
+    return sweep.Round(bound.table, points, np.zeros(1, np.int64), np.array([int(is_last)]))
 
 
-@Kernel
-def _sweep(job: RoundIn, vote: int, table: terms.Table) -> int:
-    sweep.begin(job, vote)
-    firsts, others, progress, out = job.lists.firsts, job.lists.others, job.progress, job.out
-    while sweep.take_chunk(job):
-        owner, first, end = progress[CHUNK], progress[CHUNK + 1], progress[CHUNK + 2]
-        listed = others[owner, first * WIDTH : end * WIDTH]
-        if not terms.add(table, firsts[owner, first:end], listed, out):
-            raise _TermFailed
-    return sweep.end(job)
-
-
-KERNELS = (_sweep, pair_lists.list_neighbours)
+KERNELS = (sweep.sweep, pair_lists.list_neighbours)
 """The slowest to compile, for a pair style."""

@@ -17,7 +17,7 @@ def add_up(
     worker, side, sums, left = standing[WORKER], standing[MEETING] & 1, np.zeros(len(own)), 0
     for at in range(len(own)):
         shown[side, worker, at] = own[at]
-    meet(arrivals, standing, left)
+    meet(arrivals, standing)
     for other in range(standing[SIZE] * (domains == 1 or not worker)):
         for at in range(len(own)):
             sums[at] += shown[side, other, at]
@@ -36,7 +36,7 @@ def add_up(
         standing[WAITED] += atomics.now_ns() - began
         for at in range(len(own)):
             shown[1 - side, 0, at] = relay.values[-1, at]
-    meet(arrivals, standing, left)
+    meet(arrivals, standing)
     for at in range(len(own)):
         sums[at] = shown[1 - side, 0, at]
     return sums, left

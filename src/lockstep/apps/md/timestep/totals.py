@@ -12,12 +12,13 @@ from lockstep.apps.kernels.kernel import (
     Out2,
     Reals,
     inlined,
+    signed,
     unsigned,
 )
 from lockstep.apps.md.forces import FORCES
 from lockstep.apps.md.forces.loads import LIMIT
-from lockstep.apps.md.timestep.chunks import BLOCK
-from lockstep.apps.md.timestep.crew import Indices2, Longs, Longs2, Out3
+from lockstep.apps.md.timestep.chunks import AHEAD, BLOCK
+from lockstep.apps.md.timestep.crew import Indices2, Longs, Out3
 from lockstep.apps.md.timestep.layout import FORCE
 
 _AXES = tuple(TENSOR.values())
@@ -25,48 +26,52 @@ _GRAINS = 2.0**57  # In a unit of length. Products with rounded forces then fit 
 
 
 @inlined
-def pack(
-    parts: Out3, stamps: Longs2, stamp: int, routes: IndicesIn, first: int, end: int, outbox: Out2
-) -> None:
+def pack(parts: Out3, touchers: Longs, routes: IndicesIn, first: int, end: int, outbox: Out2) -> None:
     """This domain's totals for some entries of the `routes`."""
     outbox[first:end] = 0.0
-    _add_rows(parts, stamps, stamp, routes[first:end], None, outbox[first:end], outbox.shape[1])
+    _add_rows(parts, touchers, routes[first:end], None, outbox[first:end], outbox.shape[1])
 
 
 @inlined
 def collect(
     parts: Out3,
-    stamps: Longs2,
-    stamp: int,
+    touchers: Longs,
     routes: IndicesIn,
     spans: Indices2,
-    inbox: In2,
     first: int,
     end: int,
     totals: Out2,
 ) -> None:
-    """The totals of a worker's blocks, with its `own_spans`."""
-    size, width = BLOCK * totals.shape[1], inbox.shape[1]
+    """This domain's totals for a tile's blocks, with its `own_spans`."""
+    width = totals.shape[1]
     for block in range(-(-first // BLOCK), -(-end // BLOCK)):
-        touched = _who_touched(stamps, stamp, block)
-        for at in range(block * size, (block + 1) * size, simd.DOUBLES):
-            total, workers = simd.doubles(0.0), touched
+        for at in range(block * BLOCK * width, (block + 1) * BLOCK * width, simd.DOUBLES):
+            total, workers = simd.doubles(0.0), touchers[unsigned(block)]
             while workers:
-                total = total + simd.load(parts, simd.lowest_bit(workers) * totals.size + at)
-                workers &= workers - 1
+                place = simd.lowest_bit(workers) * totals.size + at
+                simd.prefetch(parts, place + AHEAD)
+                total, workers = total + simd.load(parts, place), workers & workers - 1
             simd.store(totals, at, total)
     for span in range(len(spans)):
         low, high, twin = spans[span, 0], spans[span, 1], spans[span, 2]
-        rows = routes[low:high]
         if twin:
-            _add_rows(parts, stamps, stamp, routes[twin : twin + len(rows)], rows, totals, width)
-        elif width == FORCES:
-            _add_received(inbox[low:high], rows, totals, FORCES)
+            twins = routes[twin : twin + high - low]
+            _add_rows(parts, touchers, twins, routes[low:high], totals, width)
+
+
+@inlined
+def add_received(routes: IndicesIn, spans: Indices2, inbox: In2, totals: Out2) -> None:
+    for span in range(len(spans)):
+        low, high = spans[span, 0], spans[span, 1]
+        if spans[span, 2]:
+            continue
+        if inbox.shape[1] == FORCES:
+            _add_received(inbox[low:high], routes[low:high], totals, FORCES)
         else:
-            _add_received(inbox[low:high], rows, totals, width)
+            _add_received(inbox[low:high], routes[low:high], totals, inbox.shape[1])
 
 
-@Kernel
+@inlined
 def own_spans(
     routes: IndicesIn, spans: Indices2, mirrored: int, first: int, end: int, out: Indices2
 ) -> int:
@@ -88,16 +93,15 @@ def own_spans(
 
 
 @Kernel
-def virial(points: In2, parts: In2, stamps: Longs, stamp: int, columns: int, scale: float) -> Reals:
-    """A worker's share of the first components of the tensor times `scale`, as `exact_sums`.
+def virial(points: In2, parts: In2, blocks: IndicesIn, columns: int, scale: float) -> Reals:
+    """A tile's share of the first components of the tensor times `scale`, as `exact_sums`.
 
     Each term's forces add up to zero, so it does not matter which images the points are.
     """
     size = exact_sums.LIMBS * simd.DOUBLES
     table, limbs = np.zeros((6, BLOCK)), np.zeros(columns * size)
-    for first in range(0, len(points), BLOCK):
-        if stamps[first // BLOCK] != stamp:
-            continue
+    for block in blocks:
+        first = block * BLOCK
         count = min(BLOCK, len(points) - first)
         for row in range(BLOCK):
             i = unsigned(first + min(row, count - 1))
@@ -138,26 +142,20 @@ def _search(routes: Indices, low: int, high: int, row: int) -> int:
 
 
 @inlined
-def _who_touched(stamps: Longs2, stamp: int, block: int) -> int:
-    """A bit for each worker."""
-    workers = 0
-    for worker in range(len(stamps)):
-        workers |= (stamps[worker, unsigned(block)] == stamp) << worker
-    return workers
-
-
-@inlined
 def _add_received(received: Reals, rows: Indices, totals: Reals, width: int) -> None:
     for at in range(len(rows)):
-        for column in range(width):
-            totals[unsigned(rows[at]), column] += received[at, column]
+        simd.prefetch(received, at * width + AHEAD)
+        if width == FORCES:
+            simd.add_four(totals, signed(rows[at]) * width, received, at * width)
+        else:
+            for column in range(width):
+                totals[unsigned(rows[at]), column] += received[at, column]
 
 
 @inlined
 def _add_rows(
     parts: Reals,
-    stamps: Longs2,
-    stamp: int,
+    touchers: Longs,
     rows: Indices,
     to: Indices | None,
     out: Reals,
@@ -165,30 +163,31 @@ def _add_rows(
 ) -> None:
     """The usual widths get loops of their own."""
     if width == FORCES:
-        _add_columns(parts, stamps, stamp, rows, to, out, FORCES)
+        _add_columns(parts, touchers, rows, to, out, FORCES)
     elif width == 1:
-        _add_columns(parts, stamps, stamp, rows, to, out, 1)
+        _add_columns(parts, touchers, rows, to, out, 1)
     else:
-        _add_columns(parts, stamps, stamp, rows, to, out, width)
+        _add_columns(parts, touchers, rows, to, out, width)
 
 
 @inlined
 def _add_columns(
     parts: Reals,
-    stamps: Longs2,
-    stamp: int,
+    touchers: Longs,
     rows: Indices,
     to: Indices | None,
     out: Reals,
     width: int,
 ) -> None:
-    block, touched = -1, 0
     for at in range(len(rows)):
-        if rows[at] // BLOCK != block:
-            block = rows[at] // BLOCK
-            touched = _who_touched(stamps, stamp, block)
-        workers, target = touched, unsigned(at if to is None else to[at])
+        row, target = unsigned(rows[at]), unsigned(at if to is None else to[at])
+        workers = touchers[row // unsigned(BLOCK)]
         while workers:
             worker, workers = unsigned(simd.lowest_bit(workers)), workers & workers - 1
-            for column in range(width):
-                out[target, column] += parts[worker, unsigned(rows[at]), column]
+            place = (signed(worker) * parts.shape[1] + signed(row)) * width
+            simd.prefetch(parts, place + AHEAD)
+            if width == FORCES:
+                simd.add_four(out, signed(target) * width, parts, place)
+            else:
+                for column in range(width):
+                    out[target, column] += parts[worker, row, column]

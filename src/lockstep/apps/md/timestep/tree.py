@@ -22,8 +22,7 @@ SESSION, READ, WRITE, ERROR, ADDRESSES = range(5)
 GROUPS_MAX = 10
 
 _STAGE, _FUNCTION, _MOVED = range(ADDRESSES, ADDRESSES + 3)
-_NEXT, _DUE, _ADDS = range(3)
-_POLL_NS = 20_000
+_NEXT, _ADDS = range(2)
 
 
 class Stage(NamedTuple):
@@ -69,22 +68,14 @@ def relay_of(plan: list[Stage], links: Mapping[int, Any], size: int, adds: bool)
         if other in links
     ]
     transfers = np.array(rows, np.int64).reshape(-1, _MOVED + 1)
-    return Relay(transfers, np.zeros((len(rows) + 1, size)), np.array([len(rows), 0, adds]))
+    return Relay(transfers, np.zeros((len(rows) + 1, size)), np.array([len(rows), adds]))
 
 
 @inlined
 def begin(relay: Relay) -> None:
-    relay.state[_NEXT] = relay.state[_DUE] = 0
+    relay.state[_NEXT] = 0
     for at in range(len(relay.transfers)):
         relay.transfers[at, _MOVED] = 0
-
-
-@inlined
-def poll(relay: Relay) -> None:
-    """For a worker that has other things to do."""
-    if relay.state[_NEXT] < len(relay.transfers) and atomics.now_ns() > relay.state[_DUE]:
-        advance(relay)
-        relay.state[_DUE] = atomics.now_ns() + _POLL_NS
 
 
 @inlined

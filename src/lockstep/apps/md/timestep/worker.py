@@ -1,8 +1,9 @@
 """What one rank does in each timestep.
 
-All domains renew their lists at once. Their votes on that travel with the forces, a timestep ahead.
-If an atom has left the skin unforeseen, they renew the lists and evaluate the same positions again.
-They also do that, on a coarser grid, if terms are too large to be added up exactly.
+Plain timesteps run in compiled `legs`. This module takes all others one by one, each with a ballot.
+All domains renew their lists at once. If an atom has left the skin unforeseen, they do that and
+evaluate the same positions again. So they do, on a coarser grid, if terms are too large to be
+added up exactly.
 """
 
 import copy
@@ -17,16 +18,18 @@ from lockstep.apps.atoms.box import extent as extent_of
 from lockstep.apps.atoms.snapshot import TENSOR, System
 from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import Indices, Reals
+from lockstep.apps.kernels.terms import Term
 from lockstep.apps.md.forces import loads
+from lockstep.apps.md.integrate.course import WINDOW
 from lockstep.apps.md.integrate.integrator import NOT_FINITE, BlowUp
 from lockstep.apps.md.timestep import points, totals
 from lockstep.apps.md.timestep.layout import ANCHOR, FORCE, GROUPS, ID, POINT
+from lockstep.apps.md.timestep.legs import Legs
 from lockstep.apps.md.timestep.placement import Placement
 from lockstep.apps.md.timestep.points import BLOWN_UP, BROKEN, EXPIRE, HOLD
 from lockstep.apps.md.timestep.rounds import Rounds, Scene
 from lockstep.apps.md.timestep.staging import Staging
 
-_KEY_TIMESTEPS = 128  # Even the longest messages stay within what one key may encrypt.
 _COARSER = 64.0
 _LIMB_BOUNDS = (0.5, 2.0**18)  # Of the grids whose virials `exact_sums` can take as they are.
 _NO_VIRIAL, _NO_ROWS = np.empty((0, len(TENSOR))), np.empty(0, np.int32)
@@ -62,6 +65,10 @@ class Worker:
         self.integrator.resume(*saved)
         force_max = staging.force_max
         self._needs_sums = self.integrator.measures or self._rounds.fit(force_max) < force_max
+        self._course = self._domain.course()
+        self._mover = None if self._needs_sums else self.integrator.compiled(self._course)
+        self._legs: Legs | None = None
+        self._boldness, self._careful_until, self._prepared = 0.0, 0, 0
         self._is_loose, self.is_done = is_loose, self.integrator.is_done()
         self._blow_up: BlowUp | None = None
         if is_loose:
@@ -90,16 +97,19 @@ class Worker:
         integrator, domain, placement = self.integrator, self._domain, self._placement
         atoms = placement.loose_atoms() if self._is_loose else domain.atoms
         self._move(integrator.start, atoms, first)
-        for timestep in range(first + 1, last + 1):
-            if not timestep % _KEY_TIMESTEPS:
-                placement.renew_keys()
-            self._age += 1
+        timestep, stops = first, False
+        while not stops:
+            timestep, self._age = timestep + 1, self._age + 1
+            if not timestep % WINDOW:
+                placement.renew_keys()  # Even the longest messages stay within what one may encrypt.
+                if self._vote < EXPIRE and domain.even_out():
+                    self._owned = None
             stops = timestep == last or self.needs_frame
             self._evaluate(tally=stops)
+            if self._mover and not stops:
+                timestep = self._hurry(self._mover, timestep, min(last - 1, timestep | WINDOW - 1))
             move = integrator.finish if stops else integrator.advance
             self._move(move, domain.atoms, timestep, self._sums)
-            if stops:
-                break
         if placement.reduce(np.array([float(bool(self._blow_up))]))[0]:
             raise self._first_blow_up()
         integrator.check_sums()
@@ -121,6 +131,33 @@ class Worker:
         self._placement.space.leave(atoms)
         variables = copy.copy(self.integrator.variables)
         return Outcome(atoms, tallies, exact_sums.total(self._virial), variables)
+
+    def _hurry(self, mover: Term, first: int, last: int) -> int:
+        """In legs, from a timestep whose forces are known to another. Returns which that is."""
+        if not (self._careful_until <= first < last and self._vote < EXPIRE):
+            return first
+        if not self._legs:
+            if not (calls := self._rounds.compiled()):
+                self._mover = None
+                return first
+            tile = self._domain.tile
+            self._legs = Legs(self._course, tile.state, tile.clocks, [mover, *calls])
+        self.integrator.look_ahead(range(max(first, self._prepared), last))
+        self._rounds.name_passes()
+        reached, vote, self._careful_until, self._boldness = self._legs.run(
+            range(first, last),
+            self._vote,
+            self._age,
+            (self._reach - self._cutoff) / 2,
+            self.integrator.dt,
+            self._boldness,
+        )
+        self._rounds.check_passes()
+        self._age, self._vote, self._prepared = self._age + reached - first, vote, last
+        if vote == BROKEN:  # They held where the leg began. A term that has failed stays so.
+            self._legs, self._vote, self.integrator.strays = None, HOLD, (0.0, 0.0, 0.0)
+            self._evaluate(tally=False)
+        return reached
 
     def _move(self, move: Callable[..., None], atoms: Reals, timestep: int, *sums: Any) -> None:
         self.integrator.points = np.empty((len(atoms), POINT)) if self._is_loose else self._points
@@ -180,14 +217,17 @@ class Worker:
         if scales is not None:
             cutoff *= math.ceil(_CUTOFF_STEPS / min(1.0, *scales.tolist())) / _CUTOFF_STEPS
         while True:
-            if vote:
+            if vote > HOLD:
                 self._renew(cutoff)
                 now, soon = 0.0, move
             if scales is None:
                 self._box = self._frame
             elif self._box is None:
                 self._box = points.stretch(self._points, self._frame, scales, cutoff)
-            vote = BLOWN_UP if self._blow_up else points.vote(now, soon, (self._reach - cutoff) / 2)
+            leeway = (self._reach - cutoff) / 2
+            vote = BLOWN_UP if self._blow_up else points.vote(now, soon, leeway)
+            if vote == HOLD and self._mover:
+                vote = -points.forecast(self._domain.atoms, self.integrator.dt, leeway)
             scene = Scene(self._box[:2], self._box[2], self._box[3], tally)
             self._totals, vote = self._rounds.evaluate(self._domain, scene, vote)
             if vote == BLOWN_UP:
@@ -225,7 +265,7 @@ class Worker:
         """On a grid that the limbs do not span, all add it up in another unit, and one has it."""
         domain, fits = self._domain, _LIMB_BOUNDS[0] <= bound <= _LIMB_BOUNDS[1]
         count, scale = len(domain.all_atoms()), 1.0 if fits else 2.0 ** -math.frexp(bound / 2)[1]
-        own = totals.virial(domain.points[:count], *domain.parts(), columns, scale)
+        own = totals.virial(domain.points[:count], *domain.part(), columns, scale)
         if fits:
             return own
         whole = exact_sums.total(self._placement.reduce(own.ravel()).reshape(own.shape)) / scale

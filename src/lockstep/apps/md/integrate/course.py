@@ -1,0 +1,39 @@
+"""What an integrator's compiled calls are given, so that they need not be bound again."""
+
+from typing import Annotated, NamedTuple
+
+from lockstep.apps.kernels.kernel import IndicesOut, Out1, Out2, Reals, inlined
+from lockstep.apps.md.timestep.crew import Longs, Out3, fields_of
+
+WINDOW = 128
+"""Compiled code returns before each timestep that is a multiple of this."""
+TIMESTEP, IS_TROUBLED, CLOCK = range(3)
+"""The entries of `Course.clock`: from which a move starts, and whether one has gone wrong."""
+
+
+class Course(NamedTuple):
+    rows: IndicesOut
+    """The first of the tile's rows, their end, and which of the `sides` has the atoms."""
+    sides: Out3
+    forces: Out2
+    points: Out2
+    clock: Longs
+    strays: Out1
+    """The largest square of a distance from an anchor, after any of the leg's moves."""
+
+
+CourseIn = Annotated[Course, fields_of(Course)]
+
+
+@inlined
+def rows_of(course: Course) -> tuple[Reals, Reals, Reals]:
+    """The tile's atoms, forces and points."""
+    first, end, side = course.rows[0], course.rows[1], course.rows[2]
+    return course.sides[side][first:end], course.forces[first:end], course.points[first:end]
+
+
+@inlined
+def note_move(course: Course, outcome: tuple[int, tuple[float, float, float]]) -> None:
+    runaway, strays = outcome
+    course.clock[IS_TROUBLED] |= runaway >= 0
+    course.strays[0] = max(course.strays[0], strays[0])
