@@ -21,7 +21,7 @@ _CLOCKS = ("terms", "helping", "adding", "links", "moving", "waiting")
 _TIMED = """
 import collections, json, time
 from lockstep.apps import md
-from lockstep.apps.md.timestep import crew, legs, placement, rounds, simulation, worker
+from lockstep.apps.md.timestep import crew, legs, mail, placement, rounds, simulation, tiling, worker
 
 spent, stack, found = collections.defaultdict(lambda: [0.0, 0.0]), [[0.0, 0.0]], []
 
@@ -63,6 +63,8 @@ for each in [
     (placement.Placement, "begin", "plan"),
     (placement.Placement, "plan", "cut"),
     (placement.Placement, "renew", "sort"),
+    (mail.Mail, "swap", "mail"),
+    (tiling.Tiling, "fit", "tiling"),
     (rounds.Rounds, "make_lists", "list"),
     (rounds.Rounds, "evaluate", "forces"),
     (legs.Legs, "run", "legs"),

@@ -317,6 +317,14 @@ def add_four(builder: Any, array: Any, index: Any, source: Any, at: Any) -> None
     _add_to(builder, builder.gep(array, [index]), row)
 
 
+@_storing
+def put_four(builder: Any, array: Any, index: Any, source: Any, at: Any, more: Any) -> None:
+    """Sets `array.flat[index : index + 4]` to `source.flat[at : at + 4] + more`."""
+    places = ((source, at), (more, _INT64(0)))
+    rows = [builder.load(_address(builder, *each, _ROW), align=8) for each in places]
+    builder.store(builder.fadd(*rows), _address(builder, array, index, _ROW), align=8)
+
+
 @_four_columns
 def load_rows(builder: Any, array: Any, indices: Any, at: Any) -> Any:
     """The four columns of the rows `indices[at : at + 8]`."""

@@ -55,7 +55,7 @@ class Region(Protocol):
     points: Reals
     """The last few stand for no atom: see `neighbours.with_far_points`."""
     atoms: Reals
-    """The same rows with more columns, such as the id."""
+    """The same rows with more columns, such as the id. Only potentials by cells get them."""
     ids: Reals
     """That column by itself, which caches hold better. Potentials by pairs do not get it."""
     rows: slice
@@ -66,8 +66,11 @@ class Region(Protocol):
     @property
     def grid(self) -> cells.Grid: ...
 
-    def shared(self, name: str, width: int) -> Reals:
-        """A row for each point. All workers can read in a round what each has written before it."""
+    def shared(self, name: str, width: int, are_points: bool = False) -> Reals:
+        """A row for each point. What a worker now writes to its `rows` reaches the next round.
+
+        One array can do so in a round, and one whose first columns are the points' positions.
+        """
 
     def add_up(self, width: int, make: Callable[..., list[Term]], *given: Any) -> Reals:
         """One round: for the `rows`, the totals of some terms over all chunks and images.

@@ -85,7 +85,7 @@ class EmbeddedAtom(pairwise.Pairwise):
             # Unless they are large, a sum that is not exact lies beyond the table.
             deficits = region.add_up(1, self._first, True)[:, 0] * (-8 * unit)
         densities = region.add_up(1, self._first, False)
-        sloped, grid = region.shared("sloped", POINT)[rows], (tables.drho, tables.rho_max)
+        sloped, grid = region.shared("sloped", POINT, are_points=True)[rows], (tables.drho, tables.rho_max)
         energies = _embed(region.points[rows], densities, self._embedding, *grid, sloped)
         totals = super().evaluate(region)
         if self._deficits is not None:
@@ -100,7 +100,7 @@ class EmbeddedAtom(pairwise.Pairwise):
     def passes(self, region: Region) -> list[Pass]:
         if self._deficits is not None:
             return []
-        sloped, tables = region.shared("sloped", POINT), self._tables
+        sloped, tables = region.shared("sloped", POINT, are_points=True), self._tables
 
         def embed(rows: Indices, densities: Reals) -> Term:
             rules = (self._embedding, tables.drho, tables.rho_max)
@@ -115,7 +115,7 @@ class EmbeddedAtom(pairwise.Pairwise):
         return [of_kernel(_densities, region.points, *tables)]
 
     def terms(self, region: Region) -> list[Term]:
-        sloped = region.shared("sloped", POINT)
+        sloped = region.shared("sloped", POINT, are_points=True)
         sloped[-WIDTH:] = region.points[-WIDTH:]
         return [of_kernel(_forces, region.points, sloped, self._pairs, *self._grid, *self.rounders)]
 

@@ -34,7 +34,7 @@ class Small:
         self.ids = self.atoms[:, [ID]]
         self._shared: dict[str, Reals] = {}
 
-    def shared(self, name: str, width: int) -> Reals:
+    def shared(self, name: str, width: int, are_points: bool = False) -> Reals:
         return self._shared.setdefault(name, np.zeros((len(self.points), width)))
 
     def add_up(self, width: int, make: Callable[..., list[Term]], *given: Any) -> Reals:

@@ -13,7 +13,7 @@ TIMESTEP, IS_TROUBLED, CLOCK = range(3)
 
 class Course(NamedTuple):
     rows: IndicesOut
-    """The first of the tile's rows, their end, and which of the `sides` has the atoms."""
+    """Where the tile's atoms begin and end among the points, where among the atoms, and the side."""
     sides: Out3
     forces: Out2
     points: Out2
@@ -28,8 +28,9 @@ CourseIn = Annotated[Course, fields_of(Course)]
 @inlined
 def rows_of(course: Course) -> tuple[Reals, Reals, Reals]:
     """The tile's atoms, forces and points."""
-    first, end, side = course.rows[0], course.rows[1], course.rows[2]
-    return course.sides[side][first:end], course.forces[first:end], course.points[first:end]
+    base, end, first, side = course.rows[0], course.rows[1], course.rows[2], course.rows[3]
+    atoms = course.sides[side][first : first + end - base]
+    return atoms, course.forces[base:end], course.points[base:end]
 
 
 @inlined

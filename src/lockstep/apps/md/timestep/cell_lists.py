@@ -1,4 +1,4 @@
-"""Makes a chunk of each of a domain's `cells`, for the potentials that need those."""
+"""Makes a chunk of each of a tile's `cells`, for the potentials that need those."""
 
 import math
 
@@ -9,10 +9,10 @@ from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels.kernel import Array, Reals
 from lockstep.apps.md.forces import Potential, cells
 from lockstep.apps.md.forces.neighbours import WIDTH
-from lockstep.apps.md.timestep.chunks import BLOCK, BORDER, INTERIOR, LISTED
+from lockstep.apps.md.timestep.chunks import BORDER, INTERIOR, LISTED
 from lockstep.apps.md.timestep.division import CORNER, LENGTH, LOW, ORIGIN, PERIOD, SHAPE, bin_of
-from lockstep.apps.md.timestep.layout import ID
 from lockstep.apps.md.timestep.pair_lists import Listing
+from lockstep.apps.md.timestep.sorting import IDS
 
 _CELL_S, _CELL_ATOMS = 0.002, (60, 600)
 _FINER_MAX = 8  # Than if the atoms filled the box evenly.
@@ -33,32 +33,28 @@ def shape(potential: Potential, system: System) -> tuple[int, ...]:
     return (*counts,)
 
 
-def build(listing: Listing, counts: tuple[int, ...], workers: int) -> Reals:
-    """Lists a worker's share of the cells, and returns their `cells.Grid.frame`."""
+def build(listing: Listing, counts: tuple[int, ...]) -> Reals:
+    """Lists a tile's cells, and returns their `cells.Grid.frame`."""
     bins, lists, worker = listing.bins, listing.lists, listing.worker
     frame, numbers = np.array([bins[ORIGIN], bins[LENGTH], counts, bins[PERIOD] > 0]), np.zeros(1)
     for axis, count in enumerate(counts):
         middles = bins[ORIGIN, axis] + (np.arange(count) + 0.5) / count * bins[LENGTH, axis]
         owned = np.flatnonzero((bins[LOW, axis] <= middles) & (middles < bins[CORNER, axis]))
         numbers = np.add.outer(numbers * count, owned).ravel()
-    queue, listed, touched = lists.queues[worker], 0, 0
+    queue, listed = lists.queues[worker], 0
     queue[LISTED : LISTED + INTERIOR + 1] = 0
-    for cell in map(int, np.array_split(numbers, workers)[worker]):
-        if not len(rows := _rows_near(listing, frame, cell)):
+    for cell in map(int, numbers if len(listing.marks) > 1 else ()):
+        if not len(near := _rows_near(listing, frame, cell)):
             continue
-        blocks, end = np.unique(rows // BLOCK), listed - (-len(rows) // WIDTH)
-        if end > lists.firsts.shape[1] or touched + len(blocks) > lists.blocks.shape[1]:
+        if (end := listed - (-len(near) // WIDTH)) > lists.firsts.shape[1]:
             raise MemoryError("a core has too many atoms")
         lists.firsts[worker, listed:end] = cell
         others = lists.others[worker, listed * WIDTH : end * WIDTH]
-        others[len(rows) :] = listing.far
-        others[: len(rows)] = rows[np.argsort(listing.atoms[rows, ID], kind="stable")]
-        lists.blocks[worker, touched : touched + len(blocks)] = blocks
-        kind = BORDER if (listing.marks[blocks] == listing.mark).any() else INTERIOR
-        ranges = listed, end, touched, touched + len(blocks)
-        lists.chunks[worker, kind, queue[LISTED + kind]] = ranges
-        queue[LISTED + kind] += 1
-        listed, touched = ranges[1::2]
+        others[len(near) :] = listing.far
+        others[: len(near)] = listing.rows[near[listing.table[IDS, near].argsort(kind="stable")]]
+        lists.chunks[worker, BORDER, queue[LISTED + BORDER]] = listed, end
+        queue[LISTED + BORDER] += 1
+        listed = end
     return frame
 
 

@@ -1,7 +1,7 @@
 """A tile's pairs are in *chunks*, which its worker takes from the front and others from the back.
 
-Those of the *border*, which touch an atom that another domain holds too, all come first. A *helper*
-adds into an array of its own, and hands that in once the tile's worker has no chunk left.
+Those of the *border*, which touch a ghost or an atom that another domain holds too, all come first.
+A *helper* adds into an array of its own, and hands that in once the tile's worker has no chunk left.
 """
 
 from typing import Annotated, NamedTuple
@@ -11,7 +11,7 @@ from lockstep.apps.kernels.kernel import inlined
 from lockstep.apps.md.timestep.crew import LINE, Indices2, Indices4, Longs2, fields_of
 
 BLOCK = 32
-"""So many rows are cleared, added up or given to a tile at once."""
+"""A tile's atoms and its ghosts begin at multiples of so many rows."""
 AHEAD = 192
 """So many doubles outlast a miss in another core's cache."""
 BORDER, INTERIOR = 0, 1
@@ -30,11 +30,10 @@ class Lists(NamedTuple):
 
     queues: Longs2
     chunks: Indices4
-    """For the border and the interior: where each begins and ends in `firsts` and in `blocks`."""
+    """For the border and the interior: where each begins and ends in `firsts`."""
     firsts: Indices2
     others: Indices2
     """Point `firsts[n]` meets the eight `others` from `8 * n` on. That is an *entry*."""
-    blocks: Indices2
 
 
 ListsIn = Annotated[Lists, fields_of(Lists)]

@@ -104,14 +104,14 @@ class Crew:
 
     def reduce(self, values: Reals, combine: Any) -> Reals:
         """Of all workers' values, which have one shape."""
-        each = self._show(values)
+        each = self.show(values)
         return np.array(each.sum(axis=0) if combine is np.add else functools.reduce(combine, each))
 
     def broadcast(self, values: Reals) -> Reals:
         """Those of the first worker."""
-        return np.array(self._show(values)[0])
+        return np.array(self.show(values)[0])
 
-    def _show(self, values: Reals) -> Reals:
+    def show(self, values: Reals) -> Reals:
         """Every worker's values, which last until the next meeting."""
         side: Reals = self.shown[self.standing[MEETING] & 1, : self.size, : values.size]
         side[self.worker] = values.ravel()

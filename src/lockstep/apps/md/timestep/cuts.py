@@ -8,8 +8,8 @@ import numpy as np
 from lockstep.apps.kernels.kernel import In2, Indices, IndicesIn, Kernel, Reals, unsigned
 from lockstep.apps.md.timestep.division import HIGH
 
-# Workers share a domain out along y, so a cut across x gives each a part of the border. The cells
-# in which ranks read and analyse the atoms are also numbered along x first.
+# Atoms are sorted into columns along z. The cells in which ranks read and analyse the atoms are
+# numbered along x first.
 _LIKING = np.array([1.0, 0.9, 0.6])
 _HABIT = 2
 _WHOLE = np.repeat([-np.inf, np.inf], 3)
@@ -28,10 +28,12 @@ class Bisection:
         self._axes: dict[int, int] = {}
         """Of the last cuts, by their places in the tree. If they turn, costs never settle."""
 
-    def boxes(self, sample: Reals, cores: Sequence[int], lengths: Reals) -> Reals:
+    def boxes(
+        self, sample: Reals, cores: Sequence[int], lengths: Reals, whole: Reals = _WHOLE
+    ) -> Reals:
         """One for each number of `cores`. Each row of the `sample` costs the same."""
         boxes, rates, cells = np.zeros((len(cores), 6)), np.array(cores), self._cells
-        parts = [(1, _WHOLE, sample.T.copy(), np.arange(len(rates)))]
+        parts = [(1, whole, sample.T.copy(), np.arange(len(rates)))]
         while parts:
             place, box, points, domains = parts.pop()
             ends = np.round(box.reshape(2, 3).clip(0, 1) * cells) if cells else np.array([[0], [2]])
@@ -45,6 +47,7 @@ class Bisection:
             below = min(int(count * shares[half - 1]), count - 1)
             points = points.take(points[axis].argpartition(below), axis=1)
             cut, lower, upper = float(points[axis, below]), box.copy(), box.copy()
+            cut = min(max(cut, box[axis]), box[HIGH + axis])
             if cells:
                 cut = np.round(cut * cells[axis]).clip(*ends[:, axis] + (1, -1)) / cells[axis]
                 points = points.take(points[axis].argsort(), axis=1)

@@ -2,7 +2,8 @@
 
 A box is a row with a low and a high corner. A domain *owns* the atoms that lay in its box when the
 lists were made. It *holds* and moves those, and all atoms and images within the lists' reach above
-it (the eighth-shell method), and for a many-body potential below it too.
+it (the eighth-shell method), and for a many-body potential below it too. Where that would span
+a period, it holds just one, so it never holds an atom twice.
 """
 
 import math
@@ -17,7 +18,7 @@ from lockstep.apps.md.timestep.space import Space
 
 HIGH = 3
 ORIGIN, LENGTH, LOW, CORNER, BOTTOM, TOP, PERIOD, RATE, SHAPE = range(9)
-"""Rows of `Layout.bins`, which has a column for each axis: the whole, owned and held boxes first.
+"""Rows of `Tiled.bins`, which has a column for each axis: the whole, owned and held boxes first.
 
 Each axis is cut into *slabs*, `RATE` to a unit of length. A bin is one or more of them.
 """
@@ -60,21 +61,29 @@ class Layout:
             )
         self.boxes, self.survey, self.here, self.space = boxes, survey, here, space
         self.reach, margin = reach, space.snapped(reach)
-        self._owned = _corners(boxes, space)
-        self._held = self._widened(self._owned, margin * around, margin)
+        self._owned, self._margins = _corners(boxes, space), (margin * around, margin)
+        self._held = _within_a_period(self._widened(self._owned, *self._margins), self._owned, space)
         self.owned, self.held = self._owned[here], self._held[here]
-        corners = np.array([space.origin, space.lengths, *self.owned.reshape(2, 3)])
-        head = np.concatenate([corners, self.held.reshape(2, 3), space.periods[None]])
-        self.bins = _bins(head, survey.shares, reach, _BINS_PER_ATOM * survey.atoms)
-
-        # Two domains list their overlaps in the same order. This one's own images come last.
         domains, laps = self.holders_of(self.held)
-        turns = np.arange(len(domains)) * np.where(domains < here, -1, 1)
-        order = np.lexsort([turns, domains, domains == here])
-        self.overlaps = self.held_by(views := Views(domains[order], laps[order]))
-        self.partners = sorted({*domains.tolist()} - {here})
-        self.places = np.cumsum(np.diff(views.domains, prepend=views.domains[:1]) != 0)
-        """For each of the `overlaps`, its domain's place among the `partners`, or after them."""
+        self.overlaps = self.held_by(Views(domains, laps))
+        partners, self.places = np.unique(domains, return_inverse=True)
+        """For each of the `overlaps`, its domain's place among the `partners`."""
+        self.partners: list[int] = partners.tolist()
+
+    def tiled(self, boxes: Reals, here: int) -> "Tiled":
+        """As one of the tiles sees it, whose `boxes` fill this domain's."""
+        space, owned = self.space, _corners(boxes, self.space)
+        held = self._widened(owned, *self._margins)
+        moved = np.where((owned == self.owned) & (held != owned).any(1)[:, None], self.held, owned)
+        head = np.concatenate([space.origin, space.lengths, owned[here], held[here], space.periods])
+        most = _BINS_PER_ATOM * self.survey.atoms
+        bins = _bins(head.reshape(-1, 3), self.survey.shares, self.reach, most)
+        found = _meeting(held, moved[here], space.periods, here)
+        seen = held[found[:, 0]] + np.tile(found[:, 1:] * space.periods, 2)
+        is_near = (self.overlaps[:, :HIGH] < moved[here, HIGH:]).all(axis=1)
+        is_near &= (moved[here, :HIGH] < self.overlaps[:, HIGH:]).all(axis=1)
+        seen = np.concatenate([seen, self.overlaps[is_near]])
+        return Tiled(self, boxes, moved, bins, found, self.places[is_near], seen)
 
     def holders_of(self, box: Reals) -> Views:
         """The views that hold some of it, apart from this domain itself."""
@@ -98,6 +107,27 @@ class Layout:
         """An empty box stays empty."""
         has_room = (boxes[:, :HIGH] < boxes[:, HIGH:]).all(axis=1, keepdims=True)
         return np.asarray(boxes + has_room * np.concatenate([-below, above]))
+
+
+class Tiled(NamedTuple):
+    layout: Layout
+    boxes: Reals
+    moved: Reals
+    """The box in which each tile moves the atoms. Together they are what the domain holds."""
+    bins: Reals
+    takers: Longs2
+    """Rows of a tile that has ghosts of this one's atoms, and its laps."""
+    places: Longs
+    """Of the partners that hold some of them."""
+    seen: Reals
+    """The box of each of those two kinds of views."""
+
+
+def _within_a_period(held: Reals, owned: Reals, space: Space) -> Reals:
+    """All this arithmetic is exact."""
+    wraps = space.periodic & (held[:, HIGH:] - held[:, :HIGH] >= space.periods)
+    low = np.maximum(held[:, :HIGH], owned[:, HIGH:] - space.periods)
+    return np.where(np.tile(wraps, 2), np.hstack([low, low + space.periods]), held)
 
 
 def _corners(boxes: Reals, space: Space) -> Reals:
@@ -134,7 +164,7 @@ def _meeting(boxes: In2, box: In1, periods: In1, here: int) -> Longs2:
 
 @Kernel
 def _bins(head: In2, shares: In2, reach: float, most: int) -> Reals:
-    """All domains use one grid, so that they sort the atoms that they share alike.
+    """Each lap has bins of its own, so that all tiles sort an atom's images alike.
 
     A bin begins at each slab with a surveyed atom. In a thin gas, only some of those count.
     """

@@ -1,27 +1,28 @@
-"""One worker's hold on a domain: its shared arrays, their renewal, and a round over its pairs.
+"""One worker's hold on a domain: its shared arrays, and the renewal of its tiles.
 
-Every holder of an atom moves it, so positions never travel. In a round, two domains swap their
-totals for the atoms that both hold. That message is cut into *stripes*, each for one worker's link.
+Every domain that holds an atom moves it, so positions never travel between nodes. In a round, two
+domains swap their totals for the atoms that both hold. That message is cut into *stripes*, each for
+one worker's link.
 """
 
 import functools
 import math
-import time
 from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
 from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels import terms
-from lockstep.apps.kernels.kernel import Indices, Reals
+from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.forces import FORCES
 from lockstep.apps.md.forces.neighbours import FAR, WIDTH
 from lockstep.apps.md.integrate.course import CLOCK, Course
 from lockstep.apps.md.timestep import sorting, sweep, tile, ulimits
 from lockstep.apps.md.timestep.chunks import BLOCK, QUEUE, Lists
-from lockstep.apps.md.timestep.crew import MEETING, Crew
-from lockstep.apps.md.timestep.division import SHAPE, Layout
+from lockstep.apps.md.timestep.crew import LINE, Crew
+from lockstep.apps.md.timestep.division import Layout, Tiled
 from lockstep.apps.md.timestep.layout import ATOM, POINT
 from lockstep.apps.md.timestep.mail import Mail
 from lockstep.apps.md.timestep.post import Post
@@ -29,9 +30,8 @@ from lockstep.apps.md.timestep.rounds import Rounds
 from lockstep.apps.md.timestep.tiling import Tiling
 
 _ROWS_MIN, _ROWS_MAX = 1 << 20, 1 << 25
-_MANY_COPIES, _ROUTES_MAX = 500, 1 << 30  # In a tiny box, each image has a route to every other.
 _STRIPE_ROWS = 512  # Their forces fill one TLS record.
-_SPANS_MAX = 1 << 24
+_VIEWS_PER_COPY = 64  # Lists reach farther than the cutoff, and a box may shrink.
 _SIDE, _HELD, _WITH_ARRIVALS = range(3)  # The census. Its last entry is there for each side.
 
 
@@ -41,9 +41,9 @@ def _copies_max(system: System, looks_around: bool) -> int:
 
 
 def _rows_for(system: System, looks_around: bool, domains: int, seats: int) -> int:
-    """An atom can have many copies in every domain, each of which shares its totals with all."""
+    """An atom can have many ghosts in every tile, and be in a message to every domain."""
     copies = _copies_max(system, looks_around)
-    rows = min(max(copies**2 * domains * system.atoms, _ROWS_MIN), _ROWS_MAX)
+    rows = min(max(max(_VIEWS_PER_COPY * copies * seats, domains) * system.atoms, _ROWS_MIN), _ROWS_MAX)
     # An odd number of blocks keeps the workers' arrays out of each other's cache sets.
     return (min(rows // BLOCK + 1000, ulimits.rows_allowed(seats) // BLOCK - 1) | 1) * BLOCK
 
@@ -61,50 +61,48 @@ class Domain:
         """A row for each point."""
         self.points = self.shared("points", POINT)
         self.points[-WIDTH:, :3] = FAR
-        self._table = crew.array("table", (3, rows))
         self.mail = Mail(crew, post, rows)
-        routes, copies = rows, _copies_max(system, rounds.looks_around)
-        if len(post.seated) == 1 and copies > _MANY_COPIES:  # Only routes to others need rows.
-            routes = max(rows, min(copies**2 * system.atoms, _ROUTES_MAX))
-        self._keys = crew.array("keys", (rows,), np.int32)
-        self._routes = crew.array("routes", (routes,), np.int32)
-        self._starts = crew.array("starts", (32 * rows,), np.int32)
-        self._columns = crew.array("columns", (seats, len(self._starts)), np.int32)
-        self._shared, self._overlaps = crew.array("overlaps", (2, seats, routes), np.int32)
-        self._marks = crew.array("marks", (rows // BLOCK,), np.int64)
+        self._leavers = crew.array("leavers", (seats, 2 * rows), np.int32)
+        readers = (seats + len(post.seated)) // LINE * LINE + LINE
+        self._dealt, self._seen = crew.array("counts of tiles", (2, seats, readers), np.int64)
+        self._carried = crew.array("carried", (seats, 2 * len(post.seated)), np.int32)
         lists = Lists(
             crew.array("queues", (seats, QUEUE), np.int64),
-            crew.array("chunks", (seats, 2, rows // BLOCK, 4), np.int32),
+            crew.array("chunks", (seats, 2, rows // BLOCK, 2), np.int32),
             crew.array("firsts", (seats, 8 * rows), np.int32),
             crew.array("others", (seats, 8 * rows * WIDTH), np.int32),
-            crew.array("blocks", (seats, rows), np.int32),
         )
+        views = _VIEWS_PER_COPY * _copies_max(system, rounds.looks_around) * readers
         self.tile = tile.Tile(
             lists,
             crew.arrivals,
             crew.array("flags", (seats, tile.FLAGS), np.int64),
-            self._routes,
-            crew.array("touched", (seats, rows // BLOCK + 1), np.int32),
-            crew.array("carried", (seats, 2 * len(post.seated)), np.int32),
             crew.standing,
-            np.zeros(3, np.int32),
+            np.zeros(4, np.int32),
             np.zeros(tile.STATE, np.int64),
             np.zeros(tile.CLOCKS, np.int64),
-            np.zeros(rows // BLOCK, np.int64),
+            np.zeros((2, 3)),
+            crew.array(f"views {post.seat}", (min(views, rows), tile.VIEW), np.int64),
+            crew.array(f"sent {post.seat}", (2 * rows,), np.int32),
+            crew.array(f"receipts {post.seat}", (rows, 2), np.int32),
             np.zeros((2, rows // BLOCK + 1), np.int32),
-            np.zeros((min(routes, _SPANS_MAX), 3), np.int32),
             np.zeros((len(post.seated), tile.STRIPE), np.int64),
             post.votes,
         )
         self.tile.state[tile.CHUNK_NS] = 10**9  # Until it is known, any chunk is worth help.
-        self.tiling = Tiling(crew, self.tile, not rounds.cells)
+        self.tiling = Tiling(crew, self.tile, rounds.cells, UNITS[system.units].spacing)
+        self._tiled: Tiled | None = None
+        self._tiles = 0
+        """Of the tiles, when this worker last had one."""
         self.boxes: Callable[[int], sweep.Boxes] = functools.cache(self._boxes)
         """For the rounds of a width."""
         self.width = 0
         """That of the last round."""
-        self.first = self.end = 0
+        self.rows = slice(0, 0)
+        """Of the tile's atoms, among the points."""
+        self._own = 0, 0
         self.atoms: Reals = self._sides[0, :0]
-        """The rows of this worker's tile, which are those from `first` to `end`."""
+        """Those that this worker moves."""
 
     @property
     def is_first_of_all(self) -> bool:
@@ -123,7 +121,8 @@ class Domain:
         if sum(counts) + 2 * BLOCK > len(self.points):
             raise MemoryError(f"a node cannot hold {sum(counts):,} atoms: use more nodes")
         self._sides[side, sum(counts[: self._crew.worker]) :][: len(atoms)] = atoms
-        self._turn_to(side, sum(counts))
+        self._note_side(side, sum(counts))
+        self._crew.meet()
 
     def all_atoms(self) -> Reals:
         side, count = self._census[:_WITH_ARRIVALS].tolist()
@@ -133,35 +132,40 @@ class Domain:
     def renew(self, old: Layout | None, new: Layout, lead: Reals) -> None:
         """Hands on the atoms that have crossed a border, sorts all, and lists their pairs."""
         crew, (side, count) = self._crew, self._census[:_WITH_ARRIVALS].tolist()
-        worker, size, partners = crew.worker, crew.size, len(new.partners)
-        before, atoms = self._sides[side], self._sides[1 - side]
-        self.tiling.post()
-        keys, mark = self._swap_atoms(side, count, old, new, lead), int(crew.standing[MEETING])
-        shared, overlaps = self._shared[worker], self._overlaps[worker]
-        order, first, count = sorting.order_columns(
-            before, keys, self._columns[:size], worker, new.bins, self._starts
-        )
-        sorting.arrange(before, lead, order, first, atoms, self.points, self._table)
-        sorting.find_shared(self._table, first, first + len(order), new.overlaps, shared, overlaps)
-        sorting.mark_border(shared, overlaps, new.places, partners, self._marks, mark)
-        self._turn_to(1 - side, count)
+        before, own, state = self._sides[side], self._own if old else crew.share(count, 1), self.tile.state
+        ranges, total = [own], self._census[_WITH_ARRIVALS + side :]
+        for arrived in self.mail.swap(before[slice(*own)], lead, old, new):
+            ranges.append((first := sorting.take_in(arrived, before, total), first + len(arrived)))
+        self.tiling.fit(new, [before[first:end] for first, end in ranges], bool(old))
+        tiled, atoms = self._tile_for(new), self._sides[1 - side]
+        given = (np.array(ranges), lead, tiled.moved, tiled.bins, self._leavers, self._dealt)
+        table, keys, first, count = sorting.deal(self.tile, before, *given, atoms)
+        self._own, self.atoms = (first, first + len(keys)), atoms[first : first + len(keys)]
+        self.tile.rows[2:] = first, 1 - side
+        self._note_side(1 - side, count)
 
-        spans, heads = sorting.join_shared(
-            shared, self._overlaps[:size], worker, new.places, partners, self._routes
-        )
-        self._lay_stripes(new.partners, heads := heads.tolist())
-        self._sorted = 1 - side, count, new, mark, spans, heads[-1]
-        self._make_tiles()
+        given = (tiled.seen, crew.seats + len(new.partners), self._seen, len(atoms))
+        heads = sorting.find_views(self.tile, table, *given)
+        self.rows, spots, ids = slice(*self.tile.rows[:2].tolist()), self.spots, self.boxes(1)
+        given = (self.atoms, table, keys, tiled.bins, self.points, spots, ids.outbox)
+        whole = sorting.add_ghosts(self.tile, *given)
+        self._lay_stripes(new.partners, heads.tolist())
+        if state[tile.STRIPES]:
+            sorting.swap_ids(self.tile, ids.outbox, ids.inbox, False)
+        near = (*whole, tiled.bins, new.reach, len(atoms) - WIDTH, self.tile.lists, crew.worker)
+        self._potential.make_lists(self, *near)
+        if state[tile.STRIPES]:
+            sorting.swap_ids(self.tile, ids.outbox, ids.inbox, True)
+        sorting.match(self.tile, table, ids.inbox, self._carried)
 
-    def even_out(self) -> bool:
-        """Cuts the tiles again if that pays, which leaves no totals. Returns whether it has."""
-        self.tiling.post()
-        self._crew.meet()
-        if is_uneven := self.tiling.is_uneven():
-            self._make_tiles()
-        else:
-            self._crew.meet()
-        return is_uneven
+    @property
+    def spots(self) -> Reals:
+        """During a renewal: each point's anchor and id."""
+        return self.boxes(FORCES).parts
+
+    @property
+    def with_ghosts(self) -> slice:
+        return slice(self.rows.start, self.tile.state.item(tile.GHOSTS_END))
 
     def course(self) -> Course:
         arrays = self._sides, self.boxes(FORCES).totals, self.points
@@ -172,56 +176,39 @@ class Domain:
 
     def own_totals(self) -> Reals:
         """Of the last round."""
-        return self.boxes(self.width).totals[self.first : self.end]
+        return self.boxes(self.width).totals[self.rows]
 
     def share_again(self) -> Reals:
         """Among other workers. Returns the last round's totals of this one's new rows."""
-        atoms, self.width = self.all_atoms(), self._crew.tell(self.width)
-        self.first, self.end = self._crew.share(len(atoms), BLOCK)
-        self.atoms = atoms[self.first : self.end]
-        return self.own_totals()
+        crew, atoms = self._crew, self.all_atoms()
+        self.width, tiles = crew.tell((self.width, self._tiles))
+        self._own = first, end = crew.share(len(atoms), 2)
+        self.atoms, self.rows = atoms[first:end], slice(first, end)
+        seen = self._seen[:tiles]
+        sizes = seen[:, -1], seen[:, :tiles].sum(axis=0)
+        spans = sum(-(-each // BLOCK) * BLOCK for each in sizes)
+        shifts = (spans.cumsum() - spans - sizes[0].cumsum() + sizes[0]).repeat(sizes[0])
+        return self.boxes(self.width).totals[np.arange(first, end) + shifts[first:end]]
 
-    def part(self) -> tuple[Reals, Indices]:
-        """What this tile's chunks have added in the last round, and in which blocks."""
-        worker, count = self._crew.worker, self.tile.state[tile.BLOCKS]
-        return self.boxes(self.width).parts[worker], self.tile.touched[worker, :count]
+    def _tile_for(self, layout: Layout) -> Tiled:
+        tiled, boxes, own = self._tiled, self.tiling.boxes, self.tile
+        if tiled and tiled.layout is layout and tiled.boxes is boxes:
+            return tiled
+        self._tiled = tiled = layout.tiled(boxes, self._crew.worker)
+        ghostly, count, self._tiles = len(tiled.takers), len(tiled.seen), len(boxes)
+        if count > len(own.views):
+            raise MemoryError("a core shares too many atoms")
+        own.views[:ghostly, tile.READER :] = tiled.takers
+        own.views[ghostly:count, tile.READER] = self._crew.seats + tiled.places
+        own.state[[tile.GHOST_VIEWS, tile.VIEWS]] = ghostly, count
+        own.periods[1] = layout.space.periods
+        return tiled
 
-    def _make_tiles(self) -> None:
-        side, count, layout, mark, spans, mirrored = self._sorted
-        atoms, crew, began = self._sides[side], self._crew, time.perf_counter_ns()
-        self.first, self.end = own = self.tiling.cut(count)
-        self.atoms, self.tile.rows[:] = atoms[self.first : self.end], (*own, side)
-        near = (atoms[:count], self._table, self._starts, layout.bins, layout.reach, *own)
-        self._potential.make_lists(
-            crew.size, *near, len(atoms) - WIDTH, self._marks, mark, self.tile.lists, crew.worker
-        )
-        self.tiling.listing_ns = time.perf_counter_ns() - began
-        if len(spans) >= len(self.tile.spans):
-            raise MemoryError("a domain shares too many atoms")
-        tile.find_peers(self.tile, count, spans, mirrored)
-
-    def _swap_atoms(
-        self, side: int, count: int, old: Layout | None, new: Layout, lead: Reals
-    ) -> Any:
-        """Appends those that arrive. Returns the bins of all, as from `sorting.find_bins`."""
-        atoms, total = self._sides[side], self._census[_WITH_ARRIVALS + side :]
-        first, end = (self.first, self.end) if old else self._crew.share(count, BLOCK)
-        columns = self._columns[self._crew.worker]
-        deep, across, high = map(int, new.bins[SHAPE])
-        if deep * across * high >= len(self._starts):
-            raise MemoryError("a node cannot hold so large a part of the box")
-        columns[: deep * across] = 0
-        sorting.find_bins(atoms[first:end], lead, new.held, new.bins, self._keys[first:], columns)
-        for arrived in self.mail.swap(atoms[first:end], lead, old, new):
-            first = sorting.take_in(arrived, atoms, total)
-            sorting.find_bins(arrived, lead, new.held, new.bins, self._keys[first:], columns)
-        self._crew.meet()
-        return self._keys[: total[0]]
-
-    def _turn_to(self, side: int, count: int) -> None:
+    def _note_side(self, side: int, count: int) -> None:
+        """A meeting must follow."""
         if not self._crew.worker:
-            self._census[[_SIDE, _HELD, _WITH_ARRIVALS + side]] = side, count, count
-        self._crew.meet()
+            self._census[_SIDE], self._census[_HELD] = side, count
+            self._census[_WITH_ARRIVALS + side] = count
 
     def _lay_stripes(self, partners: list[int], heads: list[int]) -> None:
         firsts = dict(zip(partners, heads, strict=False))
@@ -233,9 +220,8 @@ class Domain:
         self.tile.state[tile.STRIPES] = len(lanes)
 
     def _boxes(self, width: int) -> sweep.Boxes:
-        crew, rows = self._crew, len(self.points)
         return sweep.Boxes(
-            crew.array(f"parts {width}", (crew.seats, rows, width)),
+            self.shared(f"parts {width}", width),
             self.shared(f"spare {width} {self._post.seat}", width),
             *(self.shared(f"{name} {width}", width) for name in ("outbox", "inbox", "totals")),
         )

@@ -11,7 +11,7 @@ from lockstep.apps.kernels import exact_sums, terms
 from lockstep.apps.kernels.kernel import Kernel
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.observer import Observer
-from lockstep.apps.md.timestep import cells, crew, legs, pieces, placement, points, tile, tiling, totals
+from lockstep.apps.md.timestep import cells, crew, legs, pieces, placement, points, totals
 from lockstep.apps.md.timestep.pieces import STATE, Piece
 from lockstep.apps.md.timestep.rounds import Rounds
 from lockstep.apps.md.timestep.staging import Staging
@@ -58,7 +58,7 @@ class Job(NamedTuple):
         placement.load()
         exact_sums.of_columns.load()
         terms.load()
-        for module in (cells, crew, legs, pieces, points, tile, tiling, totals):
+        for module in (cells, crew, legs, pieces, points, totals):
             for each in vars(module).values():
                 if isinstance(each, Kernel):
                     each.load()

@@ -56,7 +56,7 @@ class Legs:
 @Kernel
 def _run(course: CourseIn, state: Longs, clocks: Longs, plan: Out1, calls: terms.Table) -> None:
     clock, (atoms, _, own_points) = course.clock, rows_of(course)
-    kept = course.sides[1 - course.rows[2], course.rows[0] :]
+    kept = course.sides[1 - course.rows[3], course.rows[2] :]
     clocks[SINCE] = atomics.now_ns()
     while state[VOTE] < EXPIRE and clock[TIMESTEP] < plan[_END] and not state[HAS_FAILED]:
         wanted = max(int(-state[VOTE] * plan[_BOLDNESS] + 0.5), 1)

@@ -1,4 +1,4 @@
-"""Lists the pairs of one worker's rows, in chunks.
+"""Lists the pairs of one tile, in chunks.
 
 For a pair potential a point looks ahead, usually into five columns. For others it looks all around.
 """
@@ -23,10 +23,10 @@ from lockstep.apps.kernels.kernel import (
     unsigned,
 )
 from lockstep.apps.md.forces.neighbours import WIDTH
-from lockstep.apps.md.timestep.chunks import BLOCK, BORDER, INTERIOR, LISTED, ListsIn
+from lockstep.apps.md.timestep.chunks import BORDER, INTERIOR, LISTED, ListsIn
 from lockstep.apps.md.timestep.crew import Longs, fields_of
 from lockstep.apps.md.timestep.division import CORNER, LOW, RATE, SHAPE, bin_of
-from lockstep.apps.md.timestep.layout import ID
+from lockstep.apps.md.timestep.sorting import IDS
 
 _GROUP = 8  # So many points of one column share their candidates.
 # With a byte for each point of a group: ones, and which of the group itself a point may meet.
@@ -38,19 +38,16 @@ _Whole = Annotated[int, types.int64]
 
 
 class Listing(NamedTuple):
-    atoms: Out2
+    """The first four are as from `sorting.add_ghosts`."""
+
     table: Out2
+    rows: IndicesOut
     starts: IndicesOut
+    marks: IndicesOut
     bins: Out2
     reach: Annotated[float, types.float64]
-    first: _Whole
-    end: _Whole
-    """Those two bound the worker's rows."""
     far: _Whole
     """The first of the points that fill the gaps."""
-    marks: Longs
-    mark: _Whole
-    """Blocks that have it belong to the border."""
     lists: ListsIn
     worker: _Whole
 
@@ -65,26 +62,25 @@ def list_pairs(job: _ListingIn, size: int, is_halved: bool) -> None:
 
 @Kernel
 def list_neighbours(job: _ListingIn, size: int, is_halved: bool) -> None:
-    _build(job, size, is_halved, np.empty(2 * (len(job.atoms) + WIDTH)))
+    _build(job, size, is_halved, np.empty(2 * (len(job.rows) + WIDTH)))
 
 
 @also_compiled
 def _build(job: Listing, size: int, is_halved: bool, keys: Reals | None) -> None:
     """Chunks of so many points. With room for `keys`, they have all neighbours of owned ones."""
-    atoms, table, starts, bins, reach, i, end, far, marks, mark, lists, worker = job
-    firsts, others, blocks = lists.firsts[worker], lists.others[worker], lists.blocks[worker]
+    table, rows, starts, marks, bins, reach, far, lists, worker = job
+    firsts, others, i, end = lists.firsts[worker], lists.others[worker], 0, len(marks) - 1
     queue, around = lists.queues[worker], keys is not None
     spans = math.ceil(reach * bins[RATE, 0]), math.ceil(reach * bins[RATE, 1])
     columns = (2 * spans[0] + 1) * (2 * spans[1] + 1)
     runs = np.empty((columns + 1, 2), np.int32)  # A group divides its own column in two.
-    seen = np.zeros(len(atoms) // BLOCK + 1, np.int32)
-    room = len(atoms) // WIDTH + len(runs) + WIDTH
+    room = end // WIDTH + len(runs) + WIDTH
     candidates, allowed = np.empty(room, np.int32), np.empty(room, np.int64)
     masks = np.empty(room * _GROUP, np.uint8)
     words = masks.view(np.int64)
-    queue[LISTED + BORDER] = queue[LISTED + INTERIOR] = listed = touched = 0
+    queue[LISTED + BORDER] = queue[LISTED + INTERIOR] = listed = 0
     while i < end:
-        chunk, left, kind, before = i + 1, size, INTERIOR, (listed, touched)
+        left, kind, before = size, INTERIOR, listed
         while i < end and left:
             stop, count = min(i + min(_GROUP, left), end), 0
             if around:
@@ -96,11 +92,8 @@ def _build(job: Listing, size: int, is_halved: bool, keys: Reals | None) -> None
             for run in range(found):
                 low, high = signed(runs[run, 0]), signed(runs[run, 1])
                 count = _compare(table, reach, i, low, high, candidates, allowed, masks, count)
-                for block in range(low // BLOCK, ((high - 1) // BLOCK + 1) * (low < high)):
-                    if seen[block] != chunk:
-                        seen[block], blocks[touched], touched = chunk, block, touched + 1
-                        kind = BORDER if marks[block] == mark else kind
-            if listed + (count + 1) * _GROUP > len(firsts) or touched + len(seen) > len(blocks):
+                kind = BORDER if marks[high] > marks[low] else kind
+            if listed + (count + 1) * _GROUP > len(firsts):
                 raise MemoryError("a core has too many pairs of atoms")
             if not around:
                 _leave_to_others(table, bins, i, candidates[:count], allowed)
@@ -111,17 +104,20 @@ def _build(job: Listing, size: int, is_halved: bool, keys: Reals | None) -> None
                 at = least = listed * WIDTH
                 for each in range(count):
                     bits = masks[unsigned(each * _GROUP + point - i)]
-                    at = simd.append_bits(others, at, bits, candidates[each])
+                    if keys is None:
+                        at = simd.append_chosen(others, at, bits, rows, candidates[each])
+                    else:
+                        at = simd.append_bits(others, at, bits, candidates[each])
                 if keys is not None:
-                    at, least = (
-                        _sort(atoms, point, is_halved, keys, others, least, at, far),
-                        least + 1,
-                    )
-                listed = _close(point, max(at, least), at, far, firsts, others, listed)
+                    at = _sort(table[IDS], point, is_halved, keys, others, least, at, far)
+                    for each in range(unsigned(least), unsigned(at)):
+                        others[each] = rows[unsigned(others[each])]
+                    least += 1
+                listed = _close(rows[point], max(at, least), at, far, firsts, others, listed)
             i, left = stop, left - (stop - i)
-        if listed > before[0]:
+        if listed > before:
             row = lists.chunks[worker, kind, queue[LISTED + kind]]
-            row[0], row[1], row[2], row[3] = before[0], listed, before[1], touched
+            row[0], row[1] = before, listed
             queue[LISTED + kind] += 1
 
 
@@ -216,16 +212,16 @@ def _leave_to_others(
 
 @inlined
 def _sort(
-    atoms: Reals, i: int, is_halved: bool, keys: Reals, others: Indices, at: int, end: int, far: int
+    ids: Reals, i: int, is_halved: bool, keys: Reals, others: Indices, at: int, end: int, far: int
 ) -> int:
-    """By their ids, and images of one atom by their rows, which is by their laps."""
-    own, count, half = int(atoms[i, ID]), 0, len(keys) // 2
+    """By their ids, and images of one atom by their places, which is by their laps."""
+    own, count, half = int(ids[i]), 0, len(keys) // 2
     for each in range(unsigned(at), unsigned(end)):
         j, others[each] = others[each], far
-        keys[unsigned(count)], keys[unsigned(half + count)] = atoms[unsigned(j), ID], j
+        keys[unsigned(count)], keys[unsigned(half + count)] = ids[unsigned(j)], j
         count += 1
         if is_halved:
-            other = int(atoms[unsigned(j), ID])
+            other = int(ids[unsigned(j)])
             count -= (own < other) != (own ^ other) & 1
     simd.store(keys, count, simd.doubles(np.inf))
     ranks = simd.on_stack(WIDTH, np.int32)

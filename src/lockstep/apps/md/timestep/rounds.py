@@ -14,11 +14,13 @@ from lockstep.apps.md.timestep import cell_lists, pair_lists, sweep
 from lockstep.apps.md.timestep.crew import ROUND
 from lockstep.apps.md.timestep.layout import ID
 from lockstep.apps.md.timestep.post import broken_link
+from lockstep.apps.md.timestep.sorting import IDS
 from lockstep.apps.md.timestep.tile import HAS_FAILED, MUST_CAST, SINCE, VOTE
 
 if TYPE_CHECKING:
     from lockstep.apps.md.timestep.domain import Domain
 
+_NOTHING = np.empty((0, 0))
 _LISTERS = {Chunks.PAIRS: pair_lists.list_pairs, Chunks.NEIGHBOURS: pair_lists.list_neighbours}
 
 
@@ -53,30 +55,28 @@ class Rounds:
         if not self.cells:
             _LISTERS[self._potential.chunks].load()
 
-    def make_lists(self, tiles: int, atoms: Reals, *given: Any) -> None:
-        """For one of so many `tiles`, from all the domain's atoms, and the further fields of a `Listing`."""
-        self.atoms, self._has_ids, listing = (
-            atoms,
-            not self.looks_around,
-            pair_lists.Listing(atoms, *given),
-        )
+    def make_lists(self, domain: "Domain", *given: Any) -> None:
+        """From the fields of a `Listing`."""
+        if domain is not getattr(self, "_domain", None):
+            self._bound.clear()
+        self._domain, listing, own = domain, pair_lists.Listing(*given), self._potential
+        self.points, self.rows, rows = domain.points, domain.rows, domain.with_ghosts
+        if self.looks_around:
+            self.ids = domain.shared("ids", 1)
+            self.ids[rows, 0] = domain.spots[rows, IDS]
         if self.cells:
-            self._frame = cell_lists.build(listing, self.cells, tiles)
+            self.atoms = domain.shared("in the frame", ID + 1)
+            self._frame = cell_lists.build(listing, self.cells)
         else:
-            own = self._potential
             _LISTERS[own.chunks](listing, own.chunk_atoms, own.is_halved)
 
     def evaluate(self, domain: "Domain", scene: Scene, vote: int) -> tuple[Reals, int]:
         """The totals of this worker's rows, whose points are in place, and the highest vote."""
-        if domain is not getattr(self, "_domain", None):
-            self._bound.clear()
-        self._domain, self._scene, self.tally = domain, scene, scene.tally
-        state = domain.tile.state
-        state[VOTE], state[MUST_CAST] = vote, True
-        self.points, self.rows = domain.points, slice(domain.first, domain.end)
-        if not self._has_ids:
-            self.ids, self._has_ids = domain.shared("ids", 1), True
-            self.ids[self.rows, 0] = self.atoms[self.rows, ID]
+        self._scene, self.tally, state = scene, scene.tally, domain.tile.state
+        state[VOTE], state[MUST_CAST], domain.tile.periods[0] = vote, True, scene.lengths
+        self._changed = self.points, _NOTHING
+        if self.cells:
+            self.atoms[self.rows], self._changed = domain.atoms[:, : ID + 1], (self.points, self.atoms)
         return self._potential.evaluate(self), state.item(VOTE)
 
     def compiled(self) -> list[Term]:
@@ -85,7 +85,7 @@ class Rounds:
         self._passes.clear()
         for each in passes:
             bound = Terms(each.terms)
-            job = _round(bound, each.points, each is passes[-1])
+            job = self._round(bound, each.points, _NOTHING, each is passes[-1])
             self._passes.append((bound, job))
             calls.append(domain.call_for(each.width, job))
             if each.then:
@@ -95,7 +95,7 @@ class Rounds:
     def name_passes(self) -> None:
         """Before those calls, so that tiles in the same one can help each other."""
         for at, (_, job) in enumerate(self._passes):
-            job.name[0] = -self._domain.tile.standing[ROUND] - at
+            job.notes[sweep.NAME] = -self._domain.tile.standing[ROUND] - at
 
     def check_passes(self) -> None:
         if self._domain.tile.state[HAS_FAILED]:
@@ -106,26 +106,29 @@ class Rounds:
         box, origin = self._scene.box, self._scene.origin
         return cells.Grid(self._frame, self._potential.cutoff, box[0] - origin, box)
 
-    def shared(self, name: str, width: int) -> Reals:
-        return self._domain.shared(name, width)
+    def shared(self, name: str, width: int, are_points: bool = False) -> Reals:
+        array, (points, more) = self._domain.shared(name, width), self._changed
+        self._changed = (array, more) if are_points else (points, array)
+        return array
 
     def add_up(self, width: int, make: Callable[..., list[Term]], *given: Any) -> Reals:
-        domain, tile = self._domain, self._domain.tile
+        domain, tile, changed = self._domain, self._domain.tile, self._changed
         if (key := (width, make, given, self._potential.rounders)) not in self._bound:
             bound = Terms(make(self, *given))
-            job = _round(bound, self.points, make == self._potential.terms)
+            job = self._round(bound, *changed, make == self._potential.terms)
             self._bound[key] = bound, job, Terms([domain.call_for(width, job)])
-        bound, job, calls = self._bound[key]
-        job.name[0], tile.clocks[SINCE], domain.width = tile.standing[ROUND], time.monotonic_ns(), width
+        (bound, job, calls), self._changed = self._bound[key], (_NOTHING, _NOTHING)
+        job.notes[sweep.NAME], domain.width = tile.standing[ROUND], width
+        tile.clocks[SINCE] = time.monotonic_ns()
         if not calls.call():
             raise broken_link()
         if tile.state[HAS_FAILED]:
             raise bound.failure()
         return domain.own_totals()
 
-
-def _round(bound: Terms, points: Reals, is_last: bool) -> sweep.Round:
-    return sweep.Round(bound.table, points, np.zeros(1, np.int64), np.array([int(is_last)]))
+    def _round(self, bound: Terms, points: Reals, more: Reals, is_last: bool) -> sweep.Round:
+        notes = [0, is_last, 3 * bool(self.cells and more is self.atoms), not self.cells]
+        return sweep.Round(bound.table, points, more, np.array(notes, np.int64))
 
 
 KERNELS = (sweep.sweep, pair_lists.list_neighbours)

@@ -7,36 +7,34 @@ keeps its links going. If a wait lasts, it helps other tiles with their chunks.
 from typing import Annotated, NamedTuple
 
 from lockstep.apps.kernels import atomics, simd, terms
-from lockstep.apps.kernels.kernel import In2, Kernel, Out2, Reals, inlined, signed, unsigned
+from lockstep.apps.kernels.kernel import Indices, Kernel, Out2, Reals, inlined, signed, unsigned
 from lockstep.apps.md.forces.neighbours import WIDTH
-from lockstep.apps.md.timestep import ballots, chunks, totals, tree
-from lockstep.apps.md.timestep.chunks import AHEAD, BLOCK, BORDER, HELPED_NS, INTERIOR
-from lockstep.apps.md.timestep.crew import ROUND, SIZE, WAITED, WORKER, Longs, Out3, fields_of
+from lockstep.apps.md.timestep import ballots, chunks, halos
+from lockstep.apps.md.timestep.chunks import BLOCK, BORDER, HELPED_NS, INTERIOR
+from lockstep.apps.md.timestep.crew import ROUND, SIZE, WAITED, WORKER, Longs, fields_of
 from lockstep.apps.md.timestep.tile import (
     ADDING,
-    BLOCKS,
     CARRIERS,
     CHUNK_NS,
     COUNTING,
     DELIVERED,
     FEEDERS,
-    FROM,
+    GHOSTS_END,
+    GIVERS,
     HAS_FAILED,
     HELPING,
     LINKS,
     MOVING,
     MUST_CAST,
-    PEERS,
+    PACKED,
     POLL_DUE,
     POSTING,
     PROGRESS,
     RECEIVED,
     SENT,
-    SOURCES,
-    SPANS,
     STRIPES,
+    TAKERS,
     TERMS,
-    TO,
     WAITING,
     Tile,
     TileIn,
@@ -44,20 +42,25 @@ from lockstep.apps.md.timestep.tile import (
     have_raised,
     raise_flag,
 )
-from lockstep.apps.md.timestep.tree import CUT_OFF, READ, WRITE
 
-# Each is named for what it does. A tile's `PROGRESS` says which of the first three it has reached.
-_BORDER, _INTERIOR, _FINISH, _COLLECT, _RECEIVE, _CLOSE, _STAGES = range(7)
-_PACKS, _SENDS, _RECEIVES = 1, 2, 3
+# Each is named for what it does. A tile's `PROGRESS` says which of the first two it has reached.
+_BORDER, _INTERIOR, _FINISH, _RECEIVE, _CLOSE, _STAGES = range(6)
+_PACKS, _IS_PACKED, _SENDS, _RECEIVES = range(1, 5)
 
 _PATIENCE_NS, _POLL_NS = 30_000, 10_000
-_FETCHED_MAX = 256  # More blocks would only push each other out of the cache.
+_FETCHED_MAX = 1 << 14  # More doubles would only push each other out of the cache.
+
+
+NAME, IS_LAST, SHIFTED, HAS_CENTRES = range(4)
+"""A round's notes: what is the same in two tiles only if their terms are, whether it awaits the
+ballot, how many columns of `more` are positions in the frame, and whether `firsts` are points."""
 
 
 class Boxes(NamedTuple):
     """The arrays of the rounds of one width."""
 
-    parts: Out3
+    parts: Out2
+    """What the terms add to."""
     spare: Out2
     """The worker's own, for helping. It is all zeros in between."""
     outbox: Out2
@@ -67,12 +70,10 @@ class Boxes(NamedTuple):
 
 class Round(NamedTuple):
     table: terms.Table
-    points: In2
-    """What those terms read."""
-    name: Longs
-    """Its one entry is the same in two tiles only if their terms are."""
-    is_last: Longs
-    """Its one entry says whether the round waits for the outcome of the ballot."""
+    points: Out2
+    more: Out2
+    """Those two have changed since the last round, so ghosts need them. Either may have no column."""
+    notes: Longs
 
 
 BoxesIn, RoundIn = (Annotated[each, fields_of(each)] for each in (Boxes, Round))
@@ -81,26 +82,32 @@ BoxesIn, RoundIn = (Annotated[each, fields_of(each)] for each in (Boxes, Round))
 @Kernel
 def sweep(tile: TileIn, boxes: BoxesIn, job: RoundIn) -> None:
     """The tile's points must be in place. It fails only if a link breaks."""
-    state, standing, routes = tile.state, tile.standing, tile.routes
+    state, standing = tile.state, tile.standing
     standing[ROUND] += _STAGES
+    charge(tile, MOVING)
+    for at, array in enumerate((job.points, job.more)):
+        halos.give(tile, array, tile.periods[at, : job.notes[SHIFTED] if at else 3])
     raise_flag(tile, PROGRESS, standing[ROUND] + _BORDER)
     if state[MUST_CAST]:
         ballots.cast(tile, standing[ROUND])
-    state[MUST_CAST], spans = 0, tile.spans[: state[SPANS]]
-    charge(tile, MOVING)
+    state[MUST_CAST], ghosts = 0, -(-tile.rows[1] // BLOCK) * BLOCK
+    halos.clear(boxes.parts, tile.rows[0], ghosts)
     for stage in range(_STAGES):
+        charge(tile, ADDING)
         _wait(tile, boxes, job, stage)
         if stage == _BORDER:
-            _begin(tile, boxes.parts[standing[WORKER]], job.points)
-        elif stage <= _FINISH:
+            first, end = ghosts * job.points.shape[1], state[GHOSTS_END] * job.points.shape[1]
+            for at in range(first, min(end, first + _FETCHED_MAX), simd.DOUBLES):
+                simd.prefetch(job.points, at)
+            halos.clear(boxes.parts, ghosts, state[GHOSTS_END])
+            state[POSTING] = _PACKS
+        elif stage == _INTERIOR:
             raise_flag(tile, PROGRESS, standing[ROUND] + stage)
-        elif stage == _COLLECT:
-            first, end = tile.rows[0], tile.rows[1]
-            totals.collect(boxes.parts, tile.touchers, routes, spans, first, end, boxes.totals)
         elif stage == _RECEIVE:
-            totals.add_received(routes, spans, boxes.inbox, boxes.totals)
-        charge(tile, ADDING)
+            halos.add_own(tile, boxes.parts, boxes.totals)
+            halos.add_received(tile, boxes.inbox, boxes.totals)
         if stage < _FINISH:
+            charge(tile, ADDING)
             _work(tile, boxes, job, BORDER if stage == _BORDER else INTERIOR)
 
 
@@ -108,15 +115,13 @@ def sweep(tile: TileIn, boxes: BoxesIn, job: RoundIn) -> None:
 def _is_due(tile: Tile, job: Round, stage: int) -> bool:
     state, stamp, worker = tile.state, tile.standing[ROUND], tile.standing[WORKER]
     if stage == _BORDER:
-        return have_raised(tile, state[PEERS], PROGRESS, stamp + _BORDER)
+        return have_raised(tile, state[GIVERS], PROGRESS, stamp + _BORDER)
     if stage <= _FINISH:
         kind = BORDER if stage == _INTERIOR else INTERIOR
         return chunks.is_complete(tile.lists.queues, worker, kind)
-    if stage == _COLLECT:
-        return have_raised(tile, state[SOURCES], PROGRESS, stamp + _FINISH)
     if stage == _RECEIVE:
         return have_raised(tile, state[CARRIERS], DELIVERED, stamp)
-    return not job.is_last[0] or ballots.is_decided(tile)
+    return not job.notes[IS_LAST] or ballots.is_decided(tile)
 
 
 @inlined
@@ -135,31 +140,16 @@ def _wait(tile: Tile, boxes: Boxes, job: Round, stage: int) -> None:
 
 
 @inlined
-def _begin(tile: Tile, out: Reals, points: Reals) -> None:
-    """Clears the tile's part, and asks for the points that its peers have just written."""
-    state, size, span = tile.state, BLOCK * out.shape[1], BLOCK * points.shape[1]
-    for each in tile.touched[tile.standing[WORKER], : state[BLOCKS]]:
-        block = signed(each)
-        for at in range(block * size, (block + 1) * size, simd.DOUBLES):
-            simd.prefetch_to_write(out, at + AHEAD)
-            simd.store(out, at, simd.doubles(0.0))
-        if state[BLOCKS] < _FETCHED_MAX and not tile.rows[0] <= block * BLOCK < tile.rows[1]:
-            for at in range(block * span, (block + 1) * span, simd.DOUBLES):
-                simd.prefetch(points, at)
-    state[POSTING] = _PACKS
-
-
-@inlined
 def _work(tile: Tile, boxes: Boxes, job: Round, kind: int) -> None:
     state, worker, queues, count = tile.state, tile.standing[WORKER], tile.lists.queues, 0
-    chunks.open_queue(queues, worker, kind, tile.standing[ROUND], job.name[0], state[CHUNK_NS])
+    chunks.open_queue(queues, worker, kind, tile.standing[ROUND], job.notes[NAME], state[CHUNK_NS])
     place, before = chunks.take(queues, worker), tile.clocks[TERMS]
     while place >= 0:
-        _add(tile, job, worker, kind, place, boxes.parts[worker])
+        _add(tile, job, worker, kind, place, boxes.parts)
         place, count = chunks.take(queues, worker), count + 1
         if state[COUNTING] or (kind == INTERIOR and _PACKS <= state[POSTING] <= _SENDS):
             state[POLL_DUE] -= charge(tile, TERMS)
-            if state[POLL_DUE] < 0 or state[POSTING] == _PACKS:
+            if state[POLL_DUE] < 0 or state[POSTING] < _SENDS:
                 _keep_going(tile, boxes)
     charge(tile, TERMS)
     if count:
@@ -167,11 +157,16 @@ def _work(tile: Tile, boxes: Boxes, job: Round, kind: int) -> None:
 
 
 @inlined
-def _add(tile: Tile, job: Round, owner: int, kind: int, place: int, out: Reals) -> None:
-    """If a term fails, the round goes on without terms, since the fault may lie in broken lists."""
+def _chunk(tile: Tile, owner: int, kind: int, place: int) -> tuple[Indices, Indices]:
     lists, chunk = tile.lists, tile.lists.chunks[owner, kind, place]
     first, end = signed(chunk[0]), signed(chunk[1])
-    firsts, others = lists.firsts[owner, first:end], lists.others[owner, first * WIDTH : end * WIDTH]
+    return lists.firsts[owner, first:end], lists.others[owner, first * WIDTH : end * WIDTH]
+
+
+@inlined
+def _add(tile: Tile, job: Round, owner: int, kind: int, place: int, out: Reals) -> None:
+    """If a term fails, the round goes on without terms, since the fault may lie in broken lists."""
+    firsts, others = _chunk(tile, owner, kind, place)
     if not (tile.state[HAS_FAILED] or terms.add(job.table, firsts, others, out)):
         tile.state[HAS_FAILED] = True
 
@@ -183,7 +178,7 @@ def _help(tile: Tile, boxes: Boxes, job: Round) -> bool:
     owner, kind, place = worker, 0, -1
     for turn in range(2, size + 1):
         owner = (worker + (turn // 2 if turn % 2 else size - turn // 2)) % size
-        kind, place = chunks.take_over(lists.queues, owner, job.name[0])
+        kind, place = chunks.take_over(lists.queues, owner, job.notes[NAME])
         if place >= 0:
             break
     if place < 0:
@@ -191,16 +186,18 @@ def _help(tile: Tile, boxes: Boxes, job: Round) -> bool:
     count = looted = 0
     while place >= 0:
         _add(tile, job, owner, kind, place, boxes.spare)
-        chunk = lists.chunks[owner, kind, place]
-        for block in lists.blocks[owner, chunk[2] : chunk[3]]:
-            tile.loot[0, looted], looted = block, looted + 1 - tile.loot[1, block]
-            tile.loot[1, block] = 1
-        place, count = chunks.take_over(lists.queues, owner, job.name[0])[1], count + 1
+        firsts, others = _chunk(tile, owner, kind, place)
+        for rows in (firsts[: len(firsts) * job.notes[HAS_CENTRES]], others):
+            for row in rows:
+                block = unsigned(row) // unsigned(BLOCK)
+                if not tile.loot[1, block] and row < len(boxes.spare) - WIDTH:
+                    tile.loot[0, looted], tile.loot[1, block], looted = block, 1, looted + 1
+        place, count = chunks.take_over(lists.queues, owner, job.notes[NAME])[1], count + 1
     atomics.add(lists.queues[owner], HELPED_NS, charge(tile, HELPING))
     while not chunks.try_to_lock(lists.queues, owner):
         atomics.give_way()
     tile.standing[WAITED] += charge(tile, WAITING)
-    out, spare, span = boxes.parts[owner], boxes.spare, BLOCK * boxes.spare.shape[1]
+    out, spare, span = boxes.parts, boxes.spare, BLOCK * boxes.spare.shape[1]
     for block in tile.loot[0, :looted]:
         tile.loot[1, unsigned(block)] = 0
         for at in range(block * span, (block + 1) * span, simd.DOUBLES):
@@ -218,23 +215,22 @@ def _keep_going(tile: Tile, boxes: Boxes) -> None:
     state[POLL_DUE] = _POLL_NS
     if state[COUNTING] and not ballots.count(tile):
         raise ConnectionResetError
-    if state[POSTING] == _PACKS and have_raised(tile, state[FEEDERS], PROGRESS, stamp + _INTERIOR):
+    if state[POSTING] == _PACKS and have_raised(tile, state[TAKERS], PROGRESS, stamp + _INTERIOR):
+        halos.take_back(tile, boxes.parts, boxes.totals)
+        halos.pack(tile, boxes.parts, boxes.totals, boxes.outbox)
+        raise_flag(tile, PACKED, stamp)
+        state[POSTING] = _IS_PACKED
+        charge(tile, ADDING)
+    if state[POSTING] == _IS_PACKED and have_raised(tile, state[FEEDERS], PACKED, stamp):
         for stripe in stripes:
-            totals.pack(
-                boxes.parts, tile.touchers, tile.routes, stripe[FROM], stripe[TO], boxes.outbox
-            )
             stripe[SENT] = stripe[RECEIVED] = 0
         state[POSTING] = _SENDS
-        charge(tile, ADDING)
     if state[POSTING] < _SENDS:
         return
     unsent = missing = moved = 0
     for stripe in stripes:
-        first, end, before = stripe[FROM], stripe[TO], stripe[SENT] + stripe[RECEIVED]
-        more = tree.transfer(stripe, WRITE, SENT, boxes.outbox, first, end)
-        less = tree.transfer(stripe, READ, RECEIVED, boxes.inbox, first, end)
-        if min(more, less) == CUT_OFF:
-            raise ConnectionResetError
+        before = stripe[SENT] + stripe[RECEIVED]
+        more, less = halos.transfer(stripe, boxes.outbox, boxes.inbox)
         unsent, missing = unsent + more, missing + less
         moved += stripe[SENT] + stripe[RECEIVED] - before
     state[POSTING] = _SENDS if unsent else _RECEIVES if missing else 0

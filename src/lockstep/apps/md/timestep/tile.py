@@ -1,40 +1,29 @@
-"""A *tile* is a worker's range of a domain's rows, with their pairs. It waits only for its peers.
+"""A *tile* is one worker's part of a domain. It moves the atoms in its box, and lists their pairs.
 
-Its terms add to its own *part*, in its own blocks and in some of its neighbours'. Who reads what is
-settled whenever lists are made, so that a timestep needs only a few *flags* from a few other tiles.
+Its rows among the points are those atoms, and then *ghosts*: copies that other tiles, or itself across
+a periodic face, write there in each round. They take back what the terms have added to them.
 """
 
 from typing import Annotated, NamedTuple
 
 from lockstep.apps.kernels import atomics, simd
-from lockstep.apps.kernels.kernel import IndicesOut, Kernel, inlined, unsigned
-from lockstep.apps.md.timestep import totals
-from lockstep.apps.md.timestep.chunks import BLOCK, LISTED, ListsIn
-from lockstep.apps.md.timestep.crew import (
-    LINE,
-    SIZE,
-    WORKER,
-    Indices2,
-    Longs,
-    Longs2,
-    fields_of,
-    meet,
-)
+from lockstep.apps.kernels.kernel import IndicesOut, Out2, inlined
+from lockstep.apps.md.timestep.chunks import ListsIn
+from lockstep.apps.md.timestep.crew import LINE, WORKER, Indices2, Longs, Longs2, fields_of
 from lockstep.apps.md.timestep.tree import ADDRESSES, RelayIn
 
-PROGRESS, DELIVERED, CAST, DECIDED, _NOTES, FLAGS = range(0, 6 * LINE, LINE)
+PROGRESS, PACKED, DELIVERED, CAST, DECIDED, NOTES, FLAGS = range(0, 7 * LINE, LINE)
 """A tile's flags, each in a cache line of its own. They hold stamps, which only grow."""
-_TOUCHED, _CARRIED, _NEEDS = range(_NOTES, _NOTES + 3)
 
-SOURCES, FEEDERS, CARRIERS, PEERS = range(4)
+GIVERS, TAKERS, FEEDERS, CARRIERS = range(4)
 """The first entries of `Tile.state` have a bit for each of some tiles.
 
-Those add to this one's atoms, or to its stripes. They bring what other domains have for its atoms.
-And they read anything that it writes.
+Those write its ghosts, and have ghosts of its atoms. They have entries in its stripes, and have its
+entries in theirs. Only the first may lack the tile itself.
 """
-BLOCKS, SPANS, STRIPES = range(4, 7)
-"""How many entries of the tile's `touched`, `spans` and `stripes` are in use."""
-VOTE, MUST_CAST, BALLOT, COUNTING, POSTING, POLL_DUE, CHUNK_NS, HAS_FAILED, STATE = range(7, 16)
+GHOSTS_END, GHOST_VIEWS, VIEWS, RECEIPTS, STRIPES = range(4, 9)
+"""Where its rows end, and how much of the tile's arrays is in use."""
+VOTE, MUST_CAST, BALLOT, COUNTING, POSTING, POLL_DUE, CHUNK_NS, HAS_FAILED, STATE = range(9, 18)
 
 TERMS, HELPING, ADDING, LINKS, MOVING, WAITING, SINCE, CLOCKS = range(8)
 """The entries of `Tile.clocks`: the nanoseconds in each phase, and when the present one began."""
@@ -42,28 +31,32 @@ TERMS, HELPING, ADDING, LINKS, MOVING, WAITING, SINCE, CLOCKS = range(8)
 FROM, TO, SENT, RECEIVED, STRIPE = range(ADDRESSES, ADDRESSES + 5)
 """A stripe has its link's `addresses`, and its range of entries."""
 
+BEGIN, END, TARGET, READER, LAPS, VIEW = 0, 1, 2, 3, 4, 7
+"""A *view* is a range of `Tile.sent`, and where its copies begin: among another tile's ghosts, or
+among the entries of a message. Its reader is that tile, or a partner's place after all seats."""
+
 
 class Tile(NamedTuple):
-    """The crew shares the first six."""
+    """The crew shares the first three."""
 
     lists: ListsIn
     arrivals: Longs2
     flags: Longs2
-    routes: IndicesOut
-    touched: Indices2
-    """For each tile, the blocks that its chunks add to."""
-    carried: Indices2
-    """For each tile, where each of its stripes begins and ends."""
     standing: Longs
     rows: IndicesOut
     """As in a `Course`."""
     state: Longs
     clocks: Longs
-    touchers: Longs
-    """For each block, a bit for each tile that adds to it."""
+    periods: Out2
+    """The box's lengths among the points, and in the frame."""
+    views: Longs2
+    """Those of tiles come first."""
+    sent: IndicesOut
+    """Its rows in one view after another, counted from its first."""
+    receipts: Indices2
+    """An entry of the inbox, and the row that it is for."""
     loot: Indices2
     """While it helps: the blocks that it has added to, and for each block whether it is one."""
-    spans: Indices2
     stripes: Longs2
     votes: RelayIn
 
@@ -91,74 +84,3 @@ def have_raised(tile: Tile, tiles: int, flag: int, stamp: int) -> bool:
         least = min(least, atomics.load(tile.flags, simd.lowest_bit(tiles) * FLAGS + flag))
         tiles &= tiles - 1
     return least == stamp
-
-
-@Kernel
-def find_peers(tile: TileIn, count: int, overlaps: Indices2, mirrored: int) -> None:
-    """All workers call it once they have made their lists and stripes, for `count` rows.
-
-    The last two are as for `totals.own_spans`.
-    """
-    worker, size, state, flags = tile.standing[WORKER], tile.standing[SIZE], tile.state, tile.flags
-    touchers, first, end = tile.touchers[: -(-count // BLOCK)], tile.rows[0], tile.rows[1]
-    flags[worker, _TOUCHED] = state[BLOCKS] = _list_touched(tile, touchers)
-    flags[worker, _CARRIED] = state[STRIPES]
-    for at in range(state[STRIPES]):
-        for side in range(2):
-            tile.carried[worker, 2 * at + side] = tile.stripes[at, FROM + side]
-    meet(tile.arrivals, tile.standing)
-
-    for other in range(size):
-        for block in tile.touched[other, : flags[other, _TOUCHED]]:
-            touchers[unsigned(block)] |= 1 << other
-    state[SPANS] = totals.own_spans(tile.routes, overlaps, mirrored, first, end, tile.spans)
-    state[SOURCES], state[FEEDERS], state[CARRIERS], state[PEERS] = 0, 0, 1 << worker, 0
-    for block in range(-(-first // BLOCK), -(-end // BLOCK)):
-        state[SOURCES] |= touchers[block]
-    for at in range(state[STRIPES]):
-        state[FEEDERS] |= _touchers_of(tile, tile.stripes[at, FROM], tile.stripes[at, TO])
-    for at in range(state[SPANS]):
-        low, high, twin = tile.spans[at, 0], tile.spans[at, 1], tile.spans[at, 2]
-        if twin:
-            state[SOURCES] |= _touchers_of(tile, twin, twin + high - low)
-        else:
-            state[CARRIERS] |= _carriers_of(tile, low, high)
-    flags[worker, _NEEDS] = state[SOURCES] | state[FEEDERS] | state[CARRIERS]
-    meet(tile.arrivals, tile.standing)
-
-    for other in range(size):
-        state[PEERS] |= (flags[other, _NEEDS] >> worker & 1) << other
-
-
-@inlined
-def _list_touched(tile: Tile, marks: Longs) -> int:
-    """In order. It leaves the `marks` clear."""
-    worker, lists, count = tile.standing[WORKER], tile.lists, 0
-    marks[:] = 0
-    for kind in range(2):
-        for place in range(lists.queues[worker, LISTED + kind]):
-            chunk = lists.chunks[worker, kind, place]
-            for block in lists.blocks[worker, chunk[2] : chunk[3]]:
-                marks[unsigned(block)] = 1
-    for block in range(len(marks)):
-        tile.touched[worker, count], count, marks[block] = block, count + marks[block], 0
-    return count
-
-
-@inlined
-def _touchers_of(tile: Tile, first: int, end: int) -> int:
-    """Of the rows of some entries of the routes."""
-    found = 0
-    for row in tile.routes[first:end]:
-        found |= tile.touchers[unsigned(row) // unsigned(BLOCK)]
-    return found
-
-
-@inlined
-def _carriers_of(tile: Tile, first: int, end: int) -> int:
-    found = 0
-    for other in range(tile.standing[SIZE]):
-        ends = tile.carried[other]
-        for at in range(0, 2 * tile.flags[other, _CARRIED], 2):
-            found |= ((ends[at] < end) & (first < ends[at + 1])) << other
-    return found

@@ -1,73 +1,68 @@
-"""Cuts a domain's rows into tiles that take equally long. No other domain needs to know."""
+"""Cuts a domain's box into tiles that take equally long. No other domain needs to know them."""
+
+import time
+from collections.abc import Sequence
 
 import numpy as np
 
-from lockstep.apps.kernels.kernel import In2, Kernel
-from lockstep.apps.md.timestep.chunks import BLOCK, HELPED_NS
-from lockstep.apps.md.timestep.crew import LINE, Crew
-from lockstep.apps.md.timestep.tile import ADDING, LINKS, MOVING, TERMS, Tile
+from lockstep.apps.kernels.kernel import Reals
+from lockstep.apps.md.timestep import cuts
+from lockstep.apps.md.timestep.chunks import HELPED_NS
+from lockstep.apps.md.timestep.crew import Crew
+from lockstep.apps.md.timestep.division import HIGH, Layout
+from lockstep.apps.md.timestep.tile import ADDING, MOVING, TERMS, Tile
 
-_END, _COST, _CUTS, _LISTING, _NOTE = range(5)
-"""A tile's note: the share of the rows at which it ends, its nanoseconds, and how often it has
-been cut, which is 0 if it is new. Then come the nanoseconds in which it made its lists."""
-
-_TRUSTED_NS, _TRUST_MAX = 5e7, 0.7  # Shorter times are mostly noise.
-_UNEVEN, _PAYBACK = 0.04, 4
+_SAMPLE_PER_TILE = 2048
+_UNEVEN, _PAYBACK = 0.05, 5
+_NOISE_NS = 1e6  # A core is often away for so long.
 
 
 class Tiling:
-    def __init__(self, crew: Crew, tile: Tile, is_measured: bool) -> None:
-        """Tiles are `measured` if their work follows from their rows."""
-        self._crew, self._tile, self._is_measured = crew, tile, is_measured
-        self._notes = crew.array("tiles", (crew.seats, LINE))
-        self._charged_ns = 0
+    def __init__(self, crew: Crew, tile: Tile, cells: Sequence[int] | None, spacing: float) -> None:
+        self._crew, self._tile, self._cells, self._spacing = crew, tile, cells, spacing
         self.forget()
 
     def forget(self) -> None:
         """For other workers."""
-        self._end, self._cuts, self.listing_ns = 0.0, 0, 0.0
+        self.boxes: Reals = np.empty((0, 6))
+        """In shares of the whole, as a `Layout` has them."""
+        self.is_uneven = False
+        """Until the next cut."""
+        self._whole: Reals | None = None
+        self._bisection = cuts.Bisection(np.zeros((self._crew.seats, 3)), self._cells)
+        self._charged_ns, self._price_ns = self._total_ns(), 0.0
 
-    def post(self) -> None:
-        """A meeting must follow before either of the next two, and another before the next."""
-        cost_ns, cuts = self._total_ns() - self._charged_ns, self._cuts * self._is_measured
-        self._notes[self._crew.worker, :_NOTE] = self._end, cost_ns, cuts, self.listing_ns
+    def judge(self, renewal_ns: float) -> None:
+        """Whether other cuts would have paid, with the renewal that they need. All workers ask."""
+        own = np.array([self._total_ns() - self._charged_ns, self._price_ns + renewal_ns])
+        costs_ns, prices_ns = self._crew.show(own).T
+        excess_ns, price_ns = costs_ns.max() - costs_ns.mean(), prices_ns.mean() + _NOISE_NS
+        is_uneven = excess_ns > max(_UNEVEN * costs_ns.mean(), _PAYBACK * price_ns)
+        self.is_uneven = bool(is_uneven and not self._cells)
 
-    def is_uneven(self) -> bool:
-        """Whether other cuts would have paid for making lists again."""
-        notes = self._notes[: self._crew.size]
-        mean_ns, price_ns = notes[:, _COST].mean(), _PAYBACK * notes[:, _LISTING].max()
-        excess_ns = notes[:, _COST].max() - mean_ns
-        return bool(notes[0, _CUTS] and excess_ns > max(_UNEVEN * mean_ns, price_ns))
-
-    def cut(self, count: int) -> tuple[int, int]:
-        """This worker's rows."""
-        first, end, self._end = _cut(self._notes[: self._crew.size], self._crew.worker, count)
-        self._cuts += 1
-        self._tile.lists.queues[self._crew.worker, HELPED_NS] = 0
-        self._charged_ns = self._total_ns()
-        return first, end
+    def fit(self, layout: Layout, atoms: list[Reals], are_own: bool) -> None:
+        """To the domain's box, from each worker's `atoms`. Its `own` are those of its tile."""
+        whole, began = layout.boxes[layout.here], time.perf_counter_ns()
+        is_same = self._whole is not None and np.array_equal(whole, self._whole)
+        if is_same and not (self.is_uneven and are_own):
+            return
+        crew, positions = self._crew, np.concatenate([each[:, :3] for each in atoms])
+        is_owned = (layout.owned[:HIGH] <= positions) & (positions < layout.owned[HIGH:])
+        rows = np.flatnonzero(is_owned.all(axis=1)).astype(np.int32)
+        weights = cuts.weigh(positions, rows, self._spacing)
+        cost = weights.sum(keepdims=True)
+        if is_same:
+            cost[0] = self._total_ns() - self._charged_ns
+        wanted = _SAMPLE_PER_TILE * crew.size * cost[0] / max(crew.reduce(cost, np.add)[0], 1e-9)
+        sample = layout.space.shares(positions[rows[cuts.scattered(weights, round(wanted))]])
+        boxes = None
+        if samples := crew.gather(sample.astype(np.float32), for_all=False):
+            given = (np.concatenate(samples), [1] * crew.size, layout.space.lengths)
+            boxes = self._bisection.boxes(*given, whole)
+        self.boxes, self._whole, self.is_uneven = crew.tell(boxes), whole, False
+        self._charged_ns, self._price_ns = self._total_ns(), time.perf_counter_ns() - began
 
     def _total_ns(self) -> int:
         clocks = self._tile.clocks.tolist()
         helped_ns = self._tile.lists.queues.item(self._crew.worker, HELPED_NS)
-        return int(clocks[TERMS] + clocks[ADDING] + clocks[LINKS] + clocks[MOVING] + helped_ns)
-
-
-@Kernel
-def _cut(notes: In2, worker: int, count: int) -> tuple[int, int, float]:
-    """It takes each tile's cost to be spread evenly over its rows."""
-    size, cuts, total = len(notes), np.inf, 0.0
-    for tile in range(size):
-        cuts, total = min(cuts, notes[tile, _CUTS]), total + notes[tile, _COST] + 1
-    trust = max(1 / cuts, min(total / size / _TRUSTED_NS, _TRUST_MAX))
-    share, row, before = 0.0, 0, 0
-    for edge in range(worker, worker + 2):
-        share, tile, left = edge / size, 0, total * edge / size
-        if cuts and 0 < edge < size:
-            while left > notes[tile, _COST] + 1 and tile < size - 1:
-                tile, left = tile + 1, left - notes[tile, _COST] - 1
-            low = notes[tile - 1, _END] if tile else 0.0
-            even = low + (notes[tile, _END] - low) * min(left / (notes[tile, _COST] + 1), 1.0)
-            share = notes[edge - 1, _END] * (1 - trust) + even * trust
-        before, row = row, min(round(share * -(-count // BLOCK)) * BLOCK, count)
-    return before, row, share
+        return int(clocks[TERMS] + clocks[ADDING] + clocks[MOVING] + helped_ns)

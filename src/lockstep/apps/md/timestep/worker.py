@@ -102,8 +102,7 @@ class Worker:
             timestep, self._age = timestep + 1, self._age + 1
             if not timestep % WINDOW:
                 placement.renew_keys()  # Even the longest messages stay within what one may encrypt.
-                if self._vote < EXPIRE and domain.even_out():
-                    self._owned = None
+                domain.tiling.judge(placement.times.last_renewal_s * 1e9)
             stops = timestep == last or self.needs_frame
             self._evaluate(tally=stops)
             if self._mover and not stops:
@@ -226,6 +225,7 @@ class Worker:
                 self._box = points.stretch(self._points, self._frame, scales, cutoff)
             leeway = (self._reach - cutoff) / 2
             vote = BLOWN_UP if self._blow_up else points.vote(now, soon, leeway)
+            vote = max(vote, EXPIRE) if self._domain.tiling.is_uneven else vote
             if vote == HOLD and self._mover:
                 vote = -points.forecast(self._domain.atoms, self.integrator.dt, leeway)
             scene = Scene(self._box[:2], self._box[2], self._box[3], tally)
@@ -242,7 +242,7 @@ class Worker:
 
     @property
     def _points(self) -> Reals:
-        own: Reals = self._domain.points[self._domain.first : self._domain.end]
+        own: Reals = self._domain.points[self._domain.rows]
         return own
 
     def _add_up(self, tally: bool, is_level: bool, bound: float) -> bool:
@@ -264,8 +264,9 @@ class Worker:
     def _own_virial(self, columns: int, bound: float) -> Reals:
         """On a grid that the limbs do not span, all add it up in another unit, and one has it."""
         domain, fits = self._domain, _LIMB_BOUNDS[0] <= bound <= _LIMB_BOUNDS[1]
-        count, scale = len(domain.all_atoms()), 1.0 if fits else 2.0 ** -math.frexp(bound / 2)[1]
-        own = totals.virial(domain.points[:count], *domain.part(), columns, scale)
+        rows, scale = domain.with_ghosts, 1.0 if fits else 2.0 ** -math.frexp(bound / 2)[1]
+        parts = domain.boxes(domain.width).parts
+        own = totals.virial(domain.points[rows], parts[rows], columns, scale)
         if fits:
             return own
         whole = exact_sums.total(self._placement.reduce(own.ravel()).reshape(own.shape)) / scale

@@ -1,0 +1,122 @@
+"""Copies a tile's rows to its views, and adds up what comes back. All these sums are exact."""
+
+import numpy as np
+
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import Reals, inlined, signed, unsigned
+from lockstep.apps.md.forces import FORCES
+from lockstep.apps.md.timestep import tree
+from lockstep.apps.md.timestep.chunks import AHEAD
+from lockstep.apps.md.timestep.crew import Longs
+from lockstep.apps.md.timestep.layout import POINT
+from lockstep.apps.md.timestep.tile import (
+    BEGIN,
+    END,
+    FROM,
+    GHOST_VIEWS,
+    LAPS,
+    RECEIPTS,
+    RECEIVED,
+    SENT,
+    TARGET,
+    TO,
+    VIEWS,
+    Tile,
+)
+
+
+@inlined
+def give(tile: Tile, array: Reals, periods: Reals) -> None:
+    """Writes the ghosts. Their first columns, as many as there are `periods`, are positions."""
+    base, width, shift = tile.rows[0], array.shape[1], simd.on_stack(POINT, np.float64)
+    for view in tile.views[: tile.state[GHOST_VIEWS] * (width > 0)]:
+        for axis in range(POINT):
+            shift[axis] = -(view[LAPS + axis] * periods[axis] if axis < len(periods) else 0.0)
+        to = view[TARGET]
+        for row in tile.sent[view[BEGIN] : view[END]]:
+            simd.prefetch_to_write(array, to * width + AHEAD)
+            if width == POINT:
+                simd.put_four(array, to * POINT, array, (base + row) * POINT, shift)
+            else:
+                for column in range(width):
+                    array[to, column] = array[base + row, column] + shift[min(column, POINT - 1)]
+            to += 1
+
+
+@inlined
+def take_back(tile: Tile, parts: Reals, totals: Reals) -> None:
+    """Begins the tile's `totals` with what has been added to its atoms' ghosts."""
+    base, width = tile.rows[0], parts.shape[1]
+    clear(totals, base, tile.rows[1])
+    for view in tile.views[: tile.state[GHOST_VIEWS]]:
+        at = view[TARGET]
+        for row in tile.sent[view[BEGIN] : view[END]]:
+            simd.prefetch(parts, at * width + AHEAD)
+            _add_row(totals, base + row, parts, at)
+            at += 1
+
+
+@inlined
+def pack(tile: Tile, parts: Reals, totals: Reals, outbox: Reals) -> None:
+    """After `take_back`: the domain's totals for the atoms that others hold too."""
+    base, width = tile.rows[0], parts.shape[1]
+    for view in tile.views[tile.state[GHOST_VIEWS] : tile.state[VIEWS]]:
+        to = view[TARGET]
+        for each in tile.sent[view[BEGIN] : view[END]]:
+            row = base + each
+            simd.prefetch_to_write(outbox, to * width + AHEAD)
+            if width == FORCES:
+                simd.put_four(outbox, to * FORCES, parts, row * FORCES, totals[unsigned(row)])
+            else:
+                for column in range(width):
+                    outbox[to, column] = parts[row, column] + totals[row, column]
+            to += 1
+
+
+@inlined
+def add_own(tile: Tile, parts: Reals, totals: Reals) -> None:
+    width = parts.shape[1]
+    for at in range(tile.rows[0] * width, tile.rows[1] * width, simd.DOUBLES):
+        simd.store(totals, at, simd.load(totals, at) + simd.load(parts, at))
+
+
+@inlined
+def add_received(tile: Tile, inbox: Reals, totals: Reals) -> None:
+    receipts, width = tile.receipts, inbox.shape[1]
+    for at in range(tile.state[RECEIPTS]):
+        simd.prefetch(inbox, signed(receipts[unsigned(at + _RECEIPTS_AHEAD), 0]) * width)
+        _add_row(totals, receipts[unsigned(at), 1], inbox, receipts[unsigned(at), 0])
+
+
+_RECEIPTS_AHEAD = 32
+
+
+@inlined
+def transfer(stripe: Longs, outbox: Reals, inbox: Reals) -> tuple[int, int]:
+    """As much as its link takes and has. Returns the bytes that are unsent, and missing."""
+    unsent = tree.transfer(stripe, tree.WRITE, SENT, outbox, stripe[FROM], stripe[TO])
+    missing = tree.transfer(stripe, tree.READ, RECEIVED, inbox, stripe[FROM], stripe[TO])
+    if min(unsent, missing) == tree.CUT_OFF:
+        raise ConnectionResetError("the link to another rank has broken")
+    return unsent, missing
+
+
+@inlined
+def clear(array: Reals, first: int, end: int) -> None:
+    """Those rows, and perhaps more of the same block."""
+    for at in range(first * array.shape[1], end * array.shape[1], simd.DOUBLES):
+        simd.prefetch_to_write(array, at + AHEAD)
+        simd.store(array, at, simd.doubles(0.0))
+
+
+@inlined
+def _add_row(target: Reals, to: int, source: Reals, row: int) -> None:
+    """The usual widths get code of their own."""
+    width = target.shape[1]
+    if width == FORCES:
+        simd.add_four(target, signed(to) * FORCES, source, signed(row) * FORCES)
+    elif width == 1:
+        target[unsigned(to), 0] += source[unsigned(row), 0]
+    else:
+        for column in range(width):
+            target[unsigned(to), column] += source[unsigned(row), column]
