@@ -88,7 +88,9 @@ def main(jobs, shape, steps, step_s) -> None:
         name, _, grain = job.partition("@")
         with tempfile.TemporaryDirectory(prefix="lockstep-phases-") as scratch:
             folder = Path(scratch)
-            atoms = STUDIES[name].write(folder, int(grain or GRAIN) * cores, cores, [], steps, step_s)
+            atoms = STUDIES[name].write(
+                folder, int(grain or GRAIN) * cores, cores, [], steps, step_s
+            )
             keys = tomllib.loads((folder / "run.toml").read_text())
             del keys["app"]
             (folder / "timed.py").write_text(f"KEYS, FOLDER = {keys!r}, {scratch!r}\n{_TIMED}")
@@ -101,7 +103,9 @@ def main(jobs, shape, steps, step_s) -> None:
             name: np.sum([each.get(name, [0, 0]) for each in ranks], axis=0) * later
             for name in ranks[0]
         }
-        tiles = (f"{name} {x:.0f}" for name, x in zip(_CLOCKS, np.sum(clocks, 0) * later, strict=False))
+        tiles = (
+            f"{name} {x:.0f}" for name, x in zip(_CLOCKS, np.sum(clocks, 0) * later, strict=False)
+        )
         shown = (
             f"{name} {whole - waits:.0f}" + f"+{waits:.0f}" * bool(waits >= 1)
             for name, (whole, waits) in phases.items()

@@ -18,6 +18,7 @@ import pytest
 import lockstep
 from lockstep.apps.atoms import formats
 from lockstep.apps.md.timestep import placement
+from lockstep.apps.md.timestep.rounds import Rounds
 from lockstep.bundle import loading
 from lockstep.client import rank_count
 
@@ -67,6 +68,11 @@ def in_crews(ranks, workers):
         patch.setattr(rank_count, "offer", rank_count.Offer(ranks))
         patch.setattr(placement, "WORKERS_MAX", workers)
         yield
+
+
+def without_legs(monkeypatch):
+    """Python then takes each timestep, so a test can watch it."""
+    monkeypatch.setattr(Rounds, "compiled", lambda _: [])
 
 
 def run(folder, crews=None, **keys):

@@ -15,6 +15,7 @@ from tests.apps.md.harness import (
     potential_file,
     run,
     run_file,
+    without_legs,
     write_data,
 )
 
@@ -82,6 +83,7 @@ def test_lists_that_break_unforeseen_change_no_digit(tmp_path, monkeypatch, keys
         return points.BROKEN
 
     monkeypatch.setattr(points, "vote", blindly)
+    without_legs(monkeypatch)
     *_, second = run(tmp_path, **keys)
     assert mark.exists()
     np.testing.assert_equal(vars(second), vars(first))

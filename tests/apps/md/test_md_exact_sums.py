@@ -50,10 +50,7 @@ def test_the_virial_is_that_of_exact_arithmetic_however_forces_are_shared():
     random = np.random.default_rng(0)
     points = np.round(random.uniform(-700, 700, (1001, 4)) * 2**30) / 2**30
     one, other = np.round(random.normal(0, 9, (2, 1001, 3)) * 2**20) / 2**20
-    stamps = np.ones(1001, np.int64)
-    shared = exact_sums.total(
-        sum(totals.virial(points[:-1], e, stamps, 1, 6, 1.0) for e in (one, other))
-    )
+    shared = exact_sums.total(sum(totals.virial(points[:-1], e, 6, 1.0) for e in (one, other)))
     pairs = zip(points[:-1, 0] * 2**30, (one + other)[:-1, 1] * 2**20, strict=True)
     assert shared[3] == math.ldexp(sum(int(x) * int(force) for x, force in pairs), -50)
 

@@ -17,6 +17,7 @@ from tests.apps.md.harness import (
     load,
     potential_file,
     run,
+    without_legs,
     write_data,
 )
 
@@ -103,6 +104,7 @@ def test_a_wrong_potential_is_refused_before_the_run(tmp_path, table, words):
 @pytest.mark.parametrize("kind", [LennardJones, UserPotential])
 def test_forces_are_evaluated_once_for_each_timestep(tmp_path, monkeypatch, kind, per_step):
     calls, forces = [], Rounds.evaluate
+    without_legs(monkeypatch)
     monkeypatch.setattr(Rounds, "evaluate", lambda *a, **k: calls.append(1) or forces(*a, **k))
     keys = {"potential": {"name": "stillinger_weber"}} if kind is UserPotential else {}
     program = load(tmp_path, **LIQUID, **keys, domains=4, steps=5, timesteps_per_step=per_step)

@@ -4,7 +4,15 @@ import numpy as np
 import pytest
 
 from lockstep.apps.md.timestep import anchors, points
-from tests.apps.md.harness import brute_force, error, jostled, potential_file, run, write_data
+from tests.apps.md.harness import (
+    brute_force,
+    error,
+    jostled,
+    potential_file,
+    run,
+    without_legs,
+    write_data,
+)
 
 BLOCKS = ("positions", "velocities", "images", "energies")
 
@@ -13,6 +21,7 @@ BLOCKS = ("positions", "velocities", "images", "energies")
 def votes(monkeypatch):
     """On the lists, in each timestep of a run with one rank."""
     seen, vote = [], points.vote
+    without_legs(monkeypatch)
     monkeypatch.setattr(points, "vote", lambda *given: seen.append(vote(*given)) or seen[-1])
     return seen
 

@@ -119,7 +119,8 @@ def test_a_droplet_and_its_vapour_in_a_huge_box_get_few_bins_and_none_is_crowded
     random, space = np.random.default_rng(0), space_of([3000.0] * 3, boundary)
     shares = np.concatenate([0.4 + random.random((20_000, 3)) / 100, random.random((500, 3))])
     survey = Survey(len(shares), np.sort(shares[::10].T.copy()))
-    bins = Layout(divided(shares, [1]), survey, 0, space, 2.8, False).bins
+    boxes = divided(shares, [1])
+    bins = Layout(boxes, survey, 0, space, 2.8, False).tiled(boxes, 0).bins
     places = space.origin + shares * space.lengths
     found = [[bin_of(bins, axis, x) for axis, x in enumerate(each)] for each in places]
     assert math.prod(bins[SHAPE]) < 8 * len(shares)

@@ -70,6 +70,7 @@ def test_lists_that_break_unforeseen_change_no_byte(tmp_path, monkeypatch):
         return points.BROKEN * (vote(*arguments) == points.BROKEN)
 
     monkeypatch.setattr(points, "vote", blindly)
+    harness.without_legs(monkeypatch)
     assert bytes_of(run(tmp_path, (4, 2), **keys)) == expected
 
 

@@ -85,7 +85,10 @@ class EmbeddedAtom(pairwise.Pairwise):
             # Unless they are large, a sum that is not exact lies beyond the table.
             deficits = region.add_up(1, self._first, True)[:, 0] * (-8 * unit)
         densities = region.add_up(1, self._first, False)
-        sloped, grid = region.shared("sloped", POINT, are_points=True)[rows], (tables.drho, tables.rho_max)
+        sloped, grid = (
+            region.shared("sloped", POINT, are_points=True)[rows],
+            (tables.drho, tables.rho_max),
+        )
         energies = _embed(region.points[rows], densities, self._embedding, *grid, sloped)
         totals = super().evaluate(region)
         if self._deficits is not None:

@@ -62,7 +62,9 @@ class Layout:
         self.boxes, self.survey, self.here, self.space = boxes, survey, here, space
         self.reach, margin = reach, space.snapped(reach)
         self._owned, self._margins = _corners(boxes, space), (margin * around, margin)
-        self._held = _within_a_period(self._widened(self._owned, *self._margins), self._owned, space)
+        self._held = _within_a_period(
+            self._widened(self._owned, *self._margins), self._owned, space
+        )
         self.owned, self.held = self._owned[here], self._held[here]
         domains, laps = self.holders_of(self.held)
         self.overlaps = self.held_by(Views(domains, laps))

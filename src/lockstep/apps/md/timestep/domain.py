@@ -43,7 +43,9 @@ def _copies_max(system: System, looks_around: bool) -> int:
 def _rows_for(system: System, looks_around: bool, domains: int, seats: int) -> int:
     """An atom can have many ghosts in every tile, and be in a message to every domain."""
     copies = _copies_max(system, looks_around)
-    rows = min(max(max(_VIEWS_PER_COPY * copies * seats, domains) * system.atoms, _ROWS_MIN), _ROWS_MAX)
+    rows = min(
+        max(max(_VIEWS_PER_COPY * copies * seats, domains) * system.atoms, _ROWS_MIN), _ROWS_MAX
+    )
     # An odd number of blocks keeps the workers' arrays out of each other's cache sets.
     return (min(rows // BLOCK + 1000, ulimits.rows_allowed(seats) // BLOCK - 1) | 1) * BLOCK
 
@@ -132,7 +134,11 @@ class Domain:
     def renew(self, old: Layout | None, new: Layout, lead: Reals) -> None:
         """Hands on the atoms that have crossed a border, sorts all, and lists their pairs."""
         crew, (side, count) = self._crew, self._census[:_WITH_ARRIVALS].tolist()
-        before, own, state = self._sides[side], self._own if old else crew.share(count, 1), self.tile.state
+        before, own, state = (
+            self._sides[side],
+            self._own if old else crew.share(count, 1),
+            self.tile.state,
+        )
         ranges, total = [own], self._census[_WITH_ARRIVALS + side :]
         for arrived in self.mail.swap(before[slice(*own)], lead, old, new):
             ranges.append((first := sorting.take_in(arrived, before, total), first + len(arrived)))

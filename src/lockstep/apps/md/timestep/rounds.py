@@ -76,7 +76,10 @@ class Rounds:
         state[VOTE], state[MUST_CAST], domain.tile.periods[0] = vote, True, scene.lengths
         self._changed = self.points, _NOTHING
         if self.cells:
-            self.atoms[self.rows], self._changed = domain.atoms[:, : ID + 1], (self.points, self.atoms)
+            self.atoms[self.rows], self._changed = (
+                domain.atoms[:, : ID + 1],
+                (self.points, self.atoms),
+            )
         return self._potential.evaluate(self), state.item(VOTE)
 
     def compiled(self) -> list[Term]:

@@ -275,7 +275,9 @@ def match(tile: TileIn, table: In2, inbox: In2, carried: Indices2) -> None:
                     count += 1
             is_used = count > before
             for view in views:
-                is_used |= max(first, view[TARGET]) < min(end, view[TARGET] + view[END] - view[BEGIN])
+                is_used |= max(first, view[TARGET]) < min(
+                    end, view[TARGET] + view[END] - view[BEGIN]
+                )
             state[CARRIERS] |= is_used << other
     if count != len(shared):
         raise RuntimeError("two domains disagree on the atoms that they share")
