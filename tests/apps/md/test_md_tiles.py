@@ -6,9 +6,14 @@ import pytest
 from lockstep.apps.md.timestep import legs, placement, tile, tiling
 from lockstep.apps.md.timestep.points import BROKEN
 from tests.apps.md.harness import potential_file, run, without_legs
-from tests.apps.md.test_md_timestep import MELT, bytes_of, droplet
+from tests.apps.md.test_md_timestep import FOOT, MELT, NVT, bytes_of, droplet
 
-BATH = {"kind": "langevin", "temperature": [1.0, 4.0], "damping": 0.5}
+BATH = {"kind": "langevin", "temperature": 1.0, "final_temperature": 4.0, "damping": 0.5}
+COUPLED = {
+    "npt": {"thermostat": NVT, "barostat": {"pressure": {"x": 9, "z": 1}, "damping": 2.0}},
+    "csvr": {"thermostat": BATH | {"kind": "csvr"}},
+    "deform": FOOT | {"freeze": ["foot"], "thermostat": BATH, "deform": {"x": {"scale": 0.9}}},
+}
 
 
 def keys_for(kind):
@@ -16,7 +21,7 @@ def keys_for(kind):
         lattice = {"lattice": {"cells": [7, 5, 6], "constant": 3.7}, "initial_temperature": 6000}
         return lattice | {"eam": potential_file("Cu_u3.eam"), "dt": 0.003}
     silicon = {"potential": {"name": "stillinger_weber"}}
-    return MELT | {"lj": {}, "langevin": {"thermostat": BATH}, "sw": silicon}[kind]
+    return MELT | {"lj": {}, "langevin": {"thermostat": BATH}, "sw": silicon, **COUPLED}[kind]
 
 
 def one_by_one(folder, keys):
@@ -25,12 +30,13 @@ def one_by_one(folder, keys):
         return bytes_of(run(folder, **keys))
 
 
-@pytest.mark.parametrize("kind", ["lj", "langevin", "eam", "sw"])
+@pytest.mark.parametrize("kind", ["lj", "langevin", "eam", "sw", *COUPLED])
 def test_legs_that_outrun_their_lists_are_taken_again(tmp_path, monkeypatch, kind):
     keys, going = keys_for(kind) | {"steps": 2, "timesteps_per_step": 150}, legs.Legs.run
 
     def recklessly(self, *given):
-        outcome = going(self, *given[:-1], 3.0)
+        self._plan[legs._BOLDNESS] = 3.0
+        outcome = going(self, *given)
         if outcome[1] == BROKEN:
             (tmp_path / "broken").touch()
         return outcome

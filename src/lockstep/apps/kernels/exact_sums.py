@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from lockstep.apps.kernels import simd
-from lockstep.apps.kernels.kernel import In1, In2, Kernel, Out1, Reals, inlined
+from lockstep.apps.kernels.kernel import In1, In2, Kernel, Out1, Reals, also_compiled, inlined
 
 _ROUNDERS = tuple(1.5 * 2.0 ** (48 - 26 * limb) for limb in range(5))
 LIMBS = len(_ROUNDERS)
@@ -93,8 +93,8 @@ def of_columns(terms: In2) -> Reals:
     return sums
 
 
-@Kernel
-def round_into(sums: In1, totals: Out1) -> None:
+@also_compiled
+def compiled_round_into(sums: In1, totals: Out1) -> None:
     """As `total` for flat sums, and faster. It can be one digit off, but always in the same way."""
     width, limbs = len(totals), np.empty(LIMBS)
     for column in range(width):
@@ -106,6 +106,9 @@ def round_into(sums: In1, totals: Out1) -> None:
         totals[column] = sums[column] + carry
         for limb in range(1, LIMBS):
             totals[column] += limbs[limb]
+
+
+round_into = Kernel(compiled_round_into)
 
 
 def total(sums: Reals) -> Reals:

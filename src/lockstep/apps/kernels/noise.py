@@ -10,7 +10,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lockstep.apps.kernels import elementary
-from lockstep.apps.kernels.kernel import In1, Kernel, Reals, inlined, load_all, signed, unsigned
+from lockstep.apps.kernels.kernel import (
+    In1,
+    Kernel,
+    Reals,
+    also_compiled,
+    inlined,
+    load_all,
+    signed,
+    unsigned,
+)
 
 # Streams that are no timestep.
 TYPES, SPEEDS, DIRECTIONS, STAGES = -1, -4, -7, -8  # Stages take all from theirs down.
@@ -67,13 +76,10 @@ def _normal(speed: float, direction: float) -> float:
     return float(math.sqrt(-2 * elementary.log(speed)) * elementary.cos(2 * math.pi * direction))
 
 
-def normal_and_gamma(seed: int, timestep: int, shape: float) -> tuple[float, float]:
+@also_compiled
+def compiled_normal_and_gamma(seed: int, timestep: int, shape: float) -> tuple[float, float]:
     """Two independent variates. `shape` is 0, or at least 1."""
-    return _normal_and_gamma(key(seed, timestep), shape)
-
-
-@Kernel
-def _normal_and_gamma(start: int, shape: float) -> tuple[float, float]:
+    start = compiled_key(seed, timestep)
     mode, at = shape - 1 / 3, 0
     while True:  # The rejection method of Marsaglia and Tsang.
         normal = _normal(_uniform(start, at), _uniform(start, at + 2))
@@ -89,8 +95,11 @@ def _normal_and_gamma(start: int, shape: float) -> tuple[float, float]:
         at += 5
 
 
+normal_and_gamma = Kernel(compiled_normal_and_gamma)
+
+
 def load() -> None:
-    load_all(key, _box_muller, _normal_and_gamma)
+    load_all(key, _box_muller)
 
 
 @Kernel

@@ -27,7 +27,7 @@ from lockstep.apps.kernels.kernel import (
     unsigned,
 )
 from lockstep.apps.kernels.terms import Term, of_function
-from lockstep.apps.md.forces import Cost, Potential, Region, loads
+from lockstep.apps.md.forces import Cost, Pass, Potential, Region, loads
 from lockstep.apps.md.forces.pairwise import WIDTH
 from lockstep.apps.md.timestep.layout import ENERGY, FULL_TALLY, TALLY, TYPE, VIRIAL
 
@@ -65,6 +65,9 @@ class CustomPair(Potential):
 
     def load(self) -> None:
         load_all(_within, _add)
+
+    def passes(self, region: Region) -> list[Pass]:
+        return []
 
     def terms(self, region: Region) -> list[Term]:
         return [of_function(functools.partial(self._add, region.points))]

@@ -5,6 +5,7 @@ own copy of their *variables*, and gets the same factors from the same sums.
 """
 
 import math
+from typing import Annotated, NamedTuple
 
 import numpy as np
 
@@ -12,8 +13,17 @@ from lockstep import ProgramError
 from lockstep.apps.atoms.box import AHEAD, DT, LENGTHS, Box
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
-from lockstep.apps.kernels import exact_sums
-from lockstep.apps.kernels.kernel import Reals, load_all
+from lockstep.apps.kernels import elementary, exact_sums
+from lockstep.apps.kernels.kernel import (
+    In1,
+    In2,
+    Kernel,
+    Out1,
+    Out2,
+    Reals,
+    also_compiled,
+    load_all,
+)
 from lockstep.apps.md.config import conditions
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.integrate import nose_hoover
@@ -21,7 +31,6 @@ from lockstep.apps.md.integrate.integrator import (
     LONE_ATOM,
     BlowUp,
     freedoms,
-    remaining,
     stochastic_scale,
 )
 from lockstep.apps.md.integrate.nose_hoover import (
@@ -34,6 +43,7 @@ from lockstep.apps.md.integrate.nose_hoover import (
     SET_UP,
     SIZE,
 )
+from lockstep.apps.md.timestep.crew import fields_of
 
 SEEN, FRAME, _FIRST = (
     slice(at, at + 3) for at in (nose_hoover.SEEN, nose_hoover.FRAME, nose_hoover.FIRST)
@@ -46,11 +56,37 @@ VIRIAL, ROW = 3, 4
 outside and inside the barostat's group: twice the kinetic energy along each axis, and a count."""
 
 
+_BATH, _KIND, _DAMPING, _EVERY, _OFFSET, _WINDOW, _FRACTION, _BOLTZMANN, _RESCALER = range(9)
+_KINDS = ("csvr", "rescale", "berendsen")
+
+_STRETCHED, _HEATS = 2, 5
+"""An `outlook` begins with how much of the stage is done, at a timestep and at the next. The heats
+are the chains' at its end, theirs at the beginning of the next, and the other baths'."""
+
+
+class Coupling(NamedTuple):
+    """A `Moment` and its rules, for compiled code."""
+
+    variables: Out1
+    sums: Out1
+    rows: Out2
+    factors: Out2
+    middle: Out1
+    keys: Out2
+    axes: Out2
+    rescalers: Out2
+    shortest: Out1
+    """For each axis."""
+
+
+CouplingIn = Annotated[Coupling, fields_of(Coupling)]
+
+
 class Moment:
     """The variables, and how the velocities have been scaled in the present timestep."""
 
     def __init__(self, variables: Reals, sums_at: int) -> None:
-        self.variables, self.dt, self._sums = variables, float(variables[DT]), variables[sums_at:]
+        self.variables, self.dt, self.sums = variables, float(variables[DT]), variables[sums_at:]
         self.rows = variables[sums_at + VIRIAL :].reshape(-1, ROW)
         self.factors = np.ones((len(self.rows), 3))
         self.lengths, self.seen, self.frame = (variables[at] for at in (LENGTHS, SEEN, FRAME))
@@ -61,8 +97,8 @@ class Moment:
     def renewed(self, sums: Reals | None) -> "Moment":
         """For the next timestep, from flat `exact_sums`."""
         if sums is not None:
-            exact_sums.round_into(sums, self._sums)
-            self._kinetic_max = max(self._kinetic_max, sum(self._sums[VIRIAL:].tolist()) / 2)
+            exact_sums.round_into(sums, self.sums)
+            self._kinetic_max = max(self._kinetic_max, sum(self.sums[VIRIAL:].tolist()) / 2)
         self.factors.fill(1.0)
         return self
 
@@ -99,26 +135,71 @@ class _Bath:
         """Of its atoms."""
         return float(moment.rows[2 * self._row : 2 * self._row + 2, -1].sum())
 
-    def rescale(self, moment: Moment, timestep: int, seed: int) -> None:
-        own = slice(2 * self._row, 2 * self._row + 2)
-        (a, b, c, outside), (x, y, z, inside) = moment.rows[own].tolist()
+    def rescaler(self) -> list[float]:
+        """If it is no chain."""
+        keys = self.keys
+        rhythm = keys.every or 1, keys.offset or 0, keys.window or 0, keys.fraction or 1
+        return [self._row, _KINDS.index(keys.kind), keys.damping, *rhythm, self._boltzmann]
+
+
+@also_compiled
+def _rescale_rows(
+    rows: Out2, factors: Out2, rescalers: In2, heats: In1, dt: float, seed: int, timestep: int
+) -> None:
+    for at in range(len(rescalers)):
+        keys, heat, bath = rescalers[at], heats[at], int(rescalers[at, _BATH])
+        (a, b, c, outside), (x, y, z, inside) = rows[2 * bath], rows[2 * bath + 1]
         twice, count = a + b + c + x + y + z, freedoms(outside + inside)
         if not twice:
-            return
-        if self.keys.kind == "csvr":
-            stream, heat = seed ^ self._row - 1, self.heat(timestep)
-            memory = remaining(moment.dt, self.keys.damping)
-            factor = stochastic_scale(stream, timestep, count, memory, heat, twice / 2)
-        elif self.keys.kind == "rescale":
-            keys, excess = self.keys, count * self.heat(timestep) - twice
-            is_due = (timestep + (keys.offset or 0)) % (keys.every or 1) == 0
-            is_off = abs(excess) > (keys.window or 0) * count * self._boltzmann
-            factor = math.sqrt(1 + (keys.fraction or 1) * excess / twice * (is_due and is_off))
+            continue
+        if keys[_KIND] == 0:
+            memory = elementary.exp(-dt / keys[_DAMPING])
+            factor = stochastic_scale(seed ^ bath - 1, timestep, count, memory, heat, twice / 2)
+        elif keys[_KIND] == 1:
+            excess = count * heat - twice
+            is_due = (timestep + int(keys[_OFFSET])) % int(keys[_EVERY]) == 0
+            is_off = abs(excess) > keys[_WINDOW] * count * keys[_BOLTZMANN]
+            factor = math.sqrt(1 + keys[_FRACTION] * excess / twice * (is_due and is_off))
         else:
-            excess = count * self.heat(timestep) / twice - 1
-            factor = math.sqrt(max(1 + moment.dt / self.keys.damping * excess, 0.0))
-        moment.factors[own] *= factor
-        moment.rows[own, :3] *= factor * factor
+            factor = math.sqrt(max(1 + dt / keys[_DAMPING] * (count * heat / twice - 1), 0.0))
+        for row in range(2 * bath, 2 * bath + 2):
+            for axis in range(3):
+                factors[row, axis] *= factor
+                rows[row, axis] *= factor * factor
+
+
+_rescale = Kernel(_rescale_rows)
+
+
+@also_compiled
+def go_on(own: Coupling, sums: Reals, outlook: Reals, seed: int, timestep: int) -> bool:
+    """`Moment.renewed`, `end`, `rescale` and `begin`. Returns whether none of them would complain."""
+    variables, chains, twice = own.variables, len(own.keys), 0.0
+    has_chains = chains > 1 or own.keys[0, nose_hoover.LOOPS] > 0
+    if len(sums):
+        exact_sums.compiled_round_into(sums, own.sums)
+    for each in own.sums[VIRIAL:]:
+        twice += each
+    own.factors[:], is_sound = 1.0, twice <= _KINETIC_MAX
+    for turn in range(2):
+        if has_chains:
+            heats = outlook[_HEATS + turn * chains :]
+            state, rules = (variables, own.rows, own.factors), (own.keys, own.axes, heats)
+            nose_hoover.compiled_act(
+                BEGIN if turn else END, *state, *rules, outlook[turn], own.middle
+            )
+        if not turn:
+            heats = outlook[_HEATS + 2 * chains :]
+            _rescale_rows(
+                own.rows, own.factors, own.rescalers, heats, variables[DT], seed, timestep
+            )
+        for axis in range(3):
+            if not turn and outlook[_STRETCHED + axis]:
+                variables[axis] = outlook[_STRETCHED + axis]
+            if not has_chains:
+                own.middle[axis] = variables[nose_hoover.SEEN + axis] = variables[axis]
+            is_sound &= own.shortest[axis] < variables[axis] < np.inf
+    return bool(is_sound)
 
 
 def _barostat_rules(keys: conditions.Barostat | None, system: System) -> tuple[list[float], Reals]:
@@ -146,14 +227,15 @@ class Couplings:
         rescaling = [each for each in stage.keys.thermostats if each.kind != "langevin"]
         self._baths = [_Bath(keys, at, stage, system.units) for at, keys in enumerate(rescaling, 1)]
         self._chains = [each for each in self._baths if each.is_chain]
+        self._others = [each for each in self._baths if not each.is_chain]
+        self._rescalers = np.array([each.rescaler() for each in self._others], float).reshape(
+            -1, _RESCALER
+        )
         self._paired = next((each for each in self._baths if each.is_paired), None)
         self._barostat = stage.keys.barostat
         rules, self._axes = _barostat_rules(self._barostat, system)
         self._keys = np.array([rules, *(each.rules for each in self._chains)], float)
-        self._heats, self._has_chains = (
-            np.zeros(len(self._keys)),
-            bool(self._chains or self._barostat),
-        )
+        self._has_chains = bool(self._chains or self._barostat)
         self._sums_at = BAROSTAT + SIZE + len(self._baths) * CHAIN
         self.sums = VIRIAL + (len(self._baths) + 1) * 2 * ROW
         """How many there are."""
@@ -168,7 +250,7 @@ class Couplings:
                 self._kept.append((span := slice(BAROSTAT, BAROSTAT + SIZE), span))
 
     def load(self) -> None:
-        load_all(exact_sums.round_into, *[nose_hoover.act] * self._has_chains)
+        load_all(exact_sums.round_into, _rescale, *[nose_hoover.act] * self._has_chains)
 
     def resume(self, saved: Reals | None, box: Box, is_new: bool) -> Reals:
         """The variables for a step. If the stage `is_new`, the `saved` ones are another's."""
@@ -212,12 +294,31 @@ class Couplings:
 
     def rescale(self, moment: Moment, timestep: int) -> None:
         """The velocities and the box, once the timestep is complete."""
-        for bath in self._baths:
-            if not bath.is_chain:
-                bath.rescale(moment, timestep, self._seed)
+        if self._others:
+            heats = np.array([each.heat(timestep) for each in self._others])
+            _rescale(
+                moment.rows, moment.factors, self._rescalers, heats, moment.dt, self._seed, timestep
+            )
         for axis in self._stretches:
             moment.variables[axis] = self._stretched(moment.variables[_FIRST][axis], axis, timestep)
             self._check(moment)
+
+    def compiled(self, moment: Moment) -> Coupling:
+        shortest = np.array([self._shortest if n in self._changing else -np.inf for n in range(3)])
+        arrays = moment.variables, moment.sums, moment.rows, moment.factors, moment.middle
+        return Coupling(*arrays, self._keys, self._axes, self._rescalers, shortest)
+
+    def outlook(self, moment: Moment, timestep: int) -> list[float]:
+        """What `go_on` needs to know of that timestep."""
+        lengths = [0.0] * 3
+        for axis in self._stretches:
+            try:
+                lengths[axis] = self._stretched(moment.variables[_FIRST][axis], axis, timestep)
+            except BlowUp:
+                lengths[axis] = math.inf
+        heats = self._heats(END, timestep) + self._heats(BEGIN, timestep + 1)
+        heats += [each.heat(timestep) for each in self._others]
+        return [self._done(timestep), self._done(timestep + 1), *lengths, *heats]
 
     def _check(self, moment: Moment) -> None:
         for axis in self._changing:
@@ -239,11 +340,13 @@ class Couplings:
     def _act(self, when: int, moment: Moment, timestep: int) -> None:
         if not self._has_chains:
             return
-        stage, heats = self._stage, self._heats
-        if self._paired:
-            heats[0] = self._paired.heat(timestep - (when == BEGIN))
-        for at, chain in enumerate(self._chains, 1):
-            heats[at] = chain.heat(timestep)
-        done = (timestep - stage.first_timestep) / stage.timesteps
-        state = (moment.variables, moment.rows, moment.factors)
-        nose_hoover.act(when, *state, self._keys, self._axes, heats, done, moment.middle)
+        state, heats = (moment.variables, moment.rows, moment.factors), self._heats(when, timestep)
+        rules = self._keys, self._axes, np.array(heats), self._done(timestep)
+        nose_hoover.act(when, *state, *rules, moment.middle)
+
+    def _heats(self, when: int, timestep: int) -> list[float]:
+        own = self._paired.heat(timestep - (when == BEGIN)) if self._paired else 0.0
+        return [own, *(each.heat(timestep) for each in self._chains)]
+
+    def _done(self, timestep: int) -> float:
+        return (timestep - self._stage.first_timestep) / max(self._stage.timesteps, 1)

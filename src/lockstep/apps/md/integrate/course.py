@@ -7,8 +7,9 @@ from lockstep.apps.md.timestep.crew import Longs, Out3, fields_of
 
 WINDOW = 128
 """Compiled code returns before each timestep that is a multiple of this."""
-TIMESTEP, IS_TROUBLED, CLOCK = range(3)
-"""The entries of `Course.clock`: from which a move starts, and whether one has gone wrong."""
+TIMESTEP, IS_TROUBLED, OWNED, CLOCK = range(4)
+"""The entries of `Course.clock`: from which a move starts, whether anything has gone wrong, and how
+many of the `owned` rows there are."""
 
 
 class Course(NamedTuple):
@@ -20,6 +21,13 @@ class Course(NamedTuple):
     clock: Longs
     strays: Out1
     """The largest square of a distance from an anchor, after any of the leg's moves."""
+    owned: IndicesOut
+    """Those of the tile's atoms that count in sums."""
+    variables: Out1
+    """All that the integrator's calls change, apart from the atoms."""
+    virial: Out2
+    sums: Out1
+    """`measure` writes the tile's own from the second on, and a move finds those of all there."""
 
 
 CourseIn = Annotated[Course, fields_of(Course)]

@@ -20,15 +20,26 @@ from lockstep.apps.kernels.kernel import (
     Kernel,
     Out2,
     Reals,
+    also_compiled,
     load_all,
     signed,
     unsigned,
 )
+from lockstep.apps.kernels.terms import Term, call_of
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.forces import loads
 from lockstep.apps.md.integrate import pacing
-from lockstep.apps.md.integrate.couplings import ROW, VIRIAL, Couplings, Moment
-from lockstep.apps.md.integrate.course import Course
+from lockstep.apps.md.integrate.couplings import ROW, VIRIAL, CouplingIn, Couplings, Moment, go_on
+from lockstep.apps.md.integrate.course import (
+    IS_TROUBLED,
+    OWNED,
+    TIMESTEP,
+    WINDOW,
+    Course,
+    CourseIn,
+    note_move,
+    rows_of,
+)
 from lockstep.apps.md.integrate.groups import (
     ADDED,
     COUNTS,
@@ -50,6 +61,8 @@ from lockstep.apps.md.integrate.integrator import (
     remaining,
     to_blame,
 )
+from lockstep.apps.md.integrate.nose_hoover import FRAME
+from lockstep.apps.md.timestep.crew import Out3
 from lockstep.apps.md.timestep.layout import GROUPS, ID, TYPE, VELOCITY
 
 
@@ -75,7 +88,7 @@ class Dynamics(Integrator):
     def load(self) -> None:
         super().load()
         self._couplings.load()
-        load_all(_move, _measure)
+        load_all(_move, _measure, _move_on, _measure_on)
         if self._pacing:
             self._pacing.load()
 
@@ -104,8 +117,24 @@ class Dynamics(Integrator):
         self._end(timestep, sums)
         self._go_on(atoms, forces, timestep, dt / 2)
 
-    def compiled(self, course: Course) -> None:
-        return None
+    def compiled(self, course: Course) -> list[Term]:
+        if self._pacing or self.needs_extent:
+            return []
+        width = len(self._couplings.outlook(self._moment, self._stage.first_timestep))
+        self._outlooks = np.zeros((WINDOW, width)), np.tile(self._calm, (WINDOW, 1, 1))
+        roles = self._inertia, self._roles.bits, self._roles.table
+        rules = *self._outlooks, *roles, self._seed, self._longest, self.measures
+        move = call_of(_move_on, course, self._couplings.compiled(self._moment), *rules)
+        return [move, *[call_of(_measure_on, course, *roles, self.dt / 2)] * self.measures]
+
+    def look_ahead(self, timesteps: range) -> None:
+        for each in timesteps:
+            self._outlooks[0][each % WINDOW] = self._couplings.outlook(self._moment, each)
+            if self._frictions:
+                self._outlooks[1][each % WINDOW] = self._frictions_at(each)
+
+    def lengths(self) -> tuple[Reals, Reals]:
+        return self._moment.seen, self._moment.frame
 
     def finish(self, atoms: Reals, forces: Reals, timestep: int, sums: Any) -> None:
         dt = self._moment.dt
@@ -150,17 +179,20 @@ class Dynamics(Integrator):
 
     def _go_on(self, atoms: Reals, forces: Reals, timestep: int, behind: float) -> None:
         self._couplings.begin(moment := self._moment, timestep + 1)
-        dt, frictions, key = moment.dt, self._calm, 0
-        if self._frictions:
-            frictions, key = frictions.copy(), noise.key(self._seed, timestep)
-        for at, keys in enumerate(self._frictions, 1):
-            memory = remaining(dt, keys.damping)
-            frictions[at] = memory, (1 - memory * memory) * self._thermal_energy(keys, timestep)
+        dt, frictions = moment.dt, self._frictions_at(timestep)
+        key = noise.key(self._seed, timestep) if self._frictions else 0
         strides = (
             moment.frame / moment.middle * dt
         )  # In the frame, a shrunk box's moves are longer.
         terms = (behind, dt / 2, strides, frictions, key)
         self._apply(atoms, forces, timestep, terms, max(dt, *strides.tolist()))
+
+    def _frictions_at(self, timestep: int) -> Reals:
+        frictions = self._calm.copy()
+        for at, keys in enumerate(self._frictions, 1):
+            memory = remaining(self._moment.dt, keys.damping)
+            frictions[at] = memory, (1 - memory * memory) * self._thermal_energy(keys, timestep)
+        return frictions
 
     def _apply(
         self,
@@ -175,8 +207,8 @@ class Dynamics(Integrator):
         self._check(atoms, runaway, timestep, dt)
 
 
-@Kernel
-def _move(
+@also_compiled
+def _move_rows(
     atoms: Out2,
     forces: In2,
     points: Out2,
@@ -227,8 +259,11 @@ def _move(
     return runaway, strays
 
 
-@Kernel
-def _measure(
+_move = Kernel(_move_rows)
+
+
+@also_compiled
+def _measure_rows(
     atoms: In2,
     forces: In2,
     rows: IndicesIn,
@@ -255,3 +290,44 @@ def _measure(
             exact_sums.add(sums, at + axis, mass * speed * speed)
         sums[0, at + 3] += roles[role, COUNTS]
     exact_sums.carry(sums)
+
+
+_measure = Kernel(_measure_rows)
+
+
+@Kernel
+def _move_on(
+    course: CourseIn,
+    coupling: CouplingIn,
+    outlooks: In2,
+    frictions: Out3,
+    inertia: In1,
+    bits: IndicesIn,
+    roles: In2,
+    seed: int,
+    longest: float,
+    measures: int,
+) -> None:
+    """As `Dynamics.advance`. Once anything has gone wrong, atoms stay where they are."""
+    (atoms, forces, points), timestep = rows_of(course), course.clock[TIMESTEP]
+    sums, dt = course.sums[1 : len(course.sums) * measures], coupling.variables[DT]
+    if not go_on(coupling, sums, outlooks[timestep % WINDOW], seed, timestep):
+        course.clock[IS_TROUBLED] = True
+    if course.clock[IS_TROUBLED]:
+        return
+    strides, most = np.empty(3), dt
+    for axis in range(3):
+        strides[axis] = coupling.variables[FRAME + axis] / coupling.middle[axis] * dt
+        most = max(most, strides[axis])
+    kicks = dt / 2, dt / 2, strides, frictions[timestep % WINDOW]
+    rules = inertia, bits, roles, coupling.factors
+    limits = noise.compiled_key(seed, timestep), longest / most
+    note_move(course, _move_rows(atoms, forces, points, *rules, *kicks, *limits))
+
+
+@Kernel
+def _measure_on(course: CourseIn, inertia: In1, bits: IndicesIn, roles: In2, kick: float) -> None:
+    (atoms, forces, _), rows = rows_of(course), course.owned[: course.clock[OWNED]]
+    sums = course.sums[1:].reshape(exact_sums.LIMBS, -1)
+    sums[:] = 0.0
+    _measure_rows(atoms, forces, rows, course.virial, inertia, bits, roles, kick, sums)

@@ -82,11 +82,12 @@ def remaining(dt: float, damping: float) -> float:
     return float(elementary.exp(-dt / damping))
 
 
+@inlined
 def stochastic_scale(
     seed: int, timestep: int, count: float, memory: float, heat: float, kinetic: float
 ) -> float:
     """Bussi, Donadio and Parrinello's factor for the velocities of `count` degrees of freedom."""
-    normal, gamma = noise.normal_and_gamma(seed, timestep, (count - 1) / 2)
+    normal, gamma = noise.compiled_normal_and_gamma(seed, timestep, (count - 1) / 2)
     share = (1 - memory) * heat / (2 * kinetic)
     along = math.sqrt(memory) + normal * math.sqrt(share)
     across = 2 * gamma * share
@@ -140,13 +141,13 @@ class Integrator:
         """Moves the atoms on from `timestep`."""
         self._drift(atoms, forces, timestep, self.dt / 2)
 
-    def compiled(self, course: Course) -> Term | None:
-        """A call that does what `advance` does, if there is one."""
+    def compiled(self, course: Course) -> list[Term]:
+        """A call that does what `advance` does, and one for `measure` if it `measures`. Or none."""
         rules = (self._seed, self.dt, self._memory, self._heats, self._longest)
-        return call_of(_move_on, course, self._inertia, *rules)
+        return [call_of(_move_on, course, self._inertia, *rules)]
 
     def look_ahead(self, timesteps: range) -> None:
-        """Prepares that call to move on from these, which lie in one `WINDOW`."""
+        """Prepares those calls to move on from these, which lie in one `WINDOW`."""
         for each in timesteps if self._thermostat else ():
             self._heats[each % WINDOW] = self._heat(each)
 
@@ -166,6 +167,10 @@ class Integrator:
     def scales(self) -> Reals | None:
         """The lengths that the potential is to see over those of the frame, if the box changes."""
         return None
+
+    def lengths(self) -> tuple[Reals, Reals]:
+        """If it has `scales`: the two arrays whose ratio they are, which its calls keep up."""
+        raise NotImplementedError
 
     def _drift(self, atoms: Reals, forces: Reals, timestep: int, behind: float) -> None:
         bath = self._memory, self._heat(timestep), noise.key(self._seed, timestep)

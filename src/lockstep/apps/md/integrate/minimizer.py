@@ -14,6 +14,7 @@ from lockstep.apps.atoms.box import Box
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import In1, In2, Indices, IndicesIn, Kernel, Out2, Reals, load_all
+from lockstep.apps.kernels.terms import Term
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.integrate.course import Course
 from lockstep.apps.md.integrate.groups import Roles, felt, role_of
@@ -79,8 +80,8 @@ class Minimizer(Integrator):
         )
         self._check(atoms, broken, timestep, dt)
 
-    def compiled(self, course: Course) -> None:
-        return None
+    def compiled(self, course: Course) -> list[Term]:
+        return []
 
     def finish(self, atoms: Reals, forces: Reals, timestep: int, sums: Any) -> None:
         self.set_up(sums)

@@ -6,7 +6,7 @@ Shiga and Mikami.
 
 from lockstep.apps.atoms.box import BOX_VARIABLES, DT
 from lockstep.apps.kernels import elementary
-from lockstep.apps.kernels.kernel import In1, In2, Kernel, Out1, Out2, Reals, called
+from lockstep.apps.kernels.kernel import In1, In2, Kernel, Out1, Out2, Reals, also_compiled, called
 from lockstep.apps.md.config.conditions import CHAIN_MAX
 from lockstep.apps.md.integrate.integrator import freedoms
 
@@ -35,8 +35,8 @@ _FROM, _TO, _INERTIA, _IS_COUPLED, AXIS = range(5)
 _COUNT = 3
 
 
-@Kernel
-def act(
+@also_compiled
+def compiled_act(
     when: int,
     variables: Out1,
     sums: Out2,
@@ -84,6 +84,9 @@ def act(
         growth = _exp(own[RATES + axis] * (dt / 2)) if presses else 1.0
         middle[axis] = variables[axis] * growth
         variables[SEEN + axis] = variables[axis] = middle[axis] * growth
+
+
+act = Kernel(compiled_act)
 
 
 @called

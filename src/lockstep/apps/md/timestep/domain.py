@@ -173,9 +173,12 @@ class Domain:
     def with_ghosts(self) -> slice:
         return slice(self.rows.start, self.tile.state.item(tile.GHOSTS_END))
 
-    def course(self) -> Course:
-        arrays = self._sides, self.boxes(FORCES).totals, self.points
-        return Course(self.tile.rows, *arrays, np.zeros(CLOCK, np.int64), np.zeros(1))
+    def course(self, variables: Reals, virial: Reals, sums: int) -> Course:
+        arrays = self._sides, self.boxes(FORCES).totals, self.points, np.zeros(CLOCK, np.int64)
+        owned = self._crew.array(f"owned {self._post.seat}", (len(self.points),), np.int32)
+        return Course(
+            self.tile.rows, *arrays, np.zeros(1), owned, variables, virial, np.zeros(sums)
+        )
 
     def call_for(self, width: int, job: sweep.Round) -> terms.Term:
         return terms.call_of(sweep.sweep, self.tile, self.boxes(width), job)

@@ -1,60 +1,167 @@
 """Many timesteps in one compiled call. They come in *legs*, and only a leg's last has a ballot.
 
 Each ballot forecasts how long the lists will hold, and the next leg takes most of that time. So no
-tile waits for distant ones in between. If anything has gone wrong in a leg, such as an atom that has
-outrun its list, all tiles go back to where it began. Python then takes those timesteps one by one.
+tile waits for distant ones in between, unless the integrator needs sums. If anything has gone wrong
+in a leg, such as an atom that has outrun its list, all tiles go back to where it began. Python then
+takes those timesteps one by one.
 """
+
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from lockstep.apps.kernels import atomics, simd, terms
-from lockstep.apps.kernels.kernel import Kernel, Out1, Reals, inlined
-from lockstep.apps.kernels.terms import Term, Terms
-from lockstep.apps.md.integrate.course import IS_TROUBLED, TIMESTEP, Course, CourseIn, rows_of
-from lockstep.apps.md.timestep import points
-from lockstep.apps.md.timestep.crew import Longs
+from lockstep.apps.atoms.snapshot import TENSOR
+from lockstep.apps.kernels import atomics, exact_sums, simd, terms
+from lockstep.apps.kernels.kernel import In1, In2, Indices, Kernel, Out1, Out2, Reals, inlined
+from lockstep.apps.kernels.terms import Terms, call_of
+from lockstep.apps.md.forces import FORCES
+from lockstep.apps.md.integrate.course import (
+    IS_TROUBLED,
+    OWNED,
+    TIMESTEP,
+    Course,
+    CourseIn,
+    rows_of,
+)
+from lockstep.apps.md.integrate.integrator import Integrator
+from lockstep.apps.md.timestep import points, totals
+from lockstep.apps.md.timestep.crew import Longs, Longs2, Out3
+from lockstep.apps.md.timestep.domain import Domain
 from lockstep.apps.md.timestep.layout import ATOM, VELOCITY
 from lockstep.apps.md.timestep.points import BROKEN, EXPIRE
 from lockstep.apps.md.timestep.post import broken_link
-from lockstep.apps.md.timestep.tile import HAS_FAILED, MUST_CAST, SINCE, VOTE
+from lockstep.apps.md.timestep.rounds import Rounds
+from lockstep.apps.md.timestep.sums import compiled_add_up
+from lockstep.apps.md.timestep.tile import GHOSTS_END, HAS_FAILED, MUST_CAST, SINCE, VOTE
+from lockstep.apps.md.timestep.tree import RelayIn
 
-_BOLDNESS, _LEG, _AGE, _END, _LEEWAY, _DT, _PLAN = range(7)
+_BOLDNESS, _LEG, _AGE, _END, _REACH, _LEEWAY, _DT, _MOVES, _PLAN = range(9)
 _FIRST_BOLDNESS, _BOLDER, _BOLDEST, _HUMBLED = 0.75, 1.002, 0.95, 0.85  # Shares of a forecast.
 _LEG_MAX = 32
 _REST = 0.1  # Of their age: lists that have no longer to live are not worth another ballot.
 _KEPT = VELOCITY + 3
 
 
+class Standing(NamedTuple):
+    """Of the lists."""
+
+    vote: int
+    age: int
+    reach: float
+    leeway: float
+
+
+class Sums(NamedTuple):
+    """The first counts the forces beyond the `bound`, and the integrator's follow."""
+
+    size: int
+    bound: float
+    adder: tuple[Any, ...]
+
+
 class Legs:
-    """All workers of all domains make the same calls, and get the same answers."""
+    """Those of one step. All workers of all domains make the same calls, with the same outcome."""
 
-    def __init__(self, course: Course, state: Longs, clocks: Longs, calls: list[Term]) -> None:
-        """The `calls` make a timestep, and begin with the move. The two arrays are the tile's."""
-        self._course, self._state, self._plan = course, state, np.zeros(_PLAN)
+    def __init__(
+        self,
+        domain: Domain,
+        rounds: Rounds,
+        integrator: Integrator,
+        frame: Reals,
+        cutoff: float,
+        sums: Sums | None,
+    ) -> None:
+        self._rounds, self._integrator, self._prepared = rounds, integrator, 0
+        self._state, self._plan, tile = domain.tile.state, np.zeros(_PLAN), domain.tile
+        variables = np.empty(0) if integrator.variables is None else integrator.variables
+        virial = np.zeros((exact_sums.LIMBS * integrator.needs_virial, len(TENSOR)))
+        self._course = course = domain.course(variables, virial, sums.size if sums else 1)
+        self.sums = course.sums[1:]
+        """The integrator's, at the timestep that has been reached."""
+        own, passes = integrator.compiled(course), rounds.compiled()
+        self.are_possible = bool(own and passes)
+        if not self.are_possible:
+            return
+        calls = own[:1]
+        if integrator.scales() is not None:
+            box = *integrator.lengths(), frame, cutoff
+            calls.append(call_of(_stretch, course, self._plan, *box, tile.periods))
+        self._plan[[_BOLDNESS, _DT, _MOVES]] = _FIRST_BOLDNESS, integrator.dt, len(calls)
+        calls += passes
+        if sums:
+            parts = domain.boxes(FORCES).parts
+            calls.append(call_of(_weigh, course, tile.state, parts, sums.bound))
+            calls += [*own[1:], call_of(_add_up, course, *sums.adder)]
         self._calls = Terms(calls)
-        self._run = Terms(
-            [terms.call_of(_run, course, state, clocks, self._plan, self._calls.table)]
-        )
+        given = tile.state, tile.clocks, self._plan, variables.copy(), self._calls.table
+        self._run = Terms([call_of(_run, course, *given)])
 
-    def run(
-        self, timesteps: range, vote: int, age: int, leeway: float, dt: float, boldness: float
-    ) -> tuple[int, int, int, float]:
+    def take_sums(self, sums: Any, owned: Indices) -> None:
+        self.sums[:], self._course.clock[OWNED] = sums, len(owned)
+        self._course.owned[: len(owned)] = owned
+
+    def run(self, timesteps: range, lists: Standing) -> tuple[int, int, int]:
         """Moves on from each of the `timesteps`, and finds the forces, while the lists hold.
 
-        Returns the timestep reached, its `vote`, the end of a leg that has gone wrong, and the new
-        `boldness`. After such a leg the vote is `BROKEN`, and the forces are not known.
+        Returns the timestep reached, the vote there, and the end of a leg that has gone wrong.
+        After such a leg the vote is `BROKEN`, and the forces are not known.
         """
         plan, clock = self._plan, self._course.clock
-        plan[:] = boldness or _FIRST_BOLDNESS, 0, age, timesteps.stop, leeway, dt
-        clock[TIMESTEP], self._state[VOTE] = timesteps.start, vote
+        self._integrator.look_ahead(range(max(timesteps.start, self._prepared), timesteps.stop))
+        self._rounds.name_passes()
+        plan[_AGE:_DT] = lists.age, timesteps.stop, lists.reach, lists.leeway
+        clock[TIMESTEP], self._state[VOTE] = timesteps.start, lists.vote
+        self._prepared = timesteps.stop
         if not self._run.call():
             raise broken_link()
+        self._rounds.check_passes()
         reached, vote = clock.item(TIMESTEP), self._state.item(VOTE)
-        return reached, vote, reached + int(plan[_LEG]) * (vote == BROKEN), plan.item(_BOLDNESS)
+        return reached, vote, reached + int(plan[_LEG]) * (vote == BROKEN)
 
 
 @Kernel
-def _run(course: CourseIn, state: Longs, clocks: Longs, plan: Out1, calls: terms.Table) -> None:
+def _stretch(
+    course: CourseIn, plan: Out1, seen: In1, lengths: In1, frame: In2, cutoff: float, periods: Out2
+) -> None:
+    scales = np.empty(3)
+    for axis in range(3):
+        scales[axis] = seen[axis] / lengths[axis]
+        course.clock[IS_TROUBLED] |= not scales[axis] >= points.SCALE_MIN
+    if not course.clock[IS_TROUBLED]:
+        cutoff = points.in_frame(cutoff, scales)
+        plan[_LEEWAY] = min(plan[_LEEWAY], (plan[_REACH] - cutoff) / 2)
+        box = points.compiled_stretch(rows_of(course)[2], frame, scales, cutoff)
+        for axis in range(3):
+            periods[0, axis] = box[3, axis]
+
+
+@Kernel
+def _weigh(course: CourseIn, state: Longs, parts: In2, bound: float) -> None:
+    course.sums[0] = totals.compiled_count_beyond(rows_of(course)[1], bound)
+    if len(course.virial):
+        first, end = course.rows[0], state[GHOSTS_END]
+        virial = totals.compiled_virial(course.points[first:end], parts[first:end], 3, 1.0)
+        for limb in range(len(virial)):
+            for axis in range(3):
+                course.virial[limb, axis] = virial[limb, axis]
+
+
+@Kernel
+def _add_up(
+    course: CourseIn, shown: Out3, arrivals: Longs2, standing: Longs, relay: RelayIn, domains: int
+) -> None:
+    sums, outcome = compiled_add_up(course.sums, shown, arrivals, standing, relay, domains)
+    if outcome:
+        raise ConnectionResetError
+    for at in range(len(sums)):
+        course.sums[at] = sums[at]
+    course.clock[IS_TROUBLED] |= sums[0] != 0
+
+
+@Kernel
+def _run(
+    course: CourseIn, state: Longs, clocks: Longs, plan: Out1, variables: Out1, calls: terms.Table
+) -> None:
     clock, (atoms, _, own_points) = course.clock, rows_of(course)
     kept = course.sides[1 - course.rows[3], course.rows[2] :]
     clocks[SINCE] = atomics.now_ns()
@@ -63,20 +170,24 @@ def _run(course: CourseIn, state: Longs, clocks: Longs, plan: Out1, calls: terms
         plan[_LEG] = length = min(wanted, _LEG_MAX, int(plan[_END]) - clock[TIMESTEP])
         clock[IS_TROUBLED], course.strays[0], plan[_AGE] = False, 0.0, plan[_AGE] + length
         _copy(kept, _KEPT, atoms, ATOM, len(atoms))
+        for at in range(len(variables)):
+            variables[at] = course.variables[at]
         for left in range(length - 1, -1, -1):
             for at in range(len(calls)):
                 if not terms.call(calls, at):
                     raise ConnectionResetError
-                if not (at or left):
+                if at + 1 == plan[_MOVES] and not left:
                     state[VOTE], state[MUST_CAST] = _vote(course, state, plan, atoms), True
             clock[TIMESTEP] += 1
-        if state[VOTE] == BROKEN:
+        if state[VOTE] == BROKEN or course.sums[0] != 0:
+            for at in range(len(variables)):
+                course.variables[at] = variables[at]
             _copy(atoms, ATOM, kept, _KEPT, len(atoms))
             for i in range(len(atoms)):
                 own_points[i, 0], own_points[i, 1] = atoms[i, 0], atoms[i, 1]
                 own_points[i, 2] = atoms[i, 2]
             clock[TIMESTEP], state[HAS_FAILED] = clock[TIMESTEP] - length, False
-            plan[_BOLDNESS] *= _HUMBLED
+            plan[_BOLDNESS], state[VOTE] = plan[_BOLDNESS] * _HUMBLED, BROKEN
         else:
             plan[_BOLDNESS] = min(plan[_BOLDNESS] * _BOLDER, _BOLDEST)
 

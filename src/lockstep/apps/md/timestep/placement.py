@@ -159,8 +159,7 @@ class Placement:
         """Of all workers' values, which have one shape. The order must not matter to `combine`."""
         crew = self.crew
         if combine is np.add:
-            given = (crew.shown, crew.arrivals, crew.standing, self._post.adder(values.size))
-            totals, outcome = sums.add_up(values.ravel(), *given, len(self.crews))
+            totals, outcome = sums.add_up(values.ravel(), *self.adder(values.size))
             check(outcome)
             return totals.reshape(values.shape)
         values = crew.reduce(values, combine)
@@ -169,6 +168,11 @@ class Placement:
         if not crew.worker:
             values = self._post.reduce(values, combine)
         return self.crew.broadcast(values)
+
+    def adder(self, size: int) -> tuple[Any, ...]:
+        """What `sums.add_up` needs besides so many values."""
+        crew = self.crew
+        return crew.shown, crew.arrivals, crew.standing, self._post.adder(size), len(self.crews)
 
     def deliver(self, parcels: Mapping[int, Reals]) -> list[Reals]:
         """See `Mail.deliver`."""

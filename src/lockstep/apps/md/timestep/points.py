@@ -20,11 +20,21 @@ The highest counts. One below `HOLD` is the negative of a `forecast`.
 
 _CAUTION = 0.98  # Of the skin. The rest is for what the next kick adds to a move.
 _FORECAST_MAX = 64
+_CUTOFF_STEPS = 512  # In the frame it grows by such shares, since each new one costs a `Layout`.
+SCALE_MIN = 0.5
+"""Of the box in its frame, where the lists reach so much farther along all axes."""
 
 
 @also_compiled
 def have_broken(now: float, leeway: float) -> bool:
     return not math.sqrt(now) < leeway * (1 - 1e-9)
+
+
+@also_compiled
+def in_frame(cutoff: float, scales: Reals) -> float:
+    """How far it reaches there, if the box has shrunk."""
+    least = min(1.0, scales[0], scales[1], scales[2])
+    return cutoff * (math.ceil(_CUTOFF_STEPS / least) / _CUTOFF_STEPS)
 
 
 def vote(now: float, soon: float, leeway: float) -> int:
@@ -58,8 +68,8 @@ def timesteps_left(atoms: Reals, dt: float, leeway: float) -> int:
     return int(time / dt)
 
 
-@Kernel
-def stretch(points: Out2, frame: In2, scales: In1, cutoff: float) -> Reals:
+@also_compiled
+def compiled_stretch(points: Out2, frame: In2, scales: In1, cutoff: float) -> Reals:
     """The `frame` has the rows of a `Scene`. Returns those of the stretched box.
 
     It takes whole vectors, so an odd number of points needs a spare row after them.
@@ -83,6 +93,9 @@ def stretch(points: Out2, frame: In2, scales: In1, cutoff: float) -> Reals:
         laps = simd.floor(along / period)
         simd.store(points, at, (along - laps * lap) * factor + new_low + laps * new_lap)
     return box
+
+
+stretch = Kernel(compiled_stretch)
 
 
 def frame_of(origin: Reals, lengths: Reals, *in_space: Reals) -> Reals:

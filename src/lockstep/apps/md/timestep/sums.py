@@ -3,14 +3,14 @@
 import numpy as np
 
 from lockstep.apps.kernels import atomics
-from lockstep.apps.kernels.kernel import In1, Kernel, Reals
+from lockstep.apps.kernels.kernel import In1, Kernel, Reals, also_compiled
 from lockstep.apps.md.timestep import tree
 from lockstep.apps.md.timestep.crew import MEETING, SIZE, WAITED, WORKER, Longs, Longs2, Out3, meet
 from lockstep.apps.md.timestep.tree import RelayIn
 
 
-@Kernel
-def add_up(
+@also_compiled
+def compiled_add_up(
     own: In1, shown: Out3, arrivals: Longs2, standing: Longs, relay: RelayIn, domains: int
 ) -> tuple[Reals, int]:
     """`shown` is that of the `Crew`. The second result is 0, or `CUT_OFF`."""
@@ -40,3 +40,6 @@ def add_up(
     for at in range(len(own)):
         sums[at] = shown[1 - side, 0, at]
     return sums, left
+
+
+add_up = Kernel(compiled_add_up)

@@ -4,7 +4,7 @@ import numpy as np
 
 from lockstep.apps.atoms.snapshot import TENSOR
 from lockstep.apps.kernels import exact_sums, simd
-from lockstep.apps.kernels.kernel import In2, Kernel, Reals, unsigned
+from lockstep.apps.kernels.kernel import In2, Kernel, Reals, also_compiled, unsigned
 from lockstep.apps.md.forces.loads import LIMIT
 from lockstep.apps.md.timestep.chunks import BLOCK
 from lockstep.apps.md.timestep.layout import FORCE
@@ -13,8 +13,8 @@ _AXES = tuple(TENSOR.values())
 _GRAINS = 2.0**57  # In a unit of length. Products with rounded forces then fit the last limb.
 
 
-@Kernel
-def virial(points: In2, parts: In2, columns: int, scale: float) -> Reals:
+@also_compiled
+def compiled_virial(points: In2, parts: In2, columns: int, scale: float) -> Reals:
     """A tile's share of the first components of the tensor times `scale`, as `exact_sums`.
 
     Each term's forces add up to zero, so it does not matter which images the points are.
@@ -40,8 +40,11 @@ def virial(points: In2, parts: In2, columns: int, scale: float) -> Reals:
     return sums
 
 
-@Kernel
-def count_beyond(totals: In2, bound: float) -> float:
+virial = Kernel(compiled_virial)
+
+
+@also_compiled
+def compiled_count_beyond(totals: In2, bound: float) -> float:
     """The components of forces that are larger, and the overloads. NaN if a force is not finite."""
     count = finite = 0
     for i in range(len(totals)):
@@ -51,3 +54,6 @@ def count_beyond(totals: In2, bound: float) -> float:
             count += bound < abs(totals[i, axis])
             finite += abs(totals[i, axis]) < np.inf
     return float(count) if finite == FORCE * len(totals) else np.nan
+
+
+count_beyond = Kernel(compiled_count_beyond)

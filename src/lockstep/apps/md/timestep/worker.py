@@ -18,13 +18,12 @@ from lockstep.apps.atoms.box import extent as extent_of
 from lockstep.apps.atoms.snapshot import TENSOR, System
 from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import Indices, Reals
-from lockstep.apps.kernels.terms import Term
 from lockstep.apps.md.forces import loads
 from lockstep.apps.md.integrate.course import WINDOW
 from lockstep.apps.md.integrate.integrator import NOT_FINITE, BlowUp
 from lockstep.apps.md.timestep import points, totals
 from lockstep.apps.md.timestep.layout import ANCHOR, FORCE, GROUPS, ID, POINT
-from lockstep.apps.md.timestep.legs import Legs
+from lockstep.apps.md.timestep.legs import Legs, Standing, Sums
 from lockstep.apps.md.timestep.placement import Placement
 from lockstep.apps.md.timestep.points import BLOWN_UP, BROKEN, EXPIRE, HOLD
 from lockstep.apps.md.timestep.rounds import Rounds, Scene
@@ -33,8 +32,6 @@ from lockstep.apps.md.timestep.staging import Staging
 _COARSER = 64.0
 _LIMB_BOUNDS = (0.5, 2.0**18)  # Of the grids whose virials `exact_sums` can take as they are.
 _NO_VIRIAL, _NO_ROWS = np.empty((0, len(TENSOR))), np.empty(0, np.int32)
-_CUTOFF_STEPS = 512  # In the frame it grows by such shares, since each new one costs a `Layout`.
-_SCALE_MIN = 0.5  # Of the box in its frame, where the lists reach so much farther along all axes.
 
 
 class Outcome(NamedTuple):
@@ -53,6 +50,8 @@ class Worker:
         self._vote, self._reach, self._age = EXPIRE, 0.0, 0
         self._totals: Reals = np.empty((0, 0))
         self._virial, self._are_finite = _NO_VIRIAL, True
+        self._leeway, self._is_fine = 0.0, True
+        """Whether the last forces were on the first grid that was tried."""
         self._sums: Reals | None = None
         self._owned: Indices | None = None
         self._box: Reals | None = None
@@ -65,10 +64,8 @@ class Worker:
         self.integrator.resume(*saved)
         force_max = staging.force_max
         self._needs_sums = self.integrator.measures or self._rounds.fit(force_max) < force_max
-        self._course = self._domain.course()
-        self._mover = None if self._needs_sums else self.integrator.compiled(self._course)
         self._legs: Legs | None = None
-        self._boldness, self._careful_until, self._prepared = 0.0, 0, 0
+        self._has_legs, self._careful_until = True, 0
         self._is_loose, self.is_done = is_loose, self.integrator.is_done()
         self._blow_up: BlowUp | None = None
         if is_loose:
@@ -101,12 +98,12 @@ class Worker:
         while not stops:
             timestep, self._age = timestep + 1, self._age + 1
             if not timestep % WINDOW:
-                placement.renew_keys()  # Even the longest messages stay within what one may encrypt.
+                placement.renew_keys()  # No message is too long for a key to last so long.
                 domain.tiling.judge(placement.times.last_renewal_s * 1e9)
             stops = timestep == last or self.needs_frame
             self._evaluate(tally=stops)
-            if self._mover and not stops:
-                timestep = self._hurry(self._mover, timestep, min(last - 1, timestep | WINDOW - 1))
+            if self._has_legs and not stops:
+                timestep = self._hurry(timestep, min(last - 1, timestep | WINDOW - 1))
             move = integrator.finish if stops else integrator.advance
             self._move(move, domain.atoms, timestep, self._sums)
         if placement.reduce(np.array([float(bool(self._blow_up))]))[0]:
@@ -117,7 +114,7 @@ class Worker:
     @property
     def needs_frame(self) -> bool:
         scales = self.integrator.scales()
-        return scales is not None and min(scales.tolist()) < _SCALE_MIN
+        return scales is not None and min(scales.tolist()) < points.SCALE_MIN
 
     def outcome(self) -> Outcome:
         """Until `set_up` or `run`, only the forces among its tallies are known."""
@@ -131,32 +128,39 @@ class Worker:
         variables = copy.copy(self.integrator.variables)
         return Outcome(atoms, tallies, exact_sums.total(self._virial), variables)
 
-    def _hurry(self, mover: Term, first: int, last: int) -> int:
+    def _hurry(self, first: int, last: int) -> int:
         """In legs, from a timestep whose forces are known to another. Returns which that is."""
-        if not (self._careful_until <= first < last and self._vote < EXPIRE):
+        is_plain = self._vote < EXPIRE and self._are_finite and self._is_fine
+        if not (is_plain and self._careful_until <= first < last):
             return first
-        if not self._legs:
-            if not (calls := self._rounds.compiled()):
-                self._mover = None
-                return first
-            tile = self._domain.tile
-            self._legs = Legs(self._course, tile.state, tile.clocks, [mover, *calls])
-        self.integrator.look_ahead(range(max(first, self._prepared), last))
-        self._rounds.name_passes()
-        reached, vote, self._careful_until, self._boldness = self._legs.run(
+        if not (legs := self._legs or self._bind_legs()):
+            self._has_legs = False
+            return first
+        if self._needs_sums:
+            legs.take_sums(self._sums, self._owned_rows())
+        timesteps, lists = (
             range(first, last),
-            self._vote,
-            self._age,
-            (self._reach - self._cutoff) / 2,
-            self.integrator.dt,
-            self._boldness,
+            Standing(self._vote, self._age, self._reach, self._leeway),
         )
-        self._rounds.check_passes()
-        self._age, self._vote, self._prepared = self._age + reached - first, vote, last
-        if vote == BROKEN:  # They held where the leg began. A term that has failed stays so.
-            self._legs, self._vote, self.integrator.strays = None, HOLD, (0.0, 0.0, 0.0)
+        reached, self._vote, self._careful_until = legs.run(timesteps, lists)
+        self._legs, self._age = legs, self._age + reached - first
+        self._sums = legs.sums if self._needs_sums else self._sums
+        if self._vote == BROKEN:  # They held where the leg began.
+            self._vote, self._box, self.integrator.strays = HOLD, None, (0.0, 0.0, 0.0)
             self._evaluate(tally=False)
         return reached
+
+    def _bind_legs(self) -> Legs | None:
+        """They go on as the last evaluation did."""
+        sums = None
+        if self._needs_sums:
+            assert self._sums is not None
+            bound = self._rounds.fit(math.inf)
+            if self.integrator.needs_virial and not _LIMB_BOUNDS[0] <= bound <= _LIMB_BOUNDS[1]:
+                return None
+            sums = Sums(size := 1 + len(self._sums), bound, self._placement.adder(size))
+        legs = Legs(self._domain, self._rounds, self.integrator, self._frame, self._cutoff, sums)
+        return legs if legs.are_possible else None
 
     def _move(self, move: Callable[..., None], atoms: Reals, timestep: int, *sums: Any) -> None:
         self.integrator.points = np.empty((len(atoms), POINT)) if self._is_loose else self._points
@@ -179,6 +183,7 @@ class Worker:
 
         Those sums show terms that are too large, so with them the finest grid is tried first.
         """
+        self._is_fine = True
         if not (tally or self._needs_sums):
             self._rounds.fit(self._staging.force_max)
             self._find_forces(tally)
@@ -188,6 +193,7 @@ class Worker:
         for turn in itertools.count(1):
             if self._add_up(tally, is_level, bound):
                 return
+            self._is_fine = False
             spared = self._rows_of_calm_groups(bound / _COARSER) if turn > 1 else _NO_ROWS
             finer, bound = self._totals[spared], self._rounds.fit(math.inf, _COARSER**turn)
             self._totals, _ = self._rounds.evaluate(self._domain, scene, HOLD)
@@ -214,7 +220,7 @@ class Worker:
         )
         cutoff = self._cutoff
         if scales is not None:
-            cutoff *= math.ceil(_CUTOFF_STEPS / min(1.0, *scales.tolist())) / _CUTOFF_STEPS
+            cutoff = points.in_frame(cutoff, scales)
         while True:
             if vote > HOLD:
                 self._renew(cutoff)
@@ -223,10 +229,10 @@ class Worker:
                 self._box = self._frame
             elif self._box is None:
                 self._box = points.stretch(self._points, self._frame, scales, cutoff)
-            leeway = (self._reach - cutoff) / 2
+            self._leeway = leeway = (self._reach - cutoff) / 2
             vote = BLOWN_UP if self._blow_up else points.vote(now, soon, leeway)
             vote = max(vote, EXPIRE) if self._domain.tiling.is_uneven else vote
-            if vote == HOLD and self._mover:
+            if vote == HOLD and self._has_legs:
                 vote = -points.forecast(self._domain.atoms, self.integrator.dt, leeway)
             scene = Scene(self._box[:2], self._box[2], self._box[3], tally)
             self._totals, vote = self._rounds.evaluate(self._domain, scene, vote)
