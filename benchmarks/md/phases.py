@@ -21,7 +21,8 @@ _CLOCKS = ("terms", "helping", "adding", "links", "moving", "waiting")
 _TIMED = """
 import collections, json, time
 from lockstep.apps import md
-from lockstep.apps.md.timestep import crew, legs, mail, placement, rounds, simulation, tiling, worker
+from lockstep.apps.md.timestep import crew, legs, mail, placement, rounds
+from lockstep.apps.md.timestep import simulation, tiling, worker
 
 spent, stack, found = collections.defaultdict(lambda: [0.0, 0.0]), [[0.0, 0.0]], []
 

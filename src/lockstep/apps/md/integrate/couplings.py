@@ -173,7 +173,7 @@ _rescale = Kernel(_rescale_rows)
 
 @also_compiled
 def go_on(own: Coupling, sums: Reals, outlook: Reals, seed: int, timestep: int) -> bool:
-    """`Moment.renewed`, `end`, `rescale` and `begin`. Returns whether none of them would complain."""
+    """`Moment.renewed`, `end`, `rescale` and `begin`. Returns whether none would complain."""
     variables, chains, twice = own.variables, len(own.keys), 0.0
     has_chains = chains > 1 or own.keys[0, nose_hoover.LOOPS] > 0
     if len(sums):
@@ -340,9 +340,9 @@ class Couplings:
     def _act(self, when: int, moment: Moment, timestep: int) -> None:
         if not self._has_chains:
             return
-        state, heats = (moment.variables, moment.rows, moment.factors), self._heats(when, timestep)
-        rules = self._keys, self._axes, np.array(heats), self._done(timestep)
-        nose_hoover.act(when, *state, *rules, moment.middle)
+        state = moment.variables, moment.rows, moment.factors
+        heats, done = np.array(self._heats(when, timestep)), self._done(timestep)
+        nose_hoover.act(when, *state, self._keys, self._axes, heats, done, moment.middle)
 
     def _heats(self, when: int, timestep: int) -> list[float]:
         own = self._paired.heat(timestep - (when == BEGIN)) if self._paired else 0.0

@@ -1,7 +1,7 @@
 """A tile's pairs are in *chunks*, which its worker takes from the front and others from the back.
 
 Those of the *border*, which touch a ghost or an atom that another domain holds too, all come first.
-A *helper* adds into an array of its own, and hands that in once the tile's worker has no chunk left.
+A *helper* adds into an array of its own, and hands that in once the worker has no chunk left.
 """
 
 from typing import Annotated, NamedTuple

@@ -15,7 +15,7 @@ import numpy as np
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels import terms
-from lockstep.apps.kernels.kernel import Reals
+from lockstep.apps.kernels.kernel import Indices, Reals
 from lockstep.apps.md.forces import FORCES
 from lockstep.apps.md.forces.neighbours import FAR, WIDTH
 from lockstep.apps.md.integrate.course import CLOCK, Course
@@ -133,36 +133,19 @@ class Domain:
     @ulimits.blamed()
     def renew(self, old: Layout | None, new: Layout, lead: Reals) -> None:
         """Hands on the atoms that have crossed a border, sorts all, and lists their pairs."""
-        crew, (side, count) = self._crew, self._census[:_WITH_ARRIVALS].tolist()
-        before, own, state = (
-            self._sides[side],
-            self._own if old else crew.share(count, 1),
-            self.tile.state,
-        )
-        ranges, total = [own], self._census[_WITH_ARRIVALS + side :]
-        for arrived in self.mail.swap(before[slice(*own)], lead, old, new):
-            ranges.append((first := sorting.take_in(arrived, before, total), first + len(arrived)))
-        self.tiling.fit(new, [before[first:end] for first, end in ranges], bool(old))
-        tiled, atoms = self._tile_for(new), self._sides[1 - side]
-        given = (np.array(ranges), lead, tiled.moved, tiled.bins, self._leavers, self._dealt)
-        table, keys, first, count = sorting.deal(self.tile, before, *given, atoms)
-        self._own, self.atoms = (first, first + len(keys)), atoms[first : first + len(keys)]
-        self.tile.rows[2:] = first, 1 - side
-        self._note_side(1 - side, count)
-
-        given = (tiled.seen, crew.seats + len(new.partners), self._seen, len(atoms))
-        heads = sorting.find_views(self.tile, table, *given)
-        self.rows, spots, ids = slice(*self.tile.rows[:2].tolist()), self.spots, self.boxes(1)
-        given = (self.atoms, table, keys, tiled.bins, self.points, spots, ids.outbox)
-        whole = sorting.add_ghosts(self.tile, *given)
-        self._lay_stripes(new.partners, heads.tolist())
-        if state[tile.STRIPES]:
-            sorting.swap_ids(self.tile, ids.outbox, ids.inbox, False)
-        near = (*whole, tiled.bins, new.reach, len(atoms) - WIDTH, self.tile.lists, crew.worker)
+        crew, own, ids, rows = self._crew, self.tile, self.boxes(1), len(self.points)
+        tiled, table, keys = self._deal(old, new, lead)
+        readers = crew.seats + len(new.partners)
+        heads = sorting.find_views(own, table, tiled.seen, readers, self._seen, rows)
+        self.rows, shared = slice(*own.rows[:2].tolist()), (self.points, self.spots, ids.outbox)
+        whole = sorting.add_ghosts(own, self.atoms, table, keys, tiled.bins, *shared)
+        if stripes := self._lay_stripes(new.partners, heads.tolist()):
+            sorting.swap_ids(own, ids.outbox, ids.inbox, False)
+        near = (*whole, tiled.bins, new.reach, rows - WIDTH, own.lists, crew.worker)
         self._potential.make_lists(self, *near)
-        if state[tile.STRIPES]:
-            sorting.swap_ids(self.tile, ids.outbox, ids.inbox, True)
-        sorting.match(self.tile, table, ids.inbox, self._carried)
+        if stripes:
+            sorting.swap_ids(own, ids.outbox, ids.inbox, True)
+        sorting.match(own, table, ids.inbox, self._carried)
 
     @property
     def spots(self) -> Reals:
@@ -193,11 +176,27 @@ class Domain:
         self.width, tiles = crew.tell((self.width, self._tiles))
         self._own = first, end = crew.share(len(atoms), 2)
         self.atoms, self.rows = atoms[first:end], slice(first, end)
-        seen = self._seen[:tiles]
-        sizes = seen[:, -1], seen[:, :tiles].sum(axis=0)
-        spans = sum(-(-each // BLOCK) * BLOCK for each in sizes)
-        shifts = (spans.cumsum() - spans - sizes[0].cumsum() + sizes[0]).repeat(sizes[0])
-        return self.boxes(self.width).totals[np.arange(first, end) + shifts[first:end]]
+        counts, ghosts = self._seen[:tiles, -1], self._seen[:tiles, :tiles].sum(axis=0)
+        spare = -counts % BLOCK + ghosts + -ghosts % BLOCK
+        rows = np.arange(first, end) + (spare.cumsum() - spare).repeat(counts)[first:end]
+        return np.asarray(self.boxes(self.width).totals[rows])
+
+    def _deal(self, old: Layout | None, new: Layout, lead: Reals) -> tuple[Tiled, Reals, Indices]:
+        """Gives this worker the atoms of its tile. The last two results are `sorting.deal`'s."""
+        side, count = self._census[:_WITH_ARRIVALS].tolist()
+        before, atoms = self._sides[side], self._sides[1 - side]
+        ranges = [self._own if old else self._crew.share(count, 1)]
+        for arrived in self.mail.swap(before[slice(*ranges[0])], lead, old, new):
+            first = sorting.take_in(arrived, before, self._census[_WITH_ARRIVALS + side :])
+            ranges.append((first, first + len(arrived)))
+        self.tiling.fit(new, [before[first:end] for first, end in ranges], bool(old))
+        tiled = self._tile_for(new)
+        given = (np.array(ranges), lead, tiled.moved, tiled.bins, self._leavers, self._dealt)
+        table, keys, first, count = sorting.deal(self.tile, before, *given, atoms)
+        self._own, self.atoms = (first, first + len(keys)), atoms[first : first + len(keys)]
+        self.tile.rows[2:] = first, 1 - side
+        self._note_side(1 - side, count)
+        return tiled, table, keys
 
     def _tile_for(self, layout: Layout) -> Tiled:
         tiled, boxes, own = self._tiled, self.tiling.boxes, self.tile
@@ -219,7 +218,8 @@ class Domain:
             self._census[_SIDE], self._census[_HELD] = side, count
             self._census[_WITH_ARRIVALS + side] = count
 
-    def _lay_stripes(self, partners: list[int], heads: list[int]) -> None:
+    def _lay_stripes(self, partners: list[int], heads: list[int]) -> int:
+        """Returns how many this worker carries."""
         firsts = dict(zip(partners, heads, strict=False))
         sizes = {to: end - firsts[to] for to, end in zip(partners, heads[1:], strict=True)}
         lanes = self._post.open_lanes(sizes, _STRIPE_ROWS)
@@ -227,6 +227,7 @@ class Domain:
             ends = (firsts[to] + sizes[to] * each // count for each in (lane, lane + 1))
             self.tile.stripes[at, : tile.SENT] = *self._post.links[to].addresses, *ends
         self.tile.state[tile.STRIPES] = len(lanes)
+        return len(lanes)
 
     def _boxes(self, width: int) -> sweep.Boxes:
         return sweep.Boxes(

@@ -24,6 +24,8 @@ from lockstep.apps.md.timestep.tile import (
     Tile,
 )
 
+_RECEIPTS_AHEAD = 32
+
 
 @inlined
 def give(tile: Tile, array: Reals, periods: Reals) -> None:
@@ -86,9 +88,6 @@ def add_received(tile: Tile, inbox: Reals, totals: Reals) -> None:
     for at in range(tile.state[RECEIPTS]):
         simd.prefetch(inbox, signed(receipts[unsigned(at + _RECEIPTS_AHEAD), 0]) * width)
         _add_row(totals, receipts[unsigned(at), 1], inbox, receipts[unsigned(at), 0])
-
-
-_RECEIPTS_AHEAD = 32
 
 
 @inlined

@@ -35,7 +35,7 @@ from lockstep.apps.md.timestep.sums import compiled_add_up
 from lockstep.apps.md.timestep.tile import GHOSTS_END, HAS_FAILED, MUST_CAST, SINCE, VOTE
 from lockstep.apps.md.timestep.tree import RelayIn
 
-_BOLDNESS, _LEG, _AGE, _END, _REACH, _LEEWAY, _DT, _MOVES, _PLAN = range(9)
+_BOLDNESS, _LEG, _AGE, _END, _REACH, _LEEWAY, _ARE_NEW, _DT, _MOVES, _PLAN = range(10)
 _FIRST_BOLDNESS, _BOLDER, _BOLDEST, _HUMBLED = 0.75, 1.002, 0.95, 0.85  # Shares of a forecast.
 _LEG_MAX = 32
 _REST = 0.1  # Of their age: lists that have no longer to live are not worth another ballot.
@@ -49,6 +49,8 @@ class Standing(NamedTuple):
     age: int
     reach: float
     leeway: float
+    are_new: bool
+    """The forces have then yet to be found, and the vote is a guess."""
 
 
 class Sums(NamedTuple):
@@ -96,11 +98,13 @@ class Legs:
         given = tile.state, tile.clocks, self._plan, variables.copy(), self._calls.table
         self._run = Terms([call_of(_run, course, *given)])
 
-    def take_sums(self, sums: Any, owned: Indices) -> None:
-        self.sums[:], self._course.clock[OWNED] = sums, len(owned)
-        self._course.owned[: len(owned)] = owned
+    def take_sums(self, owned: Indices, sums: Reals | None) -> None:
+        """The rows that count in them, and those at the first timestep if its forces are known."""
+        self._course.owned[: len(owned)], self._course.clock[OWNED] = owned, len(owned)
+        if sums is not None:
+            self.sums[:] = sums
 
-    def run(self, timesteps: range, lists: Standing) -> tuple[int, int, int]:
+    def run(self, timesteps: range, lists: Standing, is_troubled: bool) -> tuple[int, int, int]:
         """Moves on from each of the `timesteps`, and finds the forces, while the lists hold.
 
         Returns the timestep reached, the vote there, and the end of a leg that has gone wrong.
@@ -109,9 +113,9 @@ class Legs:
         plan, clock = self._plan, self._course.clock
         self._integrator.look_ahead(range(max(timesteps.start, self._prepared), timesteps.stop))
         self._rounds.name_passes()
-        plan[_AGE:_DT] = lists.age, timesteps.stop, lists.reach, lists.leeway
+        plan[_AGE:_DT] = lists.age, timesteps.stop, lists.reach, lists.leeway, lists.are_new
         clock[TIMESTEP], self._state[VOTE] = timesteps.start, lists.vote
-        self._prepared = timesteps.stop
+        self._prepared, clock[IS_TROUBLED] = timesteps.stop, is_troubled
         if not self._run.call():
             raise broken_link()
         self._rounds.check_passes()
@@ -168,17 +172,18 @@ def _run(
     while state[VOTE] < EXPIRE and clock[TIMESTEP] < plan[_END] and not state[HAS_FAILED]:
         wanted = max(int(-state[VOTE] * plan[_BOLDNESS] + 0.5), 1)
         plan[_LEG] = length = min(wanted, _LEG_MAX, int(plan[_END]) - clock[TIMESTEP])
-        clock[IS_TROUBLED], course.strays[0], plan[_AGE] = False, 0.0, plan[_AGE] + length
+        course.strays[0], plan[_AGE] = 0.0, plan[_AGE] + length
         _copy(kept, _KEPT, atoms, ATOM, len(atoms))
         for at in range(len(variables)):
             variables[at] = course.variables[at]
-        for left in range(length - 1, -1, -1):
-            for at in range(len(calls)):
+        for left in range(length - 1 + int(plan[_ARE_NEW]), -1, -1):
+            for at in range(int(left == length), len(calls)):
                 if not terms.call(calls, at):
                     raise ConnectionResetError
                 if at + 1 == plan[_MOVES] and not left:
                     state[VOTE], state[MUST_CAST] = _vote(course, state, plan, atoms), True
-            clock[TIMESTEP] += 1
+            clock[TIMESTEP] += left < length
+        plan[_ARE_NEW] = False
         if state[VOTE] == BROKEN or course.sums[0] != 0:
             for at in range(len(variables)):
                 course.variables[at] = variables[at]

@@ -19,6 +19,7 @@ from lockstep.apps.md.timestep.post import Post
 from lockstep.apps.md.timestep.rows import copy
 
 _LANE_DOUBLES = 1 << 14
+_USUAL_DOUBLES = 1 << 11  # One TLS record. All tiles wait for these.
 _CROSSING = 0.03  # About this share of a domain's atoms enters another between two renewals.
 
 
@@ -63,7 +64,7 @@ class Mail:
                 *self.deliver({to: _pick(*mail, to, worker, crew.size) for to in others}),
             ]
         crew.meet()
-        lanes = self._post.open_lanes(sizes, _LANE_DOUBLES).items()
+        lanes = self._post.open_lanes(sizes, _USUAL_DOUBLES).items()
         parcels = self._post.swap({to: _pick(*mail, to, *lane).tobytes() for to, lane in lanes})
         return [images, *(np.frombuffer(each).reshape(-1, ANCHOR) for each in parcels if each)]
 

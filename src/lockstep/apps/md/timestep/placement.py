@@ -150,6 +150,11 @@ class Placement:
             self._renewals += 1
         return reach
 
+    @property
+    def life(self) -> float:
+        """For how many timesteps new lists may be expected to hold, or infinity."""
+        return min(self._trial.plain, self._trial.led)
+
     def owned_rows(self) -> Indices:
         """Among this worker's."""
         assert self._layout is not None

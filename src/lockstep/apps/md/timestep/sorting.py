@@ -202,8 +202,8 @@ def add_ghosts(
 ) -> tuple[Reals, Indices, Indices, Indices]:
     """Through `spots`, which gets each point's anchor and id. The `outbox` gets ids.
 
-    Returns the table of all the tile's points, their rows, where each bin starts, and for each place
-    how many points of the border come before it.
+    Returns the table of all the tile's points, their rows, where each bin starts, and for each
+    place how many points of the border come before it.
     """
     base, count, state = signed(tile.rows[0]), len(atoms), tile.state
     for i in range(count):
@@ -305,7 +305,7 @@ def _slot_of(slots: Indices, shift: int, ids: Reals, wanted: float) -> int:
     slot = unsigned(signed(wanted)) * _HASH >> unsigned(shift)
     while slots[slot] >= 0 and ids[unsigned(slots[slot])] != wanted:
         slot = slot + unsigned(1) & unsigned(len(slots) - 1)
-    return slot
+    return unsigned(slot)
 
 
 @inlined

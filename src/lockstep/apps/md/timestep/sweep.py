@@ -72,11 +72,12 @@ class Round(NamedTuple):
     table: terms.Table
     points: Out2
     more: Out2
-    """Those two have changed since the last round, so ghosts need them. Either may have no column."""
+    """Those two have changed since the last round, so ghosts need them. They may be empty."""
     notes: Longs
 
 
-BoxesIn, RoundIn = (Annotated[each, fields_of(each)] for each in (Boxes, Round))
+BoxesIn = Annotated[Boxes, fields_of(Boxes)]
+RoundIn = Annotated[Round, fields_of(Round)]
 
 
 @Kernel
@@ -85,8 +86,8 @@ def sweep(tile: TileIn, boxes: BoxesIn, job: RoundIn) -> None:
     state, standing = tile.state, tile.standing
     standing[ROUND] += _STAGES
     charge(tile, MOVING)
-    for at, array in enumerate((job.points, job.more)):
-        halos.give(tile, array, tile.periods[at, : job.notes[SHIFTED] if at else 3])
+    halos.give(tile, job.points, tile.periods[0])
+    halos.give(tile, job.more, tile.periods[1][: job.notes[SHIFTED]])
     raise_flag(tile, PROGRESS, standing[ROUND] + _BORDER)
     if state[MUST_CAST]:
         ballots.cast(tile, standing[ROUND])

@@ -1,7 +1,7 @@
 """A *tile* is one worker's part of a domain. It moves the atoms in its box, and lists their pairs.
 
-Its rows among the points are those atoms, and then *ghosts*: copies that other tiles, or itself across
-a periodic face, write there in each round. They take back what the terms have added to them.
+Its rows among the points are those atoms, and then *ghosts*: copies that other tiles, or itself
+across a periodic face, write in each round. They take back what the terms have added to them.
 """
 
 from typing import Annotated, NamedTuple

@@ -18,7 +18,7 @@ from lockstep.apps.atoms.box import extent as extent_of
 from lockstep.apps.atoms.snapshot import TENSOR, System
 from lockstep.apps.kernels import exact_sums
 from lockstep.apps.kernels.kernel import Indices, Reals
-from lockstep.apps.md.forces import loads
+from lockstep.apps.md.forces import FORCES, loads
 from lockstep.apps.md.integrate.course import WINDOW
 from lockstep.apps.md.integrate.integrator import NOT_FINITE, BlowUp
 from lockstep.apps.md.timestep import points, totals
@@ -101,8 +101,9 @@ class Worker:
                 placement.renew_keys()  # No message is too long for a key to last so long.
                 domain.tiling.judge(placement.times.last_renewal_s * 1e9)
             stops = timestep == last or self.needs_frame
-            self._evaluate(tally=stops)
-            if self._has_legs and not stops:
+            if stops:
+                self._evaluate(tally=True)
+            else:
                 timestep = self._hurry(timestep, min(last - 1, timestep | WINDOW - 1))
             move = integrator.finish if stops else integrator.advance
             self._move(move, domain.atoms, timestep, self._sums)
@@ -129,26 +130,39 @@ class Worker:
         return Outcome(atoms, tallies, exact_sums.total(self._virial), variables)
 
     def _hurry(self, first: int, last: int) -> int:
-        """In legs, from a timestep whose forces are known to another. Returns which that is."""
-        is_plain = self._vote < EXPIRE and self._are_finite and self._is_fine
-        if not (is_plain and self._careful_until <= first < last):
-            return first
-        if not (legs := self._legs or self._bind_legs()):
+        """Finds the forces at the first timestep, and goes on in legs. Returns how far."""
+        life, legs = self._placement.life, self._legs
+        has_room = self._careful_until <= first < last
+        are_new = self._vote == EXPIRE and 1 < life < math.inf and first % WINDOW > 0
+        if are_new := bool(are_new and legs and has_room and self._is_plain):
+            self._renew(cutoff := self._cutoff_in_frame())
+            self._vote, self._leeway = 1 - int(life), (self._reach - cutoff) / 2
+        else:
+            self._evaluate(tally=False)
+            if not (self._has_legs and has_room and self._vote < EXPIRE and self._is_plain):
+                return first
+        if not (legs := legs or self._bind_legs()):
             self._has_legs = False
             return first
         if self._needs_sums:
-            legs.take_sums(self._sums, self._owned_rows())
-        timesteps, lists = (
-            range(first, last),
-            Standing(self._vote, self._age, self._reach, self._leeway),
-        )
-        reached, self._vote, self._careful_until = legs.run(timesteps, lists)
-        self._legs, self._age = legs, self._age + reached - first
-        self._sums = legs.sums if self._needs_sums else self._sums
+            legs.take_sums(self._owned_rows(), None if are_new else self._sums)
+        lists = Standing(self._vote, self._age, self._reach, self._leeway, are_new)
+        outcome = legs.run(range(first, last), lists, bool(self._blow_up))
+        reached, self._vote, self._careful_until = outcome
+        self._legs, self._age, self._domain.width = legs, self._age + reached - first, FORCES
+        self._totals, self._sums = self._domain.own_totals(), legs.sums
         if self._vote == BROKEN:  # They held where the leg began.
             self._vote, self._box, self.integrator.strays = HOLD, None, (0.0, 0.0, 0.0)
             self._evaluate(tally=False)
         return reached
+
+    @property
+    def _is_plain(self) -> bool:
+        return self._are_finite and self._is_fine
+
+    def _cutoff_in_frame(self) -> float:
+        scales = self.integrator.scales()
+        return self._cutoff if scales is None else points.in_frame(self._cutoff, scales)
 
     def _bind_legs(self) -> Legs | None:
         """They go on as the last evaluation did."""
@@ -218,9 +232,7 @@ class Worker:
             self.integrator.scales(),
             self.integrator.strays,
         )
-        cutoff = self._cutoff
-        if scales is not None:
-            cutoff = points.in_frame(cutoff, scales)
+        cutoff = self._cutoff_in_frame()
         while True:
             if vote > HOLD:
                 self._renew(cutoff)
