@@ -14,7 +14,7 @@ many of the `owned` rows there are."""
 
 class Course(NamedTuple):
     rows: IndicesOut
-    """The bounds of the tile's atoms among the points, their first among the atoms, and the side."""
+    """The bounds of the tile's atoms among the points, their first among the atoms, their side."""
     sides: Out3
     forces: Out2
     points: Out2

@@ -1,10 +1,11 @@
-"""The timestep: a node's cores share one domain, whose atoms stay there between steps.
+"""The timestep: each node has a domain and each core a tile, where atoms stay between steps.
 
 See docs/internals/timestep.md. In reading order:
 
     A step                      job, staging, simulation, pieces, cells, peers
-    Its timesteps               worker, points, layout, rows
-    Who holds which atoms       placement, tuning, cuts, space, division, domain, mail, sorting
-    Forces                      anchors, pair_lists, chunks, rounds, sweep, totals
-    Within and between nodes    crew, post, tree
+    Its timesteps               worker, legs, points, ballots, layout, rows
+    Who holds which atoms       placement, tuning, cuts, space, division, domain, mail
+    Who moves them              tile, tiling, sorting
+    Forces                      anchors, pair_lists, cell_lists, chunks, rounds, sweep, halos
+    Within and between nodes    crew, post, tree, totals, sums
 """

@@ -1,0 +1,59 @@
+# A tile for each core, and timesteps in legs
+
+## The problem
+
+With 1,200 atoms a core, `md` ran at 1.2 to 1.5 times tuned LAMMPS, and a prototype with a private tile for each core at 2.5 to 3.0, around the same kernels.
+That prototype had one type of atom, an even crystal, NVE and no saving, and it could not move work between cores. On separate machines, [halos and slow machines](where-the-time-goes.md#why-a-timestep-is-slower-on-more-machines) take most of a timestep, and votes 2 to 24 ms.
+
+The new timestep must keep every byte of the old one, since stopped runs go on with it. That also gives it a strict test.
+
+## The design
+
+| | Choice | Why |
+|---|---|---|
+| Between nodes | Every domain that holds an atom moves it, and a round swaps totals, as before | It is the only way to cross once for *every* potential without computing a term twice. |
+| Within a node | A tile is a box. One tile moves each held atom, and writes its point into its neighbours' ghosts. | Only ghosts pass between caches, and a renewal sorts only a tile's own atoms. |
+| Periodic faces | A domain holds one period at most, and images are ghosts | By count, two nodes move and send a seventh fewer rows. |
+| Rows | All tiles' points lie in one array, tile after tile | Kernels and their bound arguments are as they were, and any worker can compute any chunk. |
+| Waiting | Flags of neighbours | |
+| Helping | After 30 µs of waiting, a worker takes chunks from the back of a tile that has 40 µs of them left | There is no mode to choose. Even, cheap tiles seldom get there, and costly ones lose 30 µs. |
+| Cuts | By each tile's measured time, once the loss exceeds five times the price | They are the node's own affair: partners find each other's rows by ids, once for each renewal. |
+| Votes | One ballot for each *leg*, which takes three quarters of the forecast life of the lists | |
+| A way back | Each leg begins by copying positions and velocities to the array that only renewals use | It costs no memory. |
+| Anything unusual | It spoils the leg, and Python repeats those timesteps one by one | Compiled code needs no second copy of blame, coarser grids or new frames. |
+| Compiling | A timestep is a table of calls by address | The loop is compiled once, for all potentials and integrators. |
+
+### Not built
+
+- **Full lists between nodes,** as in the prototype's C form. They cross once only for pairs. A many-body potential would cross twice, or compute a shell of atoms twice: by count 25% more for Tersoff and 38% for SNAP, on a node with 38,400 atoms. Holders that move need as many bytes as the prototype's Newton exchange, apart from the column of loads.
+- **A vote in every timestep, read several timesteps later.** Several votes are then on their way along the tree at once, and every timestep pays for their messages. A leg has the old ballot, only rarer.
+- **Several tiles a core, stolen whole.** The prototype lost a fifth with them at 1,200 atoms a core.
+
+## What failed: tiles as ranges of shared rows
+
+I first kept the domain's one sorted array, and made a tile a range of its rows (495dda30). It had flags, legs, helping and cuts by time, and the old bytes.
+I had blamed the old design's loss on its barriers, its stealing and Python. That was wrong: without them it was no faster.
+
+These are core-ns for an atom and timestep of LJ, with 1,200 atoms a core on 2 × 16 cores, in three runs in turn. `md` used 30 of the cores. This machine's kernels were 1.6 times slower than those of earlier tables.
+
+| | All | Kernels | Halos | Links | Moves | Sorting | Lists | Waits |
+|---|---|---|---|---|---|---|---|---|
+| The old timestep | 604, 655, 673 | | | | 37 | 54 | 31 | |
+| Ranges of rows | 1,546, 693, 714 | 166 | 54 | 68 | 42 | 59 | 29 | 257 |
+| The prototype | 315, 361, 573 | 160 | 30 | 36 | 8 | 9 | 22 | 96 |
+
+The parts are those of the second run. EAM had 1,236, 904 and 875 with the old timestep, and 1,199, 924 and 928 with ranges.
+A renewal of one shared array moves every row between caches, and all workers wait for each of its phases. Images that are atoms of their own add to every move and message.
+
+RESULTS
+
+## What is left, by who can do it side by side
+
+| Part | Files | Work |
+|---|---|---|
+| Tiles | `timestep/`: `domain`, `sorting`, `mail`, `tiling`, `sweep`, `halos` | Renewals within the compiled call. Ids with the mail, so that a renewal crosses once. Messages without loads that are zero. |
+| Integrators | `integrate/`, `timestep/legs`, `timestep/totals` | Moves and sums in vectors. `minimize`, `adaptive_dt` and faces that follow the atoms in legs. |
+| Cores and nodes | `timestep/`: `placement`, `tuning`, `crew`, `post`, `simulation`, `cells` | Cores that come and go within a step. Cuts between nodes within two steps. |
+
+**Cores that come and go.** A worker that is asked to leave first stops taking its own chunks, which its helpers then do. It votes for a renewal. There the crew musters without it and cuts new tiles, which no other node needs to know.
+Only the lanes depend on who is seated, so the seats travel with that ballot. A worker that joins can help at once, since helping needs no tile, and gets one at the next renewal.
