@@ -150,7 +150,11 @@ class Domain:
     @property
     def spots(self) -> Reals:
         """During a renewal: each point's anchor and id."""
-        return self.boxes(FORCES).parts
+        return self.boxes(FORCES).totals
+
+    def part(self, width: int) -> Reals:
+        """What this tile's terms add to."""
+        return np.asarray(self.boxes(width).parts[self._crew.worker])
 
     @property
     def with_ghosts(self) -> slice:
@@ -231,7 +235,7 @@ class Domain:
 
     def _boxes(self, width: int) -> sweep.Boxes:
         return sweep.Boxes(
-            self.shared(f"parts {width}", width),
+            self._crew.array(f"parts {width}", (self._crew.seats, len(self.points), width)),
             self.shared(f"spare {width} {self._post.seat}", width),
             *(self.shared(f"{name} {width}", width) for name in ("outbox", "inbox", "totals")),
         )

@@ -15,6 +15,7 @@ from lockstep.apps.md.timestep.tile import (
     FROM,
     GHOST_VIEWS,
     LAPS,
+    READER,
     RECEIPTS,
     RECEIVED,
     SENT,
@@ -48,13 +49,13 @@ def give(tile: Tile, array: Reals, periods: Reals) -> None:
 @inlined
 def take_back(tile: Tile, parts: Reals, totals: Reals) -> None:
     """Begins the tile's `totals` with what has been added to its atoms' ghosts."""
-    base, width = tile.rows[0], parts.shape[1]
+    base, width = tile.rows[0], totals.shape[1]
     clear(totals, base, tile.rows[1])
     for view in tile.views[: tile.state[GHOST_VIEWS]]:
-        at = view[TARGET]
+        at, part = view[TARGET], parts[view[READER]]
         for row in tile.sent[view[BEGIN] : view[END]]:
-            simd.prefetch(parts, at * width + AHEAD)
-            _add_row(totals, base + row, parts, at)
+            simd.prefetch(part, at * width + AHEAD)
+            _add_row(totals, base + row, part, at)
             at += 1
 
 

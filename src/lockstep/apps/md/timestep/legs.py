@@ -91,8 +91,7 @@ class Legs:
         self._plan[[_BOLDNESS, _DT, _MOVES]] = _FIRST_BOLDNESS, integrator.dt, len(calls)
         calls += passes
         if sums:
-            parts = domain.boxes(FORCES).parts
-            calls.append(call_of(_weigh, course, tile.state, parts, sums.bound))
+            calls.append(call_of(_weigh, course, tile.state, domain.part(FORCES), sums.bound))
             calls += [*own[1:], call_of(_add_up, course, *sums.adder)]
         self._calls = Terms(calls)
         given = tile.state, tile.clocks, self._plan, variables.copy(), self._calls.table

@@ -11,7 +11,7 @@ from lockstep.apps.kernels.kernel import Indices, Kernel, Out2, Reals, inlined, 
 from lockstep.apps.md.forces.neighbours import WIDTH
 from lockstep.apps.md.timestep import ballots, chunks, halos
 from lockstep.apps.md.timestep.chunks import BLOCK, BORDER, HELPED_NS, INTERIOR
-from lockstep.apps.md.timestep.crew import ROUND, SIZE, WAITED, WORKER, Longs, fields_of
+from lockstep.apps.md.timestep.crew import ROUND, SIZE, WAITED, WORKER, Longs, Out3, fields_of
 from lockstep.apps.md.timestep.tile import (
     ADDING,
     CARRIERS,
@@ -59,8 +59,8 @@ ballot, how many columns of `more` are positions in the frame, and whether `firs
 class Boxes(NamedTuple):
     """The arrays of the rounds of one width."""
 
-    parts: Out2
-    """What the terms add to."""
+    parts: Out3
+    """What each tile's terms add to. In one array, all would fight over the far points' rows."""
     spare: Out2
     """The worker's own, for helping. It is all zeros in between."""
     outbox: Out2
@@ -83,7 +83,7 @@ RoundIn = Annotated[Round, fields_of(Round)]
 @Kernel
 def sweep(tile: TileIn, boxes: BoxesIn, job: RoundIn) -> None:
     """The tile's points must be in place. It fails only if a link breaks."""
-    state, standing = tile.state, tile.standing
+    state, standing, part = tile.state, tile.standing, boxes.parts[tile.standing[WORKER]]
     standing[ROUND] += _STAGES
     charge(tile, MOVING)
     halos.give(tile, job.points, tile.periods[0])
@@ -92,7 +92,7 @@ def sweep(tile: TileIn, boxes: BoxesIn, job: RoundIn) -> None:
     if state[MUST_CAST]:
         ballots.cast(tile, standing[ROUND])
     state[MUST_CAST], ghosts = 0, -(-tile.rows[1] // BLOCK) * BLOCK
-    halos.clear(boxes.parts, tile.rows[0], ghosts)
+    halos.clear(part, tile.rows[0], ghosts)
     for stage in range(_STAGES):
         charge(tile, ADDING)
         _wait(tile, boxes, job, stage)
@@ -100,12 +100,12 @@ def sweep(tile: TileIn, boxes: BoxesIn, job: RoundIn) -> None:
             first, end = ghosts * job.points.shape[1], state[GHOSTS_END] * job.points.shape[1]
             for at in range(first, min(end, first + _FETCHED_MAX), simd.DOUBLES):
                 simd.prefetch(job.points, at)
-            halos.clear(boxes.parts, ghosts, state[GHOSTS_END])
+            halos.clear(part, ghosts, state[GHOSTS_END])
             state[POSTING] = _PACKS
         elif stage == _INTERIOR:
             raise_flag(tile, PROGRESS, standing[ROUND] + stage)
         elif stage == _RECEIVE:
-            halos.add_own(tile, boxes.parts, boxes.totals)
+            halos.add_own(tile, part, boxes.totals)
             halos.add_received(tile, boxes.inbox, boxes.totals)
         if stage < _FINISH:
             charge(tile, ADDING)
@@ -146,7 +146,7 @@ def _work(tile: Tile, boxes: Boxes, job: Round, kind: int) -> None:
     chunks.open_queue(queues, worker, kind, tile.standing[ROUND], job.notes[NAME], state[CHUNK_NS])
     place, before = chunks.take(queues, worker), tile.clocks[TERMS]
     while place >= 0:
-        _add(tile, job, worker, kind, place, boxes.parts)
+        _add(tile, job, worker, kind, place, boxes.parts[worker])
         place, count = chunks.take(queues, worker), count + 1
         if state[COUNTING] or (kind == INTERIOR and _PACKS <= state[POSTING] <= _SENDS):
             state[POLL_DUE] -= charge(tile, TERMS)
@@ -198,7 +198,7 @@ def _help(tile: Tile, boxes: Boxes, job: Round) -> bool:
     while not chunks.try_to_lock(lists.queues, owner):
         atomics.give_way()
     tile.standing[WAITED] += charge(tile, WAITING)
-    out, spare, span = boxes.parts, boxes.spare, BLOCK * boxes.spare.shape[1]
+    out, spare, span = boxes.parts[owner], boxes.spare, BLOCK * boxes.spare.shape[1]
     for block in tile.loot[0, :looted]:
         tile.loot[1, unsigned(block)] = 0
         for at in range(block * span, (block + 1) * span, simd.DOUBLES):
@@ -218,7 +218,7 @@ def _keep_going(tile: Tile, boxes: Boxes) -> None:
         raise ConnectionResetError
     if state[POSTING] == _PACKS and have_raised(tile, state[TAKERS], PROGRESS, stamp + _INTERIOR):
         halos.take_back(tile, boxes.parts, boxes.totals)
-        halos.pack(tile, boxes.parts, boxes.totals, boxes.outbox)
+        halos.pack(tile, boxes.parts[tile.standing[WORKER]], boxes.totals, boxes.outbox)
         raise_flag(tile, PACKED, stamp)
         state[POSTING] = _IS_PACKED
         charge(tile, ADDING)

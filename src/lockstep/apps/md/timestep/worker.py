@@ -283,7 +283,7 @@ class Worker:
         """On a grid that the limbs do not span, all add it up in another unit, and one has it."""
         domain, fits = self._domain, _LIMB_BOUNDS[0] <= bound <= _LIMB_BOUNDS[1]
         rows, scale = domain.with_ghosts, 1.0 if fits else 2.0 ** -math.frexp(bound / 2)[1]
-        parts = domain.boxes(domain.width).parts
+        parts = domain.part(domain.width)
         own = totals.virial(domain.points[rows], parts[rows], columns, scale)
         if fits:
             return own
