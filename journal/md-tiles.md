@@ -15,8 +15,8 @@ The new timestep must keep every byte of the old one, since stopped runs go on w
 | Within a node | A tile is a box. One tile moves each held atom, and writes its point into its neighbours' ghosts. | Only ghosts pass between caches, and a renewal sorts only a tile's own atoms. |
 | Periodic faces | A domain holds one period at most, and images are ghosts | By count, two nodes move and send a seventh fewer rows. |
 | Rows | All tiles' points lie in one array, tile after tile | Kernels and their bound arguments are as they were, and any worker can compute any chunk. |
-| Waiting | Flags of neighbours | |
-| Helping | After 30 µs of waiting, a worker takes chunks from the back of a tile that has 40 µs of them left | There is no mode to choose. Even, cheap tiles seldom get there, and costly ones lose 30 µs. |
+| Waiting | Flags of neighbours | A slow core delays a distant one only some timesteps later, if at all. |
+| Helping | A worker that has waited for 30 µs, or with cheap chunks for 0.5 ms, takes chunks from the back of a tile that has 40 µs of them left | Tiles need not agree on a mode. |
 | Cuts | By each tile's measured time, once the loss exceeds five times the price | They are the node's own affair: partners find each other's rows by ids, once for each renewal. |
 | Votes | One ballot for each *leg*, which takes three quarters of the forecast life of the lists | |
 | A way back | Each leg begins by copying positions and velocities to the array that only renewals use | It costs no memory. |
@@ -45,7 +45,25 @@ These are core-ns for an atom and timestep of LJ, with 1,200 atoms a core on 2 �
 The parts are those of the second run. EAM had 1,236, 904 and 875 with the old timestep, and 1,199, 924 and 928 with ranges.
 A renewal of one shared array moves every row between caches, and all workers wait for each of its phases. Images that are atoms of their own add to every move and message.
 
-RESULTS
+## Where it stands
+
+**Tiles with boxes have the old bytes, and so far only the old speed.** These are from one series on that machine, three runs in turn, with steps of about a second. Helping then began after 30 µs for any chunk.
+
+| | The old timestep | Tiles | The prototype |
+|---|---|---|---|
+| LJ | 757, 625, 681 | 710, 668, 611 | 361, 348, 340 |
+| EAM | 1,017, 898, 938 | 1,032, 902, 876 | |
+
+| LJ, the second run | Kernels | Helping | Halos | Links | Moves | Renewals, with their waits | Other waits |
+|---|---|---|---|---|---|---|---|
+| Tiles | 170 | 26 | 42 | 39 | 28 | 180 | 160 |
+| The prototype | 159 | | 33 | 36 | 7 | 30, without waits | 84, in all |
+
+Kernels, halos and links are now near the prototype's. Its renewals are compiled, and pass through shared memory even between its nodes. Ours take 38 for lists, 27 for sorting, about 35 in Python, 25 in two crossings and 55 in waits at six meetings.
+
+**One array for all tiles' sums made the kernels seven times slower** on 2 × 16 cores, and no slower on one. Gaps in lists name eight far points, and every core added zeros to their rows.
+
+From 32,000 to 256,000 atoms of LJ on three workers, an atom took 1,245 bytes where the old timestep took 1,360. That was measured with the one array.
 
 ## What is left, by who can do it side by side
 

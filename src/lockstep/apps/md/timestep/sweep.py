@@ -47,7 +47,8 @@ from lockstep.apps.md.timestep.tile import (
 _BORDER, _INTERIOR, _FINISH, _RECEIVE, _CLOSE, _STAGES = range(6)
 _PACKS, _IS_PACKED, _SENDS, _RECEIVES = range(1, 5)
 
-_PATIENCE_NS, _POLL_NS = 30_000, 10_000
+_POLL_NS = 10_000
+_PATIENCE_NS, _COSTLY_NS = 500_000, 30_000  # Cheap chunks are not worth moving in a usual wait.
 _FETCHED_MAX = 1 << 14  # More doubles would only push each other out of the cache.
 
 
@@ -127,7 +128,7 @@ def _is_due(tile: Tile, job: Round, stage: int) -> bool:
 
 @inlined
 def _wait(tile: Tile, boxes: Boxes, job: Round, stage: int) -> None:
-    waited = 0
+    waited, patience = 0, _COSTLY_NS if tile.state[CHUNK_NS] > _COSTLY_NS else _PATIENCE_NS
     while True:
         _keep_going(tile, boxes)
         if _is_due(tile, job, stage):
@@ -136,8 +137,8 @@ def _wait(tile: Tile, boxes: Boxes, job: Round, stage: int) -> None:
         atomics.give_way()
         took = charge(tile, WAITING)
         tile.standing[WAITED], waited = tile.standing[WAITED] + took, waited + took
-        if waited > _PATIENCE_NS:
-            waited = _PATIENCE_NS * _help(tile, boxes, job)
+        if waited > patience:
+            waited = patience * _help(tile, boxes, job)
 
 
 @inlined
