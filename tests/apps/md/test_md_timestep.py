@@ -169,7 +169,10 @@ def halting(self, integrate, atoms, timestep, *rest, move=Worker._move):
             pass
     move(self, integrate, atoms, timestep, *rest)
 
-Worker._move = halting
+def until_a_halt(self, first, last, hurry=Worker._hurry):
+    return hurry(self, first, min([last, *(each for each in (70, 250) if each >= first)]))
+
+Worker._move, Worker._hurry = halting, until_a_halt
 program = md.build({keys})
 """
 

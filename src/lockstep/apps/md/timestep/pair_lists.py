@@ -98,8 +98,7 @@ def _build(job: Listing, size: int, is_halved: bool, keys: Reals | None) -> None
             if not around:
                 _leave_to_others(table, bins, i, candidates[:count], allowed)
             allowed[0] &= _OTHERS if around else _LATER
-            for each in range(count):
-                words[each] &= allowed[each]
+            count = _sift(candidates[:count], allowed, words)
             for point in range(i, stop):
                 at = least = listed * WIDTH
                 for each in range(count):
@@ -208,6 +207,16 @@ def _leave_to_others(
             for each in range(len(candidates)):
                 bits = simd.less_bits(simd.load_at(table, axis, candidates[each]), corner)
                 allowed[each] &= bits * _EACH | spared
+
+
+@inlined
+def _sift(candidates: Indices, allowed: Longs, words: Longs) -> int:
+    """Keeps those that some point of the group meets, and returns their number."""
+    count = 0
+    for each in range(len(candidates)):
+        word, to = words[each] & allowed[each], unsigned(count)
+        words[to], candidates[to], count = word, candidates[each], count + (word != 0)
+    return count
 
 
 @inlined
