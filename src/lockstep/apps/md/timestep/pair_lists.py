@@ -1,6 +1,8 @@
 """Lists the pairs of one tile, in chunks.
 
 For a pair potential a point looks ahead, usually into five columns. For others it looks all around.
+Pairs of the interior are listed apart, in the second half of the arrays, since in a small tile
+nearly every chunk would otherwise be at the border.
 """
 
 import math
@@ -79,8 +81,12 @@ def _build(job: Listing, size: int, is_halved: bool, keys: Reals | None) -> None
     masks = np.empty(room * _GROUP, np.uint8)
     words = masks.view(np.int64)
     queue[LISTED + BORDER] = queue[LISTED + INTERIOR] = listed = 0
+    inner = half = len(firsts) // 2
+    edges = np.zeros(end + 1, np.uint8)  # Which of the eight points from each on are at the border.
+    for place in range(end - 1, -1, -1):
+        edges[place] = edges[place + 1] << 1 | marks[place + 1] - marks[place]
     while i < end:
-        left, kind, before = size, INTERIOR, listed
+        left, kind, before = size, INTERIOR if around else BORDER, (listed, inner)
         while i < end and left:
             stop, count = min(i + min(_GROUP, left), end), 0
             if around:
@@ -93,7 +99,7 @@ def _build(job: Listing, size: int, is_halved: bool, keys: Reals | None) -> None
                 low, high = signed(runs[run, 0]), signed(runs[run, 1])
                 count = _compare(table, reach, i, low, high, candidates, allowed, masks, count)
                 kind = BORDER if marks[high] > marks[low] else kind
-            if listed + (count + 1) * _GROUP > len(firsts):
+            if max(listed, inner - half) + (count + 1) * _GROUP > (half << around):
                 raise MemoryError("a core has too many pairs of atoms")
             if not around:
                 _leave_to_others(table, bins, i, candidates[:count], allowed)
@@ -101,12 +107,21 @@ def _build(job: Listing, size: int, is_halved: bool, keys: Reals | None) -> None
             count = _sift(candidates[:count], allowed, words)
             for point in range(i, stop):
                 at = least = listed * WIDTH
+                is_split = not (around or edges[point] & 1)
                 for each in range(count):
                     bits = masks[unsigned(each * _GROUP + point - i)]
                     if keys is None:
+                        bits &= edges[unsigned(candidates[each])] if is_split else bits
                         at = simd.append_chosen(others, at, bits, rows, candidates[each])
                     else:
                         at = simd.append_bits(others, at, bits, candidates[each])
+                if is_split:
+                    to = inner * WIDTH
+                    for each in range(count):
+                        bits = masks[unsigned(each * _GROUP + point - i)]
+                        bits &= ~edges[unsigned(candidates[each])]
+                        to = simd.append_chosen(others, to, bits, rows, candidates[each])
+                    inner = _close(rows[point], to, to, far, firsts, others, inner)
                 if keys is not None:
                     at = _sort(table[IDS], point, is_halved, keys, others, least, at, far)
                     for each in range(unsigned(least), unsigned(at)):
@@ -114,10 +129,10 @@ def _build(job: Listing, size: int, is_halved: bool, keys: Reals | None) -> None
                     least += 1
                 listed = _close(rows[point], max(at, least), at, far, firsts, others, listed)
             i, left = stop, left - (stop - i)
-        if listed > before:
-            row = lists.chunks[worker, kind, queue[LISTED + kind]]
-            row[0], row[1] = before, listed
-            queue[LISTED + kind] += 1
+        for its, first, stop in ((signed(kind), before[0], listed), (signed(INTERIOR), before[1], inner)):
+            row = lists.chunks[worker, its, queue[LISTED + its]]
+            row[0], row[1] = first, stop
+            queue[LISTED + its] += stop > first
 
 
 @inlined
