@@ -61,6 +61,13 @@ A renewal of one shared array moves every row between caches, and all workers wa
 
 Kernels, halos and links are now near the prototype's. Its renewals are compiled, and pass through shared memory even between its nodes. Ours take 38 for lists, 27 for sorting, about 35 in Python, 25 in two crossings and 55 in waits at six meetings.
 
+| LJ, three runs in turn on a busy host | With new cuts by time | With only the first cut |
+|---|---|---|
+| No help with cheap chunks in short waits | 588, 1,386, 1,677 | 719, 683, 1,212 |
+| Also with the interior's pairs listed apart | 1,451, 1,402, 1,655 | 597, 511, 581 |
+
+Listing the interior apart won all three pairs of the right column, and its waits were 84 to 128 in place of 209 or more. **The slow runs of the left column are not explained.** Each came first in its turn, and the host took CPU time away, so the cuts may not be the cause.
+
 **One array for all tiles' sums made the kernels seven times slower** on 2 × 16 cores, and no slower on one. Gaps in lists name eight far points, and every core added zeros to their rows.
 
 From 32,000 to 256,000 atoms of LJ on three workers, an atom took 1,245 bytes where the old timestep took 1,360. That was measured with the one array.
