@@ -3,8 +3,8 @@
     python -m benchmarks.md.kernels lj eam sw tersoff@20000 --peer build/tuned-lammps
     NUMBA_CPU_NAME=haswell NUMBA_CPU_FEATURES= python -m benchmarks.md.kernels lj
 
-After the @ come the atoms. The second line measures AVX2. Our parts are the fastest tenth of their
-calls in the run's second half, so a busy machine spoils them little. Forces include adding up.
+After the @ come the atoms. The second line measures AVX2. Our figures are from the fastest step of
+the run's second half. Forces include adding up.
 """
 
 import contextlib
@@ -13,7 +13,7 @@ import io
 import mmap
 import os
 import tempfile
-import time
+import tomllib
 from pathlib import Path
 from unittest import mock
 
@@ -23,39 +23,35 @@ import numpy as np
 import lockstep
 from benchmarks.jobs import Site
 from benchmarks.md import grain
-from benchmarks.md.studies import POTENTIALS, STUDIES
-from lockstep.apps.md.timestep.rounds import Rounds
+from benchmarks.md.studies import POTENTIALS, STEPS, STUDIES
+from lockstep.apps.md.timestep import tile
+from lockstep.apps.md.timestep.placement import Placement
 from lockstep.bundle import loading
 
 ATOMS = 8_000
 _STEP_S = 0.3
 
 
-@contextlib.contextmanager
-def _timing(method: str):
-    """Rows of a call's start and length. The rank is a forked process, so they are shared."""
-    times, plain = np.frombuffer(mmap.mmap(-1, 1 << 24)).reshape(-1, 2), getattr(Rounds, method)
-    rows = iter(times)
-
-    def timed(*arguments):
-        began, result = time.perf_counter(), plain(*arguments)
-        next(rows)[:] = began, time.perf_counter() - began
-        return result
-
-    with mock.patch.object(Rounds, method, timed):
-        yield times
-
-
 def _lockstep(folder: Path, atoms: int) -> str:
-    with _timing("evaluate") as forces, _timing("make_lists") as lists:
+    """The rank is a forked process, so its figures lie in shared memory."""
+    steps, end = np.frombuffer(mmap.mmap(-1, 1 << 16)).reshape(-1, 4), Placement.end
+    rows, before = iter(steps), np.zeros(tile.CLOCKS)
+
+    def noting(self) -> None:
+        end(self)
+        spent, before[:] = self.domain.tile.clocks - before, self.domain.tile.clocks
+        parts = spent[tile.TERMS] + spent[tile.ADDING], spent[tile.LISTING], self.times.all_s * 1e9
+        next(rows)[:] = *parts, self.times.renewals
+
+    with mock.patch.object(Placement, "end", noting):
         program = loading.load(folder / "run.toml")
         [*lockstep.run_inline(dataclasses.replace(program, analyse=lambda step: None))]
-    forces, lists = (each[each[:, 1] > 0] for each in (forces, lists))
-    late = [each[len(each) // 2 :] / atoms * 1e9 for each in (forces, lists)]
-    forces_ns, lists_ns = (np.quantile(each[:, 1], 0.1) for each in late)
+    each = tomllib.loads((folder / "run.toml").read_text())["timesteps_per_step"]
+    forces, lists, whole, renewals = min(steps[STEPS // 2 : STEPS], key=lambda row: row[2])
+    renewals = max(renewals, 1)
     return (
-        f"forces {forces_ns:.0f} ns, lists {lists_ns:.0f} every {len(forces) / len(lists):.0f}, "
-        f"timestep {np.diff(late[0][:, 0]).mean():.0f}"
+        f"forces {forces / atoms / each:.0f} ns, lists {lists / atoms / renewals:.0f} every "
+        f"{each / renewals:.0f}, timestep {whole / atoms / each:.0f}"
     )
 
 

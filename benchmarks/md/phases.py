@@ -17,11 +17,11 @@ import numpy as np
 from benchmarks.jobs import BIN, call, shape_option
 from benchmarks.md.studies import GRAIN, STEP_S, STEPS, STUDIES
 
-_CLOCKS = ("terms", "helping", "adding", "links", "moving", "waiting")
+_CLOCKS = ("terms", "helping", "adding", "links", "moving", "waiting", "sorting", "listing")
 _TIMED = """
 import collections, json, time
 from lockstep.apps import md
-from lockstep.apps.md.timestep import crew, legs, mail, placement, rounds
+from lockstep.apps.md.timestep import crew, legs, placement, rounds
 from lockstep.apps.md.timestep import simulation, tiling, worker
 
 spent, stack, found = collections.defaultdict(lambda: [0.0, 0.0]), [[0.0, 0.0]], []
@@ -63,10 +63,8 @@ for each in [
     (simulation.Simulation, "_save", "save"),
     (placement.Placement, "begin", "plan"),
     (placement.Placement, "plan", "cut"),
-    (placement.Placement, "renew", "sort"),
-    (mail.Mail, "swap", "mail"),
+    (placement.Placement, "renew", "renew"),
     (tiling.Tiling, "fit", "tiling"),
-    (rounds.Rounds, "make_lists", "list"),
     (rounds.Rounds, "evaluate", "forces"),
     (legs.Legs, "run", "legs"),
     (worker.Worker, "_move", "move"),

@@ -69,7 +69,7 @@ def test_anchors_ahead_of_flying_atoms_spare_renewals_and_change_no_digit(
     [led], renewals = run(tmp_path, **keys), np.count_nonzero(votes)
     [divided] = run(tmp_path, (4, 2), **keys)
     votes.clear()
-    monkeypatch.setattr(anchors.Trial, "leads", False)
+    monkeypatch.setattr(anchors, "_LEAD_MAX", 0.0)
     [plain] = run(tmp_path, **keys)
     assert renewals < 0.75 * np.count_nonzero(votes)
     for name in BLOCKS:

@@ -58,7 +58,7 @@ def _ingredients(value: Any, package: str, seen: dict[int, Any]) -> Iterator[str
             for name, used in _used_by(function, package):
                 if isinstance(used, np.ndarray):
                     yield f"{name} {used.dtype} {used.tolist()}"
-                elif isinstance(used, int | float | tuple | np.number):
+                elif isinstance(used, int | float | str | tuple | np.number):
                     yield f"{name} {used!r}"
                 else:
                     yield from _ingredients(used, package, seen)

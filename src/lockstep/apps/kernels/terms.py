@@ -9,6 +9,7 @@ A *call* is a kernel with all its arguments bound. Python calls it faster that w
 
 import ctypes
 import functools
+import pickle
 import struct
 from collections.abc import Callable, Sequence
 from typing import Annotated, Any, NamedTuple
@@ -49,9 +50,23 @@ def call_of(kernel: Kernel[..., None], *bound: Any) -> Term:
 
 
 def _bind(kernel: Kernel[..., None], skipped: int, bound: tuple[Any, ...]) -> Term:
-    address, kinds = _entry(kernel)
+    address, kinds, raised = _entry(kernel)
     pairs = zip(bound, kinds[skipped:], strict=True)
-    return Term(address, (*(float(x) if kind == types.float64 else x for x, kind in pairs),))
+    bound = (*(float(x) if kind == types.float64 else x for x, kind in pairs),)
+    return Term(address, bound, functools.partial(_unpickled, raised))
+
+
+class _Raised(ctypes.Structure):
+    """How Numba describes an exception whose arguments are constants."""
+
+    _fields_ = (("pickled", ctypes.c_void_p), ("size", ctypes.c_int32))
+
+
+def _unpickled(raised: ctypes.c_void_p) -> BaseException:
+    found = _Raised.from_address(raised.value or 0)
+    kind, arguments, _ = pickle.loads(ctypes.string_at(found.pickled, found.size))
+    error: BaseException = kind(*arguments or ())
+    return error
 
 
 def of_function(function: Callable[[Indices, Indices, Reals], None]) -> Term:
@@ -85,9 +100,10 @@ class Terms:
         if not _add(self.table, firsts, others, out):
             raise self.failure()
 
-    def call(self) -> bool:
-        """If they are calls. Returns whether none has failed."""
-        return _call(self.table)
+    def call(self) -> None:
+        """If they are calls."""
+        if not _call(self.table):
+            raise self.failure()
 
     @property
     def has_failed(self) -> bool:
@@ -95,6 +111,15 @@ class Terms:
 
     def failure(self) -> BaseException:
         return self._terms[int(self.table[:, _HAS_FAILED].argmax())].failure()
+
+
+def around(inner: Sequence[Terms], call: Term) -> Term:
+    """A call that calls those by their tables, and fails if they do."""
+
+    def failure() -> BaseException:
+        return next((each for each in inner if each.has_failed), call).failure()
+
+    return call._replace(failure=failure)
 
 
 @inlined
@@ -117,17 +142,18 @@ def _add(table: Table, firsts: IndicesIn, others: IndicesIn, out: Out2) -> bool:
 
 
 @inlined
-def call(table: Table, at: int) -> bool:
-    """One of a table of calls. Returns whether it has not failed."""
-    return not atomics.call_with_two(table[at, _ADDRESS], signed(table[at, _BOUND:].ctypes.data), 0)
+def call(table: Table) -> bool:
+    """A table of calls, until one fails. Returns whether none has."""
+    for row in table:
+        if atomics.call_with_two(row[_ADDRESS], signed(row[_BOUND:].ctypes.data), 0):
+            row[_HAS_FAILED] = True
+            return False
+    return True
 
 
 @Kernel
 def _call(table: Table) -> bool:
-    done = 0
-    while done < len(table) and call(table, done):
-        done += 1
-    return done == len(table)
+    return call(table)
 
 
 def load() -> None:
@@ -154,8 +180,8 @@ def _array_at(address: int, count: int, dtype: Any) -> Any:
 
 @functools.cache
 @global_compiler_lock  # type: ignore[untyped-decorator]
-def _entry(kernel: Kernel[..., None]) -> tuple[int, tuple[Any, ...]]:
-    """A C function that hands the words on to the kernel, and the types of its parameters."""
+def _entry(kernel: Kernel[..., None]) -> tuple[int, tuple[Any, ...], ctypes.c_void_p]:
+    """A C function that hands the words on to the kernel, their types, and what it last raised."""
     compiled = kernel.compiled()
     context, name = compiled.target_context, compiled.fndesc.llvm_func_name
     library, kinds = context.codegen().create_library("term"), compiled.signature.args
@@ -189,6 +215,11 @@ def _entry(kernel: Kernel[..., None]) -> tuple[int, tuple[Any, ...]]:
     status = context.call_conv._get_return_status(
         builder, builder.call(target, [result, error, *flat]), builder.load(error)
     )
+    raised = ctypes.c_void_p()
+    with builder.if_then(status.is_error):
+        builder.store(
+            builder.load(error), builder.inttoptr(_WORD(ctypes.addressof(raised)), error.type)
+        )
     builder.ret(builder.zext(status.is_error, _INT))
     library.add_ir_module(module)
-    return library.get_pointer_to_function(entry.name), kinds
+    return library.get_pointer_to_function(entry.name), kinds, raised

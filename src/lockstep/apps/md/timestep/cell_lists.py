@@ -6,7 +6,7 @@ import numpy as np
 
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
-from lockstep.apps.kernels.kernel import Array, Reals
+from lockstep.apps.kernels.kernel import Array, Indices, Reals
 from lockstep.apps.md.forces import Potential, cells
 from lockstep.apps.md.forces.neighbours import WIDTH
 from lockstep.apps.md.timestep.chunks import BORDER, INTERIOR, LISTED
@@ -33,38 +33,44 @@ def shape(potential: Potential, system: System) -> tuple[int, ...]:
     return (*counts,)
 
 
-def build(listing: Listing, counts: tuple[int, ...]) -> Reals:
-    """Lists a tile's cells, and returns their `cells.Grid.frame`."""
+def frame_of(bins: Reals, counts: tuple[int, ...]) -> Reals:
+    """As `cells.Grid` has it."""
+    return np.array([bins[ORIGIN], bins[LENGTH], counts, bins[PERIOD] > 0])
+
+
+def build(
+    listing: Listing, counts: tuple[int, ...], places: Indices, starts: Indices, table: Reals
+) -> None:
+    """Lists a tile's cells."""
     bins, lists, worker = listing.bins, listing.lists, listing.worker
-    frame, numbers = np.array([bins[ORIGIN], bins[LENGTH], counts, bins[PERIOD] > 0]), np.zeros(1)
+    frame, numbers = frame_of(bins, counts), np.zeros(1)
     for axis, count in enumerate(counts):
         middles = bins[ORIGIN, axis] + (np.arange(count) + 0.5) / count * bins[LENGTH, axis]
         owned = np.flatnonzero((bins[LOW, axis] <= middles) & (middles < bins[CORNER, axis]))
         numbers = np.add.outer(numbers * count, owned).ravel()
     queue, listed = lists.queues[worker], 0
     queue[LISTED : LISTED + INTERIOR + 1] = 0
-    for cell in map(int, numbers if len(listing.marks) > 1 else ()):
-        if not len(near := _rows_near(listing, frame, cell)):
+    for cell in map(int, numbers if starts[-1] else ()):
+        if not len(near := _rows_near(listing, starts, frame, cell)):
             continue
         if (end := listed - (-len(near) // WIDTH)) > lists.firsts.shape[1]:
             raise MemoryError("a core has too many atoms")
         lists.firsts[worker, listed:end] = cell
         others = lists.others[worker, listed * WIDTH : end * WIDTH]
         others[len(near) :] = listing.far
-        others[: len(near)] = listing.rows[near[listing.table[IDS, near].argsort(kind="stable")]]
+        others[: len(near)] = places[near[table[IDS, near].argsort(kind="stable")]]
         lists.chunks[worker, BORDER, queue[LISTED + BORDER]] = listed, end
         queue[LISTED + BORDER] += 1
         listed = end
-    return frame
 
 
-def _rows_near(listing: Listing, frame: Reals, cell: int) -> Array:
+def _rows_near(listing: Listing, starts: Indices, frame: Reals, cell: int) -> Array:
     spans = np.add(
         [cells.span(frame, cell, axis) for axis in range(3)], [-listing.reach, listing.reach]
     )
     x, y, z = ([bin_of(listing.bins, axis, end) for end in spans[axis]] for axis in range(3))
     deep, _, high = map(int, listing.bins[SHAPE])
     columns = np.add.outer(np.arange(y[0], y[1] + 1) * deep, np.arange(x[0], x[1] + 1)).ravel()
-    firsts, ends = (listing.starts[columns * high + each] for each in (z[0], z[1] + 1))
+    firsts, ends = (starts[columns * high + each] for each in (z[0], z[1] + 1))
     counts = ends - firsts
     return np.asarray(np.arange(counts.sum()) + (ends - counts.cumsum()).repeat(counts))

@@ -12,7 +12,8 @@ from typing import NamedTuple
 import numpy as np
 
 import lockstep
-from lockstep.apps.kernels.kernel import In1, In2, Kernel, Reals, also_compiled, unsigned
+from lockstep.apps.kernels import simd
+from lockstep.apps.kernels.kernel import In1, In2, Indices, Kernel, Reals, also_compiled, unsigned
 from lockstep.apps.md.timestep.crew import Longs, Longs2
 from lockstep.apps.md.timestep.space import Space
 
@@ -26,7 +27,7 @@ _START, _SLABS, _PER_LAP, _FIRST, _BIN_OF_SLAB = range(9, 14)
 
 _SLABS_PER_REACH = (1.0, 1.0, 12.0)
 _SLABS_MAX = 1 << 14
-_BINS_PER_ATOM = 4
+_BINS_PER_ATOM, _TILE_BINS_MAX = 4, 1 << 22
 _BEYOND = 1e15  # Where the outermost domains end along an open axis.
 
 
@@ -168,7 +169,8 @@ def _meeting(boxes: In2, box: In1, periods: In1, here: int) -> Longs2:
 def _bins(head: In2, shares: In2, reach: float, most: int) -> Reals:
     """Each lap has bins of its own, so that all tiles sort an atom's images alike.
 
-    A bin begins at each slab with a surveyed atom. In a thin gas, only some of those count.
+    A bin begins at each slab with a surveyed atom. In a thin gas, or if the tile would have too
+    many, only some of those count.
     """
     surveyed, grid = shares.shape[1], np.zeros((_BIN_OF_SLAB, 3))
     for axis in range(3):
@@ -184,7 +186,7 @@ def _bins(head: In2, shares: In2, reach: float, most: int) -> Reals:
             origin += low
         grid[_START, axis], grid[RATE, axis], grid[_SLABS, axis] = origin, rate, slabs
     longest = max(grid[_SLABS, 0], grid[_SLABS, 1], grid[_SLABS, 2])
-    bins, counted = np.zeros((_BIN_OF_SLAB + int(longest), 3)), surveyed
+    bins, counted = np.zeros((_BIN_OF_SLAB + int(longest) + 1, 3)), surveyed
     for row in range(_BIN_OF_SLAB):
         for axis in range(3):
             bins[row, axis] = head[row, axis] if row < len(head) else grid[row, axis]
@@ -201,13 +203,31 @@ def _bins(head: In2, shares: In2, reach: float, most: int) -> Reals:
             for at in range(slab, int(bins[_SLABS, axis])):
                 bins[_BIN_OF_SLAB + at, axis] = number
             bins[_PER_LAP, axis] = number + 1
-        if counted == 1 or bins[_PER_LAP, 0] * bins[_PER_LAP, 1] * bins[_PER_LAP, 2] <= most:
-            break
+            bins[_FIRST, axis] = 0
+            bins[_FIRST, axis] = bin_of(bins, axis, bins[BOTTOM, axis])
+            bins[SHAPE, axis] = bin_of(bins, axis, bins[TOP, axis]) + 1
+        if counted == 1 or (bins[_PER_LAP].prod() <= most and bins[SHAPE].prod() <= _TILE_BINS_MAX):
+            return bins
         counted = counted * 3 // 4
-    for axis in range(3):
-        bins[_FIRST, axis] = bin_of(bins, axis, bins[BOTTOM, axis])
-        bins[SHAPE, axis] = bin_of(bins, axis, bins[TOP, axis]) + 1
-    return bins
+
+
+@also_compiled
+def keys_of(table: Reals, count: int, bins: Reals) -> Indices:
+    """The bins of so many anchors, column by column. Its arithmetic is that of `bin_of`."""
+    keys = np.empty(count + simd.DOUBLES, np.int32)
+    for first in range(0, count, simd.DOUBLES):
+        key = simd.doubles(0.0)
+        for axis in (1, 0, 2):
+            x, period = simd.load_at(table, axis, first), bins[PERIOD, axis]
+            along = simd.clamp(x, bins[BOTTOM, axis], bins[TOP, axis]) - bins[_START, axis]
+            lap = simd.floor(along / period) if period else simd.doubles(0.0)
+            slab = simd.clamp(
+                (along - lap * period) * bins[RATE, axis], 0.0, bins[_SLABS, axis] - 1
+            )
+            within = simd.look_up_rows(bins, _BIN_OF_SLAB * 3 + axis, simd.floor(slab) * 3.0)[0]
+            key = key * bins[SHAPE, axis] + within + lap * bins[_PER_LAP, axis] - bins[_FIRST, axis]
+        simd.store_whole(keys, first, key)
+    return keys[:count]
 
 
 @also_compiled

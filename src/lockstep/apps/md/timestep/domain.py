@@ -1,12 +1,12 @@
 """One worker's hold on a domain: its shared arrays, and the renewal of its tiles.
 
 Every domain that holds an atom moves it, so positions never travel between nodes. In a round, two
-domains swap their totals for the atoms that both hold. That message is cut into *stripes*, each for
-one worker's link.
+domains swap their totals for the atoms that both hold.
 """
 
 import functools
 import math
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -15,24 +15,24 @@ import numpy as np
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels import terms
-from lockstep.apps.kernels.kernel import Indices, Reals
+from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.forces import FORCES
 from lockstep.apps.md.forces.neighbours import FAR, WIDTH
 from lockstep.apps.md.integrate.course import CLOCK, Course
-from lockstep.apps.md.timestep import sorting, sweep, tile, ulimits
+from lockstep.apps.md.timestep import anchors, renewal, sorting, sweep, tile, ulimits
 from lockstep.apps.md.timestep.chunks import BLOCK, QUEUE, Lists
 from lockstep.apps.md.timestep.crew import LINE, Crew
-from lockstep.apps.md.timestep.division import Layout, Tiled
+from lockstep.apps.md.timestep.division import Layout
 from lockstep.apps.md.timestep.layout import ATOM, POINT
 from lockstep.apps.md.timestep.mail import Mail
+from lockstep.apps.md.timestep.pair_lists import Listing
 from lockstep.apps.md.timestep.post import Post
 from lockstep.apps.md.timestep.rounds import Rounds
+from lockstep.apps.md.timestep.sorting import SIDE, WITH_ARRIVALS
 from lockstep.apps.md.timestep.tiling import Tiling
 
 _ROWS_MIN, _ROWS_MAX = 1 << 20, 1 << 25
-_STRIPE_ROWS = 512  # Their forces fill one TLS record.
 _VIEWS_PER_COPY = 64  # Lists reach farther than the cutoff, and a box may shrink.
-_SIDE, _HELD, _WITH_ARRIVALS = range(3)  # The census. Its last entry is there for each side.
 
 
 def _copies_max(system: System, looks_around: bool) -> int:
@@ -56,18 +56,14 @@ class Domain:
         seats = crew.seats
         rows = _rows_for(system, rounds.looks_around, len(post.seated), seats)
         self._sides = crew.array("atoms", (2, rows, ATOM))
-        self._census = crew.array("census", (_WITH_ARRIVALS + 2,), np.int64)
+        self._census = crew.array("census", (WITH_ARRIVALS + 2,), np.int64)
         self.shared: Callable[[str, int], Reals] = functools.cache(
             lambda name, width: crew.array(name, (rows, width))
         )
         """A row for each point."""
         self.points = self.shared("points", POINT)
         self.points[-WIDTH:, :3] = FAR
-        self.mail = Mail(crew, post, rows)
-        self._leavers = crew.array("leavers", (seats, 2 * rows), np.int32)
         readers = (seats + len(post.seated)) // LINE * LINE + LINE
-        self._dealt, self._seen = crew.array("counts of tiles", (2, seats, readers), np.int64)
-        self._carried = crew.array("carried", (seats, 2 * len(post.seated)), np.int32)
         lists = Lists(
             crew.array("queues", (seats, QUEUE), np.int64),
             crew.array("chunks", (seats, 2, rows // BLOCK, 2), np.int32),
@@ -93,18 +89,41 @@ class Domain:
         )
         self.tile.state[tile.CHUNK_NS] = 10**9  # Until it is known, any chunk is worth help.
         self.tiling = Tiling(crew, self.tile, rounds.cells, UNITS[system.units].spacing)
-        self._tiled: Tiled | None = None
-        self._tiles = 0
-        """Of the tiles, when this worker last had one."""
         self.boxes: Callable[[int], sweep.Boxes] = functools.cache(self._boxes)
         """For the rounds of a width."""
+        self.trial, self.owned = np.zeros(anchors.TRIAL), np.zeros(6)
+        """The box, as the lists' `Layout` has it."""
+        self._room = sorting.Room(
+            self._sides,
+            self._census,
+            self.trial,
+            crew.array("leavers", (seats, 2 * rows), np.int32),
+            *crew.array("counts of tiles", (2, seats, readers), np.int64),
+            crew.array("carried", (seats, 2 * len(post.seated)), np.int32),
+            self.points,
+            self.boxes(FORCES).totals,
+            self.boxes(1).outbox,
+            self.boxes(1).inbox,
+        )
+        self.mail = Mail(crew, post, self.tile, self._room)
+        self.renewal: terms.Terms | None = None
+        """The calls that renew the lists, as long as nothing is cut again."""
+        self._mailing: list[terms.Term] = []
+        self._tiles = 0
+        """Their number, when this worker last had one."""
         self.width = 0
         """That of the last round."""
-        self.rows = slice(0, 0)
+
+    @property
+    def rows(self) -> slice:
         """Of the tile's atoms, among the points."""
-        self._own = 0, 0
-        self.atoms: Reals = self._sides[0, :0]
+        return slice(*self.tile.rows[:2].tolist())
+
+    @property
+    def atoms(self) -> Reals:
         """Those that this worker moves."""
+        base, end, first, side = self.tile.rows.tolist()
+        return np.asarray(self._sides[side, first : first + end - base])
 
     @property
     def is_first_of_all(self) -> bool:
@@ -118,39 +137,45 @@ class Domain:
     @ulimits.blamed()
     def fill(self, atoms: Reals) -> None:
         """With atoms from anywhere in the box. The next renewal sends them to their holders."""
-        side = 1 - int(self._census[_SIDE])
+        side = 1 - int(self._census[SIDE])
         counts = self._crew.gather(len(atoms))
         if sum(counts) + 2 * BLOCK > len(self.points):
             raise MemoryError(f"a node cannot hold {sum(counts):,} atoms: use more nodes")
         self._sides[side, sum(counts[: self._crew.worker]) :][: len(atoms)] = atoms
-        self._note_side(side, sum(counts))
+        if not self._crew.worker:
+            sorting.note_side(self._census, side, sum(counts))
         self._crew.meet()
 
     def all_atoms(self) -> Reals:
-        side, count = self._census[:_WITH_ARRIVALS].tolist()
+        side, count = self._census[:WITH_ARRIVALS].tolist()
         return np.asarray(self._sides[side, :count])
 
     @ulimits.blamed()
-    def renew(self, old: Layout | None, new: Layout, lead: Reals) -> None:
+    def renew(self, old: Layout | None, new: Layout) -> None:
         """Hands on the atoms that have crossed a border, sorts all, and lists their pairs."""
-        crew, own, ids, rows = self._crew, self.tile, self.boxes(1), len(self.points)
-        tiled, table, keys = self._deal(old, new, lead)
-        readers = crew.seats + len(new.partners)
-        heads = sorting.find_views(own, table, tiled.seen, readers, self._seen, rows)
-        self.rows, shared = slice(*own.rows[:2].tolist()), (self.points, self.spots, ids.outbox)
-        whole = sorting.add_ghosts(own, self.atoms, table, keys, tiled.bins, *shared)
-        if stripes := self._lay_stripes(new.partners, heads.tolist()):
-            sorting.swap_ids(own, ids.outbox, ids.inbox, False)
-        near = (*whole, tiled.bins, new.reach, rows - WIDTH, own.lists, crew.worker)
-        self._potential.make_lists(self, *near)
-        if stripes:
-            sorting.swap_ids(own, ids.outbox, ids.inbox, True)
-        sorting.match(own, table, ids.inbox, self._carried)
-
-    @property
-    def spots(self) -> Reals:
-        """During a renewal: each point's anchor and id."""
-        return self.boxes(FORCES).totals
+        own, crew = self.tile, self._crew
+        own.clocks[tile.SINCE] = time.monotonic_ns()
+        if self.renewal and old is new and not self.tiling.is_uneven:
+            self.renewal.call()
+            return
+        if not old:
+            self._take_share(1)
+        if not (old and np.array_equal(old.boxes, new.boxes)):
+            self.mail.to_anywhere(self.atoms, old, new)
+        else:
+            terms.Terms(self._mailing if old is new else self.mail.to_neighbours(old, new)).call()
+        arrived = self._sides[own.rows[3], slice(*own.state[tile.ARRIVED :][:2])]
+        self.tiling.fit(new, [self.atoms, arrived], bool(old))
+        tiled, self._tiles = new.tiled(self.tiling.boxes, crew.worker), crew.size
+        listing = Listing(
+            tiled.bins, float(new.reach), len(self.points) - WIDTH, own.lists, crew.worker
+        )
+        lister, self.owned[:] = self._potential.lister(self, listing), new.owned
+        calls = renewal.calls_for(own, self._room, tiled, self._post, lister, self._potential.ids)
+        terms.Terms(calls).call()
+        if old is not new:
+            self._mailing = self.mail.to_neighbours(new, new)
+        self.renewal = terms.Terms(self._mailing + calls)
 
     def part(self, width: int) -> Reals:
         """What this tile's terms add to."""
@@ -176,62 +201,19 @@ class Domain:
 
     def share_again(self) -> Reals:
         """Among other workers. Returns the last round's totals of this one's new rows."""
-        crew, atoms = self._crew, self.all_atoms()
-        self.width, tiles = crew.tell((self.width, self._tiles))
-        self._own = first, end = crew.share(len(atoms), 2)
-        self.atoms, self.rows = atoms[first:end], slice(first, end)
-        counts, ghosts = self._seen[:tiles, -1], self._seen[:tiles, :tiles].sum(axis=0)
+        self.width, tiles = self._crew.tell((self.width, self._tiles))
+        (first, end), seen = self._take_share(2), self._room.seen
+        counts, ghosts = seen[:tiles, -1], seen[:tiles, :tiles].sum(axis=0)
         spare = -counts % BLOCK + ghosts + -ghosts % BLOCK
         rows = np.arange(first, end) + (spare.cumsum() - spare).repeat(counts)[first:end]
         return np.asarray(self.boxes(self.width).totals[rows])
 
-    def _deal(self, old: Layout | None, new: Layout, lead: Reals) -> tuple[Tiled, Reals, Indices]:
-        """Gives this worker the atoms of its tile. The last two results are `sorting.deal`'s."""
-        side, count = self._census[:_WITH_ARRIVALS].tolist()
-        before, atoms = self._sides[side], self._sides[1 - side]
-        ranges = [self._own if old else self._crew.share(count, 1)]
-        for arrived in self.mail.swap(before[slice(*ranges[0])], lead, old, new):
-            first = sorting.take_in(arrived, before, self._census[_WITH_ARRIVALS + side :])
-            ranges.append((first, first + len(arrived)))
-        self.tiling.fit(new, [before[first:end] for first, end in ranges], bool(old))
-        tiled = self._tile_for(new)
-        given = (np.array(ranges), lead, tiled.moved, tiled.bins, self._leavers, self._dealt)
-        table, keys, first, count = sorting.deal(self.tile, before, *given, atoms)
-        self._own, self.atoms = (first, first + len(keys)), atoms[first : first + len(keys)]
-        self.tile.rows[2:] = first, 1 - side
-        self._note_side(1 - side, count)
-        return tiled, table, keys
-
-    def _tile_for(self, layout: Layout) -> Tiled:
-        tiled, boxes, own = self._tiled, self.tiling.boxes, self.tile
-        if tiled and tiled.layout is layout and tiled.boxes is boxes:
-            return tiled
-        self._tiled = tiled = layout.tiled(boxes, self._crew.worker)
-        ghostly, count, self._tiles = len(tiled.takers), len(tiled.seen), len(boxes)
-        if count > len(own.views):
-            raise MemoryError("a core shares too many atoms")
-        own.views[:ghostly, tile.READER :] = tiled.takers
-        own.views[ghostly:count, tile.READER] = self._crew.seats + tiled.places
-        own.state[[tile.GHOST_VIEWS, tile.VIEWS]] = ghostly, count
-        own.periods[1] = layout.space.periods
-        return tiled
-
-    def _note_side(self, side: int, count: int) -> None:
-        """A meeting must follow."""
-        if not self._crew.worker:
-            self._census[_SIDE], self._census[_HELD] = side, count
-            self._census[_WITH_ARRIVALS + side] = count
-
-    def _lay_stripes(self, partners: list[int], heads: list[int]) -> int:
-        """Returns how many this worker carries."""
-        firsts = dict(zip(partners, heads, strict=False))
-        sizes = {to: end - firsts[to] for to, end in zip(partners, heads[1:], strict=True)}
-        lanes = self._post.open_lanes(sizes, _STRIPE_ROWS)
-        for at, (to, (lane, count)) in enumerate(lanes.items()):
-            ends = (firsts[to] + sizes[to] * each // count for each in (lane, lane + 1))
-            self.tile.stripes[at, : tile.SENT] = *self._post.links[to].addresses, *ends
-        self.tile.state[tile.STRIPES] = len(lanes)
-        return len(lanes)
+    def _take_share(self, grain: int) -> tuple[int, int]:
+        """Of all atoms, in place of a tile's."""
+        side, count = self._census[:WITH_ARRIVALS].tolist()
+        first, end = self._crew.share(count, grain)
+        self.tile.rows[:] = first, end, first, side
+        return first, end
 
     def _boxes(self, width: int) -> sweep.Boxes:
         return sweep.Boxes(

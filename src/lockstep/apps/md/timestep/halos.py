@@ -94,10 +94,10 @@ def add_received(tile: Tile, inbox: Reals, totals: Reals) -> None:
 @inlined
 def transfer(stripe: Longs, outbox: Reals, inbox: Reals) -> tuple[int, int]:
     """As much as its link takes and has. Returns the bytes that are unsent, and missing."""
-    unsent = tree.transfer(stripe, tree.WRITE, SENT, outbox, stripe[FROM], stripe[TO])
-    missing = tree.transfer(stripe, tree.READ, RECEIVED, inbox, stripe[FROM], stripe[TO])
+    unsent = tree.transfer(stripe, tree.WRITE, stripe[SENT:], outbox, stripe[FROM], stripe[TO])
+    missing = tree.transfer(stripe, tree.READ, stripe[RECEIVED:], inbox, stripe[FROM], stripe[TO])
     if min(unsent, missing) == tree.CUT_OFF:
-        raise ConnectionResetError("the link to another rank has broken")
+        raise ConnectionResetError(tree.BROKEN_LINK)
     return unsent, missing
 
 

@@ -4,6 +4,9 @@ Each ballot forecasts how long the lists will hold, and the next leg takes most 
 tile waits for distant ones in between, unless the integrator needs sums. If anything has gone wrong
 in a leg, such as an atom that has outrun its list, all tiles go back to where it began. Python then
 takes those timesteps one by one.
+
+Between legs they renew the lists. A worker may leave any such renewal to Python, which makes the
+same calls.
 """
 
 from typing import Any, NamedTuple
@@ -24,18 +27,29 @@ from lockstep.apps.md.integrate.course import (
     rows_of,
 )
 from lockstep.apps.md.integrate.integrator import Integrator
-from lockstep.apps.md.timestep import points, totals
+from lockstep.apps.md.timestep import anchors, points, sorting, totals, ulimits
 from lockstep.apps.md.timestep.crew import Longs, Longs2, Out3
 from lockstep.apps.md.timestep.domain import Domain
 from lockstep.apps.md.timestep.layout import ATOM, VELOCITY
 from lockstep.apps.md.timestep.points import BROKEN, EXPIRE
-from lockstep.apps.md.timestep.post import broken_link
 from lockstep.apps.md.timestep.rounds import Rounds
 from lockstep.apps.md.timestep.sums import compiled_add_up
-from lockstep.apps.md.timestep.tile import GHOSTS_END, HAS_FAILED, MUST_CAST, SINCE, VOTE
-from lockstep.apps.md.timestep.tree import RelayIn
+from lockstep.apps.md.timestep.tile import (
+    GHOSTS_END,
+    HAS_FAILED,
+    LISTING,
+    MOVING,
+    MUST_CAST,
+    SINCE,
+    SORTING,
+    VOTE,
+    TileIn,
+    charge,
+)
+from lockstep.apps.md.timestep.tree import BROKEN_LINK, RelayIn
 
-_BOLDNESS, _LEG, _AGE, _END, _REACH, _LEEWAY, _ARE_NEW, _DT, _MOVES, _PLAN = range(10)
+_END, _AGE, _REACH, _SKIN, _LEEWAY, _ARE_NEW, _RENEWALS = range(7)
+_BOLDNESS, _LEG, _DT, _CUTOFF, _PLAN = range(7, 12)
 _FIRST_BOLDNESS, _BOLDER, _BOLDEST, _HUMBLED = 0.75, 1.002, 0.95, 0.85  # Shares of a forecast.
 _LEG_MAX = 32
 _REST = 0.1  # Of their age: lists that have no longer to live are not worth another ballot.
@@ -48,9 +62,23 @@ class Standing(NamedTuple):
     vote: int
     age: int
     reach: float
+    skin: float
     leeway: float
     are_new: bool
-    """The forces have then yet to be found, and the vote is a guess."""
+    """The forces have then yet to be found."""
+    renewals: int
+    """So many need no Python."""
+
+
+class Outcome(NamedTuple):
+    reached: int
+    vote: int
+    """After a leg that has gone wrong it is `BROKEN`, and the forces are not known."""
+    careful_until: int
+    """The end of such a leg."""
+    age: int
+    renewals: int
+    renewing_s: float
 
 
 class Sums(NamedTuple):
@@ -74,7 +102,7 @@ class Legs:
         sums: Sums | None,
     ) -> None:
         self._rounds, self._integrator, self._prepared = rounds, integrator, 0
-        self._state, self._plan, tile = domain.tile.state, np.zeros(_PLAN), domain.tile
+        self._domain, self._plan, tile = domain, np.zeros(_PLAN), domain.tile
         variables = np.empty(0) if integrator.variables is None else integrator.variables
         virial = np.zeros((exact_sums.LIMBS * integrator.needs_virial, len(TENSOR)))
         self._course = course = domain.course(variables, virial, sums.size if sums else 1)
@@ -84,18 +112,20 @@ class Legs:
         self.are_possible = bool(own and passes)
         if not self.are_possible:
             return
-        calls = own[:1]
+        moves, self._plan[[_BOLDNESS, _DT, _CUTOFF]] = (
+            own[:1],
+            (_FIRST_BOLDNESS, integrator.dt, cutoff),
+        )
         if integrator.scales() is not None:
-            box = *integrator.lengths(), frame, cutoff
-            calls.append(call_of(_stretch, course, self._plan, *box, tile.periods))
-        self._plan[[_BOLDNESS, _DT, _MOVES]] = _FIRST_BOLDNESS, integrator.dt, len(calls)
-        calls += passes
+            box = *integrator.lengths(), frame
+            moves.append(call_of(_stretch, course, self._plan, *box, tile.periods))
         if sums:
-            calls.append(call_of(_weigh, course, tile.state, domain.part(FORCES), sums.bound))
-            calls += [*own[1:], call_of(_add_up, course, *sums.adder)]
-        self._calls = Terms(calls)
-        given = tile.state, tile.clocks, self._plan, variables.copy(), self._calls.table
-        self._run = Terms([call_of(_run, course, *given)])
+            passes.append(call_of(_weigh, course, tile.state, domain.part(FORCES), sums.bound))
+            passes += [*own[1:], call_of(_add_up, course, *sums.adder)]
+        self._moves, self._passes = Terms(moves), Terms(passes)
+        owned = domain.owned if sums else np.empty(0)
+        self._given = course, tile, self._plan, variables.copy(), domain.trial, owned
+        self._renewal: Terms | None = None
 
     def take_sums(self, owned: Indices, sums: Reals | None) -> None:
         """The rows that count in them, and those at the first timestep if its forces are known."""
@@ -103,35 +133,43 @@ class Legs:
         if sums is not None:
             self.sums[:] = sums
 
-    def run(self, timesteps: range, lists: Standing, is_troubled: bool) -> tuple[int, int, int]:
-        """Moves on from each of the `timesteps`, and finds the forces, while the lists hold.
-
-        Returns the timestep reached, the vote there, and the end of a leg that has gone wrong.
-        After such a leg the vote is `BROKEN`, and the forces are not known.
-        """
-        plan, clock = self._plan, self._course.clock
+    @ulimits.blamed()
+    def run(self, timesteps: range, lists: Standing, is_troubled: bool) -> Outcome:
+        """Moves on from each of the `timesteps`, and finds the forces, until Python is needed."""
+        plan, clock, tile = self._plan, self._course.clock, self._domain.tile
         self._integrator.look_ahead(range(max(timesteps.start, self._prepared), timesteps.stop))
         self._rounds.name_passes()
-        plan[_AGE:_DT] = lists.age, timesteps.stop, lists.reach, lists.leeway, lists.are_new
-        clock[TIMESTEP], self._state[VOTE] = timesteps.start, lists.vote
+        plan[:_BOLDNESS], before = (timesteps.stop, *lists[1:]), tile.clocks.copy()
+        clock[TIMESTEP], tile.state[VOTE] = timesteps.start, lists.vote
         self._prepared, clock[IS_TROUBLED] = timesteps.stop, is_troubled
-        if not self._run.call():
-            raise broken_link()
+        if self._renewal is not self._domain.renewal:
+            self._bind()
+        self._run.call()
         self._rounds.check_passes()
-        reached, vote = clock.item(TIMESTEP), self._state.item(VOTE)
-        return reached, vote, reached + int(plan[_LEG]) * (vote == BROKEN)
+        reached, vote, spent = clock.item(TIMESTEP), tile.state.item(VOTE), tile.clocks - before
+        renewals = lists.renewals - int(plan[_RENEWALS]), (spent[SORTING] + spent[LISTING]) / 1e9
+        careful_until = reached + int(plan[_LEG]) * (vote == BROKEN)
+        return Outcome(reached, vote, careful_until, int(plan[_AGE]), *renewals)
+
+    def _bind(self) -> None:
+        renewal = self._renewal = self._domain.renewal
+        assert renewal is not None
+        inner = self._moves, self._passes, renewal
+        self._run = Terms(
+            [terms.around(inner, call_of(_run, *self._given, *(each.table for each in inner)))]
+        )
 
 
 @Kernel
 def _stretch(
-    course: CourseIn, plan: Out1, seen: In1, lengths: In1, frame: In2, cutoff: float, periods: Out2
+    course: CourseIn, plan: Out1, seen: In1, lengths: In1, frame: In2, periods: Out2
 ) -> None:
     scales = np.empty(3)
     for axis in range(3):
         scales[axis] = seen[axis] / lengths[axis]
         course.clock[IS_TROUBLED] |= not scales[axis] >= points.SCALE_MIN
     if not course.clock[IS_TROUBLED]:
-        cutoff = points.in_frame(cutoff, scales)
+        cutoff = points.in_frame(plan[_CUTOFF], scales)
         plan[_LEEWAY] = min(plan[_LEEWAY], (plan[_REACH] - cutoff) / 2)
         box = points.compiled_stretch(rows_of(course)[2], frame, scales, cutoff)
         for axis in range(3):
@@ -155,7 +193,7 @@ def _add_up(
 ) -> None:
     sums, outcome = compiled_add_up(course.sums, shown, arrivals, standing, relay, domains)
     if outcome:
-        raise ConnectionResetError
+        raise ConnectionResetError(BROKEN_LINK)
     for at in range(len(sums)):
         course.sums[at] = sums[at]
     course.clock[IS_TROUBLED] |= sums[0] != 0
@@ -163,46 +201,86 @@ def _add_up(
 
 @Kernel
 def _run(
-    course: CourseIn, state: Longs, clocks: Longs, plan: Out1, variables: Out1, calls: terms.Table
+    course: CourseIn,
+    tile: TileIn,
+    plan: Out1,
+    variables: Out1,
+    trial: Out1,
+    owned: In1,
+    moves: terms.Table,
+    passes: terms.Table,
+    renewal: terms.Table,
 ) -> None:
-    clock, (atoms, _, own_points) = course.clock, rows_of(course)
-    kept = course.sides[1 - course.rows[3], course.rows[2] :]
-    clocks[SINCE] = atomics.now_ns()
-    while state[VOTE] < EXPIRE and clock[TIMESTEP] < plan[_END] and not state[HAS_FAILED]:
-        wanted = max(int(-state[VOTE] * plan[_BOLDNESS] + 0.5), 1)
+    clock, state, tile.clocks[SINCE] = course.clock, tile.state, atomics.now_ns()
+    while state[VOTE] < BROKEN and clock[TIMESTEP] < plan[_END] and not state[HAS_FAILED]:
+        if state[VOTE] == EXPIRE:
+            if not (plan[_RENEWALS] and clock[TIMESTEP] + 1 < plan[_END]):
+                return
+            _keep(course, variables)
+            plan[_LEEWAY] = (plan[_REACH] - plan[_CUTOFF]) / 2
+            _call(moves)
+            if clock[IS_TROUBLED] or not points.suits(plan[_LEEWAY], plan[_SKIN]):
+                _go_back(course, variables)
+                return
+            anchors.note_life(trial, plan[_AGE] + 1)
+            charge(tile, MOVING)
+            _call(renewal)
+            if len(owned):
+                clock[OWNED] = sorting.find_owned(rows_of(course)[0], owned, course.owned)
+            plan[_AGE], plan[_ARE_NEW], plan[_RENEWALS] = 0, True, plan[_RENEWALS] - 1
+            clock[TIMESTEP] += 1
+        forecast = anchors.expected_life(trial) - 1 if plan[_ARE_NEW] else -state[VOTE]
+        wanted = max(int(forecast * plan[_BOLDNESS] + 0.5), 1 - int(plan[_ARE_NEW]))
         plan[_LEG] = length = min(wanted, _LEG_MAX, int(plan[_END]) - clock[TIMESTEP])
-        course.strays[0], plan[_AGE] = 0.0, plan[_AGE] + length
-        _copy(kept, _KEPT, atoms, ATOM, len(atoms))
-        for at in range(len(variables)):
-            variables[at] = course.variables[at]
+        _keep(course, variables)
+        course.strays[0] = 0.0
         for left in range(length - 1 + int(plan[_ARE_NEW]), -1, -1):
-            for at in range(int(left == length), len(calls)):
-                if not terms.call(calls, at):
-                    raise ConnectionResetError
-                if at + 1 == plan[_MOVES] and not left:
-                    state[VOTE], state[MUST_CAST] = _vote(course, state, plan, atoms), True
+            _call(moves[int(left == length) :])
+            if not left:
+                state[VOTE], state[MUST_CAST] = _vote(course, state, plan, length), True
+            _call(passes)
             clock[TIMESTEP] += left < length
-        plan[_ARE_NEW] = False
         if state[VOTE] == BROKEN or course.sums[0] != 0:
-            for at in range(len(variables)):
-                course.variables[at] = variables[at]
-            _copy(atoms, ATOM, kept, _KEPT, len(atoms))
-            for i in range(len(atoms)):
-                own_points[i, 0], own_points[i, 1] = atoms[i, 0], atoms[i, 1]
-                own_points[i, 2] = atoms[i, 2]
+            _go_back(course, variables)
             clock[TIMESTEP], state[HAS_FAILED] = clock[TIMESTEP] - length, False
             plan[_BOLDNESS], state[VOTE] = plan[_BOLDNESS] * _HUMBLED, BROKEN
         else:
             plan[_BOLDNESS] = min(plan[_BOLDNESS] * _BOLDER, _BOLDEST)
+            plan[_AGE], plan[_ARE_NEW] = plan[_AGE] + length, False
 
 
 @inlined
-def _vote(course: Course, state: Longs, plan: Reals, atoms: Reals) -> int:
+def _call(calls: terms.Table) -> None:
+    if not terms.call(calls):
+        raise RuntimeError
+
+
+@inlined
+def _keep(course: Course, variables: Reals) -> None:
+    """On the side that only renewals use."""
+    atoms, kept = rows_of(course)[0], course.sides[1 - course.rows[3], course.rows[2] :]
+    _copy(kept, _KEPT, atoms, ATOM, len(atoms))
+    for at in range(len(variables)):
+        variables[at] = course.variables[at]
+
+
+@inlined
+def _go_back(course: Course, variables: Reals) -> None:
+    (atoms, _, own), kept = rows_of(course), course.sides[1 - course.rows[3], course.rows[2] :]
+    _copy(atoms, ATOM, kept, _KEPT, len(atoms))
+    for i in range(len(atoms)):
+        own[i, 0], own[i, 1], own[i, 2] = atoms[i, 0], atoms[i, 1], atoms[i, 2]
+    for at in range(len(variables)):
+        course.variables[at] = variables[at]
+
+
+@inlined
+def _vote(course: Course, state: Longs, plan: Reals, length: int) -> int:
     has_broken = points.have_broken(course.strays[0], plan[_LEEWAY])
     if has_broken or course.clock[IS_TROUBLED] or state[HAS_FAILED]:
         return BROKEN
-    left = points.timesteps_left(atoms, plan[_DT], plan[_LEEWAY])
-    return -left if left > min(_REST * plan[_AGE], _LEG_MAX / 8) else EXPIRE
+    left = points.timesteps_left(rows_of(course)[0], plan[_DT], plan[_LEEWAY])
+    return -left if left > min(_REST * (plan[_AGE] + length), _LEG_MAX / 8) else EXPIRE
 
 
 @inlined

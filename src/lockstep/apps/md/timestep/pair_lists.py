@@ -14,8 +14,9 @@ from numba import types
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import (
     Array,
+    In2,
     Indices,
-    IndicesOut,
+    IndicesIn,
     Kernel,
     Out2,
     Reals,
@@ -40,13 +41,9 @@ _Whole = Annotated[int, types.int64]
 
 
 class Listing(NamedTuple):
-    """The first four are as from `sorting.add_ghosts`."""
+    """What a lister is bound to. It is a term, which gets the results of `sorting.with_ghosts`."""
 
-    table: Out2
-    rows: IndicesOut
-    starts: IndicesOut
-    marks: IndicesOut
-    bins: Out2
+    bins: In2
     reach: Annotated[float, types.float64]
     far: _Whole
     """The first of the points that fill the gaps."""
@@ -58,19 +55,32 @@ _ListingIn = Annotated[Listing, fields_of(Listing)]
 
 
 @Kernel
-def list_pairs(job: _ListingIn, size: int, is_halved: bool) -> None:
-    _build(job, size, is_halved, None)
+def list_pairs(
+    places: IndicesIn, starts: IndicesIn, table: Out2, job: _ListingIn, size: int, is_halved: bool
+) -> None:
+    _build(places, starts, table, job, size, is_halved, None)
 
 
 @Kernel
-def list_neighbours(job: _ListingIn, size: int, is_halved: bool) -> None:
-    _build(job, size, is_halved, np.empty(2 * (len(job.rows) + WIDTH)))
+def list_neighbours(
+    places: IndicesIn, starts: IndicesIn, table: Out2, job: _ListingIn, size: int, is_halved: bool
+) -> None:
+    _build(places, starts, table, job, size, is_halved, np.empty(2 * (table.shape[1] + WIDTH)))
 
 
 @also_compiled
-def _build(job: Listing, size: int, is_halved: bool, keys: Reals | None) -> None:
+def _build(
+    places: Indices,
+    starts: Indices,
+    table: Reals,
+    job: Listing,
+    size: int,
+    is_halved: bool,
+    keys: Reals | None,
+) -> None:
     """Chunks of so many points. With room for `keys`, they have all neighbours of owned ones."""
-    table, rows, starts, marks, bins, reach, far, lists, worker = job
+    bins, reach, far, lists, worker = job
+    rows, marks = places[: table.shape[1]], places[table.shape[1] :]
     firsts, others, i, end = lists.firsts[worker], lists.others[worker], 0, len(marks) - 1
     queue, around = lists.queues[worker], keys is not None
     spans = math.ceil(reach * bins[RATE, 0]), math.ceil(reach * bins[RATE, 1])
@@ -129,7 +139,10 @@ def _build(job: Listing, size: int, is_halved: bool, keys: Reals | None) -> None
                     least += 1
                 listed = _close(rows[point], max(at, least), at, far, firsts, others, listed)
             i, left = stop, left - (stop - i)
-        for its, first, stop in ((signed(kind), before[0], listed), (signed(INTERIOR), before[1], inner)):
+        for its, first, stop in (
+            (signed(kind), before[0], listed),
+            (signed(INTERIOR), before[1], inner),
+        ):
             row = lists.chunks[worker, its, queue[LISTED + its]]
             row[0], row[1] = first, stop
             queue[LISTED + its] += stop > first

@@ -12,7 +12,18 @@ import lockstep
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels.kernel import Indices, Kernel, Reals
-from lockstep.apps.md.timestep import anchors, cuts, division, mail, sorting, space, sums, tuning
+from lockstep.apps.md.timestep import (
+    anchors,
+    cuts,
+    division,
+    mail,
+    points,
+    renewal,
+    sorting,
+    space,
+    sums,
+    tuning,
+)
 from lockstep.apps.md.timestep.crew import WAITED, WORKERS_MAX, Crew
 from lockstep.apps.md.timestep.division import Layout, Survey
 from lockstep.apps.md.timestep.domain import Domain
@@ -23,10 +34,11 @@ from lockstep.apps.md.timestep.tuning import Record, Times
 
 _SAMPLE_MIN, _SAMPLE_PER_DOMAIN = 16_384, 512  # The atoms by which the box is cut.
 _SURVEYED, _SURVEY_RENEWALS = 2048, 32
+_COMMON = ("space", "_boxes", "_layout", "_survey", "_survey_left", "_listed_skin")
 
 
 def load() -> None:
-    for module in (anchors, cuts, division, mail, sorting, space, sums):
+    for module in (anchors, cuts, division, mail, renewal, sorting, space, sums):
         for each in vars(module).values():
             if isinstance(each, Kernel):
                 each.load()
@@ -63,7 +75,6 @@ class Placement:
         self._layout: Layout | None = None
         """That of the lists. Without one the atoms are *loose*: each is in some domain, once."""
         self._survey, self._survey_left = Survey(0, np.empty((3, 0))), 0
-        self._trial = anchors.Trial()
         self._record = Record(np.zeros(len(self.crews)))
         self._turn, self.times, self._listed_skin, self._renewal_s = 0, Times(), 0.0, 0.0
 
@@ -85,11 +96,10 @@ class Placement:
         seated, self._skin, self._cost_s, self._is_due = self.crew.tell(verdict)
         self._has_new_crews = seated is not None
         if seated:  # This worker may have sat out the last step.
-            post.seated, self._trial = seated, anchors.Trial()
+            post.seated = seated
+            anchors.begin(self.domain.trial)
             self.domain.tiling.forget()
-            self.space, self._boxes, self._layout, self._survey, self._survey_left = self.crew.tell(
-                (self.space, self._boxes, self._layout, self._survey, self._survey_left)
-            )
+            vars(self).update(self.crew.tell({name: getattr(self, name) for name in _COMMON}))
         return True
 
     def end(self) -> None:
@@ -132,7 +142,9 @@ class Placement:
         began, new, reach = time.perf_counter(), self._layout, cutoff + self._skin
         if not (old := self._layout):
             self.crew.meet()
-        lead = self._lead(age if old and old.boxes is self._boxes else None)
+        elif self._skin == self._listed_skin and points.suits((old.reach - cutoff) / 2, self._skin):
+            reach = old.reach
+        self._try_anchors(age if old and old.boxes is self._boxes else None)
         if not self._survey_left:
             self._survey, self._survey_left = self._surveyed(), _SURVEY_RENEWALS
         if not (
@@ -140,7 +152,7 @@ class Placement:
         ):
             around = self._rounds.looks_around
             new = Layout(self._boxes, self._survey, self._post.here, self.space, reach, around)
-        self.domain.renew(old, new, lead)
+        self.domain.renew(old, new)
         self._layout, self._survey_left = new, self._survey_left - 1
         self._listed_skin, self._renewal_s = self._skin, time.perf_counter() - began
         if old and old.boxes is not new.boxes:
@@ -151,9 +163,19 @@ class Placement:
         return reach
 
     @property
-    def life(self) -> float:
-        """For how many timesteps new lists may be expected to hold, or infinity."""
-        return min(self._trial.plain, self._trial.led)
+    def skin(self) -> float:
+        return self._skin
+
+    def routine_renewals(self) -> int:
+        """So many can follow that need only the domain's `renewal`, and a note of their life."""
+        is_settled = self._skin == self._listed_skin and anchors.is_ready(self.domain.trial)
+        return self._survey_left * is_settled
+
+    def note_renewals(self, count: int, seconds: float) -> None:
+        """Of those."""
+        self._survey_left, self._renewals = self._survey_left - count, self._renewals + count
+        self._renewing_s += seconds
+        self._renewal_s = seconds / count if count else self._renewal_s
 
     def owned_rows(self) -> Indices:
         """Among this worker's."""
@@ -186,16 +208,16 @@ class Placement:
     def renew_keys(self) -> None:
         self._post.renew_keys()
 
-    def _lead(self, life: int | None) -> Reals:
+    def _try_anchors(self, life: int | None) -> None:
         """Lists that are given up for another reason than their age have no `life`."""
+        trial = self.domain.trial
         if not self._survey_left or self._skin != self._listed_skin:
-            self._trial = anchors.Trial()
+            anchors.begin(trial)
         elif life:
-            self._trial = self._trial.after(life)
-        if self._trial.leads and self._trial.speed is None:
-            [speed] = self.reduce(np.array([anchors.top_speed(self.loose_atoms())]), np.maximum)
-            self._trial = self._trial._replace(speed=float(speed))
-        return self._trial.lead(self._skin)
+            if not anchors.is_ready(trial):
+                [speed] = self.reduce(np.array([anchors.top_speed(self.domain.atoms)]), np.maximum)
+                anchors.set_lead(trial, self._skin, speed)
+            anchors.note_life(trial, life)
 
     def _times(self) -> Times:
         waits = (self.crew.standing[WAITED] / 1e9, self._post.waited_s)

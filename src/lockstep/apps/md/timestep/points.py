@@ -37,6 +37,12 @@ def in_frame(cutoff: float, scales: Reals) -> float:
     return cutoff * (math.ceil(_CUTOFF_STEPS / least) / _CUTOFF_STEPS)
 
 
+@also_compiled
+def suits(leeway: float, skin: float) -> bool:
+    """Whether new lists may reach as far as the last. The least is still more than any lead."""
+    return 0.475 * skin <= leeway <= 0.6 * skin
+
+
 def vote(now: float, soon: float, leeway: float) -> int:
     """From the first two of the `Strays`, and how far an atom may be from its anchor."""
     if have_broken(now, leeway):

@@ -12,13 +12,24 @@ import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
 
+import numpy as np
+
 import lockstep
+from lockstep.apps.kernels.kernel import also_compiled
 from lockstep.apps.md.timestep import tree
+from lockstep.apps.md.timestep.crew import Longs2
 
 _LENGTH_BYTES = 8
 
 Lanes = dict[int, tuple[int, int]]
 """For some partners: this worker's place among those that carry a message, and their number."""
+LANE, LANES, DOMAIN, ROW = range(tree.ADDRESSES, tree.ADDRESSES + 4)
+"""The same for compiled code, after a link's `addresses`."""
+
+
+@also_compiled
+def lanes_used(lanes: int, size: int, grain: int) -> int:
+    return min(lanes, -(-size // grain))
 
 
 class Post:
@@ -40,15 +51,21 @@ class Post:
         """For messages of those sizes, in parts of about `grain`. Short ones go by other seats."""
         lanes = {}
         for partner, size in sizes.items():
-            seats = self.seated[self.here] & self.seated[partner]
-            place, count = (seats % (1 << self.seat)).bit_count(), seats.bit_count()
-            turn = (self.here + partner + self.here * partner) * 0x9E3779B1 >> 16
-            lane, used = (place + turn) % count, min(count, -(-size // grain))
-            if seats >> self.seat & 1 and lane < used:
+            lane, count = self._lane_to(partner)
+            if lane < (used := lanes_used(count, size, grain)):
                 lanes[partner] = lane, used
         if missing := lanes.keys() - self.links:
             self.links |= self._connect(missing)
         return lanes
+
+    def lanes_to(self, partners: Collection[int]) -> Longs2:
+        """Of all that there are. A link that is not open has zeros for addresses."""
+        rows = np.zeros((len(partners), ROW), np.int64)
+        for row, partner in zip(rows, partners, strict=True):
+            row[LANE:] = *self._lane_to(partner), partner
+            if partner in self.links:
+                row[:LANE] = self.links[partner].addresses
+        return rows
 
     def swap(self, messages: Mapping[int, bytes]) -> list[bytearray]:
         """With partners to which a lane is open."""
@@ -80,6 +97,13 @@ class Post:
     def renew_keys(self) -> None:
         for link in (*self.links.values(), *self._tree_links.values()):
             link.renew_key()
+
+    def _lane_to(self, partner: int) -> tuple[int, int]:
+        """A worker whose seat is empty there comes after all lanes."""
+        seats = self.seated[self.here] & self.seated[partner]
+        place, count = (seats % (1 << self.seat)).bit_count(), seats.bit_count()
+        turn = (self.here + partner + self.here * partner) * 0x9E3779B1 >> 16
+        return (place + turn) % count if seats >> self.seat & 1 else count, count
 
     def _connect(self, domains: Collection[int]) -> dict[int, Any]:
         peers = {self._crews[each][self.seat]: each for each in domains}
@@ -122,9 +146,5 @@ class Post:
 def check(result: int) -> int:
     """Of compiled code that has used the links."""
     if result == tree.CUT_OFF:
-        raise broken_link()
+        raise ConnectionResetError(tree.BROKEN_LINK)
     return result
-
-
-def broken_link() -> OSError:
-    return ConnectionResetError("the link to another rank has broken")

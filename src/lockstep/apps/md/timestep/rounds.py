@@ -1,5 +1,6 @@
 """A potential as the *rounds* of a timestep. In each, some of its terms sweep over all chunks."""
 
+import functools
 import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -8,13 +9,11 @@ import numpy as np
 
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Reals
-from lockstep.apps.kernels.terms import Term, Terms
+from lockstep.apps.kernels.terms import Term, Terms, of_function, of_kernel
 from lockstep.apps.md.forces import Chunks, Potential, cells
 from lockstep.apps.md.timestep import cell_lists, pair_lists, sweep
 from lockstep.apps.md.timestep.crew import ROUND
 from lockstep.apps.md.timestep.layout import ID
-from lockstep.apps.md.timestep.post import broken_link
-from lockstep.apps.md.timestep.sorting import IDS
 from lockstep.apps.md.timestep.tile import HAS_FAILED, MUST_CAST, SINCE, VOTE
 
 if TYPE_CHECKING:
@@ -55,20 +54,17 @@ class Rounds:
         if not self.cells:
             _LISTERS[self._potential.chunks].load()
 
-    def make_lists(self, domain: "Domain", *given: Any) -> None:
-        """From the fields of a `Listing`."""
+    def lister(self, domain: "Domain", listing: pair_lists.Listing) -> Term:
+        """The domain's renewals call it, and fill in the `ids` unless those are empty."""
         if domain is not getattr(self, "_domain", None):
             self._bound.clear()
-        self._domain, listing, own = domain, pair_lists.Listing(*given), self._potential
-        self.points, self.rows, rows = domain.points, domain.rows, domain.with_ghosts
-        if self.looks_around:
-            self.ids = domain.shared("ids", 1)
-            self.ids[rows, 0] = domain.spots[rows, IDS]
-        if self.cells:
-            self.atoms = domain.shared("in the frame", ID + 1)
-            self._frame = cell_lists.build(listing, self.cells)
-        else:
-            _LISTERS[own.chunks](listing, own.chunk_atoms, own.is_halved)
+        self._domain, self.points, own = domain, domain.points, self._potential
+        self.ids = domain.shared("ids", 1) if self.looks_around else _NOTHING
+        if not self.cells:
+            return of_kernel(_LISTERS[own.chunks], listing, own.chunk_atoms, own.is_halved)
+        self.atoms = domain.shared("in the frame", ID + 1)
+        self._frame = cell_lists.frame_of(listing.bins, self.cells)
+        return of_function(functools.partial(cell_lists.build, listing, self.cells))
 
     def evaluate(self, domain: "Domain", scene: Scene, vote: int) -> tuple[Reals, int]:
         """The totals of this worker's rows, whose points are in place, and the highest vote."""
@@ -105,6 +101,10 @@ class Rounds:
             raise next(bound for bound, _ in self._passes if bound.has_failed).failure()
 
     @property
+    def rows(self) -> slice:
+        return self._domain.rows
+
+    @property
     def grid(self) -> cells.Grid:
         box, origin = self._scene.box, self._scene.origin
         return cells.Grid(self._frame, self._potential.cutoff, box[0] - origin, box)
@@ -123,8 +123,7 @@ class Rounds:
         (bound, job, calls), self._changed = self._bound[key], (_NOTHING, _NOTHING)
         job.notes[sweep.NAME], domain.width = tile.standing[ROUND], width
         tile.clocks[SINCE] = time.monotonic_ns()
-        if not calls.call():
-            raise broken_link()
+        calls.call()
         if tile.state[HAS_FAILED]:
             raise bound.failure()
         return domain.own_totals()

@@ -42,6 +42,7 @@ from lockstep.apps.md.timestep.tile import (
     have_raised,
     raise_flag,
 )
+from lockstep.apps.md.timestep.tree import BROKEN_LINK
 
 # Each is named for what it does. A tile's `PROGRESS` says which of the first two it has reached.
 _BORDER, _INTERIOR, _FINISH, _RECEIVE, _CLOSE, _STAGES = range(6)
@@ -216,7 +217,7 @@ def _keep_going(tile: Tile, boxes: Boxes) -> None:
     state, stamp, stripes = tile.state, tile.standing[ROUND], tile.stripes[: tile.state[STRIPES]]
     state[POLL_DUE] = _POLL_NS
     if state[COUNTING] and not ballots.count(tile):
-        raise ConnectionResetError
+        raise ConnectionResetError(BROKEN_LINK)
     if state[POSTING] == _PACKS and have_raised(tile, state[TAKERS], PROGRESS, stamp + _INTERIOR):
         halos.take_back(tile, boxes.parts, boxes.totals)
         halos.pack(tile, boxes.parts[tile.standing[WORKER]], boxes.totals, boxes.outbox)

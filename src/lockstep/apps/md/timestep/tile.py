@@ -23,10 +23,15 @@ entries in theirs. Only the first may lack the tile itself.
 """
 GHOSTS_END, GHOST_VIEWS, VIEWS, RECEIPTS, STRIPES = range(4, 9)
 """Where its rows end, and how much of the tile's arrays is in use."""
-VOTE, MUST_CAST, BALLOT, COUNTING, POSTING, POLL_DUE, CHUNK_NS, HAS_FAILED, STATE = range(9, 18)
+ARRIVED = 9
+"""In a renewal: the bounds of the atoms that this worker has taken in."""
+VOTE, MUST_CAST, BALLOT, COUNTING, POSTING, POLL_DUE, CHUNK_NS, HAS_FAILED, STATE = range(11, 20)
 
-TERMS, HELPING, ADDING, LINKS, MOVING, WAITING, SINCE, CLOCKS = range(8)
-"""The entries of `Tile.clocks`: the nanoseconds in each phase, and when the present one began."""
+TERMS, HELPING, ADDING, LINKS, MOVING, WAITING, SORTING, LISTING, SINCE, CLOCKS = range(10)
+"""The entries of `Tile.clocks`: the nanoseconds in each phase, and when the present one began.
+
+Sorting includes its waits.
+"""
 
 FROM, TO, SENT, RECEIVED, STRIPE = range(ADDRESSES, ADDRESSES + 5)
 """A stripe has its link's `addresses`, and its range of entries."""

@@ -16,6 +16,7 @@ from lockstep.apps.md.timestep.crew import Longs, Longs2, fields_of
 
 CUT_OFF = -1
 """In place of a count or a vote: a link has broken."""
+BROKEN_LINK = "the link to another rank has broken"
 SESSION, READ, WRITE, ERROR, ADDRESSES = range(5)
 """A row that describes a transfer begins with its link's `addresses`."""
 
@@ -89,7 +90,9 @@ def advance(relay: Relay) -> int:
             function = transfers[end, _FUNCTION]
             row = end if function == READ else len(transfers)
             if function == WRITE or not waiting:
-                left = transfer(transfers[end], function, _MOVED, values, row, row + 1)
+                left = transfer(
+                    transfers[end], function, transfers[end, _MOVED:], values, row, row + 1
+                )
                 if left == CUT_OFF:
                     return CUT_OFF
                 waiting += left
@@ -105,14 +108,17 @@ def advance(relay: Relay) -> int:
 
 
 @inlined
-def transfer(row: Longs, function: int, counter: int, box: Out2, first: int, end: int) -> int:
-    """Of some rows of the `box`, as much as the link takes or has. Returns the bytes left."""
+def transfer(row: Longs, function: int, counter: Longs, box: Out2, first: int, end: int) -> int:
+    """Of some rows of the `box`, as much as the link takes or has. Returns the bytes left.
+
+    The first entry of the `counter` has those that are done.
+    """
     start, size = signed(box.ctypes.data) + first * box.strides[0], (end - first) * box.strides[0]
-    while row[counter] < size:
-        done, session = row[counter], row[SESSION]
+    while counter[0] < size:
+        done, session = counter[0], row[SESSION]
         moved = atomics.call_with_three(row[function], session, start + done, size - done)
         if moved <= 0:
             must_wait = 2 <= atomics.call_with_two(row[ERROR], session, moved) <= 3
             return int(size - done) if must_wait else CUT_OFF
-        row[counter] += moved
+        counter[0] += moved
     return 0

@@ -131,12 +131,11 @@ class Worker:
 
     def _hurry(self, first: int, last: int) -> int:
         """Finds the forces at the first timestep, and goes on in legs. Returns how far."""
-        life, legs = self._placement.life, self._legs
-        has_room = self._careful_until <= first < last
-        are_new = self._vote == EXPIRE and 1 < life < math.inf and first % WINDOW > 0
+        placement, legs, has_room = self._placement, self._legs, self._careful_until <= first < last
+        are_new = self._vote == EXPIRE and first % WINDOW > 0
         if are_new := bool(are_new and legs and has_room and self._is_plain):
             self._renew(cutoff := self._cutoff_in_frame())
-            self._vote, self._leeway = 1 - int(life), (self._reach - cutoff) / 2
+            self._vote, self._leeway = HOLD, (self._reach - cutoff) / 2
         else:
             self._evaluate(tally=False)
             if not (self._has_legs and has_room and self._vote < EXPIRE and self._is_plain):
@@ -146,10 +145,13 @@ class Worker:
             return first
         if self._needs_sums:
             legs.take_sums(self._owned_rows(), None if are_new else self._sums)
-        lists = Standing(self._vote, self._age, self._reach, self._leeway, are_new)
-        outcome = legs.run(range(first, last), lists, bool(self._blow_up))
-        reached, self._vote, self._careful_until = outcome
-        self._legs, self._age, self._domain.width = legs, self._age + reached - first, FORCES
+        lists = self._age, self._reach, placement.skin, self._leeway, are_new
+        standing = Standing(self._vote, *lists, placement.routine_renewals())
+        outcome = legs.run(range(first, last), standing, bool(self._blow_up))
+        reached, self._vote, self._careful_until, self._age = outcome[:4]
+        placement.note_renewals(outcome.renewals, outcome.renewing_s)
+        self._legs, self._domain.width = legs, FORCES
+        self._owned = None if outcome.renewals else self._owned
         self._totals, self._sums = self._domain.own_totals(), legs.sums
         if self._vote == BROKEN:  # They held where the leg began.
             self._vote, self._box, self.integrator.strays = HOLD, None, (0.0, 0.0, 0.0)
