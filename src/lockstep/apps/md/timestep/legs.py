@@ -50,7 +50,7 @@ from lockstep.apps.md.timestep.tree import BROKEN_LINK, RelayIn
 
 _END, _AGE, _REACH, _SKIN, _LEEWAY, _ARE_NEW, _RENEWALS = range(7)
 _BOLDNESS, _LEG, _DT, _CUTOFF, _PLAN = range(7, 12)
-_FIRST_BOLDNESS, _BOLDER, _BOLDEST, _HUMBLED = 0.75, 1.002, 0.95, 0.85  # Shares of a forecast.
+_FIRST_BOLDNESS, _BOLDER, _BOLDEST, _HUMBLED = 0.75, 1.0005, 0.95, 0.85  # Shares of a forecast.
 _LEG_MAX = 32
 _REST = 0.1  # Of their age: lists that have no longer to live are not worth another ballot.
 _KEPT = VELOCITY + 3

@@ -84,6 +84,11 @@ def _build(
     firsts, others, i, end = lists.firsts[worker], lists.others[worker], 0, len(marks) - 1
     queue, around = lists.queues[worker], keys is not None
     spans = math.ceil(reach * bins[RATE, 0]), math.ceil(reach * bins[RATE, 1])
+    corner = (
+        bin_of(bins, 0, bins[CORNER, 0]),
+        bin_of(bins, 1, bins[CORNER, 1]),
+        bin_of(bins, 2, bins[CORNER, 2]),
+    )
     columns = (2 * spans[0] + 1) * (2 * spans[1] + 1)
     runs = np.empty((columns + 1, 2), np.int32)  # A group divides its own column in two.
     room = end // WIDTH + len(runs) + WIDTH
@@ -104,16 +109,22 @@ def _build(
                 if stop == i:
                     i += 1
                     continue
-            stop, found = _find_runs(table, starts, bins, reach, i, stop, spans, around, runs)
+            stop, found = _find_runs(
+                table, starts, bins, reach, i, stop, spans, corner, around, runs
+            )
             for run in range(found):
                 low, high = signed(runs[run, 0]), signed(runs[run, 1])
                 count = _compare(table, reach, i, low, high, candidates, allowed, masks, count)
                 kind = BORDER if marks[high] > marks[low] else kind
+            if not count:
+                i, left = stop, left - (stop - i)
+                continue
             if max(listed, inner - half) + (count + 1) * _GROUP > (half << around):
                 raise MemoryError("a core has too many pairs of atoms")
             if not around:
                 _leave_to_others(table, bins, i, candidates[:count], allowed)
-            allowed[0] &= _OTHERS if around else _LATER
+            if runs[0, 0] < runs[0, 1]:
+                allowed[0] &= _OTHERS if around else _LATER
             count = _sift(candidates[:count], allowed, words)
             for point in range(i, stop):
                 at = least = listed * WIDTH
@@ -166,12 +177,14 @@ def _find_runs(
     first: int,
     end: int,
     spans: tuple[int, int],
+    corner: tuple[int, int, int],
     around: bool,
     runs: Indices,
 ) -> tuple[int, int]:
     """The ranges of points near a group, which ends with its column. The first begins with it.
 
-    Returns where the group ends, and the number of ranges.
+    A group beyond one side of the tile's box meets only bins that reach into it. Returns where the
+    group ends, and the number of ranges.
     """
     across, deep, high = int(bins[SHAPE, 1]), int(bins[SHAPE, 0]), int(bins[SHAPE, 2])
     x, y = bin_of(bins, 0, table[0, first]), bin_of(bins, 1, table[1, first])
@@ -180,8 +193,11 @@ def _find_runs(
     for i in range(first, end):
         least, most = min(least, table[2, i]), max(most, table[2, i])
     bottom, top, count = bin_of(bins, 2, least - reach), bin_of(bins, 2, most + reach), 1
-    for b in range(max(y - spans[1] * around, 0), min(y + spans[1] + 1, across)):
-        for a in range(max(x - spans[0] * (around | (b > y)), 0), min(x + spans[0] + 1, deep)):
+    right, back = min(x + spans[0], deep - 1), min(y + spans[1], across - 1)
+    right, back = corner[0] if x > corner[0] else right, corner[1] if y > corner[1] else back
+    top, runs[0, 0], runs[0, 1] = corner[2] if least >= bins[CORNER, 2] else top, first, first
+    for b in range(max(y - spans[1] * around, 0), back + 1):
+        for a in range(max(x - spans[0] * (around | (b > y)), 0), right + 1):
             column = (b * deep + a) * high
             runs[count, 0], runs[count, 1] = starts[column + bottom], starts[column + top + 1]
             if a == x and b == y:
