@@ -43,6 +43,7 @@ from lockstep.apps.md.timestep.tile import (
     SINCE,
     SORTING,
     VOTE,
+    WAITING,
     TileIn,
     charge,
 )
@@ -51,7 +52,7 @@ from lockstep.apps.md.timestep.tree import BROKEN_LINK, RelayIn
 _END, _AGE, _REACH, _SKIN, _LEEWAY, _ARE_NEW, _RENEWALS = range(7)
 _BOLDNESS, _LEG, _DT, _CUTOFF, _PLAN = range(7, 12)
 _FIRST_BOLDNESS, _BOLDER, _BOLDEST, _HUMBLED = 0.75, 1.0005, 0.95, 0.85  # Shares of a forecast.
-_LEG_MAX = 32
+_LEG_MAX = 16
 _REST = 0.1  # Of their age: lists that have no longer to live are not worth another ballot.
 _KEPT = VELOCITY + 3
 
@@ -121,7 +122,7 @@ class Legs:
             moves.append(call_of(_stretch, course, self._plan, *box, tile.periods))
         if sums:
             passes.append(call_of(_weigh, course, tile.state, domain.part(FORCES), sums.bound))
-            passes += [*own[1:], call_of(_add_up, course, *sums.adder)]
+            passes += [*own[1:], call_of(_add_up, course, tile, *sums.adder)]
         self._moves, self._passes = Terms(moves), Terms(passes)
         owned = domain.owned if sums else np.empty(0)
         self._given = course, tile, self._plan, variables.copy(), domain.trial, owned
@@ -189,9 +190,17 @@ def _weigh(course: CourseIn, state: Longs, parts: In2, bound: float) -> None:
 
 @Kernel
 def _add_up(
-    course: CourseIn, shown: Out3, arrivals: Longs2, standing: Longs, relay: RelayIn, domains: int
+    course: CourseIn,
+    tile: TileIn,
+    shown: Out3,
+    arrivals: Longs2,
+    standing: Longs,
+    relay: RelayIn,
+    domains: int,
 ) -> None:
+    charge(tile, MOVING)
     sums, outcome = compiled_add_up(course.sums, shown, arrivals, standing, relay, domains)
+    charge(tile, WAITING)
     if outcome:
         raise ConnectionResetError(BROKEN_LINK)
     for at in range(len(sums)):
@@ -280,7 +289,7 @@ def _vote(course: Course, state: Longs, plan: Reals, length: int) -> int:
     if has_broken or course.clock[IS_TROUBLED] or state[HAS_FAILED]:
         return BROKEN
     left = points.timesteps_left(rows_of(course)[0], plan[_DT], plan[_LEEWAY])
-    return -left if left > min(_REST * (plan[_AGE] + length), _LEG_MAX / 8) else EXPIRE
+    return -left if left > min(_REST * (plan[_AGE] + length), _LEG_MAX / 4) else EXPIRE
 
 
 @inlined

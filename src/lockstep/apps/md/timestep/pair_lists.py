@@ -1,8 +1,8 @@
 """Lists the pairs of one tile, in chunks.
 
 For a pair potential a point looks ahead, usually into five columns. For others it looks all around.
-Pairs of the interior are listed apart, in the second half of the arrays, since in a small tile
-nearly every chunk would otherwise be at the border.
+The interior is listed apart, in the second half of the arrays, since in a small tile nearly every
+chunk would otherwise be at the border.
 """
 
 import math
@@ -27,7 +27,7 @@ from lockstep.apps.kernels.kernel import (
 )
 from lockstep.apps.md.forces.neighbours import WIDTH
 from lockstep.apps.md.timestep.chunks import BORDER, INTERIOR, LISTED, ListsIn
-from lockstep.apps.md.timestep.crew import Longs, fields_of
+from lockstep.apps.md.timestep.crew import Longs, Longs2, fields_of
 from lockstep.apps.md.timestep.division import CORNER, LOW, RATE, SHAPE, bin_of
 from lockstep.apps.md.timestep.sorting import IDS
 
@@ -37,6 +37,7 @@ _EACH, _LATER, _OTHERS = (
     int.from_bytes(bytes(bits(n) & 255 for n in range(_GROUP)), "little", signed=True)
     for bits in (lambda n: 1, lambda n: -2 << n, lambda n: ~(1 << n))
 )
+_BEGIN, _END, _POINTS = range(3)  # Of the border's and the interior's chunks that are being filled.
 _Whole = Annotated[int, types.int64]
 
 
@@ -80,9 +81,9 @@ def _build(
 ) -> None:
     """Chunks of so many points. With room for `keys`, they have all neighbours of owned ones."""
     bins, reach, far, lists, worker = job
-    rows, marks = places[: table.shape[1]], places[table.shape[1] :]
-    firsts, others, i, end = lists.firsts[worker], lists.others[worker], 0, len(marks) - 1
-    queue, around = lists.queues[worker], keys is not None
+    rows, edges = places[: table.shape[1]], places[table.shape[1] :]
+    firsts, others, i, end = lists.firsts[worker], lists.others[worker], 0, starts[-1]
+    around, half = keys is not None, len(firsts) // 2
     spans = math.ceil(reach * bins[RATE, 0]), math.ceil(reach * bins[RATE, 1])
     corner = (
         bin_of(bins, 0, bins[CORNER, 0]),
@@ -94,69 +95,54 @@ def _build(
     room = end // WIDTH + len(runs) + WIDTH
     candidates, allowed = np.empty(room, np.int32), np.empty(room, np.int64)
     masks = np.empty(room * _GROUP, np.uint8)
-    words = masks.view(np.int64)
-    queue[LISTED + BORDER] = queue[LISTED + INTERIOR] = listed = 0
-    inner = half = len(firsts) // 2
-    edges = np.zeros(end + 1, np.uint8)  # Which of the eight points from each on are at the border.
-    for place in range(end - 1, -1, -1):
-        edges[place] = edges[place + 1] << 1 | marks[place + 1] - marks[place]
+    words, outer = masks.view(np.int64), allowed.view(np.uint8)
+    ends = np.zeros((2, _POINTS + 1), np.int64)
+    ends[INTERIOR, :_POINTS], lists.queues[worker, LISTED : LISTED + 2] = half, 0
     while i < end:
-        left, kind, before = size, INTERIOR if around else BORDER, (listed, inner)
-        while i < end and left:
-            stop, count = min(i + min(_GROUP, left), end), 0
-            if around:
-                stop = _owned_until(table, bins, i, stop)
-                if stop == i:
-                    i += 1
-                    continue
-            stop, found = _find_runs(
-                table, starts, bins, reach, i, stop, spans, corner, around, runs
-            )
-            for run in range(found):
-                low, high = signed(runs[run, 0]), signed(runs[run, 1])
-                count = _compare(table, reach, i, low, high, candidates, allowed, masks, count)
-                kind = BORDER if marks[high] > marks[low] else kind
-            if not count:
-                i, left = stop, left - (stop - i)
+        stop, count = min(i + _GROUP, end), 0
+        if around:
+            stop = _owned_until(table, bins, i, stop)
+            if stop == i:
+                i += 1
                 continue
-            if max(listed, inner - half) + (count + 1) * _GROUP > (half << around):
-                raise MemoryError("a core has too many pairs of atoms")
-            if not around:
-                _leave_to_others(table, bins, i, candidates[:count], allowed)
-            if runs[0, 0] < runs[0, 1]:
-                allowed[0] &= _OTHERS if around else _LATER
-            count = _sift(candidates[:count], allowed, words)
-            for point in range(i, stop):
-                at = least = listed * WIDTH
-                is_split = not (around or edges[point] & 1)
+        stop, found = _find_runs(table, starts, bins, reach, i, stop, spans, corner, around, runs)
+        for run in range(found):
+            low, high = signed(runs[run, 0]), signed(runs[run, 1])
+            count = _compare(table, reach, i, low, high, candidates, allowed, masks, count)
+        if max(ends[BORDER, _END], ends[INTERIOR, _END] - half) + (count + 2) * _GROUP > half:
+            raise MemoryError("a core has too many pairs of atoms")
+        if not around:
+            _leave_to_others(table, bins, i, candidates[:count], allowed)
+        if runs[0, 0] < runs[0, 1]:
+            allowed[0] &= _OTHERS if around else _LATER
+        count, bordering = _sift(candidates[:count], allowed, words), 0
+        for each in range(count):
+            allowed[each] = words[each] & edges[unsigned(candidates[each])] * _EACH
+            bordering |= allowed[each]
+        for point in range(i, stop):
+            member, is_edge = point - i, edges[point] & 1
+            if keys is not None:
+                kind = BORDER if is_edge or bordering >> member * WIDTH & 255 else INTERIOR
+                at = least = ends[kind, _END] * WIDTH
                 for each in range(count):
-                    bits = masks[unsigned(each * _GROUP + point - i)]
-                    if keys is None:
-                        bits &= edges[unsigned(candidates[each])] if is_split else bits
-                        at = simd.append_chosen(others, at, bits, rows, candidates[each])
-                    else:
-                        at = simd.append_bits(others, at, bits, candidates[each])
-                if is_split:
-                    to = inner * WIDTH
-                    for each in range(count):
-                        bits = masks[unsigned(each * _GROUP + point - i)]
-                        bits &= ~edges[unsigned(candidates[each])]
-                        to = simd.append_chosen(others, to, bits, rows, candidates[each])
-                    inner = _close(rows[point], to, to, far, firsts, others, inner)
-                if keys is not None:
-                    at = _sort(table[IDS], point, is_halved, keys, others, least, at, far)
-                    for each in range(unsigned(least), unsigned(at)):
-                        others[each] = rows[unsigned(others[each])]
-                    least += 1
-                listed = _close(rows[point], max(at, least), at, far, firsts, others, listed)
-            i, left = stop, left - (stop - i)
-        for its, first, stop in (
-            (signed(kind), before[0], listed),
-            (signed(INTERIOR), before[1], inner),
-        ):
-            row = lists.chunks[worker, its, queue[LISTED + its]]
-            row[0], row[1] = first, stop
-            queue[LISTED + its] += stop > first
+                    bits = masks[unsigned(each * _GROUP + member)]
+                    at = simd.append_bits(others, at, bits, candidates[each])
+                at = _sort(table[IDS], point, is_halved, keys, others, least, at, far)
+                for each in range(unsigned(least), unsigned(at)):
+                    others[each] = rows[unsigned(others[each])]
+                _close(job, ends, kind, rows[point], max(at, least + 1), at, size)
+                continue
+            for kind in range(2 - is_edge):
+                at = ends[kind, _END] * WIDTH
+                for each in range(count * (is_edge or kind or bordering != 0)):
+                    place = unsigned(each * _GROUP + member)
+                    bits = outer[place] if not kind else masks[place] ^ outer[place]
+                    bits = masks[place] if is_edge else bits
+                    at = simd.append_chosen(others, at, bits, rows, candidates[each])
+                _close(job, ends, kind, rows[point], at, at, size)
+        i = stop
+    for kind in range(2):
+        _end_chunk(job, ends, kind)
 
 
 @inlined
@@ -293,12 +279,24 @@ def _sort(
 
 
 @inlined
-def _close(
-    i: int, least: int, at: int, far: int, firsts: Indices, others: Indices, listed: int
-) -> int:
-    """Fills the gap from `at` on. Returns the number of entries that the `least` places take."""
-    simd.store_range(others, at, far)
-    more = (least + WIDTH - 1) // WIDTH
+def _close(job: Listing, ends: Longs2, kind: int, i: int, least: int, at: int, size: int) -> None:
+    """A point's entries, which take the `least` places. It fills the gap from `at` on."""
+    listed, more = ends[kind, _END], (least + WIDTH - 1) // WIDTH
+    simd.store_range(job.lists.others[job.worker], at, job.far)
     for each in range(listed, more, WIDTH):
-        simd.store_whole(firsts, each, simd.doubles(i))
-    return more
+        simd.store_whole(job.lists.firsts[job.worker], each, simd.doubles(i))
+    ends[kind, _END], ends[kind, _POINTS] = more, ends[kind, _POINTS] + (more > listed)
+    if ends[kind, _POINTS] == size:
+        _end_chunk(job, ends, kind)
+
+
+@inlined
+def _end_chunk(job: Listing, ends: Longs2, kind: int) -> None:
+    queue = job.lists.queues[job.worker]
+    row = job.lists.chunks[job.worker, kind, queue[LISTED + kind]]
+    row[0], row[1], queue[LISTED + kind] = (
+        ends[kind, _BEGIN],
+        ends[kind, _END],
+        queue[LISTED + kind] + (ends[kind, _POINTS] > 0),
+    )
+    ends[kind, _BEGIN], ends[kind, _POINTS] = ends[kind, _END], 0

@@ -33,7 +33,7 @@ from lockstep.apps.md.timestep.space import Space
 from lockstep.apps.md.timestep.tuning import Record, Times
 
 _SAMPLE_MIN, _SAMPLE_PER_DOMAIN = 16_384, 512  # The atoms by which the box is cut.
-_SURVEYED, _SURVEY_RENEWALS = 2048, 32
+_SURVEYED, _SURVEY_RENEWALS = 2048, 64
 _COMMON = ("space", "_boxes", "_layout", "_survey", "_survey_left", "_listed_skin")
 
 

@@ -252,7 +252,7 @@ def with_ghosts(
     """Sorts all the tile's points. Partners hold the `shared` atoms.
 
     Returns their rows, where each bin starts, and their table. After as many rows as that is wide
-    come *marks*: for each place, how many points of the border lie before it.
+    come *edges*: for each place, a bit for each of the eight from there on that is at the border.
     """
     base, count = signed(tile.rows[0]), signed(tile.rows[1] - tile.rows[0])
     gap = -count % BLOCK
@@ -265,15 +265,15 @@ def with_ghosts(
     for row in shared:
         is_shared[unsigned(row)] = 1
     order, starts = _in_order(keys_of(table, size, bins), bins)
-    places, half, marked = np.zeros(2 * (size + _SPARE), np.int32), size + _SPARE, 0
-    for at in range(size):
+    places, half, edge = np.zeros(2 * (size + _SPARE), np.int32), size + _SPARE, 0
+    for at in range(size - 1, -1, -1):
         i = order[at]
         places[at] = row = base + i + gap * (i >= count)
-        places[unsigned(half + at + 1)] = marked = marked + is_shared[unsigned(i)]
+        places[unsigned(half + at)] = edge = (edge << 1 | is_shared[unsigned(i)]) & 255
         for column in range(IDS + 1):
             table[column, at] = spots[unsigned(row), column]
     table[:, size:] = 0
-    return places[: half + size + 1], starts, table
+    return places, starts, table
 
 
 @also_compiled
