@@ -64,7 +64,6 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Scenes that show changing costs](md-scenes.md)
 - [Where a step's core time goes](md-step-budget.md)
 - [Every potential on the resident timestep](md-terms.md)
-- [A tile for each core, and timesteps in legs](md-tiles.md)
 - [Kernels of our own for LAMMPS's commonest styles](md-vectorised-styles.md)
 - [Kernels that wait for their own results](md-waiting-kernels.md)
 - [What a timestep costs the runtime](timestep-overhead.md)

@@ -1,11 +1,18 @@
 """Tiles and legs: no byte depends on them, or on who has done which chunk."""
 
+import re
+import subprocess
+import sys
+
 import numpy as np
 import pytest
 
+import lockstep
 from lockstep.apps.md.timestep import legs, placement, tile, tiling
+from lockstep.apps.md.timestep.placement import Placement
 from lockstep.apps.md.timestep.points import BROKEN
-from tests.apps.md.harness import potential_file, run, without_legs
+from tests.apps.md import harness
+from tests.apps.md.harness import potential_file, run, without_legs, write_data
 from tests.apps.md.test_md_timestep import FOOT, MELT, NVT, bytes_of, droplet
 
 BATH = {"kind": "langevin", "temperature": 1.0, "final_temperature": 4.0, "damping": 0.5}
@@ -14,6 +21,16 @@ COUPLED = {
     "csvr": {"thermostat": BATH | {"kind": "csvr"}},
     "deform": FOOT | {"freeze": ["foot"], "thermostat": BATH, "deform": {"x": {"scale": 0.9}}},
 }
+WARMED = """
+import pathlib, lockstep
+from numba.core.codegen import JITCPUCodegen
+from lockstep.bundle import loading
+
+program = loading.load(pathlib.Path("run.toml"))
+program.warm_up()
+JITCPUCodegen._add_module = None
+[*lockstep.run_inline(program)]
+"""
 
 
 def keys_for(kind):
@@ -68,9 +85,10 @@ def test_workers_without_a_tile_take_over_chunks(tmp_path, monkeypatch, kind):
     expected, fit, end = bytes_of(run(tmp_path, **keys)), tiling.Tiling.fit, placement.Placement.end
 
     def all_to_the_first(self, layout, *rest):
-        fit(self, layout, *rest)
+        has_cut = fit(self, layout, *rest)
         self.boxes = np.zeros_like(self.boxes)
         self.boxes[0] = layout.boxes[layout.here]
+        return has_cut
 
     def noting(self):
         end(self)
@@ -92,3 +110,50 @@ def test_tiles_that_are_cut_again_change_no_byte(tmp_path, monkeypatch):
 
     monkeypatch.setattr(tiling.Tiling, "judge", always)
     assert bytes_of(run(tmp_path, (3, 3), **keys)) == expected
+
+
+@pytest.mark.parametrize("kind", ["lj", "eam", "npt"])
+def test_a_worker_may_leave_every_renewal_to_python(tmp_path, monkeypatch, kind):
+    """It does so if one of its atoms has run away, while the others go on in compiled code."""
+    keys, routine = (
+        keys_for(kind) | {"steps": 2, "timesteps_per_step": 200},
+        Placement.routine_renewals,
+    )
+    expected, note = one_by_one(tmp_path, keys), Placement.note_renewals
+
+    def noting(self, count, seconds):
+        note(self, count, seconds)
+        if count:
+            (tmp_path / f"compiled {self._rank}").touch()
+
+    monkeypatch.setattr(
+        Placement, "routine_renewals", lambda self: routine(self) * (self._rank != 1)
+    )
+    monkeypatch.setattr(Placement, "note_renewals", noting)
+    assert bytes_of(run(tmp_path, (3, 2), **keys)) == expected
+    assert {each.name for each in tmp_path.glob("compiled *")} == {"compiled 0", "compiled 2"}
+
+
+@pytest.mark.parametrize("steps", range(40, 48))
+def test_a_blow_up_in_any_timestep_of_a_leg_is_told_as_without_legs(tmp_path, steps):
+    """Two atoms fly at each other in a liquid's place, and meet after about so many timesteps."""
+    positions = np.array([[5.0, 5, 5], [5.3 + 0.16 * steps, 5, 5], [25, 25, 25], [15, 25, 5]])
+    velocities = np.array([[8.0, 0, 0], [-8, 0, 0], [0, 8, 0], [0, 0, 8]])
+    keys = {"input": write_data(tmp_path / "a.data", positions, [30.0] * 3, velocities=velocities)}
+    keys |= {"dt": 0.01, "timesteps_per_step": 100, "lj": {"epsilon": 1e-3, "sigma": 0.45}}
+    keys |= {"cutoff": 1.0}
+    outcomes = []
+    for go in (one_by_one, lambda folder, keys: bytes_of(run(folder, (3, 2), **keys))):
+        try:
+            outcomes.append(go(tmp_path, keys))
+        except lockstep.LockstepError as error:
+            outcomes.append(re.search("blew up at timestep.*", str(error))[0])
+    assert outcomes[0] == outcomes[1]
+
+
+@pytest.mark.parametrize("kind", ["eam", "sw", "npt"])
+def test_no_rank_compiles(tmp_path, kind):
+    """It took 1.5 s each time that the ranks were launched."""
+    harness.run_file(tmp_path, **keys_for(kind), timesteps_per_step=100)
+    done = subprocess.run([sys.executable, "-c", WARMED], cwd=tmp_path, capture_output=True)
+    assert not done.returncode, done.stderr.decode()

@@ -7,6 +7,7 @@ is, an array as its address and then its shape, and a tuple as its entries.
 A *call* is a kernel with all its arguments bound. Python calls it faster that way too.
 """
 
+import contextlib
 import ctypes
 import functools
 import pickle
@@ -18,10 +19,10 @@ import numpy as np
 from llvmlite import ir  # type: ignore[import-untyped, unused-ignore]
 from numba import types
 from numba.core.compiler_lock import global_compiler_lock
-from numba.np.arrayobj import populate_array
 from numpy.typing import NDArray
 
 from lockstep.apps.kernels import atomics
+from lockstep.apps.kernels.compiling import Taken
 from lockstep.apps.kernels.kernel import Indices, IndicesIn, Kernel, Out2, Reals, inlined, signed
 
 Table = Annotated[NDArray[np.int64], types.Array(types.int64, 2, "C")]
@@ -156,8 +157,12 @@ def _call(table: Table) -> bool:
     return call(table)
 
 
-def load() -> None:
+def load_calls(*kernels: Kernel[..., None]) -> None:
+    """Those that will be bound, since each needs a little code that no cache holds."""
     _call.load()
+    for each in kernels:
+        with contextlib.suppress(Taken):
+            _entry(each)
 
 
 def _words(values: tuple[Any, ...]) -> list[int]:
@@ -193,27 +198,27 @@ def _entry(kernel: Kernel[..., None]) -> tuple[int, tuple[Any, ...], ctypes.c_vo
         place = builder.gep(entry.args[0], [_WORD(next(places))])
         return builder.load(builder.bitcast(place, kind.as_pointer()))
 
-    def argument(kind: Any) -> Any:
+    def flat(kind: Any) -> list[Any]:
+        """As Numba passes it. Its own way there, through nested structures, takes 0.2 s."""
         if isinstance(kind, types.BaseTuple):
-            return context.make_tuple(builder, kind, [*map(argument, kind)])
+            return [word for each in kind for word in flat(each)]
         if not isinstance(kind, types.Array):
-            return take(context.get_value_type(kind))
-        item, array = context.get_data_type(kind.dtype), context.make_array(kind)(context, builder)
+            return [take(context.get_argument_type(kind))]
+        item, owner = context.get_data_type(kind.dtype), ir.IntType(8).as_pointer()(None)
         data, shape = take(item.as_pointer()), [take(_WORD) for _ in range(kind.ndim)]
-        strides = [_WORD(context.get_abi_sizeof(item))]
+        strides, count = [_WORD(context.get_abi_sizeof(item))], functools.reduce(builder.mul, shape)
         for length in shape[:0:-1]:
             strides.insert(0, builder.mul(strides[0], length))
-        return populate_array(array, data, shape, strides, strides[-1], None)._getvalue()
+        return [owner, owner, count, strides[-1], data, *shape, *strides]
 
     target = builder.inttoptr(
         _WORD(compiled.library.get_pointer_to_function(name)),
         context.call_conv.get_function_type(types.none, kinds).as_pointer(),
     )
-    given = [argument(kind) for kind in kinds]
+    given = [word for kind in kinds for word in flat(kind)]
     result, error = (builder.alloca(each.pointee) for each in target.type.pointee.args[:2])
-    flat = context.get_arg_packer(kinds).as_arguments(builder, given)
     status = context.call_conv._get_return_status(
-        builder, builder.call(target, [result, error, *flat]), builder.load(error)
+        builder, builder.call(target, [result, error, *given]), builder.load(error)
     )
     raised = ctypes.c_void_p()
     with builder.if_then(status.is_error):

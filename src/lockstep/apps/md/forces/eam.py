@@ -15,11 +15,10 @@ from lockstep.apps.kernels.kernel import (
     Out2,
     Reals,
     inlined,
-    load_all,
     signed,
     unsigned,
 )
-from lockstep.apps.kernels.terms import Term, call_of, of_kernel
+from lockstep.apps.kernels.terms import Term, call_of, load_calls, of_kernel
 from lockstep.apps.md.forces import FORCES, Cost, Pass, Region, pairwise, rounder, splines
 from lockstep.apps.md.forces.eam_files import Tables
 from lockstep.apps.md.forces.pairwise import (
@@ -73,7 +72,8 @@ class EmbeddedAtom(pairwise.Pairwise):
             self._deficits = splines.knots(np.minimum(self._pairs[..., 0], 0)).copy()
 
     def load(self) -> None:
-        load_all(_densities, _embed, _embed_rows, _forces)
+        _embed.load()
+        load_calls(_densities, _embed_rows, _forces)
 
     def evaluate(self, region: Region) -> Reals:
         unit, rows, tables = (

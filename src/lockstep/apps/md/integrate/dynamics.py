@@ -25,7 +25,7 @@ from lockstep.apps.kernels.kernel import (
     signed,
     unsigned,
 )
-from lockstep.apps.kernels.terms import Term, call_of
+from lockstep.apps.kernels.terms import Term, call_of, load_calls
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.forces import loads
 from lockstep.apps.md.integrate import pacing
@@ -88,7 +88,8 @@ class Dynamics(Integrator):
     def load(self) -> None:
         super().load()
         self._couplings.load()
-        load_all(_move, _measure, _move_on, _measure_on)
+        load_all(_move, _measure)
+        load_calls(_move_on, _measure_on)
         if self._pacing:
             self._pacing.load()
 

@@ -29,7 +29,7 @@ from lockstep.apps.kernels.kernel import (
     signed,
     unsigned,
 )
-from lockstep.apps.kernels.terms import Term, call_of
+from lockstep.apps.kernels.terms import Term, call_of, load_calls
 from lockstep.apps.md.config.conditions import Thermostat
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.forces import loads
@@ -117,7 +117,7 @@ class Integrator:
 
     def load(self) -> None:
         _move.load()
-        _move_on.load()
+        load_calls(_move_on)
         noise.load()
 
     def resume(self, saved: Reals | None, box: Box, is_new: bool) -> None:

@@ -1,5 +1,6 @@
 """A crew: the ranks on one node that share a domain's arrays. Each is a *worker*."""
 
+import ctypes
 import functools
 import math
 import mmap
@@ -31,12 +32,20 @@ WORKER, SIZE, MEETING, ROUND, WAITED = range(5)
 
 _NOTE_BYTES_MIN = 1 << 20
 _VALUES_MAX = 1 << 14
+_LIBC = ctypes.CDLL(None)
 
 
 def fields_of(kind: Any) -> Any:
     """The type in kernels of a named tuple of annotated arrays."""
     hints = typing.get_type_hints(kind, include_extras=True).values()
     return types.BaseTuple.from_types([hint.__metadata__[0] for hint in hints], kind)
+
+
+def release(array: Reals) -> None:
+    """Gives back the whole pages of part of a `Crew.array`, which are zeros from then on."""
+    first = -(-array.ctypes.data // mmap.PAGESIZE) * mmap.PAGESIZE
+    size = max(array.ctypes.data + array.nbytes - first, 0) // mmap.PAGESIZE * mmap.PAGESIZE
+    _LIBC.madvise(ctypes.c_void_p(first), ctypes.c_size_t(size), mmap.MADV_REMOVE)
 
 
 class Crew:

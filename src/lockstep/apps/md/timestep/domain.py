@@ -21,7 +21,7 @@ from lockstep.apps.md.forces.neighbours import FAR, WIDTH
 from lockstep.apps.md.integrate.course import CLOCK, Course
 from lockstep.apps.md.timestep import anchors, renewal, sorting, sweep, tile, ulimits
 from lockstep.apps.md.timestep.chunks import BLOCK, QUEUE, Lists
-from lockstep.apps.md.timestep.crew import LINE, Crew
+from lockstep.apps.md.timestep.crew import LINE, Crew, release
 from lockstep.apps.md.timestep.division import Layout
 from lockstep.apps.md.timestep.layout import ATOM, POINT
 from lockstep.apps.md.timestep.mail import Mail
@@ -89,8 +89,7 @@ class Domain:
         )
         self.tile.state[tile.CHUNK_NS] = 10**9  # Until it is known, any chunk is worth help.
         self.tiling = Tiling(crew, self.tile, rounds.cells, UNITS[system.units].spacing)
-        self.boxes: Callable[[int], sweep.Boxes] = functools.cache(self._boxes)
-        """For the rounds of a width."""
+        self._boxes: dict[int, sweep.Boxes] = {}
         self.trial, self.owned = np.zeros(anchors.TRIAL), np.zeros(6)
         """The box, as the lists' `Layout` has it."""
         self._room = sorting.Room(
@@ -165,7 +164,8 @@ class Domain:
         else:
             terms.Terms(self._mailing if old is new else self.mail.to_neighbours(old, new)).call()
         arrived = self._sides[own.rows[3], slice(*own.state[tile.ARRIVED :][:2])]
-        self.tiling.fit(new, [self.atoms, arrived], bool(old))
+        if self.tiling.fit(new, [self.atoms, arrived], bool(old)):
+            self._release()
         tiled, self._tiles = new.tiled(self.tiling.boxes, crew.worker), crew.size
         listing = Listing(
             tiled.bins, float(new.reach), len(self.points) - WIDTH, own.lists, crew.worker
@@ -215,9 +215,19 @@ class Domain:
         self.tile.rows[:] = first, end, first, side
         return first, end
 
-    def _boxes(self, width: int) -> sweep.Boxes:
-        return sweep.Boxes(
-            self._crew.array(f"parts {width}", (self._crew.seats, len(self.points), width)),
-            self.shared(f"spare {width} {self._post.seat}", width),
-            *(self.shared(f"{name} {width}", width) for name in ("outbox", "inbox", "totals")),
-        )
+    def boxes(self, width: int) -> sweep.Boxes:
+        """For the rounds of that width."""
+        if width not in self._boxes:
+            shape = self._crew.seats, len(self.points), width
+            names = f"spare {self._post.seat}", "outbox", "inbox", "totals"
+            self._boxes[width] = sweep.Boxes(
+                self._crew.array(f"parts {width}", shape),
+                *(self.shared(f"{name} {width}", width) for name in names),
+            )
+        return self._boxes[width]
+
+    def _release(self) -> None:
+        """A tile's rows shift with the cuts, so in time a worker would touch all its pages."""
+        for boxes in self._boxes.values():
+            for each in (boxes.spare, *boxes.parts[self._crew.worker :: self._crew.size]):
+                release(each)

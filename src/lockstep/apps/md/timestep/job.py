@@ -11,7 +11,17 @@ from lockstep.apps.kernels import exact_sums, terms
 from lockstep.apps.kernels.kernel import Kernel
 from lockstep.apps.md.forces import Potential
 from lockstep.apps.md.observer import Observer
-from lockstep.apps.md.timestep import cells, crew, legs, pieces, placement, points, totals
+from lockstep.apps.md.timestep import (
+    cells,
+    crew,
+    legs,
+    mail,
+    pieces,
+    placement,
+    points,
+    renewal,
+    totals,
+)
 from lockstep.apps.md.timestep.pieces import STATE, Piece
 from lockstep.apps.md.timestep.rounds import Rounds
 from lockstep.apps.md.timestep.staging import Staging
@@ -57,7 +67,7 @@ class Job(NamedTuple):
         self.rounds.load()
         placement.load()
         exact_sums.of_columns.load()
-        terms.load()
+        terms.load_calls(*legs.CALLS, *mail.CALLS, *renewal.CALLS)
         for module in (cells, crew, legs, pieces, points, totals):
             for each in vars(module).values():
                 if isinstance(each, Kernel):

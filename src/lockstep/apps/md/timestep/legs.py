@@ -297,3 +297,6 @@ def _copy(target: Reals, stride: int, source: Reals, source_stride: int, count: 
     """The first `_KEPT` columns, which are one vector and all that a move changes."""
     for i in range(count):
         simd.store(target, i * stride, simd.load(source, i * source_stride))
+
+
+CALLS = (_run, _stretch, _weigh, _add_up)

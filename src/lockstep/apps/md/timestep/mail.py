@@ -278,3 +278,6 @@ def _compiled_take_in(tile: TileIn, room: RoomIn, arrived: In2) -> None:
 
 
 _take_in = Kernel(_compiled_take_in)
+
+
+CALLS = (_address, _swap)

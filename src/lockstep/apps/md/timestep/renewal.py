@@ -75,3 +75,6 @@ def _list(tile: TileIn, room: RoomIn, bins: In2, ids: Out2, lister: terms.Table)
     charge(tile, LISTING)
     matching.match(tile, room)
     charge(tile, SORTING)
+
+
+CALLS = (_deal, _list)

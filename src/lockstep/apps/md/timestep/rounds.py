@@ -9,7 +9,7 @@ import numpy as np
 
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Reals
-from lockstep.apps.kernels.terms import Term, Terms, of_function, of_kernel
+from lockstep.apps.kernels.terms import Term, Terms, load_calls, of_function, of_kernel
 from lockstep.apps.md.forces import Chunks, Potential, cells
 from lockstep.apps.md.timestep import cell_lists, pair_lists, sweep
 from lockstep.apps.md.timestep.crew import ROUND
@@ -50,9 +50,7 @@ class Rounds:
 
     def load(self) -> None:
         self._potential.load()
-        sweep.sweep.load()
-        if not self.cells:
-            _LISTERS[self._potential.chunks].load()
+        load_calls(sweep.sweep, *[] if self.cells else [_LISTERS[self._potential.chunks]])
 
     def lister(self, domain: "Domain", listing: pair_lists.Listing) -> Term:
         """The domain's renewals call it, and fill in the `ids` unless those are empty."""

@@ -40,12 +40,15 @@ class Tiling:
         is_uneven = excess_ns > max(_UNEVEN * costs_ns.mean(), _PAYBACK * price_ns)
         self.is_uneven = bool(is_uneven and not self._cells)
 
-    def fit(self, layout: Layout, atoms: list[Reals], are_own: bool) -> None:
-        """To the domain's box, from each worker's `atoms`. Its `own` are those of its tile."""
+    def fit(self, layout: Layout, atoms: list[Reals], are_own: bool) -> bool:
+        """To the domain's box, from each worker's `atoms`. Its `own` are those of its tile.
+
+        Returns whether it has cut.
+        """
         whole, began = layout.boxes[layout.here], time.perf_counter_ns()
         is_same = self._whole is not None and np.array_equal(whole, self._whole)
         if is_same and not (self.is_uneven and are_own):
-            return
+            return False
         crew, positions = self._crew, np.concatenate([each[:, :3] for each in atoms])
         is_owned = (layout.owned[:HIGH] <= positions) & (positions < layout.owned[HIGH:])
         rows = np.flatnonzero(is_owned.all(axis=1)).astype(np.int32)
@@ -61,6 +64,7 @@ class Tiling:
             boxes = self._bisection.boxes(*given, whole)
         self.boxes, self._whole, self.is_uneven = crew.tell(boxes), whole, False
         self._charged_ns, self._price_ns = self._total_ns(), time.perf_counter_ns() - began
+        return True
 
     def _total_ns(self) -> int:
         clocks = self._tile.clocks.tolist()
