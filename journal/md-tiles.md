@@ -45,9 +45,9 @@ These are core-ns for an atom and timestep of LJ, with 1,200 atoms a core on 2 �
 The parts are those of the second run. EAM had 1,236, 904 and 875 with the old timestep, and 1,199, 924 and 928 with ranges.
 A renewal of one shared array moves every row between caches, and all workers wait for each of its phases. Images that are atoms of their own add to every move and message.
 
-## Where it stands
+## Tiles with boxes
 
-**Tiles with boxes have the old bytes, and so far only the old speed.** These are from one series on that machine, three runs in turn, with steps of about a second. Helping then began after 30 µs for any chunk.
+**At first they had the old bytes, and only the old speed.** These are from one series on that machine, three runs in turn, with steps of about a second. Helping then began after 30 µs for any chunk.
 
 | | The old timestep | Tiles | The prototype |
 |---|---|---|---|
@@ -66,19 +66,30 @@ Kernels, halos and links are now near the prototype's. Its renewals are compiled
 | No help with cheap chunks in short waits | 588, 1,386, 1,677 | 719, 683, 1,212 |
 | Also with the interior's pairs listed apart | 1,451, 1,402, 1,655 | 597, 511, 581 |
 
-Listing the interior apart won all three pairs of the right column, and its waits were 84 to 128 in place of 209 or more. **The slow runs of the left column are not explained.** Each came first in its turn, and the host took CPU time away, so the cuts may not be the cause.
+Listing the interior apart won all three pairs of the right column, and its waits were 84 to 128 in place of 209 or more. The slow runs of the left column came from the host, and not from the cuts.
+On a quiet one, in either order, the ranks took 515, 426 and 516 with new cuts, and 543, 476 and 452 without. In the second turn, the ranks' kernels took 125 to 180 with them, and 113 to 240 without.
 
 **One array for all tiles' sums made the kernels seven times slower** on 2 × 16 cores, and no slower on one. Gaps in lists name eight far points, and every core added zeros to their rows.
 
-From 32,000 to 256,000 atoms of LJ on three workers, an atom took 1,245 bytes where the old timestep took 1,360. That was measured with the one array.
+From 32,000 to 256,000 atoms of LJ on three workers, an atom took 1,245 bytes where the old timestep took 1,360. With an array for each tile it is 1,279 against 1,393. A new cut gives back the pages that a tile has left.
 
-## What is left, by who can do it side by side
+## Two regressions, found by racing the old timestep
 
-| Part | Files | Work |
+| Core-ns in the third step, three runs in turn | Old | Tiles |
 |---|---|---|
-| Tiles | `timestep/`: `domain`, `sorting`, `mail`, `tiling`, `sweep`, `halos` | Renewals within the compiled call. Ids with the mail, so that a renewal crosses once. Messages without loads that are zero. |
-| Integrators | `integrate/`, `timestep/legs`, `timestep/totals` | Moves and sums in vectors. `minimize`, `adaptive_dt` and faces that follow the atoms in legs. |
-| Cores and nodes | `timestep/`: `placement`, `tuning`, `crew`, `post`, `simulation`, `cells` | Cores that come and go within a step. Cuts between nodes within two steps. |
+| LJ | 736, 628, 577 | 557, 537, 544 |
+| `npt` | 1,397, 1,121, 1,076 | 1,012, 1,030, 1,099 |
+| `front` | 1,126, 930, 999 | 1,140, 966, 1,039 |
+| `front`, a step later | 1,583, 1,296, 1,422 | 1,824, 1,685, 1,674 |
+| The main job, shortened, in steps an hour | 3,916, 3,880, 3,780 | 3,358, 3,670, 3,621 |
+
+**Renewals were half Python.** With cold caches, a dozen short methods took 600 µs, and the kernels 680. They are now four calls that a leg makes itself, and LJ's renewals fell from 127 to about 95, with their waits.
+A runaway atom in the move before a renewal cannot be undone afterwards. That worker alone goes back one move and returns to Python, which makes the same calls as the others' compiled code.
+
+**That made `front`'s late step worse: 2,500.** I guessed at the physics, at new cuts and at new links, all wrongly. The ranks are launched again in that step, and each then built the entry of every call, for 0.2 s apiece.
+The warm-up builds them now, in half the time, and a test forbids the compiler to ranks.
+
+## Left
 
 **Cores that come and go.** A worker that is asked to leave first stops taking its own chunks, which its helpers then do. It votes for a renewal. There the crew musters without it and cuts new tiles, which no other node needs to know.
 Only the lanes depend on who is seated, so the seats travel with that ballot. A worker that joins can help at once, since helping needs no tile, and gets one at the next renewal.

@@ -58,10 +58,12 @@ class Region(Protocol):
     """The same rows with more columns, such as the id. Only potentials by cells get them."""
     ids: Reals
     """That column by itself, which caches hold better. Potentials by pairs do not get it."""
-    rows: slice
-    """This worker's."""
     tally: bool
     """Whether energies and virials are wanted."""
+
+    @property
+    def rows(self) -> slice:
+        """This worker's."""
 
     @property
     def grid(self) -> cells.Grid: ...

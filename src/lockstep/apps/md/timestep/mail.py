@@ -104,13 +104,14 @@ class Mail:
     def to_anywhere(self, atoms: Reals, old: Layout | None, new: Layout) -> None:
         """The same for loose `atoms`, or for other cuts."""
         views, worker = new.holders_of(_bounds(atoms, new.reach)), self._crew.worker
-        _address(*self._own, *_Addresses.of(views, old, new))
-        to = self._sacks.to[worker, : self._sacks.counts[worker, 0]]
-        rows, counts = self._sacks.atoms[worker, to.argsort(kind="stable")], np.bincount(to)
+        (tile, room, sacks), addresses = self._own, _Addresses.of(views, old, new)
+        _address(tile, room, sacks, *addresses)
+        to = sacks.to[worker, : sacks.counts[worker, 0]]
+        rows, counts = sacks.atoms[worker, to.argsort(kind="stable")], np.bincount(to)
         ends, domains = counts.cumsum(), np.flatnonzero(counts).tolist()
         parcels = {each: rows[ends[each] - counts[each] : ends[each]] for each in domains}
         images = parcels.pop(new.here, rows[:0])
-        _take_in(*self._own[:2], np.concatenate([images, *self.deliver(parcels)]))
+        _take_in(tile, room, np.concatenate([images, *self.deliver(parcels)]))
 
     def deliver(self, parcels: Mapping[int, Reals]) -> list[Reals]:
         """Each worker brings parcels for any other domains. Each reaches some worker there."""
