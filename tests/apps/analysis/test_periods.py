@@ -65,6 +65,18 @@ def test_periods_are_steered_one_by_one():
     assert steered._periods.skipped(1) == {"rdf", "clusters"}
 
 
+@pytest.mark.parametrize("key", ["measure", "total"])
+def test_a_function_with_a_period_can_be_steered_off(tmp_path, monkeypatch, key):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "mine.py").write_text("def count(ids):\n    return len(ids)\n")
+    table = {key: "mine.py:count", "every": {"count": 3, "rdf": 2}}
+    analysis = Analysis(SYSTEM, lockstep.read_settings(table, AnalysisSettings))
+    assert analysis.steered({key: []})._periods.skipped(1) == {"rdf"}
+    assert analysis.steered({"clusters": False})._periods.skipped(1) == {"rdf", "count"}
+    with pytest.raises(lockstep.ProgramError, match="every has 'other'"):
+        analysis.steered({key: [], "every": {"other": 2}})
+
+
 @pytest.mark.parametrize("every", [{"msd": 2}, {"rdf": 0}, {"rdf": 1.5}, 3])
 def test_a_period_of_something_else_is_refused(every):
     with pytest.raises(lockstep.ProgramError, match="every"):

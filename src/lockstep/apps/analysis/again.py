@@ -7,10 +7,10 @@ from typing import Any
 import msgspec
 
 import lockstep
-from lockstep.apps.analysis.analysis import Analysis, listed
+from lockstep.apps.analysis.analysis import Analysis
 from lockstep.apps.analysis.custom import Workshop
 from lockstep.apps.analysis.quantities import MEASURED_BY
-from lockstep.apps.analysis.settings import AnalysisSettings
+from lockstep.apps.analysis.settings import AnalysisSettings, listed
 from lockstep.apps.analysis.view import Moment
 from lockstep.apps.atoms.snapshot import FORCES, NET_FORCES, VIRIALS, System
 

@@ -32,6 +32,7 @@ from lockstep.apps.analysis.settings import (
     AnalysisSettings,
     Distances,
     in_view,
+    listed,
     settings_of_views,
 )
 from lockstep.apps.analysis.surroundings import Region
@@ -152,7 +153,7 @@ class Analysis:
 
     def steered(self, steering: Mapping[str, Any]) -> "Analysis":
         """This analysis with some keys of its table changed. It serves as `check_steering`."""
-        settings = steered.changed(self._settings, steering)
+        settings = self._periods.without_dropped(steered.changed(self._settings, steering))
         own = self._workshop.closed()
         new = type(self)(
             self.system,
@@ -362,7 +363,3 @@ def up_to_gap(gap: float | None, most: float, rule: pairs.PairRule) -> pairs.Pai
 @lockstep.task
 def masses_of(types: Array, masses: tuple[float, ...]) -> Array:
     return np.take(masses, types - 1)
-
-
-def listed(names: str | list[str]) -> list[str]:
-    return [names] if isinstance(names, str) else names

@@ -3,10 +3,12 @@
 from collections.abc import Mapping, Sequence, Set
 from typing import NamedTuple
 
+import msgspec
+
 from lockstep import ProgramError
 from lockstep.apps.analysis.custom import UserFunction
 from lockstep.apps.analysis.quantities import MEASURED_BY
-from lockstep.apps.analysis.settings import AnalysisSettings, is_due
+from lockstep.apps.analysis.settings import AnalysisSettings, is_due, listed
 from lockstep.apps.analysis.view import View
 
 CLUSTER_ARRAYS = ("cluster", "cluster_size")
@@ -41,6 +43,13 @@ class Periods(NamedTuple):
                     "and the name of a function in measure or total"
                 )
         return cls(settings.every, functions, views, settings.partial_rdf)
+
+    def without_dropped(self, steered: AnalysisSettings) -> AnalysisSettings:
+        """A function that is steered off takes its period along."""
+        kept = {each.rpartition(":")[2] for each in listed(steered.measure) + listed(steered.total)}
+        dropped = {each.name for each in self.functions} - kept - _ARRAYS.keys()
+        every = {name: each for name, each in steered.every.items() if name not in dropped}
+        return msgspec.structs.replace(steered, every=every)
 
     def skipped(self, step: int) -> frozenset[str]:
         """The names of measurements and functions."""

@@ -302,3 +302,7 @@ def _check(key: str, value: float, limit: float) -> None:
         raise ProgramError(
             f"analysis.{key} is {value:g}, but the box's shortest side allows {limit:.6g}"
         )
+
+
+def listed(names: str | list[str]) -> list[str]:
+    return [names] if isinstance(names, str) else names
