@@ -11,6 +11,7 @@ from lockstep.output import versions
 from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from lockstep.protocol.releases import engine_of, work_together
+from lockstep.protocol.work import Loaded
 from lockstep.release import release
 from tests.simulation import controller, faults, workers
 from tests.simulation.ordering import call
@@ -168,7 +169,7 @@ def test_a_node_whose_installation_was_replaced_under_it_computes_nothing(monkey
     def on_loaded(pool):
         installed = "9.9.9+a.b.other" * (pool._agent.host.name == "node-3")
         if not pool._stopped:
-            pool._agent.tell(events.ProgramLoaded(RUN, 0, installed))
+            pool._agent.tell(events.ProgramLoaded(RUN, Loaded(release=installed)))
             pool._agent.wake()
 
     monkeypatch.setattr(workers.Pool, "_on_loaded", on_loaded)
@@ -181,7 +182,7 @@ def test_a_node_whose_installation_was_replaced_under_it_computes_nothing(monkey
 def test_a_run_waits_for_the_restart_after_an_installation(monkeypatch, kind, together):
     def on_loaded(pool):
         if not pool._stopped:
-            pool._agent.tell(events.ProgramLoaded(RUN, 0, OTHER_PHYSICS))
+            pool._agent.tell(events.ProgramLoaded(RUN, Loaded(release=OTHER_PHYSICS)))
             pool._agent.wake()
 
     monkeypatch.setattr(controller, "VERSION", OLD)

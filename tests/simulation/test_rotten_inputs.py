@@ -153,11 +153,12 @@ def test_no_result_is_stored_while_a_node_far_from_partition_0_has_a_bad_file(
     monkeypatch.setattr(tree, "_FAN_IN", 2)
     end, analysed_on = Pool._end, []
 
-    def counting(pool, worker, effect, message, usage):
+    def counting(pool, worker, task):
+        _, message, _ = task
         is_first_run = isinstance(message, Call) and not message.is_quiet
         if is_first_run and code_of(message).function is _reduce:
             analysed_on.append(pool._agent.host)
-        end(pool, worker, effect, message, usage)
+        end(pool, worker, task)
 
     monkeypatch.setattr(Pool, "_end", counting)
     story = Story(nodes=7, costs_s=(0.02, 0.4), steps=4, deterministic=True).reach(0)
