@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 __version__ = "0.9.2"
 
 if TYPE_CHECKING:
+    from lockstep.bundle.findings import computed_once as computed_once
     from lockstep.bundle.listing import input_names as input_names
     from lockstep.bundle.loading import earlier_identity as earlier_identity
     from lockstep.bundle.loading import earlier_release as earlier_release
@@ -58,6 +59,7 @@ if TYPE_CHECKING:
 
 # Names load on first use, so that agents, controllers and `--help` never import NumPy.
 _MODULES = {
+    "bundle.findings": ["computed_once"],
     "bundle.listing": ["input_names"],
     "bundle.loading": ["earlier_identity", "earlier_release", "earlier_steps", "input_file"],
     "bundle.opened": ["noting_inputs"],

@@ -220,6 +220,7 @@ def pack_loading(entry: Entry, load_it: Callable[[], Program], output: IO[bytes]
             entry.imports.add_module(name)
     origin = loading.origin
     contents = contents_of(program, entry, origin.inputs, origin.fixed, origin.prepared)
+    contents.manifest = msgspec.structs.replace(contents.manifest, findings=origin.findings)
     contents.write(output, read)
     return contents
 

@@ -56,6 +56,7 @@ class _Origin:
     fixed: set[Path] = field(default_factory=set)
     earlier: Manifest | None = None
     prepared: dict[str, tuple[Input, OpenFile | None]] = field(default_factory=dict)
+    findings: dict[str, bytes] = field(default_factory=dict)
     has_travelled: bool = False
     rank_counts: set[int] = field(default_factory=set)  # The answers of `rank_count`.
     functions: list[FunctionType] = field(default_factory=list)  # A script's, from its pickle.

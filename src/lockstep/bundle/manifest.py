@@ -62,6 +62,7 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     library_settings: dict[str, Any] = {}
     imports: list[str] = []  # They may set something in a library, so they precede the pickle.
     parameters: dict[str, Any] = {}  # From a sweep.
+    findings: dict[str, bytes] = {}  # Of `computed_once`. Only the same release reads them.
     # The rest is for factories. By its place, a digest of the script without its main part:
     script: dict[str, str] = {}
     with_main_part: str = ""  # What `other_files` was before 0.8.1, if it has a `script`.
