@@ -39,7 +39,7 @@ def find_gap(
     imaged: tuple[bool, ...] = (False, False, False),
 ) -> float | None:
     """From all atoms of a box. `None` for a gas, which has no shells."""
-    _, centres = _centres_among(np.arange(len(positions)) if ids is None else ids, positions)
+    _, centres = centres_among(np.arange(len(positions)) if ids is None else ids, positions)
     return gap_among(nearest_distances(centres, positions, prism, imaged))
 
 
@@ -62,7 +62,7 @@ def nearest_distances(
         points = centres + prism.shifts(np.array(laps, float))
         outside = np.abs(points - points.clip(tree.mins, tree.maxes)).max(axis=1)
         if len(rows := np.flatnonzero(outside < found[:, -1])):
-            found[rows] = _nearer(found[rows], tree.query(points[rows], _NEAREST)[0])
+            found[rows] = nearer(found[rows], tree.query(points[rows], _NEAREST)[0])
     return found
 
 
@@ -88,17 +88,17 @@ def gap_among(distances: Array) -> float | None:
     return float(f"{gap:.3g}") if is_shell and least < density[peak] / 2 else None
 
 
-def _centres_among(ids: Array, positions: Array) -> Centres:
-    return _first_centres((ids.astype(np.uint64) * _SCRAMBLER, positions.reshape(-1, 3)))
+def centres_among(ids: Array, positions: Array) -> Centres:
+    return first_centres((ids.astype(np.uint64) * _SCRAMBLER, positions.reshape(-1, 3)))
 
 
-def _first_centres(*parts: Centres) -> Centres:
+def first_centres(*parts: Centres) -> Centres:
     keys, positions = map(np.concatenate, zip(*parts, strict=True))
     rows = np.argsort(keys)[:CENTRES]
     return keys[rows], positions[rows]
 
 
-def _nearer(one: Array, other: Array) -> Array:
+def nearer(one: Array, other: Array) -> Array:
     return np.ascontiguousarray(np.sort(np.hstack([one, other]))[:, :_NEAREST])
 
 
@@ -140,15 +140,15 @@ def carry_gap(step: lockstep.AnalysisStep, system: System, ids: Any, positions: 
 def _declare_first_gap(
     step: lockstep.Step, system: System, known: Any, ids: Any, positions: Any
 ) -> Any:
-    centres = step.allreduce(_first_centres, _offer_centres(known, ids, positions))
-    distances = step.reduce(_nearer, _measure_around(centres, positions, system))
+    centres = step.allreduce(first_centres, _offer_centres(known, ids, positions))
+    distances = step.reduce(nearer, _measure_around(centres, positions, system))
     return step.broadcast(_first_gap(known, distances))
 
 
 @lockstep.task
 def _offer_centres(known: float | None, ids: Array, positions: Array) -> Centres:
     rows = slice(None if known is None else 0)
-    return _centres_among(ids[rows], positions[rows])
+    return centres_among(ids[rows], positions[rows])
 
 
 @lockstep.task

@@ -111,6 +111,18 @@ def gather(value: Value) -> list[Value]:
     return [value, *(_receive("Recv", rank, 0, after=(status,)) for rank in range(1, count()))]
 
 
+def reduce(combine: Callable[[Value, Value], Value], value: Value) -> Value:
+    """Along a tree, in the order of the ranks. Only rank 0 gets that of all."""
+    span, status = 1, np.zeros(8, np.int64)
+    while span < count() and not number() & span:
+        if number() + span < count():
+            value = combine(value, _receive("Recv", number() + span, 0, after=(status,)))
+        span *= 2
+    if number():
+        _send(value, "Send", number() - span, 0)
+    return value
+
+
 def _send(value: Any, name: str, *to: int) -> None:
     data = np.frombuffer(pickle.dumps(value, pickle.HIGHEST_PROTOCOL), np.uint8)
     for each in (np.array([len(data)]), data):

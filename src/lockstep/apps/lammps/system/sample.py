@@ -4,7 +4,7 @@ from typing import Any
 
 from msgspec import Struct, structs
 
-from lockstep.apps.analysis.measures.shells import find_gap
+from lockstep.apps.analysis.measures import shells
 from lockstep.apps.lammps.image import ranks
 from lockstep.apps.lammps.system import atoms
 
@@ -26,11 +26,9 @@ class Sample(Struct, frozen=True):
     def read(cls, lammps: Any, is_analysed: bool) -> "Sample":
         """All ranks call it together."""
         units, dt = lammps.extract_global("units"), lammps.extract_global("dt")
-        box, gap = atoms.read_box(lammps), None
-        if is_analysed and units != "lj":
-            positions, ids = (atoms.read_all(lammps, name) for name in ("x", "id"))
-            gap = None if ranks.number() else find_gap(positions, ids, box.prism, box.imaged)
-        bonded = set[int]().union(*ranks.gather(atoms.read_bonded_types(lammps)))
+        box = atoms.read_box(lammps)
+        gap = _find_gap(lammps, box) if is_analysed and units != "lj" else None
+        bonded = ranks.reduce(set.union, {*atoms.read_bonded_types(lammps)})
         masses = atoms.read_masses(lammps)
         return ranks.broadcast(cls(box, masses, units, dt, gap, tuple(sorted(bonded))))
 
@@ -46,12 +44,22 @@ class Sample(Struct, frozen=True):
         return float(_SHORT_RANGE.get(self.units) or scaled)
 
 
+def _find_gap(lammps: Any, box: atoms.Box) -> float | None:
+    """Each rank measures its own atoms. Only rank 0 learns the gap."""
+    positions = atoms.read(lammps, "x")
+    offered = shells.centres_among(atoms.read(lammps, "id"), positions)
+    _, centres = ranks.broadcast(ranks.reduce(shells.first_centres, offered))
+    own = shells.nearest_distances(centres, positions, box.prism, box.imaged)
+    distances = ranks.reduce(shells.nearer, own)
+    return None if ranks.number() else shells.gap_among(distances)
+
+
 Counted = tuple[Sample, int]
 """With the number of atoms in its box."""
 
 
 class Succession(Struct):
-    """Samples each system that follows a `clear`. The rehearsal has sampled the first."""
+    """Samples each system that follows a `clear`, and a first one that is too large to rehearse."""
 
     latest: Counted | None = None
     kinds: atoms.Kinds | None = None  # Of the system that ran last.
