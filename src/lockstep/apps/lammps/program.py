@@ -26,8 +26,9 @@ from lockstep.apps.lammps.driver.stepping import Replica, Report
 from lockstep.apps.lammps.gang import program as gang
 from lockstep.apps.lammps.gang.pieces import GRID, IS_IDLE, WAS_SKIPPED
 from lockstep.apps.lammps.single_partition import Solo
-from lockstep.apps.lammps.start import inputs
-from lockstep.apps.lammps.start.rehearsal import Request, Survey, survey_all
+from lockstep.apps.lammps.start import inputs, miniature
+from lockstep.apps.lammps.start.rehearsal import Request, survey_all
+from lockstep.apps.lammps.start.survey import Survey
 from lockstep.apps.lammps.system import atoms, jumps, newcomers, per_atom, renumbering
 from lockstep.apps.lammps.system.sample import Counted, Sample
 from lockstep.apps.lammps.text.script import read_lines
@@ -47,6 +48,7 @@ _MINIMISED_PER_STEP = 2_000_000
 """Atoms times iterations. Fewer are quick to repeat, and belong to the step of the next run."""
 _AT_ONCE = "files at once"
 """In the identity. Earlier runs may have had further steps, which only published their files."""
+_WHOLE_MAX = "most atoms rehearsed"
 _MORE_RANKS = "start a new run with more `ranks`"
 _MORE_REPLICAS = "run more replicas at once, in [variables]"
 
@@ -123,7 +125,9 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
     if obstacle := next(filter(None, (each.obstacle for each in surveys)), None):
         description += f"\n{obstacle}, so they get no frames or measurements"
     if suspicion := next(filter(None, (each.suspicion for each in surveys)), None):
-        description += f"\nWithout the dynamics this fails, and it may in the run: {suspicion}"
+        lacking = " and most atoms" * any(each.is_thinned for each in surveys)
+        description += f"\nWithout the dynamics{lacking} this fails, and it may in the run: "
+        description += suspicion
     of_systems = [_Analyses(survey, settings) for survey in surveys]
     analyses = [each.first for each in of_systems]
     analyses[0].check_length(replicas[0].steps)
@@ -166,6 +170,7 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
             "lammps format": "1",  # Of the run. Each snapshot names its own.
             **({"open length": "yes"} if is_open else {}),
             **({_AT_ONCE: "yes"} if _AT_ONCE in earlier or not earlier else {}),
+            **({_WHOLE_MAX: str(most)} if (most := _whole_max()) else {}),
             **({gang.RANKS: str(ranks)} if ranks > 1 else {}),
             "input": replicas[0].script,
             "timesteps_per_step": str(settings.timesteps_per_step),
@@ -262,6 +267,7 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
         settings.steps,
         settings.allow,
         settings.files,
+        _whole_max(),
     )
     surveys = survey_all(request, variables)
     names: dict[str, str] = {}
@@ -307,6 +313,12 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
         )
         for each, survey, length, pace in zip(variables, surveys, lengths, paces, strict=True)
     ]
+
+
+def _whole_max() -> int | None:
+    """A run keeps it, since its analysis's distances may be the rehearsal's. Old runs have none."""
+    earlier = lockstep.earlier_identity()
+    return (int(earlier.get(_WHOLE_MAX, 0)) or None) if earlier else miniature.WHOLE_MAX
 
 
 def _only_appended(surveys: list[Survey]) -> set[str]:
@@ -360,7 +372,7 @@ def _check(survey: Survey, settings: Settings) -> None:
         )
     if not settings.analysis.has_reference:
         return
-    if survey.has_ended and not survey.has_timesteps:
+    if survey.knows_all_runs and not survey.has_timesteps:
         raise ProgramError(
             f"strain and vacancies count from the first timesteps, and {settings.input} runs none. "
             "Put `run 1` where they should begin"
@@ -439,7 +451,7 @@ def _analysis_of(survey: Survey, settings: Settings, own: Workshop) -> Analysis:
     if survey.may_tilt:
         analysis.check_for_tilts()
     for name in per_atom.among(analysis.needs):
-        if name in per_atom.AnyName() and name not in survey.defined and survey.has_ended:
+        if name in per_atom.AnyName() and name not in survey.defined and survey.knows_all_runs:
             what = "any" if name in per_atom.OF_SOME_SYSTEMS else "such a compute, fix or variable"
             raise ProgramError(
                 f"[analysis] names {name}, but no run of {settings.input} has {what}"
@@ -470,7 +482,11 @@ def _identity_of_files(replicas: list[Replica]) -> dict[str, str]:
     changing = _only_appended([each.survey for each in replicas]).union(first.scripts)
     paths = {_key_of(name): path for name, path in first.files.items() if name not in changing}
     known = lockstep.earlier_identity() if inputs.has_earlier_inputs() else paths
-    fixed = {key: _digest(path) for key, path in paths.items() if key in known}
+    fixed = lockstep.computed_once(
+        ("digests", [each.survey.files for each in replicas], [*paths]),
+        lambda: {key: _digest(path) for key, path in paths.items() if key in known},
+        dict[str, str],
+    )
     return fixed | edits.identity_of(first.scripts, set_up, first.edit)
 
 

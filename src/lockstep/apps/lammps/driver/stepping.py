@@ -25,7 +25,7 @@ from lockstep.apps.lammps.driver.failures import FAILED, QUIT
 from lockstep.apps.lammps.driver.interpreter import Cursor, Interpreter, Run
 from lockstep.apps.lammps.driver.single_columns import SingleColumns
 from lockstep.apps.lammps.image import Image, Instance, Piece, Span, ranks
-from lockstep.apps.lammps.start.rehearsal import Survey
+from lockstep.apps.lammps.start.survey import Survey
 from lockstep.apps.lammps.system import (
     atoms,
     final_state,
@@ -107,7 +107,7 @@ class _Live(Interpreter):
     wanted: tuple[str, ...] = ()
     starts: Any = None  # Where the atoms were when the first run began, if it has just done so.
     first_box: Any = None  # Theirs.
-    cuts_minimize = may_normalise = False
+    cuts_minimize = may_normalise = lacks_sample = False
     remembered: tuple[str, ...] = ()  # Of the `wanted` values.
     may_be_kept = True  # This step's snapshot. So may the one with which a run ends.
     features: Collection[str] = ()
@@ -128,7 +128,8 @@ class _Live(Interpreter):
 
     def _note_system(self, is_dynamics: bool = False) -> None:
         if self.lammps.extract_setting("box_exist"):
-            self.cursor.systems.note_run(self.lammps, self.cursor.is_preparing, is_dynamics)
+            systems, is_preparing = self.cursor.systems, self.cursor.is_preparing
+            systems.note_run(self.lammps, is_preparing, is_dynamics, self.lacks_sample)
 
     def run(self, timesteps: int, prints_thermo: bool = False) -> None:
         run, now = self.cursor.run, self.instance.timestep
@@ -577,6 +578,7 @@ def _live(instance: Instance, cursor: Cursor, replica: Replica) -> _Live:
     live.cuts_minimize = replica.minimised_per_step is not None
     live.features, live.remembered = replica.survey.features, replica.remembered
     live.may_normalise = replica.survey.names_norm
+    live.lacks_sample = replica.survey.is_sample_rough
     live.has_atom_energies = replica.survey.lacks_atom_energies_at is None
     return live
 

@@ -134,6 +134,23 @@ class Instance:
         time.value += (last - self.timestep) * self.lammps.extract_global("dt")
         self.timestep = ctypes.c_int64.from_address(self._address(b"atimestep")).value = last
 
+    def set_count(self, name: str, count: int) -> None:
+        """One of LAMMPS's totals, such as `nbonds`."""
+        ctypes.c_int64.from_address(self._address(name.encode())).value = count
+
+    @contextlib.contextmanager
+    def owning(self, low: NDArray[np.float64], high: NDArray[np.float64]) -> Iterator[None]:
+        """Meanwhile a lone rank owns only the part between these shares of the box's edges."""
+        suffix = b"_lambda" * self.lammps.extract_setting("triclinic")
+        corners = [words_at(self._address(name + suffix), 24) for name in (b"sublo", b"subhi")]
+        first, last = (each.view(np.float64) for each in corners)
+        start, end = first.copy(), last.copy()
+        first[:], last[:] = start + low * (end - start), end - (1 - high) * (end - start)
+        try:
+            yield
+        finally:
+            first[:], last[:] = start, end
+
     @property
     def may_use_threads(self) -> bool:
         """As some of a release before 0.8.0 do. They take turns while LAMMPS sets up."""

@@ -20,18 +20,20 @@ from lockstep.apps.lammps.spread.vocabulary import EVERY_ATOM
 from lockstep.apps.lammps.start.inputs import Inputs, in_lab
 
 T = TypeVar("T")
+_BUILDS = "builds the system"
 
 
 def make_plan(job: Job, target: Path) -> Plan:
-    """Writes the prepared file to `target`. It minimises only if every line can be translated."""
+    """Writes the prepared file to `target`. Its costly set-up waits until all lines are known."""
     image.prepare()
     with tempfile.NamedTemporaryFile(prefix="lockstep-trial-") as file:
         sample = Path(file.name)
-        if not (made := _in_child(_translate, job, target, sample, False)):
-            note = f"{job.script}: LAMMPS minimises, before the run begins"
-            print(note, file=sys.stderr, flush=True)
-            made = _in_child(_translate, job, target, sample, True)
-        assert made is not None
+        if isinstance(made := _in_child(_translate, job, target, sample, True), str):
+            print(
+                f"{job.script}: LAMMPS {made}, before the run begins", file=sys.stderr, flush=True
+            )
+            made = _in_child(_translate, job, target, sample, False)
+        assert not isinstance(made, str)
         _in_child(comparison.compare, job, *made, sample)
     return made[0]
 
@@ -50,18 +52,23 @@ def _in_child(function: Callable[..., T], *arguments: Any) -> T:
             raise Obstacle(f"its translation failed with {error!r}") from error
 
 
-def _translate(job: Job, target: Path, sample: Path, minimises: bool) -> tuple[Plan, Trial] | None:
-    """Unless it `minimises`, a script that does so is only searched for obstacles."""
+def _translate(job: Job, target: Path, sample: Path, scouts: bool) -> tuple[Plan, Trial] | str:
+    """If it `scouts` and has left out some of the set-up, it only says what."""
     inputs = Inputs(job.script, job.variables, job.files)
     _check_paths(inputs)
     with image.session(inputs) as instance:
         interpreter.start(instance, job.variables, has_omp=False)
-        translator = Translator(instance, minimises)
-        translator.translate(PurePath(job.script).name)
+        translator = Translator(instance, scouts)
+        try:
+            translator.translate(PurePath(job.script).name)
+        except Exception as error:
+            if not translator.may_be_for_want_of_atoms(error):
+                raise
+            return _BUILDS
         inputs.refuse_large(instance.files.continued)
         inputs.refuse_aliases(instance.files.wanted)
-        if translator.has_minimised and not minimises:
-            return None
+        if scouts and (translator.has_minimised or translator.is_thinned):
+            return "minimises" if translator.has_minimised else _BUILDS
         groups, lammps, potential = (
             _groups(translator),
             instance.lammps,

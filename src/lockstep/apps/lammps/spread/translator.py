@@ -8,6 +8,7 @@ import copy
 import re
 from collections.abc import Iterable
 
+from lockstep import ProgramError
 from lockstep.apps.atoms.prism import is_tilt
 from lockstep.apps.lammps.driver.interpreter import Cursor, Interpreter, Run, blamed_on
 from lockstep.apps.lammps.image import Image, Instance, Piece
@@ -27,7 +28,9 @@ from lockstep.apps.lammps.spread.faces import Faces
 from lockstep.apps.lammps.spread.fixes import Unfit
 from lockstep.apps.lammps.spread.formulas import Unknown
 from lockstep.apps.lammps.spread.plan import Obstacle, Periodic, Text
+from lockstep.apps.lammps.start import miniature
 from lockstep.apps.lammps.system import atoms
+from lockstep.apps.lammps.text import mistakes
 from lockstep.apps.lammps.text.script import Line, unquoted
 
 ATOMS_MIN = 2_000
@@ -59,17 +62,20 @@ _ATOM_STYLES = ("atomic", "charge", "bond", "angle", "molecular", "full")
 _MISSING_PAIRS = "under `neigh_modify every` or `delay`, LAMMPS may miss pairs that md would find"
 
 
-class Translator(Interpreter):
-    """`script` has what LAMMPS must do from the first run on, for the trial."""
+class Translator(miniature.Miniature):
+    """`script` has what LAMMPS must do from the first run on, for the trial.
 
-    def __init__(self, instance: Instance, minimises: bool) -> None:
-        super().__init__(instance, Cursor([]), ())
+    One that `scouts` looks for obstacles cheaply: it minimises nothing, and builds no large system.
+    """
+
+    def __init__(self, instance: Instance, scouts: bool) -> None:
+        super().__init__(instance, (), miniature.WHOLE_MAX if scouts else None)
         self.runs: list[plan.Run] = []
         self.script: list[Entry] = []
         self.defined, self.has_minimised = Definitions(instance), False
         self.pieces: list[Piece] = []  # What the set-up wrote.
         self.saved: tuple[Image, Cursor]  # At the first run.
-        self._minimises, self._line, self._commands = minimises, Line("", 0, ""), 0
+        self._scouts, self._line, self._commands = scouts, Line("", 0, ""), 0
         self._plain = Interpreter(instance, self.cursor, ())
         self._gap = self._new_gap()
 
@@ -94,6 +100,18 @@ class Translator(Interpreter):
         if line := self._gap.changed_by:
             raise Obstacle.at(line, "md's last step would not show what this does")
         self._gap.close()
+        if self.is_thinned:  # Or only the trial would find that a coefficient is missing.
+            self._line = self.first_line
+            with blamed_on(self._line):
+                super().execute(["run", "0", "post", "no"])
+
+    def may_be_for_want_of_atoms(self, error: Exception) -> bool:
+        """Of an error that has ended `translate`."""
+        if not self.is_thinned or self.is_too_thin:
+            return self.is_thinned
+        if isinstance(error, Obstacle) or isinstance(error.__context__, ProgramError):
+            return False
+        return not (mistakes.is_blind(self._line.code) or mistakes.is_in_the_text(str(error)))
 
     def interpret(self, line: Line) -> None:
         self._line = self._gap.line = line
@@ -118,7 +136,7 @@ class Translator(Interpreter):
         if not self.runs:
             if plain[0] == "minimize":
                 self._before_minimize(reports.period(plain[3]))
-            is_tried = plain[0] == "minimize" and not self._minimises
+            is_tried = plain[0] == "minimize" and self._scouts
             first = self.instance.timestep
             super().execute([*words[:3], "0", "0"] if is_tried else words)
             if plain[0] == "minimize":
@@ -135,7 +153,7 @@ class Translator(Interpreter):
     def _before_minimize(self, iterations: int) -> None:
         self.has_minimised, potential = True, self.defined.potential
         atom_s = potential.atom_s(self.instance.files.find) if potential else 0
-        if min(iterations, _ITERATIONS_USUAL) * self.lammps.get_natoms() * atom_s > _MINIMIZE_S_MAX:
+        if min(iterations, _ITERATIONS_USUAL) * self.atoms * atom_s > _MINIMIZE_S_MAX:
             raise Unfit("for md it would take one core too long")
 
     def _add_run(self, run: Run) -> None:
@@ -157,7 +175,8 @@ class Translator(Interpreter):
         vocabulary.begin_run()
         active, timesteps = [*self.defined.fixes.values()], run.last - run.first
         stage = fixes.stage_of(active, timesteps * dt)
-        interplay.check(active, stage, self.defined.groups, self.defined.boundary)
+        if not self.is_thinned:  # It asks which atoms are in which groups.
+            interplay.check(active, stage, self.defined.groups, self.defined.boundary)
         stage |= self._gap.opening | {"timesteps": timesteps, "dt": dt}
         vocabulary.faces.begin_run(stage, self.defined.lists)
         if "adaptive_dt" in stage:
@@ -278,7 +297,7 @@ class Translator(Interpreter):
         if obstacle or self.defined.potential is None:
             raise Obstacle.at(line, obstacle or "the script has no `pair_style` command")
         self.defined.potential.check()
-        count, (least, timestep_s) = lammps.get_natoms(), COSTLY
+        count, (least, timestep_s) = self.atoms, COSTLY
         self.atom_s = self.defined.potential.atom_s(self.instance.files.find)
         is_costly = count >= least and count * self.atom_s >= timestep_s
         if count < ATOMS_MIN and not is_costly:

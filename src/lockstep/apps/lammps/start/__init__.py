@@ -1,4 +1,4 @@
 """Checks a script before its first step, and finds what it needs.
 
-In reading order: rehearsal, inputs.
+In reading order: survey, rehearsal, miniature, data_files, inputs.
 """

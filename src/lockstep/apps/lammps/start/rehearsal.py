@@ -1,6 +1,7 @@
 """Rehearses a script without its dynamics: checks it, and finds its files, system and length.
 
 From the first skipped run on it only estimates, and refuses only what no result could make valid.
+So it does from the line on that makes the system too large for more than a miniature.
 """
 
 import functools
@@ -9,22 +10,24 @@ import math
 import mmap
 import re
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from concurrent.futures.process import BrokenProcessPool
 from pathlib import PurePath
 
-from msgspec import Struct, field, structs
+from msgspec import Struct, structs
 
+import lockstep
 from lockstep import ProgramError
 from lockstep.apps.lammps import children, image
 from lockstep.apps.lammps.driver import interpreter, outputs
-from lockstep.apps.lammps.driver.interpreter import Cursor, Interpreter, Run, blamed_on
+from lockstep.apps.lammps.driver.interpreter import Run, blamed_on
 from lockstep.apps.lammps.image import gist
 from lockstep.apps.lammps.start.inputs import Inputs, has_earlier_inputs
+from lockstep.apps.lammps.start.miniature import Miniature
+from lockstep.apps.lammps.start.survey import Survey
 from lockstep.apps.lammps.system import atoms, newcomers, per_atom
 from lockstep.apps.lammps.system.sample import Sample
 from lockstep.apps.lammps.text import commands, mistakes
-from lockstep.apps.lammps.text.file_names import FileNames
 from lockstep.apps.lammps.text.result_dependence import Foresight
 from lockstep.apps.lammps.text.script import Line, commands_in, unquoted, words_of
 
@@ -41,6 +44,9 @@ _TILTING = re.compile(r"(?<! couple) (xy|xz|yz|tri) ")
 _REMEMBERING = {"voronoi/atom": "occupation", "chunk/atom": "once"}  # By their keywords.
 _FLOW = ("if", "jump", "include")
 _STATELESS = ("variable", "print", "next", *_FLOW)
+_OF_ATOMS = ("set", "velocity", "displace_atoms", "delete_atoms", "create_bonds", "delete_bonds")
+_ATOMIC_BYTES, _MOLECULAR_BYTES = 500, 3700  # Of an image, in a metal and in a solvated protein.
+_GAP_SPACINGS = 1.35  # Where the first shell of neighbours ends in a dense crystal.
 _MAKING = re.compile(r"compute|fix|dump|\w+_style")
 _COUNTED = ("index", "loop", "file", "uloop", "universe")  # The variables that `next` takes.
 _latest_line = mmap.mmap(-1, 300)  # It outlives a crash of the child process.
@@ -52,80 +58,40 @@ class Request(Struct, frozen=True):
     steps: int | None
     allowed: list[str]
     files: list[str] = []
+    whole_max: int | None = None  # Atoms. Of more, it takes a miniature.
 
 
 _NO_SYSTEM = Sample(atoms.Box((0, 0, 0), (9, 9, 9), (True,) * 3), (1.0,), "lj", 1.0, None)
 
 
-class Survey(Struct):
-    steps: int = 0
-    has_ended: bool = False  # Within them.
-    iterations: int = 0  # The most, of all minimisations.
-    open_at: Line | None = None  # The first line at which a result may make it longer.
-
-    suspicion: str | None = None  # The first error that the true dynamics may avoid, or may not.
-    lacks_atom_energies_at: Line | None = None  # The first run whose styles cannot tally them.
-    files: dict[str, str] = {}  # From the script's name for a file to the name for `input_file`.
-    appended: set[str] = set()  # Those of them that it only adds to.
-    names: FileNames = field(default_factory=FileNames)
-    paths: list[str] = []  # That it may write.
-    sample: Sample | None = None
-    obstacle: str | None = None  # To the analysis, with its line.
-    atoms: int = 0  # The most.
-    density: float = 0  # The highest, in the sample's units.
-    memory_bytes: int = 0
-    features: dict[str, Line] = {}  # With the line that first uses each.
-    set_up: list[Line] = []  # What is executed before the first run or minimisation.
-    names_omp: bool = False
-    names_norm: bool = False  # The keyword of `thermo_modify`.
-    has_all_groups_at: Line | None = None  # The first run that leaves none of LAMMPS's free.
-    may_tilt: bool = False  # Its box is tilted in some run, or a fix is there to tilt it.
-    remembers: bool = False  # A compute keeps something of its first evaluation.
-    defined: set[str] = set()  # Computes, fixes and variables, as `c_ID`, `f_ID` and `v_name`.
-    has_timesteps: bool = False
-    exits_at_once: bool = False  # In its first set-up. It runs, for the sake of what that writes.
-    earliest: int | None = None  # No dump can be of a timestep before it, whatever the results.
-    reboxed: tuple[Line, int] | None = None
-    """The last line that is sure to rebox atoms after a run, and the steps before it."""
-
-    @property
-    def sampled_atoms(self) -> int:
-        """The most that the sample's box stands for."""
-        return round(self.density * math.prod(self.sample.box.lengths)) if self.sample else 0
-
-    @property
-    def only_printed(self) -> set[str]:
-        return commands.only_printed(itertools.chain(*self.names.scripts.values()))
-
-    def remembered(self, names: Iterable[str]) -> tuple[str, ...]:
-        """Those of the script's values for each atom whose evaluation LAMMPS must not forget."""
-        drawing = commands.drawing(itertools.chain(*self.names.scripts.values()))
-        return tuple(name for name in names if self.remembers and name not in drawing)
-
-    @property
-    def needs_scratch(self) -> bool:
-        """ReaxFF's lists: this compute reads them at any time, and `omp` keeps pointers there."""
-        return "compute reaxff/atom" in self.features or self.names_omp
-
-    @property
-    def may_be_shorter(self) -> bool:
-        return self.open_at is not None or "fix halt" in self.features
-
-
 def survey_all(request: Request, replicas: list[dict[str, str]]) -> list[Survey]:
-    image.prepare()
+    """Only where the run is submitted. The nodes get the result, if they have the same LAMMPS."""
+    key = "rehearsal", image.build_id(), request, replicas
+    return lockstep.computed_once(key, lambda: _survey_all(request, replicas), list[Survey])
+
+
+def _survey_all(request: Request, replicas: list[dict[str, str]]) -> list[Survey]:
     with children.child() as pool:
         try:
             return [pool.submit(_survey, request, variables).result() for variables in replicas]
         except BrokenProcessPool:
             line = _latest_line[:].partition(b"\0")[0].decode(errors="ignore")
-            raise ProgramError(
-                f"{line}: LAMMPS crashed while Lockstep checked the script with `run 0` in "
-                "place of each run. Run it in plain LAMMPS"
-            ) from None
+    if request.whole_max:  # It may have been for want of some atoms.
+        return _survey_all(structs.replace(request, whole_max=None), replicas)
+    raise ProgramError(
+        f"{line}: LAMMPS crashed while Lockstep checked the script with `run 0` in "
+        "place of each run. Run it in plain LAMMPS"
+    )
 
 
 def _survey(request: Request, variables: dict[str, str]) -> Survey:
+    try:
+        return _survey_of(request, variables)
+    except _NeedsAllAtoms:
+        return _survey_of(structs.replace(request, whole_max=None), variables)
+
+
+def _survey_of(request: Request, variables: dict[str, str]) -> Survey:
     inputs = Inputs(request.script, variables, request.files)
     survey = Survey(names=inputs.names, paths=outputs.paths_in(inputs.names))
     with image.session(inputs) as instance:
@@ -155,9 +121,13 @@ class _BeginAgain(BaseException):
     """The rehearsal has learnt something that counts from the script's first line on."""
 
 
-class _Rehearsal(Interpreter):
+class _NeedsAllAtoms(BaseException):
+    """A miniature has not come to the first run, or has too few atoms left there."""
+
+
+class _Rehearsal(Miniature):
     def __init__(self, instance: image.Instance, request: Request, survey: Survey) -> None:
-        super().__init__(instance, Cursor([]), {*request.allowed, *survey.only_printed})
+        super().__init__(instance, {*request.allowed, *survey.only_printed}, request.whole_max)
         self._request, self._survey, self._foresight = request, survey, Foresight(True)
         self._scripts: dict[str, list[Line]] = {}
         self._is_printed: dict[str, bool] = {}  # By the script itself, for each of those.
@@ -177,6 +147,10 @@ class _Rehearsal(Interpreter):
         self._made: set[Line] = set()  # Those that have worked since the first skipped run.
         self._doubt, self._may_have_branched = Foresight(False), False
 
+    @property
+    def _estimates(self) -> bool:
+        return self._has_skipped or self.is_thinned
+
     def perform(self, variables: dict[str, str], has_omp: bool) -> None:
         request, survey = self._request, self._survey
         interpreter.start(self.instance, variables, has_omp)
@@ -191,6 +165,9 @@ class _Rehearsal(Interpreter):
             self._skip(run)
         else:
             self._give_up()
+        survey.is_thinned = self.is_thinned
+        if self.is_thinned and survey.open_at and survey.sample is None:
+            raise _NeedsAllAtoms
         survey.has_ended = run is None and survey.steps <= (request.steps or math.inf)
         survey.has_ended &= not self._has_given_up
         if self._has_branched or self._may_have_branched or not survey.has_ended:
@@ -198,7 +175,7 @@ class _Rehearsal(Interpreter):
 
     def read(self, name: str) -> list[Line]:
         self._scripts[name] = super().read(name)
-        if self._has_skipped and name not in self._is_printed:
+        if self._estimates and name not in self._is_printed:
             self._is_printed[name] = name in self._survey.names.reported()
         return self._scripts[name]
 
@@ -215,6 +192,8 @@ class _Rehearsal(Interpreter):
         is_doubtful = self._doubt.depends_on_results(line.code)
         if not self._has_skipped:
             self._survey.set_up += [line] * (words[0] != "run")
+            is_doubtful = depends  # So far the clock is the true one.
+        if not self._estimates:
             return super().interpret(line)
         self._commands += 1
         if self._commands > COMMANDS_MAX:
@@ -254,6 +233,8 @@ class _Rehearsal(Interpreter):
             case ["print", *_]:
                 self._has_failed = True
                 return
+            case [command, *_] if self.is_thinned and command in _OF_ATOMS:
+                return
             case ["run", *arguments]:
                 survey.steps += 1
                 survey.has_timesteps |= arguments[:1] != ["0"]
@@ -289,7 +270,7 @@ class _Rehearsal(Interpreter):
                 limits = (each for each in (iterations, evaluations) if each.isdecimal())
                 self._survey.iterations += min(map(int, limits)) + 1
                 lines = (line for each in self._scripts.values() for line in each)
-                matters = not self._has_skipped and any("upto" in line.text for line in lines)
+                matters = not self._estimates and any("upto" in line.text for line in lines)
                 most = matters * _MINIMISED_MAX // max(1, self.lammps.get_natoms())
                 shortened = ["minimize", *tolerances, str(min(most, int(iterations))), evaluations]
                 self._set_up(shortened)
@@ -336,6 +317,8 @@ class _Rehearsal(Interpreter):
 
     def _set_up(self, words: list[str]) -> None:
         survey, execute = self._survey, super().execute
+        if self.is_too_thin and not survey.steps:
+            raise _NeedsAllAtoms
 
         def set_up() -> None:
             try:
@@ -344,12 +327,12 @@ class _Rehearsal(Interpreter):
                 if self.has_atom_energies and mistakes.NO_ATOM_ENERGIES.search(gist(str(error))):
                     survey.lacks_atom_energies_at = self._line
                     raise _BeginAgain from None
-                if image.EXITED in str(error) and not (self._has_skipped or survey.exits_at_once):
+                if image.EXITED in str(error) and not (self._estimates or survey.exits_at_once):
                     survey.exits_at_once = True
                     raise _BeginAgain from None
                 raise
 
-        if self._has_skipped or survey.exits_at_once:
+        if self._estimates or survey.exits_at_once:
             self._attempt(set_up, depends=False, undo=True)
         else:
             set_up()
@@ -359,9 +342,11 @@ class _Rehearsal(Interpreter):
         self._note_sample(is_analysed=not obstacle)
         survey.may_tilt |= any(atoms.read_box(lammps).tilts)
         survey.reboxed = self._reboxed
-        if lammps.get_natoms() > survey.atoms:
+        if self.atoms > survey.atoms:
             self.instance.needs_scratch = survey.needs_scratch
-            survey.atoms, survey.memory_bytes = lammps.get_natoms(), self.instance.image_bytes()
+            each = _MOLECULAR_BYTES if lammps.extract_setting("nbondtypes") else _ATOMIC_BYTES
+            left_out = (self.atoms - lammps.get_natoms()) * each
+            survey.atoms, survey.memory_bytes = self.atoms, self.instance.image_bytes() + left_out
             self.instance.needs_scratch = True  # A later line may.
         if not newcomers.free_bits(lammps):
             survey.has_all_groups_at = survey.has_all_groups_at or self._line
@@ -371,14 +356,19 @@ class _Rehearsal(Interpreter):
         """A unit cell that is relaxed and then replicated must not set the analysis's distances."""
         survey, lammps, first = self._survey, self.lammps, self._survey.sample
         units = lammps.extract_global("units")
-        box, masses, count = atoms.read_box(lammps), atoms.read_masses(lammps), lammps.get_natoms()
+        box, masses, count = atoms.read_box(lammps), atoms.read_masses(lammps), self.atoms
         # Only up to the first run, since `steps` decides how much further a rehearsal sees.
         if first and is_analysed and count > survey.atoms and not survey.steps:
             masses += first.masses[len(masses) :]
             first, survey.density = None, 0
         if first is None:
-            first = structs.replace(Sample.read(lammps, is_analysed), masses=masses)
-            survey.sample = first
+            survey.is_sample_rough = self.is_thinned
+            first = Sample.read(lammps, is_analysed and not self.is_thinned)
+            if self.is_thinned:  # With these, no setting is refused that the true atoms allow.
+                bonded = range(1, len(masses) + 1) if lammps.extract_setting("nbondtypes") else ()
+                gap = _GAP_SPACINGS * box.spacing(count)
+                first = structs.replace(first, gap=gap, bonded_types=tuple(bonded))
+            survey.sample = first = structs.replace(first, masses=masses)
         if len(masses) > len(first.masses):  # After a `clear`.
             survey.sample = structs.replace(first, masses=masses)
         if units == first.units and count:
@@ -404,6 +394,8 @@ class _Rehearsal(Interpreter):
         """Whether the true run would meet this error too, whatever its results."""
         message = gist(str(error))
         is_sure = not (self._has_failed or self._has_branched)  # That the same commands precede it.
+        if not self._has_skipped and mistakes.is_blind(self._line.code) and not depends:
+            return is_sure and not self._may_have_branched
         if mistakes.NO_FILE.search(message):
             return is_sure and not (depends or self._may_have_written(str(error)))
         if not interpreter.is_from_lammps(error):

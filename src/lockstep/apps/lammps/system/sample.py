@@ -72,8 +72,9 @@ class Succession(Struct):
         elif name == "read_restart" and repr(atoms.read_kinds(lammps)) == repr(self.kinds):
             self.is_due = False  # The same material goes on.
 
-    def note_run(self, lammps: Any, is_preparing: bool, is_dynamics: bool) -> None:
+    def note_run(self, lammps: Any, is_preparing: bool, is_dynamics: bool, is_large: bool) -> None:
         """A unit cell that is relaxed and then replicated is sampled again."""
+        self.is_due |= is_large and self.latest is None
         self.is_provisional |= is_preparing and not is_dynamics and (self.is_due or not self.kinds)
         self.kinds, count = atoms.read_kinds(lammps), lammps.get_natoms()
         has_grown = is_preparing and self.latest is not None and count > self.latest[1]

@@ -2,7 +2,7 @@
 
 import re
 
-NO_FILE = re.compile("Cannot open|[Ff]ile .* does not exist|no restart file")
+NO_FILE = re.compile("[Cc]annot open|[Ff]ile .* does not exist|no restart file")
 WRONG_NAME = re.compile(
     r"Unknown|Unrecognized|Could not find|Invalid (variable|compute|fix) (reference|name|ID)|"
     r"(?i:(fix|compute|variable|group|region|dump)\b.* does not exist)"
@@ -21,3 +21,17 @@ LIKELY = re.compile(
 OFF_PERIOD = re.compile("compatible time")
 """Only another clock avoids this."""
 NO_ATOM_ENERGIES = re.compile(r"(?i)(cannot|support).* per[- ]?atom energ")
+_BLIND = re.compile(
+    r"(\w+_(style|coeff)|(comm|dump|kspace|min|neigh|pair|thermo)_modify|dump|lattice|mass|"
+    r"neighbor|restart|special_bonds|thermo|timestep|fix \S+ \S+ (n[pv][eht]|langevin|deform|"
+    r"print|\w+force|box/relax|(ave|press|temp|wall)/\S+))(\s|$)"
+)
+
+
+def is_blind(command: str) -> bool:
+    """Whether it looks at no atom, and so fails with all of them if it fails with some."""
+    return bool(_BLIND.match(" ".join(command.split())))
+
+
+def is_in_the_text(message: str) -> bool:
+    return any(each.search(message) for each in (NO_FILE, WRONG_NAME, WRONG_WORDS))
