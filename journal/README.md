@@ -41,6 +41,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Editing a script between two resumes](editing-scripts.md)
 - [Publishing the step in which a script fails](failed-steps.md)
 - [Carrying LAMMPS from one step to the next](lammps-restarts.md)
+- [Starting a large script](starting-large-scripts.md)
 - [Running a LAMMPS script across nodes](spreading-scripts.md)
 
 ## Molecular dynamics

@@ -123,7 +123,6 @@ The two leads are the `pause`, which would spare a hidden second thread of the c
 
 - Time it on quiet cores, and on [separate machines](gangs-on-machines.md) with a fast network: `python -m benchmarks.lammps.ideal_peer`. The non-blocking collectives have not been timed against blocking ones on a real network, and the most ranks so far were 72 on four cores.
 - A step whose last timestep has no thermo line copies LAMMPS's memory and puts it back, to compute the columns. That costs one or two timesteps. So does a per-atom compute that the analysis names.
-- The rehearsal runs the whole system in one process, on every node that loads the program. It should run once and travel, as a translation does.
 - `msd` gathers all atoms on rank 0 around `delete_atoms`, `change_box` and the like, and in each step of a fix that adds atoms.
 - 300 replicas of 256 atoms on two cores took 70 s and 6.6 GB, against 26 s and 0.9 GB as tasks. Where replicas far outnumber the cores, an elastic gang could have each rank load one replica after the other.
 - A gang cannot go on with another number of ranks. The block `whole state` has the restart file for an inexact way, but the script's fixes would have to be made again, which [had many faults](lammps-restarts.md).
