@@ -51,6 +51,11 @@ The scripts of the tests of styles were rehearsed whole, and with a limit of 50 
 - **A misspelt potential file built all 256 million atoms.** Its error was taken for one that more atoms might avoid. The half-made style then crashed, and the crash asked for the whole system. Now a command that looks at no atom is refused for any error.
 - **Giving up a miniature lost the set-up's log under `md`.** Loading an image marks all files as published. It now puts back only the memory.
 - `run $(0.5/dt)` got an open length, since the clock is in doubt after a skipped run. Before the first, it is not.
+- **That went too far.** `timestep $(10/atoms)`, `fix dt/reset` and a count that the script prints and reads back all gave a miniature's length as the true one. The clock now counts as known only until one of the first two, and files never do.
+- **A count that was 7% low planned too few steps for a long minimisation.** A miniature now assumes the fewest iterations that a step can have.
+- **A style without energies of single atoms went unnoticed** if the miniature's `run 0` failed first, as for want of a dipole. LAMMPS has that error only for AMOEBA and for dipoles and spins in slabs, so such a script is then rehearsed whole.
+- **An error of the set-up that only the true atoms show was published as a failed step 0,** and those lines cannot be edited. Before the first timestep it now fails the run without a step, so the corrected script or data file gets the same folder.
+  Letting the identity's entry change was the other way, but it would not have covered a corrected data file.
 
 ## What is left
 
@@ -58,4 +63,5 @@ The scripts of the tests of styles were rehearsed whole, and with a limit of 50 
   A plan holds numbers that only the true set-up gives, such as `$(count(mobile))`, so a miniature cannot make it. The set-up would have to be a short gang of its own, with a number of ranks that follows from the size alone, since ids and velocities depend on it.
 - A restart file is read whole, and a data file is passed over once. `mpiexec` does both on one rank too.
 - The memory of a miniature's missing atoms is a constant for each. Under SNAP that is half the truth, until the first snapshot is measured.
-- An error of the set-up that only the true atoms show now fails step 0. Those lines cannot be edited, so the corrected script needs another output folder.
+- A miniature has no whole molecules, so `fix rigid molecule` leaves the length open.
+- It has not been timed on 32 machines against `mpiexec`.

@@ -75,7 +75,7 @@ def judge(script: Path, compares: bool) -> dict[str, Any]:
     if any(REACHES_OUT.search(path.read_bytes()) for path in _scripts_beside(script)):
         return {"verdict": "not counted", "why": "it opens a socket or a shell"}
     try:
-        request = rehearsal.Request(str(script), 100, None, [], 2**40)
+        request = rehearsal.Request(str(script), 100, None, [])
         [survey] = rehearsal.survey_all(request, [{}])
     except lockstep.LockstepError as error:
         return {"verdict": "not counted", "why": str(error)[:200]}

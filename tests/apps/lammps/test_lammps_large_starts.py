@@ -15,6 +15,7 @@ from lockstep.apps.lammps.start import miniature, rehearsal
 from lockstep.bundle import bundle, loading
 from lockstep.client.packing import pack
 from tests.apps.lammps import comparing, styles
+from tests.apps.lammps.test_lammps_edits import run as run
 from tests.apps.lammps.test_lammps_gang import apart as apart
 
 lammps = pytest.importorskip("lammps")
@@ -211,3 +212,55 @@ def test_a_run_that_began_without_miniatures_goes_on_without(tmp_path, monkeypat
     monkeypatch.setattr(miniature, "WHOLE_MAX", 500)
     monkeypatch.delattr(miniature.Miniature, "_add")
     assert loading.load(tmp_path / "run.toml", earlier=earlier).identity == identity
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "timestep $(10/atoms); run $(round(0.1/dt))",
+        "fix 2 all dt/reset 1 NULL NULL 0.05; run 0; run $(round(0.1/dt))",
+        "print $(floor(atoms/100)) file n.txt; variable n file n.txt; run ${n}",
+    ],
+)
+def test_a_length_that_follows_from_the_atoms_is_open(lines, tmp_path):
+    (script := tmp_path / "in.test").write_text(f"{COPPER.format(12)}; {lines}".replace("; ", "\n"))
+    whole, small = surveys(script)
+    assert small.is_thinned
+    assert small.open_at and small.open_at.number == len(script.read_text().splitlines())
+    assert whole.steps
+
+
+def test_a_rough_count_cuts_no_minimisation_short(tmp_path, monkeypatch):
+    lines = f"{BOX}; region r sphere 10 10 10 7; create_atoms 1 region r; {RUN}"
+    lines = lines.replace("run 30", "minimize 0 0 100000 100000")
+    whole = comparing.load(tmp_path, lines, ranks=1).steps
+    for whole_max in (1000, 2000, 4000):
+        monkeypatch.setattr(miniature, "WHOLE_MAX", whole_max)
+        assert comparing.load(tmp_path, lines, ranks=1).steps >= whole
+
+
+def test_a_style_without_energies_of_atoms_is_noticed_though_a_miniature_fails(tmp_path):
+    lines = (
+        f"atom_style hybrid sphere dipole; boundary p p f; {CUBE.format(11)}; create_atoms 1 box; "
+        "mass * 1; set atom 5000 dipole/random 1 0.1; pair_style lj/cut/dipole/long 1.5; "
+        "pair_coeff * * 1 1; kspace_style ewald/dipole 0.1; kspace_modify slab 3 gewald 0.1; run 1"
+    )
+    (script := tmp_path / "in.test").write_text(lines.replace("; ", "\n"))
+    whole, small = surveys(script)
+    assert whole.lacks_atom_energies_at
+    assert small.lacks_atom_energies_at == whole.lacks_atom_energies_at
+
+
+@pytest.mark.parametrize(
+    ("wrong", "ranks", "said"),
+    [
+        ("variable s equal $(1/(count(all)-55296))", 1, "by 0"),
+        ("variable x atom x/(id!=50000); set group all x v_x", 2, "by 0"),  # On one of the ranks.
+        ("variable x atom x+1e9*(id==50000); set group all x v_x", 2, "Lost atoms"),
+    ],
+)
+def test_a_set_up_that_only_the_true_atoms_fail_can_be_corrected(wrong, ranks, said, run):
+    start = f"boundary f p p; {COPPER.format(24)}"
+    with pytest.raises(lockstep.RunFailed, match=rf"in\.test, line 1\d.*{said}"):
+        run(f"{start}; {wrong}; run 2", ranks=ranks)
+    assert run(f"{start}; run 2", ranks=ranks) == [2]

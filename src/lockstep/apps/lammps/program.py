@@ -328,9 +328,8 @@ def _only_appended(surveys: list[Survey]) -> set[str]:
 
 def _iterations_per_step(survey: Survey, settings: Settings) -> int:
     """The fewest, or 0 if its minimisations are too short to be cut."""
-    pace = stepping.iterations_per_step(
-        survey.atoms, settings.timesteps_per_step, _MINIMISED_PER_STEP
-    )
+    most = _MINIMISED_PER_STEP if survey.is_thinned else survey.atoms  # A rough count may be low.
+    pace = stepping.iterations_per_step(most, settings.timesteps_per_step, _MINIMISED_PER_STEP)
     may_need_more = survey.iterations > pace or (survey.open_at and "minimize" in survey.features)
     return pace if may_need_more else 0
 

@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -115,6 +115,19 @@ class _Live(Interpreter):
     _latest: Run | None = None
     _final: Mapping[str, Any] = {}
     _may_have_changed = False  # The system, since it was last read.
+    _moving_from: int | None = None  # The timestep at which a run or minimisation is being done.
+    _has_moved = False
+
+    @property
+    def has_moved(self) -> bool:
+        """Whether it has begun a timestep or an iteration."""
+        return self._has_moved or self._moving_from not in (None, self.instance.timestep)
+
+    @contextlib.contextmanager
+    def _moving(self) -> Iterator[None]:
+        self._moving_from = self.instance.timestep
+        yield
+        self._has_moved, self._moving_from = self.has_moved, None
 
     def heeds_suffix(self, style: str) -> bool:
         if style == "opt":  # A release before 0.8.0 may have begun with `omp` in its place.
@@ -137,7 +150,8 @@ class _Live(Interpreter):
         may_halt = run is not None and not run.minimize and "fix halt" in self.features
         for timestep in range(now + timesteps, now, -1) if may_halt else ():
             self.ask_for_energies(timestep)  # Any of them may be its last.
-        super().run(timesteps, prints_thermo)
+        with self._moving():
+            super().run(timesteps, prints_thermo)
         if may_halt and self.instance.timestep > now:
             has_ended_early = self.cursor.run is None and run and self.instance.timestep < run.last
             self.halted_run = run if has_ended_early or self.has_halted else None
@@ -164,7 +178,8 @@ class _Live(Interpreter):
             after = renumbering.places_of(self.lammps, box)
             self._follow(Changes(renumbering.between(before, after)))
         else:
-            super().execute(words)
+            with self._moving() if words[0] == "minimize" else contextlib.nullcontext():
+                super().execute(words)
         self.cursor.systems.note_command(words[0], self.lammps)
         if words[0] == "clear":  # The next system counts from its own first run.
             self.cursor.is_preparing, self.follows_atoms = True, False
@@ -280,6 +295,7 @@ class Stepper:
         self._cursor, self._has_failed = Cursor([]), False
         self._ahead: list[float] | None = None
         self._pieces: list[Piece] = []  # Of the present step.
+        self._first: _Live | None = None  # While it takes step 0.
 
     def restore(self, steps: int, saved: Mapping[str, Any]) -> dict[str, str]:
         """From the blocks of the last of so many steps. Returns values for the next to publish."""
@@ -346,7 +362,7 @@ class Stepper:
         live.may_be_kept, live.changes = wants_state, Changes.unpacked(live.cursor.unseen)
         last: Report = before.get("report") or Report(None, 0, {})
         live.seen = unseen = _without_atoms(last.idle())
-        self._pieces = self.reopen_files()
+        self._pieces, self._first = self.reopen_files(), None if step else live
         try:
             blocks = self._take(live, step, self._pieces, wants_state)
         except ProgramError as error:
@@ -367,7 +383,7 @@ class Stepper:
 
     def fail(self, error: ProgramError, seen: Mapping[str, Any]) -> dict[str, Any]:
         """Ends the script within a step, and returns that step's blocks."""
-        if not failures.is_of_the_script(error):
+        if not failures.is_of_the_script(error) or self._was_unrehearsed(error):
             raise error
         self.failed_scripts = self._cursor.past.edition
         self._cursor, self._ahead, self._has_failed = Cursor([]), None, True
@@ -379,6 +395,15 @@ class Stepper:
         self._instance.flush_cpp_streams()
         pieces = self._pieces + self._instance.files.take_pieces()
         return blocks | {"report": structs.replace(last, values=values), PIECES: pieces}
+
+    def _was_unrehearsed(self, error: ProgramError) -> bool:
+        """Whether a rehearsal with all atoms would have refused it. Then no step is published.
+
+        So the corrected script can have the same output folder, whichever line or file was wrong.
+        """
+        if not (self._first and self._replica.survey.is_thinned) or image.EXITED in str(error):
+            return False
+        return not ranks.anywhere(self._first.has_moved)
 
     def _take(
         self, live: _Live, step: int, pieces: list[Piece], wants_state: bool

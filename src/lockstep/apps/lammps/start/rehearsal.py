@@ -122,13 +122,13 @@ class _BeginAgain(BaseException):
 
 
 class _NeedsAllAtoms(BaseException):
-    """A miniature has not come to the first run, or has too few atoms left there."""
+    """A miniature has not come to the first run, or cannot show what that needs."""
 
 
 class _Rehearsal(Miniature):
     def __init__(self, instance: image.Instance, request: Request, survey: Survey) -> None:
         super().__init__(instance, {*request.allowed, *survey.only_printed}, request.whole_max)
-        self._request, self._survey, self._foresight = request, survey, Foresight(True)
+        self._request, self._survey, self._foresight = request, survey, Foresight(True, True)
         self._scripts: dict[str, list[Line]] = {}
         self._is_printed: dict[str, bool] = {}  # By the script itself, for each of those.
         self._restarts: dict[int, tuple[int, list[str]]] = {}  # By the number of their names.
@@ -145,7 +145,8 @@ class _Rehearsal(Miniature):
         self._has_branched = False  # On such a result.
         self._has_given_up = False
         self._made: set[Line] = set()  # Those that have worked since the first skipped run.
-        self._doubt, self._may_have_branched = Foresight(False), False
+        self._doubt, self._may_have_branched = Foresight(False, False), False
+        self._early_doubt, self._is_clock_true = Foresight(True, False), True
 
     @property
     def _estimates(self) -> bool:
@@ -154,7 +155,7 @@ class _Rehearsal(Miniature):
     def perform(self, variables: dict[str, str], has_omp: bool) -> None:
         request, survey = self._request, self._survey
         interpreter.start(self.instance, variables, has_omp)
-        for each in (self._foresight, self._doubt):
+        for each in (self._foresight, self._doubt, self._early_doubt):
             each.texts |= variables
         self.include(PurePath(request.script).name)
         for _ in range(RUNS_MAX):
@@ -192,7 +193,10 @@ class _Rehearsal(Miniature):
         is_doubtful = self._doubt.depends_on_results(line.code)
         if not self._has_skipped:
             self._survey.set_up += [line] * (words[0] != "run")
-            is_doubtful = depends  # So far the clock is the true one.
+        self._is_clock_true &= not (self._has_skipped or "fix dt/reset" in self._survey.features)
+        if self._is_clock_true:
+            is_doubtful = self._early_doubt.depends_on_results(line.code) or depends
+            self._is_clock_true = not (is_doubtful and words[0] == "timestep")
         if not self._estimates:
             return super().interpret(line)
         self._commands += 1
@@ -333,7 +337,10 @@ class _Rehearsal(Miniature):
                 raise
 
         if self._estimates or survey.exits_at_once:
-            self._attempt(set_up, depends=False, undo=True)
+            is_unknown = self.is_thinned and self.has_atom_energies
+            is_unknown &= not self._attempt(set_up, depends=False, undo=True)
+            if is_unknown and any(map(mistakes.MAY_LACK_ATOM_ENERGIES.match, survey.features)):
+                raise _NeedsAllAtoms
         else:
             set_up()
         lammps = self.lammps

@@ -21,6 +21,8 @@ LIKELY = re.compile(
 OFF_PERIOD = re.compile("compatible time")
 """Only another clock avoids this."""
 NO_ATOM_ENERGIES = re.compile(r"(?i)(cannot|support).* per[- ]?atom energ")
+MAY_LACK_ATOM_ENERGIES = re.compile(r"pair_style (amoeba|hippo)|kspace_style \S*(dipole|spin)")
+"""The features for which LAMMPS has that error."""
 _BLIND = re.compile(
     r"(\w+_(style|coeff)|(comm|dump|kspace|min|neigh|pair|thermo)_modify|dump|lattice|mass|"
     r"neighbor|restart|special_bonds|thermo|timestep|fix \S+ \S+ (n[pv][eht]|langevin|deform|"

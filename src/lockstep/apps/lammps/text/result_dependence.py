@@ -17,10 +17,10 @@ CLOCK = {"dt", "step", "time"}  # `minimize`, `fix halt` and `fix dt/reset` move
 
 
 class Foresight:
-    def __init__(self, is_hopeful: bool) -> None:
-        """A hopeful one takes the clock as known, and files as inputs."""
-        self._foreseen = FORESEEN | (CLOCK if is_hopeful else set())
-        self._is_hopeful = is_hopeful
+    def __init__(self, knows_clock: bool, knows_files: bool) -> None:
+        """To know files is to take them for inputs, and not for what the script has printed."""
+        self._foreseen = FORESEEN | (CLOCK if knows_clock else set())
+        self._knows_files = knows_files
         self._unforeseen: set[str] = set()  # Variables. In a name, `*` stands for a substitution.
         self._uses: dict[str, set[str]] = {}  # Those that each evaluates whenever it is asked for.
         self.texts: dict[str, str] = {}  # All that a variable may put into a formula.
@@ -41,7 +41,7 @@ class Foresight:
         depends = is_printed or bool(names - self._foreseen or _among(self._unforeseen, used))
         if is_variable:
             name = _SUBSTITUTED.sub("*", words[1])
-            depends |= words[2] == "file" and not self._is_hopeful
+            depends |= words[2] == "file" and not self._knows_files
             if depends:
                 self._unforeseen.add(name)
             elif "*" not in name:
