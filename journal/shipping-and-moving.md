@@ -67,3 +67,15 @@ Random drains in the simulation never hit it (4 seeds of 30 drains). A script th
 | **A node that has left gives waiting tasks back** | Also chosen: a shipment that does cross the plan would otherwise run when the node returns. |
 
 The next record on separate machines did not show it, which is weak evidence for so rare a race. Both scripted tests fail without the change.
+
+## Peers among hundreds of nodes
+
+Sixteen peers at equal steps round the ring fall in with the bricks of a grid, so some hot nodes have only hot peers. A linear program gives the best balance that the peers allow under a moving hot spot:
+
+| Nodes | 16 at equal steps | 32 at multiples of the golden ratio |
+|---|---|---|
+| 216 | 0.907 | 1.000 |
+| 512 | 0.979 | 0.997 |
+| 1,000 | 0.873 | 0.998 |
+
+Runs on over 100 nodes now have the second. In a prototype's simulation of 0.9.1, one run each, that raised the efficiency on 1,000 nodes from 0.78 over ten steps to 0.83 over six.
