@@ -316,7 +316,7 @@ def test_a_file_that_nothing_would_keep_fails_the_run(cluster, tmp_path, path):
             step.save("x", 0)
     """
     with pytest.raises(lockstep.RunFailed, match=r"(?s)step 0.*lost\.txt.*os\.chdir"):
-        cluster.submit(gang(tmp_path, code, mpi=False)).wait()
+        cluster.submit(gang(tmp_path, code, mpi=False, keeps_files=False)).wait()
 
 
 def test_open_files_have_every_saved_step_and_are_closed_at_the_end(cluster, tmp_path):

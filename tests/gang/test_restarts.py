@@ -83,3 +83,11 @@ def test_ranks_that_have_left_go_on_only_with_more_steps(cluster, tmp_path, opti
     assert len(values(run)) == 3
     run.resume(gang(tmp_path, code, steps=6, mpi=False, **options))
     assert len(values(run)) == 6
+
+
+def test_ranks_that_replay_find_the_files_of_the_last_saved_step(cluster, tmp_path):
+    write = "step.is_replay or rank.number or print(step.number, file=open('log', 'a'), flush=True)"
+    steps = walk(cluster, tmp_path, more=f"{CHECKED}; {write}", replay=True)
+    assert not all(has_state for *_, has_state in steps[:15])
+    cluster.runs()[-1].fetch(tmp_path / "out")
+    assert (tmp_path / "out/written/log").read_text().split() == [*map(str, range(20))]

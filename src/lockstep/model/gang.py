@@ -40,6 +40,8 @@ class Gang:
     """No rank waits for another within a step, so each core takes one rank after the other."""
     malleable: bool = False
     """Its ranks can leave a step and join it, so its cores follow the grants within a step."""
+    keeps_files: bool = True
+    """Off for ranks that write none to their working folder: that spares two sums in each step."""
 
     def __post_init__(self) -> None:
         if not callable(self.main):

@@ -4,7 +4,7 @@ import operator
 from typing import Any
 
 from lockstep.errors import ProgramError
-from lockstep.model import builder, look_ahead, storing, tally
+from lockstep.model import builder, changed_files, look_ahead, storing, tally
 from lockstep.model.builder import Builder
 from lockstep.model.program import Program
 from lockstep.model.publishing import pack_result
@@ -41,6 +41,7 @@ def unfold(
             declared = analysis = AnalysisStep(*arguments)
             analysis.steering = settings_of(steering)
             program.analyse(analysis)
+            changed_files.declare(recorder, analysis, piece)
             _add_name_check(recorder, analysis)
             _add_result(recorder, analysis, program.keep_on_request > 0)
         _copy_borrowed(recorder)

@@ -21,6 +21,7 @@ from lockstep.output import aside, folder, joining, linked_files, losses, owners
 from lockstep.output.aside import Aside
 from lockstep.output.folder import NamedGap, Provenance, Seal
 from lockstep.output.joining import Fill
+from lockstep.output.ranks_files import RanksFiles
 from lockstep.output.table import Table
 from lockstep.output.whole_files import WholeFiles
 from lockstep.protocol.result import Result
@@ -52,8 +53,8 @@ class Output:
             self._hold.release()
             raise
         self.table = Table(path)
-        self._whole = WholeFiles(path)
-        self._whole.catch_up()
+        self._made_of_parts = WholeFiles(path), RanksFiles(path)
+        self._catch_up()
 
     def __enter__(self) -> Self:
         return self
@@ -119,7 +120,7 @@ class Output:
         self.last, self._after_gap = seals[-1], None
         self.require_in_place()
         self.table.extend(lines)
-        self._whole.catch_up()
+        self._catch_up()
 
     def join(self, result: Result, fill: Fill) -> None:
         """Writes the files that a result only names, or notes why it cannot."""
@@ -137,7 +138,7 @@ class Output:
 
     def rejoin(self) -> None:
         """After a `join` of steps whose lines were there before."""
-        self._whole.catch_up(again=True)
+        self._catch_up(again=True)
 
     def skip(self, gap: NamedGap) -> None:
         """Goes past the next steps."""
@@ -180,7 +181,7 @@ class Output:
                 durable.replace_file(self.path / name, _merged(draft, self.path / name))
             self._find_cursor()
             self.table.rebuild()
-            self._whole.catch_up(again=True)
+            self._catch_up(again=True)
         for draft in drafts:
             draft.unlink()
 
@@ -196,7 +197,7 @@ class Output:
         self._find_cursor()
         self.name_gaps(self.gaps_before(step))
         self.table = Table(self.path)
-        self._whole.catch_up(again=True)
+        self._catch_up(again=True)
         versions = tuple(each for each in self.provenance.versions if each.from_step < step)
         if versions:
             self.claim(msgspec.structs.replace(self.provenance, versions=versions))
@@ -213,6 +214,10 @@ class Output:
                 if folder.step_of(text) == step:
                     return msgspec.json.decode(text, type=Seal)
         return None
+
+    def _catch_up(self, again: bool = False) -> None:
+        for each in self._made_of_parts:
+            each.catch_up(again)
 
     def _seal(self, batch: Sequence[tuple[Result, bytes]]) -> list[Seal]:
         self._write_files([entry for each, _ in batch for entry in each.files.items()])

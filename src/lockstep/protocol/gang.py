@@ -45,6 +45,10 @@ LEFT = HIDDEN + "left 1"
 """Marks that of a rank that left `main` after the step, with the steps that the run then had."""
 UNFINISHED = HIDDEN + "unfinished 1"
 """Only in pieces of 0.9.1: the files that a rank fed through a pipe, each with its marker."""
+FOLDER = STATE + HIDDEN + "folder 1"
+"""On a cluster, in every piece: a mark, or in a node's first piece the files of its ranks."""
+CHANGES = HIDDEN + "changes 1"
+"""Beside those files: what the step has changed in them."""
 
 IN_DOUBT = 1 / 8
 """What a second without progress counts, for a rank that may yet go on by itself."""
@@ -98,8 +102,9 @@ def state_of(piece: Piece) -> Piece:
 
 def with_earlier_state(blobs: Piece, digest: bytes, step: int, before: Piece) -> Piece:
     """The piece of a step without a state. Like any other, it is enough to go on from."""
-    state = {STATE + name: blob for name, blob in state_of(before).items() if name != UNFINISHED}
-    return blobs | state | {TRAIL: mark(Trail.of(step - 1, before).then(digest))}
+    earlier = state_of(before).items()
+    state = {STATE + name: blob for name, blob in earlier if name not in (UNFINISHED, CHANGES)}
+    return state | blobs | {TRAIL: mark(Trail.of(step - 1, before).then(digest))}
 
 
 def spares_among(nodes: int) -> int:

@@ -163,7 +163,12 @@ def assemble(
     more_bytes += 48 * (potential.tally_width > layout.TALLY) + 8 * potential.has_grades
     return lockstep.Program(
         simulate=lockstep.Gang(
-            simulate, mpi=False, ranks_max=cores, probe=probe, steady=observer is None
+            simulate,
+            mpi=False,
+            ranks_max=cores,
+            probe=probe,
+            steady=observer is None,
+            keeps_files=False,
         ),
         analyse=analyse,
         check_steering=analysis.steered if analyses else None,

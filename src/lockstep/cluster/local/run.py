@@ -115,7 +115,7 @@ def run_local(
                 data=data,
                 ledger=options.ledger,
                 last_cores=shape.last_cores,
-                written=out / "written",
+                written=out / folder.WRITTEN,
                 is_one_off=True,
             ) as cluster,
         ):

@@ -27,7 +27,7 @@ from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, orphans
 from lockstep.worker.gang import baton, proc
 from lockstep.worker.gang.departures import Departures
-from lockstep.worker.gang.files import audit, markers, mending
+from lockstep.worker.gang.files import audit, luggage, markers, mending
 from lockstep.worker.gang.files.history import notes_of
 from lockstep.worker.gang.files.printed import Printed
 from lockstep.worker.gang.files.streams import Streams
@@ -95,7 +95,8 @@ class Launcher:
         owners = unpack_indices(first.launch.owners)
         self._ranks = [rank for rank, node in enumerate(owners) if node == first.launch.node]
         self._count = len(owners)
-        self._may_replay = self._is_steady = self._is_independent = False
+        self._may_replay = self._is_steady = self._is_independent = self._keeps_files = False
+        self._fence = fence
         self._is_linked = True  # Until the ranks say otherwise.
         self._agent, self._door = agent, Door()
         self._batons = baton.Batons(len(self._ranks))
@@ -123,6 +124,8 @@ class Launcher:
     def turn(self, turn: work.Turn) -> work.Turned | work.Raised:
         try:
             self.seating.prepare(turn)
+            if turn.launch and self._working:
+                luggage.unpack(self._working, self._attach, turn.launch, self._fence)
             for rank in self._ranks[len(self._children) :]:
                 self._fork(rank)
             if turn.launch and self._agent and not self._wiring.is_on_one_host:
@@ -137,7 +140,10 @@ class Launcher:
                 self._check_files(reports)
             finally:
                 if self._working:
+                    self._working.is_carried = self._keeps_files and not kept_folder()
                     self._working.keep(self._pids(), turn)
+            if self._working and self._working.is_carried and not self._launch.is_trial:
+                luggage.pack(self._working, self._attach, self._launch, turn, reports)
         except _Failed as failure:
             self.seating.close()
             reply = self._judge(failure)
@@ -411,7 +417,7 @@ class Launcher:
             raise _Failed(work.Raised(_UNKNOWN_MPI.format(child.rank)))
         child.parked, self._may_replay = message, message.may_replay
         self._is_steady, self._is_independent = message.is_steady, message.is_independent
-        self._is_linked = message.is_linked
+        self._is_linked, self._keeps_files = message.is_linked, message.keeps_files
         self.seating.on_report(child, message.report)
 
     def _on_abort(self, rank: int, code: int) -> NoReturn:

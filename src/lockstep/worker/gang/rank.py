@@ -58,6 +58,7 @@ class Parked(Struct, tag=True, array_like=True):
     may_replay: bool
     is_steady: bool
     is_independent: bool
+    keeps_files: bool
     is_linked: bool  # To other ranks, by MPI or by `connect`.
     program: int  # The process that makes its calls.
     has_children: bool
@@ -164,7 +165,7 @@ class RankProcess(Rank):
         self._report = RankReport()
         self._times = self._child_times = (0.0, 0.0)
         self._checks_mpi = self._may_replay = self._is_elastic = self._is_steady = False
-        self._is_independent = False
+        self._is_independent = self._keeps_files = False
         self._launch, self._doorway = launch, doorway
         self._mesh: Mesh | None = None
         self._probe_due: int | None = launch.first_step  # Its number, if this turn ends with one.
@@ -176,7 +177,7 @@ class RankProcess(Rank):
         assert isinstance(gang, Gang)
         self._checks_mpi, self._may_replay = gang.mpi and self.count > 1, gang.replay
         self._probe, self._is_steady = gang.probe, gang.steady
-        self._is_independent = bool(gang.independent)
+        self._is_independent, self._keeps_files = bool(gang.independent), bool(gang.keeps_files)
         self._steps_left = program.steps - self.first_step
         self._is_elastic = bool(gang.ranks_max)
         if self._is_elastic:
@@ -329,7 +330,13 @@ class RankProcess(Rank):
         report.cpu_s, report.delay_s = self._times[0] - cpu_s, self._times[1] - delay_s
         uses_mpi = self._checks_mpi and (self._child_uses_mpi or bool(self._mpi))
         is_linked = uses_mpi or self._mesh is not None
-        kind = (self._may_replay, self._is_steady, self._is_independent, is_linked)
+        kind = (
+            self._may_replay,
+            self._is_steady,
+            self._is_independent,
+            self._keeps_files,
+            is_linked,
+        )
         family = (self._child or os.getpid(), orphans.has_children())
         files = (self._open_files + self._child_files, [*self._kept_open])
         parked = Parked(report, uses_mpi, *kind, *family, *files)

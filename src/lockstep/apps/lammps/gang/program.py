@@ -24,7 +24,7 @@ Analyse = Callable[[lockstep.AnalysisStep, Solo, int], None]
 def simulation(replicas: Sequence[Replica], each: int) -> lockstep.Gang:
     """`each` replica has so many ranks."""
     main = functools.partial(rank.main, replicas=replicas)
-    return lockstep.Gang(main, mpi=each > 1, independent=each == 1)
+    return lockstep.Gang(main, mpi=each > 1, independent=each == 1, keeps_files=False)
 
 
 def analysis(

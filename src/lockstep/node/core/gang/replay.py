@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from lockstep.protocol.gang import HIDDEN, STATE, Piece, RankReport, Trail, state_of
+from lockstep.protocol.gang import FOLDER, HIDDEN, STATE, Piece, RankReport, Trail, state_of
 from lockstep.protocol.graph import digest_of
 
 DIFFERS = (
@@ -52,9 +52,13 @@ def checked_in(report: RankReport) -> Piece:
     }
 
 
+def _is_compared(name: str) -> bool:
+    return name.startswith(STATE) and name != FOLDER
+
+
 def have_same_state(one: Piece, other: Piece) -> bool:
     first, second = (
-        {name: (blob.form, blob.digest) for name, blob in piece.items() if name.startswith(STATE)}
+        {name: (blob.form, blob.digest) for name, blob in piece.items() if _is_compared(name)}
         for piece in (one, other)
     )
     return first == second

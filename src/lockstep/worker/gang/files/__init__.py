@@ -1,4 +1,5 @@
 """What ranks write and print.
 
-In reading order: jobs, streams, descriptors, audit, compressed, mending, working_folder, history.
+In reading order: jobs, streams, descriptors, audit, compressed, mending, working_folder, history,
+carried, luggage.
 """

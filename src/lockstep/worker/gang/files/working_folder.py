@@ -1,6 +1,7 @@
 """The ranks' working folder on one node. What they write there is kept, or the run fails.
 
-A node's own folders go with the run's program, and no user looks into them.
+A node's own folders go with the run's program, and no user looks into them. So a local run links
+the files into its output folder, and any other has them `carried`.
 See journal/bugs/files-of-ranks-vanish.md.
 """
 
@@ -25,6 +26,7 @@ from lockstep.packed import torn
 from lockstep.protocol.confinement import MEMORY_VARIABLE
 from lockstep.protocol.gang import WORKING_PREFIX, WRITTEN_VARIABLE, Launch
 from lockstep.protocol.work import Turn
+from lockstep.worker.gang.files.carried import CarriedFolder
 from lockstep.worker.gang.files.history import FILE, FOLDER, Change, History, Shape, notes_of
 
 _ADVICE = (
@@ -85,6 +87,8 @@ class WorkingFolder:
             self._link_bundle(set())
         self._path = self._top / self._program.relative_to(self._bundle)
         self._awaited -= self._logs
+        self.carried = None if self._kept else CarriedFolder(self._path, _ADVICE)
+        self.is_carried = False  # Until the ranks say that they want it.
         self._given: Shape = {}  # What earlier launches have left here.
         self._touched: set[str] = set()  # The folders and links that these ranks have changed.
         self._is_starting = True
@@ -120,6 +124,18 @@ class WorkingFolder:
             self._restore(step)
         elif turn and turn.is_replay:  # The ranks may have left out what they wrote before.
             self._restore(step + 1)
+
+    def sizes(self) -> dict[str, int]:
+        """Of the files that can be carried, as of the last `keep`."""
+        return {name: each.nbytes for name, each in self._seen.items() if self._can_carry(name)}
+
+    def require_saved(self) -> None:
+        """After the last turn, if that has ended no step."""
+        if self.carried and (name := self.carried.unsaved(self.sizes())):
+            raise ProgramError(
+                f"a rank has written {name} in a step that it then left, so the file would be "
+                "lost: end the step first, or leave the loop when rank.steps() ends"
+            )
 
     def salvage(self, turn: Turn) -> bool:
         """Keeps what a broken turn has written, such as a crash's dump, and removes nothing."""
@@ -172,7 +188,7 @@ class WorkingFolder:
             for name in sorted(before.keys() | self._seen.keys())
             if self._seen.get(name) != before.get(name) or name in self._mapped
         ]
-        lost = (name for name in changed if not self._kept or name.startswith("../"))
+        lost = (n for n in changed if n.startswith("../") or not (self._kept or self._can_carry(n)))
         unkept = next((n for n in lost if n in self._seen and self._seen[n].nbytes), None)
         if self._kept and self._history:
             self._shape = _shape_of(self._path)
@@ -191,9 +207,12 @@ class WorkingFolder:
                     self._history.add(self._reshape(reshaped, step, before, self._kept))
         if unkept:
             raise ProgramError(
-                f"a rank has written {unkept}, which would be lost: only `lockstep run` keeps "
-                f"files, and only those within the working folder. {_ADVICE}"
+                f"a rank has written {unkept}, which would be lost: only files that main() opens "
+                f"within the working folder are kept, unless keeps_files is off. {_ADVICE}"
             )
+
+    def _can_carry(self, name: str) -> bool:
+        return self.is_carried and not (name.startswith("../") or name in self._logs)
 
     def _keep_changed(
         self, names: list[str], before: dict[str, _Version], kept: Path, history: History

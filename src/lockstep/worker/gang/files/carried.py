@@ -1,0 +1,172 @@
+"""Where no output folder is at hand, the ranks' files travel in their pieces.
+
+Each node saves the files that its ranks have written, and what a step has changed in them. The
+analysis publishes those changes. Later ranks get the files of all nodes, wherever they run.
+See journal/working-folders-on-a-cluster.md.
+"""
+
+import os
+import stat
+import struct
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import xxhash
+from msgspec import Struct
+
+from lockstep.errors import ProgramError
+from lockstep.protocol.file_changes import Change, Changes, Claim
+
+WRITTEN_BYTES_MAX = 256 << 20
+"""Of the files that one node's ranks have changed. Each step reads them all, and saves them."""
+
+_PAGE_BYTES = 4096
+_ROUND_BYTES = 32 << 20  # Of one fence, from all nodes together.
+_PART = struct.Struct("<I?Q")  # The node, whether more follows, and the length.
+_GZIP, _GZIP_END_BYTES = b"\x1f\x8b", 32  # A growing one gets its end again.
+
+
+class _File(Struct, frozen=True, array_like=True):
+    data: bytes | None  # None if it was removed.
+    since: int = -1  # The first new step of the ranks that last changed it.
+    mode: int = 0
+    changed_ns: int = 0
+
+    @property
+    def rank(self) -> tuple[int, int]:
+        """The higher counts. Of one launch's nodes, all may open what one writes."""
+        return self.since, -1 if self.data is None else len(self.data)
+
+
+_Files = dict[bytes, _File]
+_GONE = _File(None)
+
+
+class CarriedFolder:
+    def __init__(self, path: Path, advice: str) -> None:
+        self._path, self._advice = path, advice
+        self._earlier: _Files = {}  # What all earlier ranks have left.
+        self._published: _Files = {}  # The same, with the changes that were saved since.
+        self._own: _Files = {}  # This node's pieces have them.
+        self._claims: dict[bytes, Claim] = {}
+        self._since: int | None = None
+
+    def restore(
+        self, states: list[bytes], node: int, nodes: int, fence: Callable[[bytes], bytes]
+    ) -> None:
+        """From the `state` that this node's pieces have, and those of all other nodes."""
+        own = _merged(states)
+        shared = _share(msgspec.msgpack.encode(own), node, nodes, fence)
+        self._earlier = {n: f for n, f in _merged(shared).items() if f.data is not None}
+        self._published = dict(self._earlier)
+        self._own = {name: each for name, each in own.items() if self._earlier.get(name) == each}
+        for name, each in self._earlier.items():
+            (path := self._path / os.fsdecode(name)).parent.mkdir(parents=True, exist_ok=True)
+            path.unlink(missing_ok=True)  # Not through a link to one of the program's files.
+            path.write_bytes(each.data or b"")
+            path.chmod(each.mode)
+            os.utime(path, ns=(each.changed_ns, each.changed_ns))
+
+    def unsaved(self, sizes: dict[str, int]) -> str | None:
+        """A file with bytes that no step has saved. The folder has files of these `sizes`."""
+        changed = (name for name, each in self._changed(sizes, -1).items() if each.data)
+        return next(map(os.fsdecode, changed), None)
+
+    def end_step(self, sizes: dict[str, int], step: int) -> bytes:
+        """Returns the packed `Changes`, or nothing if these ranks have yet to write."""
+        since = self._since = step if self._since is None else self._since
+        changes: list[tuple[Change, bytes]] = []
+        for name, new in self._changed(sizes, since).items():
+            old = self._published.get(name, _GONE)
+            if new.data == old.data and new.mode == old.mode:  # Only its time is another.
+                self._published[name] = new
+                self._own |= {name: new} if name in self._own else {}
+                continue
+            earlier = self._earlier.get(name, _GONE).data or b""
+            is_continued = bool(earlier) and _continues(new.data or b"", earlier)
+            is_afresh = not is_continued and (new.data is not None or step == since)
+            if earlier and is_afresh and name not in self._claims:
+                aside = name + f".before-step-{since}".encode()
+                changes.append(self._claim(aside, _GONE, self._earlier[name], False))
+            changes.append(self._claim(name, old, new, is_continued))
+            self._own[name] = self._published[name] = new
+        if not self._claims:
+            return b""
+        parts = [change for change, _ in changes], [data for _, data in changes]
+        return msgspec.msgpack.encode(Changes(self._claims, *parts))
+
+    def state(self) -> bytes:
+        return msgspec.msgpack.encode(self._own) if self._own else b""
+
+    def _claim(self, name: bytes, old: _File, new: _File, builds: bool) -> tuple[Change, bytes]:
+        if new.data is None:
+            self._claims[name] = Claim(-1, b"", False)
+            return Change(name, b""), b""
+        digest, spans = xxhash.xxh3_128_digest(new.data), _differences(old.data or b"", new.data)
+        self._claims[name] = Claim(len(new.data), digest, builds)
+        change = Change(name, digest, len(new.data), bool(new.mode & stat.S_IXUSR), spans)
+        return change, b"".join(new.data[at : at + nbytes] for at, nbytes in spans)
+
+    def _changed(self, sizes: dict[str, int], since: int) -> _Files:
+        """It reads every file, since neither a time nor a size shows every write."""
+        there = {os.fsencode(name): nbytes for name, nbytes in sizes.items()}
+        known = {name: len(each.data or b"") for name, each in self._published.items()}
+        ours = {n: size for n, size in there.items() if n in self._claims or size != known.get(n)}
+        if sum(ours.values()) > WRITTEN_BYTES_MAX:
+            raise ProgramError(
+                f"with {os.fsdecode(max(ours, key=ours.__getitem__))}, the ranks of one node have "
+                f"written over {WRITTEN_BYTES_MAX >> 20} MiB to their working folder, which a "
+                f"cluster saves in every step. {self._advice}"
+            )
+        found = {}
+        for name in sorted(there.keys() | self._published.keys()):
+            old, new = self._published.get(name, _GONE), _File(None, since)
+            if name in there:
+                new = _read(self._path / os.fsdecode(name), since)
+            if (new.data, new.mode, new.changed_ns) != (old.data, old.mode, old.changed_ns):
+                found[name] = new
+        return found
+
+
+def _read(path: Path, since: int) -> _File:
+    with path.open("rb") as file:
+        found = os.fstat(file.fileno())
+        return _File(file.read(), since, stat.S_IMODE(found.st_mode), found.st_mtime_ns)
+
+
+def _merged(states: Iterable[bytes]) -> _Files:
+    merged: _Files = {}
+    for state in states:
+        for name, each in msgspec.msgpack.decode(state, type=_Files).items():
+            merged[name] = max(merged.get(name, each), each, key=lambda file: file.rank)
+    return merged
+
+
+def _share(own: bytes, node: int, nodes: int, fence: Callable[[bytes], bytes]) -> list[bytes]:
+    """Every node's bytes, in the order of the nodes."""
+    parts, share, has_more = defaultdict[int, list[bytes]](list), _ROUND_BYTES // nodes, True
+    while has_more:
+        part, own = own[:share], own[share:]
+        total, at, has_more = fence(_PART.pack(node, bool(own), len(part)) + part), 0, False
+        while at < len(total):
+            giver, more, nbytes = _PART.unpack_from(total, at)
+            parts[giver].append(total[at + _PART.size : (at := at + _PART.size + nbytes)])
+            has_more |= more
+    return [b"".join(parts[each]) for each in sorted(parts)]
+
+
+def _continues(new: bytes, old: bytes) -> bool:
+    return new.startswith(old[:-_GZIP_END_BYTES] if old.startswith(_GZIP) else old)
+
+
+def _differences(old: bytes, new: bytes) -> tuple[tuple[int, int], ...]:
+    """The spans of `new` that `old` lacks: whole pages of what both have, and then the rest."""
+    common = min(len(old), len(new))
+    differs = np.frombuffer(old, np.uint8, common) != np.frombuffer(new, np.uint8, common)
+    pages = np.logical_or.reduceat(differs, np.arange(0, common, _PAGE_BYTES))
+    edges = np.flatnonzero(np.diff(pages, prepend=False, append=False)) * _PAGE_BYTES
+    spans = [(at, min(end, common) - at) for at, end in edges.reshape(-1, 2).tolist()]
+    return (*spans, *[(common, len(new) - common)] * (len(new) > common))
