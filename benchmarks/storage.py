@@ -2,10 +2,12 @@
 
 import contextlib
 import os
+import shutil
+import signal
 import sqlite3
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,12 +15,15 @@ import click
 import psutil
 
 import lockstep
-from lockstep.client import stores
+from lockstep.client import checkpoint, last_snapshot, stores
+from lockstep.client.kept import Downloader
 from lockstep.client.leader import Leader
 from lockstep.client.packing import pack
 from lockstep.client.remote import Cluster
 from lockstep.cluster.local.local import LocalCluster
-from lockstep.protocol.client import Submit
+from lockstep.file_system import LOCAL, REPLACE
+from lockstep.output.folder import DRAFTS
+from lockstep.protocol.client import Inspect, Submit
 
 _SETTLE_S = 8.0  # An idle vault looks every 5 s.
 
@@ -153,6 +158,70 @@ def kept(mb: int, steps: int, keep_every: int, step_s: float, pairs: int) -> Non
             f"{(kept_wall_s / wall_s - 1) * keep_every:.1f}% to the wall time, and "
             f"{(kept_cpu_s / cpu_s - 1) * keep_every:.1f}% to the CPU time of saving"
         )
+
+
+def _write_plainly(path: Path, nbytes: int) -> None:
+    part = os.urandom(1 << 20)
+    with LOCAL.open(path, REPLACE) as file:
+        for at in range(0, nbytes, len(part)):
+            file.write_at(part, at)
+            file.uncache(at, len(part))  # Starts it on its way.
+        file.sync()
+
+
+@main.command()
+@click.option("--nodes", default=8)
+@click.option("--mb", default=1500, help="A snapshot's size.")
+@click.option("--partitions", default=512)
+def out(nodes: int, mb: int, partitions: int) -> None:
+    """How fast a kept snapshot, the last one and a checkpoint come out, beside the disk's speed."""
+
+    def simulate(step: lockstep.SimulationStep) -> None:
+        step.save("x", _fill(None, step.number, mb * 10**6 // partitions, 0))
+
+    def timed(what: str, action: Callable[[], object]) -> None:
+        os.sync()
+        began = time.monotonic()
+        action()
+        print(f"{what}: {mb / (time.monotonic() - began):.0f} MB/s", flush=True)
+
+    with _cluster(nodes) as (local, folder):
+        leader, shape = Leader(local.access), {"partitions": partitions, "steps": 2}
+        program = lockstep.Program(simulate=simulate, analyse=lambda _: None, keep_every=2, **shape)
+        (run := Cluster(leader).submit(program, nodes_min=nodes)).wait()
+        record, target = leader.ask(Inspect(run.id)).record, folder / "out"
+        (target / DRAFTS).mkdir(parents=True)
+        timed("the disk", lambda: _write_plainly(folder / "plain", mb * 10**6))
+        timed("kept", lambda: Downloader(leader, run.id, target, lambda _: True).download(0, None))
+        timed("last", lambda: last_snapshot.download(leader, record, target, lambda _: None))
+        timed("checkpoint", lambda: checkpoint.write(leader, record, folder / "c", lambda _: None))
+
+
+@main.command()
+@click.option("--steps", default=20_000)
+@click.option("--result-bytes", default=100)
+def refill(steps: int, result_bytes: int) -> None:
+    """How long a node that has lost its disk takes to get its half of all copies back."""
+    with _cluster(2) as (local, folder):
+        (run := Cluster(Leader(local.access)).submit(_job(folder, steps, 2, result_bytes))).wait()
+        time.sleep(_SETTLE_S)
+        node, disk = local.pids()["node-001"], local.folders / "node-001"
+        os.kill(node, signal.SIGSTOP)
+        shutil.rmtree(disk / "runs")
+        os.kill(node, signal.SIGKILL)
+        first_at, rows = None, 0
+        while rows < steps:
+            time.sleep(0.02)
+            path = f"file:{disk}/runs/{run.id}/results/results.db?mode=ro"
+            with contextlib.suppress(sqlite3.Error), contextlib.closing(_open(path)) as archive:
+                [rows] = archive.execute("SELECT count(*) FROM results").fetchone()
+                first_at = first_at or time.monotonic()
+        assert first_at
+        print(f"refilled {steps / (time.monotonic() - first_at):.0f} results a second")
+
+
+def _open(uri: str) -> sqlite3.Connection:
+    return sqlite3.connect(uri, uri=True)
 
 
 if __name__ == "__main__":
