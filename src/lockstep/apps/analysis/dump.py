@@ -1,6 +1,7 @@
-"""Writes atoms as a LAMMPS text dump, with every digit. Each partition stores its own."""
+"""Writes atoms as a LAMMPS dump, binary or with every digit. Each partition stores its own."""
 
 import functools
+import struct
 from typing import Any, NamedTuple
 
 import msgspec
@@ -16,7 +17,7 @@ from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.kernels.kernel import Array
 
-_ROWS_PER_TASK = 30_000
+_ROWS_PER_TASK, _BINARY_ROWS_PER_TASK = 30_000, 500_000
 _USUAL = ("id", "type", "x", "y", "z", "vx", "vy", "vz", "ix", "iy", "iz")
 _ELEMENT = "element"
 
@@ -27,8 +28,16 @@ class Rows(NamedTuple):
 
 
 class Dump:
-    def __init__(self, system: System, names: list[str] | None, workshop: Workshop) -> None:
-        self._elements = element_symbols(system.type_names)
+    def __init__(
+        self, system: System, names: list[str] | None, workshop: Workshop, is_binary: bool
+    ) -> None:
+        if is_binary and _ELEMENT in (names or ()):
+            raise lockstep.ProgramError(
+                "analysis.dump_columns has 'element', but a binary dump holds only numbers: "
+                "use 'type'"
+            )
+        self._is_binary = is_binary
+        self._elements = () if is_binary else element_symbols(system.type_names)
         known = [e for e in _USUAL if not workshop.lacking.keys() & Quantity("", e, workshop).needs]
         names = names or [*known, *[_ELEMENT] * bool(self._elements)]
         if _ELEMENT in names and not self._elements:
@@ -52,27 +61,53 @@ class Dump:
         timestep: int,
     ) -> Any:
         """The file, on partition 0."""
-        count = len(step.snapshot(snapshot.IDS).value) // _ROWS_PER_TASK + 1
+        per_task = _BINARY_ROWS_PER_TASK if self._is_binary else _ROWS_PER_TASK
+        count = len(step.snapshot(snapshot.IDS).value) // per_task + 1
         columns = [
             each.declare(step, values)._replace(name=title if title == _ELEMENT else each.name)
             for each, title in zip(self._quantities, self._titles, strict=True)
         ]
-        shares = [format_rows(columns, shown, self._elements, at, count) for at in range(count)]
+        if self._is_binary:
+            shares = [pack_rows(columns, shown, at, count) for at in range(count)]
+        else:
+            shares = [format_rows(columns, shown, self._elements, at, count) for at in range(count)]
         atoms, texts = map(list, zip(*shares, strict=True))
         rows = step.reduce(join_rows, join_shares(atoms, step.store(texts)))
-        return join_dump(rows, system, timestep, self._titles)
+        join = join_binary_dump if self._is_binary else join_dump
+        return join(rows, system, timestep, self._titles)
 
 
 @lockstep.task(outputs=2)
 def format_rows(
     columns: list[Column], shown: Array | None, elements: tuple[str, ...], share: int, shares: int
 ) -> tuple[int, bytes]:
+    pairs = zip(columns, _numbers(columns, shown, share, shares), strict=True)
+    fields = [np.take(elements, its - 1) if each.name == _ELEMENT else its for each, its in pairs]
+    return len(fields[0]), format_columns(*fields).replace(b"null", b"nan")
+
+
+@lockstep.task(outputs=2)
+def pack_rows(
+    columns: list[Column], shown: Array | None, share: int, shares: int
+) -> tuple[int, Array]:
+    """One chunk of a binary dump: the count of its numbers, and those as doubles, row by row.
+
+    Without rows it is empty, since LAMMPS cannot read a chunk of none.
+    """
+    fields = _numbers(columns, shown, share, shares)
+    room = lockstep.empty(1 + len(fields) * len(fields[0]), np.dtype("<f8"))
+    for at, field in enumerate(fields):
+        room[1 + at :: len(fields)] = field
+    room.view("<i4")[1] = len(room) - 1
+    return len(fields[0]), room.view(np.uint8)[4 if len(room) > 1 else 8 :]
+
+
+def _numbers(columns: list[Column], shown: Array | None, share: int, shares: int) -> list[Array]:
+    if shown is None and shares == 1:
+        return [each.numbers() for each in columns]
     rows = np.arange(len(columns[0].array)) if shown is None else np.flatnonzero(shown)
-    rows, fields = np.array_split(rows, shares)[share], []
-    for column in columns:
-        numbers = column._replace(array=column.array.take(rows, axis=0)).numbers()
-        fields.append(np.take(elements, numbers - 1) if column.name == _ELEMENT else numbers)
-    return len(rows), format_columns(*fields).replace(b"null", b"nan")
+    rows = np.array_split(rows, shares)[share]
+    return [each._replace(array=each.array.take(rows, axis=0)).numbers() for each in columns]
 
 
 def join_rows(a: Rows, b: Rows) -> Rows:
@@ -90,6 +125,29 @@ def join_dump(rows: Rows, system: System, timestep: int, titles: list[str]) -> l
     return lockstep.File(header.encode() + rows.text, ".lammpstrj")
 
 
+@lockstep.task
+def join_binary_dump(rows: Rows, system: System, timestep: int, titles: list[str]) -> lockstep.File:
+    """In revision 2 of LAMMPS's format, without units and time."""
+    prism, magic, names = system.true_box, b"DUMPCUSTOM", " ".join(titles).encode()
+    faces = (0 if each else 1 for each in system.periodic for _ in range(2))
+    box = [*_bounds(prism).ravel(), *(prism.tilts if any(prism.tilts) else ())]
+    header = struct.pack(
+        f"<q{len(magic)}s2i2q7i{len(box)}d2i?i{len(names)}si",
+        *(-len(magic), magic, 1, 2, timestep, rows.atoms, any(prism.tilts), *faces, *box),
+        *(len(titles), 0, False, len(names), names, sum(map(bool, rows.text.parts))),
+    )
+    return lockstep.File(header + rows.text, ".bin")
+
+
+def _bounds(prism: Prism) -> Array:
+    """Of the upright box around it, as a dump has them."""
+    bounds = np.column_stack([prism.origin, np.add(prism.origin, prism.lengths)])
+    xy, xz, yz = prism.tilts
+    bounds[0] += min(0, xy, xz, xy + xz), max(0, xy, xz, xy + xz)
+    bounds[1] += min(0, yz), max(0, yz)
+    return bounds
+
+
 def element_symbols(type_names: tuple[str, ...]) -> tuple[str, ...]:
     """Readers take any `element` column for symbols, so no "1", "A" or "D" may appear in one."""
     return type_names if all(name in SYMBOLS for name in type_names) else ()
@@ -105,11 +163,8 @@ def format_header(
     is_triclinic: bool = False,
 ) -> str:
     faces = ["pp" if each else "ff" for each in periodic]
-    bounds = np.column_stack([prism.origin, np.add(prism.origin, prism.lengths)])
-    if is_triclinic or any(prism.tilts):  # A dump then has the upright box around it.
-        xy, xz, yz = prism.tilts
-        bounds[0] += min(0, xy, xz, xy + xz), max(0, xy, xz, xy + xz)
-        bounds[1] += min(0, yz), max(0, yz)
+    bounds = _bounds(prism)
+    if is_triclinic or any(prism.tilts):
         faces, bounds = ["xy xz yz", *faces], np.column_stack([bounds, prism.tilts])
     lines = [
         f"ITEM: TIMESTEP\n{timestep}",

@@ -142,6 +142,7 @@ class ViewSettings(_LaterKeys, forbid_unknown_fields=True, frozen=True):
     hide: Conditions = field(default_factory=dict)
     dump_every: Every = 0
     dump_columns: Annotated[list[str], Meta(min_length=1, max_length=256)] | None = None
+    dump_format: Literal["text", "binary"] = "text"
 
 
 class AnalysisSettings(ViewSettings, forbid_unknown_fields=True, frozen=True):

@@ -59,7 +59,9 @@ class View:
             self.has_bonds = distances.bond_radius > 0
             self.needs.update([snapshot.BONDED_TO] * self.has_bonds)
         if settings.dump_every:
-            self._dump = Dump(system, settings.dump_columns, workshop)
+            self._dump = Dump(
+                system, settings.dump_columns, workshop, settings.dump_format == "binary"
+            )
             self.needs.update(self._dump.needs, self._selection.needs)
         if settings.colour == "structure":
             self.needs.add("structure")  # For its counts, even without frames.
