@@ -28,6 +28,7 @@ from lockstep.vault.store.space import Space
 
 ROW_BYTES_MAX = CHUNK_BYTES
 _SCAN_STEPS = 256
+_AHEAD_BYTES = 1 << 14
 
 log = logging.getLogger(__name__)
 
@@ -122,6 +123,27 @@ class Archive(Store[Row | Draft]):
         except Damaged as error:
             self._drop(key, keep_file=isinstance(error, Unreadable))
             raise
+
+    def unlisted(self, keys: list[Key]) -> list[Key]:
+        if self._database.has_remains():
+            return keys
+        has_files = self._files.exist()
+        return [k for k in keys if k in self._shared or (has_files and self._files.nbytes(k))]
+
+    @contextlib.contextmanager
+    def reading_ahead(self, keys: list[Key]) -> Iterator[None]:
+        """Small rows share one transaction, which costs more than their bytes."""
+        rows: list[Row] = []
+        query = (
+            f"SELECT checksum, manifest, data FROM results {WHERE_KEY} AND length(data) <= :most"
+        )
+        if keys[1:] and self._database.exists():
+            with contextlib.suppress(OSError), self._database.transaction() as database:
+                for key in keys:
+                    found = database.execute(query, row_id(key) | {"most": _AHEAD_BYTES}).fetchone()
+                    if row := _checked(key, found):
+                        rows.append(self._shared.setdefault(key, row))
+        yield
 
     def read_back(self, key: Key) -> Iterator[int]:
         """Checks a copy on disk, even if readers share it in memory. Yields each read's size."""

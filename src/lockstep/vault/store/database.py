@@ -112,9 +112,15 @@ class Database:
                     raise OSError(errno.EAGAIN, f"{self.path}: {error}") from None
                 raise OSError(errno.EIO, f"{self.path}: {error}") from None
 
+    def has_remains(self) -> bool:
+        return bool(self._remains())
+
+    def _remains(self) -> list[Path]:
+        return [*self._fs.glob(self.path.parent, "damaged-*.db")]
+
     def salvage(self, key: Key) -> Iterator[_Row]:
         """What may be a key's row in the files that were set aside, which are mostly readable."""
-        for path in self._fs.glob(self.path.parent, "damaged-*.db"):
+        for path in self._remains():
             for search in (_by_index, functools.partial(self._by_scan, path)):
                 rows: list[_Row] = []
                 with (

@@ -1,5 +1,6 @@
 """What a place for copies offers. Pieces and carried state go on shelves, results in archives."""
 
+import contextlib
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager
@@ -51,6 +52,15 @@ class Store(ABC, Generic[S]):
     @abstractmethod
     def read(self, key: Key) -> AbstractContextManager[tuple[Manifest, Iterator[Chunk]]]:
         """A bad copy raises `Damaged`, at the latest after its last chunk, and is dropped."""
+
+    def unlisted(self, keys: list[Key]) -> list[Key]:
+        """Those of `keys`, which it lacks, for which a read may be worth a try."""
+        return keys
+
+    @contextlib.contextmanager
+    def reading_ahead(self, keys: list[Key]) -> Iterator[None]:
+        """These are about to be read."""
+        yield
 
     def verify(self, key: Key) -> Manifest:
         with self.read(key) as (manifest, chunks):

@@ -51,7 +51,7 @@ class LargeFiles:
         remove_drafts(fs, folder)
 
     def draft(self, manifest: Manifest) -> Draft:
-        if not (self._made and self._fs.exists(self._folder / "large")):
+        if not (self._made and self.exist()):
             self._make_folder(self._folder)
             self._make_folder(self._folder / "large")
             self._made = True
@@ -85,6 +85,9 @@ class LargeFiles:
         with self._fs.open(self._path(manifest.key)) as file:
             pages = file.map()
         return pages[len(pages) - manifest.nbytes :]
+
+    def exist(self) -> bool:
+        return self._fs.exists(self._folder / "large")
 
     def nbytes(self, key: Key) -> int:
         """0 if there is no such file."""

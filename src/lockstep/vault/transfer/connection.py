@@ -1,5 +1,8 @@
 """Answers the requests of one authenticated link. A `LockstepError` refuses one and ends it."""
 
+import contextlib
+import itertools
+
 from lockstep.errors import LockstepError
 from lockstep.net.credentials import Identity, Role
 from lockstep.net.frames import Codec, frame
@@ -166,11 +169,14 @@ class Connection:
         self.wire.send(bulk.Verdicts([verdict]))
 
     def _give_copies(self, keys: list[Key]) -> None:
-        for key in keys:
-            try:
-                self._give(self._find(key.run, _READ_WAIT_S / len(keys)), key)
-            except _Lacks as lack:
-                self.wire.write(frame(Lacking(str(lack))))
+        for (name, kind), group in itertools.groupby(keys, lambda key: (key.run, key.kind)):
+            some, run = [*group], self._disk.find(name, 0)
+            with run.stores[kind].reading_ahead(some) if run else contextlib.nullcontext():
+                for key in some:
+                    try:
+                        self._give(self._find(name, _READ_WAIT_S / len(keys)), key)
+                    except _Lacks as lack:
+                        self.wire.write(frame(Lacking(str(lack))))
 
     def _give_result(self, run: Run, step: int) -> None:
         if (key := rules.result_key(_kept(run), step)) is None:

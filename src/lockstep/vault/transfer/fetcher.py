@@ -150,7 +150,10 @@ def get_copies(
 
 def _salvaged(run: Run, keys: list[Key]) -> Iterator[Found]:
     """What can still be read here, although the archive no longer lists it."""
-    for key in keys:
+    unlisted = keys
+    with contextlib.suppress(OSError):
+        unlisted = run.stores[keys[0].kind].unlisted(keys) if keys else []
+    for key in unlisted:
         with contextlib.suppress(Damaged, OSError):
             run.stores[key.kind].verify(key)
             with run.stores[key.kind].read(key) as found:
