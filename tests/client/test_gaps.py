@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 import lockstep
-from lockstep.client import access, collect, feed, kept
+from lockstep.client import access, collect, feed, kept, links
 from lockstep.cluster import admin
 from lockstep.output import folder
 from lockstep.output.output import Output
@@ -64,7 +64,7 @@ class Loss:
         def is_spread():
             keys = [record.key(Kind.RESULT, step, 0) for step in self.steps]
             for name in record.keepers:
-                with kept.VaultClient(credential, record.plan.member[name]) as vault:
+                with links.VaultClient(credential, record.plan.member[name]) as vault:
                     if any(vault.copies(keys)):
                         return False
             return True

@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 import lockstep
-from lockstep.client import kept
+from lockstep.client import kept, lanes, links
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.cluster.slurm.origins import Checkpoints
 from lockstep.net.vault_client import VaultClient
@@ -162,7 +162,7 @@ def test_a_checkpoint_is_written_and_fails_while_silent_homes_have_a_kept_snapsh
         run = lockstep.connect().submit(program(3, 4))
         run.wait()
         with monkeypatch.context() as patch:
-            patch.setattr(kept, "VaultClient", Mock(side_effect=TimeoutError))
+            patch.setattr(links, "VaultClient", Mock(side_effect=TimeoutError))
             patch.setattr(kept, "PATIENCE_S", 0)
             with pytest.raises(lockstep.LockstepError, match=r"is written, but .* step 0 .* may"):
                 run.checkpoint(saved, out)
@@ -181,7 +181,7 @@ def test_a_note_no_longer_names_homes_that_are_back_without_the_snapshot(
         run.wait()
         monkeypatch.setattr(kept, "PATIENCE_S", 0)
         with monkeypatch.context() as patch:
-            patch.setattr(kept, "VaultClient", Mock(side_effect=TimeoutError))
+            patch.setattr(links, "VaultClient", Mock(side_effect=TimeoutError))
             with pytest.raises(lockstep.LockstepError, match="may be on"):
                 run.fetch(out)
         monkeypatch.setattr(kept.Downloader, "_copies", lambda *_: iter(()))
@@ -203,10 +203,11 @@ program = lockstep.Program(
 """
 
 
-def test_the_last_snapshot_takes_one_link_to_each_node(tmp_path):
+def test_the_last_snapshot_takes_one_link_to_each_node_in_each_lane(tmp_path, monkeypatch):
     """Each row of the grid lies on several."""
+    monkeypatch.setattr(lanes, "LANES", 2)
     (path := tmp_path / "grid.py").write_text(GRID)
-    with mock.patch.object(kept, "VaultClient", wraps=kept.VaultClient) as opened:
+    with mock.patch.object(links, "VaultClient", wraps=links.VaultClient) as opened:
         lockstep.run(path, out=tmp_path / "out", nodes=3, cores=1, virtual_cores=True).wait()
     assert [piece["x"] for piece in lockstep.read_snapshot(tmp_path / "out")] == [*range(24)]
-    assert opened.call_count <= 3
+    assert opened.call_count <= 2 * 3

@@ -38,7 +38,7 @@ runpy.run_module("lockstep", run_name="__main__")
 
 CUT_OFF = """
 import runpy
-from lockstep.client import kept
+from lockstep.client import links
 from lockstep.cluster.slurm import takeover
 
 class Cut:
@@ -50,7 +50,7 @@ class Cut:
             raise TimeoutError
         return Client(*arguments)
 
-Client, kept.VaultClient, takeover.VaultClient = kept.VaultClient, Cut, Cut
+Client, links.VaultClient, takeover.VaultClient = links.VaultClient, Cut, Cut
 runpy.run_module("lockstep", run_name="__main__")
 """
 

@@ -6,7 +6,7 @@ In reading order:
     Reaching a cluster  access, leader
     Submitting          packing, stores, continuing, rewind
     Fetching results    feed, gaps, written, collect, interrupts
-    Fetching snapshots  kept, last_snapshot, checkpoint
+    Fetching snapshots  links, lanes, kept, last_snapshot, checkpoint
     Fetching logs       logs, exports
     Without a cluster   inline, seeded
 """

@@ -4,13 +4,13 @@ import functools
 import itertools
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
-from lockstep.client import gaps
+from lockstep.client import gaps, lanes
 from lockstep.client.feed import TICK_S
 from lockstep.client.leader import PATIENCE_S, Leader
-from lockstep.net.vault_client import Unavailable, VaultClient
+from lockstep.client.links import LinkFailed, Links
 from lockstep.output import snapshots
 from lockstep.output.snapshots import Writer
 from lockstep.protocol import homes
@@ -21,16 +21,11 @@ from lockstep.protocol.record import Key, Kind, Member, RunRecord
 _RETRY_S = 0.25
 _TIMEOUT_S = 3.0  # It doubles with each round, to pass a frozen node and yet wait for a busy one.
 _KEYS_AT_ONCE = 256
-_LINKS_MAX = 256  # Many accounts may have only 1,024 open files.
 _DENIALS = 8  # A copy that is on its way to a new home may slip past a round.
 
 
 class Stopped(Exception):
     """The caller no longer wants the snapshot."""
-
-
-class LinkFailed(Exception):
-    """Unlike an `OSError` of the output folder's disk, this is reason to try another node."""
 
 
 class Patience:
@@ -99,6 +94,8 @@ class Downloader:
         return found or (gaps.may_return(reason) and not silent)
 
     def _fill(self, step: int, writer: Writer) -> RunRecord:
+        if writer.is_first_try:
+            self._take_what_comes(step, writer)
         (patience := self._patience).begin()
         while True:
             record, before = self._inspect(), writer.pieces
@@ -112,6 +109,17 @@ class Downloader:
             else:
                 trouble = trouble if silent else f"looking for {piece}"
                 patience.pause(functools.partial(self._ask, trouble))
+
+    def _take_what_comes(self, step: int, writer: Writer) -> None:
+        record, awaited = self._inspect(), self._patience.awaited
+
+        def sources(partition: int) -> tuple[Key, list[Member]]:
+            key, member = record.key(Kind.KEPT, step, partition), record.plan.member
+            names = (name for name in homes.homes_of(record, key) if name not in awaited)
+            return key, [member[name] for name in names if name in member]
+
+        tick = functools.partial(self._ask, "")
+        lanes.take_what_comes(self._leader, writer, record.spec.partitions, sources, tick)
 
     def _round(
         self, record: RunRecord, step: int, writer: Writer, timeout_s: float
@@ -172,47 +180,6 @@ class Downloader:
             self._ask_at = time.monotonic() + TICK_S
             if not self._go_on(trouble):
                 raise Stopped
-
-
-class Links:
-    """To the vaults. They stay open, since a grid's partitions change their node in every row."""
-
-    def __init__(self, leader: Leader, share: int = 1) -> None:
-        """So many of these `share` the process's open files."""
-        self._idle_max = _LINKS_MAX // share
-        self._credential = leader.access.credential
-        self._idle: dict[tuple[str, float], VaultClient] = {}  # The least recently used first.
-
-    def read(
-        self, member: Member, keys: list[Key], timeout_s: float
-    ) -> Iterator[tuple[Manifest, Iterator[Chunk]]]:
-        """Those of `keys` that a node has. It raises `LinkFailed` for any fault of the link."""
-
-        def watched(chunks: Iterator[Chunk]) -> Iterator[Chunk]:
-            with _link():
-                yield from chunks
-
-        with _link(), ExitStack() as unless_read_out:
-            vault = self._idle.pop((member.name, timeout_s), None)
-            vault = vault or VaultClient(self._credential, member, timeout_s)
-            unless_read_out.callback(vault.close)
-            for manifest, chunks in vault.open_copies(keys):
-                yield manifest, watched(chunks)
-            unless_read_out.pop_all()
-        self._idle[member.name, timeout_s] = vault
-        self.close(but=self._idle_max)
-
-    def close(self, but: int = 0) -> None:
-        while len(self._idle) > but:
-            self._idle.pop(next(iter(self._idle))).close()
-
-
-@contextmanager
-def _link() -> Iterator[None]:
-    try:
-        yield
-    except (OSError, Unavailable) as error:
-        raise LinkFailed from error
 
 
 def _by_homes(record: RunRecord, step: int, partitions: Iterable[int]) -> Iterator[list[Key]]:

@@ -9,8 +9,9 @@ from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
 
-from lockstep.client.kept import LinkFailed, Links
+from lockstep.client import lanes
 from lockstep.client.leader import PATIENCE_S, Leader
+from lockstep.client.links import LinkFailed, Links
 from lockstep.errors import LockstepError
 from lockstep.output import snapshots
 from lockstep.output.snapshots import Writer
@@ -66,9 +67,20 @@ def _fill(
     def holders(partition: int) -> tuple[str, ...]:
         return tuple(layout.holders(partition)) if layout else ()
 
+    def sources(partition: int) -> tuple[Key, list[Member]]:
+        planned = [members[name] for name in holders(partition) if name in members]
+        return record.key(Kind.PIECE, step, partition), planned
+
+    def tell() -> None:
+        say(f"fetching the snapshot of step {step}: {writer.pieces / partitions:.0%}")
+
     members, timeout_s = _members(leader), _TIMEOUT_S
+    tell()
+    if writer.is_first_try:
+        lanes.take_what_comes(leader, writer, partitions, sources, tell)
+        moved_at = time.monotonic()
     while (before := writer.pieces) < partitions:
-        say(f"fetching the snapshot of step {step}: {before / partitions:.0%}")
+        tell()
         ahead = range(before, min(before + _KEYS_AT_ONCE, partitions))
         planned, together = next(itertools.groupby(ahead, holders))
         keys = [record.key(Kind.PIECE, step, partition) for partition in together]

@@ -9,16 +9,16 @@ from concurrent import futures
 
 from lockstep.client import gaps
 from lockstep.client.feed import TICK_S
-from lockstep.client.kept import LinkFailed, Links, Patience, Stopped
+from lockstep.client.kept import Patience, Stopped
+from lockstep.client.lanes import LANES
 from lockstep.client.leader import Leader
+from lockstep.client.links import LinkFailed, Links
 from lockstep.output.joining import Joining
 from lockstep.protocol import homes
 from lockstep.protocol.bulk import Chunk, Damaged
 from lockstep.protocol.client import Inspect
 from lockstep.protocol.record import Key, Kind, RunRecord
 from lockstep.words import few
-
-_LANES = 8
 
 
 class Files:
@@ -29,7 +29,7 @@ class Files:
         self._leader = leader
         self._run = run
         self._go_on = go_on
-        self._lanes = [Links(leader, share=_LANES) for _ in range(_LANES)]
+        self._lanes = [Links(leader, share=LANES) for _ in range(LANES)]
         self._failed: set[str] = set()  # Their last link did, so they are asked last.
         self._patience = Patience()
 
@@ -90,9 +90,9 @@ class Files:
                     elif name in record.plan.member and name not in silent:
                         get(links, name, left)
 
-        with futures.ThreadPoolExecutor(_LANES) as pool, contextlib.ExitStack() as stack:
+        with futures.ThreadPoolExecutor(LANES) as pool, contextlib.ExitStack() as stack:
             stack.callback(ended.set)
-            lanes = zip(self._lanes, (pairs[at::_LANES] for at in range(_LANES)), strict=True)
+            lanes = zip(self._lanes, (pairs[at::LANES] for at in range(LANES)), strict=True)
             works = [pool.submit(work, links, lane) for links, lane in lanes if lane]
             while futures.wait(works, TICK_S).not_done:
                 self._ask("")

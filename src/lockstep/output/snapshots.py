@@ -3,11 +3,12 @@
 See docs/internals/formats.md.
 """
 
+import itertools
 import os
 import re
 import struct
 from array import array
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, BinaryIO
@@ -18,6 +19,7 @@ from msgspec import Struct
 
 from lockstep import durable
 from lockstep.errors import LockstepError, check_format
+from lockstep.file_system import LOCAL, REPLACE, File
 from lockstep.net.checked_files import copy_head, read_chunks, read_manifest
 from lockstep.output import folder, linked_files
 from lockstep.output.file_errors import own_errors
@@ -33,6 +35,7 @@ _FOOT = struct.Struct("<Q16s8s")  # The length and the checksum of the index, an
 _LOST = ".lost"
 _INCOMPLETE = ".incomplete"
 _ABSENT = 2**64 - 1  # The offset of a piece that an incomplete snapshot lacks.
+_EAGER_BYTES = 1 << 18
 _NAME = re.compile(r"step-(\d+)\.snapshot")
 _STOPPED = re.compile(r"step-(\d+)\.stopped\.snapshot")
 _NOTE = re.compile(r"step-(\d+)\.lost")
@@ -189,13 +192,13 @@ class _Piece(Mapping[str, Any]):
 class Writer:
     """Takes a snapshot's pieces in order. The same snapshot always gives the same bytes."""
 
-    def __init__(self, file: BinaryIO, earlier: Snapshot | None = None) -> None:
+    def __init__(self, file: File, earlier: Snapshot | None = None) -> None:
         """`earlier` has the pieces that an earlier download could get."""
         self.loss = ""  # Why the first missing piece is missing.
-        self.is_empty = True
-        self._file = file
+        self.is_first_try = earlier is None
+        self._file, self._end = file, 0
         self._offsets = array("Q")
-        self._digest = add_digests()
+        self._digests: list[bytes] = []  # Of the pieces that it has.
         self._earlier = earlier
         self._surviving = _pieces_of(earlier)
 
@@ -203,6 +206,10 @@ class Writer:
     def pieces(self) -> int:
         """How many it has taken or skipped."""
         return len(self._offsets)
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._digests
 
     def lacked(self, partition: int) -> bool:
         return partition not in self._surviving
@@ -222,29 +229,50 @@ class Writer:
 
     def add(self, manifest: Manifest, chunks: Iterable[Chunk]) -> None:
         """A piece that fails leaves no trace, and may be tried again."""
-        file, start = self._file, self._file.tell()
-        plain = Manifest.of(_plain_key(manifest.key.step, self.pieces), manifest.blobs)
+        before = self.pieces
         try:
-            file.write(copy_head(plain))
-            file.writelines(manifest.checked(chunks))
+            self.reserve(manifest)(chunks)
         except BaseException:
-            file.truncate(file.seek(start))
+            self.keep_only(before)
             raise
-        self._offsets.append(start)
-        self.is_empty = False
-        self._digest = add_digests(self._digest, manifest.copy.digest)
+
+    def reserve(self, manifest: Manifest) -> Callable[[Iterable[Chunk]], None]:
+        """Makes room for the next piece. Any thread may fill it, with the function returned."""
+        head = copy_head(Manifest.of(_plain_key(manifest.key.step, self.pieces), manifest.blobs))
+        self._offsets.append(start := self._end)
+        self._digests.append(manifest.copy.digest)
+        self._end += len(head) + manifest.nbytes
+
+        def fill(chunks: Iterable[Chunk]) -> None:
+            at = start
+            for chunk in itertools.chain([head], manifest.checked(chunks)):
+                self._file.write_at(chunk, at)
+                if len(chunk) >= _EAGER_BYTES:
+                    self._file.uncache(at, len(chunk))  # Starts the write to disk.
+                at += len(chunk)
+
+        return fill
+
+    def keep_only(self, pieces: int) -> None:
+        """Takes back the later ones, which were reserved and not filled."""
+        if (dropped := self.pieces - pieces) > 0:
+            self._end = self._offsets[pieces]
+            del self._offsets[pieces:], self._digests[-dropped:]
+            self._file.truncate(self._end)
 
     def finish(
         self, step: int, digest: bytes | None, name: str, identity: Mapping[str, str]
     ) -> None:
         """`digest` is the snapshot's, as the step's result names it."""
-        digest = digest or self._digest
-        if digest != self._digest and not self.loss:
+        own = add_digests(*self._digests)
+        digest = digest or own
+        if digest != own and not self.loss:
             raise LockstepError(f"the kept pieces of step {step} are not those that were analysed")
         identity, offsets = dict(sorted(identity.items())), self._offsets.tobytes()
         head = _Index(step=step, name=name, identity=identity, digest=digest, offsets=offsets)
         index = msgspec.msgpack.encode(head)
-        self._file.write(index + _FOOT.pack(len(index), xxhash.xxh3_128_digest(index), _MAGIC))
+        foot = _FOOT.pack(len(index), xxhash.xxh3_128_digest(index), _MAGIC)
+        self._file.write_at(index + foot, self._end)
 
 
 @contextmanager
@@ -257,7 +285,7 @@ def writing(out: Path, step: int, stopped: bool = False) -> Iterator[Writer]:
     linked_files.require_own(path.parent)
     draft = folder.draft_for(out, f"{folder.SNAPSHOTS}/{path.name}", "snapshot")
     note, incomplete = path.with_suffix(_LOST), path.with_suffix(_INCOMPLETE)
-    file = draft.open("wb")
+    file = LOCAL.open(draft, REPLACE)
     own = os.fstat(file.fileno())
 
     def is_own() -> bool:

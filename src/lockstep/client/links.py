@@ -1,0 +1,56 @@
+"""A client's links to the vaults, for copies that many nodes have a share of."""
+
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+
+from lockstep.client.leader import Leader
+from lockstep.net.vault_client import Unavailable, VaultClient
+from lockstep.protocol.bulk import Chunk, Manifest
+from lockstep.protocol.record import Key, Member
+
+_LINKS_MAX = 256  # Many accounts may have only 1,024 open files.
+
+
+class LinkFailed(Exception):
+    """Unlike an `OSError` of the output folder's disk, this is reason to try another node."""
+
+
+class Links:
+    """To the vaults. They stay open, since a grid's partitions change their node in every row."""
+
+    def __init__(self, leader: Leader, share: int = 1) -> None:
+        """So many of these `share` the process's open files."""
+        self._idle_max = _LINKS_MAX // share
+        self._credential = leader.access.credential
+        self._idle: dict[tuple[str, float], VaultClient] = {}  # The least recently used first.
+
+    def read(
+        self, member: Member, keys: list[Key], timeout_s: float
+    ) -> Iterator[tuple[Manifest, Iterator[Chunk]]]:
+        """Those of `keys` that a node has. It raises `LinkFailed` for any fault of the link."""
+
+        def watched(chunks: Iterator[Chunk]) -> Iterator[Chunk]:
+            with _link():
+                yield from chunks
+
+        with _link(), ExitStack() as unless_read_out:
+            vault = self._idle.pop((member.name, timeout_s), None)
+            vault = vault or VaultClient(self._credential, member, timeout_s)
+            unless_read_out.callback(vault.close)
+            for manifest, chunks in vault.open_copies(keys):
+                yield manifest, watched(chunks)
+            unless_read_out.pop_all()
+        self._idle[member.name, timeout_s] = vault
+        self.close(but=self._idle_max)
+
+    def close(self, but: int = 0) -> None:
+        while len(self._idle) > but:
+            self._idle.pop(next(iter(self._idle))).close()
+
+
+@contextmanager
+def _link() -> Iterator[None]:
+    try:
+        yield
+    except (OSError, Unavailable) as error:
+        raise LinkFailed from error
