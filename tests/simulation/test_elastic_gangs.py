@@ -29,7 +29,7 @@ def test_a_healed_node_simulates_although_the_others_have_enough_cores():
 
 def test_a_lost_node_costs_only_its_cores_until_it_returns():
     story = GangStory(nodes=20, ranks=23, steps=100, state_bytes=1000, ranks_max=99).reach(10)
-    story.begin(faults.cut_from_all, 20, story.hosts[2])
+    story.begin(faults.cut_from_all, 20, story.hosts[2], "both")
     story.finish()
     assert counts(story.program) == [40, 38, 40]
     assert story.step_s(2, 9) > 0.9 * story.step_s(20, 28)
