@@ -1,6 +1,7 @@
 """Files that a result only names, on real processes."""
 
 import json
+from unittest import mock
 
 import pytest
 
@@ -8,6 +9,7 @@ import lockstep
 from lockstep.client import access, kept
 from lockstep.dashboard.sources import ClusterSource
 from lockstep.output import folder
+from lockstep.output.output import Output
 from lockstep.protocol import homes
 from lockstep.protocol.record import Kind
 from tests.client.test_gaps import contents
@@ -96,3 +98,21 @@ def test_files_on_silent_homes_withhold_nothing_else_and_come_later(program, tmp
         run.fetch(out)
     assert (out / "whole/log.txt").read_bytes() == expected(4)
     assert lockstep.verify(out).problems == []
+
+
+def test_late_files_reach_whole_although_their_fetch_is_cut_short(program, tmp_path, monkeypatch):
+    monkeypatch.setattr(kept, "PATIENCE_S", 2)
+    with Lab(tmp_path, Shape("sqlite", nodes=4)) as lab:
+        eventually(lambda: len(lab.cluster.status().nodes) == 4)
+        run, out = lab.cluster.submit(program(2), nodes_min=4), tmp_path / "out"
+        run.fetch(out, follow=True)
+        run.resume(program(6))
+        record = run.wait().record
+        pair = homes.homes_of(record, record.key(Kind.WRITTEN, 2, 7))
+        with lab.down(*pair), pytest.raises(lockstep.LockstepError, match="a part of"):
+            run.fetch(out)
+        eventually(lambda: all(each.state == "up" for each in lab.cluster.status().nodes))
+        with mock.patch.object(Output, "rejoin", side_effect=SystemExit), pytest.raises(SystemExit):
+            run.fetch(out)
+        run.fetch(out)
+    assert (out / "whole/log.txt").read_bytes() == expected(6)

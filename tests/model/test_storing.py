@@ -85,3 +85,12 @@ def test_extents_are_found_however_a_copy_is_cut_into_chunks(seed):
 
     result = Result(0, b"", b"", b"", {}, 3, {"f": parts})
     assert joining.in_memory(result, fill).files == {"f": wanted}
+
+
+@pytest.mark.parametrize("wrap", [lambda each: each, lambda each: lockstep.File(each, ".txt")])
+def test_stored_bytes_within_a_list_are_refused(wrap):
+    def analyse(step):
+        step.publish("parts", step.gather(lockstep.task(wrap)(step.store(b"bytes"))))
+
+    with pytest.raises(lockstep.ProgramError, match="holds stored bytes"):
+        results(analyse, partitions=2, steps=1)

@@ -141,4 +141,6 @@ def _plain(value: Any) -> Any:
         raise TypeError("it holds a complex")
     if isinstance(value, np.ndarray | np.generic):
         return value.tolist()
+    if isinstance(value, Stored):
+        raise TypeError("it holds stored bytes: join them with +, or give each a name of its own")
     raise TypeError(f"it holds a {type(value).__name__}")

@@ -1,7 +1,6 @@
 """Bytes of a file that stay with the partition that made them, while only their place travels."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -20,12 +19,12 @@ Blocks = Mapping[tuple[int, str], bytes]
 """By partition and name."""
 
 
-@dataclass(frozen=True)
 class Stored:
     """Stands for bytes that were given to `step.store`. `+` joins it with others and with bytes."""
 
-    step: int
-    parts: tuple[bytes | Extent, ...]
+    def __init__(self, step: int, parts: tuple[bytes | Extent, ...]) -> None:
+        """It is no dataclass, whose fields would pass for a value that can be published."""
+        self.step, self.parts = step, parts
 
     def __len__(self) -> int:
         return sum(map(len, self.parts))

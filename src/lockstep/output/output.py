@@ -134,6 +134,8 @@ class Output:
         finally:
             for draft in drafts.values():
                 draft.unlink(missing_ok=True)
+        if result.step < self.next_step and not trouble:
+            self._forget_parts()
         losses.note_files(self.path, result.step, trouble)
 
     def rejoin(self) -> None:
@@ -177,6 +179,7 @@ class Output:
         self.require_in_place()
         if lines.stat().st_size:
             _require_chain(_merged(seals, self.path / folder.SEALS))
+            self._forget_parts()
             for name, draft in zip(_LINES, drafts, strict=True):
                 durable.replace_file(self.path / name, _merged(draft, self.path / name))
             self._find_cursor()
@@ -214,6 +217,10 @@ class Output:
                 if folder.step_of(text) == step:
                     return msgspec.json.decode(text, type=Seal)
         return None
+
+    def _forget_parts(self) -> None:
+        for each in self._made_of_parts:
+            each.forget()
 
     def _catch_up(self, again: bool = False) -> None:
         for each in self._made_of_parts:

@@ -68,8 +68,17 @@ class RanksFiles:
                 log.warning("%s/%s lacks steps that this folder has not", folder.WRITTEN, name)
         progress.step = last
         if made.last or stale or (again and progress.names):
-            fields = msgspec.structs.asdict(progress) | {"names": sorted(progress.names)}
-            durable.replace_file(self._out / folder.APPLIED, json.dumps(fields).encode())
+            self._note_progress()
+
+    def forget(self) -> None:
+        """Before an earlier step gets its changes, so that no crash leaves those out."""
+        self._progress.step = -1
+        if (self._out / folder.APPLIED).exists():
+            self._note_progress()
+
+    def _note_progress(self) -> None:
+        fields = msgspec.structs.asdict(self._progress) | {"names": sorted(self._progress.names)}
+        durable.replace_file(self._out / folder.APPLIED, json.dumps(fields).encode())
 
     def _make(self, after: int, only: set[str] | None = None) -> _Made:
         made = _Made()

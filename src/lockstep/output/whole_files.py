@@ -100,6 +100,12 @@ class WholeFiles:
             self._restore()
         self._has_restored = True
 
+    def forget(self) -> None:
+        """Before an earlier step gets further parts, so that no crash leaves those out."""
+        self._progress = _Progress(format=self._progress.format)
+        if (self._out / folder.JOINED).exists():
+            self._note_progress()
+
     def _note_progress(self) -> None:
         durable.replace_file(self._out / folder.JOINED, msgspec.json.encode(self._progress))
 
