@@ -184,7 +184,7 @@ def test_a_note_no_longer_names_homes_that_are_back_without_the_snapshot(
             patch.setattr(links, "VaultClient", Mock(side_effect=TimeoutError))
             with pytest.raises(lockstep.LockstepError, match="may be on"):
                 run.fetch(out)
-        monkeypatch.setattr(kept.Downloader, "_copies", lambda *_: iter(()))
+        monkeypatch.setattr(links.Links, "read", lambda *_: iter(()))
         assert run.checkpoint(saved, out).is_dir()
     assert "is gone" in (out / "snapshots/step-000000.lost").read_text()
 
