@@ -76,7 +76,7 @@ def judge(script: Path, compares: bool) -> dict[str, Any]:
         return {"verdict": "not counted", "why": "it opens a socket or a shell"}
     try:
         request = rehearsal.Request(str(script), 100, None, [])
-        [survey] = rehearsal.survey_all(request, [{}])
+        [survey], _ = rehearsal.survey_all(request, [{}])
     except lockstep.LockstepError as error:
         return {"verdict": "not counted", "why": str(error)[:200]}
     used = [feature.split() for feature in survey.features]

@@ -66,6 +66,11 @@ class Version(Struct, frozen=True, omit_defaults=True):
     manifest: Manifest | None = None
     simulated_from_step: int | None = None  # If an earlier version had saved later steps.
 
+    def __post_init__(self) -> None:
+        if self.manifest and self.manifest.findings:  # Only nodes need them, and they may be large.
+            lighter = msgspec.structs.replace(self.manifest, findings={})
+            msgspec.structs.force_setattr(self, "manifest", lighter)
+
 
 class Release(Struct, frozen=True, omit_defaults=True):
     """One release of Lockstep that has computed steps. They count as for a `Version`."""

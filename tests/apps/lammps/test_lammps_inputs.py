@@ -240,7 +240,6 @@ def test_files_whose_published_names_would_be_equal_are_all_kept(script):
         ("run 5\nthermo_style custom c_absent\nrun 5", {}, "line 13 .*absent"),
         ("run 5\nvariable a equal v_absent\nprint $a", {}, "line 14 .*absent"),
         ("run 5\nread_dump absent 5 x\nrun 5", {}, "line 13 .*absent"),
-        ("dump 1 all atom 1 a\nrun 99999", {"timesteps_per_step": 99999}, "line 12 .*dump less"),
         ("run 5", {"variables": {"a": [1], "b": [1, 2]}}, "one value per replica"),
     ],
 )

@@ -84,7 +84,7 @@ def given(tmp_path_factory):
 def surveys(script):
     """Of the whole system, and of a miniature."""
     requests = (rehearsal.Request(str(script), 10, None, [], [], n) for n in (None, 5000))
-    return [rehearsal.survey_all(each, [{}])[0] for each in requests]
+    return [rehearsal.survey_all(each, [{}])[0][0] for each in requests]
 
 
 def require_alike(whole, small):

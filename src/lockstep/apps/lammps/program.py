@@ -49,6 +49,7 @@ _MINIMISED_PER_STEP = 2_000_000
 _AT_ONCE = "files at once"
 """In the identity. Earlier runs may have had further steps, which only published their files."""
 _WHOLE_MAX = "most atoms rehearsed"
+_VECTORISED = "vectorised"
 _MORE_RANKS = "start a new run with more `ranks`"
 _MORE_REPLICAS = "run more replicas at once, in [variables]"
 
@@ -65,6 +66,7 @@ class Settings(Struct, forbid_unknown_fields=True):
     files: list[str] = []
     allow: list[str] = []
     replay_may_differ: bool = False
+    vectorised: bool = True
     analysis: AnalysisSettings = field(default_factory=AnalysisSettings)
 
 
@@ -91,6 +93,8 @@ def _job(settings: Settings, variables: list[dict[str, str]]) -> spread.Job:
         raise spread.Obstacle("the run file has replicas")
     if settings.threads is not None:
         raise spread.Obstacle("the run file sets `threads`")
+    if not settings.vectorised:
+        raise spread.Obstacle("the run file sets `vectorised = false`")
     return spread.Job(
         settings.input,
         variables[0],
@@ -128,6 +132,8 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
         lacking = " and most atoms" * any(each.is_thinned for each in surveys)
         description += f"\nWithout the dynamics{lacking} this fails, and it may in the run: "
         description += suspicion
+    if kernels := replicas[0].kernels:
+        description = "\n".join(filter(None, [description, *kernels.notes()]))
     of_systems = [_Analyses(survey, settings) for survey in surveys]
     analyses = [each.first for each in of_systems]
     analyses[0].check_length(replicas[0].steps)
@@ -171,6 +177,7 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
             **({"open length": "yes"} if is_open else {}),
             **({_AT_ONCE: "yes"} if _AT_ONCE in earlier or not earlier else {}),
             **({_WHOLE_MAX: str(most)} if (most := _whole_max()) else {}),
+            **({_VECTORISED: "yes"} if replicas[0].kernels else {}),
             **({gang.RANKS: str(ranks)} if ranks > 1 else {}),
             "input": replicas[0].script,
             "timesteps_per_step": str(settings.timesteps_per_step),
@@ -268,8 +275,9 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
         settings.allow,
         settings.files,
         _whole_max(),
+        is_vectorised := _is_vectorised(settings),
     )
-    surveys = survey_all(request, variables)
+    surveys, kernels = survey_all(request, variables)
     names: dict[str, str] = {}
     for survey in surveys:
         _check(survey, settings)
@@ -310,6 +318,7 @@ def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool
             views=tuple(settings.analysis.views),
             scripts=scripts,
             edit=edit,
+            kernels=kernels if is_vectorised else None,
         )
         for each, survey, length, pace in zip(variables, surveys, lengths, paces, strict=True)
     ]
@@ -319,6 +328,12 @@ def _whole_max() -> int | None:
     """A run keeps it, since its analysis's distances may be the rehearsal's. Old runs have none."""
     earlier = lockstep.earlier_identity()
     return (int(earlier.get(_WHOLE_MAX, 0)) or None) if earlier else miniature.WHOLE_MAX
+
+
+def _is_vectorised(settings: Settings) -> bool:
+    """A run that began with LAMMPS's own pair styles keeps them, and so its digits."""
+    earlier = lockstep.earlier_identity()
+    return settings.vectorised and (_VECTORISED in earlier or not earlier)
 
 
 def _only_appended(surveys: list[Survey]) -> set[str]:

@@ -30,6 +30,7 @@ from lockstep.apps.lammps.text.script import (
     without_comment,
     words_of,
 )
+from lockstep.apps.lammps.vectorised.stand_ins import StandIns
 
 COMMANDS_MAX = 1_000_000
 """Without a `run`, `minimize` or `next`. More is taken for a loop that never ends."""
@@ -114,6 +115,7 @@ class Interpreter:
 
     def __init__(self, instance: Instance, cursor: Cursor, allowed: Collection[str]) -> None:
         self.instance, self.cursor, self.allowed = instance, cursor, allowed
+        self.stand_ins = StandIns(instance, None)
 
     @property
     def lammps(self) -> Any:
@@ -167,11 +169,13 @@ class Interpreter:
             is_cg = bool(run.minimize) and style == "cg"
             if goes_on_leaping := run.minimize and now > run.first and style == LEAPFROG:
                 self._integrate_by("eulerimplicit")
+            self.stand_ins.begin_run()
             with self.cursor.boxes.running(self.instance, run.line):
                 if self.instance.run_part(
                     command, span, timesteps, prints_thermo, is_cg, run.is_unflagged
                 ):
                     self.cursor.run = None
+                    self.stand_ins.end_run()
             if goes_on_leaping:
                 self._integrate_by("leapfrog")
         if self.cursor.run and self.instance.timestep == run.cut_at:
@@ -239,6 +243,7 @@ class Interpreter:
 
     def check(self, words: list[str]) -> None:
         if not _is_ignored(words):
+            self.stand_ins.take_over(words)
             commands.check(words, self.lammps, self.allowed)
 
     def execute(self, words: list[str]) -> None:
@@ -256,6 +261,7 @@ class Interpreter:
             self.cursor.boxes.executing(self.instance, self._line, plain),
             self.instance.files.noting_headers(words[0] == "fix"),
             self._parts_for(words),
+            self.stand_ins.executing(plain),
         ):
             self.instance.command(" ".join([words[0], *self._passable(words[1:])]), amid)
         if words[0] in ("min_style", "clear"):

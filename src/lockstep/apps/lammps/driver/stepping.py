@@ -38,9 +38,11 @@ from lockstep.apps.lammps.system import (
 from lockstep.apps.lammps.system.changes import Changes
 from lockstep.apps.lammps.system.sample import Counted
 from lockstep.apps.lammps.text.script import unquoted
+from lockstep.apps.lammps.vectorised.bindings import Catalogue
+from lockstep.apps.lammps.vectorised.stand_ins import StandIns
 
-FORMAT = 8
-_ONLY_ADDED_FIELDS = tuple((earlier, 8) for earlier in range(2, 8))
+FORMAT = 9
+_ONLY_ADDED_FIELDS = tuple((earlier, 9) for earlier in range(2, 9))
 STATE = ("pages", "state")
 SEEN = (*atoms.BLOCKS, "per_atom", whole_state.BLOCK)
 _LOOKED_AT = ("renumbered", "report", *SEEN, "jumps")
@@ -72,6 +74,7 @@ class Replica(Struct, frozen=True):
     follows_atoms: bool = False  # The analysis does.
     scripts: edits.Scripts = {}  # Those that a resume may bring edited.
     edit: int = 0  # How often it has.
+    kernels: Catalogue | None = None
 
 
 class Report(Struct, frozen=True):
@@ -249,6 +252,8 @@ class _Live(Interpreter):
         lammps, timestep = self.lammps, self.instance.timestep
         values = {"timestep": timestep, "atoms": lammps.get_natoms(), **self.thermo()}
         values["threads"], self.cursor.unseen = 1, b""
+        if failure := self.stand_ins.failed_check():
+            values["not_vectorised"] = failure
         names = self.cursor.columns.published([*(lammps.last_thermo() or ())])
         renamed = {name: original for name, original in names.items() if name != original}
         is_wanted = self.may_be_kept or self.cursor.run is None or self.has_halted
@@ -600,6 +605,7 @@ def _start(instance: Instance, replica: Replica) -> _Live:
 
 def _live(instance: Instance, cursor: Cursor, replica: Replica) -> _Live:
     live = _Live(instance, cursor, replica.allowed)
+    live.stand_ins = StandIns(instance, replica.kernels)
     live.cuts_minimize = replica.minimised_per_step is not None
     live.features, live.remembered = replica.survey.features, replica.remembered
     live.may_normalise = replica.survey.names_norm

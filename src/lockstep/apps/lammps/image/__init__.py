@@ -3,6 +3,7 @@
 Its code and its heap lie at fixed addresses, so every pointer in a saved image stays valid.
 """
 
+from lockstep.apps.lammps.image.carried import has_avx2
 from lockstep.apps.lammps.image.files import LAB, SHORTAGES, Piece
 from lockstep.apps.lammps.image.instance import (
     EXITED,
@@ -31,6 +32,7 @@ __all__ = [
     "build_id",
     "fits",
     "gist",
+    "has_avx2",
     "has_mpi",
     "join",
     "local_name",

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
 from lockstep.apps.lammps.image import descriptors, mkl, outside, ranks, relocated
+from lockstep.apps.lammps.image.carried import Carried
 from lockstep.apps.lammps.image.files import STREAM_BYTES, STREAMS_MAX, Files
 from lockstep.apps.lammps.image.handles import Handles
 from lockstep.apps.lammps.image.mpi import Mpi
@@ -26,6 +27,7 @@ from lockstep.apps.lammps.image.relocated import Relocated, address_of, libc
 STREAMS_AT = 0x200_0000_0000
 _LIBRARIES_AT, _LIBRARY_SPACING = 0x201_0000_0000, 1 << 32
 HEAP_AT = 0x210_0000_0000
+_CARRIED_AT = range(0x208_0000_0000, 0x209_0000_0000, 1 << 24)
 _PLUGINS_AT = range(0x209_0000_0000, HEAP_AT, _LIBRARY_SPACING)
 _STAND_INS_AT = 0x200_FEDC_BA00  # Nothing is there.
 
@@ -198,6 +200,7 @@ class Hooked:
         standard = copies[: copies.index(self._lammps)]
         self.saved = copies[len(standard) :]  # The libraries whose variables are in an image.
         self.plugins = Plugins(copies, self._lammps, _PLUGINS_AT)
+        self.carried = Carried(copies, self._lammps, _CARRIED_AT)
         self._callbacks = self._make_callbacks()
         for copy in copies:
             copy.link(copies)

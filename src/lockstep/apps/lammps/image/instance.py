@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
-from lockstep.apps.lammps.image import handles, hooks, plugins, ranks, running
+from lockstep.apps.lammps.image import carried, handles, hooks, plugins, ranks, running
 from lockstep.apps.lammps.image.files import LAB, Files, ReadLater, SavedFiles
 from lockstep.apps.lammps.image.relocated import address_of, words_at
 
@@ -48,6 +48,7 @@ class _Contents(_Build):
     files: SavedFiles
     recipes: dict[int, handles.Recipe] = {}
     loaded: plugins.Saved = []
+    own: carried.Saved = []
 
 
 def prepare() -> None:
@@ -118,7 +119,7 @@ class Instance:
     _threads_max = 0
 
     def __init__(self, hooked: hooks.Hooked) -> None:
-        self._hooked, self.files = hooked, hooked.files
+        self._hooked, self.files, self.carried = hooked, hooked.files, hooked.carried
 
     @property
     def timestep(self) -> int:
@@ -165,6 +166,7 @@ class Instance:
     def start(self, arguments: Sequence[str]) -> None:
         self.files.load(SavedFiles({}, {}, publishes_appended=True))
         self._hooked.plugins.load([], self.files.input)
+        self.carried.load([])
         self._open_heap(0)
         self._reset(1)
         for each in reversed(self._hooked.saved):
@@ -189,7 +191,7 @@ class Instance:
         contents = _Contents(
             build_id(), handle, self._threads_max, len(heap), numbers.tobytes(), variables, files
         )
-        contents.loaded = self._hooked.plugins.save()
+        contents.loaded, contents.own = self._hooked.plugins.save(), self.carried.save()
         if self._hooked.handles:
             contents.recipes = self._hooked.handles.save()
         return Image(pages, msgspec.msgpack.encode(contents))
@@ -207,6 +209,7 @@ class Instance:
         for each, (changed, values) in zip(self._hooked.saved, contents.variables, strict=True):
             each.variables()[np.frombuffer(changed, np.int64)] = np.frombuffer(values, np.int64)
         self._hooked.plugins.load(contents.loaded, self.files.input)
+        self.carried.load(contents.own)
         self.files.load(contents.files)
         self._hooked.require_numbers()
         if self._hooked.handles:
@@ -220,10 +223,12 @@ class Instance:
         pages, variables = heap[numbers], [each.variables().copy() for each in self._hooked.saved]
         recipes = made.save() if (made := self._hooked.handles) else {}
         loaded, undo_reading = self._hooked.plugins.save(), self.files.undoer()
+        own = self.carried.save()
 
         def undo() -> None:
             undo_reading()
             self._hooked.plugins.load(loaded, self.files.input)
+            self.carried.load(own)
             if made:
                 made.load(recipes)
             self._put_back(count, numbers, pages)

@@ -18,6 +18,27 @@ Saved = list[tuple[str, bytes]]
 """The name and the static variables of each, in the order of their addresses."""
 
 
+def relocate(
+    path: Path, entry: str, base: int, libraries: Sequence[Relocated], lammps: Relocated
+) -> Relocated:
+    """A library that has the function `entry`, and may use LAMMPS."""
+    ctypes.CDLL(str(lammps.path), ctypes.RTLD_GLOBAL)
+    # The loader runs the original's constructors too, which may write files.
+    with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
+        original = ctypes.CDLL(str(path))
+    if not (function := getattr(original, entry, None)):
+        raise OSError(f"{path.name} is no plugin of LAMMPS")
+    copy = Relocated(path, library_of(function)[1], base)
+    copy.link([*libraries, copy])
+    return copy
+
+
+def redirect_as(lammps: Relocated, copy: Relocated) -> None:
+    for name in lammps.redirected.keys() & {*copy.imports()}:
+        if copy.redirected.get(name) != (address := lammps.redirected[name]):
+            copy.redirect(name, address)  # Some change when the ranks join again.
+
+
 class Plugins:
     def __init__(self, libraries: Sequence[Relocated], lammps: Relocated, bases: range) -> None:
         self._libraries, self._lammps, self._bases = libraries, lammps, bases
@@ -60,20 +81,11 @@ class Plugins:
         if base in self._mapped and self._mapped[base][0].path != path:
             self._mapped.pop(base)[0].unmap()
         if base not in self._mapped:
-            ctypes.CDLL(str(self._lammps.path), ctypes.RTLD_GLOBAL)
-            # The loader runs the original's constructors too, which may write files.
-            with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
-                original = ctypes.CDLL(str(path))
-            if not (entry := getattr(original, "lammpsplugin_init", None)):
-                raise OSError(f"{path.name} is no plugin of LAMMPS")
-            copy = Relocated(path, library_of(entry)[1], base)
-            copy.link([*self._libraries, copy])
+            copy = relocate(path, "lammpsplugin_init", base, self._libraries, self._lammps)
             self._mapped[base] = copy, copy.variables().tobytes()
         copy, first = self._mapped[base]
         copy.variables()[:] = np.frombuffer(first, np.int64)
-        for name in self._lammps.redirected.keys() & {*copy.imports()}:
-            if copy.redirected.get(name) != (address := self._lammps.redirected[name]):
-                copy.redirect(name, address)  # Some change when the ranks join again.
+        redirect_as(self._lammps, copy)
         return copy
 
     def _outside_function(self, copy: Relocated) -> str | None:

@@ -4,6 +4,7 @@ From the first skipped run on it only estimates, and refuses only what no result
 So it does from the line on that makes the system too large for more than a miniature.
 """
 
+import contextlib
 import functools
 import itertools
 import math
@@ -13,6 +14,7 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures.process import BrokenProcessPool
 from pathlib import PurePath
+from typing import NamedTuple
 
 from msgspec import Struct, structs
 
@@ -30,6 +32,9 @@ from lockstep.apps.lammps.system.sample import Sample
 from lockstep.apps.lammps.text import commands, mistakes
 from lockstep.apps.lammps.text.result_dependence import Foresight
 from lockstep.apps.lammps.text.script import Line, commands_in, unquoted, words_of
+from lockstep.apps.lammps.vectorised.bindings import Catalogue
+from lockstep.apps.lammps.vectorised.making import Maker
+from lockstep.apps.lammps.vectorised.stand_ins import StandIns
 
 RUNS_MAX, COMMANDS_MAX = 100_000, 100_000
 """After so many runs, or so many commands since the last, it leaves the script's length open."""
@@ -59,46 +64,68 @@ class Request(Struct, frozen=True):
     allowed: list[str]
     files: list[str] = []
     whole_max: int | None = None  # Atoms. Of more, it takes a miniature.
+    is_vectorised: bool = False
 
 
 _NO_SYSTEM = Sample(atoms.Box((0, 0, 0), (9, 9, 9), (True,) * 3), (1.0,), "lj", 1.0, None)
 
 
-def survey_all(request: Request, replicas: list[dict[str, str]]) -> list[Survey]:
+class Found(NamedTuple):
+    surveys: list[Survey]
+    kernels: Catalogue
+
+
+def survey_all(request: Request, replicas: list[dict[str, str]]) -> Found:
     """Only where the run is submitted. The nodes get the result, if they have the same LAMMPS."""
     key = "rehearsal", image.build_id(), request, replicas
-    return lockstep.computed_once(key, lambda: _survey_all(request, replicas), list[Survey])
+    return lockstep.computed_once(key, lambda: _survey_all(request, replicas), Found)
 
 
-def _survey_all(request: Request, replicas: list[dict[str, str]]) -> list[Survey]:
-    with children.child() as pool:
-        try:
-            return [pool.submit(_survey, request, variables).result() for variables in replicas]
-        except BrokenProcessPool:
-            line = _latest_line[:].partition(b"\0")[0].decode(errors="ignore")
-    if request.whole_max:  # It may have been for want of some atoms.
-        return _survey_all(structs.replace(request, whole_max=None), replicas)
+def _survey_all(request: Request, replicas: list[dict[str, str]]) -> Found:
+    """A crash may be for want of some atoms, or from comparing a kernel with LAMMPS."""
+    choices = ([request.whole_max, None], [request.is_vectorised, False])
+    for whole_max, is_vectorised in dict.fromkeys(itertools.product(*choices)):
+        tried = structs.replace(request, whole_max=whole_max, is_vectorised=is_vectorised)
+        with children.child() as pool, contextlib.suppress(BrokenProcessPool):
+            found = pool.submit(_survey_each, tried, replicas).result()
+            if is_vectorised != request.is_vectorised:
+                found.kernels.lacking = "the rehearsal has crashed with Lockstep's kernels"
+            return found
+    line = _latest_line[:].partition(b"\0")[0].decode(errors="ignore")
     raise ProgramError(
         f"{line}: LAMMPS crashed while Lockstep checked the script with `run 0` in "
         "place of each run. Run it in plain LAMMPS"
     )
 
 
-def _survey(request: Request, variables: dict[str, str]) -> Survey:
+def _survey_each(request: Request, replicas: list[dict[str, str]]) -> Found:
+    kernels = Catalogue()
+    surveys = [_survey(request, variables, kernels) for variables in replicas]
+    for survey, variables in zip(surveys, replicas, strict=True):
+        if request.is_vectorised and request.steps and survey.may_reach_unseen_styles:
+            with contextlib.suppress(ProgramError):  # Or its digits would depend on `steps`.
+                _survey(structs.replace(request, steps=None), variables, kernels)
+    return Found(surveys, kernels)
+
+
+def _survey(request: Request, variables: dict[str, str], kernels: Catalogue) -> Survey:
     try:
-        return _survey_of(request, variables)
+        return _survey_of(request, variables, kernels)
     except _NeedsAllAtoms:
-        return _survey_of(structs.replace(request, whole_max=None), variables)
+        return _survey_of(structs.replace(request, whole_max=None), variables, kernels)
 
 
-def _survey_of(request: Request, variables: dict[str, str]) -> Survey:
+def _survey_of(request: Request, variables: dict[str, str], kernels: Catalogue) -> Survey:
     inputs = Inputs(request.script, variables, request.files)
     survey = Survey(names=inputs.names, paths=outputs.paths_in(inputs.names))
     with image.session(inputs) as instance:
         while True:
             try:
                 has_omp = survey.names_omp and instance.has_package("OPENMP")
-                _Rehearsal(instance, request, survey).perform(variables, has_omp)
+                rehearsal = _Rehearsal(instance, request, survey)
+                if request.is_vectorised:
+                    rehearsal.stand_ins = StandIns(instance, Maker(instance, kernels))
+                rehearsal.perform(variables, has_omp)
                 break
             except _BeginAgain:
                 survey.set_up = []

@@ -69,5 +69,12 @@ class Survey(Struct):
         return "compute reaxff/atom" in self.features or self.names_omp
 
     @property
+    def may_reach_unseen_styles(self) -> bool:
+        """Within the steps that the rehearsal has covered."""
+        lines = itertools.chain(*self.names.scripts.values())
+        is_later = any("pair_" in line.code and line not in self.set_up for line in lines)
+        return is_later and self.may_be_shorter and not self.has_ended
+
+    @property
     def may_be_shorter(self) -> bool:
         return self.open_at is not None or "fix halt" in self.features

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 
@@ -111,6 +112,15 @@ class EmbeddedAtom(pairwise.Pairwise):
 
         first = Pass(1, self._first(region, False), region.points, embed)
         return [first, Pass(FORCES, self.terms(region), sloped)]
+
+    def unrounded(self) -> tuple[list[tuple[Kernel[..., Any], int, tuple[Any, ...]]], float]:
+        """For LAMMPS's ranks: each kernel, how many arguments precede its tables, and those.
+
+        Also the density at which the table ends.
+        """
+        pairs, tables = (self._pairs, *self._grid, 0.0), self._tables
+        embedding = (_embed, 2, (self._embedding, tables.drho, tables.rho_max))
+        return [(_densities, 4, pairs), embedding, (_forces, 5, (*pairs, 0.0))], tables.rho_max
 
     def _first(self, region: Region, of_deficits: bool) -> list[Term]:
         knots = self._deficits if of_deficits else self._pairs

@@ -107,7 +107,7 @@ def _add_forces(
         fx, fy, fz = rounded(x, push, rounder), rounded(y, push, rounder), rounded(z, push, rounder)
         simd.add_to_rows(out, 0, width, others, n * WIDTH, firsts[n], -1, fx, fy, fz, nothing)
         squares = simd.fma(push * push, get(kept, n, SQUARE), squares)
-    if width == 4 and simd.less_bits(light, squares):
+    if width == 4 and rounder and simd.less_bits(light, squares):
         for n in range(len(firsts)):
             square = get(kept, n, PUSH) * get(kept, n, PUSH) * get(kept, n, SQUARE)
             load = simd.where_less(light, square, loads.of_lanes(simd.sqrt(square), rounder))

@@ -79,7 +79,7 @@ class Expansion:
         twos = rows.reshape(len(rows), self._densities // 2, 2).swapaxes(0, 1)
         coefficients = twos.copy().reshape(len(twos), 2 * len(rows))
 
-        shapes = [shape for shape, _, _ in self._codes.values()]
+        shapes = self.shapes = [shape for shape, _, _ in self._codes.values()]
         size = layout.MIXED + max(shape.mixed for shape in shapes)
         nodes = (starts, targets, *factors, weights, coefficients)
         self.kernel, self.tables = kernel.add, (size, bonds, codes, elements, spans.ravel(), *nodes)

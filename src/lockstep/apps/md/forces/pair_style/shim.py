@@ -7,9 +7,6 @@ import contextlib
 import ctypes
 import enum
 import os
-import shlex
-import subprocess
-import sys
 import tempfile
 from collections.abc import Sequence
 from ctypes import c_double, c_int, c_void_p
@@ -19,13 +16,13 @@ from typing import Any, NamedTuple
 import numpy as np
 import xxhash
 
-from lockstep import LockstepError, ProgramError
+from lockstep import LockstepError
 from lockstep.apps.kernels import drafts
 from lockstep.apps.kernels.kernel import Array, Reals
 from lockstep.apps.kernels.terms import Term, address_of
 from lockstep.apps.md.forces import neighbours
 from lockstep.apps.md.forces.atoms import Atoms, Forces
-from lockstep.apps.md.forces.pair_style import library
+from lockstep.apps.md.forces.pair_style import compiler
 from lockstep.apps.md.forces.pair_style.builds import build_of
 
 _SOURCE = Path(__file__).with_name("shim.cpp")
@@ -154,19 +151,11 @@ class Shim:
 
 
 def _load(lammps: Any) -> ctypes.CDLL:
-    sizes = "BIGBIG" if lammps.extract_setting("tagint") == 8 else "SMALLBIG"
-    options = ["-O2", "-std=c++17", "-shared", "-fPIC", f"-DLAMMPS_{sizes}"]
-    options += ["-DMPICH_SKIP_MPICXX", "-DOMPI_SKIP_MPICXX"]
-    for prefix in (Path(library.load().__file__).parent, Path(sys.prefix)):
-        # The second is for mpi.h, and comes after CPATH because other libraries have an atom.h too.
-        options += [f"-I{prefix / 'include/lammps'}", f"-isystem{prefix / 'include'}"]
-    if header := library.mpich_file("mpi.h"):
-        options.append(f"-idirafter{header.parent}")
-    options.append(f"-idirafter{_SOURCE.parent}")  # For json_fwd.h.
+    options = ["-O2", "-std=c++17", "-shared", "-fPIC", *compiler.options_for(lammps)]
     sources = [path.read_text() for path in sorted(_SOURCE.parent.glob("*.cpp"))]
     built_for = (options, build_of(lammps.lib.lammps_version), sources)
     name = f"pair-style-{xxhash.xxh3_64_hexdigest(repr(built_for).encode())}.so"
-    cache = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "lockstep")
+    cache = compiler.cache_folder()
     with contextlib.suppress(OSError):
         return ctypes.CDLL(str(cache / name))
     try:
@@ -176,25 +165,9 @@ def _load(lammps: Any) -> ctypes.CDLL:
         scratch = tempfile.TemporaryDirectory()
     with scratch:
         built = Path(scratch.name, name)
-        _compile([*options, str(_SOURCE), "-o", str(built)])
+        compiler.run([*options, str(_SOURCE), "-o", str(built)])
         native = ctypes.CDLL(str(built))
         with contextlib.suppress(OSError), drafts.replacing(cache / name) as file:
             file.write(built.read_bytes())
             os.fchmod(file.fileno(), built.stat().st_mode)
     return native
-
-
-def _compile(arguments: list[str]) -> None:
-    compiler = shlex.split(os.environ.get("CXX") or "c++")
-    try:
-        done = subprocess.run([*compiler, *arguments], capture_output=True, text=True)
-    except OSError:
-        raise ProgramError(
-            f"pair_style needs a C++ compiler once, and {compiler[0]} cannot be run here; "
-            "install one, or name it in CXX"
-        ) from None
-    if done.returncode:
-        raise ProgramError(
-            "pair_style needs LAMMPS's C++ headers and its mpi.h, which the PyPI package has; for "
-            f"another build, put their folders in CPATH. The compiler said:\n{done.stderr[:1500]}"
-        )

@@ -1,0 +1,231 @@
+// Computes one pair style with kernels wherever that is known to be right, and else with LAMMPS's code.
+//
+// All ranks must decide alike, because EAM and MEAM exchange values.
+
+#pragma once
+
+#include <array>
+#include <cmath>
+#include <string>
+#include <tuple>
+#include <utility>
+
+#include "compute.h"
+#include "error.h"
+#include "fix.h"
+#include "kernels.h"
+#include "modify.h"
+#include "neighbor.h"
+#include "update.h"
+
+#define HERE "Lockstep", 1
+
+struct Open : Pair {  // Only to reach what is protected.
+  using Pair::ev_init, Pair::num_tally_compute, Pair::vflag_fdotr, Pair::virial_fdotr_compute;
+};
+
+struct StandIn {
+  LAMMPS *lmp;
+  Open *pair;
+  std::string name;
+  void (*stock_compute)(Pair *, int, int);  // None for a style that LAMMPS lacks.
+
+  std::string settings;  // These two as in `Style.read` of bindings.py.
+  std::vector<std::string> coefficients;
+  enum { UNBOUND, BOUND, DECLINED } status = UNBOUND;
+  Kernels kernels;
+  std::vector<double> cutoffs;  // For each two types.
+  double tolerance = 0;
+
+  std::string intrusion;  // Something has the address of the stock style's data, for good.
+  std::string obstacle;   // In this run.
+  std::string failure;    // Of a check.
+  bool may_defer = false, is_stock_stale = false;
+
+  bool is(const char *start) const { return name.rfind(start, 0) == 0; }
+
+  void unbind() {
+    status = UNBOUND, kernels = {}, owed.clear();
+    owes_stress = false, calls = due = 0;
+  }
+
+  void begin_run() {
+    kernels.needs_listing = true, owes_stress = false;
+    if (calls > checked + CALLS_BETWEEN_RUNS) due = calls;
+    obstacle = find_obstacle();
+    if (!stock_compute && !obstacle.empty()) lmp->error->all(HERE, "Pair style " + name + " does not work with " + obstacle);
+  }
+
+  void compute(int eflag, int vflag) {
+    const Neighbor *neighbor = lmp->neighbor;
+    if (lmp->update->ntimestep == owed_at && !(vflag & VIRIAL_ATOM)) settle_stress();
+    kernels.needs_listing |= std::exchange(builds, neighbor->ncalls) != neighbor->ncalls || !neighbor->ago;
+    owes_stress = false;
+    if (!is_in_use()) return is_stock_stale = false, stock_compute(pair, eflag, vflag);
+
+    const int stress = vflag & (VIRIAL_ATOM | VIRIAL_CENTROID), energy = eflag & ENERGY_ATOM;
+    const bool has_own_stress = stress && !stock_compute, defers = stress == VIRIAL_ATOM && stock_compute && may_defer;
+    pair->ev_init(eflag, vflag);
+    evaluate(has_own_stress ? WITH_STRESSES : eflag ? WITH_ENERGIES : FORCES);
+    add_results(eflag, energy && !is_halved(), has_own_stress);
+    const bool must_warn = eflag && kernels.is_embedding && !has_warned && anywhere(kernels.is_beyond_table);
+    const int theirs = energy * is_halved() | ENERGY_GLOBAL * must_warn, their_stress = stress * !(has_own_stress || defers);
+    if (theirs || their_stress) tally_by_stock(theirs, their_stress);
+    has_warned |= must_warn;
+    if (defers) owe_stress();
+    if (vflag && pair->vflag_fdotr) pair->virial_fdotr_compute();
+  }
+
+  // With a variable in any fix, LAMMPS asks for each atom's stress on every timestep, and seldom
+  // reads it. So its own code computes that only once it is read, at the positions of our call.
+  void settle_stress() {
+    if (!std::exchange(owes_stress, false)) return;
+    const Atom *atom = lmp->atom;
+    if (anywhere(builds != lmp->neighbor->ncalls || owed.size() != 3 * size_t(atom->nlocal + atom->nghost)))
+      lmp->error->all(HERE, "Atoms have changed before their stress was read: set vectorised = false");
+    double *x = owed.empty() ? nullptr : atom->x[0];
+    std::swap_ranges(owed.begin(), owed.end(), x);
+    tally_by_stock(0, VIRIAL_ATOM);
+    std::swap_ranges(owed.begin(), owed.end(), x);
+    Pair *whole = lmp->force->pair;
+    for (size_t at = 0; whole != pair && at < 2 * owed.size(); at++) whole->vatom[0][at] += pair->vatom[0][at];
+  }
+
+  void say(const std::string &why) {
+    const std::string who = why.empty() ? "Lockstep's kernel" : "LAMMPS's own code";
+    const std::string text = who + " computes " + name + (why.empty() ? "" : ", because of " + why) + "\n";
+    if (text != said && !lmp->comm->me) utils::logmesg(lmp, text);
+    said = text;
+  }
+
+ private:
+  // The stock style checks the first call, the hundredth, the thousandth, and then every 10,000th.
+  static constexpr bigint FIRST_GAP = 100, GAP_MAX = 10000, CALLS_BETWEEN_RUNS = 1000;
+  bigint calls = 0, due = 0, checked = 0, builds = -1, owed_at = -1;
+  bool owes_stress = false, has_warned = false;
+  std::vector<double> owed;  // The positions.
+  std::string said;
+
+  // ZBL's kernel takes half of each pair of a full list, and LAMMPS gives it a half list.
+  bool is_halved() const { return is("zbl"); }
+  double factor() const { return is_halved() ? 2 : 1; }
+
+  bool anywhere(int is_so) const {
+    int any;
+    MPI_Allreduce(&is_so, &any, 1, MPI_INT, MPI_MAX, lmp->world);
+    return any;
+  }
+
+  void evaluate(Columns columns) {
+    kernels.evaluate(lmp, pair, is("meam") ? pair->listfull : pair->list, columns);
+    is_stock_stale = true;
+  }
+
+  std::string find_obstacle() const {
+    if (!lmp->force->newton_pair) return "newton off";
+    if (is("meam") && lmp->atom->molecular && lmp->atom->nbondtypes) return "bonds";
+    // These call `single`, which needs the densities that EAM's own code leaves behind.
+    const char *readers[] = {"pair/local", "group/group", "born/", "pressure/cyl", "stress/mop", "stress/cart",
+                             "stress/cyl", "stress/sph", "fabric", "bond/swap", "sgcmc", "quartic"};
+    std::vector<std::string> styles{lmp->force->bond_style};
+    for (const Compute *each : lmp->modify->get_compute_list()) styles.push_back(each->style);
+    for (const Fix *each : lmp->modify->get_fix_list()) styles.push_back(each->style);
+    for (const std::string &style : styles)
+      for (const char *reader : readers)
+        if (is("eam") && style.rfind(reader, 0) == 0) return style;
+    return "";
+  }
+
+  bool is_in_use() {
+    if (!stock_compute) {
+      if (pair->num_tally_compute) lmp->error->all(HERE, "Pair style " + name + " does not work with tally computes");
+      return true;
+    }
+    if (status != BOUND) return false;
+    for (const std::string *why : {&failure, &intrusion, &obstacle})
+      if (!why->empty()) return say(*why), false;
+    if (pair->num_tally_compute) return say("a tally compute"), false;
+    if (calls++ < due) return true;
+    checked = calls, due = std::clamp(10 * (calls - 1), FIRST_GAP, calls - 1 + GAP_MAX);
+    check();
+    return say(failure), failure.empty();
+  }
+
+  // Atom by atom. It changes nothing that a later timestep depends on.
+  void check() {
+    const Atom *atom = lmp->atom;
+    evaluate(WITH_ENERGIES);
+    const size_t all = kernels.all;
+    std::vector<double> theirs(3 * all), both(8 * all + 8);  // Forces and energy, and their differences.
+    tally_by_stock(ENERGY_ATOM, 0, theirs.data());
+    for (size_t i = 0; i < all; i++)
+      for (int k = 0; k <= ENERGY; k++) {
+        both[8 * i + k] = k < ENERGY ? theirs[3 * i + k] : pair->eatom[i];
+        both[8 * i + 4 + k] = factor() * kernels.out[WITH_ENERGIES * i + k] - both[8 * i + k];
+      }
+    for (int first : {0, 3, 6}) kernels.collect(lmp, pair, {&both[first], 8, std::min(3, 8 - first)});
+    double own[5] = {}, most[5], total = 0;  // Force, energy, their differences, and whether theirs are not finite.
+    for (size_t at = 0; at < 8 * size_t(atom->nlocal); at++) {
+      double &largest = own[at % 8 / 4 * 2 + (at % 4 == ENERGY)];
+      largest = std::max(largest, std::isfinite(both[at]) ? std::abs(both[at]) : HUGE_VAL);
+      total += at % 8 == 4 + ENERGY ? both[at] : 0;
+    }
+    MPI_Allreduce(own, most, 4, MPI_DOUBLE, MPI_MAX, lmp->world);
+    if (is_halved()) {  // It gives a pair's energy to one of its atoms.
+      MPI_Allreduce(&total, &most[3], 1, MPI_DOUBLE, MPI_SUM, lmp->world);
+      most[3] = std::abs(most[3]) / std::max<bigint>(1, atom->natoms);
+    }
+    const double length = kernels.cutoff, allowed = tolerance * (most[0] + (most[1] + 1e-3) / length / 100);
+    if (!std::isfinite(allowed) || (most[2] <= allowed && most[3] <= 100 * allowed * length)) return;
+    char text[200];
+    snprintf(text, sizeof text, "a difference from the kernel at timestep %lld, by %.2g in a force and %.2g in an energy",
+             (long long)lmp->update->ntimestep, most[2], most[3]);
+    failure = text;
+  }
+
+  // Only for the values of single atoms. The forces go to `forces`, or nowhere.
+  void tally_by_stock(int eflag, int vflag, double *forces = nullptr) {
+    Open &p = *pair;
+    const size_t count = 3 * size_t(lmp->atom->nlocal + lmp->atom->nghost);
+    double *f = count ? lmp->atom->f[0] : nullptr, virial[6];
+    const auto fields = std::tie(p.eng_vdwl, p.eng_coul, p.evflag, p.eflag_either, p.eflag_global, p.eflag_atom, p.vflag_either,
+                                 p.vflag_global, p.vflag_atom, p.cvflag_atom, p.vflag_fdotr);
+    const auto before = std::apply([](auto... each) { return std::tuple(each...); }, fields);
+    const std::vector<double> so_far(f, f + count);
+    std::copy_n(p.virial, 6, virial);
+    std::fill_n(f, count, 0.0);
+    stock_compute(pair, eflag, vflag);
+    if (forces) std::copy_n(f, count, forces);
+    std::copy(so_far.begin(), so_far.end(), f);
+    std::copy_n(virial, 6, p.virial);
+    auto restored = fields;
+    restored = before, is_stock_stale = false;
+  }
+
+  void owe_stress() {
+    owed.resize(3 * size_t(kernels.all));
+    if (kernels.all) std::copy_n(lmp->atom->x[0], owed.size(), owed.begin());
+    owes_stress = true, owed_at = lmp->update->ntimestep;
+  }
+
+  void add_results(bool has_energy, bool has_energies, bool has_stresses) {
+    const size_t all = kernels.all, width = kernels.width;
+    const double *__restrict out = kernels.out, times = factor(), *x = all ? lmp->atom->x[0] : nullptr;
+    double *__restrict f = all ? lmp->atom->f[0] : nullptr;
+    for (size_t i = 0; i < all; i++)
+      for (int k = 0; k < 3; k++) f[3 * i + k] += times * out[i * width + k];
+    if (has_energy && pair->eflag_global) {
+      double energy = 0;
+      for (size_t i = 0; i < all; i++) energy += out[i * width + ENERGY];
+      pair->eng_vdwl += times * energy;
+    }
+    for (size_t i = 0; has_energies && i < all; i++) pair->eatom[i] += out[i * width + ENERGY];
+    for (size_t i = 0; has_stresses && i < all; i++)
+      for (int k = 0; k < 6; k++) pair->vatom[i][k] += out[i * width + STRESS + k];
+    for (size_t i = 0; pair->evflag && pair->vflag_global && i < all; i++) {
+      const double *r = x + 3 * i, *g = out + i * width;
+      const double terms[] = {r[0] * g[0], r[1] * g[1], r[2] * g[2], r[1] * g[0], r[2] * g[0], r[2] * g[1]};
+      for (int k = 0; k < 6; k++) pair->virial[k] += times * terms[k];
+    }
+  }
+};

@@ -1,0 +1,113 @@
+"""ACE, MTP and NEP run in any script, also where LAMMPS lacks them."""
+
+import os
+import subprocess
+
+import numpy as np
+import pytest
+
+import lockstep
+from benchmarks.lammps import differential, on_ranks
+from lockstep.apps.lammps.image import carried
+from tests.apps.lammps import test_lammps_vectorised as vectorised
+from tests.apps.lammps.test_lammps_gang import apart as apart
+from tests.apps.lammps.test_lammps_vectorised import END, SCRIPTS, inline, trajectory
+from tests.apps.md import learned_files
+
+pytest.importorskip("lammps")
+
+REFERENCE = os.environ.get("LOCKSTEP_TEST_LEARNED_LMP")
+STYLES = {
+    "pace": "pace; * * a.yace Cu O",
+    "an overlay": "hybrid/overlay pace product zbl 2 3; * * pace a.yace O Cu; * * zbl 8 8",
+    "beside eam": "hybrid pace eam lj/cut 4; * * pace a.yace NULL O; 1 1 eam Cu_u3.eam; "
+    "1 2 lj/cut 0.05 2.3",
+    "mlip": "mlip load_from=a.mtp; * *",
+    "mlip 2": "mlip mlip.ini; * *",
+    "nep": "nep; * * nep.txt Cu O",
+}
+
+
+@pytest.fixture
+def write(tmp_path, monkeypatch):
+    learned_files.write_yace(tmp_path / "a.yace", learned_files.ace(["Cu", "O"]))
+    learned_files.write_mtp(tmp_path / "a.mtp", 2)
+    learned_files.write_nep(tmp_path / "nep.txt", ["Cu", "O"])
+    (tmp_path / "mlip.ini").write_text("mtp-filename a.mtp\nselect FALSE\n")
+
+    def write(name, lines, before=""):
+        monkeypatch.setitem(vectorised.MATERIALS, name, ("fcc 3.9", 2, STYLES[name], ""))
+        (path := tmp_path / "in.test").write_text(vectorised.script_of(name, lines, before) + "\n")
+        return path
+
+    return write
+
+
+@pytest.mark.skipif(not REFERENCE, reason="needs a LAMMPS with pace and mlip")
+@pytest.mark.parametrize("script", ["tilted npt", "minimize"])
+@pytest.mark.parametrize("name", ["pace", "an overlay", "beside eam", "mlip"])
+def test_they_agree_with_a_lammps_that_has_them(name, script, write, apart, tmp_path_factory):
+    path = write(name, f"timestep 0.0002; {SCRIPTS[script]}")
+    path.write_text(
+        path.read_text().replace("\nset type", "\nmass * 1\nreset_atoms id sort yes\nset type")
+    )
+    if name == "mlip":  # Its own code splits the stress otherwise.
+        path.write_text(path.read_text().replace(" c_s[*]", ""))
+    ours = differential.joined(apart(on_ranks.run, path, 2, 1, timesteps_per_step=10))
+    folder = differential.copy_of(path.parent, tmp_path_factory.mktemp("plain"))
+    potentials = {"LAMMPS_POTENTIALS": str(on_ranks.library.potentials_folder())}
+    subprocess.run([REFERENCE, "-in", path.name], cwd=folder, env=potentials, check=True)
+    theirs = differential.written_in(folder)
+    for file in ("atoms.dump", "log.lammps"):
+        one, other = (vectorised.numbers(file, each[file]) for each in (theirs, ours.files))
+        assert len(one) and np.allclose(one, other, 1e-6, 1e-7 * abs(one).max())
+
+
+@pytest.mark.parametrize("name", ["an overlay", "beside eam", "mlip 2", "nep"])
+def test_forces_and_stresses_are_the_slopes_of_the_energy(name, write):
+    lines = (
+        "fix f all numdiff 1 1e-5; fix v all numdiff/virial 1 1e-6; "
+        "compute w all stress/atom NULL virial; "
+        "compute t all reduce sum c_e c_w[*]; "
+        " variable off atom abs(f_f[1]-fx)+abs(f_f[3]-fz); "
+        "compute off all reduce max v_off fx; "
+        "thermo_style custom step pe vol c_off[*] c_t[*] c_p[*] f_v[*]; fix 1 all nve; run 1"
+    )
+    path = write(name, lines, "atom_modify map array")
+    path.write_text(path.read_text().replace("0 5 0 4 0 4", "0 2 0 2 0 3"))
+    [found] = inline(path)
+    sums, pressures, slopes = (
+        np.array([found[f"{each}[{at}]"] for at in places])
+        for each, places in (("c_t", range(2, 8)), ("c_p", range(1, 7)), ("f_v", [1, 2, 3]))
+    )
+    assert found["c_off[1]"] < 1e-6 * found["c_off[2]"]
+    assert found["c_t[1]"] == pytest.approx(found["PotEng"], 1e-12)
+    assert np.allclose(slopes, pressures[:3], 0, 1e-5 * abs(pressures).max())
+    assert np.allclose(-sums / found["Volume"], pressures, 0, 1e-9 * abs(pressures).max())
+
+
+@pytest.mark.parametrize("name", ["pace", "mlip", "nep"])
+def test_no_fault_or_processor_changes_a_bit(name, write, monkeypatch):
+    path = write(name, f"timestep 0.0002; {END.replace('120', '20')}")
+    first = trajectory(inline(path))
+    monkeypatch.setattr(carried, "has_avx512", lambda: False)
+    assert trajectory(differential.ThisProcess().run(path, timesteps_per_step=7)) == first
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "said"),
+    [
+        ("a.yace Cu", "b.yace Cu", r"line \d+ \(pair_coeff.*b\.yace does not exist"),
+        ("Cu O", "Cu Fe", r"line \d+ \(pair_coeff.*names Fe, but a\.yace has only Cu, O"),
+        ("Cu O", "Cu", "an element for each of 2"),
+        ("Cu O", "Cu NULL", "coeffs are not set"),
+        ("* * a.yace", "1 1 a.yace", "must start with"),
+        ("units metal", "units real", "real units"),
+        ("units metal", "units metal\nnewton off", "newton"),
+    ],
+)
+def test_mistakes_are_refused_at_once(old, new, said, write):
+    path = write("pace", "run 1")
+    path.write_text(path.read_text().replace(old, new))
+    with pytest.raises(lockstep.ProgramError, match=said):
+        vectorised.build({"input": str(path)})
