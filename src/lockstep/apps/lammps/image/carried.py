@@ -16,10 +16,11 @@ import numpy as np
 
 from lockstep import ProgramError
 from lockstep.apps.lammps.image import plugins
-from lockstep.apps.lammps.image.relocated import Relocated, address_of
+from lockstep.apps.lammps.image.relocated import Relocated, address_of, libc
 
 _process = (ctypes.c_int64 * 512)()
 """`Process` in vectorised/process.h, with room to grow."""
+_CLOSE_ON_EXEC = 1
 _AVX512 = ("avx512f", "avx512vl", "avx512dq", "avx512bw", "avx512cd")
 _AVX2 = ("avx2", "fma", "bmi", "bmi2", "lzcnt", "movbe")
 
@@ -91,7 +92,7 @@ class Carried:
 
     def _map(self, file: bytes, base: int) -> _Mapped:
         """From memory, since a scratch folder may forbid executing. The loader wants a new name."""
-        descriptor = os.memfd_create("kernels")
+        descriptor = libc.memfd_create(b"kernels", _CLOSE_ON_EXEC)  # conda's `os` lacks it.
         with os.fdopen(descriptor, "wb") as memory, tempfile.TemporaryDirectory() as at:
             memory.write(file)
             memory.flush()
