@@ -2,7 +2,7 @@
 
     python -m benchmarks.lammps.kernels                         # All, on 4 x 8 cores.
     python -m benchmarks.lammps.kernels eam --shape 2 2
-    python -m benchmarks.lammps.kernels ace --ace TiO.yace --peer CONDA/bin
+    python -m benchmarks.lammps.kernels ace --peer CONDA/bin     # The wheel lacks pace.
 
 Lockstep saves two copies of each step, renders it and measures it. LAMMPS only simulates, and only
 for a share of one step's timesteps, whose last temperature the two must agree on.
@@ -31,22 +31,19 @@ _TUNGSTEN = (
     "mass 1 183.84; pair_style hybrid/overlay zbl 4.0 4.8 snap; pair_coeff 1 1 zbl 74 74; "
     "pair_coeff * * snap W_2940_2017_2.snapcoeff W_2940_2017_2.snapparam W"
 )
-_ROCK_SALT = (
-    "lattice fcc 4.25 origin 0.5 0 0; create_atoms 2 box; mass 1 47.867; mass 2 15.999; "
-    "pair_style pace; pair_coeff * * {ace} Ti O"
-)
+_ACE = "mass 1 63.546; pair_style pace; pair_coeff * * Cu-PBE-core-rep.ace Cu"
 _COPPER = "mass 1 63.546; pair_style meam; pair_coeff * * library.meam Cu Cu.meam Cu"
 _SILICON = "mass 1 28.085; pair_style {0}; pair_coeff * * Si.{0} Si"
 JOBS = {
     "snap": Job("bcc 3.1803", 2, _TUNGSTEN, 150, 20),
-    "ace": Job("fcc 4.25", 8, _ROCK_SALT, 300, 30),
+    "ace": Job("fcc 3.63", 4, _ACE, 400, 40),
     "meam": Job("fcc 3.63", 4, _COPPER, 1500, 300),
     "tersoff": Job("diamond 5.44", 8, _SILICON.format("tersoff"), 6000, 1500),
     "sw": Job("diamond 5.44", 8, _SILICON.format("sw"), 6000, 1500),
     "eam": Job("bcc 2.87", 2, "pair_style eam/fs; pair_coeff * * Fe_mm.eam.fs Fe", 3000, 1500),
 }
 _SCRIPT = """units metal; boundary p p m; lattice {lattice}; region box block 0 {n} 0 {n} 0 {n}
-create_box {types} box; create_atoms 1 box; {potential}; velocity all create 1200 1 loop geom
+create_box 1 box; create_atoms 1 box; {potential}; velocity all create 1200 1 loop geom
 timestep 0.001; fix 1 all nvt temp 600 600 0.1; variable z equal $(zhi+20)-0.00005*step
 fix 2 all indent 10 sphere $(lx/2) $(ly/2) v_z 20 units box
 thermo_style custom step temp press etotal; thermo {thermo}; run {timesteps}
@@ -59,7 +56,6 @@ thermo_style custom step temp press etotal; thermo {thermo}; run {timesteps}
 @click.option("--grain", default=1200, help="Atoms a core.")
 @click.option("--repeats", default=3, help="Runs of each side, in turns.")
 @click.option("--steps", default=5, type=click.IntRange(3))
-@click.option("--ace", type=click.Path(exists=True, resolve_path=True), help="For Ti and O.")
 @click.option("--peer", type=Path, default=jobs.BIN, help="The folder of mpiexec and lmp.")
 def main(
     names: tuple[str, ...],
@@ -67,15 +63,17 @@ def main(
     grain: int,
     repeats: int,
     steps: int,
-    ace: str | None,
     peer: Path,
 ) -> None:
     site = Site(*shape)
-    for name in names or [each for each in JOBS if ace or each != "ace"]:
+    for name in names or [each for each in JOBS if each != "ace" or peer != jobs.BIN]:
         job = JOBS[name]
-        cells, each = round((grain * site.cores / job.atoms_per_cell) ** (1 / 3)), job[-2]
-        given = {"lattice": job.lattice, "n": cells, "types": 1 + (name == "ace")}
-        given |= {"potential": job.potential.format(ace=ace), "thermo": job.of_the_peer}
+        cells, each = (
+            round((grain * site.cores / job.atoms_per_cell) ** (1 / 3)),
+            job.timesteps_per_step,
+        )
+        given = {"lattice": job.lattice, "n": cells}
+        given |= {"potential": job.potential, "thermo": job.of_the_peer}
         with tempfile.TemporaryDirectory(prefix="lockstep-kernels-") as scratch:
             folder = Path(scratch)
             for file, timesteps in (("in.peer", job.of_the_peer), ("in.job", each * steps)):

@@ -5,6 +5,7 @@ from unittest import mock
 import pytest
 
 from lockstep.apps.lammps.spread import translator
+from lockstep.apps.lammps.vectorised.making import Maker
 from tests.apps.lammps import comparing
 from tests.apps.lammps.test_lammps_spread_rules import BULK, EXACT, NVE, ORDER, PRECISE, RUN, SLAB
 
@@ -56,7 +57,9 @@ SCRIPTS = {
 
 
 @pytest.mark.parametrize("name", SCRIPTS)
-def test_it_gives_what_lammps_gives(name, tmp_path):
+def test_it_gives_what_lammps_gives(name, tmp_path, monkeypatch):
+    if "type/fraction" in name:  # It draws by the last bits of positions, so no kernel may round.
+        monkeypatch.setattr(Maker, "get_plugin", lambda _: b"")
     with mock.patch.object(translator, "ATOMS_MIN", 0):
         program = comparing.load(tmp_path, SCRIPTS[name])
     assert comparing.differences(tmp_path, program) == []

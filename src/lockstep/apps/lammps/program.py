@@ -32,12 +32,13 @@ from lockstep.apps.lammps.start.survey import Survey
 from lockstep.apps.lammps.system import atoms, jumps, newcomers, per_atom, renumbering
 from lockstep.apps.lammps.system.sample import Counted, Sample
 from lockstep.apps.lammps.text.script import read_lines
+from lockstep.apps.lammps.vectorised.bindings import LEARNED
 from lockstep.apps.md import remedies
 
 Value = str | int | float
 _BYTES_PER_ATOM = 80  # The analysis's arrays.
 _ATOMS_PER_RANK, _ATOMS_TO_DIVIDE_MIN = 250, 1000
-_COSTLY = [f"pair_style {e}" for e in ("hdnnp", "mliap", "pace", "pod", "quip", "reaxff", "snap")]
+_COSTLY = [f"pair_style {e}" for e in (*LEARNED, "hdnnp", "mliap", "pod", "quip", "reaxff", "snap")]
 _COSTLY_WEIGHT = 4
 """Under those, an atom counts as so many."""
 _PARTLY_SERIAL = ("fix gcmc", "fix widom", "fix sgcmc", "fix pimd", "fix pimd/nvt")

@@ -32,6 +32,7 @@ from lockstep.apps.lammps.start import miniature
 from lockstep.apps.lammps.system import atoms
 from lockstep.apps.lammps.text import mistakes
 from lockstep.apps.lammps.text.script import Line, unquoted
+from lockstep.apps.lammps.vectorised.bindings import LEARNED
 
 ATOMS_MIN = 2_000
 COSTLY = (250, 0.02)
@@ -123,6 +124,8 @@ class Translator(miniature.Miniature):
                 r"(suffix|package|quit\s+\S)\b|shell\b(?!\s+mkdir)|run\b.*\bevery\b", line.code
             ):
                 raise Unfit("md has no equivalent of this command")
+            if line.code.startswith("pair_style") and {*line.code.split()} & {*LEARNED}:
+                raise Unfit("md takes this potential only from a run file")
             if not (self.runs and self._gap.takes_results(line)):
                 super().interpret(line)
         except (Unfit, Unknown) as error:

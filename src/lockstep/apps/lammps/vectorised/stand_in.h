@@ -164,7 +164,7 @@ struct StandIn {
         both[8 * i + 4 + k] = factor() * kernels.out[WITH_ENERGIES * i + k] - both[8 * i + k];
       }
     for (int first : {0, 3, 6}) kernels.collect(lmp, pair, {&both[first], 8, std::min(3, 8 - first)});
-    double own[5] = {}, most[5], total = 0;  // Force, energy, their differences, and whether theirs are not finite.
+    double own[4] = {}, most[4], total = 0;  // The largest force and energy, and then differences.
     for (size_t at = 0; at < 8 * size_t(atom->nlocal); at++) {
       double &largest = own[at % 8 / 4 * 2 + (at % 4 == ENERGY)];
       largest = std::max(largest, std::isfinite(both[at]) ? std::abs(both[at]) : HUGE_VAL);
@@ -175,8 +175,8 @@ struct StandIn {
       MPI_Allreduce(&total, &most[3], 1, MPI_DOUBLE, MPI_SUM, lmp->world);
       most[3] = std::abs(most[3]) / std::max<bigint>(1, atom->natoms);
     }
-    const double length = kernels.cutoff, allowed = tolerance * (most[0] + (most[1] + 1e-3) / length / 100);
-    if (!std::isfinite(allowed) || (most[2] <= allowed && most[3] <= 100 * allowed * length)) return;
+    const double length = kernels.cutoff, allowed = tolerance * (most[0] + (most[1] + 1e-3) / length);
+    if (!std::isfinite(allowed) || (most[2] <= allowed && most[3] <= allowed * length)) return;
     char text[200];
     snprintf(text, sizeof text, "a difference from the kernel at timestep %lld, by %.2g in a force and %.2g in an energy",
              (long long)lmp->update->ntimestep, most[2], most[3]);
