@@ -20,11 +20,7 @@ from lockstep.apps.kernels.kernel import Kernel
 from lockstep.apps.md.forces.learned import harmonics, layout
 from lockstep.apps.md.forces.vectorised import lanes
 
-_VECTOR = ir.VectorType(ir.DoubleType(), simd.DOUBLES)
-_ONE, _NOTHING = (
-    _VECTOR(1.0),
-    _VECTOR(-0.0),
-)  # LLVM drops products with one and sums with the other.
+_ROW_BYTES = 8 * simd.DOUBLES
 _CHAINS = 8  # So many sums under way at once keep a core's multipliers busy.
 
 
@@ -52,15 +48,21 @@ class Shape(NamedTuple):
 
 
 class _Row:
-    """Emits the code for one bond of each of eight atoms."""
+    """Emits the code for one bond of each of `width` atoms."""
 
-    def __init__(self, builder: Any, shape: Shape, kept: Any, sums: Any, weights: Any) -> None:
+    def __init__(
+        self, builder: Any, shape: Shape, width: int, kept: Any, sums: Any, weights: Any
+    ) -> None:
         self._builder, self._shape, self._times = builder, shape, builder.fmul
-        self._kept, self._sums = (builder.inttoptr(x, _VECTOR.as_pointer()) for x in (kept, sums))
+        self._vector = ir.VectorType(ir.DoubleType(), width)
+        # LLVM drops products with one, and sums with the other.
+        self._one, self._nothing = self._vector(1.0), self._vector(-0.0)
+        pointer = self._vector.as_pointer()
+        self._kept, self._sums = (builder.inttoptr(each, pointer) for each in (kept, sums))
         self._weights = builder.inttoptr(weights, ir.DoubleType().as_pointer())
         self._slots = {key: at for at, key in enumerate(shape.sums())}
         self._unit = [self._get(self._kept, lanes.UNIT + axis) for axis in range(3)]
-        self._turns: dict[int, Any] = {0: _ONE, 1: self._unit[0], -1: self._unit[1]}
+        self._turns: dict[int, Any] = {0: self._one, 1: self._unit[0], -1: self._unit[1]}
         self._qs: dict[tuple[int, int], Any] = {}
 
     def add_to_sums(self, later: "_Row") -> None:
@@ -83,7 +85,7 @@ class _Row:
     def find_force(self) -> None:
         """The `sums` now hold the energy's fall with each of them."""
         shape, (values, of_terms) = self._shape, self._terms()
-        slopes, along, by_z = dict(enumerate(of_terms)), _NOTHING, _NOTHING
+        slopes, along, by_z = dict(enumerate(of_terms)), self._nothing, self._nothing
         by_turn: dict[int, Any] = {}
         for degree, some in enumerate(shape.radials):
             wanted = [n for n in some if n not in slopes]
@@ -92,7 +94,10 @@ class _Row:
             radials = [self._get(self._kept, kept[n]) if n in kept else values[n] for n in some]
             for size in range(degree + 1) if some else ():
                 orders = [size, -size][: 1 + (size > 0)]
-                across, outward = dict.fromkeys(orders, _NOTHING), dict.fromkeys(orders, _NOTHING)
+                across, outward = (
+                    dict.fromkeys(orders, self._nothing),
+                    dict.fromkeys(orders, self._nothing),
+                )
                 for n, radial in zip(some, radials, strict=True):
                     for m in orders:
                         fall = self._get(self._sums, self._slots[degree, m, n])
@@ -101,17 +106,23 @@ class _Row:
                 q = self._q(degree, size)
                 along = self._fma(self._dot((outward[m], self._turn(m)) for m in orders), q, along)
                 if size < degree:
-                    slope = self._times(_VECTOR(float(degree - size)), self._q(degree, size + 1))
+                    slope = self._times(
+                        self._vector(float(degree - size)), self._q(degree, size + 1)
+                    )
                     turned = self._dot((across[m], self._turn(m)) for m in orders)
                     by_z = self._fma(turned, slope, by_z)
                 for m in orders if size else ():
-                    by_turn[m] = self._fma(across[m], q, by_turn.get(m, _NOTHING))
+                    by_turn[m] = self._fma(across[m], q, by_turn.get(m, self._nothing))
         self._put_force([*self._by_x_and_y(by_turn), by_z], along)
 
     def _by_x_and_y(self, by_turn: dict[int, Any]) -> tuple[Any, Any]:
-        x, y, minus = by_turn.get(1, _NOTHING), by_turn.get(-1, _NOTHING), self._builder.fneg
+        x, y, minus = (
+            by_turn.get(1, self._nothing),
+            by_turn.get(-1, self._nothing),
+            self._builder.fneg,
+        )
         for m in range(2, len(by_turn) // 2 + 1):
-            cosine, sine, factor = self._turn(m - 1), self._turn(1 - m), _VECTOR(float(m))
+            cosine, sine, factor = self._turn(m - 1), self._turn(1 - m), self._vector(float(m))
             x = self._fma(factor, self._dot([(by_turn[m], cosine), (by_turn[-m], sine)]), x)
             y = self._fma(factor, self._dot([(by_turn[-m], cosine), (by_turn[m], minus(sine))]), y)
         return x, y
@@ -126,7 +137,7 @@ class _Row:
     def _terms(self) -> tuple[list[Any], list[Any]]:
         """With their slopes, which LLVM drops where they are not used."""
         twice, rate, first, slope = (self._get(self._kept, layout.TWICE + n) for n in range(4))
-        share, minus = _VECTOR(1.0 if self._shape.is_second_kind else 0.5), self._builder.fneg
+        share, minus = self._vector(1.0 if self._shape.is_second_kind else 0.5), self._builder.fneg
         values = [first, self._times(self._times(twice, first), share)]
         slopes = [slope, self._times(self._dot([(twice, slope), (rate, first)]), share)]
         while len(values) < self._shape.terms:
@@ -139,7 +150,7 @@ class _Row:
         """Each of those radial functions for all rows, given their terms."""
         count = self._shape.terms
         for first in range(0, len(wanted), _CHAINS):
-            totals = dict.fromkeys(wanted[first : first + _CHAINS], [_NOTHING] * len(rows))
+            totals = dict.fromkeys(wanted[first : first + _CHAINS], [self._nothing] * len(rows))
             for k in range(count):
                 for n, sums in totals.items():
                     weight = self._spread(self._get(self._weights, (n - count) * count + k))
@@ -158,42 +169,60 @@ class _Row:
 
     def _q(self, degree: int, m: int) -> Any:
         if degree <= m + 1:
-            return _ONE if degree == m else self._unit[2]
+            return self._one if degree == m else self._unit[2]
         if (degree, m) not in self._qs:
-            step = _VECTOR(-float(harmonics.step(degree, m)))
+            step = self._vector(-float(harmonics.step(degree, m)))
             pairs = (step, self._q(degree - 2, m)), (self._unit[2], self._q(degree - 1, m))
             self._qs[degree, m] = self._dot(pairs)
         return self._qs[degree, m]
 
-    def _dot(self, pairs: Iterable[tuple[Any, Any]], start: Any = _NOTHING) -> Any:
+    def _dot(self, pairs: Iterable[tuple[Any, Any]], start: Any = None) -> Any:
+        start = start or self._nothing
         for a, b in pairs:
             start = self._fma(a, b, start)
         return start
 
     def _fma(self, a: Any, b: Any, c: Any) -> Any:
-        if c is _NOTHING:
+        if c is self._nothing:
             return self._times(a, b)
-        kind = ir.FunctionType(_VECTOR, [_VECTOR] * 3)
-        fma = cgutils.get_or_insert_function(self._builder.module, kind, "llvm.fma.v8f64")
+        kind = ir.FunctionType(self._vector, [self._vector] * 3)
+        name = f"llvm.fma.v{self._vector.count}f64"
+        fma = cgutils.get_or_insert_function(self._builder.module, kind, name)
         return self._builder.call(fma, (a, b, c))
 
     def _spread(self, number: Any) -> Any:
-        first = self._builder.insert_element(_VECTOR(None), number, ir.IntType(32)(0))
-        places = ir.VectorType(ir.IntType(32), simd.DOUBLES)(None)
+        first = self._builder.insert_element(self._vector(None), number, ir.IntType(32)(0))
+        places = ir.VectorType(ir.IntType(32), self._vector.count)(None)
         return self._builder.shuffle_vector(first, first, places)
 
     def _get(self, array: Any, at: int) -> Any:
-        return self._builder.load(self._builder.gep(array, [ir.IntType(64)(at)]), align=8)
+        return self._builder.load(self._place(array, at), align=8)
 
     def _put(self, array: Any, at: int, value: Any) -> None:
-        self._builder.store(value, self._builder.gep(array, [ir.IntType(64)(at)]), align=8)
+        self._builder.store(value, self._place(array, at), align=8)
+
+    def _place(self, array: Any, at: int) -> Any:
+        stride = 1 if array is self._weights else simd.DOUBLES // self._vector.count
+        return self._builder.gep(array, [ir.IntType(64)(at * stride)])
+
+
+def _width(context: Any) -> int:
+    """Without AVX-512, eight lanes would take two registers each, and few would be left."""
+    return simd.DOUBLES // (1 if "+avx512f" in context.codegen().magic_tuple()[2] else 2)
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def register_width(_: Any) -> Any:
+    return types.int64(), lambda context, *_: ir.IntType(64)(_width(context))
 
 
 @intrinsic(prefer_literal=True)  # type: ignore[untyped-decorator]
 def _emit(_: Any, text: Any, is_back: Any, kept: Any, later: Any, sums: Any, weights: Any) -> Any:
     def lower(context: Any, builder: Any, signature: Any, given: Any) -> Any:
         shape = Shape(*ast.literal_eval(text.literal_value))
-        row, following = (_Row(builder, shape, each, *given[4:]) for each in given[2:4])
+        row, following = (
+            _Row(builder, shape, _width(context), each, *given[4:]) for each in given[2:4]
+        )
         row.find_force() if is_back.literal_value else row.add_to_sums(following)
         return context.get_dummy_value()
 
@@ -209,10 +238,11 @@ def kernel_for(shape: Shape) -> Kernel[..., None]:
     text = repr((*shape,))
 
     def passes(is_back: int, kept: int, end: int, step: int, sums: int, weights: int) -> None:
-        for row in range(kept, end * is_back, step):
-            _emit(text, True, row, row, sums, weights)
-        for row in range(kept, end * (1 - is_back), 2 * step):
-            _emit(text, False, row, row + step, sums, weights)
+        for half in range(0, _ROW_BYTES, 8 * register_width()):
+            for row in range(kept + half, end * is_back, step):
+                _emit(text, True, row, row, sums + half, weights)
+            for row in range(kept + half, end * (1 - is_back), 2 * step):
+                _emit(text, False, row, row + step, sums + half, weights)
 
     # The cache does not look into classes, so the name stands for what `_Row` takes from elsewhere.
     steps = [harmonics.step(degree, 1) for degree in range(len(shape.radials))]
