@@ -11,7 +11,19 @@ from typing import Any
 import numpy as np
 
 from lockstep.apps.kernels import simd
-from lockstep.apps.kernels.kernel import In2, In3, In4, IndicesIn, Kernel, Out2, Reals, inlined
+from lockstep.apps.kernels.kernel import (
+    In2,
+    In3,
+    In4,
+    Indices,
+    IndicesIn,
+    Kernel,
+    Out2,
+    Reals,
+    inlined,
+    signed,
+    unsigned,
+)
 from lockstep.apps.md.forces import Cost, splines
 from lockstep.apps.md.forces.by_type import look_up, look_up_both
 from lockstep.apps.md.forces.neighbours import in_entries, with_far_points
@@ -115,31 +127,39 @@ def _ellipse(kept: Reals, j: int, k: int, screening: Reals, kind: int) -> tuple[
 
 @inlined
 def _screened(
-    kept: Reals, j: int, end: int, screening: Reals, kind: int, reach: Any, screen: Any
-) -> Any:
-    """What the other neighbours leave of `screen`. None beyond `reach` can matter."""
+    kept: Reals, j: int, end: int, screening: Reals, kind: int, reach: Any, screen: Any,
+    noted: Indices,
+) -> Any:  # fmt: skip
+    """What the other neighbours leave of `screen`. None beyond `reach` can matter.
+
+    Those that screen some lane are `noted`, after their number.
+    """
+    count = 0
     for k in range(0, end, _KEPT):
         left = simd.less_bits(0.0, screen)
         if left == 0:
             break
         if (k != j) & (left & simd.less_bits(get(kept, k + R), reach) != 0):
-            screen = screen * _smooth(_ellipse(kept, j, k, screening, kind)[0])[0]
+            x = _ellipse(kept, j, k, screening, kind)[0]
+            screen, noted[unsigned(count + 1)] = screen * _smooth(x)[0], k
+            count += left & simd.less_bits(x, 1.0) != 0
+    noted[0] = count
     return screen
 
 
 @inlined
 def _unscreen(
-    kept: Reals, j: int, end: int, screening: Reals, kind: int, reach: Any, strain: Any
+    kept: Reals, j: int, noted: Indices, screening: Reals, kind: int, strain: Any
 ) -> None:
     """Adds torques and stretches. `strain` is the energy's slope with the screening's logarithm."""
-    strained, unit = ~simd.equal_bits(strain, 0.0), get_three(kept, j + UNIT)
+    unit, count = (
+        get_three(kept, j + UNIT),
+        noted[0] * (simd.less_bits(0.0, get(kept, j + _SCREEN)) != 0),
+    )
     torques, stretches = get_three(kept, j + lanes.FORCE), get(kept, j + _STRETCH)
-    for k in range(0, end, _KEPT):
-        if k == j or not strained & simd.less_bits(get(kept, k + R), reach):
-            continue
+    for at in range(count):
+        k = signed(noted[unsigned(at + 1)])
         x, rate, shape, cosine, ratio, between = _ellipse(kept, j, k, screening, kind)
-        if not strained & simd.less_bits(x, 1.0):
-            continue
         left = 1 - simd.clamp(x, 0.0, 1.0)
         cube = left * left * left
         root = simd.where_less(x, 1.0, 1 - cube * left)  # As in `_smooth`, with one division less.
@@ -219,6 +239,7 @@ def _add(
 ) -> None:  # fmt: skip
     heads, table = lanes.batches(firsts, others, points, limits, _SHELLS, parameters)
     kept, zero = lanes.room_for(heads, _KEPT, parameters), simd.like(parameters, 0.0)
+    noted = np.empty((lanes.longest(heads), lanes.longest(heads) + 1), np.int32)
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, _KEPT)
         own, first = owns[kind], kind * len(owns) * _PARAMETERS
@@ -228,7 +249,9 @@ def _add(
             r, types = get(kept, j + R), get(kept, j + KIND)
             screen, fading = _smooth((own[_CUTOFF] - r) / own[_FADE_WIDTH])
             screen = screen * get(kept, j + lanes.REAL)
-            screen = _screened(kept, j, end, screening, kind, r * own[_REACH], screen)
+            screen = _screened(
+                kept, j, end, screening, kind, r * own[_REACH], screen, noted[j // _KEPT]
+            )
             put(kept, j + _SCREEN, screen)
             put(kept, j + _STRETCH, zero)
             put(kept, j + _FADING, fading / own[_FADE_WIDTH])
@@ -281,7 +304,7 @@ def _add(
             push = push + strain * get(kept, j + _FADING) - half * rise * per_spacing
             lanes.push(kept, j, get_three(kept, j + _BEND), -2 * by_square)
             lanes.add(kept, j + _STRETCH, push * r)
-            _unscreen(kept, j, end, screening, kind, r * own[_REACH], strain)
+            _unscreen(kept, j, noted[j // _KEPT], screening, kind, strain)
             energy = energy + half * pair
         for j in range(0, end, _KEPT):
             lanes.swing(kept, j, get(kept, j + _STRETCH) * get(kept, j + PER_R))
