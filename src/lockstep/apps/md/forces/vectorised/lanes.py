@@ -99,9 +99,8 @@ def batches(
 
     If the `model` has floats, a batch has two such halves, and its first row counts in twos.
     """
-    depths, kinds = _depths(firsts, others, points, limits, shells), len(limits)
+    (depths, totals), kinds = _depths(firsts, others, points, limits, shells), len(limits)
     starts = np.empty(len(firsts) + WIDTH, np.int32)
-    chosen = np.empty(len(starts), np.int32)
     atoms = most = done = 0
     for first in range(0, len(firsts), WIDTH):
         bits = int(first == 0)
@@ -115,9 +114,10 @@ def batches(
     heads = np.zeros(atoms // width + kinds + 1, np.int32)
     table, near = np.empty(len(heads) * most * width, np.int32), np.empty(most * width, np.int32)
     counts, centres = simd.on_stack(_WIDTH_MAX, np.int64), simd.on_stack(_WIDTH_MAX, np.int32)
+    chosen, ends, keys = _by_length(firsts, starts[: atoms + 1], totals, points, kinds)
     for kind in range(kinds):
-        count = _choose(firsts, starts[:atoms], points, limits, kind, chosen)
-        for first in range(0, count, width):
+        count = signed(ends[(kind + 1) * keys]) * _is_used(limits, kind)
+        for first in range(ends[kind * keys], count, width):
             top, filled, rows = heads[done] * width, min(count - first, width), 0
             for lane in range(filled):
                 atom, at = chosen[unsigned(first + lane)], lane * most
@@ -145,28 +145,54 @@ def batches(
     return heads[: done + 1], table
 
 
+@also_compiled
+def _by_length(
+    firsts: Indices, starts: Indices, totals: Indices, points: Reals, kinds: int
+) -> tuple[Indices, Indices, int]:
+    """The atoms by type, and then by their numbers of neighbours, since a batch takes the largest.
+
+    Also where each key begins, and how many keys a type has.
+    """
+    atoms, longest = len(starts) - 1, 0
+    room = np.empty(2 * atoms + 2, np.int32)
+    keys, chosen = room[:atoms], room[atoms + 2 :]
+    for atom in range(atoms):
+        keys[atom] = totals[unsigned(starts[atom + 1])] - totals[unsigned(starts[atom])]
+        chosen[atom], longest = atom, max(longest, keys[atom])
+    if kinds == 1 and (longest - 1) * atoms <= totals[-1]:  # It would gain less than it costs.
+        room[atoms], room[atoms + 1] = 0, atoms
+        return chosen, room[atoms:], 1
+    ends = np.zeros(kinds * (longest + 1) + 2, np.int32)
+    for atom in range(atoms):
+        if kinds > 1:
+            keys[atom] += int(points[unsigned(firsts[unsigned(starts[atom])]), TYPE]) * (
+                longest + 1
+            )
+        ends[unsigned(keys[atom] + 2)] += 1
+    for key in range(2, len(ends)):
+        ends[key] += ends[key - 1]
+    for atom in range(atoms):
+        place = unsigned(keys[atom] + 1)
+        chosen[unsigned(ends[place])], ends[place] = atom, ends[place] + 1
+    return chosen, ends, longest + 1
+
+
 @inlined
-def _choose(
-    firsts: Indices, starts: Indices, points: Reals, limits: Reals, kind: int, chosen: Indices
-) -> int:
-    """Lists the atoms of one type, unless the style has nothing to do with it."""
-    count, is_used = 0, False
+def _is_used(limits: Reals, kind: int) -> bool:
+    is_used = False
     for other in range(len(limits)):
         is_used |= limits[kind, other, 0] > 0
-    for first in range(0, len(starts) * is_used, WIDTH):
-        end = min(first + WIDTH, len(starts))
-        bits = (1 << end - first) - 1
-        for atom in range(first, end * (len(limits) > 1)):
-            i = unsigned(firsts[unsigned(starts[atom])])
-            bits ^= (points[i, TYPE] != kind) << atom - first
-        count = simd.append_bits(chosen, count, bits, first)
-    return count
+    return is_used
 
 
 @also_compiled
 def _depths(firsts: Indices, others: Indices, points: Reals, limits: Reals, shells: int) -> Any:
-    """For each entry, a byte for each shell, with a bit for each neighbour that lies in it."""
+    """For each entry, a byte for each shell, with a bit for each neighbour that lies in it.
+
+    Also how many neighbours all earlier entries have.
+    """
     depths, share = np.empty(len(firsts), np.int64), 1 / shells
+    totals, total = np.empty(len(firsts) + 1, np.int32), 0
     for entry in range(len(firsts)):
         i = unsigned(firsts[entry])
         x, y, z, types = simd.load_rows(points, others, entry * WIDTH)
@@ -175,11 +201,13 @@ def _depths(firsts: Indices, others: Indices, points: Reals, limits: Reals, shel
         limit = look_up(limits, kind * len(limits) * 4, types, 4)[0]
         square = dot(apart, apart)
         bits = simd.less_bits(square, limit)
+        totals[entry], total = total, total + simd.count_less(square, limit)
         for shell in range(shells - 1, 0, -1):
             inner = simd.less_bits(square, limit * (shell * share))
             bits = (bits ^ inner) << WIDTH | inner
         depths[entry] = bits
-    return depths
+    totals[len(firsts)] = total
+    return depths, totals
 
 
 @also_compiled
