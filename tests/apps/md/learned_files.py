@@ -212,4 +212,4 @@ def convert_nep(path, references):
     ]
     for name, values in blocks.items():
         lines += [f"@ {name} {len(values)}", " ".join(values[:7]), *values[7:]]
-    path.write_text("\n".join([*lines, f"energy_reference {' '.join(map(str, references))}"]))
+    path.write_text("\n".join([*lines, f"energy_reference {' '.join(map(str, references))}", ""]))

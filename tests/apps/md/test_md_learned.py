@@ -406,9 +406,48 @@ def test_a_variant_without_a_kernel_is_left_to_lammps(tmp_path, with_pace):
     assert energy == pytest.approx(ours.potential_energy, rel=1e-8)
 
 
+def test_the_code_of_lammps_gets_the_file_behind_load_from(tmp_path, with_pace):
+    keys = mlip(tmp_path, 2, 2) | {"dt": INSTANT, "timesteps_per_step": 1}
+    [ours] = run(tmp_path, **keys)
+    assert with_pace(**keys, vectorised=False)[1] == pytest.approx(ours.potential_energy, rel=1e-9)
+
+
+@pytest.mark.parametrize("file", ["a.mtp", "a.ace", "nep.txt"])
+def test_a_file_that_is_cut_off_inside_its_last_number(tmp_path, file):
+    if file == "a.ace":
+        shutil.copy(potential_file("Cu-PBE-core-rep.ace"), tmp_path / file)
+    keys = {"a.mtp": mlip(tmp_path, 3, 3), "nep.txt": nep(tmp_path)}.get(file)
+    keys = keys or atoms(tmp_path, 3) | {"pair_style": "pace", "pair_coeff": "* * a.ace Cu Cu Cu"}
+    (tmp_path / file).write_text((tmp_path / file).read_text().rstrip()[:-6])
+    with pytest.raises(lockstep.ProgramError, match=f"^{file} .* may be cut off"):
+        load(tmp_path, **keys)
+
+
+def test_a_last_number_like_the_one_before_needs_no_line_end(tmp_path):
+    keys, file = nep(tmp_path), tmp_path / "nep.txt"
+    file.write_text("\n".join([*file.read_text().splitlines()[:-2], "-1.25e+00", "2.50e-01"]))
+    assert "nep vectorised" in load(tmp_path, **keys).description
+
+
+@pytest.mark.parametrize("file", ["a.yace", "a.yaml", "nep.txt"])
+def test_comments_in_any_encoding(tmp_path, file):
+    keys = {"a.yace": pace(tmp_path, ace(NAMES)), "a.yaml": graded(tmp_path)}.get(file)
+    keys = keys or nep(tmp_path)
+    text = (tmp_path / file).read_text() + "# 6 Å\n"
+    (tmp_path / file).write_bytes(text.encode("utf-8-sig") + "# Müller".encode("latin-1"))
+    assert "vectorised" in load(tmp_path, **keys).description
+
+
+def test_an_inner_cutoff_that_is_all_but_a_step(tmp_path, reference):
+    assert_agree(tmp_path, pace(tmp_path, ace(NAMES, rcut_in=1.0, dcut_in=1e-5)))
+
+
 def test_mlip_2_names_its_potential_in_a_file_of_settings(tmp_path):
     keys, settings = mlip(tmp_path, 2, 2), tmp_path / "mlip.ini"
-    settings.write_text("mtp-filename a.mtp # Fitted.\nselect FALSE\n  select:threshold 2\n")
+    settings.write_text(
+        "mtp-filename = a.mtp # Fitted.\nselect FALSE\n  select:threshold 2\n"
+        "calculate-efs true\nfit False\nlog stdout\nwrite-cfgs:skip 0\n"
+    )
     [direct], [named] = (
         run(tmp_path, **keys),
         run(tmp_path, **keys | {"pair_style": "mlip mlip.ini"}),

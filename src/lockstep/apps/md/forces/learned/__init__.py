@@ -1,6 +1,6 @@
 """Learned potentials without LAMMPS: ACE, MTP and NEP. See journal/md-learned-potentials.md.
 
-Files and commands   styles, ace_files, b_basis, mtp, nep_files
+Files and commands   styles, ace_files, b_basis, mtp, nep_files, texts
 What they say        model, ace, nep, grades, harmonics, polynomials
 Computing            tables, layout, kernel, nodes, functions, bond_code
 Checking             check, plain

@@ -13,6 +13,7 @@ import numpy as np
 import yaml
 
 from lockstep.apps.atoms import periodic_table
+from lockstep.apps.md.forces.learned import texts
 from lockstep.apps.md.forces.learned.ace import Ace, Function, terms_for
 from lockstep.apps.md.forces.learned.model import Bond, Core, Element, Family, Unsupported
 
@@ -34,9 +35,9 @@ _FUNCTION_KEYS = "mu0 rank ndensity num_ms_combs mus ns ls ms_combs ctildes"
 
 
 def read(path: Path) -> Ace:
-    text = path.read_text("latin-1")
+    text = texts.read(path)
     is_old = re.search(r"^\s*nelements=", text, re.MULTILINE)
-    return model_of(_of_old_format(text) if is_old else parse(text))
+    return model_of(_of_old_format(texts.read_numbers(path)) if is_old else parse(text))
 
 
 def parse(text: str) -> Any:
@@ -54,7 +55,7 @@ def _plain(node: Any) -> Any:
 
 
 def _of_old_format(text: str) -> dict[str, Any]:
-    head, *blocks = re.sub("#.*", "", text).split("ctilde_basis_func:")
+    head, *blocks = text.split("ctilde_basis_func:")
 
     def words(pattern: str, within: str = head) -> list[str]:
         if not (found := re.search(pattern, within)):
@@ -178,8 +179,8 @@ def _function(given: Mapping[str, Any], centre: int, densities: int) -> Function
     return Function(elements, ns, degrees, orders, coefficients)
 
 
-def _finite(texts: Any) -> Any:
-    if not np.isfinite(numbers := np.array(texts, float)).all():
+def _finite(words: Any) -> Any:
+    if not np.isfinite(numbers := np.array(words, float)).all():
         raise ValueError("a number is not finite")
     return numbers
 

@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 
 from lockstep.apps.kernels.kernel import Array, Reals
-from lockstep.apps.md.forces.learned import ace_files, harmonics
+from lockstep.apps.md.forces.learned import ace_files, harmonics, texts
 from lockstep.apps.md.forces.learned.ace import Ace, Function
 from lockstep.apps.md.forces.learned.model import Unsupported
 
@@ -32,7 +32,7 @@ _RANK_MAX = 6
 
 
 def read(path: Path) -> Ace:
-    given = ace_files.parse(path.read_text("latin-1"))
+    given = ace_files.parse(texts.read(path))
     ace_files.refuse_others(given, "global species metadata auxdata")
     ace_files.refuse_others(given.get("global", ()), "DeltaSplineBins")
     blocks = {(*each["speciesblock"].split(),): each for each in given["species"]}

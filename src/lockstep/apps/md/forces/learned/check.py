@@ -15,6 +15,7 @@ from lockstep.apps.md.timestep.layout import ENERGY, FORCE, TALLY
 
 _NEIGHBOURS = 8
 _STEP = 1e-6  # Of the finite differences, which leave errors far below the tolerance.
+_WIDTH_MIN = 5e-3  # A narrower switch is too steep for those.
 _ENERGY_TOLERANCE, _FORCE_TOLERANCE = 1e-9, 1e-5
 
 
@@ -31,8 +32,11 @@ def check(terms: lanes.Terms, model: Model, of_types: Sequence[int | None], fact
         inner = np.maximum([each.inner for each in bonds], 0.35 * cutoffs)
         lengths = inner + (cutoffs - inner) * drawn[:, 0]
         if is_close:
-            switched = bonds[0].inner - bonds[0].inner_width / 3
-            lengths[0] = switched if 0 < switched < bonds[0].inner else 0.2123 * cutoffs[0]
+            switched, is_smooth = (
+                bonds[0].inner - bonds[0].inner_width / 3,
+                bonds[0].inner_width > _WIDTH_MIN,
+            )
+            lengths[0] = switched if is_smooth and switched > 0 else 0.2123 * cutoffs[0]
         arms, moves = 2 * drawn[:, 1:4] - 1, 2 * drawn[:, 4:] - 1
         arms *= (lengths / np.sqrt((arms * arms).sum(axis=1)))[:, None]
 

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.polynomial import chebyshev
 
 from lockstep.apps.kernels.kernel import Array, Reals
-from lockstep.apps.md.forces.learned import harmonics
+from lockstep.apps.md.forces.learned import harmonics, texts
 from lockstep.apps.md.forces.learned.model import EVERY, Bond, Core, Element, Family, Unsupported
 from lockstep.apps.md.forces.learned.polynomials import Name, Polynomial, Product, Variable
 
@@ -30,7 +30,10 @@ class Mtp:
     core = Core.DENSITY
 
     def __init__(self, path: Path) -> None:
-        given = _entries(path.read_text("latin-1").partition(_END)[0])
+        text = texts.read(path).partition(_END)[0]
+        if text.count("{") > text.count("}"):
+            texts.refuse_cut(path, "lacks a closing brace")
+        given = _entries(text)
 
         def numbers(key: str, kind: type, *shape: int) -> Any:
             values: Array = np.array(re.findall(r"[^\s{},]+", given[key]), kind)

@@ -8,6 +8,7 @@ import numpy as np
 
 from lockstep.apps.atoms import periodic_table
 from lockstep.apps.kernels.kernel import Reals
+from lockstep.apps.md.forces.learned import texts
 from lockstep.apps.md.forces.learned.model import Element, Network, Unsupported
 
 # The degrees of the further invariants that `l_max` can switch on.
@@ -52,7 +53,7 @@ class _Text(NamedTuple):
 
 def read(path: Path) -> Contents:
     [kind, count, *names], *lines = filter(
-        None, map(str.split, re.sub("#.*", "", path.read_text()).splitlines())
+        None, map(str.split, texts.read_numbers(path).split("\n"))
     )
     is_new = any(line[0].lower() == "format_version" for line in lines) and kind == "nep"
     text = _versioned(names, lines) if is_new else _unversioned(kind, names, lines)

@@ -14,7 +14,7 @@ import numpy as np
 
 from lockstep import ProgramError
 from lockstep.apps.kernels.kernel import Array
-from lockstep.apps.md.forces.learned import ace_files, b_basis
+from lockstep.apps.md.forces.learned import ace_files, b_basis, texts
 from lockstep.apps.md.forces.learned.ace import Ace
 from lockstep.apps.md.forces.learned.check import check
 from lockstep.apps.md.forces.learned.grades import Grades
@@ -33,7 +33,7 @@ _T = TypeVar("_T")
 _PLAIN, _SCALED = "hybrid", "hybrid/scaled"
 _HYBRIDS = (_PLAIN, "hybrid/overlay", _SCALED)
 _WITHOUT_EFFECT = re.compile(r"(?:(?:recursive|product|chunksize \d+)(?: |$))*")  # Of `pace`.
-_OFF = ("FALSE", "false", "0")
+_IDLE = r"(select|fit|write-cfgs) (false|0)|calculate-efs (true|1)|abinitio (null|void)|log .*"
 _ACE_READERS = {".ace": ace_files.read, ".yace": ace_files.read, ".yaml": b_basis.read}
 
 
@@ -180,13 +180,12 @@ def _mlip(options: list[str], words: list[str], types: int) -> _Read:
         raise Unsupported(f"mlip {' '.join(options + words)}")
     file, files = options[0].removeprefix("load_from="), {}
     if file == options[0]:
-        text, files[file] = _read(functools.partial(Path.read_text, encoding="latin-1"), file)
-        lines = (line.partition("#")[0].split(None, 1) for line in text.splitlines())
-        settings = {line[0]: "".join(line[1:]).strip() for line in lines if line}
+        text, files[file] = _read(texts.read, file)
+        settings = dict(re.findall(r"(?m)^[ \t]*([^\s=#]+)[ \t=]*([^\s#]*)", text))
         file = settings.pop("mtp-filename", "")
         for key, value in settings.items():
-            is_idle = settings.get(key.partition(":")[0]) in _OFF and key.startswith("select")
-            if not (is_idle or (key, value) == ("calculate-efs", "TRUE")):
+            switch = key.partition(":")[0]  # Its details count only if it is on.
+            if not re.fullmatch(_IDLE, f"{switch} {settings.get(switch, 'false')}", re.IGNORECASE):
                 raise Unsupported(f"{key} {value} in {options[0]}")
         if not file:
             raise Unsupported(f"{options[0]} without mtp-filename")

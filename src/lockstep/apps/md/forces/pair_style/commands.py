@@ -34,7 +34,14 @@ class Commands:
         words = dict.fromkeys(word for line in self._lines for word in line[1:])
         self.files = {word: path for word in words if (path := find_file(word))}
         naming = () if self.parts.isdisjoint(_NAMING_TABLES) else self.files.values()
-        self._tables = {word: path for word in _names_in(naming) if (path := find_file(word))}
+        named = _names_in(naming) + (self._named_for_mlip() if "mlip" in self.parts else [])
+        self._tables = {word: path for word in named if (path := find_file(word))}
+
+    def _named_for_mlip(self) -> list[str]:
+        """The relative names behind one of its options, or in its file of settings."""
+        files = (self.files[word] for word in self.style if word in self.files)
+        text = "\n".join([*self.style, *(file.read_text("latin-1") for file in files)])
+        return re.findall(r"(?m)^\s*(?:load_from=|mtp-filename[\s=]+)([^/\s=#][^\s#]*)", text)
 
     @property
     def _lines(self) -> list[list[str]]:
