@@ -29,7 +29,12 @@ LIBRARIES = {
     "base": "factor = 1",
     "sibling": "import base\ndef theme(x): base.factor = x",
     "plugin": "import other\nother.echo(2)",
-    "apart": "def plot(*_): pass",
+    "apart": """def plot(*_): pass
+def each(jobs): [(jobs[job] if type(jobs) is dict else job)(2) for job in jobs]
+def fire(): hooks.pop()(2)
+hooks = []
+class Queue:
+    def go(self): self.job(2)""",
 }
 MODEL = """
 import lockstep, other
@@ -317,6 +322,47 @@ def get(): return warm
 def test_a_function_of_the_program_counts_if_a_call_may_be_of_it(study, script):
     with refused("The nodes do not run this"):
         study(f"{WARM}{script}unzip(pack(make(warm)))")
+
+
+@pytest.mark.parametrize(
+    "main",
+    [
+        "jobs = [warm]; apart.each(jobs); jobs.clear()",
+        "jobs = {}; jobs['a'] = warm; apart.each(jobs.copy()); del jobs",
+        "apart.each(dict(a=warm))",
+        "same = jobs = []; same += [warm]; apart.each(jobs); del jobs, same",
+        "class A: jobs = [warm]\n    apart.each(A.jobs); del A",
+        "with open(__file__): jobs = [warm]; apart.each(jobs); del jobs",
+        "def go(): jobs = []; same = jobs; same.append(warm); apart.each(jobs)\n    go()",
+        "def go(): return [warm]\n    apart.each(go())",
+        "def add(to): to.append(warm)\n    jobs = []; add(jobs); apart.each(jobs); del jobs",
+        "def go(*jobs): apart.each(jobs)\n    go(warm)",
+        "def go(jobs): apart.each([job for job in jobs])\n    go([warm])",
+        "queue = apart.Queue(); queue.job = warm; queue.go(); del queue",
+        "apart.hooks += [warm]; apart.fire()",
+        "class A:\n        def __init__(self, f): self.jobs = [f]\n    apart.each(A(warm).jobs)",
+        "job, x = warm, 2; [*map(job, [x])]; del job",
+        "def go():\n        with ThreadPoolExecutor() as pool: pool.submit(warm, 2)\n    go()",
+        "program = make(warm); program.warm_up(2); del program",
+    ],
+)
+def test_or_if_a_library_gets_something_that_holds_it(study, main):
+    top = "import apart\nfrom concurrent.futures import ThreadPoolExecutor"
+    with refused("The nodes do not run this"):
+        study(f"{WARM}{top}\n{GUARD}{main}\n    unzip(pack(make(warm)))")
+
+
+@pytest.mark.parametrize(
+    "main",
+    [
+        "given = dict(f=warm, x=1); print(given['x']); unzip(pack(second(**given)))",
+        "f = {'a': warm}[name]; apart.plot(name); apart.plot(p := make(f)); unzip(pack(p))",
+        "f = warm if name else None; apart.plot(name); unzip(pack(make(f)))",
+        "for key, f in {'a': warm}.items(): print(key); unzip(pack(make(f)))",
+    ],
+)
+def test_a_script_may_choose_among_such_functions(study, main):
+    assert study(f"import apart\n{WARM}def main(name):\n    {main}\n{GUARD}main('a')") == 1
 
 
 @pytest.mark.parametrize(

@@ -80,8 +80,9 @@ def is_stored(steps: list[dis.Instruction], at: int) -> bool:
     return stores(next(each for each in steps[at + 1 :] if "FUNCTION" not in each.opname))
 
 
-def parameters(code: CodeType) -> tuple[str, ...]:
-    return code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]
+def parameters(code: CodeType, starred: bool = False) -> tuple[str, ...]:
+    stars = (code.co_flags & (inspect.CO_VARARGS | inspect.CO_VARKEYWORDS)).bit_count()
+    return code.co_varnames[: code.co_argcount + code.co_kwonlyargcount + stars * starred]
 
 
 def is_class(code: CodeType) -> bool:

@@ -160,11 +160,9 @@ class Footprint:
                         self._left.append((_attached(each), {}, where))
                 elif is_called or (made and is_class(made)):
                     self._left.append((each, space, where))
-                elif any(map(_is_taker, reader.callees_around(at))):
-                    continue
                 elif self.is_handed(each) or made in self.scope.of_program:
                     self._ways.held.append(((each, space, where), reader.places(at)))
-                else:
+                elif not any(map(_is_taker, reader.callees_around(at))):
                     self._left.append((each, space, where))
 
     def _binding(
@@ -189,10 +187,10 @@ class Footprint:
             elif stores(step):
                 self._bound[_variable(space, step, bytecode.names(step)[0])] += defined
                 if is_counted and not defined:
-                    reader.store(step)
+                    reader.store(at)
                 defined = []
             elif name in ("STORE_ATTR", "DELETE_ATTR"):
-                reader.store(step)
+                reader.store(at)
             elif name in bytecode.CALLS and is_counted:
                 reader.call(at)
             elif name == "POP_TOP":
