@@ -11,13 +11,13 @@ A job is over when nothing but the ranks can wake it. The kernel shows in which 
 a futex, a wait for a child, `accept`, or a transfer or poll on pipes and on sockets within the host. Every other call, known or not, keeps the step open, and fails it by name after 30 s.
 So a gap in the list is an error, and no loss.
 
-The rank waits for its own threads and its pools' tasks first, and then flushes, since a callback may write. The launcher waits for all other processes.
+The rank waits for its own threads, the programs that can wake them and its pools' tasks first, and then flushes, since a callback may write. The launcher waits for all other processes.
 
 | Case | How |
 |---|---|
 | A monitor | What a thread does throughout 3 s before the first step is no sign of a job. There are three signs: it waits, sleeps or runs. So a writer that polls its queue since the start is still awaited while it sleeps or runs. |
 | Managers of `multiprocessing`, joblib's workers | They idle with a time limit. Their pool says whether it has a task. |
-| tqdm's monitor | It is accepted by name. |
+| The monitors of tqdm and Rich | They are accepted by name. |
 | Compiled threads | The preloaded `pthread_create` marks those whose code is the program's own. Those of BLAS, OpenMP, MPI and CUDA spin or poll while idle. |
 | A host that hides `/proc/PID/syscall` | `wchan` still shows a sleep, but no time limit. |
 
@@ -40,4 +40,4 @@ The same holds for a request to a server outside the ranks. The manual leaves bo
 
 ## Cost
 
-A start with a sleeping monitor takes 3 s longer, as one with a busy monitor did. A monitor that a step starts now fails that step, unless `rank.keep_open` names its program.
+A start with a monitor takes 3 s longer, or 6 s if that is a process. A monitor that a step starts now fails that step, unless `rank.keep_open` names its program.

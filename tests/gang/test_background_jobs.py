@@ -84,6 +84,7 @@ def test_a_job_may_hand_its_work_to_another(waiter):
 
 LATE = "import time; time.sleep(0.3); open('log', 'a').write('.')"
 TIMED = LATE.replace("import time; time.sleep", "import threading; threading.Event().wait")
+ASKS = "; threading.current_thread(); "
 POLLS = f"""import queue, threading
 tasks = queue.Queue()
 def serve():
@@ -109,6 +110,20 @@ SLEEPERS = {
         "threading.Timer(0.3, log.write, '.').start()",
     ),
     "thread that polls since the start": (POLLS, "tasks.put(0)"),
+    "thread behind its program": (
+        f"{THREADS}\nlog = open('log', 'a')",
+        "pool.submit(lambda: (os.system('sleep 0.3'), log.write('.')))",
+    ),
+    "thread that reads from a program": (
+        f"{THREADS}\nlog = open('log', 'ab')",
+        "child = subprocess.Popen('sleep 0.3; printf .', shell=True, stdout=-1)\n"
+        "pool.submit(lambda: log.write(child.stdout.read()))",
+    ),
+    "unlisted thread": ("import _thread", f"_thread.start_new_thread(exec, ({LATE!r}, {{}}))"),
+    "unlisted thread that asks for its name": (
+        "import _thread",
+        f"_thread.start_new_thread(exec, ({TIMED.replace('; ', ASKS, 1)!r}, {{}}))",
+    ),
 }
 
 
@@ -176,3 +191,17 @@ def test_a_step_may_start_what_only_waits_for_the_ranks(cluster, tmp_path):
 def test_a_monitor_may_sleep_since_the_start(cluster, tmp_path):
     start = "child = subprocess.Popen('until [ -e over ]; do sleep 1; done', shell=True)"
     assert sizes(cluster, tmp_path, start, "step.number == 2 and os.mkdir('over')") == [0] * 3
+
+
+@pytest.mark.parametrize("pause_s", [0.3, 600])
+def test_a_monitor_may_begin_by_running_a_program(cluster, tmp_path, pause_s):
+    start = f"""import threading
+def monitor():
+    while not os.path.exists("over"): os.system("sleep 0.3"), time.sleep({pause_s})
+threading.Thread(target=monitor, daemon=True).start()"""
+    assert sizes(cluster, tmp_path, start, "step.number == 2 and os.mkdir('over')") == [0] * 3
+
+
+def test_a_step_may_start_a_progress_bar(cluster, tmp_path):
+    step = "step.number or rich.progress.Progress().start()"
+    assert sizes(cluster, tmp_path, "import rich.progress", step) == [0] * 3

@@ -431,3 +431,12 @@ def test_a_marker_of_an_earlier_release_holds_its_run_back(tmp_path):
     (tmp_path / ".lockstep-unfinished-1").touch()
     with pytest.raises(lockstep.ProgramError, match=r"log\.gz may lack output"):
         markers.require_none(listed, tmp_path)
+
+
+def test_a_program_with_a_sanitizer_runs_behind_the_preloaded_library(cluster, tmp_path):
+    (tmp_path / "code.c").write_text(
+        '#include <stdio.h>\nint main() { fputc(46, fopen("log", "a")); }'
+    )
+    subprocess.run(["cc", "-fsanitize=address", "code.c"], cwd=tmp_path, check=True)
+    step = "subprocess.run('./a.out', env={}, check=True)"
+    assert sizes(cluster, tmp_path, "", step) == [0, 1, 2]

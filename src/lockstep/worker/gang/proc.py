@@ -66,6 +66,10 @@ def threads_of(pids: Iterable[int]) -> Iterator[int]:
             yield from map(int, os.listdir(f"/proc/{pid}/task"))  # noqa: PTH208
 
 
+def started_by(thread: int) -> list[int]:
+    return [*map(int, read(thread, "children").split())]
+
+
 def below(pids: Iterable[int]) -> Iterator[int]:
     """These processes, and all that they have started."""
     for pid in pids:

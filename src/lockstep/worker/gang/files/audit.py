@@ -87,7 +87,7 @@ class Audit:
     ) -> None:
         """The `foreign` files are not the program's. `show` names a file as the user does."""
         self._scratch, self._show, self._pause = scratch.resolve(), show, pause
-        self._jobs = jobs.Jobs(pause, lambda pid: f"{proc.name_of(pid)}, which a rank has started,")
+        self._jobs = jobs.Jobs(pause, jobs.name_of_process)
         self._foreign = {each.key for each in foreign}
         self._own_input = descriptors.target_of(os.getpid(), 0)
         self._kept_open: list[Path] = []

@@ -24,7 +24,7 @@ from lockstep.worker.gang.files.waits import Work
 WORK_S = 30.0
 _START_S, _NAP_S = 3.0, 0.0005
 _STREAK, _CALM_LOOKS = 3, 8  # A monitor runs for fewer looks in a row than a job.
-_MONITORS = ("tqdm._monitor",)  # Their threads write no file.
+_MONITORS = ("tqdm._monitor", "rich.live")  # Their threads write no file.
 _OWN_BIT, _OTHER_BIT = (1 << signal.SIGRTMAX - n - 1 for n in (4, 5))  # As in `threads.c`.
 _NEW_BITS = 3 << 31  # glibc blocks even its own two signals until a thread has begun to run.
 _STATUS = re.compile(rb"(?ms)^State:\s*(\w).*^SigBlk:\s*(\w+)")
@@ -32,7 +32,7 @@ _STATUS = re.compile(rb"(?ms)^State:\s*(\w).*^SigBlk:\s*(\w+)")
 _BUSY = (
     "{name} is still at work {seconds:.0f} s after the step's end, or sleeps and will go on. A "
     "stop would lose what it has yet to write. Let the step wait for it. If it works for the whole "
-    "run, start it before the first step"
+    "run, start it before the first step, or name a process's program in rank.keep_open"
 )
 
 Sign = tuple[int, Work]
@@ -56,6 +56,10 @@ class Jobs:
         self._has_started = False
         self._may_last: set[Sign] = set()
         self._lasting: set[Sign] = set()
+
+    def expects_some(self) -> bool:
+        """Whether the next looks must show all that may last."""
+        return bool(self._lasting) or not self._has_started
 
     def wait(self, at_work: Callable[[], Set[Sign]]) -> None:
         """After the start, and after each step."""
@@ -97,7 +101,7 @@ class Jobs:
 
 
 class Threads:
-    """Those of a rank's program, and the pools whose results they await. A rank then flushes."""
+    """Those of a rank's program, and the processes that may wake them. A rank then flushes."""
 
     def __init__(self) -> None:
         self._jobs = Jobs(time.sleep, _name_of)
@@ -110,11 +114,15 @@ class Threads:
         threads = {each.native_id: each for each in threading.enumerate() if each.native_id}
         ids = {*filter(_is_marked, {*proc.threads_of([program])} - {program, *threads})}
         ids |= {number for number, each in threads.items() if _is_the_programs(each)}
-        groups: dict[int, Callable[[], Iterable[int]]] = {each: [each].copy for each in ids}
-        for pid in (pid for has_tasks, pids in _pools() if has_tasks for pid in pids):
+        groups = {each: functools.partial(_with_children, each, kept) for each in ids}
+        pids = {pid for has_tasks, pids in _pools() if has_tasks for pid in pids}
+        if ids or self._jobs.expects_some():
+            pids |= syscalls.children_of(program).difference(*map(proc.started_by, ids))
+        for pid in pids:
             if not is_promised(pid, kept):
                 groups[pid] = functools.partial(syscalls.threads_below, pid)
         idle = {number for number, each in threads.items() if _is_a_monitor(each)}
+        idle.update(proc.threads_of(idle_workers()))
         found = waits.look(groups)
         pythons = [each for each in threads.keys() & found.keys() - idle if found[each].get(each)]
         if any(found[each][each] is Work.RUNS for each in pythons):  # They take turns at the GIL.
@@ -126,6 +134,14 @@ def is_promised(pid: int, kept_open: Collection[Path]) -> bool:
     """Whether `rank.keep_open` has named its program, or one that it has started."""
     programs = filter(None, map(proc.program_of, proc.below([pid]))) if kept_open else ()
     return any(program.is_relative_to(kept) for program in programs for kept in kept_open)
+
+
+def _with_children(thread: int, kept_open: Collection[Path]) -> Iterator[int]:
+    """They count as one, so a monitor stays the same while it runs a program."""
+    yield thread
+    for pid in proc.started_by(thread):
+        if not is_promised(pid, kept_open):
+            yield from syscalls.threads_below(pid)
 
 
 def idle_workers() -> list[int]:
@@ -149,7 +165,7 @@ def _pools() -> Iterator[tuple[bool, list[int]]]:
 
 
 def _is_marked(thread: int) -> bool:
-    """Whether the program's own compiled code has started it. A library's may spin idly."""
+    """Whether Python or the program's own code has started it. A library's may spin idly."""
     if not (found := _STATUS.search(proc.read(thread, "status"))):
         return False
     blocked = int(found[2], 16)
@@ -164,11 +180,19 @@ def _is_the_programs(thread: threading.Thread) -> bool:
 
 def _is_a_monitor(thread: threading.Thread) -> bool:
     """Or a compiled library's own, which has only called Python."""
-    return type(thread).__module__ in _MONITORS or type(thread).__name__ == "_DummyThread"
+    if type(thread).__name__ == "_DummyThread":
+        return not _is_marked(thread.native_id or 0)
+    return type(thread).__module__ in _MONITORS
 
 
 def _name_of(number: int) -> str:
     if names := [each.name for each in threading.enumerate() if each.native_id == number]:
         return f"the thread {names[0]}"
-    is_worker = any(number in pids for _, pids in _pools())
-    return "a pool's task" if is_worker else f"a thread of {proc.name_of(number)}"
+    if any(number in pids for _, pids in _pools()):
+        return "a pool's task"
+    is_process = re.search(rb"Tgid:\s*%d\n" % number, proc.read(number, "status"))
+    return name_of_process(number) if is_process else f"a thread of {proc.name_of(number)}"
+
+
+def name_of_process(pid: int) -> str:
+    return f"{proc.name_of(pid)}, which a rank has started,"

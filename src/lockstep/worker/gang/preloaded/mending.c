@@ -1,4 +1,4 @@
-// Has files/torn.py mend a file before a launch adds to it, and gives this library to every program
+// Has packed/torn.py mend a file before a launch adds to it, and gives this library to every program
 // that a rank starts, with whatever environment. See journal/files-of-ranks.md.
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -127,6 +127,9 @@ static char *const *completed(char *const *given, char **all, char *preload) {
     *end++ = preload, *end = NULL;
     return all;
 }
+
+// AddressSanitizer ends a program whose first library is another. This one passes all calls on.
+const char *__asan_default_options(void) { return "verify_asan_link_order=0"; }
 
 #define COMPLETED(given) \
     completed(given, alloca((count(given) + VARIABLES + 2) * sizeof(char *)), alloca(preload_bytes(given)))

@@ -13,10 +13,12 @@
 #define OWN (SIGRTMAX - 4)
 #define OTHER (SIGRTMAX - 5)
 
+// Python does not list the threads of `_thread`.
 // libstdc++ starts each `std::thread` itself, with an object whose table lies in its maker.
 static int is_own(void *routine, void *argument, void *caller) {
     Dl_info found;
     Owner owner = lockstep_owner_of(routine);
+    if (owner == LANGUAGE && dladdr(routine, &found) && strstr(found.dli_fname, "libpython")) return 1;
     if (owner == LANGUAGE && dladdr(caller, &found) && found.dli_sname && strstr(found.dli_sname, "_M_start_thread"))
         return lockstep_owner_of(*(void **)argument) == PROGRAM;
     return owner == PROGRAM && !lockstep_is_in_mpi(routine);
