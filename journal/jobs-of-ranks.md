@@ -9,7 +9,7 @@ It was that soft because idle pools, their trackers, shells and monitors sleep t
 
 A job is over when nothing but the ranks can wake it. The kernel shows in which call each thread waits, with its arguments (`files/waits.py`). A thread *rests* only in one of these, with no time limit:
 a futex, a wait for a child, `accept`, or a transfer or poll on pipes and on sockets within the host. Every other call, known or not, keeps the step open, and fails it by name after 30 s.
-So a gap in the list is an error, and no loss.
+So a gap in the list is an error, and no loss. A limit outside the call's arguments, such as an `alarm`, is still missed.
 
 The rank waits for its own threads, the programs that can wake them and its pools' tasks first, and then flushes, since a callback may write. The launcher waits for all other processes.
 

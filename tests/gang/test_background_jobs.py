@@ -132,6 +132,14 @@ def test_and_so_does_one_that_sleeps_first(cluster, tmp_path, kind):
     assert sizes(cluster, tmp_path, *SLEEPERS[kind]) == [0, 1, 2]
 
 
+@pytest.mark.xfail(strict=True, reason="a wait's arguments do not show a timer that ends it")
+def test_or_until_an_alarm(cluster, tmp_path):
+    step = """if not os.fork():
+    signal.signal(signal.SIGALRM, lambda *_: (open("log", "ab", 0).write(b"."), os._exit(0)))
+    signal.alarm(10), os.read(os.pipe()[0], 1)"""
+    assert sizes(cluster, tmp_path, "", step, steps=2) == [0, 1]
+
+
 def test_one_that_sleeps_on_fails_its_step(cluster, tmp_path):
     step = """os.system("(until [ -e over ]; do sleep 1; done; printf . >> log) &")
 step.number == 1 and Path("over").touch()"""
