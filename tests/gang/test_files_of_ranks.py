@@ -495,6 +495,27 @@ def test_a_compressed_file_that_a_thread_keeps_writing_is_whole_after_each_step(
     assert numbers == [*range(len(numbers))]
 
 
+def test_text_that_a_thread_is_handing_to_the_compressor_is_flushed_too(cluster, tmp_path):
+    code = """
+    import bz2, threading
+    def main(rank):
+        file = bz2.open(HERE / "log", "wt")
+        asked, is_between = threading.Event(), threading.Event()
+        def hold_up(frame, *_):
+            if frame.f_locals.get("arguments") == (b".",):
+                sys.settrace(None), is_between.set(), time.sleep(1)
+        def write():
+            asked.wait(), sys.settrace(hold_up), file.flush()
+        threading.Thread(target=write, daemon=True).start()
+        from lockstep.worker.gang.files.jobs import Threads
+        Threads.wait = lambda *_: None  # As for a thread that works for the whole run.
+        for step in rank.steps():
+            step.save("x", len(bz2.decompress((HERE / "log").read_bytes())))
+            step.number or (file.write("."), asked.set(), is_between.wait())
+    """
+    assert values(cluster.submit(gang(tmp_path, code, 1, 2, mpi=False))) == [[0], [1]]
+
+
 def test_a_confined_rank_finds_an_input_in_a_sibling_folder(hosts, tmp_path):
     (tmp_path / "table").write_text("42")
     (folder := tmp_path / "job").mkdir()

@@ -8,9 +8,13 @@ import contextlib
 import functools
 import importlib
 import io
+import sys
 import threading
+import time
+import traceback
 import zlib
 from collections.abc import Callable
+from types import FrameType
 from typing import Any
 
 from lockstep.packed import growing
@@ -20,6 +24,7 @@ from lockstep.packed.torn import FLUSHED, LAST_BLOCK, TRAILER
 _GZIP, _BZIP2, _XZ = ("gzip", "GzipFile"), ("bz2", "BZ2File"), ("lzma", "LZMAFile")
 _COMPRESSORS = {_BZIP2: "BZ2Compressor", _XZ: "LZMACompressor"}
 _XZ_FOOTER = b"YZ"
+_NAP_S = 0.0005
 
 
 class _WholeStreams:
@@ -54,10 +59,18 @@ def is_compressed(stream: Any) -> bool:
     return _kind_of(stream) in (_GZIP, _BZIP2, _XZ)
 
 
-def lock_below(stream: Any) -> contextlib.AbstractContextManager[object]:
+def flush_above(stream: Any) -> None:
     """Keeps a thread's text in order. A buffer has its own lock, which must be taken first."""
     inner = stream.buffer if isinstance(stream, io.TextIOWrapper) else None
-    return _lock_of(inner) if is_compressed(inner) else contextlib.nullcontext()
+    if not is_compressed(inner):
+        stream.flush()
+        return
+    with (lock := _lock_of(inner)):
+        stream.flush()
+        late = _calls_on(inner)  # Such a thread has taken the wrapper's text along.
+    while late and not lock._is_owned():
+        time.sleep(_NAP_S)
+        late &= _calls_on(inner)
 
 
 def end_stream(stream: Any) -> bool:
@@ -94,6 +107,15 @@ def _kind_of(stream: Any) -> tuple[str, str]:
 
 def _lock_of(stream: Any) -> Any:
     return vars(stream).setdefault("_lockstep_lock", threading.RLock())
+
+
+def _calls_on(stream: Any) -> set[FrameType]:
+    """Those that other threads have begun, with or without the lock."""
+    tops = sys._current_frames()
+    del tops[threading.get_ident()]
+    frames = (frame for top in tops.values() for frame, _ in traceback.walk_stack(top))
+    calls = (each for each in frames if each.f_code in _locking.__code__.co_consts)
+    return {each for each in calls if each.f_locals["stream"] is stream}
 
 
 def _locking(method: Callable[..., Any]) -> Callable[..., Any]:

@@ -153,8 +153,7 @@ class Streams:
                     if _file_of_tar_stream(each):  # It holds a block back.
                         unended.add(fd)
                 else:
-                    with compressed.lock_below(each):
-                        each.flush()
+                    compressed.flush_above(each)
             except ValueError:  # A thread has just closed it.
                 pass
             except BrokenPipeError:
