@@ -346,6 +346,23 @@ def test_an_older_change_undoes_a_newer_one_only_if_it_is_planned(cluster, tmp_p
     assert column(out, "k") == column(tmp_path / "again", "k") == expected
 
 
+def test_nor_does_it_in_a_run_that_goes_on_from_a_checkpoint(cluster, tmp_path, file):
+    (run := cluster.submit(growing.write(file, 2))).wait()
+    saved = run.checkpoint(tmp_path / "saved", out := tmp_path / "out")
+    (hold := tmp_path / "hold").touch()
+    run.resume(growing.write(file, 12))
+    eventually(lambda: run.status().record.saved >= 2, 240)
+    older = run.steer({"k": 1})
+    run.cancel()
+    run.fetch(out)
+    later = cluster.submit(file, checkpoint=saved, steering=out / "steering.json")
+    later.cancel()
+    assert later.steer({"k": 2}) == 2 < older
+    hold.unlink()
+    later.resume()
+    assert [each["k"] for each in later] == [2] * 10
+
+
 def test_a_reader_is_told_if_its_step_is_no_longer_published(cluster, file):
     status = cluster.submit(growing.write(file, 2)).wait()
     with pytest.raises(lockstep.LockstepError, match="has gone back to step 1"):

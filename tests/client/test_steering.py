@@ -9,7 +9,7 @@ from lockstep.client.inline import inline_results
 from lockstep.client.steering import change_of
 from lockstep.output.folder import last_step, values_of
 from lockstep.output.steering import read as read_steering
-from lockstep.protocol.steering import in_force, settings_of
+from lockstep.protocol.steering import Change, in_force, settings_of
 from tests.client.test_shared_cluster import running
 from tests.waiting import eventually
 
@@ -171,6 +171,13 @@ def test_so_is_one_after_several_changes(tmp_path, table, changes, later):
     assert results(tmp_path, MD, table, *((0, each) for each in changes)) == results(
         tmp_path, MD, later
     )
+
+
+def test_changes_that_are_planned_after_a_steer_of_a_stopped_run_keep_their_steps():
+    steering = (change_of(15, {"k": "older"}), Change(11, '{"k":"newer"}', overrides_to=15))
+    steering += tuple(change_of(step, {"k": step}) for step in (15, 14, 12, 17, 10))
+    values = [settings_of(in_force(steering, step))["k"] for step in range(10, 18)]
+    assert values == [10, "newer", 12, 12, 14, 15, 15, 17]
 
 
 def test_changes_add_up_in_the_order_of_their_steps():

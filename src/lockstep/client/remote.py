@@ -301,7 +301,7 @@ class Run:
         change, known = change_of(step, settings), len(spec.steering)
         if from_step is None:  # A later reset may be meant for a change that is yet to be made.
             require_known_resets(change, spec.steering)
-            change = at_once(change, spec.steering, record.last_unplanned)
+            change = at_once(change, spec.steering)
         packed = stores.download_bundle(self._leader, self.id)
         if packed.is_foreign and not trust:
             raise LockstepError(

@@ -376,7 +376,6 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     checkpoints: Checkpoints = Checkpoints()
     programs: tuple[ProgramUse, ...] = ()  # It lacks what ran before format 5.
     releases: tuple[ReleaseUse, ...] = ()  # It lacks what ran before format 11.
-    last_unplanned: int = 0  # The latest step of a change of steering that named none.
     pledged: dict[int, bytes] = {}  # By step: the hashes of the results that came after it.
     unheard: Unheard = Unheard()
     replaced: tuple[tuple[int, bytes], ...] = ()  # The step and hash of each result given up.

@@ -16,7 +16,7 @@ _CHARS_OF_A_STEP = 16
 class Change(Struct, frozen=True, array_like=True, omit_defaults=True):
     step: int
     settings: str  # A JSON object. A null takes back what earlier changes did to its key.
-    overrides_to: int = 0  # It also wins over older changes for later steps, up to this one.
+    overrides_to: int = 0  # If it named no step: it wins over older changes up to this one.
 
 
 Steering = tuple[Change, ...]
@@ -39,10 +39,10 @@ class Settings(dict[str, Any]):
         self.changes = changes
 
 
-def at_once(change: Change, earlier: Steering, last_unplanned: int) -> Change:
-    """A stopped run takes it sooner than it took those while it ran, so they must not undo it."""
-    waiting = (each.step for each in earlier if change.step < each.step <= last_unplanned)
-    return structs.replace(change, overrides_to=max(waiting, default=0))
+def at_once(change: Change, earlier: Steering) -> Change:
+    """A run that has stopped or gone back takes it sooner than older ones that named no step."""
+    last = max((each.overrides_to for each in earlier), default=0)
+    return structs.replace(change, overrides_to=max(change.step, last))
 
 
 def in_force(steering: Steering, step: int) -> str:
@@ -78,5 +78,12 @@ def flaw(steering: Steering) -> str:
 
 @functools.lru_cache(maxsize=256)
 def _listed(steering: Steering) -> str:
-    texts = [e.settings for e in sorted(steering, key=lambda e: max(e.step, e.overrides_to))]
+    ranked, early = [], list[tuple[int, Change]]()
+    for at, change in enumerate(steering):
+        step = change.step
+        early += [(at, change)] * (change.overrides_to > step)
+        # One that is planned within the reach of an older one comes right after that.
+        ahead = ((e.overrides_to, n) for n, e in early if e.step <= step <= e.overrides_to)
+        ranked.append((*max(ahead, default=(step, at)), step, at))
+    texts = [steering[at].settings for *_, at in sorted(ranked)]
     return f"[{','.join(texts)}]" if texts else ""

@@ -25,9 +25,9 @@ def with_change(request: Steer, record: RunRecord) -> RunRecord | str:
         return f"run {record.id} can be steered from steps {first} to {spec.steps - 1}, not {step}"
     if step <= record.last_credited and not record.is_outdated(record.attempt, step):
         record = structs.replace(record, outdated=(record.attempt, step))
-    if request.or_later:
-        record = structs.replace(record, last_unplanned=max(record.last_unplanned, step))
-    changes = (*spec.steering, structs.replace(wanted, step=step))
+    change = structs.replace(wanted, step=step)
+    change = steering.at_once(change, spec.steering) if request.or_later else change
+    changes = (*spec.steering, change)
     return steering.flaw(changes) or structs.replace(
         record, spec=structs.replace(spec, steering=changes)
     )
