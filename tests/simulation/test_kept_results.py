@@ -1,7 +1,6 @@
 """No result is lost while its snapshot lives, and none that was seen is replaced."""
 
 import random
-import re
 
 import pytest
 
@@ -175,7 +174,12 @@ def test_one_holder_s_disk_is_enough_to_keep_what_readers_have_seen(first):
 
 def problems_of(story):
     """The checker cannot tell that a put-back disk has also lost a piece that it had deleted."""
-    return [each for each in judge(story) if not re.match(r"P1: step \d+ of run was saved", each)]
+    story.wait(0.99)  # The disks are swapped, and their nodes are still off.
+    keys = (key for host in story.hosts for key in host.disk.files if key.kind is Kind.PIECE)
+    left, spec = {(key.step, key.partition) for key in keys}, story.record.spec
+    lost = {n for n in range(spec.steps) for p in range(spec.partitions) if (n, p) not in left}
+    excused = tuple(f"P1: step {step} of run was saved" for step in lost)
+    return [each for each in judge(story) if not each.startswith(excused)]
 
 
 def restored_but_for_one_disk(seed):
