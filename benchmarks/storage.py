@@ -22,17 +22,19 @@ from lockstep.client.packing import pack
 from lockstep.client.remote import Cluster
 from lockstep.cluster.local.local import LocalCluster
 from lockstep.file_system import LOCAL, REPLACE
-from lockstep.output.folder import DRAFTS
+from lockstep.output.folder import DRAFTS, last_step
 from lockstep.protocol.client import Inspect, Submit
 
 _SETTLE_S = 8.0  # An idle vault looks every 5 s.
 
 
 @contextlib.contextmanager
-def _cluster(nodes: int) -> Iterator[tuple[LocalCluster, Path]]:
+def _cluster(
+    nodes: int, cores: int = 2, virtual: bool = True
+) -> Iterator[tuple[LocalCluster, Path]]:
     with (
         tempfile.TemporaryDirectory() as scratch,
-        LocalCluster(Path(scratch, "cluster"), nodes, 2, virtual=True) as local,
+        LocalCluster(Path(scratch, "cluster"), nodes, cores, virtual) as local,
     ):
         yield local, Path(scratch)
 
@@ -218,6 +220,36 @@ def refill(steps: int, result_bytes: int) -> None:
                 first_at = first_at or time.monotonic()
         assert first_at
         print(f"refilled {steps / (time.monotonic() - first_at):.0f} results a second")
+
+
+@main.command()
+@click.option("--cells", default=100, help="Along each side, with four atoms each.")
+@click.option("--nodes", default=4)
+@click.option("--cores", default=8, help="Of each node.")
+@click.option("--timesteps", default=60, help="Of each step.")
+@click.option("--forms", default="none,binary,text")
+def dumps(cells: int, nodes: int, cores: int, timesteps: int, forms: str) -> None:
+    """What a dump in every step adds to a step of `md`, until its line is in the output folder."""
+    steps, first = 8, 2
+    for form in forms.split(","):
+        with _cluster(nodes, cores, virtual=False) as (local, folder), ThreadPoolExecutor() as pool:
+            (job := folder / "job.toml").write_text(
+                f'app = "md"\nsteps = {steps}\ntimesteps_per_step = {timesteps}\n'
+                f"lattice = {{ cells = {cells}, density = 0.8442 }}\ninitial_temperature = 1.44\n"
+                "keep_last = false\n[analysis]\nframe_every = 0\nrdf_bins = 0\nclusters = false\n"
+                + f'dump_every = 1\ndump_format = "{form}"\n'
+                * (form != "none")
+            )
+            run = Cluster(Leader(local.access)).submit(job, nodes_min=nodes)
+            fetching, times = pool.submit(run.fetch, folder / "out", follow=True), []
+            for step in (first, steps - 1):
+                while last_step(folder / "out") < step and not fetching.done():
+                    time.sleep(0.01)
+                times.append(time.monotonic())
+            fetching.result()
+            mb = sum(path.stat().st_size for path in folder.glob("out/files/*")) / 1e6 / steps
+            step_s = (times[1] - times[0]) / (steps - 1 - first)
+            print(f"{form}: {step_s:.2f} s a step, with {mb:.0f} MB", flush=True)
 
 
 def _open(uri: str) -> sqlite3.Connection:
