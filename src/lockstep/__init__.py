@@ -10,6 +10,7 @@ if TYPE_CHECKING:
     from lockstep.bundle.findings import computed_once as computed_once
     from lockstep.bundle.listing import input_names as input_names
     from lockstep.bundle.loading import earlier_identity as earlier_identity
+    from lockstep.bundle.loading import earlier_inputs as earlier_inputs
     from lockstep.bundle.loading import earlier_release as earlier_release
     from lockstep.bundle.loading import earlier_steps as earlier_steps
     from lockstep.bundle.loading import input_file as input_file
@@ -61,7 +62,13 @@ if TYPE_CHECKING:
 _MODULES = {
     "bundle.findings": ["computed_once"],
     "bundle.listing": ["input_names"],
-    "bundle.loading": ["earlier_identity", "earlier_release", "earlier_steps", "input_file"],
+    "bundle.loading": [
+        "earlier_identity",
+        "earlier_inputs",
+        "earlier_release",
+        "earlier_steps",
+        "input_file",
+    ],
     "bundle.opened": ["noting_inputs"],
     "bundle.parameters": ["parameter"],
     "bundle.prepared": ["prepared_input"],

@@ -167,6 +167,11 @@ def earlier_identity() -> dict[str, str]:
     return dict(origin.earlier.identity) if under_way and origin.earlier else {}
 
 
+def earlier_inputs() -> set[str]:
+    """The names that that run's program gave to `input_file`."""
+    return {*origin.earlier.inputs} if under_way and origin.earlier else set()
+
+
 def earlier_steps() -> int:
     """How many steps that run's program had. 0 for a new run."""
     return origin.earlier.steps if under_way and origin.earlier else 0

@@ -60,6 +60,8 @@ def render(out: Path, file: Path, step: int | None, output: Path) -> None:
 
 def _suffix(name: str, data: bytes) -> str:
     """A file of the user's own function has only its contents to tell its kind."""
+    if data[8:].startswith(b"DUMP"):
+        return ".bin"
     return _SUFFIXES.get(name.rpartition(".")[2], ".png" if data.startswith(b"\x89PNG") else ".bin")
 
 
@@ -69,8 +71,8 @@ def _open(
     """The file with the atoms, and a function that gives their step and its views."""
     if path.is_file():
         with path.open("rb") as file:
-            is_dump = file.read(64).removeprefix(codecs.BOM_UTF8).lstrip().startswith(b"ITEM:")
-        if is_dump:
+            start = file.read(64).removeprefix(codecs.BOM_UTF8)
+        if start.lstrip().startswith(b"ITEM:") or start[8:].startswith(b"DUMP"):
             app = importlib.import_module("lockstep.apps.dump")
             return path, lambda: app.render(path, run_file, -1 if step is None else step)
     snapshot = read_snapshot(path, step, trusted=False)

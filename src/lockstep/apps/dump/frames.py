@@ -1,4 +1,4 @@
-"""Finds the frames of a text dump, and parses any share of one's atoms with all their columns."""
+"""Finds the frames of a dump, and parses any share of one's atoms with all their columns."""
 
 import contextlib
 import io
@@ -15,6 +15,7 @@ from lockstep import ProgramError
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.prism import Prism, is_tilt
 from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.dump import binary
 from lockstep.apps.kernels.kernel import Array
 
 _HEAD = re.compile(
@@ -37,6 +38,7 @@ Axes = tuple[tuple[float, ...], ...]
 
 
 class Frame(NamedTuple):
+    path: Path
     timestep: int
     time: float | None
     units: str
@@ -45,11 +47,28 @@ class Frame(NamedTuple):
     columns: tuple[str, ...]
     span: range  # The bytes of its atoms' lines.
     axes: Axes = ()  # Of that box, if the file has it turned.
+    chunks: tuple[range, ...] | None = None  # In a binary dump: the parts of `span` that are rows.
 
 
 def find_frames(path: Path) -> Iterator[Frame]:
     if not (size := path.stat().st_size):
         raise ProgramError(f"{path.name} is empty")
+    with path.open("rb") as file:
+        is_binary = binary.is_binary(file.read(64))
+    return _binary_frames(path) if is_binary else _text_frames(path, size)
+
+
+def _binary_frames(path: Path) -> Iterator[Frame]:
+    for head in binary.heads_in(path):
+        try:
+            box = _fields_of(_bounded_box(head.bounds), head.boundary, head.bounds.shape[1] > 2)
+        except ValueError:
+            raise ProgramError(f"{path.name} has no box at timestep {head.timestep}") from None
+        span = range(head.chunks[0].start, head.chunks[-1].stop) if head.chunks else range(0)
+        yield Frame(path, *head[:4], box, head.columns, span, (), head.chunks)
+
+
+def _text_frames(path: Path, size: int) -> Iterator[Frame]:
     with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as text:
         end = 0
         while end < size:
@@ -66,7 +85,7 @@ def find_frames(path: Path) -> Iterator[Frame]:
             if text[end - 1 : end] != b"\n":
                 raise ProgramError(f"{path.name} is cut off within its last line")
             units, columns = (head["units"] or b"").decode(), head["columns"].decode("latin-1")
-            when = int(head["timestep"]), time, units
+            when = path, int(head["timestep"]), time, units
             yield Frame(
                 *when, int(head["atoms"]), box, (*columns.split(),), range(start, end), axes
             )
@@ -97,16 +116,15 @@ def blocks_in(frame: Frame, dimensions: int) -> dict[str, int | list[int]]:
     return found
 
 
-def read_share(
-    path: Path, frame: Frame, share: int, shares: int, dimensions: int
-) -> dict[str, Array]:
+def read_share(frame: Frame, share: int, shares: int, dimensions: int) -> dict[str, Array]:
     """The atoms whose lines begin in one of so many equal parts of the frame's bytes."""
-    lines = _lines_of(path, frame, share, shares)
     places, width = blocks_in(frame, dimensions), len(frame.columns)
     unused: Any = dict.fromkeys({*range(width)} - {*np.hstack([*places.values()]).tolist()}, len)
     values = np.empty((0, width))
     try:
-        if lines.strip():
+        if frame.chunks is not None:
+            values = binary.read_rows(frame.path, frame.chunks, width, share, shares)
+        elif (lines := _lines_of(frame, share, shares)).strip():
             values = np.loadtxt(io.BytesIO(lines), converters=unused, ndmin=2, comments=None)
         if values.shape[1] != width:
             raise ValueError(f"it has {values.shape[1]} of the {width} columns")
@@ -119,22 +137,26 @@ def read_share(
                 raise ValueError(f"{name} must be whole numbers")
     except ValueError as error:
         raise ProgramError(
-            f"{path.name} has a bad line at timestep {frame.timestep}: {error}"
+            f"{frame.path.name} has a bad line at timestep {frame.timestep}: {error}"
         ) from None
     return _in_box(blocks, frame, dimensions)
 
 
-def highest_type(path: Path, frame: Frame, share: int, shares: int) -> int:
+def highest_type(frame: Frame, share: int, shares: int) -> int:
     """In such a share. A bad line is left for its own step to report."""
-    if (lines := _lines_of(path, frame, share, shares)).strip():
-        with contextlib.suppress(ValueError, OverflowError):
-            column = frame.columns.index("type")
+    with contextlib.suppress(ValueError, OverflowError):
+        column, width = frame.columns.index("type"), len(frame.columns)
+        if frame.chunks is not None:
+            return int(
+                binary.read_rows(frame.path, frame.chunks, width, share, shares)[:, column].max()
+            )
+        if (lines := _lines_of(frame, share, shares)).strip():
             return int(np.loadtxt(io.BytesIO(lines), usecols=column, comments=None).max())
     return 1
 
 
-def _lines_of(path: Path, frame: Frame, share: int, shares: int) -> bytes:
-    with path.open("rb") as file:
+def _lines_of(frame: Frame, share: int, shares: int) -> bytes:
+    with frame.path.open("rb") as file:
         ends = []
         for edge in share, share + 1:
             file.seek(frame.span.start + edge * len(frame.span) // shares - 1)
@@ -198,11 +220,15 @@ def _box_of(head: re.Match[bytes]) -> tuple[dict[str, Any], Axes]:
     width = 4 if head["general"] else 3 if head["tilted"] else 2
     rows = np.array(head["box"].split(), float).reshape(3, width)
     prism, axes = _general_box(rows) if head["general"] else (_bounded_box(rows), ())
-    if not (np.isfinite(prism).all() and min(prism.lengths) > 0):
-        raise ValueError
     sides = (head["sides"] or b"pp pp pp").split()
     boundary = "".join("p" if each == b"pp" else "f" for each in sides)
-    return prism._asdict() | {"boundary": boundary, "is_triclinic": width > 2}, axes
+    return _fields_of(prism, boundary, width > 2), axes
+
+
+def _fields_of(prism: Prism, boundary: str, is_triclinic: bool) -> dict[str, Any]:
+    if not (np.isfinite(prism).all() and min(prism.lengths) > 0):
+        raise ValueError
+    return prism._asdict() | {"boundary": boundary, "is_triclinic": is_triclinic}
 
 
 def _bounded_box(rows: Array) -> Prism:

@@ -1,7 +1,9 @@
 """The program of a dump's frames, and the picture of one."""
 
 import dataclasses
+import fnmatch
 import operator
+import re
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Annotated, Any, Literal
@@ -48,11 +50,12 @@ class Settings(Struct, forbid_unknown_fields=True):
 class _Dump:
     """What all frames have in common, for a run and for the picture of one frame alike."""
 
-    def __init__(self, path: Path, settings: Settings, only_step: int | None = None) -> None:
-        self.path, self.frames = path, list(frames.find_frames(path))
+    def __init__(self, paths: list[Path], settings: Settings, only_step: int | None = None) -> None:
+        self._name = Path(settings.input).name if paths[1:] else paths[0].name
+        self.frames = [frame for path in paths for frame in frames.find_frames(path)]
         first, shape = self.frames[0], np.ones(3, int)
         for frame in (each for each in self.frames if each.columns != first.columns):
-            raise ProgramError(f"{path.name} has other columns from timestep {frame.timestep} on")
+            raise ProgramError(f"{self._name} has other columns from timestep {frame.timestep} on")
         while shape.prod() * _ATOMS_OF_A_PARTITION < min(first.atoms, len(first.span)):
             shape[np.argmax(first.box["lengths"] / shape)] += 1
         self._filled = [each for each in self.frames if each.atoms] or [first]
@@ -80,7 +83,7 @@ class _Dump:
 
         self.names = sorted(frames.blocks_in(first, dimensions))
         given = {*self.names, *["masses"] * bool(settings.masses)}
-        lacking = dict.fromkeys(_OPTIONAL - given, f"which {path.name} does not have")
+        lacking = dict.fromkeys(_OPTIONAL - given, f"which {self._name} does not have")
         self.follows_atoms = frames.follows_atoms(first, system)
         if not self.follows_atoms:
             lacking |= dict.fromkeys((snapshot.IMAGES, "displacement"), f"so you {_NO_IMAGES}")
@@ -90,7 +93,7 @@ class _Dump:
         stated = sorted({each.units for each in self.frames} - {""})
         if len(stated) > 1 or (stated and settings.units not in (None, stated[0])):
             other = f", but the run file has {settings.units}" if settings.units else ""
-            raise ProgramError(f"{self.path.name} is in {' and '.join(stated)} units{other}")
+            raise ProgramError(f"{self._name} is in {' and '.join(stated)} units{other}")
         if (units := settings.units or "".join(stated)) not in KINETIC:
             raise ProgramError(
                 "set units in the run file to those of the script that wrote the dump: "
@@ -120,7 +123,7 @@ class _Dump:
             searched = self._filled
         for frame in searched:
             for at in range(count := _shares_of(frame)):
-                highest = max(highest, 1, frames.highest_type(self.path, frame, at, count))
+                highest = max(highest, 1, frames.highest_type(frame, at, count))
         return min(highest, TYPES_MAX)
 
     def _first_gap(self) -> float | None:
@@ -128,7 +131,7 @@ class _Dump:
         system = dataclasses.replace(self.system, **frame.box)
         shares = map(operator.itemgetter(*names), self._shares(frame, system.dimensions))
         positions, ids = map(np.concatenate, zip(*shares, strict=True))
-        _require_count(len(ids), frame)
+        _require_count(len(ids), frame.timestep, frame.atoms)
         if not np.isfinite(positions).all():
             raise ProgramError(f"timestep {frame.timestep} has positions that are not finite")
         return (
@@ -137,7 +140,7 @@ class _Dump:
 
     def _shares(self, frame: frames.Frame, dimensions: int) -> Iterator[dict[str, Array]]:
         count = _shares_of(frame)
-        return (frames.read_share(self.path, frame, at, count, dimensions) for at in range(count))
+        return (frames.read_share(frame, at, count, dimensions) for at in range(count))
 
     def moment(self, step: int) -> Moment:
         frame = self.frames[step]
@@ -147,7 +150,7 @@ class _Dump:
     def piece(self, step: int, partition: int) -> dict[str, Array]:
         frame, kinds = self.frames[step], len(self.system.masses)
         shares, dimensions = self.system.grid.size, self.system.dimensions
-        blocks = frames.read_share(self.path, frame, partition, shares, dimensions)
+        blocks = frames.read_share(frame, partition, shares, dimensions)
         if len(others := np.setdiff1d(blocks[snapshot.TYPES], range(1, kinds + 1))):
             raise ProgramError(
                 f"timestep {frame.timestep} has the type {others[0]}, but the types are "
@@ -162,7 +165,7 @@ def _shares_of(frame: frames.Frame) -> int:
 
 def build(table: Mapping[str, Any]) -> lockstep.Program:
     settings = lockstep.read_settings(table, Settings)
-    dump = _Dump(lockstep.input_file(settings.input), settings)
+    dump = _Dump(_files_of(settings.input), settings)
     chosen, columns, system = dump.table, dump.frames[0].columns, dump.system
     if chosen.msd and not dump.follows_atoms:
         if "msd" in table.get("analysis", {}):
@@ -192,7 +195,7 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
             dump.moment(step.number),
             step.reduce(operator.add, _count(step.snapshot("ids"))),
         )
-        step.publish_all(_describe(count, dump.frames[step.number]))
+        step.publish_all(_describe(count, now.timestep, now.system.atoms))
         analysis.declare_anywhere(step, now.system, now.timestep, now.time)
 
     description = (
@@ -212,6 +215,26 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
     )
 
 
+def _files_of(pattern: str) -> list[Path]:
+    """In the order of their numbers, so that `dump.900` comes before `dump.1000`."""
+    if not {"*", "?"} & {*pattern}:
+        return [lockstep.input_file(pattern)]
+    if not (names := lockstep.input_names(pattern)):
+        raise ProgramError(f"no file matches input = {pattern!r}")
+
+    def by_numbers(name: str) -> list[int | str]:
+        return [int(each) if at % 2 else each for at, each in enumerate(re.split("([0-9]+)", name))]
+
+    names.sort(key=by_numbers)
+    known = {name for name in lockstep.earlier_inputs() if fnmatch.fnmatchcase(name, pattern)}
+    if moved := known.symmetric_difference(names[: len(known)]):
+        raise ProgramError(
+            f"{min(moved)} has joined or left the frames that this run has had: "
+            "a series may only grow at its end, so choose another output folder"
+        )
+    return [*map(lockstep.input_file, names)]
+
+
 def _identity(settings: Settings, system: System) -> dict[str, str]:
     """A run of an earlier release goes on with the entries that it has."""
     identity = {"dump format": "1", "input": settings.input, "units": system.units}
@@ -226,7 +249,9 @@ def _identity(settings: Settings, system: System) -> dict[str, str]:
 def render(path: Path, run_file: Mapping[str, Any], step: int) -> tuple[int, dict[str, Any]]:
     """A frame's number, and its views. The run file may be that of any program."""
     table = {key: each for key, each in run_file.items() if key in Settings.__struct_fields__}
-    dump = _Dump(path, lockstep.read_settings(table | {"input": "", "steps": None}, Settings), step)
+    dump = _Dump(
+        [path], lockstep.read_settings(table | {"input": "", "steps": None}, Settings), step
+    )
     if not -len(dump.frames) <= step < len(dump.frames):
         raise ProgramError(f"{path.name} has the frames 0 to {len(dump.frames) - 1}")
     now = dump.moment(step := step % len(dump.frames))
@@ -239,11 +264,9 @@ def render(path: Path, run_file: Mapping[str, Any], step: int) -> tuple[int, dic
     )
 
 
-def _require_count(count: int, frame: frames.Frame) -> None:
-    if count != frame.atoms:
-        raise ProgramError(
-            f"timestep {frame.timestep} has {count:,} lines for the {frame.atoms:,} atoms"
-        )
+def _require_count(count: int, timestep: int, atoms: int) -> None:
+    if count != atoms:
+        raise ProgramError(f"timestep {timestep} has {count:,} lines for the {atoms:,} atoms")
 
 
 @lockstep.task
@@ -252,6 +275,6 @@ def _count(ids: Array) -> int:
 
 
 @lockstep.task
-def _describe(count: int, frame: frames.Frame) -> dict[str, int]:
-    _require_count(count, frame)
-    return {"timestep": frame.timestep, "atoms": count}
+def _describe(count: int, timestep: int, atoms: int) -> dict[str, int]:
+    _require_count(count, timestep, atoms)
+    return {"timestep": timestep, "atoms": count}
