@@ -20,9 +20,12 @@ So the files are exactly those of the last saved step, and a step that is comput
 Each step reads every file, since neither a size nor a time shows a write through `mmap`. It publishes the pages that differ, so a header that is rewritten costs 4 KiB.
 The changes are sorted by name and have no times, and so do not depend on the nodes.
 
+Only the analysis sees that two nodes have written one name, since a fence at each step's end would keep independent ranks' cores idle. At first it raised an error, but the step is saved by then, so no resume could have got past it.
+Now it publishes both files, and stops the run by its result.
+
 ## The price
 
 Reading and saving the folder takes time in proportion to its size, in every step. A growing dump would slow its run down without end. So one node's ranks may write 256 MiB, and the step that passes that fails with the old remedy, a shared folder.
 Empty folders and symbolic links are not carried, as before. Programs that ran on a cluster may make them at each start.
 
-Every partition must take part in a `store`, whether its node has files or not. That is two further sums in each step, so `md` and scripts, which write nothing there, switch it off.
+Every partition must take part in a `store`, whether its node has files or not. That is three further sums in each step, so `md` and scripts, which write nothing there, switch it off.

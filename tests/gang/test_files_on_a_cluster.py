@@ -12,8 +12,7 @@ import lockstep
 from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster
 from lockstep.protocol import file_changes
-from lockstep.protocol.file_changes import Change
-from lockstep.worker.gang.files import carried
+from lockstep.protocol.file_changes import SavedFile
 from tests.gang.programs import gang, values
 from tests.waiting import eventually
 
@@ -100,7 +99,6 @@ def test_a_file_that_later_ranks_begin_afresh_stays(cluster, tmp_path):
 @pytest.mark.parametrize(
     ("body", "error"),
     [
-        ("Path('a').write_text(str(rank.number))", "two nodes have each written a a"),
         ("open('a', 'w').truncate(257 << 20)", r"with a, .* over 256 MiB.*os\.chdir"),
         ("Path('../a').write_text('1')", r"\.\./a, which would be lost"),
         (
@@ -118,6 +116,22 @@ def test_what_cannot_be_kept_fails_the_run(cluster, tmp_path, body, error):
     """
     with pytest.raises(lockstep.RunFailed, match=error):
         cluster.submit(gang(tmp_path, code, 2, mpi=False), nodes_min=2).wait()
+
+
+def test_two_writers_of_one_name_stop_the_run_and_it_can_go_on(cluster, tmp_path):
+    code = """
+    def main(rank):
+        for step in rank.steps():
+            if step.number == 1 or rank.number == 1:
+                with open("a", "a") as file:
+                    file.write(f"{rank.number}:{step.number} ")
+            step.save("x", 0)
+    """
+    run = cluster.submit(gang(tmp_path, code, 2, 2, mpi=False), nodes_min=2)
+    with pytest.raises(lockstep.RunFailed, match="two nodes have each written a a"):
+        run.wait()
+    run.resume(gang(tmp_path, code, 2, 3, mpi=False))
+    assert fetched(run, tmp_path / "out") == {"a": b"1:0 1:1 1:2 ", "a.from-partition-0": b"0:1 "}
 
 
 def test_an_elastic_gang_keeps_them_too(cluster, tmp_path):
@@ -150,11 +164,10 @@ def test_any_edit_of_a_file_comes_out_of_its_changes():
         new += draw.randbytes(draw.choice([0, 7, 4096, 20_000]))
         for _ in range(draw.choice([0, 1, 3]) if new else 0):
             new[draw.randrange(len(new))] ^= 1
-        spans = carried._differences(old, old := bytes(new))
-        data = memoryview(b"".join(old[at : at + nbytes] for at, nbytes in spans))
-        file_changes.apply(Change(b"", b"", len(old), False, spans), data, content)
+        change, data = file_changes.between(b"", old, SavedFile(old := bytes(new)))
+        file_changes.apply(change, memoryview(data), content)
         assert content == old
-    assert carried._differences(old, old + b"more") == ((len(old), 4),)
+    assert file_changes.between(b"", old, SavedFile(old + b"more"))[1] == b"more"
 
 
 def test_a_file_of_the_user_s_is_not_overwritten(cluster, tmp_path):

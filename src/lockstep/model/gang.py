@@ -41,7 +41,7 @@ class Gang:
     malleable: bool = False
     """Its ranks can leave a step and join it, so its cores follow the grants within a step."""
     keeps_files: bool = True
-    """Off for ranks that write none to their working folder: that spares two sums in each step."""
+    """Off for ranks that write none to their working folder: that spares three sums a step."""
 
     def __post_init__(self) -> None:
         if not callable(self.main):

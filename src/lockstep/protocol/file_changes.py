@@ -3,17 +3,37 @@
 See journal/working-folders-on-a-cluster.md.
 """
 
+import stat
 import struct
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import msgspec
+import xxhash
 from msgspec import Struct
 
 VALUE, SUFFIX = "working_folder", ".changes"
 """The name under which a result has its file of changes, and that file's ending."""
 
+_PAGE_BYTES = 4096
 _HEAD = struct.Struct("<8sQ")
 _MAGIC = b"LSCHANG1"
+
+
+class SavedFile(Struct, frozen=True, array_like=True):
+    data: bytes | None  # None if it was removed.
+    since: int = -1  # The first new step of the ranks that last changed it.
+    mode: int = 0
+    changed_ns: int = 0
+
+    def rank(self) -> tuple[int, int, bytes]:
+        """The higher counts. Of one launch's nodes, all may open what one writes."""
+        if self.data is None:
+            return self.since, -1, b""
+        return self.since, len(self.data), xxhash.xxh3_128_digest(self.data)
+
+
+Files = dict[bytes, SavedFile]
 
 
 class Change(Struct, frozen=True, array_like=True):
@@ -26,7 +46,7 @@ class Change(Struct, frozen=True, array_like=True):
     spans: tuple[tuple[int, int], ...] = ()  # Offsets and lengths.
 
 
-class Claim(Struct, frozen=True, array_like=True):
+class Claim(NamedTuple):
     """What one node's ranks have made of a file since they started."""
 
     nbytes: int  # -1 if they have removed it.
@@ -40,6 +60,21 @@ class Changes(Struct, frozen=True, array_like=True):
     claims: dict[bytes, Claim]
     changes: list[Change]
     data: list[bytes]  # For each change, its spans joined.
+
+
+def between(name: bytes, old: bytes, new: SavedFile) -> tuple[Change, bytes]:
+    """With its bytes: whole pages of what both have, and then the rest."""
+    if (data := new.data) is None:
+        return Change(name, b""), b""
+    common, spans = min(len(old), len(data)), list[tuple[int, int]]()
+    for at in () if data.startswith(old) else range(0, common, _PAGE_BYTES):
+        if old[at : (end := min(at + _PAGE_BYTES, common))] != data[at:end]:
+            start = spans.pop()[0] if spans and sum(spans[-1]) == at else at
+            spans.append((start, end - start))
+    spans += [(common, len(data) - common)] * (len(data) > common)
+    digest, is_executable = xxhash.xxh3_128_digest(data), bool(new.mode & stat.S_IXUSR)
+    change = Change(name, digest, len(data), is_executable, (*spans,))
+    return change, b"".join(data[at : at + nbytes] for at, nbytes in spans)
 
 
 def head_of(changes: list[Change]) -> bytes:

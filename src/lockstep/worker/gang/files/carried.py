@@ -13,44 +13,27 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import msgspec
-import numpy as np
-import xxhash
-from msgspec import Struct
 
 from lockstep.errors import ProgramError
-from lockstep.protocol.file_changes import Change, Changes, Claim
+from lockstep.protocol.file_changes import Change, Changes, Claim, Files, SavedFile, between
 
 WRITTEN_BYTES_MAX = 256 << 20
 """Of the files that one node's ranks have changed. Each step reads them all, and saves them."""
 
-_PAGE_BYTES = 4096
 _ROUND_BYTES = 32 << 20  # Of one fence, from all nodes together.
 _PART = struct.Struct("<I?Q")  # The node, whether more follows, and the length.
 _GZIP, _GZIP_END_BYTES = b"\x1f\x8b", 32  # A growing one gets its end again.
 
 
-class _File(Struct, frozen=True, array_like=True):
-    data: bytes | None  # None if it was removed.
-    since: int = -1  # The first new step of the ranks that last changed it.
-    mode: int = 0
-    changed_ns: int = 0
-
-    @property
-    def rank(self) -> tuple[int, int]:
-        """The higher counts. Of one launch's nodes, all may open what one writes."""
-        return self.since, -1 if self.data is None else len(self.data)
-
-
-_Files = dict[bytes, _File]
-_GONE = _File(None)
+_GONE = SavedFile(None)
 
 
 class CarriedFolder:
     def __init__(self, path: Path, advice: str) -> None:
         self._path, self._advice = path, advice
-        self._earlier: _Files = {}  # What all earlier ranks have left.
-        self._published: _Files = {}  # The same, with the changes that were saved since.
-        self._own: _Files = {}  # This node's pieces have them.
+        self._earlier: Files = {}  # What all earlier ranks have left.
+        self._published: Files = {}  # The same, with the changes that were saved since.
+        self._own: Files = {}  # This node's pieces have them.
         self._claims: dict[bytes, Claim] = {}
         self._since: int | None = None
 
@@ -101,16 +84,14 @@ class CarriedFolder:
     def state(self) -> bytes:
         return msgspec.msgpack.encode(self._own) if self._own else b""
 
-    def _claim(self, name: bytes, old: _File, new: _File, builds: bool) -> tuple[Change, bytes]:
-        if new.data is None:
-            self._claims[name] = Claim(-1, b"", False)
-            return Change(name, b""), b""
-        digest, spans = xxhash.xxh3_128_digest(new.data), _differences(old.data or b"", new.data)
-        self._claims[name] = Claim(len(new.data), digest, builds)
-        change = Change(name, digest, len(new.data), bool(new.mode & stat.S_IXUSR), spans)
-        return change, b"".join(new.data[at : at + nbytes] for at, nbytes in spans)
+    def _claim(
+        self, name: bytes, old: SavedFile, new: SavedFile, builds: bool
+    ) -> tuple[Change, bytes]:
+        change, data = between(name, old.data or b"", new)
+        self._claims[name] = Claim(-1 if new.data is None else change.nbytes, change.digest, builds)
+        return change, data
 
-    def _changed(self, sizes: dict[str, int], since: int) -> _Files:
+    def _changed(self, sizes: dict[str, int], since: int) -> Files:
         """It reads every file, since neither a time nor a size shows every write."""
         there = {os.fsencode(name): nbytes for name, nbytes in sizes.items()}
         known = {name: len(each.data or b"") for name, each in self._published.items()}
@@ -123,7 +104,7 @@ class CarriedFolder:
             )
         found = {}
         for name in sorted(there.keys() | self._published.keys()):
-            old, new = self._published.get(name, _GONE), _File(None, since)
+            old, new = self._published.get(name, _GONE), SavedFile(None, since)
             if name in there:
                 new = _read(self._path / os.fsdecode(name), since)
             if (new.data, new.mode, new.changed_ns) != (old.data, old.mode, old.changed_ns):
@@ -131,17 +112,17 @@ class CarriedFolder:
         return found
 
 
-def _read(path: Path, since: int) -> _File:
+def _read(path: Path, since: int) -> SavedFile:
     with path.open("rb") as file:
         found = os.fstat(file.fileno())
-        return _File(file.read(), since, stat.S_IMODE(found.st_mode), found.st_mtime_ns)
+        return SavedFile(file.read(), since, stat.S_IMODE(found.st_mode), found.st_mtime_ns)
 
 
-def _merged(states: Iterable[bytes]) -> _Files:
-    merged: _Files = {}
+def _merged(states: Iterable[bytes]) -> Files:
+    merged: Files = {}
     for state in states:
-        for name, each in msgspec.msgpack.decode(state, type=_Files).items():
-            merged[name] = max(merged.get(name, each), each, key=lambda file: file.rank)
+        for name, each in msgspec.msgpack.decode(state, type=Files).items():
+            merged[name] = max(merged.get(name, each), each, key=SavedFile.rank)
     return merged
 
 
@@ -160,13 +141,3 @@ def _share(own: bytes, node: int, nodes: int, fence: Callable[[bytes], bytes]) -
 
 def _continues(new: bytes, old: bytes) -> bool:
     return new.startswith(old[:-_GZIP_END_BYTES] if old.startswith(_GZIP) else old)
-
-
-def _differences(old: bytes, new: bytes) -> tuple[tuple[int, int], ...]:
-    """The spans of `new` that `old` lacks: whole pages of what both have, and then the rest."""
-    common = min(len(old), len(new))
-    differs = np.frombuffer(old, np.uint8, common) != np.frombuffer(new, np.uint8, common)
-    pages = np.logical_or.reduceat(differs, np.arange(0, common, _PAGE_BYTES))
-    edges = np.flatnonzero(np.diff(pages, prepend=False, append=False)) * _PAGE_BYTES
-    spans = [(at, min(end, common) - at) for at, end in edges.reshape(-1, 2).tolist()]
-    return (*spans, *[(common, len(new) - common)] * (len(new) > common))
