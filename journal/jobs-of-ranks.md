@@ -9,7 +9,13 @@ It was that soft because idle pools, their trackers, shells and monitors sleep t
 
 A job is over when nothing but the ranks can wake it. The kernel shows in which call each thread waits, with its arguments (`files/waits.py`). A thread *rests* only in one of these, with no time limit:
 a futex, a wait for a child, `accept`, or a transfer or poll on pipes and on sockets within the host. Every other call, known or not, keeps the step open, and fails it by name after 30 s.
-So a gap in the list is an error, and no loss. A limit outside the call's arguments, such as an `alarm`, is still missed.
+So a gap in the list is an error, and no loss. A limit can also lie outside the call's arguments:
+
+| Limit | How it is seen |
+|---|---|
+| A POSIX timer, as in `timeout` | `/proc/PID/timers` lists it. |
+| `alarm` and `setitimer` | The kernel shows neither. The preloaded library keeps a timer that never runs, whose value is the alarm's time. A process without that timer may have an alarm, so it does not rest. |
+| `SO_RCVTIMEO`, `SO_SNDTIMEO` | `pidfd_getfd` lends the socket. If that fails, the thread does not rest. |
 
 The rank waits for its own threads, the programs that can wake them and its pools' tasks first, and then flushes, since a callback may write. The launcher waits for all other processes.
 
@@ -29,6 +35,7 @@ The same holds for a request to a server outside the ranks. The manual leaves bo
 | Option | Why not |
 |---|---|
 | Await every process that a step began | `ProcessPoolExecutor`, joblib and socket calculators start theirs at the first use. It also misses a task that sleeps in an older pool. |
+| Take a handler of `SIGALRM` for an alarm | An alarm without one ends its process, whose parent then writes. And a handler outlasts its alarm. |
 | Leave daemon threads alone, as an exit does | Writers are often daemons that the program joins at its end. |
 | Hand the ids of compiled threads to the rank | A compiled program would need a further request. A mark in the signal mask shows in `/proc`. |
 

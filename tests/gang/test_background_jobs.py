@@ -132,12 +132,42 @@ def test_and_so_does_one_that_sleeps_first(cluster, tmp_path, kind):
     assert sizes(cluster, tmp_path, *SLEEPERS[kind]) == [0, 1, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="a wait's arguments do not show a timer that ends it")
-def test_or_until_an_alarm(cluster, tmp_path):
-    step = """if not os.fork():
-    signal.signal(signal.SIGALRM, lambda *_: (open("log", "ab", 0).write(b"."), os._exit(0)))
-    signal.alarm(10), os.read(os.pipe()[0], 1)"""
-    assert sizes(cluster, tmp_path, "", step, steps=2) == [0, 1]
+WRITES = 'open("log", "ab", 0).write(b"."), os._exit(0)'
+NEVER = "os.read(os.pipe()[0], 1)"
+ALARMED = f"if not os.fork():\n    signal.signal(signal.SIGALRM, lambda *_: ({WRITES}))\n    "
+EXECS = ["sh", "-c", """perl -e 'alarm 2; exec "cat"'; printf . >> log"""]
+LIMITED = """if not os.fork():
+    import socket, struct
+    one, other = socket.socketpair()
+    one.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 1, 0))
+    with contextlib.suppress(BlockingIOError): one.recv(1)
+    """
+TIMERS = {
+    "alarm": f"{ALARMED}signal.alarm(2), {NEVER}",
+    "interval": f"{ALARMED}signal.setitimer(signal.ITIMER_REAL, 1), {NEVER}",
+    "alarm that ends a later program": f"subprocess.Popen({EXECS}, stdin=os.pipe()[0])",
+    "timeout": "subprocess.Popen('timeout 1 cat; printf . >> log', shell=True, stdin=os.pipe()[0])",
+    "socket": LIMITED + WRITES,
+}
+
+
+@pytest.mark.parametrize("kind", TIMERS)
+def test_or_until_a_timer_ends_its_wait(cluster, tmp_path, kind):
+    assert sizes(cluster, tmp_path, "", TIMERS[kind], steps=2) == [0, 1]
+
+
+@pytest.mark.parametrize(
+    "before", ["signal.alarm(99), signal.alarm(0)", "signal.setitimer(0, 0.01), signal.pause()"]
+)
+def test_an_alarm_that_is_over_holds_no_step(cluster, tmp_path, before):
+    step = f"""if not os.fork():
+    import socket
+    signal.signal(signal.SIGALRM, lambda *_: 0), {before}
+    one, other = socket.socketpair()
+    one.recv(1)"""
+    step += "\nstep.number == 1 and [os.kill(each, 9) for each in children_of(os.getpid())]"
+    start = "from lockstep.linux.syscalls import children_of"
+    assert sizes(cluster, tmp_path, start, step, steps=2) == [0, 0]
 
 
 def test_one_that_sleeps_on_fails_its_step(cluster, tmp_path):

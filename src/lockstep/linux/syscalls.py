@@ -27,6 +27,7 @@ _CPUCLOCK_SCHED = 2
 _AT_FDCWD, _STATX_BTIME = -100, 0x800
 _STATX = struct.Struct("=I76xqI164x")  # Its mask, and the time of birth.
 _SCHED_SETATTR = {"x86_64": 314, "aarch64": 274, "ppc64le": 355}
+_PIDFD_OPEN, _PIDFD_GETFD = 434, 438
 
 
 def made_at(path: Path) -> float:
@@ -62,6 +63,24 @@ def die_with_supervisor() -> None:
     """Does nothing for a process that was started by hand."""
     if parent := os.environ.pop(PARENT_VARIABLE, None):
         die_with_parent(int(parent))
+
+
+def socket_option(pid: int, fd: int, option: int) -> bytes:
+    """Of a socket of this process or, from Linux 5.6 on, of one that it may trace."""
+    with contextlib.ExitStack() as opened:
+        if pid != os.getpid():
+            opened.callback(os.close, process := _checked(_libc.syscall(_PIDFD_OPEN, pid, 0)))
+            opened.callback(os.close, fd := _checked(_libc.syscall(_PIDFD_GETFD, process, fd, 0)))
+        # A `socket` object could change the flags that this copy shares with its owner.
+        value, size = ctypes.create_string_buffer(16), ctypes.c_uint(16)
+        _checked(_libc.getsockopt(fd, socket.SOL_SOCKET, option, value, ctypes.byref(size)))
+        return value.raw[: size.value]
+
+
+def _checked(result: int) -> int:
+    if result < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return result
 
 
 def shared_memory(name: str, nbytes: int) -> int:

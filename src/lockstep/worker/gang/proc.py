@@ -32,6 +32,11 @@ def status_of(thread: int) -> list[bytes]:
     return read(thread, "stat").rpartition(b") ")[2].split()
 
 
+def process_of(thread: int) -> int:
+    """0 once it has ended."""
+    return int(found[1]) if (found := re.search(rb"Tgid:\s*(\d+)", read(thread, "status"))) else 0
+
+
 def is_active(pid: int) -> bool:
     """Whether a thread of it, or of what it has started, is running.
 

@@ -190,7 +190,7 @@ def _name_of(number: int) -> str:
         return f"the thread {names[0]}"
     if any(number in pids for _, pids in _pools()):
         return "a pool's task"
-    is_process = re.search(rb"Tgid:\s*%d\n" % number, proc.read(number, "status"))
+    is_process = proc.process_of(number) == number
     return name_of_process(number) if is_process else f"a thread of {proc.name_of(number)}"
 
 

@@ -1,7 +1,7 @@
 """Asks the kernel whether threads could go on without the ranks, and so write after a step.
 
-A thread rests only in a call that is known to wait for others on its host, with no time limit.
-See journal/jobs-of-ranks.md.
+A thread rests only in a call that is known to wait for others on its host, with no time limit
+in the call, on its socket or in a timer of its process. See journal/jobs-of-ranks.md.
 """
 
 import contextlib
@@ -9,7 +9,10 @@ import enum
 import os
 import platform
 import re
+import signal
+import socket
 import struct
+import time
 from collections.abc import Callable, Collection, Iterable, Mapping
 from pathlib import Path
 
@@ -49,7 +52,10 @@ _CALLS = {
     if machine == platform.machine()
 }
 _TRANSFERS = ("read", "write", "readv", "writev", "sendto", "recvfrom", "sendmsg", "recvmsg")
+_ACCEPTS = ("accept", "accept4")
 _SIGN_BIT, _POLLED = 1 << 31, struct.Struct("i4x")
+_ALARM_MARK, _BATON_SIGNAL = signal.SIGRTMAX - 4, signal.SIGRTMAX - 2  # As in `preloaded/`.
+_ALARM_LATE_NS = 10**9  # Its signal may still be on the way.
 
 
 class Work(enum.IntEnum):
@@ -85,8 +91,27 @@ def _work_of(thread: int) -> Work:
     with contextlib.suppress(OSError):  # It has just ended, or closed a descriptor.
         fds = _awaited(thread, call, [int(each, 16) for each in words[1:]])
         if fds is not None and all(_stays_on_host(thread, fd) for fd in fds):
-            return Work.RESTS
+            is_timed = call in (*_TRANSFERS, *_ACCEPTS) and _times_out(thread, int(words[1], 16))
+            return Work.WAITS if is_timed or _may_have_a_timer(thread) else Work.RESTS
     return Work.WAITS
+
+
+def _may_have_a_timer(thread: int) -> bool:
+    """A process's first thread stands for it. Only `alarms.c` can show that no alarm is set."""
+    if proc.process_of(thread) != thread:
+        return False
+    found = re.findall(rb"signal: (\d+)/(\w+)", Path(f"/proc/{thread}/timers").read_bytes())
+    timers = {int(number): int(value, 16) for number, value in found}
+    due_ns = timers.pop(_ALARM_MARK, None)
+    timers.pop(_BATON_SIGNAL, None)
+    return bool(timers) or due_ns is None or time.monotonic_ns() < due_ns + _ALARM_LATE_NS
+
+
+def _times_out(thread: int, fd: int) -> bool:
+    if not descriptors.target_of(thread, fd).startswith("socket:"):
+        return False
+    options = (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO)
+    return any(any(syscalls.socket_option(proc.process_of(thread), fd, each)) for each in options)
 
 
 def _awaited(thread: int, call: str, arguments: list[int]) -> Collection[int] | None:
