@@ -65,9 +65,9 @@ class Kernels {
     const double skin = INNER_SKIN * lmp->force->angstrom;
     if (take_points(lmp->atom, skin)) list_near(lmp->atom, list, skin);
     const Word rows = all + WIDTH;
-    out = scratch(OUT, rows * (width = columns));
+    out = scratch(OUT, rows * (width = is_embedding ? FORCES : columns));  // Its fourth column has the energies.
     std::fill_n(out, rows * width, 0.0);
-    if (is_embedding) return embed(lmp, pair, list);
+    if (is_embedding) return embed(lmp, pair, list, columns > FORCES);
     for (size_t n = 1; n < chunks.size(); n++) {
       const Word from = chunks[n - 1], count = chunks[n] - from;
       for (const Term &term : terms)
@@ -164,7 +164,7 @@ class Kernels {
     needs_listing = false;
   }
 
-  void embed(LAMMPS *lmp, Pair *pair, const NeighList *list) {
+  void embed(LAMMPS *lmp, Pair *pair, const NeighList *list, bool has_energies) {
     const Word rows = all + WIDTH, own = lmp->atom->nlocal, count = chunks.back();
     const Word p = word(points), f = word(firsts.data()), o = word(others.data());
     double *densities = scratch(DENSITIES, rows), *sloped = scratch(SLOPED, 4 * rows);
@@ -179,7 +179,7 @@ class Kernels {
     exchange = {};
     call(terms[2], {f, count, o, count * WIDTH, word(out), rows, width, p, rows, 4, word(sloped), rows, 4});
     is_beyond_table = false;
-    for (int n = 0; width > FORCES && n < list->inum; n++) {
+    for (int n = 0; has_energies && n < list->inum; n++) {
       const size_t i = list->ilist[n];
       out[i * width + ENERGY] += energies[i];
       is_beyond_table |= densities[i] > density_max;

@@ -161,7 +161,7 @@ struct StandIn {
     for (size_t i = 0; i < all; i++)
       for (int k = 0; k <= ENERGY; k++) {
         both[8 * i + k] = k < ENERGY ? theirs[3 * i + k] : pair->eatom[i];
-        both[8 * i + 4 + k] = factor() * kernels.out[WITH_ENERGIES * i + k] - both[8 * i + k];
+        both[8 * i + 4 + k] = factor() * kernels.out[kernels.width * i + k] - both[8 * i + k];
       }
     for (int first : {0, 3, 6}) kernels.collect(lmp, pair, {&both[first], 8, std::min(3, 8 - first)});
     double own[4] = {}, most[4], total = 0;  // The largest force and energy, and then differences.

@@ -120,7 +120,8 @@ class EmbeddedAtom(pairwise.Pairwise):
         """
         pairs, tables = (self._pairs, *self._grid, 0.0), self._tables
         embedding = (_embed, 2, (self._embedding, tables.drho, tables.rho_max))
-        return [(_densities, 4, pairs), embedding, (_forces, 5, (*pairs, 0.0))], tables.rho_max
+        forces = (_forces, 5, (*pairs, pairwise.UNROUNDED))
+        return [(_densities, 4, pairs), embedding, forces], tables.rho_max
 
     def _first(self, region: Region, of_deficits: bool) -> list[Term]:
         knots = self._deficits if of_deficits else self._pairs

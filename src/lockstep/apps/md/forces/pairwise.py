@@ -19,6 +19,8 @@ WIDTH, BATCH = simd.DOUBLES, 32
 # They are NumPy's integers, because Numba compiles a helper again for each plain one.
 _X, _Y, _Z, SQUARE, FOURTH, PUSH, PAIR_ENERGY, SPARE = map(signed, range(KEPT := 8))
 ROOM = BATCH * KEPT * WIDTH
+UNROUNDED = -1.0
+"""In place of the energies' rounder: `out` has four columns, and the last gets the energies."""
 _STEEPNESS = 8  # A hard collision's virial is some such multiple of its energy.
 
 
@@ -75,6 +77,12 @@ def add_forces(
     Only tallies count every pair's load, which would cost LJ a sixth of its time. Otherwise a pair
     adds none if a `crowd` of such, all pushing one way, would be weaker than the largest term.
     """
+    if rounders[1] == UNROUNDED:
+        for n in range(len(firsts)):
+            (x, y, z), push, half = _apart(kept, n), get(kept, n, PUSH), get(kept, n, PAIR_ENERGY)
+            x, y, z, half = x * push, y * push, z * push, half * 0.5
+            simd.add_to_rows(out, 0, 4, others, n * WIDTH, firsts[n], -1, x, y, z, half)
+        return
     light = (rounders[0] / (3 * crowd)) ** 2
     if not is_tallying(out):  # A known width is faster.
         _add_forces(out, signed(4), firsts, others, kept, rounders[0], light)
@@ -107,7 +115,7 @@ def _add_forces(
         fx, fy, fz = rounded(x, push, rounder), rounded(y, push, rounder), rounded(z, push, rounder)
         simd.add_to_rows(out, 0, width, others, n * WIDTH, firsts[n], -1, fx, fy, fz, nothing)
         squares = simd.fma(push * push, get(kept, n, SQUARE), squares)
-    if width == 4 and rounder and simd.less_bits(light, squares):
+    if width == 4 and simd.less_bits(light, squares):
         for n in range(len(firsts)):
             square = get(kept, n, PUSH) * get(kept, n, PUSH) * get(kept, n, SQUARE)
             load = simd.where_less(light, square, loads.of_lanes(simd.sqrt(square), rounder))
