@@ -228,7 +228,9 @@ def test_settings_before_the_box(before, expected, write):
 @pytest.mark.parametrize("name", ["eam over zbl", "sw", "meam"])
 def test_pairs_that_bonds_weaken_or_exclude(name, write):
     lines = "bond_style zero; bond_coeff *; special_bonds lj/coul 0 0.5 0.5; group g id 1:90; "
-    lines += "create_bonds many g g 1 0 2.6; comm_modify cutoff 8; fix 1 all nve; run 15"
+    lines += "create_bonds many g g 1 0 2.6; comm_modify cutoff 8; fix 1 all nve; "
+    lines += "special_bonds lj/coul 1 1 1; " * (name == "meam")  # Else LAMMPS's own explodes.
+    lines += "run 15"
     path = write(name, lines, "atom_style bond")
     room = " b bond/types 1 extra/bond/per/atom 20 extra/special/per/atom 200\ncreate_atoms"
     path.write_text(path.read_text().replace(" b\ncreate_atoms", room))
