@@ -209,3 +209,25 @@ gates.bar(False)
 while shared[LOOKS] == looks:
     wait()
 """)
+
+
+def test_a_task_is_not_suspended_with_the_lock_of_the_prints():
+    run("""
+import fcntl
+from lockstep.worker import prints
+
+def chatter():
+    shared[BEGUN] = True
+    while True:
+        prints.write(into, b"."), os.read(out, 1)
+
+out, into = os.pipe()
+start(chatter, core=1)
+for _ in range(200):
+    gates.host(1, True)
+    while gates.evict(1):
+        time.sleep(0.001)
+    fcntl.lockf(into, fcntl.LOCK_EX | fcntl.LOCK_NB), fcntl.lockf(into, fcntl.LOCK_UN)
+    gates.host(1, False)
+    time.sleep(0.001)
+""")

@@ -7,6 +7,7 @@ import functools
 import io
 import os
 import select
+import signal
 import stat
 import sys
 import termios
@@ -16,6 +17,7 @@ from typing import Any
 
 _LINE_BYTES_MAX = 1 << 20  # A longer one goes ahead of its end.
 _ROOM_S, _NAP_S = 1.0, 50e-6
+_GATE_SIGNAL = signal.SIGRTMAX - 3  # As in `board/gate.h`.
 
 _streams: list[io.TextIOWrapper] = []
 
@@ -48,9 +50,19 @@ def write(fd: int, data: bytes | memoryview) -> None:
     """In one piece. An error costs these lines, and must not fail the task that printed."""
     with contextlib.suppress(OSError):
         is_pipe = stat.S_ISFIFO(os.fstat(fd).st_mode)
-        with _alone(fd, len(data)) if is_pipe else contextlib.nullcontext():
+        with _unsuspended(), _alone(fd, len(data)) if is_pipe else contextlib.nullcontext():
             while data:
                 data = data[os.write(fd, data) :]
+
+
+@contextlib.contextmanager
+def _unsuspended() -> Iterator[None]:
+    """A task that slept with the pipe's lock would hold up the rank that has taken its core."""
+    blocked = signal.pthread_sigmask(signal.SIG_BLOCK, {_GATE_SIGNAL})
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, blocked)
 
 
 @contextlib.contextmanager
