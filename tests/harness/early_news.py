@@ -8,4 +8,5 @@ class EarlyNews:
     def pytest_runtest_logreport(self, report):
         if report.failed and (terminal := self._config.pluginmanager.getplugin("terminalreporter")):
             place = str(getattr(report.longrepr, "reprcrash", report.longrepr))
-            terminal.write(f"\n{report.nodeid} fails at {place[:500]}\n", flush=True)
+            place = place if len(place) < 1500 else f"{place[:300]} ... {place[-1200:]}"
+            terminal.write(f"\n{report.nodeid} fails at {place}\n", flush=True)
