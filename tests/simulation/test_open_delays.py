@@ -8,7 +8,7 @@ from lockstep.protocol import client
 from lockstep.protocol.record import Phase
 from lockstep.vault.transfer import sender
 from lockstep.vault.transfer.wire import Wire
-from tests.simulation import bulk_links, network
+from tests.simulation import bulk_links
 from tests.simulation.program import code_of
 from tests.simulation.stories import RUN, Story
 from tests.simulation.test_open_faults import open_fault
@@ -59,21 +59,6 @@ def test_tasks_that_become_ready_together_do_not_take_one_turn_of_the_agent(monk
     with mock.patch.object(attempt, "queue_ready", wraps=attempt.queue_ready) as queue:
         story.finish()
     assert max(len(call.args[1]) for call in queue.call_args_list) == 10
-
-
-@open_fault(reason="both ends of a slow path look alike")
-def test_a_node_with_a_slow_link_holds_no_run_up(monkeypatch):
-    def crawl(end, message):
-        ends = (end.process.machine, end.other and end.other.process.machine)
-        if isinstance(message, bytes) and story.hosts[-1].machine in ends:
-            end._arrives_at = max(end._arrives_at, story.clock.now) + len(message) / 200
-        transmit(end, message)
-
-    story, transmit = running(6, tasks=1, partitions=6), network.End._transmit
-    usual = steps_in(story, 15)
-    monkeypatch.setattr(network.End, "_transmit", crawl)
-    story.wait(90)
-    assert steps_in(story, 30) > usual / 2
 
 
 @open_fault(reason="its step is held while other machines run it, to learn that it is random")

@@ -115,6 +115,14 @@ class VaultClient:
         self._send(bulk.Vouch(keys))
         return [key for key in keys if self._expect(bulk.Vouched).good]
 
+    def echo(self, nbytes: int) -> None:
+        """Sends so many bytes, and gets as many back."""
+        self._send(bulk.Echo(nbytes))
+        self._channel.socket.sendall(bytes(nbytes))
+        self._expect(bulk.Echoed)
+        for _ in self._chunks(nbytes):
+            pass
+
     def read_log(self, run: str, log: str, offset: int = 0) -> LogPart:
         """Up to 1 MiB of one of `bulk.LOGS`. Go on from its `end` until it is empty."""
         self._send(bulk.ReadLog(run, log, offset))

@@ -22,6 +22,7 @@ CHUNK_BYTES = 1 << 20
 BUNDLE_BYTES_MAX = 64 << 30
 """Zipped, and also unzipped."""
 
+ECHO_BYTES_MAX = 2 << 20
 ALIVE_EVERY_S = 1.0
 TRACE_LOGS = ("trace", "waits")
 LOGS = ("output", "costs", *TRACE_LOGS)
@@ -158,6 +159,12 @@ class GetBundle(Message, frozen=True):
     patient: bool = False  # For as long as the vault is fetching it too, it answers `Alive`.
 
 
+class Echo(Message, frozen=True):
+    """From a node, to time the link. So many bytes follow it, and its answer `Echoed`."""
+
+    nbytes: int
+
+
 class ReadLog(Message, frozen=True):
     run: str
     log: str
@@ -174,6 +181,7 @@ Request = (
     | GetResult
     | Follow
     | GetBundle
+    | Echo
     | ReadLog
 )
 
@@ -219,6 +227,10 @@ class Bundle(Message, frozen=True):
     nbytes: int
 
 
+class Echoed(Message, frozen=True):
+    pass
+
+
 class Alive(Message, frozen=True):
     """What the vault's kept record says. It may be behind the leader's."""
 
@@ -243,4 +255,16 @@ class Refused(Message, frozen=True):
     reason: str
 
 
-Reply = Welcome | Wanted | Vouched | Verdicts | Found | Bundle | Alive | LogPart | Lacking | Refused
+Reply = (
+    Welcome
+    | Wanted
+    | Vouched
+    | Verdicts
+    | Found
+    | Bundle
+    | Echoed
+    | Alive
+    | LogPart
+    | Lacking
+    | Refused
+)

@@ -332,6 +332,13 @@ class Reached(Message, frozen=True):
     peer: str
 
 
+class LinkTimed(Message, frozen=True):
+    """Answers `TimeLink`."""
+
+    number: int
+    rate: float | None  # In bytes a second, unless the peer could not be reached.
+
+
 class KeptOrders(Message, frozen=True):
     """Answers `KeepOrders`, once they are on disk."""
 
@@ -342,7 +349,9 @@ class KeptOrders(Message, frozen=True):
 AboutRun = (
     Progress | Inventory | Fatal | Mishap | Straggler | Disagreement | Broken | Duplicated | Recast
 )
-FromNode = Present | Hello | Outranked | Recalled | Report | AboutRun | Reached | KeptOrders
+FromNode = (
+    Present | Hello | Outranked | Recalled | Report | AboutRun | Reached | LinkTimed | KeptOrders
+)
 
 
 # From a controller.
@@ -419,6 +428,12 @@ class Probe(Command, frozen=True):
     peer: Member
 
 
+class TimeLink(Command, frozen=True):
+    number: int
+    peer: Member
+    enough: float  # The timing may stop at this rate.
+
+
 class Revoked(Command, frozen=True):
     """For a node of another release, which gets no `KeepOrders`."""
 
@@ -448,6 +463,7 @@ ToNode = (
     | Economise
     | Inspect
     | Probe
+    | TimeLink
     | Revoked
     | KeepOrders
     | Forget

@@ -107,6 +107,14 @@ class Check(Message):
     may_await_room: bool = False  # The run has not filled the disk, so a full one excuses it too.
 
 
+class TimeLink(Message):
+    """Answered by `Rate`."""
+
+    number: int  # The leader's.
+    peer: Member
+    enough: float  # It stops at this rate.
+
+
 class Append(Message):
     """Adds lines to one of the run's logs, which have a bounded size. No fsync."""
 
@@ -147,6 +155,7 @@ Request = (
     | Unpack
     | Verify
     | Check
+    | TimeLink
     | Append
     | Revoke
 )
@@ -194,7 +203,11 @@ class Unpacked(Message):
     unpacking: int = 0  # It changes whenever the files are made anew.
 
 
-Reply = Done | Failed | Read | Surveyed | Unpacked
+class Rate(Message):
+    bytes_a_second: float
+
+
+Reply = Done | Failed | Read | Surveyed | Unpacked | Rate
 
 
 class Ask(Message):

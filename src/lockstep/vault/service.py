@@ -23,6 +23,7 @@ from lockstep.vault.exporter import Exporter
 from lockstep.vault.store.disk import DataFolder
 from lockstep.vault.store.run import FENCED, Respond, Run
 from lockstep.vault.store.scrub import Scrubber
+from lockstep.vault.transfer import link_rate
 from lockstep.vault.transfer.dispatch import Dispatcher
 from lockstep.vault.transfer.fetcher import Fetcher
 from lockstep.vault.transfer.job import Job
@@ -72,7 +73,7 @@ class Service:
         self._exporter = exporter
         self._stirred = threads.event()
         self._revoked: set[str] = set()
-        dialer = RepeatDialer(network, self._revoked)
+        self._dialer = dialer = RepeatDialer(network, self._revoked)
         self._fetcher = Fetcher(dialer, node)
         self._as_holder = HolderRepair(dialer, node, self._announce)
         self._as_keeper = KeeperRepair(dialer, node, self._fetcher)
@@ -142,6 +143,8 @@ class Service:
                 )
             case messages.Check(failure, may_await_room):
                 threads.spawn(_do_chores, [(lambda: self._check(failure, may_await_room), respond)])
+            case messages.TimeLink(_, peer, enough):
+                threads.spawn(lambda: respond(link_rate.measure(self._dialer, peer, enough)))
             case messages.Append(name, log_name, data):
                 self._logging.put((lambda: _append(run(name), log_name, data), respond))
             case messages.KeepTerm(term):

@@ -11,6 +11,7 @@ from lockstep.controller.core.membership.health_key import HEALTH_KEY, HealthKey
 from lockstep.controller.core.membership.known_nodes import CENSUS_KEY, KnownNodes
 from lockstep.controller.core.membership.nodes import Membership, NodeState
 from lockstep.controller.core.runs.registry import RunRegistry
+from lockstep.controller.core.runs.slow_links import SlowLinks
 from lockstep.controller.core.runs.stored import RUNS_PREFIX, read_record
 from lockstep.protocol import control
 
@@ -32,6 +33,7 @@ class Leader:
         self.registrar = Registrar(context, self.membership, self._census, ledger.get(SETTINGS_KEY))
         self._health = HealthKey(context, self.membership.health, ledger.get(HEALTH_KEY))
         self.registry = RunRegistry(context, self.membership, self._census, now)
+        self._slow_links = SlowLinks(self.membership, context.term.epoch)
         self._tombstones = Tombstones(
             context, self.membership, self.registry, ledger.get(DELETIONS_KEY)
         )
@@ -65,6 +67,8 @@ class Leader:
                 self.registrar.on_kept(node.member.name, message)
             case control.Reached(peer=peer):
                 self.membership.reached(node, peer)
+            case control.LinkTimed():
+                self._slow_links.on_timed(message, now)
 
     def on_closed(self, link: LinkId) -> None:
         self.desk.on_closed(link)
@@ -114,6 +118,7 @@ class Leader:
         meters = {meter.run: meter for meter in report.meters if meter.run in self.registry.open}
         for run_id, meter in meters.items():
             self.registry.open[run_id].on_meter(name, meter, now)
+            self._slow_links.on_meter(name, meter, self.registry.open[run_id].record, now)
         if not may_grant:
             return
         runs = [self.registry.open[run_id] for run_id in meters]

@@ -76,6 +76,8 @@ class Connection:
                     self._follow(self._find(request.run), request.step)
                 case bulk.GetBundle():
                     self._give_bundle(self._find(request.run), request.digest, request.patient)
+                case bulk.Echo():
+                    self._echo(request.nbytes)
                 case bulk.ReadLog():
                     self._give_log(request)
         except _Lacks as lack:
@@ -250,6 +252,14 @@ class Connection:
             except Damaged:
                 self.wire.abort()  # No frame fits in the middle of a file.
                 raise
+
+    def _echo(self, nbytes: int) -> None:
+        if self.peer.role is not Role.NODE or not 0 <= nbytes <= bulk.ECHO_BYTES_MAX:
+            raise LockstepError(f"only a node gets an echo, of up to {bulk.ECHO_BYTES_MAX:,} bytes")
+        for _ in self.wire.chunks(nbytes):
+            pass
+        self.wire.write(frame(bulk.Echoed()))
+        self.wire.write(bytes(nbytes))
 
     def _give_log(self, request: bulk.ReadLog) -> None:
         if request.log not in bulk.LOGS:

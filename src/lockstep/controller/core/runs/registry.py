@@ -11,6 +11,7 @@ from lockstep.controller.core.repair import shortage
 from lockstep.controller.core.runs import crews, slow_disks
 from lockstep.controller.core.runs.coordinator import Coordinator
 from lockstep.controller.core.runs.engines import STRANDED, Engines
+from lockstep.controller.core.runs.slow_links import SLOW_LINK
 from lockstep.controller.core.sharing import queue, rota
 from lockstep.protocol.deletions import Serial
 from lockstep.protocol.orders import RunOrders
@@ -200,9 +201,11 @@ class RunRegistry:
             if run_id not in too_large
         ]
         chosen = self.queue.allocate(entrants, membership.workers(), now)
+        # A task that is shipped over a slow link holds its run up too.
+        guests = {name for name, case in membership.aside.items() if case.why != SLOW_LINK.why}
         for run_id, run in runs.items():
             rationed = too_large.get(run_id) or self.queue.rationed.get(run_id, "")
-            aside = membership.aside.keys() - barred[run_id] - membership.draining
+            aside = guests - barred[run_id] - membership.draining
             crew = crews.with_guests(run.record, chosen.get(run_id, ()), aside, membership, now)
             run.assign(crew, STRANDED if engines.strand(run.record) else rationed)
             run.outgrown = "" if membership.is_gathering(now) else engines.outgrown(run.record)

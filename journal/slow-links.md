@@ -1,0 +1,35 @@
+# A node with a slow link
+
+## The problem
+
+One node's link fell to 8 Mbit/s, and its runs kept a fifth of their speed for good. The rule for [disks](node-health.md) does not carry over: mates send to each other, so both ends of the slow path look alike.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Each vault reports its rate to each peer | A vault has one peer, its mate. And a gang's halos, which suffer most, pass no vault. Not built. |
+| Set one end aside, and then the other, as for broken links | It costs a second recovery half of the time, and accuses a sound pair with large pieces. Not built. |
+| **A node that waits times its link to two further machines** | Chosen. |
+
+A node is tried when it, its mate or a receiver of its blocks has waited for the network, for copies or for ranks 2 s beyond a quarter of its time, and at most every 20 s.
+Its vault sends an echo of 256 kB and more. A sound link passes the first, in a few milliseconds. Otherwise it gets four timings, and then the two helpers time their own link.
+So a network that is slow everywhere accuses nobody, and neither does a node with 1 Gbit/s among faster ones.
+
+## Measured
+
+Four hosts of one virtual core on a crowded machine, with `tc` on one host's outgoing link. These are single runs, in steps a second.
+
+| | Before | Set aside after | Then | Three hosts alone |
+|---|---|---|---|---|
+| Tasks that sleep, with pieces of 2 MB | 1.06 | 3 steps | 0.83 | 0.72 |
+| `md`, 11,000 atoms | 1.39 | 2 steps | 2.42, on a less crowded machine | |
+
+## Wrong guesses
+
+- **A node that is set aside may still run shipped tasks,** as for every other cause. Their inputs crossed the slow link, and the run of tasks kept only 0.57. It now leaves the crew.
+- **An echo of 32 kB is enough.** That fits the shaper's burst. `md`'s node was not set aside in 90 s, though the machine was also very crowded then.
+
+## Open
+
+When its term ends, the node gets partitions again without a timing. If its link is still slow, that costs some steps and a recovery, and the term doubles.
