@@ -6,6 +6,7 @@ from msgspec import structs
 from lockstep.controller.core.placement.planner import Planner
 from lockstep.controller.core.runs.readiness import Muster
 from lockstep.protocol.graph import Side
+from lockstep.protocol.record import Phase
 from tests.promises.checkers import RESUME_S, first_results, p5_cut_off, resumptions
 from tests.promises.history import Healed
 from tests.simulation import faults
@@ -63,6 +64,20 @@ def test_a_recovery_does_without_a_node_that_still_loads(kind, is_spare):
     world.spawn(faults.lose_power(world, 1000, last))
     published = world.audit.published[RUN]
     world.run_until(lambda: world.audit.published[RUN] > published + 4, limit_s=25)
+
+
+@pytest.mark.parametrize(("load_s", "waits"), [(1.0, True), (30.0, False)])
+def test_it_waits_for_a_spare_only_if_that_can_load_in_a_moment(load_s, waits):
+    world = World(0, [1] * 4, controllers=1)
+    for host in world.hosts:
+        host.load_s = load_s
+    world.submit(RUN, Program(3, 10_000, lambda *_: 1, 1), nodes_min=3, nodes_max=3)
+    world.run_until(lambda: world.audit.published[RUN] >= 2)
+    world.spawn(faults.lose_power(world, 1000, world.host(plan_of(world).crew[-1])))
+    world.run_until(lambda: world.audit.records[RUN].phase is Phase.RECOVERING)
+    began_at = world.clock.now
+    world.run_until(lambda: world.audit.records[RUN].phase is Phase.RUNNING)
+    assert len(plan_of(world).owners) == 2 + waits and world.clock.now < began_at + 1 + waits
 
 
 @pytest.mark.parametrize(("used", "waits"), [(0, True), (0.6, True), (0.4, False)])

@@ -38,6 +38,7 @@ class Planner:
         self.costs = Costs(partitions)
         self.granted: Callable[[str], int | None] = lambda node: None  # The run's cores there.
         self.returns = Returns(membership)
+        self.load_s = 0.0  # What the quickest node took to load the program, if this leader saw it.
         self._membership = membership
         self._balancer: balance.Balancer | None = None
         self._clocks: dict[str, float] = {}  # Also of nodes that have gone.

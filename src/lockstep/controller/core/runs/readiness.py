@@ -7,7 +7,7 @@ from lockstep.controller.core.placement.planner import Planner
 from lockstep.protocol.record import RunRecord
 from lockstep.words import few
 
-_GRACE_S = 2.0  # Most programs load within it, which spares a move.
+_GRACE_S = 2.0  # Most programs load within it, which spares a move. The others get none.
 _USUAL_STEP_S = 15.0  # For a leader that has measured none.
 
 
@@ -25,14 +25,18 @@ class Muster:
         self._membership = membership
         self._planner = planner
         self._grew_at = 0.0
+        self._began_at: float | None = None
 
     def awaited(self, record: RunRecord, crew: Sequence[str], is_start: bool, now: float) -> str:
         """Why no attempt should begin on the `ready` nodes yet, if so. A start waits for all."""
         if not crew:
             return "waiting for a node with cores"
         ready = [name for name in crew if can_work(name, record.id, self._membership)]
+        self._began_at = self._began_at or now
         if len(ready) > len(self.ready):
             self._grew_at = now
+            if is_start and not self.ready:
+                self._planner.load_s = now - self._began_at
         self.ready = ready
         if len(ready) == len(crew) or (not is_start and self._suffice(record, crew, now)):
             return ""
@@ -55,5 +59,6 @@ class Muster:
         cores, all_cores = (sum(up[name].cores for name in each) for each in (self.ready, crew))
         # A minority first waits for as long as a step would take it.
         step_s = (self._planner.costs.cpu_s or _USUAL_STEP_S * all_cores) / cores
-        wait_s = _GRACE_S if 2 * cores >= all_cores else max(_GRACE_S, step_s)
+        grace_s = _GRACE_S * (self._planner.load_s < _GRACE_S)
+        wait_s = grace_s if 2 * cores >= all_cores else max(_GRACE_S, step_s)
         return now - self._grew_at >= wait_s
