@@ -13,7 +13,7 @@ import socket
 import struct
 import threading
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
@@ -28,6 +28,7 @@ THREAD_NAME = "lockstep switchboard"
 _SILENCE_S = 60.0
 _PROBE_S = 2  # So soon, a caller that only waits learns of a reset that reached just the other end.
 _PATIENCE_S = 5.0  # If a rank or a node was lost, the gang has been dismissed by then.
+_CALLERS_MAX, _NAP_S = 32, 2e-4
 _GREETING = struct.Struct("!3I2Q")
 _SIGNATURE_BYTES = 32
 _INQUIRY = 0
@@ -93,22 +94,32 @@ class Switchboard:
 
     def link(self, peers: Mapping[int, Address]) -> dict[int, TlsLink]:
         """New links to the ranks that listen there. It waits until they have asked for them too."""
-        links = {}
+        links, uncalled, errors = {}, deque[_Line](), list[OSError]()
         self._addresses |= peers
         for peer in peers:
             line, calls = self._line(peer, self._links[peer]), peer < self._rank
             self._links[peer] += 1
-            if calls:
-                try:
-                    self._call(line)
-                except OSError as error:  # The network's fault, and not the program's.
-                    baton.native.lockstep_note_broken(error.errno or errno.ECONNRESET)
-                    raise
+            uncalled += [line] * calls
             links[peer] = TlsLink(line.stream, self._context, calls)
+        for _ in range(min(len(uncalled), _CALLERS_MAX)):
+            _in_thread(self._call_all, uncalled, errors)
         waiting = [*links.values()]
         while waiting := [link for link in waiting if not link.shake_hands()]:
+            if errors:  # The network's fault, and not the program's.
+                baton.native.lockstep_note_broken(errors[0].errno or errno.ECONNRESET)
+                raise errors[0]
             os.sched_yield()
+            time.sleep(_NAP_S)  # The threads that call and answer need this core.
         return links
+
+    def _call_all(self, lines: deque[_Line], errors: list[OSError]) -> None:
+        """Several do so at once, since a rank that computes takes a time slice or two to answer."""
+        try:
+            with contextlib.suppress(IndexError):
+                while not errors:
+                    self._call(lines.popleft())
+        except OSError as error:
+            errors.append(error)
 
     def _line(self, peer: int, number: int) -> _Line:
         known = self._lines.get((peer, number))
