@@ -15,10 +15,28 @@ A *malleable* gang has a rank for each core of a node. A rank that has ended the
 | Joining | shuts the core's gate, and sends `Offer` | wakes a parked rank there | gets the step with `is_joining` |
 
 - **The turn always [hosts](lending-cores.md),** and has the memory of every core's second row. So a core that it gives up can serve the analysis at once, whatever its ranks have saved.
-- **How many cores.** The analysis gets its grant, less what the ranks' waits give it, and no more than it has tasks for. One that is two steps behind gets all cores but one.
+- **How many cores.** The fence before a turn adds up the analysis's grants, less what the ranks' waits give it. Every node leaves that same share, and no more than it has tasks for.
+  A node with less analysis fills its share with other nodes' tasks, which gained 0.02 and 0.03 in two of the cases below. An analysis that is two steps behind gets a pause.
 - **A wish must last** for 0.5% of a step, and 20 ms, since the queue between two kinds of tasks often runs dry for a moment.
 - **A guest's core is recalled first.** If another core idles, the ranks take that instead, so the analysis's last tasks never wait for waits.
 - **A rank that ends the step unasked** shows that the step is ending, and no more cores are offered.
+
+## One share for all nodes
+
+At first each node followed its own grant. But the node with the fewest cores sets the gang's pace, and that is the one with the most analysis.
+These are shares of the ideal speed in the simulation, on 4 × 8 cores, in one run of eight steps each. The model's ranks also lent their cores while they waited for other nodes.
+
+| The analysis | A gang that is not malleable | Each node's own grant | The same, and domains cut by the cores at each step's start | The mean grant |
+|---|---|---|---|---|
+| Even | 0.99 | 1.01 | 1.00 | 1.01 |
+| Four times as much on one node | 0.98 | 0.82 | 0.98 | 0.96 |
+| The same, with waits of 0.3 | 0.99 | 0.75 | 0.86 | 0.91 |
+| The same, with waits of 0.5 | 0.99 | 0.76 | 0.90 | 1.00 |
+| Two thirds of the work | 1.00 | 0.83 | 0.96 | 0.99 |
+| A few tasks of 2 s | 0.90 | 0.91 | 0.56 | 0.93, and 1.18 once lateness no longer took cores |
+
+Eight steps are few: a lag that shrinks within them explains the figures above 1. The model's guests get all of a wait, where the rule expects 0.7, which explains the 0.91.
+So in a model without overheads, following the grants gains only where tasks are long. Its other gains are the shares of other runs, and no launch for them.
 
 *Rejected:* a call in which a rank sleeps in mid-step. It would need a core again only to end the step.
 *Rejected:* waking only the ranks that have a core. A program with two crews on a node needs the first of each, so ranks that sit out still pass through the step, and leave the baton's ring by themselves.

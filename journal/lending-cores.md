@@ -33,6 +33,8 @@ A result then comes up to a step late. That is the price of filling waits that a
 Without waits no new guest begins, and a gang that makes no pauses does not host: its guests stood still for whole steps, which made simulated steps of 0.2 s 10% slower.
 A gang hosts only under `auto`, alone on its node, and not while a result is overdue after a recovery.
 
+A node whose waits could serve more tasks than it has asks other nodes for theirs.
+
 **Strangers.** A waiting rank yields now and then, for the node's services. After a yield that took over 0.5 ms, it makes none for 50 times as long. Beside a stranger with a fifth of one of three small nodes, that raised `md` from 0.22 to 0.59 of the ideal, in one run.
 
 ## Measured
@@ -53,6 +55,9 @@ Part of that was the rank's own cost of a loan, which now counts as waiting.
 
 The script's remaining waits come mostly with drops, when it has more of them than analysis. Nothing has been measured on separate machines, where the waits are longest.
 
+Against 0.9.2, with all of this as it was merged, the run file made 716, 720 and 722 steps an hour in place of 606, 645 and 662, and its useful share rose from 0.78 to 0.87. The table shows why it still idles for 0.05 in `wait_task`.
+The renderer has tasks of 2 s, which hardly get on in waits of 0.04. The pause must then last until they end, and the next analysis has too little work to fill the other cores.
+
 **A loan** in a long wait keeps the rank away for 229 µs, and one in a hundred for over 260 to 274 (`python -m benchmarks.gang.loans`, three runs). The task gets 0.71 to 0.80 of what it would do alone.
 So a message waits about 115 µs on average, and the goal of 100 µs is missed for the worst.
 
@@ -62,5 +67,4 @@ That gave 649, 688 and 698 steps an hour against 638, 668 and 699, on a busier h
 ## Open
 
 - The lengths of the wait and the loan are first guesses. A rank that knew the word or socket that it waits for could let the guest's handler look at it, and spare most switches.
-- A node whose ranks never wait sets the pause for all, since the other nodes' vacant rows take no shipped tasks.
 - Ranks that share a core do not lend, and neither do programs that a rank has started with `execute`.

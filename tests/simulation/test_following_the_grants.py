@@ -42,6 +42,21 @@ def test_the_cores_follow_the_costs_without_a_launch_or_idle_time():
     assert story.step_s(3, 8) < 1.04 * 4 and story.step_s(14, 21) < 1.04 * 8
 
 
+def test_a_node_with_most_of_the_analysis_keeps_as_many_cores_for_its_ranks_as_the_others():
+    story = World(0, cores=[8] * 4)
+    costs_s = [[3] * 32, [3.4] * 8 + [0.85] * 24]
+    options = {"state_bytes": 1000, "ranks_max": 99, "malleable": True}
+    story.submit(
+        RUN, GangProgram(32, 12, lambda side, _, at: costs_s[side][at], 16, **options), nodes_min=4
+    )
+    story.run_until(lambda: story.audit.published[RUN] >= 3, every_s=0.1)
+    story.run_until(lambda: [turn.step for turn in story.programs[RUN].turns][-1] == 5)
+    story.clock.run_for(1)
+    tables = [host.agent.node.table for host in story.hosts]
+    assert len({each.owned[RUN, Side.ANALYSIS] for each in tables}) > 1
+    assert len({each.running[RUN, Side.SIMULATION] for each in tables}) == 1
+
+
 def test_another_run_gets_its_share_within_a_step():
     story = Malleable(lambda _: (15, 0.1)).reach(1)
     step = len(story.new_steps())

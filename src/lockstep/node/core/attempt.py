@@ -210,6 +210,7 @@ class Attempt:
 
     def trade(self, idle: int, now: float) -> None:
         """After cores have been given out: offers tasks to other nodes, or asks for theirs."""
+        idle = max(idle, self.gang.division.spare) if self.gang else idle
         spare = self.shipping.settle(idle, now)
         for lane in self.lanes:
             lane.warn_after(spare)

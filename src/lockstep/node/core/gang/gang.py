@@ -15,9 +15,9 @@ from msgspec import structs
 from lockstep.errors import ProgramError
 from lockstep.node.core.effects import Effect, Log, SettleAgain, TellLauncher
 from lockstep.node.core.gang import sharing
+from lockstep.node.core.gang.division import Division
 from lockstep.node.core.gang.failures import Failure, Failures
 from lockstep.node.core.gang.fences import Fences
-from lockstep.node.core.gang.following import Following
 from lockstep.node.core.gang.probes import Probes
 from lockstep.node.core.gang.replay import DIFFERS, Replay, checked_in, have_same_state
 from lockstep.node.core.gang.schedule import Order, Schedule
@@ -46,10 +46,6 @@ from lockstep.protocol.record import RunRecord
 
 _ONE_TASK = Packed(b"", b"", 0, {GangTurn.NAME: 1}, 1, [], {}, {}, {}, None, width=1)
 _NOTICE = " notice "  # In a key, between the launcher's name and the topic.
-_NO_LOANS = (
-    "a task could not be suspended, since it has threads or child processes or blocks a signal. "
-    "So the analysis no longer runs while the ranks wait"
-)
 
 
 @dataclass
@@ -112,6 +108,7 @@ class Gang:
         self._here = here
         self._simulation, self._analysis = pipelines
         self._lane = self._simulation.lane
+        self.division = Division(self._analysis, out)
         self._out = out
         self._made = made
         self._probes = probes
@@ -121,9 +118,6 @@ class Gang:
         self._pieces: defaultdict[int, dict[int, Piece]] = defaultdict(dict)
         self._stint: _Stint | None = None
         self._has_stopped = False
-        self._may_lend = True  # Until a task could not be suspended.
-        self._waiting = 0.0  # The cores whose ranks waited in its last turn, if worth filling.
-        self._following: Following | None = None  # While cores may come and go.
 
     def offer(self, step: int, partition: int, piece: Piece) -> None:
         """A step has its credit, and this is the partition's piece of the step before."""
@@ -133,18 +127,9 @@ class Gang:
         """Asks for the next turn if it is time."""
         owned, running = table.owned, table.running
         lane, policy, stint = self._lane, self.record.spec.policy, self._current_stint()
-        lane.is_malleable = is_malleable
-        may_suspend = self._may_lend and sharing.may_have_guests(self.record)
-        lane.has_guests = may_suspend and self._waiting > 0
-        # Without a pause, waits or a recall, a guest would never go on.
-        goes_on = lane.has_guests or is_malleable or stint is None or stint.pauses
-        lane.hosts = may_suspend and goes_on and sharing.may_host(self.record, table)
+        self.division.arrange(self.record, table, is_malleable, stint is None or stint.pauses)
         if stint is not None:
-            lane.width = self._width(stint, table)
-            if self._following and (turn := table.host_of(lane)):
-                may_suspend &= not table.overdue[self.record.id]
-                guests = self._analysis.lane.tenant if may_suspend else None
-                self._following.follow(table, turn, lane.width, guests, now)
+            self.division.fit(self.record, table, len(stint.ranks), stint.step, now)
             if stint.state is State.RESTING and self._is_ready(stint, owned, running, now):
                 if not stint.pauses:
                     stint.keeps_rows_until = now + sharing.FENCE_S
@@ -176,8 +161,7 @@ class Gang:
         if not (stint := self._stint) or (name := item.turn.launcher) not in self.launchers:
             return
         if isinstance(message, work.Vacated):
-            if self._following:
-                self._following.on_vacated(message.core)
+            self.division.on_vacated(message.core)
         elif isinstance(message, work.Unanswered):
             # If the agents' link breaks too, the run recovers. A fence that is not open is ignored.
             for at, node in enumerate(stint.layout.nodes):
@@ -199,10 +183,7 @@ class Gang:
         left = [rank for rank, each in reports.items() if each.has_left and each.pieces is None]
         stint.on(Event.TURNED)
         stint.may_replay = reply.may_replay
-        if self._may_lend and not reply.may_lend:
-            self._may_lend = False
-            self._out.append(Log(f"run {self.record.id}: {_NO_LOANS}"))
-        self._waiting = sharing.waiting_cores(reply)
+        self.division.on_turned(self.record.id, reply)
         has_work = not all(each.is_idle for each in reply.reports)
         if not order.is_trial:
             stint.has_work = has_work
@@ -288,20 +269,6 @@ class Gang:
         schedule = Schedule(replay.state_step, step)
         return _Stint(name, layout, partitions, sizing, step, schedule, replay)
 
-    def _width(self, stint: _Stint, table: CoreTable) -> int:
-        """The rows that the present turn should have, or else the next."""
-        record, lane, analysis = self.record, self._lane, self._analysis.lane
-        if not lane.is_malleable:
-            return sharing.rows_for(len(stint.ranks), record, table)
-        behind, left = stint.step - 1 - self._analysis.computed_through(), 0
-        if self._following:
-            waiting = self._waiting * lane.has_guests
-            left = sharing.analysis_share(record, table, waiting, behind > 1)
-            if table.running[lane.tenant] or behind <= 0:  # Or else its tasks are about to come.
-                tasks = table.running[analysis.tenant] + table.suspended_of(analysis.tenant)
-                left = min(left, analysis.waiting + tasks - analysis.short.idle)
-        return max(1, min(len(stint.ranks), sharing.cores_for(record, table) - max(left, 0)))
-
     def _is_ready(
         self, stint: _Stint, owned: Mapping[Tenant, int], running: Mapping[Tenant, int], now: float
     ) -> bool:
@@ -343,6 +310,8 @@ class Gang:
             goes_on=not all(is_final(p, record.spec.steps) for p in self._pieces[step].values()),
             needs_pause=self._lane.width >= cores or self._analysis.computed_through() < step - 2,
             is_shared=table.granted != [record.id],
+            cores=cores,
+            analysis_cores=self.division.needs(record, table),
         )
         stint.on(Event.READY)
         stint.turns += 1
@@ -400,12 +369,12 @@ class Gang:
         if not {*stint.layout.nodes} <= {*self.record.plan.placement(stint.step + 1).nodes}:
             end = min(end, stint.step + 1)  # No later probe would try the node that leaves.
         turn.is_probed = self._probes.is_due(order, figures.turn_s, end)
-        self._following = None
         # A rank that has ended the last step has left `main`, and could not join again.
-        if self._lane.is_malleable and order.is_new and not turn.is_last:
-            tell = functools.partial(self._tell, name)
-            self._following = Following(stint.schedule.step_s, tell, self._settle_after)
-        self._lane.width, self._lane.ticket = self._width(stint, table), figures.ticket
+        follows = self._lane.is_malleable and order.is_new and not turn.is_last
+        tell = functools.partial(self._tell, name) if follows else None
+        self.division.begin_turn(figures, stint.schedule.step_s, tell)
+        self._lane.width = self.division.width(self.record, table, len(stint.ranks), stint.step)
+        self._lane.ticket = figures.ticket
         self._lane.push(GangTurn(self._lane, turn, stint.ranks, figures.turn_s))
 
     def _resize(self, stint: _Stint) -> None:
@@ -514,9 +483,6 @@ class Gang:
 
     def _tell(self, launcher: str, message: work.Fenced | work.Offer | work.Recall) -> None:
         self._out.append(TellLauncher(self.record.id, launcher, message))
-
-    def _settle_after(self, seconds: float) -> None:
-        self._out.append(SettleAgain(seconds))
 
     def _send(self, node: str, fence: Fence) -> None:
         self._send_reliably(node, fence, self.record.last_credited)

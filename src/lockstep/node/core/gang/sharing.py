@@ -6,7 +6,6 @@ from lockstep.node.core.scheduling.priority import is_overdue
 from lockstep.protocol.gang import Figures
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import RunRecord
-from lockstep.protocol.work import Turned
 
 _PATIENCE = 0.01
 """Of a step: for so long, cores may idle so that the last tasks of an analysis need not wait."""
@@ -23,9 +22,6 @@ _FIRST_STEP_S = 3.0  # A guess, for the first launch. Short steps lose little be
 _SHORT_STEP_S = 2.0
 """After a longer one, a pause costs little and brings its result much sooner."""
 
-_WAITS_MIN = 0.03  # Of the ranks' time.
-_LOANS_YIELD = 0.7  # The share of a wait that a guest gets.
-
 FENCE_S = 0.02
 """For so long, a gang that makes no pause keeps its rows while it waits for its other nodes."""
 
@@ -34,21 +30,6 @@ def wants_pause(record: RunRecord, figures: Figures) -> bool:
     """Whether the analysis gets all cores after the turn that begins with these `figures`."""
     is_short = record.spec.policy.name == "auto" and figures.turn_s < _SHORT_STEP_S
     return figures.needs_pause or figures.is_shared or not is_short
-
-
-def may_have_guests(record: RunRecord) -> bool:
-    return record.spec.policy.name == "auto" and record.spec.policy.lends
-
-
-def may_host(record: RunRecord, table: CoreTable) -> bool:
-    """Whether a turn may suspend its analysis. A result that is overdue is waited for instead."""
-    is_due = is_overdue(record) or table.overdue[record.id] > 0
-    return table.granted == [record.id] and not is_due
-
-
-def waiting_cores(turn: Turned) -> float:
-    """On average. Few waits count as none, since a guest in them would hold up its result."""
-    return turn.waits_s / turn.turn_s if turn.waits_s > _WAITS_MIN * turn.usage.wall_s else 0.0
 
 
 def wants_spare(record: RunRecord, cores: int, step_s: float, has_one: bool) -> bool:
@@ -77,16 +58,6 @@ def rows_for(ranks: int, record: RunRecord, table: CoreTable) -> int:
     """The fullest row sets the pace, so a gang takes no row that would not make that emptier."""
     cores = cores_for(record, table)
     return min(ranks, cores) if record.spec.independent else -(-ranks // -(-ranks // cores))
-
-
-def analysis_share(record: RunRecord, table: CoreTable, waiting: float, is_late: bool) -> int:
-    """The cores that a malleable gang leaves to its analysis, which also gets `waiting` ones."""
-    policy = record.spec.policy
-    if not policy.lends or policy.name == "turns":
-        return 0
-    if is_late or is_overdue(record):
-        return cores_for(record, table) - 1
-    return max(table.owned[record.id, Side.ANALYSIS] - int(_LOANS_YIELD * waiting), 0)
 
 
 class Courtesy:

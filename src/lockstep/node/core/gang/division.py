@@ -1,0 +1,110 @@
+"""Divides a node's cores between a gang's turns and its analysis. See journal/lending-cores.md."""
+
+from collections.abc import Callable
+
+from lockstep.node.core.effects import Effect, Log, SettleAgain
+from lockstep.node.core.gang import sharing
+from lockstep.node.core.gang.following import Following
+from lockstep.node.core.scheduling.core_table import CoreTable
+from lockstep.node.core.scheduling.priority import is_overdue
+from lockstep.node.core.scheduling.steps import Pipeline
+from lockstep.protocol.gang import Figures
+from lockstep.protocol.graph import Side
+from lockstep.protocol.record import RunRecord
+from lockstep.protocol.work import Offer, Recall, Turned
+
+_WAITS_MIN = 0.03  # Of the ranks' time. In fewer, a guest would only hold up its result.
+_LOANS_YIELD = 0.7  # The share of a wait that a guest gets.
+_NO_LOANS = (
+    "a task could not be suspended, since it has threads or child processes or blocks a signal. "
+    "So the analysis no longer runs while the ranks wait"
+)
+
+
+class Division:
+    """For one attempt."""
+
+    def __init__(self, analysis: Pipeline, out: list[Effect]) -> None:
+        self.spare = 0  # Cores that the analysis could have during the turn, and has no task for.
+        self._analysis, self._out = analysis, out
+        self._lane = analysis.lane.siblings[Side.SIMULATION]
+        self._may_lend = True  # Until a task could not be suspended.
+        self._waiting = 0.0  # The cores whose ranks waited in the last turn, on average.
+        self._share = 0.0  # Of a malleable gang's cores, the analysis's. All nodes have the same.
+        self._following: Following | None = None  # While cores may come and go.
+
+    def arrange(
+        self, record: RunRecord, table: CoreTable, is_malleable: bool, pauses: bool
+    ) -> None:
+        """Says whether a turn hosts. If it `pauses`, the analysis gets all cores after it."""
+        lane, may_suspend = self._lane, self._may_suspend(record)
+        lane.is_malleable, lane.has_guests = is_malleable, may_suspend and self._waiting > 0
+        goes_on = lane.has_guests or is_malleable or pauses  # Or else a guest never would.
+        is_due = is_overdue(record) or table.overdue[record.id] > 0
+        lane.hosts = may_suspend and goes_on and table.granted == [record.id] and not is_due
+
+    def fit(self, record: RunRecord, table: CoreTable, ranks: int, step: int, now: float) -> None:
+        """Sets the rows of the turn of that `step`, and moves cores if it has begun."""
+        lane, analysis, turn = self._lane, self._analysis.lane, table.host_of(self._lane)
+        lane.width = self.width(record, table, ranks, step)
+        self.spare = 0
+        if turn:
+            usable = self._allowed(record, table) + int(self._lent())
+            self.spare = max(0, usable - self._tasks(table)) * (not is_overdue(record))
+        if turn and self._following:
+            may_suspend = self._may_suspend(record) and not table.overdue[record.id]
+            guests = analysis.tenant if may_suspend else None
+            self._following.follow(table, turn, lane.width, guests, now)
+
+    def width(self, record: RunRecord, table: CoreTable, ranks: int, step: int) -> int:
+        if not self._lane.is_malleable:
+            return sharing.rows_for(ranks, record, table)
+        left, has_begun = self._allowed(record, table), table.running[self._lane.tenant] > 0
+        if has_begun or self._analysis.computed_through() >= step - 1:  # Or else tasks will come.
+            left = min(left, self._tasks(table))
+        return max(1, min(ranks, sharing.cores_for(record, table) - left))
+
+    def needs(self, record: RunRecord, table: CoreTable) -> float:
+        """The cores that this node's analysis needs beside the ranks, if it gets their waits."""
+        if not record.spec.policy.lends or record.spec.policy.name == "turns":
+            return 0.0
+        return table.owned[self._analysis.lane.tenant] - self._lent()
+
+    def begin_turn(
+        self, figures: Figures, step_s: float, tell: Callable[[Offer | Recall], None] | None
+    ) -> None:
+        """Cores move only in a turn that there is a way to `tell`."""
+        self._share = figures.analysis_cores / (figures.cores or 1)
+        self._following = Following(step_s, tell, self._wake) if tell else None
+
+    def on_vacated(self, core: int) -> None:
+        if self._following:
+            self._following.on_vacated(core)
+
+    def on_turned(self, run: str, turn: Turned) -> None:
+        if self._may_lend and not turn.may_lend:
+            self._may_lend = False
+            self._out.append(Log(f"run {run}: {_NO_LOANS}"))
+        has_waits = turn.waits_s > _WAITS_MIN * turn.usage.wall_s
+        self._waiting = turn.waits_s / (turn.turn_s or 1) * has_waits
+
+    def _may_suspend(self, record: RunRecord) -> bool:
+        return self._may_lend and record.spec.policy.name == "auto" and record.spec.policy.lends
+
+    def _lent(self) -> float:
+        return _LOANS_YIELD * self._waiting * self._lane.has_guests
+
+    def _allowed(self, record: RunRecord, table: CoreTable) -> int:
+        """The cores that the ranks leave to the analysis, if it has tasks for them."""
+        if not (self._following and record.spec.policy.lends):
+            return 0
+        share = 1.0 if is_overdue(record) else max(0.0, self._share)
+        return round(share * sharing.cores_for(record, table))
+
+    def _tasks(self, table: CoreTable) -> int:
+        lane = self._analysis.lane
+        begun = table.running[lane.tenant] + table.suspended_of(lane.tenant)
+        return max(0, lane.waiting + begun - lane.short.idle)
+
+    def _wake(self, after_s: float) -> None:
+        self._out.append(SettleAgain(after_s))
