@@ -18,7 +18,10 @@ Even the unfolding of the lost step waited 10 s for a core, so the healed node h
 Every worker has a [gate](lending-cores.md). The agent shuts the task's gate, and hears when it sleeps, or that it cannot. Only then does the urgent task begin, on the core's second row and in a second worker.
 So P4 needs no agreement between the two workers, and an urgent task never queues behind one that refuses. The suspended task goes on when no urgent one wants its core.
 
-Of 56 simulated heals with tasks of 14 s and 12 s on all cores, none misses the 30 s.
+Of 56 simulated heals with tasks of 14 s and 12 s on all cores, none misses the 30 s. With other random draws two did, by a second, for two further reasons.
+
+- The urgent task was one that the attempt before was still running, and it took the only core that could be had. Such a task now waits for the memo.
+- The task that the result needed was ended after 6 s, and given to the healed node. Such a task now runs on, and the healed node repeats it as a check.
 
 ## Two nodes that heal at once
 

@@ -9,7 +9,7 @@ from collections.abc import Iterator, Sequence
 from lockstep.node.core.effects import Effect, SuspendTask
 from lockstep.node.core.metrics.long_tasks import Sighting
 from lockstep.node.core.scheduling.core_table import CoreTable
-from lockstep.node.core.scheduling.ready_queue import Item, ReadyQueue
+from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, ReadyQueue
 from lockstep.node.core.scheduling.rows import Row, Yield
 
 _LONG_S = 1.0  # A task is waited for if it is due to end sooner, and has not yet run for so long.
@@ -26,7 +26,10 @@ class Preemption:
     ) -> Iterator[tuple[Row, Item]]:
         """After free cores are given out. Tasks of one run's `lanes` are urgent up to `step`."""
         table, run = self._table, lanes[0].tenant[0]
+        begun = {_call_of(item) for item in table.items_of(run) if item.lane not in lanes} - {None}
         urgent = [] if table.free else _urgent(lanes, step)
+        # One that an earlier attempt is still running will get those outputs from the memo.
+        urgent = [task for task in urgent if _call_of(task) not in begun]
         coming = (row for row in self._rows(Yield.ASLEEP, Yield.ASKED) if _run_of(row) == run)
         for row, task in zip(coming, urgent[:], strict=False):
             urgent.remove(task)
@@ -58,6 +61,12 @@ class Preemption:
 def _run_of(row: Row) -> str:
     assert row.item is not None
     return row.item.lane.tenant[0]
+
+
+def _call_of(item: Item) -> object:
+    if isinstance(item, OwnTask):
+        return item.lane.side, item.part.partition, item.priority, item.job.kind
+    return None
 
 
 def _is_worth_suspending(seen: Sighting) -> bool:

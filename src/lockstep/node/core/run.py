@@ -479,7 +479,8 @@ class Run:
             return
         if (node := attempt.homecoming.claimant(task, now)) is None:
             return
-        if isinstance(task, OwnTask | StolenTask) and is_needed:
+        is_urgent = task.step <= self.record.published + 1 and self.is_current(task)
+        if isinstance(task, OwnTask | StolenTask) and (is_needed or (is_urgent and not task.wide)):
             attempt.comparisons.run_beside(task, node)
             return
         self._out.append(EndTask(self.record.id, seen.row.index))
