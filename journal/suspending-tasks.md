@@ -25,12 +25,13 @@ Of 56 simulated heals with tasks of 14 s and 12 s on all cores, none misses the 
 
 ## Two nodes that heal at once
 
-P5 wants each to finish a task of each program, and one task may be all that is left of the step. 12 of 80 such heals missed, for four reasons.
+P5 wants each to finish a task of each program, and one task may be all that is left of the step. 12 of 80 such heals missed, for these reasons.
 
 - A node that is cut off may miss every record that names it as away. It now concludes that from a gap in the revisions, and says so when it volunteers.
 - Only owners were asked for work, although the other healed node had taken the task. Healed nodes now ask each other too.
 - A healed owner whose tasks had all ended during the cut asked nobody. It now volunteers while it is idle.
 - A healed owner gave away its only task, by a count of partitions. It now keeps one of each program until it has finished one, and shares it.
+- A second node that asked for a share ended the first one's. A task may now have several.
 
 ## Open
 

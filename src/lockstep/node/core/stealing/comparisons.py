@@ -54,7 +54,7 @@ class _Trial:
     due: float = 0.0
 
 
-@dataclass
+@dataclass(eq=False)
 class _HeadStart:
     """A second run that began beside the first."""
 
@@ -87,7 +87,7 @@ class Comparisons:
         self._bytes_max = min(memory_bytes * _MEMORY_SHARE, _BYTES_MAX)
         self._hold = hold
         self._trials: dict[tuple[Side, str], _Trial] = {}
-        self._head_starts: dict[tuple[Side, str], _HeadStart] = {}
+        self._head_starts: list[_HeadStart] = []
         self._is_healing = False
         self._now = self._step_s = 0.0
         sampling.retake()
@@ -104,14 +104,16 @@ class Comparisons:
     def hasten(self, guests: Set[StolenTask], is_healing: bool) -> None:
         """Runs a newcomer's long task twice at once. In a row, they would outlast a heal's 30 s."""
         self._is_healing, record = is_healing, self._reruns.record
-        for key, start in list(self._head_starts.items()):
+        for start in self._head_starts[:]:
             is_over = start.task.is_obsolete(record) or start.task.is_moot
             if is_over or not (start.is_claimed or start.task in guests):
-                self._reruns.cancel([self._head_starts.pop(key).number])
+                self._head_starts.remove(start)
+                self._reruns.cancel([start.number])
         lengthy = (each for each in guests if each.predicted_s > LENGTHY_S and not each.wide)
         for task in sorted(lengthy, key=lambda each: (each.step, each.owner, each.id)):
             key, call = (task.lane.side, task.name), task.message()
-            if key in self._trials or key in self._head_starts or not self._is_possible():
+            begun = ((each.task.lane.side, _name_of(each.task)) for each in self._head_starts)
+            if key in self._trials or key in begun or not self._is_possible():
                 continue
             sample = self._sampling.begin(task.lane.side, task.step, record, self._now)
             is_dear = self._is_dear(task.predicted_s, record.last_step + 1 - task.step)
@@ -120,23 +122,24 @@ class Comparisons:
             if is_wanted and not (is_dear or is_large):
                 peers = self._reruns.peers()
                 node = task.owner if task.owner in peers else peers[0]
-                self._start(key, _HeadStart(task, node))
+                self._start(_HeadStart(task, node))
 
     def run_beside(self, task: OwnTask | StolenTask, node: str) -> None:
-        """Two nodes that have come back share the one task that is left, and check each other."""
-        key = task.lane.side, _name_of(task)
-        if key not in self._trials:
-            if earlier := self._head_starts.pop(key, None):
-                self._reruns.cancel([earlier.number])
-            self._start(key, _HeadStart(task, node, is_claimed=True))
+        """A node that has come back repeats the one task that is left, and so checks it."""
+        for start in self._head_starts:
+            if start.task is task and start.node == node:
+                start.is_claimed = True
+                return
+        self._start(_HeadStart(task, node, is_claimed=True))
 
-    def _start(self, key: tuple[Side, str], start: _HeadStart) -> None:
-        self._head_starts[key], call = start, start.task.message()
+    def _start(self, start: _HeadStart) -> None:
+        self._head_starts.append(start)
+        call, name = start.task.message(), _name_of(start.task)
         if isinstance(start.task, OwnTask):
             start.task.inputs = call.inputs
         call = structs.replace(call, inputs=[*map(copy.copy, call.inputs)])
         answer = functools.partial(self._on_early_answer, start)
-        start.number = self._reruns.ask(start.node, start.task, call, answer, None, key[1])
+        start.number = self._reruns.ask(start.node, start.task, call, answer, None, name)
 
     def on_unfolded(self, part: Part, partitions: list[int]) -> None:
         """`partitions` are all that this node has in that step."""
@@ -157,9 +160,8 @@ class Comparisons:
             if task.step < min(trial.releases):  # Stolen tasks come in any order of steps.
                 trial.releases[task.step] = self._hold(side, task.step)
             return
-        start = self._head_starts.get((side, name))
-        start = start if start and start.task is task else None
-        is_paid_for = bool(start and start.is_claimed and sampling.is_repeatable(name))
+        starts = [each for each in self._head_starts if each.task is task]
+        is_paid_for = any(each.is_claimed for each in starts) and sampling.is_repeatable(name)
         if not ((is_paid_for or sampling.wants(sample, name, task.step)) and self._is_possible()):
             return
         call = task.message()
@@ -187,17 +189,20 @@ class Comparisons:
         trial = self._trials[side, name] = _Trial(*about, spares, own)
         trial.may_hold_objects = may_hold_objects(reply.outputs)
         sample.cost_s += cost_s * (task.step != START)  # No later sample has those tasks.
-        if start:
-            self._adopt(self._head_starts.pop((side, name)), trial)
+        if starts:
+            self._adopt(starts, trial)
         else:
             self._count(trial)
 
-    def _adopt(self, start: _HeadStart, trial: _Trial) -> None:
-        start.trial, trial.asked[start.node] = trial, start.number
-        trial.spares = [node for node in trial.spares if node != start.node]
+    def _adopt(self, starts: list[_HeadStart], trial: _Trial) -> None:
+        for start in starts:
+            self._head_starts.remove(start)
+            start.trial, trial.asked[start.node] = trial, start.number
+        trial.spares = [node for node in trial.spares if node not in trial.asked]
         trial.due = self._due(trial)
-        if start.answer:
-            self._on_answer(trial, start.node, start.answer)
+        for start in starts:
+            if start.answer:
+                self._on_answer(trial, start.node, start.answer)
 
     def _on_early_answer(self, start: _HeadStart, answer: Repeated) -> None:
         start.answer = answer
