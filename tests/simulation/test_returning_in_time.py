@@ -176,6 +176,24 @@ def test_all_simulate_again_when_more_nodes_return_than_a_gang_has_ranks(count, 
     assert list(p5_cut_off(returning_to_one_rank(count, step_s, ranks_max).history)) == []
 
 
+@pytest.mark.parametrize("ranks_max", [None, 0], ids=["tasks", "gang"])
+def test_a_node_that_is_drained_while_the_program_loads_keeps_its_seat(ranks_max):
+    world = World(0, [1] * 3)
+    for host in world.hosts:
+        host.load_s = 50
+    about = (2, 10_000, lambda *_: 2, 1)
+    program = Program(*about) if ranks_max is None else GangProgram(*about, state_bytes=1000)
+    world.submit(RUN, program, nodes_min=2, nodes_max=2)
+    world.run_until(lambda: RUN in world.audit.records and plan_of(world).crew)
+    host = world.host(plan_of(world).crew[-1])
+    world.spawn(faults.drain_node(world, 60, host))
+    world.clock.run_for(1)
+    world.spawn(faults.kill_leader(world, 1))
+    host.load_s = 0.1
+    world.run_until(lambda: not world.faults, limit_s=200, every_s=0.1)
+    world.run_until(lambda: {(RUN, side) for side in Side} <= host.reported, RESUME_S)
+
+
 def test_a_gang_goes_on_in_time_after_a_burst_of_faults():
     assert gangs(903905, like=heal)[1] == []
 

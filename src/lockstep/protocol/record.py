@@ -211,6 +211,7 @@ class Plan(Struct, frozen=True, dict=True):
     finishing: dict[str, tuple[int, int]] = {}
     vacated: tuple[str, ...] = ()  # Drained holders whose copies have all reached other nodes.
     owed: tuple[str, ...] = ()  # They have been away from a gang, and have yet to get ranks again.
+    excused: tuple[str, ...] = ()  # Drained from the crew before any layout. They keep their seats.
 
     @functools.cached_property
     def member(self) -> dict[str, Member]:

@@ -60,7 +60,9 @@ class Planner:
         """Changes the plan, and lists every node that the record then names, and `also` these."""
         plan = structs.replace(record.plan, **changes)
         if record.spec.is_gang:
-            plan = structs.replace(plan, owed=tuple(sorted({*plan.owed, *plan.away})))
+            plan = structs.replace(
+                plan, owed=tuple(sorted({*plan.owed, *plan.away, *plan.excused}))
+            )
         if "layouts" in changes:  # The holders of partition 0 store results too.
             beside = (name for layout in plan.layouts for name in layout.holders(0))
             record = structs.replace(

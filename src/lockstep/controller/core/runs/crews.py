@@ -53,7 +53,7 @@ def follow(
 ) -> RunRecord:
     """Also replaces a running run's homes, which must not wait for a step that may take hours."""
     new = changes(record, wanted, membership, has_begun)
-    same = (new["crew"], new["away"]) == (record.plan.crew, record.plan.away)
+    same = all(getattr(record.plan, field) == names for field, names in new.items())
     record = planner.amend(record, **({} if same else new))
     return planner.with_homes(record) if record.phase is Phase.RUNNING else record
 
@@ -64,11 +64,14 @@ def changes(
     """Until a resumed run `has_begun`, the owners of its partitions only store them."""
     plan, crew = record.plan, present(wanted, membership)
     # A node that leaves for a drain may be cut off too, and is then owed its seat.
-    draining = membership.draining if plan.layouts else ()
-    lost = {name for name in plan.crew if name not in membership.up or name in draining}
+    drained = membership.draining.intersection(plan.crew).union(plan.excused).difference(crew)
+    lost = {name for name in plan.crew if name not in membership.up}
+    if plan.layouts:  # Until then, a node that is away holds its drain up.
+        lost, drained = lost | drained, frozenset()
     if has_begun:  # A node that has left the crew works on until its partitions have left too.
         lost |= plan.owners.difference(membership.up)
-    return {"crew": crew, "away": tuple(sorted({*plan.away, *lost}.difference(crew)))}
+    away = sorted({*plan.away, *lost}.difference(crew))
+    return {"crew": crew, "away": tuple(away), "excused": tuple(sorted(drained))}
 
 
 def let_finish(

@@ -201,7 +201,8 @@ class Queue:
             unheard[run] = {
                 n: at for n, at in had.items() if n in nodes and nodes[n].heard_at <= at
             }
-            seats = seats | dict.fromkeys((*absent, *each.record.plan.away), now + _HEALED_S)
+            kept = (*absent, *each.record.plan.away, *each.record.plan.excused)
+            seats = seats | dict.fromkeys(kept, now + _HEALED_S)
             self._seats[run] = {name: until for name, until in seats.items() if now < until}
             back = [name for name in self._seats[run] if name in nodes and name not in each.barred]
             healed[run] = set(back[: each.record.spec.nodes_max or None])
