@@ -26,8 +26,8 @@ def cancel_run(world, lasts_s):
 
 
 @fault
-def drain_node(world, lasts_s):
-    name = victim_of(world).name
+def drain_node(world, lasts_s, host=None):
+    name = victim_of(world, host).name
     if world.host(name) is not world.retired:
         yield from world.request(client.Drain(name))
         yield lasts_s
