@@ -9,6 +9,7 @@ __version__ = "0.9.3"
 if TYPE_CHECKING:
     from lockstep.bundle.findings import computed_once as computed_once
     from lockstep.bundle.listing import input_names as input_names
+    from lockstep.bundle.listing import program_folder as program_folder
     from lockstep.bundle.loading import earlier_identity as earlier_identity
     from lockstep.bundle.loading import earlier_inputs as earlier_inputs
     from lockstep.bundle.loading import earlier_release as earlier_release
@@ -23,6 +24,7 @@ if TYPE_CHECKING:
     from lockstep.client.remote import Run as Run
     from lockstep.client.remote import connect as connect
     from lockstep.cluster.local.background import LocalRun as LocalRun
+    from lockstep.cluster.local.background import analyse as analyse
     from lockstep.cluster.local.background import run as run
     from lockstep.cluster.local.sweep import SweepMember as SweepMember
     from lockstep.cluster.local.sweep import sweep as sweep
@@ -61,7 +63,7 @@ if TYPE_CHECKING:
 # Names load on first use, so that agents, controllers and `--help` never import NumPy.
 _MODULES = {
     "bundle.findings": ["computed_once"],
-    "bundle.listing": ["input_names"],
+    "bundle.listing": ["input_names", "program_folder"],
     "bundle.loading": [
         "earlier_identity",
         "earlier_inputs",
@@ -75,7 +77,7 @@ _MODULES = {
     "client.inline": ["run_inline"],
     "client.rank_count": ["rank_count"],
     "client.remote": ["Cluster", "Run", "connect"],
-    "cluster.local.background": ["LocalRun", "run"],
+    "cluster.local.background": ["LocalRun", "analyse", "run"],
     "cluster.local.sweep": ["SweepMember", "sweep"],
     "errors": ["LockstepError", "ProgramError", "RunFailed"],
     "model.builder": ["Block"],

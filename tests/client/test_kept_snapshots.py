@@ -79,6 +79,25 @@ def test_a_run_keeps_snapshots_and_a_resume_may_keep_others(program, cli, tmp_pa
     assert "snapshot of step 0, not of 3" in lockstep.verify(out).problems[0]
 
 
+def test_keep_every_is_steered_without_the_program_s_help(program, cli, tmp_path):
+    out, inline = tmp_path / "out", tmp_path / "inline"
+    with running(tmp_path / "state", 3):
+        run = lockstep.connect().submit(program(10**6, 0), nodes_min=3)
+        for bad in (-1, 1.5, True, "2"):
+            with pytest.raises(lockstep.LockstepError, match="keep_every must be a whole number"):
+                run.steer({"keep_every": bad})
+        eventually(lambda: run.status().record.published >= 0)
+        run.pause()
+        first = run.steer({"keep_every": 2})
+        run.steer({"keep_every": None}, first + 6)
+        run.resume(program(first + 10, 0))
+        run.fetch(out, follow=True)
+    check(out, steps := [step for step in range(first, first + 6) if step % 2 == 0])
+    file, steering = program(first + 10, 0), out / "steering.json"
+    cli("run", file, "--inline", "--out", inline, "--steering", steering)
+    check(inline, steps)
+
+
 def wipe(cluster, name):
     """The node comes back with an empty disk."""
     processes = freeze([psutil.Process(cluster.pids()[name])])

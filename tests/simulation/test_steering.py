@@ -15,7 +15,7 @@ from lockstep.protocol import client, result
 from lockstep.protocol.control import Inventory, Progress
 from lockstep.protocol.record import Kind, Phase
 from lockstep.protocol.steering import Change, in_force
-from tests.simulation import faults, program, world
+from tests.simulation import faults, program, storage, world
 from tests.simulation.ordering import call
 from tests.simulation.stories import RUN, Story
 from tests.simulation.test_backups import order, restore, status_of
@@ -80,6 +80,21 @@ def test_no_fault_gives_a_step_two_settings_or_loses_a_confirmed_change(seed, an
     assert {*confirmed} <= {each.settings for each in steering}
     wrong = {n: each for n, each in analysed.items() if each != {in_force(steering, n)}}
     assert steering and not wrong
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_snapshots_that_steering_keeps_get_two_copies_through_a_fault(seed):
+    story, draw = held(seed=seed), random.Random(seed)
+    change = Change(0, '{"keep_every":2}')
+    assert call(story, client.Steer(RUN, change, story.record.spec.bundle, 0, or_later=True), 60)
+    story.wait(draw.uniform(0, 1))
+    story.begin(faults.empty_disk, draw.uniform(0.1, 4), draw.choice(story.hosts))
+    story.reach((first := story.record.spec.steering[0].step) + 8)
+    order(story, client.Pause(RUN), Phase.PAUSED)
+    record = story.record
+    kept = [*filter(record.keeps, range(record.published + 1))]
+    assert kept == [*range(first + first % 2, record.published + 1, 2)]
+    assert not storage.settle(story, lambda: storage.misplaced(story, RUN))
 
 
 def test_a_restored_ledger_gets_the_change_back_although_no_step_has_passed():

@@ -8,13 +8,18 @@ from pathlib import Path, PurePath
 from lockstep.bundle import loading
 
 
+def program_folder() -> Path:
+    """Where the relative paths of `input_file` start. A node has only the files that travelled."""
+    return loading.origin.folder if loading.under_way else Path.cwd()
+
+
 def input_names(pattern: str, folder: str | os.PathLike[str] = "") -> list[str]:
     """The files that match a shell pattern, as named from `folder`. They do not travel yet.
 
     `folder` starts where the paths of `input_file` do. A node sees only the files that travelled.
     """
     origin = loading.origin
-    root = (origin.folder if loading.under_way else Path.cwd()) / loading.expanded(folder)
+    root = program_folder() / loading.expanded(folder)
     names = glob.glob(pattern, root_dir=root, include_hidden=True)  # noqa: PTH207 (may be absolute)
     found = {name for name in names if (root / name).is_file()}
     if loading.under_way and origin.has_travelled:

@@ -333,6 +333,8 @@ def _program_of(module: ModuleType, path: Path) -> Program:
 
 def _from_run_file(path: Path) -> Program:
     settings = parameters.put_into(read_toml(path))
+    if "past" in settings:
+        return _of_app("past", settings)
     app = settings.pop("app", None)
     if app not in APPS:
         found = ", above its first [table]" if app is None else f", not {app!r}"

@@ -39,6 +39,7 @@ _SECTIONS = {
         "movie": ("results", "Make a movie from an output folder's frames."),
         "export": ("export", "Write a kept snapshot as a LAMMPS data file or dump."),
         "render": ("render", "Draw a kept snapshot again, with other settings."),
+        "analyse": ("run", "Measure and render a run's kept snapshots or dumps again."),
         "trace": ("results", "Export a run's tasks for Perfetto."),
         "costs": ("results", "Export a run's measured costs as a synthetic cost table."),
     },

@@ -1,4 +1,4 @@
-"""`lockstep run` and `lockstep demo`."""
+"""`lockstep run`, `lockstep analyse` and `lockstep demo`."""
 
 import contextlib
 import itertools
@@ -28,7 +28,7 @@ from lockstep.cli.readout import loading
 from lockstep.cli.terminal import on_hang_up, tell
 from lockstep.client.collect import Progress
 from lockstep.client.packing import run_name
-from lockstep.cluster.local.run import Options, run_local
+from lockstep.cluster.local.run import Options, past_parameters, run_local
 from lockstep.errors import ProgramError
 from lockstep.linux import syscalls
 from lockstep.model import tracebacks
@@ -89,6 +89,29 @@ def run(
         return _run_inline(file, out, options["steering"])
     chosen = Options(policy=Policy.parse(policy), **options)
     return _run(file, out or Path("out") / run_name(file), chosen, as_json)
+
+
+@click.command()
+@click.argument("past", type=click.Path(path_type=Path))
+@click.argument("file", type=click.Path(path_type=Path))
+@click.option("--out", type=_FOLDER, help="The output folder.  [default: out/FILE-again]")
+@click.option("--replica", type=int, help="Which of a script's replicas.")
+@_nodes_option
+@_cores_option
+@virtual_option
+@json_option
+def analyse(
+    past: Path, file: Path, out: Path | None, replica: int | None, as_json: bool, **options: Any
+) -> None:
+    """Measure and render a run's past again, with the [analysis] table of FILE.
+
+    PAST is an output folder with kept snapshots, or a quoted pattern of snapshots or dumps. Its
+    run may be going on, and is not touched. The same command adds what has come since.
+    """
+    out = out or Path("out") / f"{run_name(file)}-again"
+    _run(
+        file, out, Options(parameters=past_parameters(past, file, out, replica), **options), as_json
+    )
 
 
 @click.command()

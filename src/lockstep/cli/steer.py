@@ -35,6 +35,7 @@ def steer(
     """Change the analysis of RUN, an id or an output folder, while it runs.
 
     The keys are those of [analysis], as in: camera.azimuth=90 colour=structure frame_every=5
+    Any run also takes keep_every.
     """
     table: dict[str, Any] = {}
     for key, value in [*map(parse_setting, settings), *((key, None) for key in reset)]:

@@ -134,7 +134,7 @@ class Collector:
         output = self._output
         place = output.next_step, output.chain
         self._feed = Feed(
-            self._hasty_leader, self.status, *place, self._meter.heard, self._gives_up
+            self._hasty_leader, self.status, *place, self._meter.heard, self._gives_up, True
         )
         try:
             with self._feed:

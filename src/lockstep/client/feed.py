@@ -80,11 +80,14 @@ class Feed:
         chain: bytes | None,
         on_status: Callable[[RunStatus], None] = lambda status: None,
         gives_up: Callable[[gaps.Gap, float], bool] = lambda gap, waited_s: not gap.silent,
+        lags_status: bool = False,
     ) -> None:
         """`chain` is the hash of the result before `step`, if the caller has that result.
 
         It never passes a gap: it raises `Missing` once the caller `gives_up` on one.
+        If it `lags_status`, a result comes only once `status` has all steering of its step.
         """
+        self._lags_status = lags_status
         self._gives_up = gives_up
         self.status = status
         self._leader = leader
@@ -282,6 +285,7 @@ class Feed:
                 or self._batch_bytes >= _BATCH_BYTES_MAX
                 # Only a later status has that attempt's program, and says which steps it keeps.
                 or key.generation > self.status.record.attempt
+                or (self._lags_status and found.step > self.status.record.last_credited)
             ):
                 self._changed.wait(TICK_S)
             self._batch.append((found, hash))

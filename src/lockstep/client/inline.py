@@ -46,7 +46,7 @@ from lockstep.protocol.result import (
     pack,
     unpack,
 )
-from lockstep.protocol.steering import Steering, in_force
+from lockstep.protocol.steering import Steering, in_force, keep_every
 from lockstep.release import release
 from lockstep.worker import execute
 from lockstep.worker.values import Heap
@@ -127,7 +127,8 @@ def write_inline(path: Path, out: Path, steering: Steering = ()) -> Iterator[Res
             while unkept and asks_to_keep(result.line):
                 keep(unkept.popleft())
             is_last = program.keep_last and result.step == program.steps - 1
-            if is_last or (program.keep_every and result.step % program.keep_every == 0):
+            every = keep_every(steering, result.step, program.keep_every)
+            if is_last or (every and result.step % every == 0):
                 keep(result)
             output.join(result, runner.fill)
             output.append([(result, hash_of(pack(result)))])

@@ -8,6 +8,7 @@ from lockstep.protocol.gang import RANKS
 # Until 0.3.0 it tied a script to one release of LAMMPS. Each snapshot now names its own build.
 _RETIRED = {"lammps format": "lammps version"}
 _STEPS_ASKED = "steps asked for"  # Of a program that cannot have as many. It may always change.
+_READ = "frames to read"  # Of a series that may grow. Its program checks the earlier ones.
 _LATER = re.compile(r".* from step (\d{1,18})")
 
 
@@ -25,7 +26,7 @@ def changed_names(
     old: Mapping[str, str], new: Mapping[str, str], done: int | None = None
 ) -> list[str]:
     """With so many steps `done`, a name that ends in "from step N" may change if N is to come."""
-    retired = {name for marker, name in _RETIRED.items() if marker in old} | {_STEPS_ASKED}
+    retired = {name for marker, name in _RETIRED.items() if marker in old} | {_STEPS_ASKED, _READ}
     if "lammps format" in old:
         # Earlier releases named no input, and took fewer files along. Contents must still agree.
         retired |= {name for name in old.keys() ^ new.keys() if name.startswith(("file ", "input"))}

@@ -15,7 +15,7 @@ from lockstep.protocol.identity import asks_for_more_steps, has_fixed_ranks
 from lockstep.protocol.layout import Layout, Topology, unpack_indices
 from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.policy import Policy
-from lockstep.protocol.steering import Steering
+from lockstep.protocol.steering import Steering, ever_keeps, keep_every
 from lockstep.protocol.written import WrittenSteps
 
 RECORD_FORMAT = 12
@@ -108,7 +108,7 @@ class RunSpec(Struct, frozen=True, kw_only=True):
 
     @property
     def keeps_any(self) -> bool:
-        return bool(self.keep_every or self.keep_on_request)
+        return bool(self.keep_every or self.keep_on_request or ever_keeps(self.steering))
 
     def ended_by(self, step: int) -> "RunSpec":
         """For when that step's result asks for the end."""
@@ -483,6 +483,7 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     def keeps(self, step: int) -> bool:
         """Whether a step's snapshot stays until the run is deleted."""
         every = next((each for first, each in reversed(self.keeping) if first <= step), 0)
+        every = keep_every(self.spec.steering, step, every)
         return (every > 0 and step % every == 0) or self.was_requested(step)
 
     def was_requested(self, step: int) -> bool:

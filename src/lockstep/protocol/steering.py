@@ -11,6 +11,8 @@ NOTE_FORMAT = 2
 CHARS_MAX = 16_384
 """Of all changes of a run, which travel with its record."""
 _CHARS_OF_A_STEP = 16
+KEEP_EVERY = "keep_every"
+"""The one key that steers the run itself. No program sees it."""
 
 
 class Change(Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -47,7 +49,17 @@ def at_once(change: Change, earlier: Steering) -> Change:
 
 def in_force(steering: Steering, step: int) -> str:
     """The changes that hold for a step, as a JSON list in their order, or empty if none does."""
-    return _listed(tuple(each for each in steering if each.step <= step)) if steering else ""
+    return _parted(tuple(each for each in steering if each.step <= step))[0] if steering else ""
+
+
+def keep_every(steering: Steering, step: int, unsteered: int) -> int:
+    changes = tuple(each for each in steering if each.step <= step)
+    return unsteered if not changes or (every := _parted(changes)[1]) is None else every
+
+
+@functools.lru_cache(maxsize=256)
+def ever_keeps(steering: Steering) -> bool:
+    return any(json.loads(each.settings).get(KEEP_EVERY) for each in steering)
 
 
 def settings_of(in_force: str) -> Settings:
@@ -70,14 +82,32 @@ def flaw(steering: Steering) -> str:
         return f"all steering of a run has at most {CHARS_MAX:,} characters"
     try:
         if all(0 <= c.step <= 2**40 and type(json.loads(c.settings)) is dict for c in steering):
-            return ""
+            given = (json.loads(each.settings).get(KEEP_EVERY) for each in steering)
+            is_sound = all(each is None or _is_period(each) for each in given)
+            return "" if is_sound else f"{KEEP_EVERY} must be a whole number, from 0 on"
     except (ValueError, RecursionError):
         pass
     return "each change of a run's steering needs a step from 0 on, and a table of settings"
 
 
+def _is_period(value: object) -> bool:
+    return type(value) is int and 0 <= value <= 2**40
+
+
 @functools.lru_cache(maxsize=256)
-def _listed(steering: Steering) -> str:
+def _parted(steering: Steering) -> tuple[str, int | None]:
+    """What is in force for the program, and `keep_every`."""
+    texts, every = [], None
+    for text in _in_order(steering):
+        if KEEP_EVERY not in (table := json.loads(text)):
+            texts.append(text)
+            continue
+        every = table.pop(KEEP_EVERY)
+        texts += [json.dumps(table, separators=(",", ":"))] * bool(table)
+    return f"[{','.join(texts)}]" if texts else "", every if _is_period(every) else None
+
+
+def _in_order(steering: Steering) -> list[str]:
     ranked, early = [], list[tuple[int, Change]]()
     for at, change in enumerate(steering):
         step = change.step
@@ -85,5 +115,4 @@ def _listed(steering: Steering) -> str:
         # One that is planned within the reach of an older one comes right after that.
         ahead = ((e.overrides_to, n) for n, e in early if e.step <= step <= e.overrides_to)
         ranked.append((*max(ahead, default=(step, at)), step, at))
-    texts = [steering[at].settings for *_, at in sorted(ranked)]
-    return f"[{','.join(texts)}]" if texts else ""
+    return [steering[at].settings for *_, at in sorted(ranked)]

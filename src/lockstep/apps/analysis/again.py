@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Callable, Container, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -24,6 +24,23 @@ _LEFT_OUT = {
 }
 
 
+class Setup(NamedTuple):
+    """What an `Analysis` of a kept snapshot is made from."""
+
+    first: System  # As the run began.
+    settings: AnalysisSettings
+    shells: float = 0
+
+
+class Scene(NamedTuple):
+    """A kept snapshot, or a frame of a dump, as the analysis sees it."""
+
+    setup: Setup
+    now: Moment
+    piece: Callable[[int], Mapping[str, Any]]
+    arrays: Container[str] = ()
+
+
 class _RunFile(msgspec.Struct):
     analysis: AnalysisSettings = msgspec.field(default_factory=AnalysisSettings)
 
@@ -33,20 +50,12 @@ def read_table(run_file: Mapping[str, Any]) -> AnalysisSettings:
     return lockstep.read_settings(run_file, _RunFile).analysis
 
 
-def render_again(
-    first: System,
-    now: Moment,
-    piece: Callable[[int], Mapping[str, Any]],
-    settings: AnalysisSettings,
-    arrays: Container[str] = (),
-    shells: float = 0,
-    workshop: Workshop | None = None,
-) -> dict[str, Any]:
+def render_again(scene: Scene, workshop: Workshop | None = None) -> dict[str, Any]:
     """What the step would publish of its views, each of which is made whether it is due or not.
 
-    It measures too, and has a `NAME_not_measured` for what it cannot. `first` is the system as the
-    run began.
+    It measures too, and has a `NAME_not_measured` for what it cannot.
     """
+    (first, settings, shells), now, piece, arrays = scene
     left_out = {key: why for key, why in _LEFT_OUT.items() if getattr(settings, key)}
     functions = {key: listed(getattr(settings, key)) for key in ("measure", "total")}
     settings = msgspec.structs.replace(
@@ -106,6 +115,10 @@ def _require_saved(needs: set[str], arrays: Container[str], piece: Container[str
     for name in ("displacement", *MEASURED_BY["strain"], *MEASURED_BY["vacancies"]):
         if name in needs and name not in arrays:
             raise lockstep.ProgramError(f"{_NO_START}, so it has no {name}")
+    require_blocks(needs, piece)
+
+
+def require_blocks(needs: set[str], piece: Container[str]) -> None:
     for block, what in ((VIRIALS, "stresses"), (FORCES, "forces")):
         if block in needs and block not in piece:
             raise lockstep.ProgramError(

@@ -22,6 +22,8 @@ class History(Struct, frozen=True):
     reimagings: int = 0
     """Commands after which the image flags no longer tell where an atom has been."""
     reboxed_by: str = ""  # The latest line.
+    renumberings: int = 0
+    """Commands after which an id may name another atom."""
 
 
 def chained(first: Flips, then: Flips) -> Flips:

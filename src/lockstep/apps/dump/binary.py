@@ -42,7 +42,7 @@ def heads_in(path: Path) -> Iterator[Head]:
                 ) from None
 
 
-def read_rows(path: Path, chunks: tuple[range, ...], width: int, share: int, shares: int) -> Array:
+def read_rows(path: Path, chunks: tuple[range, ...], width: int, share: int, shares: int) -> bytes:
     """One of so many equal parts of a frame's rows."""
     rows = sum(map(len, chunks)) // (8 * width)
     first, end = (8 * width * (edge * rows // shares) for edge in (share, share + 1))
@@ -53,7 +53,7 @@ def read_rows(path: Path, chunks: tuple[range, ...], width: int, share: int, sha
                 file.seek(wanted.start)
                 parts.append(file.read(len(wanted)))
             first, end = first - len(chunk), end - len(chunk)
-    return np.frombuffer(b"".join(parts), "<f8").reshape(-1, width)
+    return b"".join(parts)
 
 
 def _read_head(file: BinaryIO, size: int) -> Head:

@@ -116,16 +116,29 @@ def blocks_in(frame: Frame, dimensions: int) -> dict[str, int | list[int]]:
     return found
 
 
-def read_share(frame: Frame, share: int, shares: int, dimensions: int) -> dict[str, Array]:
-    """The atoms whose lines begin in one of so many equal parts of the frame's bytes."""
+def read_share(frame: Frame, share: int, shares: int) -> bytes:
+    """The atoms whose rows begin in one of so many equal parts of the frame's bytes."""
+    if frame.chunks is not None:
+        return binary.read_rows(frame.path, frame.chunks, len(frame.columns), share, shares)
+    with frame.path.open("rb") as file:
+        ends = []
+        for edge in share, share + 1:
+            file.seek(frame.span.start + edge * len(frame.span) // shares - 1)
+            file.readline()
+            ends.append(file.tell())
+        file.seek(ends[0])
+        return file.read(ends[1] - ends[0])
+
+
+def parse(frame: Frame, rows: bytes, dimensions: int) -> dict[str, Array]:
     places, width = blocks_in(frame, dimensions), len(frame.columns)
     unused: Any = dict.fromkeys({*range(width)} - {*np.hstack([*places.values()]).tolist()}, len)
     values = np.empty((0, width))
     try:
         if frame.chunks is not None:
-            values = binary.read_rows(frame.path, frame.chunks, width, share, shares)
-        elif (lines := _lines_of(frame, share, shares)).strip():
-            values = np.loadtxt(io.BytesIO(lines), converters=unused, ndmin=2, comments=None)
+            values = np.frombuffer(rows, "<f8").reshape(-1, width)
+        elif rows.strip():
+            values = np.loadtxt(io.BytesIO(rows), converters=unused, ndmin=2, comments=None)
         if values.shape[1] != width:
             raise ValueError(f"it has {values.shape[1]} of the {width} columns")
         values = np.hstack([values, np.tile([np.nan, 0], (len(values), 1))])
@@ -142,28 +155,15 @@ def read_share(frame: Frame, share: int, shares: int, dimensions: int) -> dict[s
     return _in_box(blocks, frame, dimensions)
 
 
-def highest_type(frame: Frame, share: int, shares: int) -> int:
-    """In such a share. A bad line is left for its own step to report."""
+def highest_type(frame: Frame, rows: bytes) -> int:
+    """A bad line is left for its own step to report."""
     with contextlib.suppress(ValueError, OverflowError):
         column, width = frame.columns.index("type"), len(frame.columns)
         if frame.chunks is not None:
-            return int(
-                binary.read_rows(frame.path, frame.chunks, width, share, shares)[:, column].max()
-            )
-        if (lines := _lines_of(frame, share, shares)).strip():
-            return int(np.loadtxt(io.BytesIO(lines), usecols=column, comments=None).max())
+            return int(np.frombuffer(rows, "<f8")[column::width].max())
+        if rows.strip():
+            return int(np.loadtxt(io.BytesIO(rows), usecols=column, comments=None).max())
     return 1
-
-
-def _lines_of(frame: Frame, share: int, shares: int) -> bytes:
-    with frame.path.open("rb") as file:
-        ends = []
-        for edge in share, share + 1:
-            file.seek(frame.span.start + edge * len(frame.span) // shares - 1)
-            file.readline()
-            ends.append(file.tell())
-        file.seek(ends[0])
-        return file.read(ends[1] - ends[0])
 
 
 def _in_box(blocks: dict[str, Array], frame: Frame, dimensions: int) -> dict[str, Array]:

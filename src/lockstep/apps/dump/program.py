@@ -2,19 +2,21 @@
 
 import dataclasses
 import fnmatch
+import functools
 import operator
-import re
-from collections.abc import Iterator, Mapping
+import pickle
+from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 import numpy as np
+import xxhash
 from msgspec import Meta, Struct, field
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.analysis.again import render_again
+from lockstep.apps.analysis.again import Scene, Setup, render_again
 from lockstep.apps.analysis.custom import Workshop
 from lockstep.apps.analysis.measures.shells import find_gap, with_gap
 from lockstep.apps.analysis.settings import AnalysisSettings, Length
@@ -23,11 +25,15 @@ from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.formats.source import TYPES_MAX
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import KINETIC, UNITS
-from lockstep.apps.dump import frames
+from lockstep.apps.dump import frames, series
+from lockstep.apps.dump.frames import Frame
 from lockstep.apps.kernels.kernel import Array
 from lockstep.apps.md.toolkit import CheckingAnalysis
 
+T = TypeVar("T")
+
 _ATOMS_OF_A_PARTITION = 50_000
+_TRAVELLING_BYTES_MAX = 4000 << 20  # A bundle has room for that, and for the functions.
 _CUTOFF_SPACINGS = 2.4
 _SEARCHED_BYTES = 100 << 20  # For the types in the picture of one frame.
 _TYPES = "highest type"  # In the identity, so that nodes and resumes need not search again.
@@ -52,15 +58,21 @@ class _Dump:
 
     def __init__(self, paths: list[Path], settings: Settings, only_step: int | None = None) -> None:
         self._name = Path(settings.input).name if paths[1:] else paths[0].name
-        self.frames = [frame for path in paths for frame in frames.find_frames(path)]
+        self._input, self.frames = settings.input, _frames_in(paths, settings.input)
+        self._checksums: list[bytes] = []
         first, shape = self.frames[0], np.ones(3, int)
         for frame in (each for each in self.frames if each.columns != first.columns):
             raise ProgramError(f"{self._name} has other columns from timestep {frame.timestep} on")
         while shape.prod() * _ATOMS_OF_A_PARTITION < min(first.atoms, len(first.span)):
             shape[np.argmax(first.box["lengths"] / shape)] += 1
         self._filled = [each for each in self.frames if each.atoms] or [first]
-        units, dimensions = self._units(settings), settings.dimensions or self._dimensions(settings)
-        kinds = len(settings.masses or settings.type_names) or self._count_types(only_step)
+        self._shares, units = int(shape.prod()), self._units(settings)
+        dimensions = settings.dimensions or self._once(
+            "dimensions", lambda: self._dimensions(settings), int
+        )
+        kinds = len(settings.masses or settings.type_names) or self._once(
+            "types", lambda: self._count_types(only_step), int
+        )
         if len(settings.type_names) not in (0, kinds):
             raise ProgramError(
                 f"there are {len(settings.type_names)} type_names for {kinds} masses"
@@ -79,7 +91,9 @@ class _Dump:
         )
         usual = UNITS.get("metal" if units == "real" else units, system)
         self.system = dataclasses.replace(system, cutoff=_CUTOFF_SPACINGS * usual.spacing)
-        self.table = with_gap(settings.analysis, self.system, self._first_gap())
+        self.table = with_gap(
+            settings.analysis, self.system, self._once("gap", self._first_gap, float | None)
+        )
 
         self.names = sorted(frames.blocks_in(first, dimensions))
         given = {*self.names, *["masses"] * bool(settings.masses)}
@@ -109,7 +123,7 @@ class _Dump:
         needs_space = table.templates or table.grains or table.surface or table.dislocations
         if needs_space or any(box["tilts"][1:]) or not (holds_plane and first.atoms):
             return 3
-        shares = (e for frame in (first, self._filled[-1]) for e in self._shares(frame, 3))
+        shares = (e for frame in (first, self._filled[-1]) for e in self._blocks(frame, 3))
         return 3 if any(each[snapshot.POSITIONS][:, 2].any() for each in shares) else 2
 
     def _count_types(self, only_step: int | None) -> int:
@@ -121,15 +135,43 @@ class _Dump:
             searched.append(self.frames[only_step % len(self.frames)])
         elif not highest:
             searched = self._filled
-        for frame in searched:
-            for at in range(count := _shares_of(frame)):
-                highest = max(highest, 1, frames.highest_type(frame, at, count))
-        return min(highest, TYPES_MAX)
+        found = self._of_shares(frames.highest_type, searched, "Counting the types")
+        return min(max(1, highest, *found), TYPES_MAX)
+
+    def _of_shares(
+        self, function: Callable[[Frame, bytes], T], some: list[Frame], label: str
+    ) -> list[T]:
+        """Frame by frame, for each partition."""
+
+        def of_share(number: int) -> T:
+            frame = some[number // self._shares]
+            return function(frame, frames.read_share(frame, number % self._shares, self._shares))
+
+        return [*lockstep.parallel_map(of_share, range(len(some) * self._shares), label)]
+
+    def _blocks(self, frame: Frame, dimensions: int) -> list[dict[str, Array]]:
+        parse = functools.partial(frames.parse, dimensions=dimensions)
+        return self._of_shares(parse, [frame], f"Reading {self._name}")
+
+    def find_checksums(self) -> list[bytes]:
+        """For files that stay where they are: by frame, those of its shares."""
+
+        def compute() -> list[bytes]:
+            found = self._of_shares(_checksum, self.frames, f"Reading {self._name}")
+            return [*map(b"".join, zip(*[iter(found)] * self._shares, strict=True))]
+
+        self._checksums = self._once("checksums", compute, list[bytes])
+        return self._checksums
+
+    def _once(self, what: str, compute: Callable[[], T], kind: Any) -> T:
+        """The nodes are spared all that reads the files."""
+        found: T = lockstep.computed_once((what, self._input), compute, kind)
+        return found
 
     def _first_gap(self) -> float | None:
         frame, names = self._filled[0], (snapshot.POSITIONS, snapshot.IDS)
         system = dataclasses.replace(self.system, **frame.box)
-        shares = map(operator.itemgetter(*names), self._shares(frame, system.dimensions))
+        shares = map(operator.itemgetter(*names), self._blocks(frame, system.dimensions))
         positions, ids = map(np.concatenate, zip(*shares, strict=True))
         _require_count(len(ids), frame.timestep, frame.atoms)
         if not np.isfinite(positions).all():
@@ -138,10 +180,6 @@ class _Dump:
             None if system.units == "lj" else find_gap(positions, ids, system.prism, system.imaged)
         )
 
-    def _shares(self, frame: frames.Frame, dimensions: int) -> Iterator[dict[str, Array]]:
-        count = _shares_of(frame)
-        return (frames.read_share(frame, at, count, dimensions) for at in range(count))
-
     def moment(self, step: int) -> Moment:
         frame = self.frames[step]
         system = dataclasses.replace(self.system, **frame.box, atoms=frame.atoms)
@@ -149,8 +187,12 @@ class _Dump:
 
     def piece(self, step: int, partition: int) -> dict[str, Array]:
         frame, kinds = self.frames[step], len(self.system.masses)
-        shares, dimensions = self.system.grid.size, self.system.dimensions
-        blocks = frames.read_share(frame, partition, shares, dimensions)
+        rows = frames.read_share(frame, partition, self._shares)
+        if self._checksums and not self._checksums[step].startswith(
+            _checksum(frame, rows), 8 * partition
+        ):
+            raise ProgramError(f"{frame.path} has changed since this analysis was submitted")
+        blocks = frames.parse(frame, rows, self.system.dimensions)
         if len(others := np.setdiff1d(blocks[snapshot.TYPES], range(1, kinds + 1))):
             raise ProgramError(
                 f"timestep {frame.timestep} has the type {others[0]}, but the types are "
@@ -159,13 +201,50 @@ class _Dump:
         return blocks
 
 
-def _shares_of(frame: frames.Frame) -> int:
-    return min(frame.atoms, len(frame.span)) // _ATOMS_OF_A_PARTITION + 1
+def _checksum(frame: Frame, rows: bytes) -> bytes:
+    head = frame.timestep, frame.time, frame.atoms, frame.box, frame.axes, frame.columns
+    return xxhash.xxh3_64_digest(rows, xxhash.xxh3_64_intdigest(repr(head).encode()))
+
+
+def _frames_in(paths: list[Path], pattern: str) -> list[Frame]:
+    """The nodes have the files in other places, if those travel."""
+
+    def of_file(path: Path) -> list[tuple[Any, ...]]:
+        return [each[1:] for each in frames.find_frames(path)]
+
+    def find() -> bytes:
+        return pickle.dumps([*lockstep.parallel_map(of_file, paths, "Finding the frames")])
+
+    found = pickle.loads(lockstep.computed_once(("frames", pattern), find, bytes))
+    return [Frame(path, *each) for path, its in zip(paths, found, strict=True) for each in its]
 
 
 def build(table: Mapping[str, Any]) -> lockstep.Program:
     settings = lockstep.read_settings(table, Settings)
-    dump = _Dump(_files_of(settings.input), settings)
+
+    def is_too_large() -> bool:
+        paths = (lockstep.program_folder() / each for each in lockstep.input_names(settings.input))
+        return sum(each.stat().st_size for each in paths) > _TRAVELLING_BYTES_MAX
+
+    earlier = lockstep.earlier_identity()
+    in_place = series.READ in earlier if earlier else is_too_large()
+    return _build(settings, table, in_place)
+
+
+def build_in_place(pattern: str, run_file: Mapping[str, Any]) -> lockstep.Program:
+    """The run file may be that of any program."""
+    return _build(_settings_in(run_file, pattern), run_file, True)
+
+
+def _settings_in(run_file: Mapping[str, Any], pattern: str) -> Settings:
+    table = {key: each for key, each in run_file.items() if key in Settings.__struct_fields__}
+    return lockstep.read_settings(table | {"input": pattern, "steps": None}, Settings)
+
+
+def _build(settings: Settings, table: Mapping[str, Any], in_place: bool) -> lockstep.Program:
+    paths = series.find(settings.input) if in_place else _files_of(settings.input)
+    series.require_visible(paths)
+    dump = _Dump(paths, settings)
     chosen, columns, system = dump.table, dump.frames[0].columns, dump.system
     if chosen.msd and not dump.follows_atoms:
         if "msd" in table.get("analysis", {}):
@@ -176,6 +255,8 @@ def build(table: Mapping[str, Any]) -> lockstep.Program:
     )
     asked = settings.steps or len(dump.frames)
     steps, identity = min(asked, len(dump.frames)), _identity(settings, system)
+    if in_place:
+        identity |= series.identity_of(dump.find_checksums()[:steps])
     if asked > steps:
         identity[_STEPS_ASKED] = str(asked)
     analysis.check_length(steps)
@@ -219,13 +300,8 @@ def _files_of(pattern: str) -> list[Path]:
     """In the order of their numbers, so that `dump.900` comes before `dump.1000`."""
     if not {"*", "?"} & {*pattern}:
         return [lockstep.input_file(pattern)]
-    if not (names := lockstep.input_names(pattern)):
+    if not (names := series.in_order(lockstep.input_names(pattern))):
         raise ProgramError(f"no file matches input = {pattern!r}")
-
-    def by_numbers(name: str) -> list[int | str]:
-        return [int(each) if at % 2 else each for at, each in enumerate(re.split("([0-9]+)", name))]
-
-    names.sort(key=by_numbers)
     known = {name for name in lockstep.earlier_inputs() if fnmatch.fnmatchcase(name, pattern)}
     if moved := known.symmetric_difference(names[: len(known)]):
         raise ProgramError(
@@ -248,20 +324,12 @@ def _identity(settings: Settings, system: System) -> dict[str, str]:
 
 def render(path: Path, run_file: Mapping[str, Any], step: int) -> tuple[int, dict[str, Any]]:
     """A frame's number, and its views. The run file may be that of any program."""
-    table = {key: each for key, each in run_file.items() if key in Settings.__struct_fields__}
-    dump = _Dump(
-        [path], lockstep.read_settings(table | {"input": "", "steps": None}, Settings), step
-    )
+    dump = _Dump([path], _settings_in(run_file, ""), step)
     if not -len(dump.frames) <= step < len(dump.frames):
         raise ProgramError(f"{path.name} has the frames 0 to {len(dump.frames) - 1}")
     now = dump.moment(step := step % len(dump.frames))
-    return step, render_again(
-        dump.system,
-        now,
-        lambda partition: dump.piece(step, partition),
-        dump.table,
-        workshop=dump.workshop,
-    )
+    scene = Scene(Setup(dump.system, dump.table), now, functools.partial(dump.piece, step))
+    return step, render_again(scene, dump.workshop)
 
 
 def _require_count(count: int, timestep: int, atoms: int) -> None:

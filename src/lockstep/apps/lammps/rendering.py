@@ -1,4 +1,4 @@
-"""What `lockstep render` needs to know of this program's snapshots."""
+"""What `lockstep render` and `analyse` need to know of this program's snapshots."""
 
 import dataclasses
 from collections.abc import Mapping
@@ -7,11 +7,13 @@ from typing import Any
 import msgspec
 
 import lockstep
-from lockstep.apps.analysis.again import read_table, render_again
+from lockstep.apps.analysis.again import Scene, Setup, read_table, render_again
+from lockstep.apps.analysis.settings import AnalysisSettings
 from lockstep.apps.analysis.view import Moment
 from lockstep.apps.lammps.driver.stepping import Report
 from lockstep.apps.lammps.exporting import why_no_atoms
 from lockstep.apps.lammps.gang import pieces
+from lockstep.apps.lammps.gang.pieces import replicas_in as replicas_in
 from lockstep.apps.lammps.program import analysed_as, as_reported
 from lockstep.apps.lammps.system import atoms
 from lockstep.apps.lammps.system.sample import Sample
@@ -22,9 +24,10 @@ _NOT_RENDERED = "not_rendered"
 def render(stored: lockstep.Snapshot, run_file: Mapping[str, Any]) -> dict[str, Any]:
     """A replica that has no atoms says why, and keeps no other from being rendered."""
     values: dict[str, Any] = {}
-    for replica in range(replicas := pieces.replicas_in(stored)):
+    for replica in range(replicas := replicas_in(stored)):
         prefix = f"replica{replica}." * (replicas > 1)
-        made = _render(stored.step, pieces.of_replica(stored, replica), run_file)
+        scene = scene_of(stored, read_table(run_file), replica)
+        made = {_NOT_RENDERED: scene} if isinstance(scene, str) else render_again(scene)
         values |= {prefix + name: value for name, value in made.items()}
     reasons = [why for name, why in values.items() if name.endswith(_NOT_RENDERED)]
     if len(reasons) == replicas:
@@ -32,18 +35,23 @@ def render(stored: lockstep.Snapshot, run_file: Mapping[str, Any]) -> dict[str, 
     return values
 
 
-def _render(step: int, piece: Mapping[str, Any], run_file: Mapping[str, Any]) -> dict[str, Any]:
-    report: Report = piece.get("last report") or piece["report"]
-    if not (box := report.box) or "sample" not in piece:
-        return {_NOT_RENDERED: why_no_atoms(report)}
-    sample, count = report.sample or msgspec.convert(piece["sample"], tuple[Sample, int])
-    first, settings = analysed_as(sample, count, 1, read_table(run_file))
-    grid = lockstep.Grid(piece.get(pieces.GRID, (1, 1, 1)))  # It decides the order of a dump.
+def scene_of(
+    stored: lockstep.Snapshot, settings: AnalysisSettings, replica: int, _: int = 0
+) -> Scene | str:
+    """Or why it has no atoms."""
+    ranks = stored.partitions // replicas_in(stored)
+    head = stored.piece(replica * ranks)
+    report: Report = head.get("last report") or head["report"]
+    if not (box := report.box) or "sample" not in head:
+        return why_no_atoms(report)
+    sample, count = report.sample or msgspec.convert(head["sample"], tuple[Sample, int])
+    first, settings = analysed_as(sample, count, 1, settings)
+    grid = lockstep.Grid(head.get(pieces.GRID, (1, 1, 1)))  # It decides the order of a dump.
     system = dataclasses.replace(as_reported(first, box, report), grid=grid)
-    now = Moment(step, report.timestep, report.time or 0.0, system, is_placed=grid.size == 1)
-    blocks = {name: piece[name] for name in atoms.BLOCKS} | piece["per_atom"]
+    now = Moment(stored.step, report.timestep, report.time or 0.0, system, is_placed=ranks == 1)
 
-    def share(partition: int) -> dict[str, Any]:
-        return {name: each[partition :: grid.size] for name, each in blocks.items()}
+    def piece(partition: int) -> dict[str, Any]:
+        own = stored.piece(replica * ranks + partition)
+        return {name: own[name] for name in atoms.BLOCKS} | dict(own["per_atom"])
 
-    return render_again(first, now, share, settings, piece["per_atom"], sample.outer_shells)
+    return Scene(Setup(first, settings, sample.outer_shells), now, piece, {*head["per_atom"]})

@@ -1,4 +1,4 @@
-"""What `lockstep render` needs to know of this program's snapshots."""
+"""What `lockstep render` and `analyse` need to know of this program's snapshots."""
 
 import dataclasses
 import json
@@ -6,28 +6,39 @@ from collections.abc import Mapping
 from typing import Any
 
 import lockstep
-from lockstep.apps.analysis.again import read_table, render_again
+from lockstep.apps.analysis.again import Scene, Setup, read_table, render_again
 from lockstep.apps.analysis.measures.shells import with_gap
+from lockstep.apps.analysis.settings import AnalysisSettings
 from lockstep.apps.analysis.view import Moment
-from lockstep.apps.atoms.formats.kept import Kept
+from lockstep.apps.atoms.formats.kept import Kept, header_in
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.md.config import dividers, first_shell
 
 
 def render(stored: lockstep.Snapshot, run_file: Mapping[str, Any]) -> dict[str, Any]:
-    kept, identity = Kept(stored, stored.path.name), stored.identity
-    header, dt = kept.header, float(identity["dt"])
+    return render_again(scene_of(stored, read_table(run_file)))
+
+
+def replicas_in(stored: lockstep.Snapshot) -> int:
+    return 1
+
+
+def scene_of(
+    stored: lockstep.Snapshot, settings: AnalysisSettings, replica: int = 0, atoms: int = 0
+) -> Scene:
+    """The number of `atoms`, if it is known, spares a look at every piece."""
+    header, identity = header_in(stored, stored.path.name), stored.identity
     kinds = range(1, len(header.masses) + 1)
     system = System(
         origin=header.origin,
         lengths=header.lengths,
         grid=lockstep.Grid(tuple(json.loads(identity["grid"]))),
-        atoms=kept.count,
+        atoms=atoms or Kept(stored, stored.path.name).count,
         masses=header.masses,
         type_names=tuple(header.type_names.get(kind, str(kind)) for kind in kinds),
         units=header.units,
         cutoff=float(identity["cutoff"]),
-        dt=dt,
+        dt=float(identity["dt"]),
         timesteps_per_step=1,
         boundary=header.boundary,
         dividers=dividers.recall(identity),
@@ -37,5 +48,5 @@ def render(stored: lockstep.Snapshot, run_file: Mapping[str, Any]) -> dict[str, 
     now = Moment(stored.step, header.timestep, header.time, system)
     origin, lengths = header.first or header.gridded or (header.origin, header.lengths)
     first = dataclasses.replace(system, origin=origin, lengths=lengths, gridded=None, faces=None)
-    settings = with_gap(read_table(run_file), first, first_shell.recall(identity))
-    return render_again(first, now, stored.piece, settings, stored.piece(0))
+    settings = with_gap(settings, first, first_shell.recall(identity))
+    return Scene(Setup(first, settings), now, stored.piece, stored.piece(0))

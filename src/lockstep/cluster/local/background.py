@@ -12,7 +12,7 @@ from typing import Any, Self
 
 from lockstep.client.collect import Progress
 from lockstep.client.packing import Captured, Source, capture, with_arguments
-from lockstep.cluster.local.run import Options, run_in, run_local
+from lockstep.cluster.local.run import Options, past_parameters, run_in, run_local
 from lockstep.errors import LockstepError, whole_number
 from lockstep.output import folder
 from lockstep.output.steering import read as read_steering
@@ -55,6 +55,27 @@ def run(
         steering=read_steering(steering),
     )
     return LocalRun(with_arguments(program, arguments, run), Path(out).absolute(), options)
+
+
+def analyse(
+    past: Place,
+    file: Place,
+    *,
+    out: Place,
+    replica: int | None = None,
+    nodes: int | None = None,
+    cores: int | None = None,
+    virtual_cores: bool = False,
+) -> "LocalRun":
+    """Does what `lockstep analyse` does, and returns as soon as that is under way."""
+    replica = None if replica is None else whole_number("replica", replica)
+    options = Options(
+        nodes=None if nodes is None else whole_number("nodes", nodes),
+        cores=None if cores is None else whole_number("cores", cores),
+        virtual=virtual_cores,
+        parameters=past_parameters(Path(past), Path(file), Path(out), replica),
+    )
+    return LocalRun(file, Path(out).absolute(), options)
 
 
 class LocalRun:

@@ -1,5 +1,6 @@
 """Runs one program on a local cluster of its own, whose state lives in the output folder."""
 
+import glob
 import threading
 import time
 from collections.abc import Callable, Mapping
@@ -52,6 +53,7 @@ class Options:
     trace: bool = False
     accept_changed_inputs: bool = False
     steering: Steering = ()
+    parameters: Mapping[str, Any] = field(default_factory=dict)  # They override a run file's keys.
 
     def shape(self, usable: int, partitions: Callable[[], int] | None = None) -> LocalShape:
         """Fills the machine. One with a single core can only pretend to have two.
@@ -97,7 +99,8 @@ def run_local(
     """Returns the summary once every step is in the folder, or once `stop` has ended the run."""
     source, earlier = capture(source), continuing.manifest_of(out)
     accept = options.accept_changed_inputs
-    with packing(source, earlier, options.offer(out)) as packed, Output(out) as output:
+    offer = options.offer(out)
+    with packing(source, earlier, offer, options.parameters) as packed, Output(out) as output:
         shape = options.shape(len(usable_cpus()), lambda: packed().manifest.partitions)
         _require_local(output)
         # A refusal, or a run that is complete, needs no cluster.
@@ -160,6 +163,16 @@ def run_local(
             collect.require_finished(collector.status.record)
         collector.require_all()
         return summary
+
+
+def past_parameters(past: Path, file: Path, out: Path, replica: int | None) -> dict[str, Any]:
+    """Those that make a run file analyse `past`."""
+    if file.suffix.lower() != ".toml":
+        raise LockstepError(f"{file} must be a .toml file, with an [analysis] table")
+    if past.resolve() == out.resolve():
+        raise LockstepError(f"{out} holds the run's own results: choose another output folder")
+    place = past.absolute() if past.exists() else Path(glob.escape(str(Path.cwd())), past)
+    return {"past": str(place)} | ({} if replica is None else {"replica": replica})
 
 
 def run_in(out: Path) -> Run:

@@ -94,12 +94,16 @@ def dated(header: Header, system: System, timestep: int, time: float, box: Reals
     return np.frombuffer(msgspec.json.encode(header), np.uint8)
 
 
+def header_in(stored: lockstep.Snapshot, name: str) -> Header:
+    if "md format" not in stored.identity or HEADER not in stored.piece(0):
+        raise InputError(f'{name} is not a snapshot that a run with app = "md" has kept')
+    return msgspec.json.decode(stored.piece(0)[HEADER].tobytes(), type=Header)
+
+
 class Kept:
     def __init__(self, stored: lockstep.Snapshot, name: str) -> None:
-        if "md format" not in stored.identity or HEADER not in stored.piece(0):
-            raise InputError(f'{name} is not a snapshot that a run with app = "md" has kept')
+        self.header = header_in(stored, name)
         self._stored, self.names = stored, {*stored.piece(0)}
-        self.header = msgspec.json.decode(stored.piece(0)[HEADER].tobytes(), type=Header)
         self._blocks = functools.lru_cache(maxsize=1)(self._read)
 
         self.batches: list[list[Slice]] = [[]]

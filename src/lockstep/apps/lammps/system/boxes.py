@@ -11,7 +11,7 @@ from msgspec import Struct, field, structs
 
 from lockstep.apps.atoms.history import History, chained
 from lockstep.apps.lammps.image import Instance, ranks
-from lockstep.apps.lammps.system import atoms, jumps
+from lockstep.apps.lammps.system import atoms, jumps, renumbering
 from lockstep.apps.lammps.system.jumps import Placed
 from lockstep.apps.lammps.text.script import Line
 
@@ -54,6 +54,8 @@ class BoxWatch(Struct):
         else:
             yield
             self._note_command(line, words)
+        if self.has_run and words[0] in renumbering.COMMANDS:
+            self._set(renumberings=self.history.renumberings + 1)
 
     def _note_command(self, line: Line, words: list[str]) -> None:
         match words:

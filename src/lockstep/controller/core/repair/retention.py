@@ -65,7 +65,7 @@ def at_risk(
     steps = range(record.first_result, record.published + 1)
     if not (steps and _need_for_results(record, membership, meters, node)):
         return snapshots
-    what = "results and kept snapshots" if record.keeping or record.requested else "results"
+    what = "results and kept snapshots" if record.keeping or record.spec.keeps_any else "results"
     return " and ".join(filter(None, (f"its share of the {what} of {span(steps)}", snapshots)))
 
 

@@ -659,7 +659,7 @@ class Coordinator:
             if record.phase is not old.phase:
                 self._checked = -1
                 self._context.out.append(Note(f"run {record.id} is {record.phase}"))
-            if record.writes != old.writes:
+            if record.sends_to_homes != old.sends_to_homes:
                 self._checked = -1  # It now depends on its homes.
             if record.plan.serial != old.plan.serial or not record.phase.active:
                 self.accounts.keep_splits(record.plan.workers if record.phase.active else set())

@@ -1,0 +1,29 @@
+# Analysing a run's past
+
+## The problem
+
+A researcher wanted a new measurement and a new movie of earlier steps. `render` takes one step, on one core. What worked was 30 exports, `cat` and `app = "dump"`.
+A dump travelled with its run, so it was copied into the bundle, to two keepers and to every node, and was refused above 4 GiB. And a run without `keep_every` had no past.
+
+## The design
+
+**The past is the input of an ordinary run.** A step's "simulation" reads one snapshot, each partition its own piece, and the run's own analysis follows.
+So it resumes, grows, has an output folder and a movie, and runs on a cluster, with no second way to do any of that.
+
+| Question | Options | Chosen |
+|---|---|---|
+| What runs it? | *`render` in a pool of processes, a snapshot each.* It starts sooner, but cannot follow atoms from step to step, and needs a whole system's memory for each core. | A run, on the first run's grid. The same table then gives the same bytes, which a test checks for frames, dumps, `msd` and strain. |
+| How do nodes get the files? | *As inputs:* four copies, and 4 GiB. *By size and time:* a copied folder would not resume, and a growing dump would fail. | They read them in place. Each share of a frame has a checksum, taken at submission on all cores. A snapshot has its own. |
+| What may a resume change? | Inputs may not change, and an identity has no room for a list. | The identity has the number of frames and one hash of their checksums. The program checks that this is still how its series begins. |
+| Which step does `frame_every` see? | The new run's, or the first run's. | The first run's, so that its run file means the same. |
+
+Each node used to search the whole dump for its frames, and parse the first one twice. That is now done once, where the run is submitted.
+
+A live script follows its atoms through `delete_atoms` and `reset_atoms`, with pairs of ids that lie in one step's snapshot. That step may not be kept.
+So its history now counts such commands, and between snapshots whose counts differ, nothing follows atoms. Snapshots of earlier releases lack the count.
+
+## Steering `keep_every`
+
+Steering is an order, and applies only to steps that no node can have begun. So what a step keeps is still a function of the record, and no recovery changed.
+One thing did: results come from a vault, and can outrun the status that has the change. A folder would then have lacked a snapshot in silence.
+Its lines now wait for a status that is at most four steps older, which delays only steps of under 50 ms, by at most 0.2 s.

@@ -1,0 +1,155 @@
+"""`lockstep analyse` gives for kept snapshots and dumps what the run itself would have given."""
+
+import json
+import shutil
+
+import pytest
+from click.testing import CliRunner
+
+import lockstep
+from lockstep.apps.dump import program
+from lockstep.cli import main
+from lockstep.output import folder
+
+SMALL = {"nodes": 2, "cores": 1, "virtual_cores": True}
+MD = """app = "md"
+units = "lj"
+timesteps_per_step = 20
+grid = [2, 2, 1]
+lattice = { cells = 6, density = 0.9 }
+initial_temperature = 2
+keep_every = 2
+"""
+TABLE = """[analysis]
+width = 48
+height = 48
+colour = "speed"
+structures = true
+strain = true
+dump_every = 2
+total = "mine.py:fastest"
+"""
+MINE = "def fastest(velocities):\n    return int((velocities > 2).sum())\n"
+SCRIPT = """
+lattice fcc 0.9
+region all block 0 5 0 5 0 5
+create_box 1 all
+create_atoms 1 box
+mass 1 1
+pair_style lj/cut 2.5
+pair_coeff * * 1 1
+velocity all create ${heat} 1
+fix 1 all nve
+run 40
+region hole block 0 1 0 1 0 1
+delete_atoms region hole
+run 40
+"""
+OF_THE_SIMULATION = {"step", "kept_step"}
+
+
+def write(place, name, text):
+    (place / name).write_text(text)
+    return place / name
+
+
+def inline(file, out):
+    result = CliRunner().invoke(main, ["run", str(file), "--inline", "--out", str(out)])
+    assert result.exit_code == 0, result.output
+    return [*map(json.loads, (out / folder.RESULTS).read_text().splitlines())]
+
+
+def again(place, past, rest=""):
+    return [*lockstep.run_inline(write(place, "again.toml", f'past = "{past}"\n{rest}'))]
+
+
+def contents(out):
+    return {path: path.read_bytes() for path in out.rglob("*") if path.is_file()}
+
+
+@pytest.fixture(scope="module")
+def kept(tmp_path_factory):
+    place = tmp_path_factory.mktemp("kept")
+    write(place, "mine.py", MINE)
+    inline(write(place, "md.toml", f"{MD}steps = 5\n{TABLE}"), place / "out")
+    return place
+
+
+def test_the_same_table_gives_the_same_bytes_as_the_snapshots_come(kept, tmp_path):
+    live, out = [*lockstep.run_inline(kept / "md.toml")], tmp_path / "again"
+    shutil.copytree(kept / "out", past := tmp_path / "past")
+    (last := past / "snapshots/step-000004.snapshot").rename(tmp_path / "later")
+    arguments = [past, kept / "md.toml", "--out", out, "--nodes", 2, "--virtual-cores"]
+    result = CliRunner().invoke(main, ["analyse", *map(str, arguments), "--cores", "1"])
+    assert result.exit_code == 0, result.output
+    assert folder.last_step(out) == 1
+
+    (tmp_path / "later").rename(last)
+    before = contents(past)
+    found = [*lockstep.analyse(past, kept / "md.toml", out=out, **SMALL)]
+    assert contents(past) == before
+    assert [each["kept_step"] for each in found] == [0, 2, 4]
+    for each in found:
+        names = each.keys() - OF_THE_SIMULATION
+        assert names >= {"frame", "dump", "msd", "fastest", "mean_shear_strain", "structures"}
+        assert {n: each[n] for n in names} == {n: live[each["kept_step"]][n] for n in names}
+
+    (past / "snapshots/step-000002.snapshot").unlink()
+    with pytest.raises(lockstep.LockstepError, match="may only grow at its end"):
+        lockstep.analyse(past, kept / "md.toml", out=out, **SMALL).wait()
+
+
+def test_dumps_are_read_where_they_lie(kept, tmp_path, monkeypatch):
+    shutil.copytree(kept / "out/files", tmp_path / "files")
+    table = 'units = "lj"\n[analysis]\nframe_every = 0\n'
+    file, pattern = write(tmp_path, "table.toml", table), tmp_path / "files/dump-*"
+    found = [*lockstep.analyse(pattern, file, out=tmp_path / "out", **SMALL)]
+    assert [each["timestep"] for each in found] == [20, 60, 100]
+    assert not folder.read_provenance(tmp_path / "out").versions[-1].manifest.inputs
+
+    monkeypatch.setattr(program, "_TRAVELLING_BYTES_MAX", 1000)
+    steps = lockstep.run_inline(
+        program.build({"input": str(pattern), "units": "lj", "analysis": {"frame_every": 0}})
+    )
+    assert next(steps) == found[0]
+    second = sorted(tmp_path.glob("files/dump-*"))[1]
+    second.write_bytes(second.read_bytes()[:-3] + b"00\n")
+    with pytest.raises(lockstep.ProgramError, match="has changed since"):
+        next(steps)
+    with pytest.raises(lockstep.LockstepError, match="may only grow at its end"):
+        lockstep.analyse(pattern, file, out=tmp_path / "out", **SMALL).wait()
+
+
+@pytest.mark.parametrize(
+    ("past", "rest", "error"),
+    [
+        ("out", "reference = 1\nstrain = true", "step 1, which was not kept"),
+        ("out", 'colour = "von_mises"', "has no stresses"),
+        ("out/frames", "", "has no kept snapshot.*files/dump-"),
+        ("nothing*", "", "no file matches"),
+    ],
+)
+def test_what_cannot_be_had_is_refused_before_the_first_step(kept, past, rest, error):
+    with pytest.raises(lockstep.ProgramError, match=error):
+        again(kept, past, f"[analysis]\n{rest}")
+
+
+def test_a_replica_s_ranks_are_analysed_again_but_not_followed_through_new_ids(tmp_path):
+    write(tmp_path, "in.melt", SCRIPT)
+    table = "[analysis]\nwidth = 48\nheight = 48\n"
+    settings = 'app = "lammps"\ninput = "in.melt"\nranks = 2\nkeep_every = 1\n'
+    settings += "timesteps_per_step = 20\nvariables = { heat = [1, 3] }\n"
+    with lockstep.run(
+        write(tmp_path, "script.toml", settings + table), out=tmp_path / "out", **SMALL
+    ) as run:
+        live = [*run]
+    with pytest.raises(lockstep.ProgramError, match=r"set replica .* 0 to 1"):
+        again(tmp_path, "out")
+    found = again(tmp_path, "out", f"replica = 1\n{table}")
+    for name in ("timestep", "frame", "rdf", "clusters"):
+        assert [each[name] for each in found] == [each[f"replica1.{name}"] for each in live]
+    assert "msd" not in found[-1]
+    with pytest.raises(lockstep.ProgramError, match=r"before step 2.*renumbered"):
+        again(tmp_path, "out", f"replica = 1\n{table}msd = true")
+    later = again(tmp_path, "out/snapshots/step-00000[23].snapshot", f"replica = 1\n{table}")
+    assert later[0]["msd"] == 0 < later[1]["msd"]
