@@ -67,7 +67,7 @@ class _Dump:
             shape[np.argmax(first.box["lengths"] / shape)] += 1
         self._filled = [each for each in self.frames if each.atoms] or [first]
         self._shares, units = int(shape.prod()), self._units(settings)
-        dimensions = settings.dimensions or self._once(
+        dimensions: int = settings.dimensions or self._once(
             "dimensions", lambda: self._dimensions(settings), int
         )
         kinds = len(settings.masses or settings.type_names) or self._once(
