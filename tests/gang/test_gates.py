@@ -231,3 +231,40 @@ for _ in range(200):
     gates.host(1, False)
     time.sleep(0.001)
 """)
+
+
+def test_a_task_gets_the_lock_of_the_task_that_it_has_suspended():
+    run("""
+import asyncio, fcntl, tempfile
+from lockstep.node.gates import Gatekeeper
+
+keeper, log = Gatekeeper(2), tempfile.NamedTemporaryFile()
+gates = keeper.gates
+
+def hold_the_lock():
+    with open(log.name) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        watch_the_rank()
+    while True:
+        shared[LOOKS] += 1
+
+async def serve():
+    keeper.relieve(0, host, guest)
+    while not shared[ENDED]:
+        await asyncio.sleep(0.001)
+    keeper.end_relief(0)
+
+guest = start(hold_the_lock)
+keeper.close([0])
+while gates.evict(0):
+    time.sleep(0.001)
+shared[STOP] = True
+if not (host := os.fork()):
+    fcntl.flock(log, fcntl.LOCK_EX)
+    shared[ENDED] = True
+    os._exit(0)
+asyncio.run(serve())
+while syscalls.Thread(guest).is_runnable():
+    time.sleep(0.001)
+assert gates.is_suspended(0)
+""")

@@ -51,6 +51,9 @@ cdef class Gates:
     def bar(self, bint is_barred):
         return any([gate_bar(&self.gates[row], is_barred) for row in range(self.count)])
 
+    def is_suspended(self, int row):
+        return gate_is_suspended(self.at(row))
+
     def has_company(self, int row):
         return self.at(row).has_company != 0
 

@@ -125,6 +125,11 @@ static void gate_offer(Gate *gate) {
     if (gate_is_open(gate->word += GATE_REQUEST)) gate_wake(gate);
 }
 
+static int gate_is_suspended(Gate *gate) {
+    uint32_t word = gate->word;
+    return word >= GATE_REQUEST && !gate_is_open(word);
+}
+
 /* With the present suspension. */
 static double gate_suspended_s(Gate *gate) {
     int64_t ns = gate->suspended_ns, since_ns = gate->shut_at_ns;

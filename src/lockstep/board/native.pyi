@@ -413,6 +413,8 @@ class Gates:
         """
     def bar(self, is_barred: bool) -> bool:
         """For the agent: no further loans begin, or they may again. Returns whether one lasts."""
+    def is_suspended(self, row: int) -> bool:
+        """Whether the worker has a request, and neither its core nor a loan."""
     def has_company(self, row: int) -> bool:
         """Whether the worker cannot be suspended, since it has threads or child processes."""
     def have_refused(self) -> bool:

@@ -98,6 +98,7 @@ cdef extern from "guest.h" nogil:
     double guest_suspended_s()
     void gate_offer(Gate *)
     void gate_host(Gate *, bint is_hosted)
+    bint gate_is_suspended(Gate *)
     double gate_suspended_s(Gate *)
     bint gate_bar(Gate *, bint is_barred)
     void gate_reset(Gate *)

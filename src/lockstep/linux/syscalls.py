@@ -183,6 +183,10 @@ def threads_below(pid: int) -> Iterator[int]:
                     yield from threads_below(int(child))
 
 
+def has_runnable_thread(pid: int) -> bool:
+    return any(Thread(each).is_runnable() for each in threads_below(pid))
+
+
 def private_bytes(pid: int) -> int:
     """Of a process and what its first thread has started. Pages from a fork count in each."""
     with contextlib.suppress(OSError):  # It has ended.

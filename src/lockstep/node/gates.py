@@ -1,5 +1,6 @@
 """The agent's side of the gates of one run's workers. See `board/gate.h`."""
 
+import asyncio
 import contextlib
 import os
 import time
@@ -10,6 +11,7 @@ from lockstep.board import GATE_BYTES, Gates
 from lockstep.linux import syscalls
 
 _NAP_S, _BARRING_S = 50e-6, 0.2  # A loan is over in well under a millisecond, if it has a CPU.
+_LOOK_S = 0.001
 
 
 class Gatekeeper:
@@ -19,6 +21,7 @@ class Gatekeeper:
         self.gates = Gates(self.fd)
         self.shut: set[int] = set()  # The rows whose cores have a host, or are about to.
         self._offers: list[int] = []
+        self._relieved: dict[int, tuple[asyncio.TimerHandle, int]] = {}  # With the guest's process.
 
     def offer(self, row: int) -> None:
         """The row's worker wakes at the next `flush`, when it has been sent its request."""
@@ -41,6 +44,25 @@ class Gatekeeper:
                 with contextlib.suppress(ProcessLookupError):
                     os.sched_setaffinity(pid, {cpu})
             self.gates.host(row, False)
+
+    def relieve(self, row: int, host: int, guest: int) -> None:
+        """Lets a task run whenever the task that has suspended it sleeps, perhaps for its lock."""
+        if row in self._relieved:
+            self._relieved.pop(row)[0].cancel()
+        self._let_run(row, guest, not syscalls.has_runnable_thread(host))
+        again = asyncio.get_running_loop().call_later(_LOOK_S, self.relieve, row, host, guest)
+        self._relieved[row] = again, guest
+
+    def end_relief(self, row: int) -> None:
+        if row in self._relieved:
+            again, guest = self._relieved.pop(row)
+            again.cancel()
+            self._let_run(row, guest, False)
+
+    def _let_run(self, row: int, guest: int, runs: bool) -> None:
+        if row in self.shut:
+            self.gates.host(row, not runs)
+            self.gates.evict(row, guest)
 
     def bar(self, is_barred: bool) -> None:
         """Ends all loans, since a guest that is stopped during one may have the board's lock."""

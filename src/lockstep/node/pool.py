@@ -234,9 +234,16 @@ class Pool:
         for worker in self._workers.values():
             if worker.pid and worker.rows and now - self._row(worker.rows[0]).started_at > 1:
                 yield worker.pid
+                self._relieve_guest_of(worker)
                 if len(set(worker.hosts)) > 1 and self._timeouts < (count := silence.timeouts()):
                     self._timeouts = count
                     self._host.tasks.create_task(self._look_for_cuts(worker))
+
+    def _relieve_guest_of(self, host: Worker) -> None:
+        core = host.place - len(self._host.cpus) if isinstance(host.place, int) else -1
+        guest = self._placed.get(core)
+        if self._keeper and guest and guest.rows and not syscalls.has_runnable_thread(host.pid):
+            self._keeper.relieve(core, host.pid, guest.pid)
 
     async def _look_for_cuts(self, launcher: Worker) -> None:
         nodes = await asyncio.to_thread(silence.unanswered, launcher.hosts)
@@ -271,6 +278,8 @@ class Pool:
         """The gates that were shut for a request that has ended, or for its suspension."""
         row, table = self._row(index), self._host.node.table
         if not isinstance(row.item, GangTurn):
+            if self._keeper:
+                self._keeper.end_relief(index % len(self._host.cpus))
             if not self._is_gang:
                 self._open(index)
         elif row.item.turn.gates:

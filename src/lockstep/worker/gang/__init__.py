@@ -2,7 +2,7 @@
 
 In reading order:
 
-    The launcher        service, launcher, seating, scratch, departures, stragglers
+    The launcher        service, launcher, seating, scratch, departures, stragglers, relief
     A rank              rank, baton, executable, probe
     Its connections     mpi/, links/
     Its output          files/

@@ -37,6 +37,7 @@ from lockstep.worker.gang.mpi.meetings import Meetings
 from lockstep.worker.gang.mpi.pmi import Aborted
 from lockstep.worker.gang.mpi.wiring import ALL_SEATS, PathClosed, Wiring
 from lockstep.worker.gang.rank import Closing, Exited, FromRank, Leaving, NeedsPmix, RankProcess
+from lockstep.worker.gang.relief import SLICE_S, Relief
 from lockstep.worker.gang.scratch import Scratch, remove_segments
 from lockstep.worker.gang.seating import Child, Seating, await_sleep
 from lockstep.worker.gang.stragglers import Stragglers, await_helpers, is_in_own_code
@@ -109,6 +110,7 @@ class Launcher:
         self._children: list[Child] = []
         gates = agent.gates if agent else None
         self.seating = Seating(self._children, self._batons, gates, first, self._tell, self._mourn)
+        self.relief = Relief(gates, self._tell)
         self._orphans = orphans.Orphans() if agent else None
         self._working: WorkingFolder | None = None
         if agent:
@@ -132,7 +134,7 @@ class Launcher:
                 self._door.open(self._agent.calls)
             # Linked ranks may wait for each other outside the steps, as in MPI_Finalize.
             self.seating.wake(may_queue=self._is_independent and not self._is_linked)
-            reports = self._await_reports(turn.launch is not None)
+            reports = self._await_reports(turn)
             if all(each.has_left for each in reports):
                 await_helpers(self._helpers, self._serve_for)
             await_sleep(self._pids())
@@ -159,7 +161,9 @@ class Launcher:
         finally:
             self.seating.close()
             self._pass_on()
-        return self.seating.account_for(reports, self._may_replay)
+        turned = self.seating.account_for(reports, self._may_replay)
+        turned.may_lend &= not self.relief.is_frequent
+        return turned
 
     def close(self) -> None:
         """On a node, it may hold no core now, so it leaves the costly work to the janitor."""
@@ -291,11 +295,14 @@ class Launcher:
         finally:
             os._exit(1)
 
-    def _await_reports(self, is_launch: bool) -> list[RankReport]:
+    def _await_reports(self, turn: work.Turn) -> list[RankReport]:
         look_at, whole_at = time.monotonic() + _WATCH_EVERY_S, time.monotonic()
-        stragglers = Stragglers(self._waits(), self._count, self._is_steady, is_launch)
+        stragglers = Stragglers(self._waits(), self._count, self._is_steady, bool(turn.launch))
         while not all(child.report for child in self._children):
-            self._serve()
+            if self.relief.give_slice(turn, self.seating.hosted_cores(), self._pids()):
+                self._serve_for(SLICE_S)
+            else:
+                self._serve()
             self.seating.seat_joiners()
             if not self._wiring.connection_error():
                 whole_at = time.monotonic()
@@ -305,6 +312,8 @@ class Launcher:
                 look_at = time.monotonic() + _WATCH_EVERY_S
                 self._look_for_lost_ranks()
                 self._look_for_late_ranks(stragglers)
+                if stragglers.stands_still:
+                    self.relief.on_standstill(turn)
         reports = [child.report for child in self._children if child.report]
         if not all(each.has_left for each in reports):  # MPI_Finalize may reset connections.
             self._look_for_lost_connections()
@@ -322,8 +331,8 @@ class Launcher:
 
     def _serve_for(self, seconds: float) -> None:
         until = time.monotonic() + seconds
-        while time.monotonic() < until:
-            self._serve()
+        while (left_s := until - time.monotonic()) > 0:
+            self._serve(min(left_s, _GLANCE_EVERY_S))
 
     def _judge(self, failure: _Failed) -> work.Raised:
         """The end of one rank fails those that talk to it. Only the first failure may count."""

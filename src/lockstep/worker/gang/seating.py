@@ -68,8 +68,7 @@ class Seating:
         self._first_rows = turn.present or [*range(len(turn.cpus))]
         self._held_since = dict.fromkeys(self._first_rows, self._began_at)
         self._offered, self._recalled = [], set()
-        cores = [turn.gates[row] for row in self._first_rows] if turn.gates else []
-        until = self._began_at + _EVICTING_S
+        cores, until = self.hosted_cores(), self._began_at + _EVICTING_S
         while self._gates and sum(map(self._gates.evict, cores)) and time.monotonic() < until:
             time.sleep(_NAP_S)
 
@@ -124,6 +123,9 @@ class Seating:
             self._recalled.add(row)
             for seat in self._awake_on(row):
                 self._batons.should_leave(seat)[0] = True
+
+    def hosted_cores(self) -> list[int]:
+        return [self._turn.gates[row] for row in self._held_since] if self._turn.gates else []
 
     def close(self) -> None:
         self._is_open, self._offered = False, []

@@ -13,6 +13,7 @@ from lockstep.protocol import work
 from lockstep.worker import execute
 from lockstep.worker.gang.launcher import Agent, Launcher, receive
 from lockstep.worker.gang.mpi.meetings import is_of_a_meeting
+from lockstep.worker.gang.relief import is_a_standstill
 from lockstep.worker.handover import Handover
 
 
@@ -85,8 +86,11 @@ class Service:
         if isinstance(request, work.Dismiss):
             raise _Dismissed
         if isinstance(request, work.Fenced) and request.topic and (launcher := self._launcher):
-            listener = launcher.meetings if is_of_a_meeting(request) else launcher.departures
-            listener.hear(request)
+            if is_a_standstill(request):
+                launcher.relief.hear(request)
+            else:
+                listener = launcher.meetings if is_of_a_meeting(request) else launcher.departures
+                listener.hear(request)
         if isinstance(request, work.Offer | work.Recall) and self._launcher:
             self._launcher.seating.hear(request)
         return request

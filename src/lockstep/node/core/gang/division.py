@@ -16,8 +16,8 @@ from lockstep.protocol.work import Offer, Recall, Turned
 _WAITS_MIN = 0.03  # Of the ranks' time. In fewer, a guest would only hold up its result.
 _LOANS_YIELD = 0.7  # The share of a wait that a guest gets.
 _NO_LOANS = (
-    "a task could not be suspended, since it has threads or child processes or blocks a signal. "
-    "So the analysis no longer runs while the ranks wait"
+    "a task could not be suspended, since it has threads or child processes, blocks a signal or "
+    "may hold a lock for which a rank sleeps. So the analysis no longer runs while the ranks wait"
 )
 
 

@@ -1,0 +1,9 @@
+# A rank waits for ever for the lock of a suspended task
+
+- **Found by** an audit of [lending](../lending-cores.md), before any release had it.
+- **It shows** as a run that hangs, if its ranks and its analysis lock one file, as a shared log, SQLite and many caches do. A task that [suspends another](../suspending-tasks.md) could hang likewise.
+- **Cause.** Only a rank that spins lends its core. One that sleeps lends nothing, and the lock's holder may be the guest of any rank on any node.
+- **Fix.** When a rank has hardly run for a second, all nodes give their cores to ranks and guests in turn, for 20 ms each, until the step ends. After three such steps a node suspends no more tasks. A task's guest runs whenever its host sleeps.
+- **Rejected.** To lend from a signal's handler in the sleeping rank: a compiled program, or ranks that share a core, never lend, and the holder may be their guest. To open the gates and let the kernel share the cores breaks P4.
+- **Left.** A rank that spins for a lock without yielding or sleeping looks like one that works.
+- **Test.** `tests/gang/test_lending.py` and `test_gates.py`.
