@@ -13,6 +13,7 @@ pytestmark = [
 ]
 
 PROGRAM = """#include <atomic>
+#include <csignal>
 #include <fstream>
 #include <iostream>
 #include <thread>
@@ -77,6 +78,8 @@ def test_a_thread_that_is_cancelled_as_it_writes_holds_nothing_up(cluster, tmp_p
 
 def test_a_thread_may_write_while_its_stream_is_flushed(cluster, tmp_path):
     start = f"""{OPENS}; std::atomic<long> lines(0), limit(0);
+    for (int each : {{SIGSEGV, SIGBUS, SIGABRT}})
+        std::signal(each, [](int) {{ std::fopen("crashed", "w"), std::_Exit(1); }});
     std::thread writer([&] {{
         for (; limit >= 0; lines++) {{
             while (lines == limit) std::this_thread::yield();
@@ -86,6 +89,6 @@ def test_a_thread_may_write_while_its_stream_is_flushed(cluster, tmp_path):
     step = """long due = limit; x -= 2 * (due - 20000);  // A crowded machine may restart the rank.
     limit += 20000; while (lines <= due) std::this_thread::yield()"""
     found = sizes(cluster, tmp_path, start, step, "limit = -1, writer.join()", steps=20)
-    assert len(found) == 20 and min(found) > 0
+    assert len(found) == 20 and min(found) > 0 and not (tmp_path / "crashed").exists()
     digits = [*map(int, (tmp_path / "log").read_text().split())]
     assert digits == [line % 10 for line in range(len(digits))]

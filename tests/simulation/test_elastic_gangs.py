@@ -27,9 +27,10 @@ def test_a_healed_node_simulates_although_the_others_have_enough_cores():
     assert elastic_gangs(35, like=heal)[1] == []
 
 
-def test_a_lost_node_costs_only_its_cores_until_it_returns():
+@pytest.mark.parametrize("direction", ["both", "in", "out"])
+def test_a_lost_node_costs_only_its_cores_until_it_returns(direction):
     story = GangStory(nodes=20, ranks=23, steps=100, state_bytes=1000, ranks_max=99).reach(10)
-    story.begin(faults.cut_from_all, 20, story.hosts[2], "both")
+    story.begin(faults.cut_from_all, 20, story.hosts[2], direction)
     story.finish()
     assert counts(story.program) == [40, 38, 40]
     assert story.step_s(2, 9) > 0.9 * story.step_s(20, 28)

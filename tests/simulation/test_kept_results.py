@@ -6,6 +6,7 @@ import pytest
 
 from lockstep.protocol import client
 from lockstep.protocol.record import Kind, Phase
+from tests.promises.history import Stored
 from tests.simulation import faults
 from tests.simulation.disk import Disk
 from tests.simulation.ordering import call
@@ -177,7 +178,8 @@ def problems_of(story):
     story.wait(0.99)  # The disks are swapped, and their nodes are still off.
     keys = (key for host in story.hosts for key in host.disk.files if key.kind is Kind.PIECE)
     left, spec = {(key.step, key.partition) for key in keys}, story.record.spec
-    lost = {n for n in range(spec.steps) for p in range(spec.partitions) if (n, p) not in left}
+    steps = {each.step for each in story.history if isinstance(each, Stored)}
+    lost = {n for n in steps for p in range(spec.partitions) if (n, p) not in left}
     excused = tuple(f"P1: step {step} of run was saved" for step in lost)
     return [each for each in judge(story) if not each.startswith(excused)]
 
