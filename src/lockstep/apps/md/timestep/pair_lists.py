@@ -132,14 +132,21 @@ def _build(
                     others[each] = rows[unsigned(others[each])]
                 _close(job, ends, kind, rows[point], max(at, least + 1), at, size)
                 continue
-            for kind in range(2 - is_edge):
-                at = ends[kind, _END] * WIDTH
-                for each in range(count * (is_edge or kind or bordering != 0)):
+            at, to = ends[BORDER, _END] * WIDTH, ends[INTERIOR, _END] * WIDTH
+            least, chosen = to, masks if is_edge else outer
+            for each in range(count * (is_edge or bordering >> member * WIDTH & 255 != 0)):
+                bits = chosen[unsigned(each * _GROUP + member)]
+                at = simd.append_chosen(others, at, bits, rows, candidates[each])
+            if not is_edge:
+                for each in range(count):
                     place = unsigned(each * _GROUP + member)
-                    bits = outer[place] if not kind else masks[place] ^ outer[place]
-                    bits = masks[place] if is_edge else bits
-                    at = simd.append_chosen(others, at, bits, rows, candidates[each])
-                _close(job, ends, kind, rows[point], at, at, size)
+                    bits = masks[place] ^ outer[place]
+                    to = simd.append_chosen(others, to, bits, rows, candidates[each])
+                spare = min(-at % WIDTH, to - least)  # These fill the border's last entry.
+                to -= spare
+                at = simd.append_chosen(others, at, (1 << spare) - 1, others, to)
+                _close(job, ends, INTERIOR, rows[point], to, to, size)
+            _close(job, ends, BORDER, rows[point], at, at, size)
         i = stop
     for kind in range(2):
         _end_chunk(job, ends, kind)

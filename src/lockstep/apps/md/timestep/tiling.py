@@ -10,7 +10,7 @@ from lockstep.apps.md.timestep import cuts
 from lockstep.apps.md.timestep.chunks import HELPED_NS
 from lockstep.apps.md.timestep.crew import Crew
 from lockstep.apps.md.timestep.division import HIGH, Layout
-from lockstep.apps.md.timestep.tile import ADDING, MOVING, TERMS, Tile
+from lockstep.apps.md.timestep.tile import ADDING, LINKS, MOVING, TERMS, Tile
 
 _SAMPLE_PER_TILE = 2048
 _UNEVEN, _PAYBACK = 0.05, 5
@@ -69,4 +69,4 @@ class Tiling:
     def _total_ns(self) -> int:
         clocks = self._tile.clocks.tolist()
         helped_ns = self._tile.lists.queues.item(self._crew.worker, HELPED_NS)
-        return int(clocks[TERMS] + clocks[ADDING] + clocks[MOVING] + helped_ns)
+        return int(clocks[TERMS] + clocks[ADDING] + clocks[LINKS] + clocks[MOVING] + helped_ns)
