@@ -51,9 +51,8 @@ def one_by_one(folder, keys):
 def test_legs_that_outrun_their_lists_are_taken_again(tmp_path, monkeypatch, kind):
     keys, going = keys_for(kind) | {"steps": 2, "timesteps_per_step": 150}, legs.Legs.run
 
-    def recklessly(self, *given):
-        self._plan[legs._BOLDNESS] = 3.0
-        outcome = going(self, *given)
+    def recklessly(self, timesteps, lists, *given):
+        outcome = going(self, timesteps, lists._replace(boldness=3.0), *given)
         if outcome[1] == BROKEN:
             (tmp_path / "broken").touch()
         return outcome

@@ -71,7 +71,7 @@ class Crew:
             os.close(fd)
 
     def muster(self, worker: int, size: int, turn: int) -> None:
-        """For the gang's step number `turn`. This worker may have sat out the last."""
+        """Each `turn` is later than the last, which this worker may have sat out."""
         self.worker, self.size = worker, size
         self.standing[:] = worker, size, (turn + 1) << 32, (turn + 1) << 36, 0
 

@@ -159,7 +159,7 @@ class Domain:
             self.renewal.call()
             return
         if not old:
-            self._take_share(1)
+            self.take_share(1)
         if not (old and np.array_equal(old.boxes, new.boxes)):
             self.mail.to_anywhere(self.atoms, old, new)
         else:
@@ -203,13 +203,13 @@ class Domain:
     def share_again(self) -> Reals:
         """Among other workers. Returns the last round's totals of this one's new rows."""
         self.width, tiles = self._crew.tell((self.width, self._tiles))
-        (first, end), seen = self._take_share(2), self._room.seen
+        (first, end), seen = self.take_share(2), self._room.seen
         counts, ghosts = seen[:tiles, -1], seen[:tiles, :tiles].sum(axis=0)
         spare = -counts % BLOCK + ghosts + -ghosts % BLOCK
         rows = np.arange(first, end) + (spare.cumsum() - spare).repeat(counts)[first:end]
         return np.asarray(self.boxes(self.width).totals[rows])
 
-    def _take_share(self, grain: int) -> tuple[int, int]:
+    def take_share(self, grain: int) -> tuple[int, int]:
         """Of all atoms, in place of a tile's."""
         side, count = self._census[:WITH_ARRIVALS].tolist()
         first, end = self._crew.share(count, grain)

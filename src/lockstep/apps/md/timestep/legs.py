@@ -31,7 +31,8 @@ from lockstep.apps.md.timestep import anchors, points, sorting, totals, ulimits
 from lockstep.apps.md.timestep.crew import Longs, Longs2, Out3
 from lockstep.apps.md.timestep.domain import Domain
 from lockstep.apps.md.timestep.layout import ATOM, VELOCITY
-from lockstep.apps.md.timestep.points import BROKEN, EXPIRE
+from lockstep.apps.md.timestep.points import BROKEN, EXPIRE, MUSTER
+from lockstep.apps.md.timestep.roll import Wishes, WishesIn, compiled_wants_muster
 from lockstep.apps.md.timestep.rounds import Rounds
 from lockstep.apps.md.timestep.sums import compiled_add_up
 from lockstep.apps.md.timestep.tile import (
@@ -49,9 +50,9 @@ from lockstep.apps.md.timestep.tile import (
 )
 from lockstep.apps.md.timestep.tree import BROKEN_LINK, RelayIn
 
-_END, _AGE, _REACH, _SKIN, _LEEWAY, _ARE_NEW, _RENEWALS = range(7)
-_BOLDNESS, _LEG, _DT, _CUTOFF, _PLAN = range(7, 12)
-_FIRST_BOLDNESS, _BOLDER, _BOLDEST, _HUMBLED = 0.75, 1.0005, 0.95, 0.85  # Shares of a forecast.
+_END, _AGE, _REACH, _SKIN, _LEEWAY, _ARE_NEW, _RENEWALS, _BOLDNESS = range(8)
+_LEG, _DT, _CUTOFF, _PLAN = range(8, 12)
+FIRST_BOLDNESS, _BOLDER, _BOLDEST, _HUMBLED = 0.75, 1.0005, 0.95, 0.85  # Shares of a forecast.
 _LEG_MAX = 16
 _REST = 0.1  # Of their age: lists that have no longer to live are not worth another ballot.
 _KEPT = VELOCITY + 3
@@ -69,6 +70,7 @@ class Standing(NamedTuple):
     """The forces have then yet to be found."""
     renewals: int
     """So many need no Python."""
+    boldness: float
 
 
 class Outcome(NamedTuple):
@@ -78,6 +80,7 @@ class Outcome(NamedTuple):
     careful_until: int
     """The end of such a leg."""
     age: int
+    boldness: float
     renewals: int
     renewing_s: float
 
@@ -101,6 +104,7 @@ class Legs:
         frame: Reals,
         cutoff: float,
         sums: Sums | None,
+        wishes: Wishes,
     ) -> None:
         self._rounds, self._integrator, self._prepared = rounds, integrator, 0
         self._domain, self._plan, tile = domain, np.zeros(_PLAN), domain.tile
@@ -113,10 +117,7 @@ class Legs:
         self.are_possible = bool(own and passes)
         if not self.are_possible:
             return
-        moves, self._plan[[_BOLDNESS, _DT, _CUTOFF]] = (
-            own[:1],
-            (_FIRST_BOLDNESS, integrator.dt, cutoff),
-        )
+        moves, self._plan[_DT], self._plan[_CUTOFF] = own[:1], integrator.dt, cutoff
         if integrator.scales() is not None:
             box = *integrator.lengths(), frame
             moves.append(call_of(_stretch, course, self._plan, *box, tile.periods))
@@ -125,7 +126,7 @@ class Legs:
             passes += [*own[1:], call_of(_add_up, course, tile, *sums.adder)]
         self._moves, self._passes = Terms(moves), Terms(passes)
         owned = domain.owned if sums else np.empty(0)
-        self._given = course, tile, self._plan, variables.copy(), domain.trial, owned
+        self._given = course, tile, self._plan, variables.copy(), domain.trial, owned, wishes
         self._renewal: Terms | None = None
 
     def take_sums(self, owned: Indices, sums: Reals | None) -> None:
@@ -140,7 +141,7 @@ class Legs:
         plan, clock, tile = self._plan, self._course.clock, self._domain.tile
         self._integrator.look_ahead(range(max(timesteps.start, self._prepared), timesteps.stop))
         self._rounds.name_passes()
-        plan[:_BOLDNESS], before = (timesteps.stop, *lists[1:]), tile.clocks.copy()
+        plan[:_LEG], before = (timesteps.stop, *lists[1:]), tile.clocks.copy()
         clock[TIMESTEP], tile.state[VOTE] = timesteps.start, lists.vote
         self._prepared, clock[IS_TROUBLED] = timesteps.stop, is_troubled
         if self._renewal is not self._domain.renewal:
@@ -150,7 +151,7 @@ class Legs:
         reached, vote, spent = clock.item(TIMESTEP), tile.state.item(VOTE), tile.clocks - before
         renewals = lists.renewals - int(plan[_RENEWALS]), (spent[SORTING] + spent[LISTING]) / 1e9
         careful_until = reached + int(plan[_LEG]) * (vote == BROKEN)
-        return Outcome(reached, vote, careful_until, int(plan[_AGE]), *renewals)
+        return Outcome(reached, vote, careful_until, int(plan[_AGE]), plan[_BOLDNESS], *renewals)
 
     def _bind(self) -> None:
         renewal = self._renewal = self._domain.renewal
@@ -216,12 +217,13 @@ def _run(
     variables: Out1,
     trial: Out1,
     owned: In1,
+    wishes: WishesIn,
     moves: terms.Table,
     passes: terms.Table,
     renewal: terms.Table,
 ) -> None:
     clock, state, tile.clocks[SINCE] = course.clock, tile.state, atomics.now_ns()
-    while state[VOTE] < BROKEN and clock[TIMESTEP] < plan[_END] and not state[HAS_FAILED]:
+    while state[VOTE] < MUSTER and clock[TIMESTEP] < plan[_END] and not state[HAS_FAILED]:
         if state[VOTE] == EXPIRE:
             if not (plan[_RENEWALS] and clock[TIMESTEP] + 1 < plan[_END]):
                 return
@@ -247,6 +249,8 @@ def _run(
             _call(moves[int(left == length) :])
             if not left:
                 state[VOTE], state[MUST_CAST] = _vote(course, state, plan, length), True
+                if compiled_wants_muster(wishes):
+                    state[VOTE] = max(state[VOTE], MUSTER)
             _call(passes)
             clock[TIMESTEP] += left < length
         if state[VOTE] == BROKEN or course.sums[0] != 0:

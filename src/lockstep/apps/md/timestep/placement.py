@@ -16,9 +16,11 @@ from lockstep.apps.md.timestep import (
     anchors,
     cuts,
     division,
+    legs,
     mail,
     points,
     renewal,
+    roll,
     sorting,
     space,
     sums,
@@ -34,11 +36,11 @@ from lockstep.apps.md.timestep.tuning import Record, Times
 
 _SAMPLE_MIN, _SAMPLE_PER_DOMAIN = 16_384, 512  # The atoms by which the box is cut.
 _SURVEYED, _SURVEY_RENEWALS = 2048, 64
-_COMMON = ("space", "_boxes", "_layout", "_survey", "_survey_left", "_listed_skin")
+_COMMON = ("space", "_boxes", "_layout", "_survey", "_survey_left", "_listed_skin", "boldness")
 
 
 def load() -> None:
-    for module in (anchors, cuts, division, mail, renewal, sorting, space, sums):
+    for module in (anchors, cuts, division, mail, renewal, roll, sorting, space, sums):
         for each in vars(module).values():
             if isinstance(each, Kernel):
                 each.load()
@@ -71,28 +73,36 @@ class Placement:
             rank.scratch / f"domain-{post.here}", post.seat, len(self.crews[post.here])
         )
         self.domain = Domain(self.crew, post, system, rounds)
+        self.roll, self.boldness = roll.Roll(self.crew, post.seat), legs.FIRST_BOLDNESS
         self._boxes = np.empty((0, 6))
         self._layout: Layout | None = None
         """That of the lists. Without one the atoms are *loose*: each is in some domain, once."""
         self._survey, self._survey_left = Survey(0, np.empty((3, 0))), 0
         self._record = Record(np.zeros(len(self.crews)))
-        self._turn, self.times, self._listed_skin, self._renewal_s = 0, Times(), 0.0, 0.0
+        self.times, self._listed_skin, self._renewal_s = Times(), 0.0, 0.0
+        self.waited_s = 0.0
+        """Since this rank has last begun or joined a step."""
 
     def begin(self, step: lockstep.RankStep) -> bool:
         """Whether this rank works in the step. It would only slow down one whose core it shares."""
-        post, ranks = self._post, self.crews[self._post.here]
-        working = [each for each in ranks if each in (ranks[0], *step.first_on_cores)]
-        self._turn += 1
-        if self._rank not in working:
+        ranks, self.waited_s = self.crews[self._post.here], 0.0
+        seats = sum(1 << at for at, each in enumerate(ranks) if each in step.first_on_cores)
+        return self._take_seats(self.roll.begin(step, seats | 1))
+
+    def muster(self) -> bool:
+        """Whether it goes on working. Otherwise this is as if a step ended, and another began."""
+        self.end()
+        return self._take_seats(self.roll.call())
+
+    def _take_seats(self, seats: int) -> bool:
+        if not seats:
             self.times = Times()
             return False
-        self.crew.muster(working.index(self._rank), len(working), self._turn)
+        post = self._post
         self._began, post.waited_s = time.perf_counter(), 0.0
         self._renewing_s = self._renewals = self._cutting_s = self._saving_s = 0.0
         times = self.crew.reduce(np.array([*self.times, self.times.all_s > 0]), np.add)
-        verdict = (
-            None if post.seat else self._judge(sum(1 << ranks.index(n) for n in working), times)
-        )
+        verdict = None if post.seat else self._judge(seats, times)
         seated, self._skin, self._cost_s, self._is_due = self.crew.tell(verdict)
         self._has_new_crews = seated is not None
         if seated:  # This worker may have sat out the last step.
@@ -104,6 +114,13 @@ class Placement:
 
     def end(self) -> None:
         self.times = self._times()
+        self.waited_s += self.times.all_s - self.times.busy_s
+
+    def settle(self) -> None:
+        """After a muster, in place of `plan`."""
+        if self.plan()[1]:
+            self.domain.take_share(1)
+        self.roll.note_price(time.perf_counter() - self._began + self._renewal_s)
 
     @contextlib.contextmanager
     def saving(self) -> Iterator[None]:

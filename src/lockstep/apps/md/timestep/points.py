@@ -12,10 +12,10 @@ from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import In1, In2, Kernel, Out2, Reals, also_compiled, inlined
 from lockstep.apps.md.timestep.layout import ANCHOR, POINT, VELOCITY
 
-HOLD, EXPIRE, BROKEN, BLOWN_UP = range(4)
+HOLD, EXPIRE, MUSTER, BROKEN, BLOWN_UP = range(5)
 """Votes: the lists will hold in the next timestep, may not, or have not held in this one.
 
-The highest counts. One below `HOLD` is the negative of a `forecast`.
+New lists follow a muster too. The highest counts. One below `HOLD` is the negative of a `forecast`.
 """
 
 _CAUTION = 0.98  # Of the skin. The rest is for what the next kick adds to a move.

@@ -1,5 +1,6 @@
 """What one rank does in each step: from the input or the pieces before, to the next pieces."""
 
+import contextlib
 import copy
 from collections.abc import Collection, Iterator
 from typing import Any, NamedTuple
@@ -35,7 +36,8 @@ from lockstep.apps.md.timestep.layout import ANCHOR, ATOM, ENERGY, FORCE
 from lockstep.apps.md.timestep.peers import Peers
 from lockstep.apps.md.timestep.pieces import Piece
 from lockstep.apps.md.timestep.placement import Placement
-from lockstep.apps.md.timestep.worker import Worker
+from lockstep.apps.md.timestep.staging import Staging
+from lockstep.apps.md.timestep.worker import Midway, Worker
 
 
 class _Shared(NamedTuple):
@@ -60,6 +62,19 @@ class _State(NamedTuple):
     timestep: int
 
 
+class _Handover(NamedTuple):
+    """For a rank that joins a step."""
+
+    before: Box
+    frame: Box
+    timestep: int
+    midway: Midway
+
+
+class _Leaving(Exception):
+    """This rank's core is wanted back."""
+
+
 class Simulation:
     def __init__(self, job: Job, rank: lockstep.Rank) -> None:
         self._job, self._rank, self._system = job, rank, job.system
@@ -82,12 +97,16 @@ class Simulation:
             if observer and shared.failure:
                 raise observer.error(Failure(*shared.failure))
             if not self._has_timesteps(step.number):
-                for partition, piece in self._last.items():
+                for partition, piece in () if step.is_joining else self._last.items():
                     self._keep(step, partition, piece)
             elif placement.begin(step):
-                shared = self._step(step, placement.crew.tell(shared))  # Some may have sat out.
-                placement.end()
-                step.waited(placement.times.all_s - placement.times.busy_s)
+                with contextlib.suppress(_Leaving):
+                    if step.is_joining:
+                        shared = self._join(step)
+                    else:  # Some may have sat out.
+                        shared = self._step(step, placement.crew.tell(shared))
+                    placement.end()
+                step.waited(placement.waited_s)
 
     def _has_timesteps(self, step: int) -> bool:
         """An observer may add steps in which it only publishes."""
@@ -117,30 +136,51 @@ class Simulation:
 
     def _step(self, step: lockstep.RankStep, shared: _Shared) -> _Shared:
         job, system, worker = self._job, self._system, self._worker
-        self._staging = staging = job.stagings[stages.place_of(self._schedule, step.number)]
-        stage, before = staging.stage, Box.read(shared.box, system)
+        self._staging = self._staging_of(step.number)
+        stage, before = self._staging.stage, Box.read(shared.box, system)
         peers = Peers(self._placement, step.number, self._cells.first_domain)
         if is_new := step.number == stage.first_step:
             before = self._open_stage(peers, before)
         self._enter(before, shared.variables, shared.is_loose, is_new)
         if is_new or worker.is_done or not shared.has_forces:
             worker.set_up()
-        first, last, failure = stage.timestep(step.number - 1), stage.timestep(step.number), None
         if job.observer:
-            state, failure = self._observe(job.observer, step, peers, before)
-        else:
-            self._advance(before, first, last)
-            state = self._state(before, last)
+            return self._end(step, *self._observe(job.observer, step, peers, before))
+        return self._go_on(step, before, stage.timestep(step.number - 1))
+
+    def _join(self, step: lockstep.RankStep) -> _Shared:
+        before, self._box, timestep, midway = self._placement.crew.tell(None)
+        self._staging, self._frame = self._staging_of(step.number), self._box.frame(self._system)
+        self._worker.join(self._staging, self._frame, self._box, midway)
+        self._worker.settle(midway)
+        return self._go_on(step, before, timestep)
+
+    def _muster(self, before: Box, timestep: int) -> None:
+        midway = self._worker.hand_over()
+        if not self._placement.muster():
+            raise _Leaving
+        self._placement.crew.tell(_Handover(before, self._box, timestep, midway))
+        self._worker.settle(midway)
+
+    def _go_on(self, step: lockstep.RankStep, before: Box, first: int) -> _Shared:
+        self._advance(before, first, last := self._staging.stage.timestep(step.number))
+        return self._end(step, self._state(before, last), None)
+
+    def _staging_of(self, step: int) -> Staging:
+        return self._job.stagings[stages.place_of(self._schedule, step)]
+
+    def _end(self, step: lockstep.RankStep, state: _State, failure: Failure | None) -> _Shared:
+        self._placement.roll.close()
         with self._placement.saving():
             self._save(step, state, failure)
-        following = job.stagings[stages.place_of(self._schedule, step.number + 1)]
-        if is_loose := bool(stage.keys.changing_axes) or following is not staging:
+        staging, following = self._staging, self._staging_of(step.number + 1)
+        if is_loose := bool(staging.stage.keys.changing_axes) or following is not staging:
             self._loosen(state)
         block = state.box.block() if staging.reports else None
         return _Shared(block, state.variables, failure, True, is_loose)
 
     def _enter(self, frame: Box, variables: Reals | None, is_loose: bool, is_new: bool) -> None:
-        self._frame = frame.frame(self._system)
+        self._box, self._frame = frame, frame.frame(self._system)
         self._worker.begin(self._staging, self._frame, is_loose, variables, frame, is_new)
 
     def _loosen(self, state: _State) -> None:
@@ -150,10 +190,12 @@ class Simulation:
     def _advance(self, before: Box, first: int, last: int) -> None:
         """Whenever the box has shrunk by much, it becomes the frame, as it does between steps."""
         while first < last:
-            if self._worker.needs_frame:
+            if self._worker.needs_frame and not self._worker.is_midway:
                 self._loosen(state := self._state(before, first))
                 self._enter(state.box, state.variables, is_loose=True, is_new=False)
             first = self._worker.run(first, last)
+            if self._worker.is_midway:
+                self._muster(before, first)
 
     def _open_stage(self, peers: Peers, before: Box) -> Box:
         job, system, placement, stage = (

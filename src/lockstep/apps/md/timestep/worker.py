@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from lockstep.apps.atoms.box import Box
 from lockstep.apps.atoms.box import extent as extent_of
 from lockstep.apps.atoms.snapshot import TENSOR, System
 from lockstep.apps.kernels import exact_sums
@@ -21,11 +22,11 @@ from lockstep.apps.kernels.kernel import Indices, Reals
 from lockstep.apps.md.forces import FORCES, loads
 from lockstep.apps.md.integrate.course import WINDOW
 from lockstep.apps.md.integrate.integrator import NOT_FINITE, BlowUp
-from lockstep.apps.md.timestep import points, totals
+from lockstep.apps.md.timestep import points, roll, totals
 from lockstep.apps.md.timestep.layout import ANCHOR, FORCE, GROUPS, ID, POINT
 from lockstep.apps.md.timestep.legs import Legs, Standing, Sums
 from lockstep.apps.md.timestep.placement import Placement
-from lockstep.apps.md.timestep.points import BLOWN_UP, BROKEN, EXPIRE, HOLD
+from lockstep.apps.md.timestep.points import BLOWN_UP, BROKEN, EXPIRE, HOLD, MUSTER
 from lockstep.apps.md.timestep.rounds import Rounds, Scene
 from lockstep.apps.md.timestep.staging import Staging
 
@@ -44,6 +45,16 @@ class Outcome(NamedTuple):
     variables: Reals | None
 
 
+class Midway(NamedTuple):
+    """What a worker must know to join in, just after a move."""
+
+    variables: Reals | None
+    blow_up: BlowUp | None
+    are_finite: bool
+    has_legs: bool
+    careful_until: int
+
+
 class Worker:
     def __init__(self, placement: Placement, rounds: Rounds) -> None:
         self._placement, self._domain, self._rounds = placement, placement.domain, rounds
@@ -59,25 +70,37 @@ class Worker:
 
     def begin(self, staging: Staging, frame: System, is_loose: bool, *saved: Any) -> None:
         """Of a step. Loose atoms have their forces in place of anchors. `saved` is for `resume`."""
-        placement, self._staging, self._cutoff = self._placement, staging, frame.cutoff
-        self.integrator = copy.copy(staging.integrator)
-        self.integrator.resume(*saved)
-        force_max = staging.force_max
-        self._needs_sums = self.integrator.measures or self._rounds.fit(force_max) < force_max
-        self._legs: Legs | None = None
-        self._has_legs, self._careful_until = True, 0
-        self._is_loose, self.is_done = is_loose, self.integrator.is_done()
-        self._blow_up: BlowUp | None = None
+        placement = self._placement
+        self._take_on(staging, frame, is_loose, *saved)
         if is_loose:
             atoms = placement.loose_atoms()
             self._totals, atoms[:, ANCHOR:] = atoms[:, ANCHOR:].copy(), 0
             placement.enter(frame)
         is_stale, has_new_rows = placement.plan()
-        box, space = map(np.array, (frame.origin, frame.lengths)), placement.space
-        self._frame = points.frame_of(*box, space.origin, space.lengths)
+        self._fit_frame(frame)
         self._vote = EXPIRE if is_stale else self._vote
         if has_new_rows and not is_loose:
             self._totals, self._owned = self._domain.share_again(), None
+
+    def hand_over(self) -> Midway:
+        """Before a muster."""
+        blow_up = _first_of(self._placement.crew.gather(self._blow_up))
+        state = blow_up, self._are_finite, self._has_legs, self._careful_until
+        return Midway(self.integrator.variables, *state)
+
+    def join(self, staging: Staging, frame: System, box: Box, midway: Midway) -> None:
+        """In place of `begin`. The `box` is that of the frame."""
+        self._take_on(staging, frame, False, midway.variables, box, False)
+        self._fit_frame(frame)
+        if midway.variables is not None:
+            self.integrator.variables[:] = midway.variables
+        self.is_done, self.is_midway = False, True
+
+    def settle(self, midway: Midway) -> None:
+        """After a muster. The lists are given up early, so their age tells nothing."""
+        self._blow_up, self._are_finite, self._has_legs, self._careful_until = midway[1:]
+        self._vote, self._age, self._legs = EXPIRE, -1, None
+        self._placement.settle()
 
     def set_up(self) -> None:
         """Finds the forces where the atoms are, as the start of a stage needs them."""
@@ -88,13 +111,15 @@ class Worker:
         """From one timestep to another. If it raises a `BlowUp`, all workers raise the same.
 
         Returns where it has stopped, which is earlier if the box has shrunk and `needs_frame`.
+        If it `is_midway`, it has moved on from there, and goes on after a muster.
         """
         if first == last or self.is_done:
             return last
         integrator, domain, placement = self.integrator, self._domain, self._placement
-        atoms = placement.loose_atoms() if self._is_loose else domain.atoms
-        self._move(integrator.start, atoms, first)
-        timestep, stops = first, False
+        if not self.is_midway:
+            atoms = placement.loose_atoms() if self._is_loose else domain.atoms
+            self._move(integrator.start, atoms, first)
+        timestep, stops, self.is_midway = first, False, False
         while not stops:
             timestep, self._age = timestep + 1, self._age + 1
             if not timestep % WINDOW:
@@ -107,6 +132,9 @@ class Worker:
                 timestep = self._hurry(timestep, min(last - 1, timestep | WINDOW - 1))
             move = integrator.finish if stops else integrator.advance
             self._move(move, domain.atoms, timestep, self._sums)
+            if self._vote == MUSTER:
+                self.is_midway = True
+                return timestep
         if placement.reduce(np.array([float(bool(self._blow_up))]))[0]:
             raise self._first_blow_up()
         integrator.check_sums()
@@ -129,6 +157,21 @@ class Worker:
         variables = copy.copy(self.integrator.variables)
         return Outcome(atoms, tallies, exact_sums.total(self._virial), variables)
 
+    def _take_on(self, staging: Staging, frame: System, is_loose: bool, *saved: Any) -> None:
+        self._staging, self._cutoff = staging, frame.cutoff
+        self.integrator = copy.copy(staging.integrator)
+        self.integrator.resume(*saved)
+        force_max = staging.force_max
+        self._needs_sums = self.integrator.measures or self._rounds.fit(force_max) < force_max
+        self._legs: Legs | None = None
+        self._has_legs, self._careful_until, self.is_midway = True, 0, False
+        self._is_loose, self.is_done = is_loose, self.integrator.is_done()
+        self._blow_up: BlowUp | None = None
+
+    def _fit_frame(self, frame: System) -> None:
+        box, space = map(np.array, (frame.origin, frame.lengths)), self._placement.space
+        self._frame = points.frame_of(*box, space.origin, space.lengths)
+
     def _hurry(self, first: int, last: int) -> int:
         """Finds the forces at the first timestep, and goes on in legs. Returns how far."""
         placement, legs, has_room = self._placement, self._legs, self._careful_until <= first < last
@@ -146,9 +189,9 @@ class Worker:
         if self._needs_sums:
             legs.take_sums(self._owned_rows(), None if are_new else self._sums)
         lists = self._age, self._reach, placement.skin, self._leeway, are_new
-        standing = Standing(self._vote, *lists, placement.routine_renewals())
+        standing = Standing(self._vote, *lists, placement.routine_renewals(), placement.boldness)
         outcome = legs.run(range(first, last), standing, bool(self._blow_up))
-        reached, self._vote, self._careful_until, self._age = outcome[:4]
+        reached, self._vote, self._careful_until, self._age, placement.boldness = outcome[:5]
         placement.note_renewals(outcome.renewals, outcome.renewing_s)
         self._legs, self._domain.width = legs, FORCES
         self._owned = None if outcome.renewals else self._owned
@@ -175,7 +218,8 @@ class Worker:
             if self.integrator.needs_virial and not _LIMB_BOUNDS[0] <= bound <= _LIMB_BOUNDS[1]:
                 return None
             sums = Sums(size := 1 + len(self._sums), bound, self._placement.adder(size))
-        legs = Legs(self._domain, self._rounds, self.integrator, self._frame, self._cutoff, sums)
+        rules = self._frame, self._cutoff, sums, self._placement.roll.wishes
+        legs = Legs(self._domain, self._rounds, self.integrator, *rules)
         return legs if legs.are_possible else None
 
     def _move(self, move: Callable[..., None], atoms: Reals, timestep: int, *sums: Any) -> None:
@@ -191,8 +235,9 @@ class Worker:
 
     def _first_blow_up(self) -> BlowUp:
         crews: list[list[BlowUp | None]] = self._domain.everyone(self._blow_up)
-        found = [each for crew in crews for each in crew if each]
-        return min(found, key=lambda each: each.atom)
+        found = _first_of([each for crew in crews for each in crew])
+        assert found is not None
+        return found
 
     def _evaluate(self, tally: bool, is_level: bool = False) -> None:
         """The forces where the atoms are now, and the sums over all atoms if any are needed.
@@ -246,6 +291,8 @@ class Worker:
             self._leeway = leeway = (self._reach - cutoff) / 2
             vote = BLOWN_UP if self._blow_up else points.vote(now, soon, leeway)
             vote = max(vote, EXPIRE) if self._domain.tiling.is_uneven else vote
+            if not tally and roll.wants_muster(self._placement.roll.wishes):
+                vote = max(vote, MUSTER)
             if vote == HOLD and self._has_legs:
                 vote = -points.forecast(self._domain.atoms, self.integrator.dt, leeway)
             scene = Scene(self._box[:2], self._box[2], self._box[3], tally)
@@ -297,3 +344,7 @@ class Worker:
         if self._owned is None:
             self._owned = self._placement.owned_rows()
         return self._owned
+
+
+def _first_of(blow_ups: list[BlowUp | None]) -> BlowUp | None:
+    return min(filter(None, blow_ups), key=lambda each: each.atom, default=None)
