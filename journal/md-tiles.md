@@ -89,7 +89,10 @@ A runaway atom in the move before a renewal cannot be undone afterwards. That wo
 **That made `front`'s late step worse: 2,500.** I guessed at the physics, at new cuts and at new links, all wrongly. The ranks are launched again in that step, and each then built the entry of every call, for 0.2 s apiece.
 The warm-up builds them now, in half the time, and a test forbids the compiler to ranks.
 
-## Left
+## Smaller changes
 
-**Cores that come and go.** A worker that is asked to leave first stops taking its own chunks, which its helpers then do. It votes for a renewal. There the crew musters without it and cuts new tiles, which no other node needs to know.
-Only the lanes depend on who is seated, so the seats travel with that ballot. A worker that joins can help at once, since helping needs no tile, and gets one at the next renewal.
+| Change | Its own gain |
+|---|---|
+| No candidates beyond the same side as their group | LJ's lists 22.3 to 18.8, on two workers |
+| A many-body potential's interior is listed apart, atom by atom | SW's waits 155 before, and not measured alone on a quiet host |
+| The interior's pairs fill the border's last entry | Lanes in use: EAM 0.80 to 0.85, LJ 0.85 to 0.89 |

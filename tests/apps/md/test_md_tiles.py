@@ -23,12 +23,12 @@ COUPLED = {
 }
 WARMED = """
 import pathlib, lockstep
-from numba.core.codegen import JITCPUCodegen
+from llvmlite.binding import ExecutionEngine
 from lockstep.bundle import loading
 
 program = loading.load(pathlib.Path("run.toml"))
 program.warm_up()
-JITCPUCodegen._add_module = None
+ExecutionEngine.finalize_object = None
 [*lockstep.run_inline(program)]
 """
 

@@ -16,7 +16,7 @@ from collections.abc import Callable, Sequence
 from typing import Annotated, Any, NamedTuple
 
 import numpy as np
-from llvmlite import ir  # type: ignore[import-untyped, unused-ignore]
+from llvmlite import binding, ir  # type: ignore[import-untyped, unused-ignore]
 from numba import types
 from numba.core.compiler_lock import global_compiler_lock
 from numpy.typing import NDArray
@@ -31,6 +31,7 @@ Table = Annotated[NDArray[np.int64], types.Array(types.int64, 2, "C")]
 _ADDRESS, _HAS_FAILED, _CHUNK, _BOUND = 0, 1, 2, 9
 _INT, _WORD = ir.IntType(32), ir.IntType(64)
 _Memory = ctypes.c_char * (1 << 46)  # It serves all lengths, since ctypes is slow to make a type.
+_ENGINES: list[Any] = []  # They hold the entries, which Numba's would take 0.1 s each to optimise.
 _CALLBACK = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.POINTER(ctypes.c_int64))
 
 
@@ -189,8 +190,7 @@ def _entry(kernel: Kernel[..., None]) -> tuple[int, tuple[Any, ...], ctypes.c_vo
     """A C function that hands the words on to the kernel, their types, and what it last raised."""
     compiled = kernel.compiled()
     context, name = compiled.target_context, compiled.fndesc.llvm_func_name
-    library, kinds = context.codegen().create_library("term"), compiled.signature.args
-    module = library.create_ir_module("term")
+    module, kinds = ir.Module(), compiled.signature.args
     entry = ir.Function(module, ir.FunctionType(_INT, [_WORD.as_pointer()]), f"term.{name}")
     builder, places = ir.IRBuilder(entry.append_basic_block()), iter(range(1 << 16))
 
@@ -226,5 +226,7 @@ def _entry(kernel: Kernel[..., None]) -> tuple[int, tuple[Any, ...], ctypes.c_vo
             builder.load(error), builder.inttoptr(_WORD(ctypes.addressof(raised)), error.type)
         )
     builder.ret(builder.zext(status.is_error, _INT))
-    library.add_ir_module(module)
-    return library.get_pointer_to_function(entry.name), kinds, raised
+    machine = binding.Target.from_default_triple().create_target_machine(opt=0, jit=True)
+    _ENGINES.append(binding.create_mcjit_compiler(binding.parse_assembly(str(module)), machine))
+    _ENGINES[-1].finalize_object()
+    return _ENGINES[-1].get_function_address(entry.name), kinds, raised

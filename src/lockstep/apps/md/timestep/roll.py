@@ -49,7 +49,7 @@ class Roll:
         return seats
 
     def call(self) -> int:
-        """The same within a step. Those that are asked to leave do so, and those that knock join."""
+        """The same within a step. Ranks leave if they are asked to, and join if they knock."""
         crew, door = self._crew, self._door
         seats = sum(crew.gather((not self.wishes.should_leave[0]) << self._seat))
         if not self._seat:

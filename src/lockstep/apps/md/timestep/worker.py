@@ -63,6 +63,8 @@ class Worker:
         self._virial, self._are_finite = _NO_VIRIAL, True
         self._leeway, self._is_fine = 0.0, True
         """Whether the last forces were on the first grid that was tried."""
+        self._legs: Legs | None = None
+        self._blow_up: BlowUp | None = None
         self._sums: Reals | None = None
         self._owned: Indices | None = None
         self._box: Reals | None = None
@@ -163,10 +165,9 @@ class Worker:
         self.integrator.resume(*saved)
         force_max = staging.force_max
         self._needs_sums = self.integrator.measures or self._rounds.fit(force_max) < force_max
-        self._legs: Legs | None = None
+        self._legs = self._blow_up = None
         self._has_legs, self._careful_until, self.is_midway = True, 0, False
         self._is_loose, self.is_done = is_loose, self.integrator.is_done()
-        self._blow_up: BlowUp | None = None
 
     def _fit_frame(self, frame: System) -> None:
         box, space = map(np.array, (frame.origin, frame.lengths)), self._placement.space
