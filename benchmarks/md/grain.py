@@ -48,6 +48,11 @@ class Pair(NamedTuple):
         analysis_s = summary["spent"]["analysis"] / summary["cores"]
         return ((peer_s or self.peer.seconds) + analysis_s) / summary["wall_s"]
 
+    def steady_ratio(self) -> float:
+        """Without our first step, in which the ranks start, and without the last analysis."""
+        steps = len(self.ours.results)
+        return self.ratio() * self.ours.summary["wall_s"] / steps / self.ours.step_s()
+
 
 def _scripts(study: Study) -> dict[str, str]:
     """The lines to try in LAMMPS's script, by name."""
@@ -72,8 +77,10 @@ def _tune(scripts: dict[str, str], time: Callable) -> tuple[str, str]:
 
 def _describe(pairs: list[Pair]) -> str:
     ratios, middle = [each.ratio() for each in pairs], _middle(pairs)
+    steady = [each.steady_ratio() for each in pairs]
     return (
         f"{statistics.median(ratios):.2f} (worst {min(ratios):.2f}), "
+        f"steady {statistics.median(steady):.2f} (worst {min(steady):.2f}), "
         f"true {middle.ratio(middle.peer.pair_s):.2f}; {middle.ours.step_s():.1f} s a step; "
         + jobs.largest(middle.ours.shares(), 0.05)
     )
@@ -108,8 +115,10 @@ def _check(job: str, pairs: list[Pair]) -> None:
     help="Give it several times to run several releases in turn. The first is recorded.",
 )
 @click.option("--peer", type=click.Path(exists=True, path_type=Path), default="build/tuned-lammps")
+@click.option("--tunings", type=click.Path(path_type=Path), help="Keep LAMMPS's best settings here.")
 @click.option("--record", type=click.File("a"), help="Also append each job as a JSON line.")
-def main(names, shape, steps, step_s, repeats, quick, commands, peer, record) -> None:
+def main(names, shape, steps, step_s, repeats, quick, commands, peer, tunings, record) -> None:
+    tuned = json.loads(tunings.read_text()) if tunings and tunings.exists() else {}
     sites = [Site(*shape, command=each.resolve()) for each in commands]
     cores = sites[0].cores
     for job in names:
@@ -120,8 +129,12 @@ def main(names, shape, steps, step_s, repeats, quick, commands, peer, record) ->
             folder, releases = Path(scratch), [[] for _ in sites]
             write = functools.partial(study.write, folder, int(grain or GRAIN) * cores, cores, more)
             time = functools.partial(time_peer, sites[0], folder, peer.resolve() / "bin")
-            write(steps=1, step_s=_TRIAL_S)
-            build, script = ("intel", next(iter(scripts))) if quick else _tune(scripts, time)
+            if not quick and job not in tuned:
+                write(steps=1, step_s=_TRIAL_S)
+                tuned[job] = _tune(scripts, time)
+                if tunings:
+                    tunings.write_text(json.dumps(tuned))
+            build, script = tuned.get(job, ("intel", next(iter(scripts))))
             atoms = write(steps=steps, step_s=step_s)
             for repeat in range(repeats):
                 loop = time(BUILDS[build], scripts[script])
