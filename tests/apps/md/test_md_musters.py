@@ -127,7 +127,7 @@ def test_another_run_gets_its_cores_within_a_step_and_gives_them_back(tmp_path):
         eventually(lambda: [*tmp_path.glob("crew of 2 *")])
         for each in tmp_path.glob("crew of 4 *"):
             each.unlink()
-        rival.stop()
+        rival.cancel()
         eventually(lambda: len([*tmp_path.glob("crew of 4 *")]) == 8)
         (tmp_path / "enough").touch()
         assert [*running.results()] == expected
