@@ -19,46 +19,53 @@ from benchmarks.md.studies import GRAIN, STEP_S, STEPS, STUDIES
 
 _CLOCKS = ("terms", "helping", "adding", "links", "moving", "waiting", "sorting", "listing")
 _TIMED = """
-import collections, json, time
+import collections, json, os, time
 from lockstep.apps import md
 from lockstep.apps.md.timestep import crew, legs, placement, rounds
 from lockstep.apps.md.timestep import simulation, tiling, worker
 
 spent, stack, found = collections.defaultdict(lambda: [0.0, 0.0]), [[0.0, 0.0]], []
+waits = [0.0] * 3
 
 def waited():
     if not found:
         return 0.0
     at = found[0]._placement
-    return at.crew.standing.item(crew.WAITED) / 1e9 + at._post.waited_s
+    now = at.crew.standing.item(crew.WAITED) / 1e9, at._post.waited_s
+    waits[2] += sum(x - was * (was <= x) for x, was in zip(now, waits))  # A muster resets them.
+    waits[:2] = now
+    return waits[2]
 
 def timed(kind, method, name):
     function = getattr(kind, method)
 
     def wrapper(self, *given):
         stack.append([0.0, 0.0])
-        began, before = time.perf_counter(), waited() * (name not in ("plan", "rest"))
-        result = function(self, *given)
-        times, inner = (time.perf_counter() - began, waited() - before), stack.pop()
-        for at in (0, 1):
-            spent[name][at] += times[at] - inner[at]
-            stack[-1][at] += times[at]
-        if name == "read":
-            found.append(self)
-        elif name == "rest" and not given[0].number:
-            spent.clear()
-            found.append(self._placement.domain.tile.clocks.copy())
-        elif name == "rest" and given[0].number == KEYS["steps"] - 1:
-            clocks = (self._placement.domain.tile.clocks - found[1]) / 1e9
-            with open(f"{FOLDER}/rank-{self._rank.number}.json", "w") as file:
-                json.dump([spent, clocks.tolist()], file)
-        return result
+        began, before = time.perf_counter(), waited()
+        try:
+            return function(self, *given)
+        finally:
+            times, inner = (time.perf_counter() - began, waited() - before), stack.pop()
+            for at in (0, 1):
+                spent[name][at] += times[at] - inner[at]
+                stack[-1][at] += times[at]
+            if name == "read":
+                found[:] = self, 0
+            elif name == "rest" and not given[0].number:
+                spent.clear()
+                found[1] = self._placement.domain.tile.clocks.copy()
+            elif name == "rest":
+                clocks = (self._placement.domain.tile.clocks - found[1]) / 1e9
+                with open(f"{FOLDER}/rank-{os.getpid()}.json", "w") as file:
+                    json.dump([spent, clocks.tolist()], file)
 
     setattr(kind, method, wrapper)
 
 for each in [
     (simulation.Simulation, "_read", "read"),
     (simulation.Simulation, "_step", "rest"),
+    (simulation.Simulation, "_join", "rest"),
+    (simulation.Simulation, "_muster", "muster"),
     (simulation.Simulation, "_state", "save"),
     (simulation.Simulation, "_save", "save"),
     (placement.Placement, "begin", "plan"),
@@ -100,7 +107,7 @@ def main(jobs, shape, steps, step_s) -> None:
         unit, later = (1e9 / (atoms * keys["timesteps_per_step"] * n) for n in (steps, steps - 1))
         phases = {
             name: np.sum([each.get(name, [0, 0]) for each in ranks], axis=0) * later
-            for name in ranks[0]
+            for name in {name: 0 for each in ranks for name in each}
         }
         tiles = (
             f"{name} {x:.0f}" for name, x in zip(_CLOCKS, np.sum(clocks, 0) * later, strict=False)
