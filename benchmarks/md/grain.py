@@ -115,7 +115,7 @@ def _check(job: str, pairs: list[Pair]) -> None:
     help="Give it several times to run several releases in turn. The first is recorded.",
 )
 @click.option("--peer", type=click.Path(exists=True, path_type=Path), default="build/tuned-lammps")
-@click.option("--tunings", type=click.Path(path_type=Path), help="Keep LAMMPS's best settings here.")
+@click.option("--tunings", type=click.Path(path_type=Path), help="Keeps LAMMPS's best settings.")
 @click.option("--record", type=click.File("a"), help="Also append each job as a JSON line.")
 def main(names, shape, steps, step_s, repeats, quick, commands, peer, tunings, record) -> None:
     tuned = json.loads(tunings.read_text()) if tunings and tunings.exists() else {}
