@@ -88,7 +88,9 @@ class Reader:
 
     def _python(self, text):
         code = compile(text, "<example>", "exec")
-        if _ELSEWHERE.search(text) or re.search(r"read_atoms\(|Gang\(", text):  # A command runs it.
+        if _ELSEWHERE.search(text) or re.search(
+            r"read_atoms\(|Gang\(|drivers\.", text
+        ):  # A command runs it.
             return
         exec(code, self._names)
         if "program" in self._names:  # A later example replaces some of its functions.

@@ -308,6 +308,7 @@ def contents_of(
         sleeping=bool(program.sleeping),
         ranks_max=program.ranks_max,
         independent=isinstance(program.simulate, Gang) and bool(program.simulate.independent),
+        threads=int(program.simulate.threads) if isinstance(program.simulate, Gang) else 1,
         keep_every=program.keep_every,
         keep_on_request=program.keep_on_request,
         remedies=dict(program.remedies),

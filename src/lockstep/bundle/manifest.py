@@ -47,6 +47,7 @@ class Manifest(Struct, frozen=True, kw_only=True, omit_defaults=True):
     sleeping: bool
     ranks_max: int = 0
     independent: bool = False
+    threads: int = 1
     keep_every: int = 0
     keep_on_request: int = 0
     keep_last: bool = False

@@ -11,7 +11,8 @@ from lockstep.output.snapshots import Snapshot
 def module_for(snapshot: Snapshot, name: str) -> ModuleType:
     from lockstep.bundle.loading import APPS  # It imports NumPy.
 
-    apps = (f"lockstep.apps.{app}.{name}" for app in APPS if f"{app} format" in snapshot.identity)
+    found = (app for app in (*APPS, "drivers") if f"{app} format" in snapshot.identity)
+    apps = (f"lockstep.apps.{app}.{name}" for app in found)
     if (module := next(filter(importlib.util.find_spec, apps), None)) is None:
         raise LockstepError(
             f"only the program {snapshot.name} knows what its snapshots hold: "

@@ -220,6 +220,7 @@ class Packed:
             sleeping=self.manifest.sleeping,
             ranks_max=self.manifest.ranks_max,
             independent=self.manifest.independent,
+            threads=self.manifest.threads,
             keep_every=self.manifest.keep_every,
             keep_on_request=self.manifest.keep_on_request,
             keep_last=self.manifest.keep_last,

@@ -42,6 +42,8 @@ class Gang:
     """Its ranks can leave a step and join it, so its cores follow the grants within a step."""
     keeps_files: bool = True
     """Off for ranks that write none to their working folder: that spares three sums a step."""
+    threads: int = 1
+    """The gang's only rank holds up to so many of its node's cores."""
 
     def __post_init__(self) -> None:
         if not callable(self.main):
@@ -52,6 +54,8 @@ class Gang:
             raise ProgramError("a gang with ranks_max has a core for each rank: drop independent")
         if self.malleable and (self.mpi or not self.ranks_max):
             raise ProgramError("a malleable gang needs ranks_max and mpi=False")
+        if not 1 <= whole_number("threads", self.threads) <= RANKS_MAX:
+            raise ProgramError(f"threads must be from 1 to {RANKS_MAX:,}, not {self.threads}")
         most = self.ranks_max
         if most is not None and not 1 <= whole_number("ranks_max", most) <= RANKS_MAX:
             raise ProgramError(f"ranks_max must be from 1 to {RANKS_MAX:,}, not {most}")
@@ -162,6 +166,8 @@ class Rank(ABC):
     """The ranks of each node."""
     scratch: Path
     """A folder in memory that those ranks share. It goes when they end."""
+    working_folder: Path | None = None
+    """Where it begins, if Lockstep keeps what it writes there. An inline rank has none."""
     first_step: int
     """0, or the step after the one that `pieces` are from."""
     pieces: Mapping[int, Mapping[str, Any]]

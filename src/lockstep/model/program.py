@@ -127,6 +127,8 @@ class Program:
         is_gang = isinstance(self.simulate, Gang)
         if is_gang and (self.start is not _nothing or self.sleeping):
             raise ProgramError("a gang sets itself up in main(): it has no start or sleeping")
+        if getattr(self.simulate, "threads", 1) > 1 and (self.partitions > 1 or self.ranks_max):
+            raise ProgramError("a gang with threads has one rank: set partitions=1")
         if is_gang and not self.ranks_max:
             object.__setattr__(self, "identity", {**self.identity, RANKS: str(self.partitions)})
         elif RANKS in self.identity:

@@ -105,6 +105,7 @@ class RunSpec(Struct, frozen=True, kw_only=True):
     steering: Steering = ()
     cut_from: int = 0  # The steps that it had before its analysis asked for the end.
     parameters: str | None = None  # What a sweep gave its file, as JSON. None if that is unknown.
+    threads: int = 1  # The most cores of a gang's only rank.
 
     @property
     def keeps_any(self) -> bool:

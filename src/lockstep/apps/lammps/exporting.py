@@ -67,21 +67,31 @@ def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
         raise LockstepError(f"{name} {_TOO_OLD}")
     if is_data and not all(kinds.masses):
         raise LockstepError(f"the script gives some types no mass, which {name} needs")
-    origin, lengths, tilts = _enclosing(box, piece[snapshot.POSITIONS])
     header = Header(
         timestep=report.timestep,
-        origin=origin,
-        lengths=lengths,
-        tilts=tilts if box.is_triclinic or any(tilts) else msgspec.UNSET,
+        **box.prism._asdict(),
         units=kinds.units,
         masses=tuple(np.nan_to_num(kinds.masses).tolist()),  # JSON has no NaN.
         type_names={},
         pair_style=None,
         pairs=[],
+    )
+    return export_atoms(stored.path, header, box, blocks, name)
+
+
+def export_atoms(
+    source: Path, header: Header, box: atoms.Box, blocks: Mapping[str, Any], name: str
+) -> Iterator[bytes]:
+    origin, lengths, tilts = _enclosing(box, blocks[snapshot.POSITIONS])
+    header = msgspec.structs.replace(
+        header,
+        origin=origin,
+        lengths=lengths,
+        tilts=tilts if box.is_triclinic or any(tilts) else msgspec.UNSET,
         boundary=box.boundary,
     )
-    blocks[HEADER] = np.frombuffer(msgspec.json.encode(header), np.uint8)
-    return exporting.export(cast(lockstep.Snapshot, _AsOfMd(stored.path, blocks)), name)
+    blocks = {**blocks, HEADER: np.frombuffer(msgspec.json.encode(header), np.uint8)}
+    return exporting.export(cast(lockstep.Snapshot, _AsOfMd(source, blocks)), name)
 
 
 def why_no_atoms(report: Report) -> str:

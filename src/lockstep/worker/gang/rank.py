@@ -22,7 +22,16 @@ from lockstep.model.gang import Gang, Rank, RankLink, RankStep
 from lockstep.model.program import Program
 from lockstep.net.frames import Channel, Codec, frame
 from lockstep.protocol import work
-from lockstep.protocol.gang import HIDDEN, IDLE, Launch, Piece, RankReport, dealt, rings
+from lockstep.protocol.gang import (
+    HIDDEN,
+    IDLE,
+    WORKING_PREFIX,
+    Launch,
+    Piece,
+    RankReport,
+    dealt,
+    rings,
+)
 from lockstep.protocol.graph import digest_of
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, orphans, prints
@@ -142,6 +151,8 @@ class RankProcess(Rank):
         self.nodes, self.beside = tuple(self._ranks.values()), self._ranks[launch.node]
         self.number, self.count = self.beside[seat], len(owners)
         self.scratch, self._owners = scratch, owners
+        if any(part.startswith(WORKING_PREFIX) for part in Path.cwd().parts):
+            self.working_folder = Path.cwd()
         self._pmi: int | None = None
         self.first_step = launch.first_step
         self._baton = batons, seat

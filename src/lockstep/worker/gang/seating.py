@@ -27,7 +27,7 @@ class Child:
     link: Channel[FromRank]
     output: Printed
     errors: Printed
-    cpu: int | None = None
+    cpus: frozenset[int] = frozenset()
     row: int = 0
     cpu_s: float = 0.0  # In its last turn.
     report: RankReport | None = None  # Once it has parked in this turn.
@@ -75,6 +75,7 @@ class Seating:
     def wake(self, may_queue: bool) -> None:
         """If they `may_queue`, ranks that outnumber the rows run one after the other."""
         turn, rows, children = self._turn, self._first_rows, self._children
+        rows = rows[: len(children)]
         sharing = [[*ring] for ring in rings(len(children), len(rows))]
         if may_queue and len(children) > len(rows):
             self.queued = sorted(range(len(children)), key=lambda seat: children[seat].cpu_s)
@@ -175,12 +176,14 @@ class Seating:
         child.row = row
         self._batons.lend_at(seat, turn.gates[row] if turn.gates else None)
         self._batons.should_leave(seat)[0] = False
+        has_all = len(self._children) == 1 and turn.present is None  # It may have threads.
+        cpus = frozenset(turn.cpus if has_all else [turn.cpus[row]])
         try:
-            if turn.is_pinned and child.cpu != turn.cpus[row]:
-                child.cpu = turn.cpus[row]
+            if turn.is_pinned and child.cpus != cpus:
+                child.cpus = cpus
                 for thread in syscalls.threads_below(child.pid):
                     with contextlib.suppress(ProcessLookupError):
-                        os.sched_setaffinity(thread, {child.cpu})
+                        os.sched_setaffinity(thread, cpus)
             if turn.launch is None:
                 begin = Begin(
                     turn.step,

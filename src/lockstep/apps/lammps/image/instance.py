@@ -90,13 +90,13 @@ def fits(contents: bytes) -> bool:
 
 
 @contextlib.contextmanager
-def session(inputs: Mapping[str, Path]) -> Iterator["Instance"]:
+def session(inputs: Mapping[str, Path], files: type[Files] = Files) -> Iterator["Instance"]:
     """While it lasts, the working directory is an empty folder for whatever LAMMPS writes."""
     hooked, potentials = hooks.hooked(), library.potentials_folder()
     before = os.environ.get("LAMMPS_POTENTIALS")
     with tempfile.TemporaryDirectory(prefix="lockstep-lammps-") as folder, contextlib.chdir(folder):
         os.environ["LAMMPS_POTENTIALS"] = f"{LAB}:{potentials}"
-        hooked.files, hooked.refusal = Files(hooks.STREAMS_AT, inputs, potentials), None
+        hooked.files, hooked.refusal = files(hooks.STREAMS_AT, inputs, potentials), None
         with library.starting_mpi():
             hooked.lammps_mpi_init()
         try:
@@ -156,6 +156,10 @@ class Instance:
     def may_use_threads(self) -> bool:
         """As some of a release before 0.8.0 do. They take turns while LAMMPS sets up."""
         return self._threads_max > 1
+
+    def holds(self, address: int) -> bool:
+        """Whether it lies in the image, and so means the same after a `load`."""
+        return hooks.HEAP_AT <= address < hooks.HEAP_AT + self._heap().nbytes
 
     def image_bytes(self) -> int:
         return len(self._pages_needed()) * _PAGE_BYTES

@@ -58,7 +58,11 @@ def read_lines(path: Path, name: str, chars_max: int = -1) -> list[Line]:
     """Whole commands, without comments."""
     with path.open(encoding="utf-8-sig", errors="replace") as file:
         # Comments are often in an old encoding, and LAMMPS reads nothing but ASCII outside them.
-        rows = file.read(chars_max).split("\n")
+        return lines_in(file.read(chars_max), name)
+
+
+def lines_in(source: str, name: str) -> list[Line]:
+    rows = source.split("\n")
     lines, text, first, triple_quotes = [], "", 1, 0
     for number, row in enumerate([*rows, ""], 1):
         text = text + row.rstrip(_BLANKS) if triple_quotes % 2 else (text + row).rstrip(_BLANKS)

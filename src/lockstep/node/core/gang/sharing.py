@@ -57,6 +57,8 @@ def cores_for(record: RunRecord, table: CoreTable) -> int:
 def rows_for(ranks: int, record: RunRecord, table: CoreTable) -> int:
     """The fullest row sets the pace, so a gang takes no row that would not make that emptier."""
     cores = cores_for(record, table)
+    if record.spec.threads > 1:
+        return min(record.spec.threads, cores)
     return min(ranks, cores) if record.spec.independent else -(-ranks // -(-ranks // cores))
 
 

@@ -1,0 +1,210 @@
+"""Calls a driver in a rank, and makes a step of each turn of its loop."""
+
+import os
+import sys
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator, Mapping, Set
+from types import FrameType
+from typing import Any
+
+import msgspec
+
+import lockstep
+from lockstep import ProgramError
+from lockstep.apps.drivers import set_up
+from lockstep.apps.drivers.sights import SIGHT, VALUES, Analyses, Sight
+from lockstep.apps.drivers.variables import Reduced, Variables
+from lockstep.apps.drivers.written import Saved, Written
+
+FORMAT = 1
+_NOT_THERE = "\nIf that is an input, name it in `files`, so that it travels with the run"
+
+
+class Engine(ABC):
+    """What computes the timesteps."""
+
+    def __init__(self, rank: lockstep.Rank) -> None:
+        self.rank = rank
+        self.needs: Set[str] = set()
+        """The arrays that the analysis uses."""
+
+    @abstractmethod
+    def begin(self, subject: Any) -> None:
+        """Where the set-up ends, with what the driver has given to `steps`."""
+
+    @abstractmethod
+    def sight(self) -> Sight | None:
+        """None while there are no atoms."""
+
+    @abstractmethod
+    def arrays(self) -> dict[str, Any]:
+        """The blocks of the latest `sight`, with a row for each of this rank's atoms."""
+
+    @abstractmethod
+    def values(self) -> dict[str, Any]:
+        """To publish."""
+
+    @abstractmethod
+    def state(self) -> dict[str, Any]:
+        """The blocks that `restore` needs."""
+
+    @abstractmethod
+    def restore(self, saved: Mapping[str, Any]) -> None:
+        """Once the files are back, and before the variables are."""
+
+    def made_anew(self) -> list[Any]:
+        return []
+
+    def calculators(self) -> list[Any]:
+        return []
+
+    def reduce(self, value: Any) -> Reduced | None:
+        """How to pickle an object that only the engine knows."""
+        return None
+
+    def of_all_ranks(self, value: Any) -> list[Any]:
+        """They meet here."""
+        return [value]
+
+    def let_go_of_files(self) -> None:  # noqa: B027
+        """Before those of the set-up are replaced."""
+
+    def go_on(self) -> None:  # noqa: B027
+        """All has been restored."""
+
+    def settle(self) -> None:  # noqa: B027
+        """Before the rank's open files are looked at."""
+
+    def end(self) -> None:
+        """The driver has returned."""
+        self.settle()
+
+
+class Driver:
+    """What a driver's function is given."""
+
+    def __init__(self, engine: Engine, analyses: Analyses) -> None:
+        self._engine, self._analyses, self._rank = engine, analyses, engine.rank
+        if (found := self._rank.restored.get("format", FORMAT)) > FORMAT:
+            raise ProgramError(f"the snapshot has format {found}: upgrade Lockstep")
+        files = msgspec.msgpack.decode(self._rank.restored.get("files", b"\x80"), type=Saved)
+        self._written = Written(self._rank, engine.of_all_ranks(files))
+        self._made_anew: list[Any] = [self]
+        self._values: dict[str, Any] = {}
+        self._main: Any = None
+        self._has_looped = False
+        self._left_in: Callable[[], None] | None = None  # Ends the step that it has broken off.
+
+    def steps(self, subject: Any) -> Iterator[int]:
+        """Each turn of the loop is a step. `subject` is the `Atoms` to watch, or the LAMMPS."""
+        frame = sys._getframe(1)
+        if self._has_looped:
+            raise ProgramError("a driver has one loop over its steps: tell stages apart by `step`")
+        if frame.f_code is not self._main or not set_up.begins_a_loop(frame):
+            raise ProgramError(f"write `{set_up.LOOP}` just so, in the driver's own function")
+        self._has_looped = True
+        return self._loop(frame, subject)
+
+    def publish(self, **values: Any) -> None:
+        """Adds them to the present step's result. They replace values of the same names."""
+        self._values |= values
+
+    def made_anew(self, value: Any) -> Any:
+        """Says in the set-up that this object need not be saved. Returns it."""
+        if self._has_looped:
+            raise ProgramError("call driver.made_anew() before the loop")
+        self._made_anew.append(value)
+        return value
+
+    def keep_open(self, path: str) -> None:
+        """As `lockstep.Rank.keep_open`."""
+        self._rank.keep_open(path)
+
+    def run(self, main: Callable[[Any], object]) -> None:
+        self._main = set_up.function_of(main).__code__
+        if self._rank.first_step:
+            self._written.set_aside()
+            self._engine.of_all_ranks(None)
+        sys.addaudithook(self._written.note)
+        try:
+            main(self)
+        except FileNotFoundError as error:
+            error.add_note(_NOT_THERE)
+            raise
+        finally:
+            self._written.put_back()  # If the set-up has failed.
+        if not self._has_looped:
+            raise ProgramError(f"the driver has ended without reaching `{set_up.LOOP}`")
+        self._engine.end()
+        if self._left_in:
+            self._left_in()
+
+    def _loop(self, frame: FrameType, subject: Any) -> Iterator[int]:
+        rank, engine = self._rank, self._engine
+        engine.begin(subject)
+        anew = [*self._made_anew, *engine.made_anew()]
+        variables = Variables(frame, self._written, anew, engine.calculators(), engine.reduce)
+        if rank.first_step:
+            self._restore(variables)
+        self._written.is_setting_up = False
+        self._look()
+        engine.settle()
+        while step := rank.begin_step():
+            try:
+                yield step.number
+            except GeneratorExit:
+                if set_up.is_breaking(frame):
+                    self._break_off(step, variables)
+                raise
+            self._save(step, variables)
+            rank.end_step()
+
+    def _restore(self, variables: Variables) -> None:
+        engine, written, saved = self._engine, self._written, self._rank.restored
+        engine.let_go_of_files()
+        written.flush()
+        engine.of_all_ranks(None)
+        written.put_back()
+        engine.of_all_ranks(None)
+        for stream in written.flush().values():  # Also one that a calculator holds.
+            if stream.seekable():
+                stream.seek(0, os.SEEK_END)
+        engine.restore(saved)
+        variables.restore(saved["variables"])
+        engine.go_on()
+        self._values.clear()
+
+    def _break_off(self, step: lockstep.RankStep, variables: Variables) -> None:
+        """Python would swallow an error here. The step also has what follows the loop."""
+        try:
+            self._save(step, variables)
+            self._left_in = self._rank.end_step
+        except Exception as error:
+            self._left_in = _raising(error)
+
+    def _look(self) -> Sight | None:
+        """Refuses an analysis that does not suit the atoms."""
+        if sight := self._engine.sight():
+            self._engine.needs = self._analyses.of(sight.first).needs
+        return sight
+
+    def _save(self, step: lockstep.RankStep, variables: Variables) -> None:
+        engine, sight = self._engine, self._look()
+        step.save(SIGHT, msgspec.json.encode(sight))
+        step.save(VALUES, engine.values() | self._values)
+        self._values = {}
+        for name, array in (engine.arrays() if sight else {}).items():
+            step.save(name, array)
+        for name, block in engine.state().items():
+            step.save_state(name, block)
+        step.save_state("variables", variables.save())
+        step.save_state("files", msgspec.msgpack.encode(self._written.state()))
+        step.save_state("format", FORMAT)
+        engine.settle()
+
+
+def _raising(error: Exception) -> Callable[[], None]:
+    def fail() -> None:
+        raise error
+
+    return fail

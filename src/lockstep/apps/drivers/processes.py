@@ -1,0 +1,59 @@
+"""What a driver's processes have open."""
+
+import contextlib
+import os
+import stat
+from collections.abc import Container, Iterable, Iterator
+from pathlib import Path
+
+
+def family() -> list[int]:
+    return [os.getpid(), *descendants()]
+
+
+def descendants(pid: int | None = None) -> list[int]:
+    children: list[int] = []
+    for listing in Path(f"/proc/{pid or os.getpid()}/task").glob("*/children"):
+        with contextlib.suppress(OSError):  # It has just ended.
+            children += map(int, listing.read_text().split())
+    return [each for child in children for each in (child, *descendants(child))]
+
+
+def files_written_by(pids: Iterable[int], but: Container[int] = ()) -> set[str]:
+    """`but` are descriptors of this process."""
+    return {
+        target
+        for pid in pids
+        for link, target in _open_in(pid)
+        if not (pid == os.getpid() and int(link.name) in but) and _is_written(link)
+    }
+
+
+def has_socket(pid: int) -> bool:
+    return any(target.startswith("socket:") for _, target in _open_in(pid))
+
+
+def program_of(pid: int) -> str:
+    return os.path.realpath(f"/proc/{pid}/exe")
+
+
+def remove_if_deserted(path: str) -> None:
+    """A server that was killed leaves its socket's file, and no later one could bind it."""
+    with contextlib.suppress(OSError):
+        found, bound = os.lstat(path), Path("/proc/net/unix").read_bytes().splitlines()
+        is_bound = any(line.endswith(b" " + os.fsencode(path)) for line in bound)
+        if stat.S_ISSOCK(found.st_mode) and found.st_uid == os.getuid() and not is_bound:
+            Path(path).unlink()
+
+
+def _open_in(pid: int) -> Iterator[tuple[Path, str]]:
+    with contextlib.suppress(OSError):
+        for link in [*Path(f"/proc/{pid}/fd").iterdir()]:
+            with contextlib.suppress(OSError):
+                yield link, str(link.readlink())
+
+
+def _is_written(link: Path) -> bool:
+    with contextlib.suppress(OSError):
+        return bool(link.lstat().st_mode & stat.S_IWUSR) and link.is_file()
+    return False

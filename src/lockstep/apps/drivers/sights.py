@@ -1,0 +1,147 @@
+"""What a step says of its system, and the analysis that follows from that.
+
+Only the ranks learn what a driver's atoms are. So each process makes the analysis when it meets
+them, and the user's functions are loaded beforehand.
+"""
+
+import dataclasses
+from collections.abc import Container, Mapping
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+import lockstep
+from lockstep import ProgramError
+from lockstep.apps.analysis import Analysis, AnalysisSettings, steered
+from lockstep.apps.analysis.custom import Workshop
+from lockstep.apps.analysis.measures.shells import with_gap
+from lockstep.apps.atoms import snapshot
+from lockstep.apps.atoms.history import History
+from lockstep.apps.atoms.snapshot import System
+from lockstep.apps.lammps.system.atoms import Box
+from lockstep.apps.lammps.system.sample import Sample
+
+SIGHT, VALUES = "sight", "values"
+SAVED = (snapshot.VELOCITIES, snapshot.FORCES, snapshot.ENERGIES)
+
+
+class First(Struct, frozen=True):
+    """The system as it began, which gives the analysis its distances."""
+
+    sample: Sample
+    atoms: int
+    type_names: tuple[str, ...]
+    is_followed: bool = True
+    """False once an id or its image flags no longer tell where an atom was in step 0."""
+
+    def system(self, settings: AnalysisSettings) -> System:
+        sample = self.sample
+        return System(
+            **sample.box.as_of_system(),
+            grid=lockstep.Grid((1, 1, 1)),
+            atoms=self.atoms,
+            masses=sample.masses,
+            type_names=self.type_names,
+            bonded_types=sample.bonded_types,
+            units=sample.units,
+            cutoff=sample.short_range(self.atoms, settings.neighbour_distance),
+            dt=sample.dt,
+            timesteps_per_step=1,
+        )
+
+
+class Sight(Struct, frozen=True):
+    first: First
+    box: Box
+    atoms: int
+    timestep: int
+    time: float
+    grid: tuple[int, int, int] = (1, 1, 1)
+    history: History | None = None
+
+    def system(self, first: System) -> System:
+        changed: Any = self.box.as_of_system() | {
+            "atoms": self.atoms,
+            "grid": lockstep.Grid(self.grid),
+        }
+        return dataclasses.replace(
+            first, **changed, is_triclinic=self.box.is_triclinic, history=self.history
+        )
+
+
+def sight_in(block: bytes) -> Sight | None:
+    sight: Sight | None = msgspec.json.decode(block, type=Sight | None)
+    return sight
+
+
+_STAND_IN = First(
+    Sample(Box((0, 0, 0), (1e3, 1e3, 1e3), (True, True, True)), (1.0,), "metal", 1.0, 3.0),
+    1,
+    ("1",),
+)
+_NOT_FOLLOWED = "the driver has renumbered its atoms, or has changed their image flags"
+_OF_TYPES = ("type", "radius", "type_colours", "bond_radius", "longest_bond")
+
+
+class _Analysis(Analysis):
+    def refusal_of(self, steering: Mapping[str, Any]) -> str | None:
+        try:
+            super().steered(steering)
+        except ProgramError as error:
+            return str(error)
+        return None
+
+    def steered(self, steering: Mapping[str, Any]) -> Analysis:
+        """A change that does not suit the atoms shows only now, and must not end the run."""
+        return self if self.refusal_of(steering) else super().steered(steering)
+
+
+class Analyses:
+    def __init__(self, table: Mapping[str, Any], arrays: Container[str]) -> None:
+        self._settings = lockstep.read_settings(table, AnalysisSettings)
+        self._workshop = Workshop(arrays)
+        general = lockstep.read_settings(_for_any_atoms(table), AnalysisSettings)
+        self._stand_in = _made(_STAND_IN, general, self._workshop)
+        self._latest: tuple[First, _Analysis] | None = None
+
+    def of(self, first: First) -> _Analysis:
+        if not self._latest or self._latest[0] != first:
+            self._latest = first, _made(first, self._settings, self._workshop.closed())
+        return self._latest[1]
+
+    def declare(self, step: lockstep.AnalysisStep) -> None:
+        step.publish_all(step.snapshot(VALUES).value)
+        if sight := sight_in(step.snapshot(SIGHT).value):
+            analysis = self.of(sight.first)
+            if step.steering and (refusal := analysis.refusal_of(step.steering)):
+                step.publish("not_steered", refusal)
+            if self._settings.msd and not sight.first.is_followed:
+                step.publish("msd_not_measured", _NOT_FOLLOWED)
+            system = sight.system(analysis.system)
+            analysis.declare_anywhere(step, system, sight.timestep, sight.time)
+
+    def check_steering(self, steering: Mapping[str, Any]) -> None:
+        """As far as that can be done without the atoms."""
+        steered.changed(self._settings, steering)
+        if refusal := self._stand_in.refusal_of(_for_any_atoms(steered.summed(steering))):
+            raise ProgramError(refusal)
+
+    def warm_up(self) -> None:
+        self._stand_in.warm_up()
+
+
+def _made(first: First, settings: AnalysisSettings, workshop: Workshop) -> _Analysis:
+    system, sample = first.system(settings), first.sample
+    chosen = with_gap(settings, system, sample.gap)
+    chosen = msgspec.structs.replace(chosen, msd=chosen.msd and first.is_followed)
+    analysis = _Analysis(system, chosen, shells=sample.outer_shells, saved=SAVED, workshop=workshop)
+    if not first.is_followed and (chosen.has_reference or "displacement" in analysis.needs):
+        raise ProgramError(f"{_NOT_FOLLOWED}, so they have no strain, vacancies or displacement")
+    return analysis
+
+
+def _for_any_atoms(table: Any) -> Any:
+    if not isinstance(table, Mapping):
+        return table
+    return {key: _for_any_atoms(each) for key, each in table.items() if key not in _OF_TYPES}

@@ -1,0 +1,327 @@
+"""Saves the variables of a running function, and gives them to a new call that has got as far.
+
+An object that the set-up has made keeps its identity and gets its saved contents, since files,
+calculators and `with` statements refer to it. See journal/python-drivers.md.
+"""
+
+import contextlib
+import copyreg
+import ctypes
+import io
+import os
+import pickle
+import random
+import socket
+import subprocess
+import sys
+import threading
+import weakref
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import Executor
+from multiprocessing.pool import Pool
+from pathlib import Path
+from types import CellType, CodeType, FrameType, FunctionType, ModuleType
+from typing import Any
+
+import cloudpickle
+import numpy as np
+
+from lockstep import ProgramError
+from lockstep.apps.drivers import streams
+from lockstep.apps.drivers.set_up import is_constant, names_in
+from lockstep.apps.drivers.written import Written
+
+Key = tuple[str, str, int]
+"""Of an object of the set-up: the variable that leads to it, its kind, and which of those it is."""
+Reduced = tuple[Any, ...]
+
+_WITHOUT_STATE = (
+    *(type(threading.Lock()), type(threading.RLock()), threading.Thread, socket.socket),
+    *(subprocess.Popen, Executor, Pool, ctypes.CDLL),
+)
+_MODELS = ("torch", "jax", "jaxlib", "tensorflow", "keras")
+"""A calculator with objects of these is large to save, and its forces follow from its input."""
+_UNSAVED = (
+    "the variable `{}` cannot be saved: {}. Let each step make and delete it. If the set-up makes "
+    "it, and later steps do not depend on what it has been through, call driver.made_anew() on it"
+)
+
+_restoring: "Variables"
+
+
+class Variables:
+    """Make it where the set-up ends."""
+
+    def __init__(
+        self,
+        frame: FrameType,
+        written: Written,
+        made_anew: list[Any],
+        calculators: list[Any],
+        reduce: Callable[[Any], Reduced | None],
+    ) -> None:
+        """Each of the `calculators` is saved if it can be. `reduce` knows the engine's objects."""
+        self._frame, self.written, self.reduce = frame, written, reduce
+        self.made: dict[Key, Any] = {}
+        self._keys: dict[int, Key] = {}
+        self._counts, self._variable = Counter[tuple[str, str]](), ""
+        self._fixed: dict[tuple[int, str], Any] = {}  # By owner and name.
+        self._home = Path(frame.f_code.co_filename).parent
+        self.is_setting_up = True
+        self.globals = frame.f_globals
+        self.made_anew = {id(each) for each in made_anew}
+        self.calculators = {id(each) for each in calculators}
+        self.generators = [np.random.mtrand._rand, vars(random)["_inst"]]
+        for each in (*made_anew, *calculators, *self.generators):
+            self.key_of(each)
+        for each in calculators:
+            self.changed(each, getattr(each, "__dict__", {}), is_place)
+        self.save()
+        self.is_setting_up = False
+
+    def save(self) -> bytes:
+        pickler = _Pickler(output := io.BytesIO(), self)
+        named = self.changed(self._frame, self._frame.f_locals, is_place)
+        roots = [*sorted(named.items()), *self.globals_of(self._frame.f_code, self.globals).items()]
+        pickler.dump((_random_states(), len(named), len(roots)))
+        for self._variable, value in roots:
+            try:
+                pickler.dump((self._variable, value))
+            except Exception as error:  # Each library has its own.
+                raise ProgramError(_UNSAVED.format(self._variable, error)) from None
+        return output.getvalue()
+
+    def restore(self, saved: bytes) -> None:
+        global _restoring
+        _restoring, unpickler = self, pickle.Unpickler(io.BytesIO(saved))
+        states, own, count = unpickler.load()
+        roots = [unpickler.load() for _ in range(count)]
+        self.globals.update(roots[own:])
+        self._frame.f_locals.update(roots[:own])
+        if sys.version_info < (3, 13):
+            ctypes.pythonapi.PyFrame_LocalsToFast(ctypes.py_object(self._frame), 0)
+        _set_random_states(*states)
+
+    def key_of(self, value: Any, kind: str = "") -> Key | None:
+        """None for an object that a step has made."""
+        if self.is_setting_up and id(value) not in self._keys:
+            place = self._variable, kind or type(value).__qualname__
+            key = self._keys[id(value)] = (*place, self._counts[place])
+            self.made[key] = value
+            self._counts[place] += 1
+        return self._keys.get(id(value))
+
+    def changed(
+        self, owner: Any, named: Mapping[str, Any], is_fixed: Callable[[Any], bool]
+    ) -> dict[str, Any]:
+        """Without the fixed values that the set-up has given, which each start gives anew."""
+        if self.is_setting_up:
+            self._fixed |= {(id(owner), n): each for n, each in named.items() if is_fixed(each)}
+        fixed, at = self._fixed, id(owner)
+        return {n: each for n, each in named.items() if fixed.get((at, n), self) is not each}
+
+    def fixed_in(self, owner: Any) -> dict[str, Any]:
+        found = vars(owner).items()
+        return {name: each for name, each in found if (id(owner), name) in self._fixed}
+
+    def globals_of(self, code: CodeType, named: dict[str, Any]) -> dict[str, Any]:
+        used = {name: named[name] for name in sorted(names_in(code) & named.keys())}
+        return self.changed(named, used, is_constant)
+
+    def is_own(self, file: Any) -> bool:
+        """Whether it is the user's code, whose global variables are part of the state."""
+        is_beside = isinstance(file, str) and Path(file).is_relative_to(self._home)
+        return is_beside and not {"site-packages", "lockstep"} & {
+            *Path(file).relative_to(self._home).parts
+        }
+
+
+def is_place(value: Any) -> bool:
+    """An absolute path may be another on each node."""
+    return isinstance(value, str | Path) and os.fspath(value).startswith("/")
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def __init__(self, output: Any, variables: Variables, trial_of: Any = None) -> None:
+        super().__init__(output, protocol=4)  # Later ones give arrays that cannot be resized.
+        self._variables, self._trial_of = variables, trial_of
+
+    def reducer_override(self, value: Any) -> Any:
+        variables, kind = self._variables, type(value)
+        if kind in weakref.ProxyTypes:
+            return weakref.proxy, (value.__repr__.__self__,)
+        if id(value) in variables.made_anew or any(value is e for e in variables.generators):
+            return _made, (variables.key_of(value),)
+        if reduced := variables.reduce(value):
+            return reduced
+        if kind is np.ndarray:
+            return _as_view(value) or NotImplemented
+        if id(value) in variables.calculators and value is not self._trial_of:
+            return self._calculator(value)
+        if self._trial_of and kind.__module__.partition(".")[0] in _MODELS:
+            raise TypeError("it has a model")
+        if isinstance(value, FunctionType | type | ModuleType):
+            return self._own_code(value) or super().reducer_override(value)
+        if kind is weakref.ref:
+            return weakref.ref, (value(),)
+        if isinstance(value, np.memmap):
+            raise TypeError("it is a mapped file")
+        if streams.is_file(value):
+            about = streams.describe(value, variables.written)
+            return _stream, (variables.key_of(value, about.name), about)
+        if isinstance(value, _WITHOUT_STATE) or (isinstance(value, Path) and is_place(value)):
+            if key := variables.key_of(value):
+                return _made, (key,)
+            if not isinstance(value, Path):
+                raise TypeError(f"a step has made a {kind.__name__}")
+        if kind not in self.dispatch_table and _is_plain(value):
+            return self._in_place(value)
+        return NotImplemented
+
+    def _in_place(self, value: Any) -> Reduced:
+        key, variables = self._variables.key_of(value), self._variables
+        contents = variables.changed(value, vars(value), is_place) if key else {**vars(value)}
+        return _shell, (key, type(value)), contents, None, None, _fill
+
+    def _calculator(self, value: Any) -> Reduced:
+        variables = self._variables
+        if not (variables.is_setting_up or self._trial_of):
+            try:
+                with open(os.devnull, "wb") as nowhere:  # noqa: PTH123
+                    if _is_plain(value):
+                        _Pickler(nowhere, variables, value).dump(value)
+                        return self._in_place(value)
+            except Exception:  # It has a process, a socket or compiled state.
+                pass
+            variables.made_anew.add(id(value))
+        return _made, (variables.key_of(value),)
+
+    def _own_code(self, value: Any) -> Reduced | None:
+        variables = self._variables
+        if isinstance(value, FunctionType):
+            return self._function(value)
+        is_class = isinstance(value, type)
+        module = sys.modules.get(value.__module__) if is_class else value
+        is_own = variables.is_own(getattr(module, "__file__", None))
+        is_own |= is_class and value.__module__ == variables.globals.get("__name__")
+        if not (is_own and (key := variables.key_of(value, value.__name__))):
+            return None
+        named = {name: each for name, each in vars(value).items() if _is_state(name, each)}
+        methods = [each for each in vars(value).values() if isinstance(each, FunctionType)]
+        contents = variables.changed(value, named, is_constant), methods * is_class
+        return _made, (key,), contents, None, None, _fill_code
+
+    def _function(self, value: FunctionType) -> Reduced | None:
+        variables, code = self._variables, value.__code__
+        is_in_main = value.__globals__ is variables.globals
+        if not (is_in_main or variables.is_own(code.co_filename)):
+            return None
+        cells = dict(zip(code.co_freevars, value.__closure__ or (), strict=True))
+        keys = [variables.key_of(each, name) for name, each in cells.items()]
+        module = None if is_in_main else value.__globals__["__name__"]
+        outline = variables.key_of(value, value.__qualname__), code, module, keys
+        closed = variables.changed(value, dict(_contents_of(cells)), is_place)
+        defaults = value.__defaults__, value.__kwdefaults__
+        contents = closed, variables.globals_of(code, value.__globals__), defaults, {**vars(value)}
+        return _function, outline, contents, None, None, _fill_function
+
+
+def _is_plain(value: Any) -> bool:
+    """Whether its attributes are all that it has."""
+    kind: Any = type(value)
+    if not kind.__dictoffset__ or kind.__reduce_ex__ is not object.__reduce_ex__:
+        return False
+    if kind.__reduce__ is not object.__reduce__ or hasattr(kind, "__setstate__"):
+        return False
+    is_new = (copyreg.__newobj__, (kind,))  # type: ignore[attr-defined]
+    make, arguments, state, *items = value.__reduce_ex__(4)
+    has_all = isinstance(state, dict | None) and (state or {}).keys() == vars(value).keys()
+    return (make, arguments) == is_new and has_all and not any(items)
+
+
+def _is_state(name: str, value: Any) -> bool:
+    """Of a class or a module."""
+    is_member = isinstance(getattr(value, "_name_", None), str)  # Of an enumeration.
+    is_code = hasattr(type(value), "__get__") and not isinstance(value, FunctionType)
+    is_special = name.startswith(("__", "_abc_", "_field")) or name[0] == name[-1] == "_"
+    return not (is_special or is_member or is_code)
+
+
+def _as_view(array: Any) -> Reduced | None:
+    """So that it still follows the array that it is a part of."""
+    base = array.base
+    if type(base) is not np.ndarray or array.dtype.hasobject or not array.size:
+        return None
+    if not (base.flags.c_contiguous or base.flags.f_contiguous):
+        return None
+    offset = array.ctypes.data - base.ctypes.data
+    return np.ndarray, (array.shape, array.dtype, base, offset, array.strides)
+
+
+def _contents_of(cells: Mapping[str, CellType]) -> Iterator[tuple[str, Any]]:
+    for name, cell in cells.items():
+        with contextlib.suppress(ValueError):  # It is empty.
+            yield name, cell.cell_contents
+
+
+def _random_states() -> tuple[Any, ...]:
+    torch = sys.modules.get("torch")
+    return np.random.get_state(legacy=False), random.getstate(), torch and torch.get_rng_state()
+
+
+def _set_random_states(of_numpy: Any, of_python: Any, of_torch: Any) -> None:
+    np.random.set_state(of_numpy)
+    random.setstate(of_python)
+    if of_torch is not None:
+        sys.modules["torch"].set_rng_state(of_torch)
+
+
+# Saved steps name the functions below.
+
+
+def _made(key: Key) -> Any:
+    if key not in _restoring.made:
+        raise ProgramError(
+            f"the saved step has a {key[1]} that the set-up no longer makes. Undo that change"
+        )
+    return _restoring.made[key]
+
+
+def _shell(key: Key | None, kind: Any) -> Any:
+    found = _restoring.made.get(key) if key else None
+    return found if type(found) is kind else kind.__new__(kind)
+
+
+def _fill(shell: Any, contents: dict[str, Any]) -> None:
+    fixed = _restoring.fixed_in(shell)
+    vars(shell).clear()
+    vars(shell).update(fixed | contents)
+
+
+def _fill_code(owner: Any, contents: tuple[dict[str, Any], list[Any]]) -> None:
+    for name, value in contents[0].items():
+        setattr(owner, name, value)
+
+
+def _function(key: Key | None, code: CodeType, module: str | None, cells: list[Any]) -> Any:
+    """One of the set-up's has its present code, so a resume can mend it."""
+    made = _restoring.made
+    if key in made:
+        return made[key]
+    named = _restoring.globals if module is None else vars(sys.modules[module])
+    return FunctionType(code, named, closure=tuple(made.get(e) or CellType() for e in cells))
+
+
+def _fill_function(function: FunctionType, contents: tuple[Any, ...]) -> None:
+    closed, used, (defaults, keyword_defaults), attributes = contents
+    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+        if name in closed:
+            cell.cell_contents = closed[name]
+    function.__globals__.update(used)
+    function.__defaults__, function.__kwdefaults__ = defaults, keyword_defaults
+    vars(function).update(attributes)
+
+
+def _stream(key: Key | None, about: streams.Stream) -> Any:
+    return streams.reopen(about, _restoring.made.get(key) if key else None, _restoring.written)

@@ -1,0 +1,3 @@
+from tests.gang.conftest import cluster, hosts, local
+
+__all__ = ["cluster", "hosts", "local"]
