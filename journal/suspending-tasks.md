@@ -33,8 +33,13 @@ P5 wants each to finish a task of each program, and one task may be all that is 
 - A healed owner gave away its only task, by a count of partitions. It now keeps one of each program until it has finished one, and shares it.
 - A second node that asked for a share ended the first one's. A task may now have several.
 
+## Threads and child processes
+
+A task's own sleep does not stop them, so such a task at first kept its core. That left a miss of P5, and a rank that waited for one was taken to hang.
+The agent or the launcher now *freezes* it with `SIGSTOP`, with all that it has started. The gate counts its threads that have the board's lock. If one has, it goes on and is tried again.
+A frozen task gets no loans, since each would cost two signals for every thread.
+
 ## Open
 
 - A suspended task stays on its core, even if another falls idle.
-- A task with threads or child processes is not suspended. `SIGSTOP` could do that, if the board's lock were known to be free.
 - **More nodes may return than a gang has ranks.** Three nodes cannot each compute a step of 13 s of one rank within 30 s. Only twin gangs that repeat each other's work could do that, and their ranks would write the same files twice. Not built.

@@ -109,7 +109,7 @@ def test_a_killed_compressor_leaves_no_half_stream_in_a_named_folder(
                     before = os.path.getsize("log.gz")
                     while os.path.getsize("log.gz") == before:
                         print(os.urandom(9999).hex(), file=pipe)
-                    orphans.signal_trees(syscalls.children_of(os.getpid()), 9)  # As with its node.
+                    syscalls.signal_trees(syscalls.children_of(os.getpid()), 9)  # As with its node.
                     (HERE / "struck").touch(), os.kill(os.getppid(), 9), time.sleep(999)
                 print(step.number, file=pipe)
             step.save("x", 0)

@@ -15,8 +15,8 @@ import pytest
 import lockstep
 from lockstep.cli import INTERRUPTED
 from lockstep.cli.terminal import on_hang_up
+from lockstep.linux import syscalls
 from lockstep.protocol import work
-from lockstep.worker import orphans
 from tests.gang.programs import OPEN_MPI, compiled, gang, values
 from tests.signals import heed_signals
 from tests.waiting import eventually
@@ -166,7 +166,7 @@ def test_no_helper_outlives_its_rank_for_a_moment(tmp_path, monkeypatch):
     with subprocess.Popen(pipeline, shell=True, stdout=subprocess.PIPE, cwd=tmp_path) as rank:
         rank.stdout.readline()
         monkeypatch.setattr(os, "kill", kill_slowly)
-        orphans.signal_trees([rank.pid], signal.SIGKILL)
+        syscalls.signal_trees([rank.pid], signal.SIGKILL)
         rank.stdout.read()
     assert not (tmp_path / "late").exists()
 

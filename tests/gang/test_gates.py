@@ -268,3 +268,37 @@ while syscalls.Thread(guest).is_runnable():
     time.sleep(0.001)
 assert gates.is_suspended(0)
 """)
+
+
+@pytest.mark.parametrize(
+    "company", ["threading.Thread(target=work).start()", "os.fork() or (work(), os._exit(0))"]
+)
+def test_a_task_is_frozen_with_its_company_and_goes_on_afterwards(company):
+    run(f"""
+from lockstep.node.gates import Gatekeeper
+
+gates = (keeper := Gatekeeper(2)).gates
+
+def work():
+    shared[BEGUN] = True
+    while not shared[STOP]:
+        shared[LOOKS] += 1
+    shared[AWAKE] = True
+
+def task():
+    {company}
+    while not shared[AWAKE]:
+        time.sleep(0.001)
+
+guest = start(task)
+keeper.close([0])
+while keeper.evict(0, guest):
+    time.sleep(0.001)
+looks, shared[STOP] = shared[LOOKS], True
+time.sleep(0.2)
+assert (shared[LOOKS], shared[AWAKE]) == (looks, False)
+keeper.open(0, guest)
+while not shared[ENDED]:
+    time.sleep(0.001)
+assert shared[SUSPENDED_MS] >= 200
+""")

@@ -33,6 +33,8 @@ typedef struct {
     int16_t has_refused; /* Some request could not be suspended. */
     _Atomic int32_t is_lender_awake;
     int32_t loan_ns;
+    _Atomic int32_t locks; /* The worker's threads that have a board's lock, or wait for one. */
+    int32_t is_frozen;     /* SIGSTOP has suspended it, with all its company. It gets no loans. */
     int64_t shut_at_ns;   /* Since when its request has waited. */
     int64_t suspended_ns; /* For how long it has, in all. */
 } __attribute__((aligned(64))) Gate;

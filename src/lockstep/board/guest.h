@@ -114,6 +114,7 @@ static int guest_join(Gate *gate) {
     struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = GATE_SIGNAL};
     event._sigev_un._tid = gate->process = getpid();
     is_locking = 0;  // Its first use may allocate memory, which the handler must not.
+    all_locking = &gate->locks;
     own_gate = gate, threads_fd = open("/proc/self/task", O_RDONLY | O_CLOEXEC);
     sigaction(GATE_SIGNAL, &(struct sigaction){.sa_handler = suspend, .sa_flags = SA_RESTART}, NULL);
     return timer_create(CLOCK_MONOTONIC, &event, &loan_timer);
@@ -152,9 +153,27 @@ static void gate_host(Gate *gate, int is_hosted) {
     }
 }
 
+/* Takes the core from a worker that a signal has stopped. Returns whether it could. */
+static int gate_freeze(Gate *gate) {
+    if (gate->locks || !(gate->word & GATE_AWAKE)) return gate->is_frozen;
+    gate->is_frozen = 1, gate->shut_at_ns = gate_now_ns();
+    gate->word &= ~(GATE_AWAKE | GATE_LENDER);
+    gate_wake(gate);
+    return 1;
+}
+
+/* Returns whether it was frozen. */
+static int gate_thaw(Gate *gate) {
+    if (!gate->is_frozen) return 0;
+    gate->suspended_ns += gate_now_ns() - gate->shut_at_ns;
+    gate->word |= GATE_AWAKE;
+    gate->shut_at_ns = gate->is_frozen = 0;
+    return 1;
+}
+
 /* After the worker's death. A rank may be waiting for its loan to end. */
 static void gate_reset(Gate *gate) {
     gate->word &= GATE_HOSTED | GATE_BARRED;
-    gate->cpu = gate->process = gate->has_company = 0;
+    gate->cpu = gate->process = gate->has_company = gate->locks = gate->is_frozen = 0;
     gate_wake(gate);
 }

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import fcntl
+import itertools
 import os
 import platform
 import resource
@@ -13,7 +14,7 @@ import sys
 import termios
 import time
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 PARENT_VARIABLE = "LOCKSTEP_PARENT"
@@ -181,6 +182,16 @@ def threads_below(pid: int) -> Iterator[int]:
             with contextlib.suppress(OSError):
                 for child in (thread / "children").read_text().split():
                     yield from threads_below(int(child))
+
+
+def signal_trees(pids: Iterable[int], number: int) -> None:
+    """Signals some processes and all that they have started."""
+    threads = [thread for pid in pids for thread in threads_below(pid)]
+    # None may act on another's death, such as on the end of its input.
+    numbers = (signal.SIGSTOP, number) if number == signal.SIGKILL else (number,)
+    for each, thread in itertools.product(numbers, threads):
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            os.kill(thread, each)
 
 
 def has_runnable_thread(pid: int) -> bool:

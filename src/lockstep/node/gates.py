@@ -7,7 +7,7 @@ import time
 import weakref
 from collections.abc import Iterable
 
-from lockstep.board import GATE_BYTES, Gates
+from lockstep.board import GATE_BYTES, Gates, freezing
 from lockstep.linux import syscalls
 
 _NAP_S, _BARRING_S = 50e-6, 0.2  # A loan is over in well under a millisecond, if it has a CPU.
@@ -44,6 +44,19 @@ class Gatekeeper:
                 with contextlib.suppress(ProcessLookupError):
                     os.sched_setaffinity(pid, {cpu})
             self.gates.host(row, False)
+            freezing.thaw(self.gates, row, pid)
+
+    def evict(self, row: int, guest: int, by_force: bool = False) -> bool:
+        """Returns whether the worker still has the core of a shut gate."""
+        is_awake = self.gates.evict(row, guest)
+        if is_awake and guest and (by_force or self.gates.has_company(row)):
+            return not freezing.freeze(self.gates, row, guest)
+        return is_awake
+
+    def freeze_again(self, row: int, guest: int) -> None:
+        """After a SIGCONT to the whole run."""
+        if self.gates.thaw(row):
+            self.evict(row, guest, by_force=True)
 
     def relieve(self, row: int, host: int, guest: int) -> None:
         """Lets a task run whenever the task that has suspended it sleeps, perhaps for its lock."""
@@ -60,9 +73,13 @@ class Gatekeeper:
             self._let_run(row, guest, False)
 
     def _let_run(self, row: int, guest: int, runs: bool) -> None:
-        if row in self.shut:
-            self.gates.host(row, not runs)
-            self.gates.evict(row, guest)
+        if row not in self.shut:
+            return
+        self.gates.host(row, not runs)
+        if runs:
+            freezing.thaw(self.gates, row, guest)
+        else:
+            self.evict(row, guest)
 
     def bar(self, is_barred: bool) -> None:
         """Ends all loans, since a guest that is stopped during one may have the board's lock."""

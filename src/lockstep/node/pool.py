@@ -39,7 +39,7 @@ _FROM_SERVER: Codec[work.FromServer] = Codec(work.FromServer)
 
 TIMER_STEP_S = 0.001  # The loop's timers may be this early, and no task may end early.
 _DOZE_S = 0.0002  # Ample for a worker that has a CPU to get from its reply to sleep.
-_SUSPENDING_S = 1.0  # A task that has not slept by then has blocked the signal.
+_LOOKS_GENTLE, _LOOKS_MAX = 50, 200  # A task that has not slept by then has blocked the signal.
 _FORKS_ASKED_MAX = 64  # The server's socket holds some 270 requests, fewer than a large node makes.
 
 _ENVIRONMENT = OF_TASKS | {
@@ -195,8 +195,7 @@ class Pool:
             self._open(row)
         elif self._keeper and row in self._placed and self._placed[row].rows:
             self._keeper.close([row])
-            looks = round(_SUSPENDING_S / TIMER_STEP_S)
-            asyncio.get_running_loop().call_soon(self._evict, row, self._item(row), looks)
+            asyncio.get_running_loop().call_soon(self._evict, row, self._item(row), 0)
 
     def suspended_s(self) -> dict[tuple[str, int], float]:
         """For how long each suspended request has been."""
@@ -221,6 +220,9 @@ class Pool:
         if not self._link.closed:  # Or else they are all being killed.
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(self._server.pid, signal.SIGSTOP if suspended else signal.SIGCONT)
+        if self._keeper and not suspended:
+            for row in self._keeper.shut.intersection(self._placed):
+                self._keeper.freeze_again(row, self._placed[row].pid)
 
     def private_bytes(self) -> int:
         return syscalls.private_bytes(self._server.pid)
@@ -231,7 +233,8 @@ class Pool:
             return
         if not self._link.closed:
             yield self._server.pid
-        for worker in self._workers.values():
+        shut = self._keeper.shut if self._keeper else ()  # Those may be frozen.
+        for worker in (each for each in self._workers.values() if each.place not in shut):
             if worker.pid and worker.rows and now - self._row(worker.rows[0]).started_at > 1:
                 yield worker.pid
                 self._relieve_guest_of(worker)
@@ -251,18 +254,16 @@ class Pool:
             self._tell(events.FromLauncher(self._run, launcher.rows[0], work.Unanswered(nodes)))
             self._host.wake()
 
-    def _evict(self, row: int, item: Item, looks_left: int) -> None:
+    def _evict(self, row: int, item: Item, looks: int) -> None:
         """Tells the core once the task sleeps, or will not. One that ends first needs no word."""
         worker = self._placed.get(row)
         if not (self._keeper and worker and worker.rows and self._item(row) is item):
             return
-        gates = self._keeper.gates
-        is_awake = gates.evict(row, worker.pid) or (
+        is_awake = self._keeper.evict(row, worker.pid, looks > _LOOKS_GENTLE) or (
             self._awaits_sleep and not worker.falls_asleep()
         )
-        if is_awake and looks_left and not gates.has_company(row):
-            loop = asyncio.get_running_loop()
-            loop.call_later(TIMER_STEP_S, self._evict, row, item, looks_left - 1)
+        if is_awake and looks < _LOOKS_MAX:
+            asyncio.get_running_loop().call_later(TIMER_STEP_S, self._evict, row, item, looks + 1)
             return
         if is_awake:
             self._open(row)

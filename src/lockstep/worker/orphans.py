@@ -2,11 +2,10 @@
 
 import contextlib
 import ctypes
-import itertools
 import os
 import signal
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 
 from lockstep.linux import syscalls
 
@@ -40,19 +39,9 @@ def has_children() -> bool:
     return False
 
 
-def signal_trees(pids: Iterable[int], number: int) -> None:
-    """Signals some processes and all that they have started."""
-    threads = [thread for pid in pids for thread in syscalls.threads_below(pid)]
-    # None may act on another's death, such as on the end of its input.
-    numbers = (signal.SIGSTOP, number) if number == signal.SIGKILL else (number,)
-    for each, thread in itertools.product(numbers, threads):
-        with contextlib.suppress(ProcessLookupError, PermissionError):
-            os.kill(thread, each)
-
-
 def kill_children(pids: Collection[int]) -> None:
     """Waits for their ends, unless one sleeps on in the kernel, where it needs no core."""
-    signal_trees(pids, signal.SIGKILL)
+    syscalls.signal_trees(pids, signal.SIGKILL)
     until = time.monotonic() + _ENDING_S
     while pids := [pid for pid in pids if not os.waitpid(pid, os.WNOHANG)[0]]:
         if time.monotonic() > until and not any(syscalls.Thread(n).is_runnable() for n in pids):

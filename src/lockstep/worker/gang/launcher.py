@@ -150,7 +150,7 @@ class Launcher:
             self.seating.close()
             reply = self._judge(failure)
             # Killed, they would close their links, and ranks elsewhere would fail with that.
-            orphans.signal_trees(self._pids(), signal.SIGSTOP)
+            syscalls.signal_trees(self._pids(), signal.SIGSTOP)
             if self._working:
                 self._working.salvage(turn)
             return reply
@@ -299,7 +299,8 @@ class Launcher:
         look_at, whole_at = time.monotonic() + _WATCH_EVERY_S, time.monotonic()
         stragglers = Stragglers(self._waits(), self._count, self._is_steady, bool(turn.launch))
         while not all(child.report for child in self._children):
-            if self.relief.give_slice(turn, self.seating.hosted_cores(), self._pids()):
+            self.relief.freeze_company(cores := self.seating.hosted_cores())
+            if self.relief.give_slice(turn, cores, self._pids()):
                 self._serve_for(SLICE_S)
             else:
                 self._serve()
@@ -434,7 +435,7 @@ class Launcher:
         self._fail_with(self._children[self._ranks.index(rank)], abort)
 
     def _mourn(self, child: Child) -> NoReturn:
-        orphans.signal_trees([child.pid], signal.SIGKILL)
+        syscalls.signal_trees([child.pid], signal.SIGKILL)
         code, child.pid = os.waitstatus_to_exitcode(os.waitpid(child.pid, 0)[1]), 0
         self.selector.unregister(child.link.socket)
         self._fail_with(child, _death_of(child.rank, code))

@@ -8,10 +8,9 @@ import signal
 import time
 from collections.abc import Callable, Collection, Sequence
 
-from lockstep.board import Gates
+from lockstep.board import Gates, freezing
 from lockstep.linux import syscalls
 from lockstep.protocol import work
-from lockstep.worker import orphans
 
 SLICE_S = 0.02
 _STEPS_MAX = 3  # Each costs up to 2 s.
@@ -41,6 +40,14 @@ class Relief:
     def hear(self, notice: work.Fenced) -> None:
         self._topic = notice.topic
 
+    def freeze_company(self, cores: Collection[int]) -> None:
+        """Of the guests that keep their ranks from those cores."""
+        if not (gates := self._gates):
+            return
+        for core in cores:
+            if gates.has_company(core) and not gates.is_frozen(core) and gates.process(core):
+                freezing.freeze(gates, core, gates.process(core))
+
     def give_slice(self, turn: work.Turn, cores: Collection[int], ranks: Sequence[int]) -> bool:
         """Stops the `ranks` while the guests of their `cores` run. Returns whether it has."""
         if not (gates := self._gates) or self._topic != _topic_of(turn):
@@ -52,15 +59,17 @@ class Relief:
             return False
         if not turn.launch:  # New ranks always wait for each other asleep.
             self._steps.add(turn.step)
-        orphans.signal_trees(ranks, signal.SIGSTOP)
+        syscalls.signal_trees(ranks, signal.SIGSTOP)
         _await(lambda: not any(each.is_runnable() for each in threads))
         for core in (cores := [*filter(gates.is_suspended, cores)]):  # A loan ends by itself.
             gates.host(core, False)
+            freezing.thaw(gates, core, gates.process(core))
         time.sleep(SLICE_S)
         for core in cores:
             gates.host(core, True)
+        self.freeze_company(cores)
         _await(lambda: not sum(map(gates.evict, cores)))
-        orphans.signal_trees(ranks, signal.SIGCONT)
+        syscalls.signal_trees(ranks, signal.SIGCONT)
         return True
 
 

@@ -130,8 +130,12 @@ class LongTaskWatch:
 
 
 def shut_out(lane: ReadyQueue, table: CoreTable, overdue: list[Sighting]) -> Straggling | None:
-    """For a gang that waits while its run's overdue tasks hold all of its cores."""
-    ages_s = [seen.ran_s for seen in overdue if seen.run == lane.tenant[0]]
+    """For a gang that waits while its run's overdue tasks hold all of its cores.
+
+    A task that is overdue elsewhere, and is only repeated here, says nothing against this node.
+    """
+    own = (seen for seen in overdue if not isinstance(seen.item, Rerun))
+    ages_s = [seen.ran_s for seen in own if seen.run == lane.tenant[0]]
     is_full = table.overdue[lane.tenant[0]] >= sum(table.owned[each] for each in lane.family)
     if ages_s and is_full and lane.heap and isinstance(turn := lane.head(), GangTurn):
         return Straggling(turn.ranks[0], IN_DOUBT * min(ages_s), 0)

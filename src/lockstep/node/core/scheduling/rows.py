@@ -20,7 +20,7 @@ class Yield(Enum):
     NO = auto()
     ASKED = auto()
     ASLEEP = auto()  # Until it is told to go on.
-    REFUSED = auto()  # It has threads or child processes.
+    REFUSED = auto()  # No signal has stopped it in time.
 
 
 @dataclass(slots=True, eq=False)

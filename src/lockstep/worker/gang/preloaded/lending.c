@@ -27,7 +27,8 @@ void lockstep_await_core(int core) {
 }
 
 static int wants_loan(Gate *gate, uint32_t word) {
-    return word >= GATE_REQUEST && word % GATE_REQUEST == GATE_HOSTED && !gate->has_company;
+    return word >= GATE_REQUEST && word % GATE_REQUEST == GATE_HOSTED && !gate->has_company &&
+           !gate->is_frozen;
 }
 
 // This core's own, or else the one that it ran last, or else the one that has waited longest.
