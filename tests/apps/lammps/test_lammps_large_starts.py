@@ -264,3 +264,22 @@ def test_a_set_up_that_only_the_true_atoms_fail_can_be_corrected(wrong, ranks, s
     with pytest.raises(lockstep.RunFailed, match=rf"in\.test, line 1\d.*{said}"):
         run(f"{start}; {wrong}; run 2", ranks=ranks)
     assert run(f"{start}; run 2", ranks=ranks) == [2]
+
+
+def test_an_index_that_only_all_atoms_have_is_not_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(miniature, "WHOLE_MAX", 50)
+    script = f"atom_style bond; {CUBE.format(12)}; create_atoms 1 box; variable m atom ceil(id/4); "
+    script += "set group all mol v_m; mass * 1; fix 1 all rigid molecule; "
+    script += "thermo_style custom step f_1[1700][1]; run 2"
+    assert [*lockstep.run_inline(comparing.load(tmp_path, script))][-1]["f_1[1700][1]"] > 0
+
+
+def test_a_shrink_wrapped_box_gives_the_same_frames(tmp_path, monkeypatch):
+    script = f"boundary p p s; {CUBE.format(12)}; region r block INF INF INF INF 4 6; "
+    (tmp_path / "in.test").write_text(f"{script}create_atoms 1 region r; {RUN}".replace("; ", "\n"))
+    frames = []
+    for most in (50, 10**6):
+        monkeypatch.setattr(miniature, "WHOLE_MAX", most)
+        made = program.build({"input": str(tmp_path / "in.test"), "ranks": 1})
+        frames.append([each["frame"] for each in lockstep.run_inline(made)])
+    assert frames[0] == frames[1]

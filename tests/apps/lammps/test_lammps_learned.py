@@ -111,3 +111,11 @@ def test_mistakes_are_refused_at_once(old, new, said, write):
     path.write_text(path.read_text().replace(old, new))
     with pytest.raises(lockstep.ProgramError, match=said):
         vectorised.build({"input": str(path)})
+
+
+def test_they_work_on_a_branch_that_the_rehearsal_does_not_take(write):
+    again = "variable f string a.yace; pair_style pace; pair_coeff * * ${f} O Cu; run 1"
+    lines = "timestep 0.0002; fix 1 all nve; run 0; "
+    lines += "variable e equal $(pe); run 9; if '$(abs(pe-v_e)) < 1e-6' "
+    lines += f"then quit; {again}"
+    assert inline(write("nep", lines))[-1]["timestep"] == 10

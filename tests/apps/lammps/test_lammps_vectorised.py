@@ -170,6 +170,23 @@ EDGES = {
     ),
     "evaporate": ("tersoff", "fix 2 all evaporate 5 3 b 7; run 20", None),
     "exclude": ("sw", "run 5; group g id 1:60; neigh_modify exclude group g g; run 15", None),
+    "exclude from meam": (
+        "meam",
+        "run 5; group g id 1:60; neigh_modify exclude group g g; run 15",
+        "excluded",
+    ),
+    "a test area": (
+        "eam",
+        "compute f all fep/ta 300 xy 1.001; fix 2 all ave/time 7 1 7 c_f[1]; run 15",
+        None,
+    ),
+    "new types": ("eam", "variable t atom 2; fix 2 all set 7 0 group all type v_t; run 15", None),
+    "a branch": (
+        "sw",
+        "run 0; variable e equal $(pe); run 9; if '$(abs(pe-v_e)) < 1e-6' then quit; "
+        "pair_coeff * * GaN.sw Ga; run 5",
+        None,
+    ),
     "swaps": ("eam over zbl", "fix 2 all atom/swap 5 4 7 1000 types 1 2; run 20", None),
     "gcmc": ("eam/fs", "fix 2 all gcmc 5 3 3 1 7 9000 9 0.1 full_energy; run 12", None),
     "tiles": ("eam", "comm_style tiled; fix 2 all balance 5 0.9 rcb; run 20", None),

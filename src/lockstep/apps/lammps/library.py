@@ -5,12 +5,13 @@ from typing import Any
 
 from lockstep.apps.md.forces.pair_style.library import (
     INSTALL,
+    PLUGIN_PATH,
     load,
     shared_folder,
     starting_mpi,
 )
 
-__all__ = ["INSTALL", "end_threads", "load", "shared_folder", "starting_mpi"]
+__all__ = ["INSTALL", "PLUGIN_PATH", "end_threads", "load", "shared_folder", "starting_mpi"]
 
 _OMP_PAUSE_SOFT = 1
 

@@ -7,7 +7,7 @@ import contextlib
 import itertools
 import math
 import re
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from typing import Any
 
 from msgspec import Struct, field
@@ -91,6 +91,7 @@ class Cursor(Struct):
     lacks_scratch: bool = False  # Its image, so ReaxFF has no bonds until it computes forces again.
     idle_reader: Line | None = None  # A compute that would read them meanwhile.
     boxes: BoxWatch = field(default_factory=BoxWatch)
+    has_plugins: bool = False  # The installed ones.
 
     @property
     def has_ended(self) -> bool:
@@ -111,6 +112,7 @@ class Interpreter:
     status = 0  # With which the script has quit.
     has_quit = False
     has_atom_energies = True  # Some styles refuse to tally them.
+    plugins: Sequence[str] = ()  # Installed ones, which it loads once it lacks a style.
     _line = Line("", 0, "")  # The one that is being executed.
 
     def __init__(self, instance: Instance, cursor: Cursor, allowed: Collection[str]) -> None:
@@ -244,7 +246,19 @@ class Interpreter:
     def check(self, words: list[str]) -> None:
         if not _is_ignored(words):
             self.stand_ins.take_over(words)
+            self._provide_for(words)
             commands.check(words, self.lammps, self.allowed)
+
+    def _provide_for(self, words: list[str]) -> None:
+        if words[0] == "kim" or (words[0] == "pair_style" and "kim" in words):
+            self.instance.provide("KIM_")
+        if words[0] == "dump" and words[3:4] == ["netcdf"] and words[5:] and "*" not in words[5]:
+            self.instance.files.keep_header(words[5])
+        if self.cursor.has_plugins or not self.plugins:
+            return
+        if words[0] == "read_restart" or not commands.is_known(words, self.lammps):
+            self.instance.load_plugins(self.plugins)
+            self.cursor.has_plugins = True
 
     def execute(self, words: list[str]) -> None:
         if words[0] == "minimize" and len(words) > 3 and words[3].isdecimal():

@@ -145,7 +145,12 @@ class _Live(Interpreter):
     def _note_system(self, is_dynamics: bool = False) -> None:
         if self.lammps.extract_setting("box_exist"):
             systems, is_preparing = self.cursor.systems, self.cursor.is_preparing
-            systems.note_run(self.lammps, is_preparing, is_dynamics, self.lacks_sample)
+            is_loose = self.lacks_sample and is_preparing and not systems.is_provisional
+            is_loose = is_loose and not all(atoms.read_box(self.lammps).periodic)
+            with (
+                whole_state.shrink_wrapped(self.instance) if is_loose else contextlib.nullcontext()
+            ):
+                systems.note_run(self.lammps, is_preparing, is_dynamics, self.lacks_sample)
 
     def run(self, timesteps: int, prints_thermo: bool = False) -> None:
         run, now = self.cursor.run, self.instance.timestep
@@ -609,6 +614,7 @@ def _live(instance: Instance, cursor: Cursor, replica: Replica) -> _Live:
     live.cuts_minimize = replica.minimised_per_step is not None
     live.features, live.remembered = replica.survey.features, replica.remembered
     live.may_normalise = replica.survey.names_norm
+    live.plugins = replica.survey.plugins
     live.lacks_sample = replica.survey.is_sample_rough
     live.has_atom_energies = replica.survey.lacks_atom_energies_at is None
     return live
@@ -616,6 +622,7 @@ def _live(instance: Instance, cursor: Cursor, replica: Replica) -> _Live:
 
 def _run_one_step(live: _Live, replica: Replica, ahead: list[float] | None) -> None:
     iterations = 0
+    live.instance.begin_step()
     while run := live.advance():
         begin = live.instance.timestep
         if run.minimize:
@@ -720,9 +727,18 @@ def _read_later(live: _Live, replica: Replica) -> Callable[[list[str]], set[str]
     def choose(written: list[str]) -> set[str]:
         if not written:  # As on most ranks.
             return set()
-        return replica.survey.names.read(live.cursor.lines_left()).choose(written)
+        chosen = replica.survey.names.read(live.cursor.lines_left()).choose(written)
+        return chosen | _of_biases(live, replica, written) if replica.survey.has_biases else chosen
 
     return choose
+
+
+def _of_biases(live: _Live, replica: Replica, written: list[str]) -> set[str]:
+    """PLUMED and Colvars move a file aside, or read it, whenever they open it again."""
+    names = replica.survey.names
+    is_set_again = names.may_use(live.cursor.lines_left(), ("plumed", "colvars", "fix_modify"))
+    left_open = set[str]() if is_set_again else live.instance.files.being_written()
+    return {name for name in written if name not in names.written()} - left_open
 
 
 def _drop_published(live: _Live, replica: Replica) -> None:

@@ -5,6 +5,7 @@ Its code and its heap lie at fixed addresses, so every pointer in a saved image 
 
 from lockstep.apps.lammps.image.carried import has_avx2
 from lockstep.apps.lammps.image.files import LAB, SHORTAGES, Piece
+from lockstep.apps.lammps.image.installed import plugin_names as installed_plugins
 from lockstep.apps.lammps.image.instance import (
     EXITED,
     Image,
@@ -34,6 +35,7 @@ __all__ = [
     "gist",
     "has_avx2",
     "has_mpi",
+    "installed_plugins",
     "join",
     "local_name",
     "plain_name",

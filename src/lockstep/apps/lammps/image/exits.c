@@ -20,6 +20,15 @@ void hook_exit(int status) {
 
 void hook_abort_all(void *communicator, int status) { hook_exit(status); }
 
+// For an exception that nothing catches. libraries.py has noted its message.
+int has_last_words;
+
+void hook_abort(void) {
+    if (!has_last_words) abort();
+    has_last_words = 0;
+    hook_exit(1);
+}
+
 // A library that is not relocated, such as Fortran's, calls the real `exit`.
 static void on_real_exit(void *argument, int status) { if (way_out) hook_exit(status); }
 

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import itertools
 import os
 import re
 import shlex
@@ -27,6 +28,7 @@ STREAM_BYTES = 224  # A FILE of glibc, with its table of functions.
 STREAMS_MAX = 4096
 LAB = "LAMMPS_POTENTIALS"
 """The folder, among the inputs, in which LAMMPS finds the potentials of a lab."""
+PLUMED_KERNEL = "PLUMED_KERNEL"
 SHORTAGES = (errno.ENOMEM, errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EMFILE, errno.EROFS)
 """The errors for which a machine is to blame, and not the script."""
 
@@ -35,6 +37,8 @@ _UNJOINABLE = re.compile("lzma|brotli|7z")  # Their formats hold only one stream
 _UNBUFFERED = 2
 _DEVICES = ("/dev/null", "/dev/stdout", "/dev/stderr")
 _SYSTEM = ("/proc/", "/sys/", "/etc/os-release")  # LAMMPS describes the machine from these.
+_OF_KIM = re.compile(r"/.*/\.kim-api/.*")  # Its settings, which say where a machine has models.
+_HEADER_BYTES_MAX = 1 << 16  # Of a file that a library writes by itself.
 _ENTRY_NAME_AT = 19  # In glibc's `dirent`.
 _PIPE = re.compile(r'(?P<program>[^"]*?)(?P<writes>> *)?"(?P<name>.*)"')
 
@@ -79,6 +83,8 @@ class SavedFiles(Struct):
     forgotten: list[str] = []
     dropped: list[str] = []
     publishes_appended: bool = False  # What a file held before the run. Up to 0.8.0, none did.
+    temporary: list[str] = []  # A library's folders, whose files are kept and not published.
+    reopened: list[str] = []
 
 
 class Files:
@@ -114,6 +120,10 @@ class Files:
         self._failure: str | None = None  # Of the first write that has failed.
         self._misread: str | None = None  # Another rank's file that this one has tried to read.
         self._missed: set[str] = set()  # Dropped files that it has tried to read.
+        self._lost: str | None = None  # One that it has tried to move.
+        self._temporary: list[str] = []
+        self._reopened: set[str] = set()
+        self._closers: dict[int, Callable[[], bool]] = {}  # Of `lend_to_library`.
 
     def open(self, name: str, mode: str, program: str | None = None) -> int:
         free = (self._base + STREAM_BYTES * slot for slot in range(STREAMS_MAX))
@@ -124,7 +134,8 @@ class Files:
         if mode.startswith("r"):
             self.to_read(name)
             return self._open_at(address, Stream(name, mode, program), mode)
-        if self._passing is not None and not name.startswith(self._passing):
+        is_unwanted = self._passing is not None and not name.startswith(self._passing)
+        if is_unwanted or _OF_KIM.fullmatch(name):
             return self._open_at(address, Stream(os.devnull, mode), mode)
         try:
             self._prepare_to_write(name, appends=mode.startswith("a"))
@@ -161,6 +172,43 @@ class Files:
         known = set(self._inputs)
         return next((self._inputs[each] for each in _forms_of(name) if each in known), None)
 
+    def open_for_library(self, name: str, mode: str) -> int:
+        """Returns the slot of a stream that stands for a file which the library writes itself."""
+        if not (address := self.open(name, mode)):
+            raise OSError(f"cannot write {name}")
+        return self._slot_of(address)
+
+    def keep_header(self, name: str) -> None:
+        """Of a file that a library closes after each frame, and opens again to add the next."""
+        self._reopened.add(self._local(name))
+
+    def lend_to_library(self, slot: int, close: Callable[[], bool]) -> Path:
+        """Its file, until `close` is called. That returns whether all has been written."""
+        self._closers[address := self._base + STREAM_BYTES * slot] = close
+        return Path(self._places.of(self._streams[address].name)).absolute()
+
+    def close_slot(self, slot: int) -> int:
+        return self.close(self._base + STREAM_BYTES * slot)
+
+    def make_temporary(self, template: str) -> str:
+        """For `mkdtemp`. Every machine gives it the same name."""
+        names = (f"{template[:-6]}{number:06}" for number in itertools.count())
+        name = next(each for each in names if not self.is_temporary(each))
+        self._temporary.append(self._local(name))
+        return name
+
+    def is_temporary(self, name: str) -> bool:
+        return self._is_temporary(self._local(name))
+
+    def _is_temporary(self, local: str) -> bool:
+        return any(PurePath(local).is_relative_to(each) for each in self._temporary)
+
+    def access(self, name: str) -> int:
+        """Libraries ask so for a file that they would move aside. An input stays where it is."""
+        if not (os.path.lexists(local := self._local(name)) or local in self._dropped):
+            raise FileNotFoundError(errno.ENOENT, name)
+        return 0
+
     def open_pipe(self, command: str, mode: str) -> int:
         """LAMMPS reads and writes compressed files through programs such as gzip."""
         match = _PIPE.fullmatch(command)
@@ -182,13 +230,23 @@ class Files:
 
     def unlink(self, name: str) -> int:
         """Like `remove`, but the script does not find an input of that name either."""
+        if (local := self._local(name)) in self._temporary:
+            self._temporary.remove(local)
+            shutil.rmtree(local, ignore_errors=True)
         if self._travelling(self.full_name(name)):
             self._forgotten.add(self._local(name))
         return self.remove(name)
 
     def rename(self, old: str, new: str) -> int:
+        source = self.to_read(self.full_name(old))
         old, new = self._local(old), self._places.claim(self.full_name(new))
-        Path(old).rename(new)
+        if old in self._dropped:
+            self._lost = self._lost or old
+        if source and not os.path.lexists(old) and old not in self._elsewhere:  # An input.
+            shutil.copyfile(source, new)
+            self._forgotten.add(old)
+        else:
+            Path(old).rename(new)
         self._dropped.pop(new, None)
         self._has_news = True
         self._taken = {name: size for name, size in self._taken.items() if name not in (old, new)}
@@ -298,7 +356,7 @@ class Files:
         """Like `find`. If an image has left the file out, `misreading` says so from now on."""
         self.wanted.add(full_name)
         if (local := self._places.of(full_name)) in self._dropped and not Path(local).is_dir():
-            self._missed.add(local)
+            self._missed |= {local} - self._reopened
         return self._find(full_name)
 
     def input(self, full_name: str) -> Path:
@@ -319,7 +377,9 @@ class Files:
         return next(filter(None, map(self._inputs.get, _forms_of(name))), None)
 
     def _find(self, name: str) -> Path | None:
-        if name.startswith(_SYSTEM) or PurePath(name).is_relative_to(self._potentials):
+        is_of_the_machine = name.startswith(_SYSTEM) or bool(_OF_KIM.fullmatch(name))
+        is_of_the_machine |= name == os.environ.get(PLUMED_KERNEL)
+        if is_of_the_machine or PurePath(name).is_relative_to(self._potentials):
             return Path(name)
         local = self._places.of(name)
         if name in _DEVICES or os.path.lexists(local):
@@ -365,9 +425,9 @@ class Files:
             self._note_misreading(address, stream)
         if self._misread:
             return f"one rank reads {self._misread}, which another wrote: set ranks = 1"
-        if self._missed:
+        if missed := self._lost or min(self._missed, default=None):
             return (
-                f"the run has published {self._places.name_at(min(self._missed))} and not kept it, "
+                f"the run has published {self._places.name_at(missed)} and not kept it, "
                 "since no line seemed to read it. Name it more plainly here"
             )
         return None
@@ -379,7 +439,7 @@ class Files:
         """What has been written since the last call."""
         self.flush()
         pieces = []
-        for name in self.names():
+        for name in itertools.filterfalse(self._is_temporary, self.names()):
             with Path(name).open("rb") as file:
                 before, self._heads[name] = self._heads.get(name, b""), file.read(_HEAD_BYTES)
                 head = _changed_start(before, self._heads[name]) if name in self._taken else b""
@@ -394,13 +454,14 @@ class Files:
         """Of what is only written, little need be kept: the rest is in pieces."""
         self.flush()
         contents, names = {}, self.names()
-        whole = self._chosen(read_later, names)
+        whole = self._chosen(read_later, names) | {*filter(self._is_temporary, names)}
         kept: dict[str, int] = dict.fromkeys(whole, -1)  # So many bytes of each.
         for each in self._streams.values():
             local, start = self._places.of(each.name), max(_HEAD_BYTES, each.header_bytes or 0)
             if not each.writes:
                 whole.add(local)
             kept[local] = -1 if local in whole else start
+        kept |= dict.fromkeys(self._reopened - whole, _HEADER_BYTES_MAX)
         for name, size in sorted(kept.items()):
             if os.path.isfile(name):  # noqa: PTH113 (a Path raises on a name that is too long)
                 with Path(name).open("rb") as file:
@@ -418,6 +479,8 @@ class Files:
             sorted(self._forgotten),
             [*dropped],
             self._publishes_appended,
+            [*self._temporary],
+            sorted(self._reopened),
         )
 
     def lacking(self, read_later: ReadLater) -> list[str]:
@@ -438,7 +501,8 @@ class Files:
             (path.rmdir if path.is_dir() else path.unlink)()
         for name in saved.folders:
             Path(name).mkdir(parents=True, exist_ok=True)
-        self._failure, self._missed = None, set()
+        self._failure, self._lost, self._missed = None, None, set()
+        self._temporary, self._reopened = [*saved.temporary], {*saved.reopened}
         self._publishes_appended = saved.publishes_appended
         self._entered, self._forgotten = saved.entered, {*saved.forgotten}
         self._heads = {name: start[:_HEAD_BYTES] for name, (start, _) in saved.contents.items()}
@@ -473,6 +537,9 @@ class Files:
         for address, stream in self._streams.items() if is_of_a_fix else ():
             if stream.writes and stream is not before.get(address):
                 stream.header_bytes = max(0, libc.ftell(ctypes.c_void_p(address)))
+
+    def being_written(self) -> set[str]:
+        return {os.path.normpath(each.name) for each in self._streams.values() if each.writes}
 
     def compressed(self) -> set[str]:
         """The open files to which each `flush` adds an empty stream."""
@@ -544,6 +611,8 @@ class Files:
             raise ProgramError(self._failure)
 
     def _write_out(self, address: int, stream: Stream) -> None:
+        if (close := self._closers.pop(address, None)) and not close():
+            self._note_failure(stream.name, None)
         if libc.fflush(handle := ctypes.c_void_p(address)):
             self._note_failure(stream.name, os.strerror(ctypes.get_errno()))
         elif libc.ferror(handle):

@@ -19,8 +19,8 @@ from lockstep.apps.lammps.image import descriptors, mkl, outside, ranks, relocat
 from lockstep.apps.lammps.image.carried import Carried
 from lockstep.apps.lammps.image.files import STREAM_BYTES, STREAMS_MAX, Files
 from lockstep.apps.lammps.image.handles import Handles
+from lockstep.apps.lammps.image.libraries import Libraries
 from lockstep.apps.lammps.image.mpi import Mpi
-from lockstep.apps.lammps.image.plugins import Plugins
 from lockstep.apps.lammps.image.relocated import Relocated, address_of, libc
 
 # A stored format. Linux puts nothing at 2 TiB, whatever the stack limit and the randomisation.
@@ -28,7 +28,6 @@ STREAMS_AT = 0x200_0000_0000
 _LIBRARIES_AT, _LIBRARY_SPACING = 0x201_0000_0000, 1 << 32
 HEAP_AT = 0x210_0000_0000
 _CARRIED_AT = range(0x208_0000_0000, 0x209_0000_0000, 1 << 24)
-_PLUGINS_AT = range(0x209_0000_0000, HEAP_AT, _LIBRARY_SPACING)
 _STAND_INS_AT = 0x200_FEDC_BA00  # Nothing is there.
 
 _LIBRARIES = (
@@ -52,7 +51,7 @@ _REPLACED = {
     **{f"scalable_aligned_{name}": f"tbb_{name}" for name in ("malloc", "realloc")},
     "malloc_usable_size": "usable_size",
     "scalable_aligned_free": "free",
-    **{name: name for name in ("gzwrite", "gzflush")},
+    **{name: name for name in ("gzread", "gzwrite", "gzflush", "gzclearerr")},
     "omp_get_max_threads": "max_threads",
     **dict.fromkeys(("omp_set_num_threads", "MPI_Comm_free", "MPI_Finalize"), "nothing"),
     **dict.fromkeys(("exit", "_exit", "_Exit", "quick_exit"), "exit"),
@@ -199,7 +198,7 @@ class Hooked:
         self.path = self._lammps.path
         standard = copies[: copies.index(self._lammps)]
         self.saved = copies[len(standard) :]  # The libraries whose variables are in an image.
-        self.plugins = Plugins(copies, self._lammps, _PLUGINS_AT)
+        self.libraries = Libraries(self, copies, self._lammps)
         self.carried = Carried(copies, self._lammps, _CARRIED_AT)
         self._callbacks = self._make_callbacks()
         for copy in copies:
@@ -213,7 +212,10 @@ class Hooked:
         self._fix_open_mpi_handles()
         self._fix_made_handles()
         self._standard = standard
+        self._cpp_callbacks = self.libraries.callbacks_of_cpp()
         for copy in standard:
+            for name, callback in self._cpp_callbacks.items():
+                copy.redirect(name, address_of(callback))
             copy.construct()
             copy.function(ctypes.CDLL(str(copy.path))[_CONSTRUCT_STREAMS])(ctypes.byref(c_int64()))
         self.initial = {copy: copy.variables().copy() for copy in copies}
@@ -251,12 +253,12 @@ class Hooked:
         world = mpi.communicator_of(members)
         none = self._stand_ins.get("ompi_mpi_comm_null", mpi.no_communicator)
         is_first, self.handles = not self.handles, Handles(mpi, world, none)
-        for name in self._lammps.imports():
+        for name in (*self._lammps.imports(), *outside.MPI_OF_LIBRARIES):
             if name.startswith("MPI_") and hasattr(self.native, f"hook_{name}"):
-                self._lammps.redirect(name, address_of(self._original[name]))
-                self._wrap(self._lammps, name, name)
+                self._wrap_mpi(name)
+        mpi.variable("whole_gang").value = self._stand_ins.get("ompi_mpi_comm_world", mpi.world)
         self._rank_callbacks = self.handles.callbacks() | {
-            name: self._refusing(name, 1) for name in outside.OF_MPI
+            name: self.refusing(name, 1) for name in outside.OF_MPI
         }
         for name, callback in self._rank_callbacks.items():
             self._lammps.redirect(name, address_of(callback))
@@ -266,7 +268,7 @@ class Hooked:
             self._lammps.redirect(name, address_of(self.native[f"hook_{hook}"]))
         ranks.join(mpi, world)
 
-    def _refusing(self, name: str, failure: int) -> Any:
+    def refusing(self, name: str, failure: int) -> Any:
         def refuse() -> int:
             self.refusal = self.refusal or _CANNOT_CARRY.format(name)
             return failure
@@ -293,18 +295,8 @@ class Hooked:
 
     def require_numbers(self) -> None:
         """LAMMPS itself keeps none, so without a plugin any will do."""
-        if self.plugins and (number := self.files.displaced()):
+        if self.libraries and (number := self.files.displaced()):
             raise ranks.own_error(_NUMBER_IS_TAKEN.format(number))
-
-    def _open_plugin(self, given: bytes) -> int:
-        name = self.files.full_name(os.fsdecode(given))
-        try:
-            if isinstance(found := self.plugins.open(name, self.files.input(name)), int):
-                return found
-            self.refusal = _CANNOT_CARRY.format(found)
-        except OSError as error:
-            self.refusal = str(error)
-        return 0
 
     def _redirect(self, copy: Relocated) -> None:
         for name, hook in _REPLACED.items():
@@ -335,14 +327,22 @@ class Hooked:
     def _fix_open_mpi_handles(self) -> None:
         imports = self._lammps.imports()
         handles = sorted(name for name in imports if name.startswith("ompi_mpi_"))
+        handles += [
+            each for each in outside.HANDLES_OF_LIBRARIES if handles and each not in handles
+        ]
         c_void_p.in_dll(self.native, "first_stand_in").value = _STAND_INS_AT
         real = (c_void_p * 256).in_dll(self.native, "real_handles")
         self._stand_ins = {name: _STAND_INS_AT + number for number, name in enumerate(handles)}
         for number, name in enumerate(handles):
-            real[number] = self._lammps.redirect(name, self._stand_ins[name])
-        for name in imports if handles else ():
+            self._lammps.redirect(name, self._stand_ins[name])
+            real[number] = address_of(getattr(libc, name, None) or self._original[name])
+        for name in (*imports, *outside.MPI_OF_LIBRARIES) if handles else ():
             if name.startswith("MPI_") and hasattr(self.native, f"real_{name}"):
-                self._wrap(self._lammps, name, name)
+                self._wrap_mpi(name)
+
+    def _wrap_mpi(self, name: str) -> None:
+        c_void_p.in_dll(self.native, f"real_{name}").value = address_of(self._original[name])
+        self._lammps.redirect(name, address_of(self.native[f"hook_{name}"]))
 
     def _fix_made_handles(self) -> None:
         if not self.has_mpi:
@@ -392,7 +392,7 @@ class Hooked:
         return {
             _IMAGE_FLIP: flipping(flip),
             **{
-                name: self._refusing(name, failure)
+                name: self.refusing(name, failure)
                 for name, failure in outside.refused(
                     self._lammps.imports() + outside.OPENERS
                 ).items()
@@ -401,11 +401,11 @@ class Hooked:
             **dict.fromkeys(("remove", "unlink"), self._on_files(Files.unlink, 1, c_int)),
             **dict.fromkeys(("gzopen", "gzopen64"), self._on_files(Files.open_gzip, 2)),
             **dict.fromkeys(("readdir", "readdir64"), self._on_files(Files.next_entry, 0)),
-            "dlopen": CFUNCTYPE(c_void_p, c_char_p)(self._open_plugin),
-            "dlsym": CFUNCTYPE(c_void_p, c_void_p, c_char_p)(self.plugins.symbol),
+            **self.libraries.callbacks(),
             **mkl.callbacks(self._original, self.native),
             "dlclose": self.native.hook_nothing,
             "rename": self._on_files(Files.rename, 2, c_int),
+            "access": self._on_files(Files.access, 1, c_int),
             "opendir": self._on_files(Files.open_folder, 1),
             "closedir": self.native.hook_nothing,
             "gzclose": self._callbacks["fclose"],

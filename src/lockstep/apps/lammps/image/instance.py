@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from lockstep import ProgramError
 from lockstep.apps.lammps import library
-from lockstep.apps.lammps.image import carried, handles, hooks, plugins, ranks, running
+from lockstep.apps.lammps.image import carried, handles, hooks, installed, plugins, ranks, running
 from lockstep.apps.lammps.image.files import LAB, Files, ReadLater, SavedFiles
 from lockstep.apps.lammps.image.relocated import address_of, words_at
 
@@ -37,9 +37,10 @@ class Image(NamedTuple):
 
 class _Build(Struct):
     build: str
+    libraries: list[installed.Entry] = []
 
 
-class _Contents(_Build):
+class _Contents(_Build, kw_only=True):
     handle: int
     threads: int
     heap_pages: int
@@ -85,8 +86,11 @@ def join(members: range) -> None:
 
 
 def fits(contents: bytes) -> bool:
-    """Whether this build of LAMMPS can load the image."""
-    return msgspec.msgpack.decode(contents, type=_Build).build == build_id()
+    """Whether these builds of LAMMPS and its libraries can load the image. All ranks ask."""
+    found = msgspec.msgpack.decode(contents, type=_Build)
+    return found.build == build_id() and not ranks.anywhere(
+        bool(installed.differing(found.libraries))
+    )
 
 
 @contextlib.contextmanager
@@ -120,6 +124,7 @@ class Instance:
 
     def __init__(self, hooked: hooks.Hooked) -> None:
         self._hooked, self.files, self.carried = hooked, hooked.files, hooked.carried
+        self._installed = hooked.libraries.installed
 
     @property
     def timestep(self) -> int:
@@ -167,9 +172,24 @@ class Instance:
     def has_package(self, name: str) -> bool:
         return bool(self._hooked.lammps_config_has_package(name.encode()))
 
+    def provide(self, prefix: str) -> None:
+        """Lets LAMMPS call the library whose names begin so, with its state in the image."""
+        self._installed.provide(prefix)
+
+    def load_plugins(self, names: Sequence[str]) -> None:
+        """Some of `installed_plugins`, as LAMMPS does at its start."""
+        with self.files.unwritten():
+            for name in names:
+                self.command(f'plugin load "{installed.path_of(name)}"')
+
+    def begin_step(self) -> None:
+        """Makes libraries outside the image forget what a restored one would not know."""
+        self._hooked.libraries.begin_step()
+
     def start(self, arguments: Sequence[str]) -> None:
         self.files.load(SavedFiles({}, {}, publishes_appended=True))
-        self._hooked.plugins.load([], self.files.input)
+        self._hooked.libraries.plugins.load([], self.files.input)
+        self._installed.load([])
         self.carried.load([])
         self._open_heap(0)
         self._reset(1)
@@ -193,9 +213,17 @@ class Instance:
             variables.append((changed.tobytes(), each.variables()[changed].tobytes()))
         handle, files = self.lammps.lmp.value, self.files.save(read_later)
         contents = _Contents(
-            build_id(), handle, self._threads_max, len(heap), numbers.tobytes(), variables, files
+            build_id(),
+            self._installed.save(),
+            handle=handle,
+            threads=self._threads_max,
+            heap_pages=len(heap),
+            numbers=numbers.tobytes(),
+            variables=variables,
+            files=files,
+            loaded=self._hooked.libraries.plugins.save(),
+            own=self.carried.save(),
         )
-        contents.loaded, contents.own = self._hooked.plugins.save(), self.carried.save()
         if self._hooked.handles:
             contents.recipes = self._hooked.handles.save()
         return Image(pages, msgspec.msgpack.encode(contents))
@@ -212,7 +240,8 @@ class Instance:
         self._reset(contents.threads)
         for each, (changed, values) in zip(self._hooked.saved, contents.variables, strict=True):
             each.variables()[np.frombuffer(changed, np.int64)] = np.frombuffer(values, np.int64)
-        self._hooked.plugins.load(contents.loaded, self.files.input)
+        self._hooked.libraries.plugins.load(contents.loaded, self.files.input)
+        self._installed.load(contents.libraries)
         self.carried.load(contents.own)
         self.files.load(contents.files)
         self._hooked.require_numbers()
@@ -226,12 +255,13 @@ class Instance:
         count, numbers = len(heap), self._pages_needed()
         pages, variables = heap[numbers], [each.variables().copy() for each in self._hooked.saved]
         recipes = made.save() if (made := self._hooked.handles) else {}
-        loaded, undo_reading = self._hooked.plugins.save(), self.files.undoer()
-        own = self.carried.save()
+        loaded, undo_reading = self._hooked.libraries.plugins.save(), self.files.undoer()
+        own, libraries = self.carried.save(), self._installed.save()
 
         def undo() -> None:
             undo_reading()
-            self._hooked.plugins.load(loaded, self.files.input)
+            self._hooked.libraries.plugins.load(loaded, self.files.input)
+            self._installed.load(libraries)
             self.carried.load(own)
             if made:
                 made.load(recipes)
@@ -426,7 +456,10 @@ def _interface() -> Any:
 
     def command(lammps: Any, text: str) -> None:
         (ending := hooks.hooked().ending).has_exited = False
+        (libraries := hooks.hooked().libraries).last_words = ""
         module.lammps.command(lammps, text)
+        if ending.has_exited and libraries.last_words:
+            raise Exception(ranks.fail(f"a library has thrown {gist(libraries.last_words)}"))
         if ending.has_exited:  # Ranks that have left at different timesteps are out of step.
             when = f"at timestep {lammps.extract_global('ntimestep')}"
             raise Exception(ranks.fail(f"{EXITED} with status {ending.status} {when}"))

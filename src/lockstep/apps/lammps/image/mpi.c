@@ -16,9 +16,11 @@ static uintptr_t read_handle(void *at) {
 
 uintptr_t first_stand_in, real_handles[256];
 uintptr_t first_made, made_count, *made_handles;
+uintptr_t whole_gang;  // MPI_COMM_WORLD, by which a library means the ranks of its own LAMMPS.
 
 static uintptr_t real(uintptr_t handle) {
-    uintptr_t slot = (handle_bytes == sizeof(int) ? (uint32_t)handle : handle) - first_made;
+    uintptr_t given = handle_bytes == sizeof(int) ? (uint32_t)handle : handle;
+    uintptr_t slot = given == whole_gang ? 0 : given - first_made;
     if (slot < made_count) return made_handles[slot];
     slot = handle - first_stand_in;
     return first_stand_in && slot < 256 ? real_handles[slot] : handle;
@@ -83,7 +85,7 @@ MPI(Iprobe, "..h.s") MPI(Irecv, "..h..h.") MPI(Isend, "..h..h.") MPI(Probe, "..h
 MPI(Recv, "..h..hs") MPI(Reduce, "...hh.h") MPI(Reduce_scatter, "...hhh") MPI(Rsend, "..h..h")
 MPI(Scan, "...hhh") MPI(Scatter, "..h..h.h") MPI(Scatterv, "...h..h.h") MPI(Send, "..h..h")
 MPI(Sendrecv, "..h....h..hs") MPI(Type_contiguous, ".h.") MPI(Type_create_resized, "h...")
-MPI(Type_create_subarray, ".....h.") MPI(Type_size, "h.")
+MPI(Type_create_subarray, ".....h.") MPI(Type_size, "h.") MPI(Comm_split_type, "h..h.")
 
 int hook_send_and_receive(TWELVE(WORD)) {
     uintptr_t request;

@@ -199,7 +199,9 @@ int hook_nothing(void) { return 0; }
 // In place of zlib's `gzopen`, LAMMPS gets a pipe to gzip.
 
 int hook_gzwrite(FILE *file, const void *data, unsigned size) { return fwrite(data, 1, size, file); }
+int hook_gzread(FILE *file, void *data, unsigned size) { return fread(data, 1, size, file); }
 int hook_gzflush(FILE *file) { return fflush(file); }
+void hook_gzclearerr(FILE *file) { clearerr(file); }
 
 // Threads, for runs that a release before 0.8.0 began on several.
 // LAMMPS sets up for the `most` that it will ever have, and so has arrays for them all.

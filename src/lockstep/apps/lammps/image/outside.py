@@ -29,6 +29,11 @@ _FAILURE = {
 }
 OF_MPI = ("MPI_Type_vector", "MPI_Type_create_hvector", "MPI_File_open")
 """LAMMPS keeps their handles, which a restored rank could not make again."""
+MPI_OF_LIBRARIES = ("MPI_Comm_split_type",)
+HANDLES_OF_LIBRARIES = ("ompi_mpi_comm_self",)
+"""What they use, although LAMMPS may not. The order of the second is a stored format."""
+CARRIED = ("KIM_", "plumed_")
+"""Among installed libraries, these names are those of others."""
 _LIBRARIES_WITH_STATE = re.compile(r"(KIM_|plumed_|ZSTD_|curl_|MDI_|H5|h5md_|nc_|ncmpi_|adios2_).*")
 
 

@@ -1,18 +1,16 @@
 """Relocates what `plugin load` opens, so that an image holds a plugin as it holds LAMMPS."""
 
-import contextlib
 import ctypes
 import re
-import tempfile
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
 
 from lockstep.apps.lammps.image import outside
-from lockstep.apps.lammps.image.relocated import Relocated, address_of, library_of
+from lockstep.apps.lammps.image.relocated import Relocated, address_of, library_of, load_original
 
-_WITHOUT_STATE = re.compile(r"(lib(c|m|mvec|dl|rt|pthread|gcc_s|gomp|mpi\w*)|ld)[-.].*")
+_WITHOUT_STATE = re.compile(r"(lib(c|m|mvec|dl|rt|pthread|gcc_s|gomp|mpi\w*)|ld|linux-vdso)[-.].*")
 
 Saved = list[tuple[str, bytes]]
 """The name and the static variables of each, in the order of their addresses."""
@@ -23,25 +21,45 @@ def relocate(
 ) -> Relocated:
     """A library that has the function `entry`, and may use LAMMPS."""
     ctypes.CDLL(str(lammps.path), ctypes.RTLD_GLOBAL)
-    # The loader runs the original's constructors too, which may write files.
-    with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
-        original = ctypes.CDLL(str(path))
-    if not (function := getattr(original, entry, None)):
+    _, original = load_original(path)
+    if not hasattr(ctypes.CDLL(str(path)), entry):
         raise OSError(f"{path.name} is no plugin of LAMMPS")
-    copy = Relocated(path, library_of(function)[1], base)
+    copy = Relocated(path, original, base)
     copy.link([*libraries, copy])
     return copy
 
 
-def redirect_as(lammps: Relocated, copy: Relocated) -> None:
-    for name in lammps.redirected.keys() & {*copy.imports()}:
-        if copy.redirected.get(name) != (address := lammps.redirected[name]):
-            copy.redirect(name, address)  # Some change when the ranks join again.
+def redirect_as(lammps: Relocated, copy: Relocated, own: Mapping[str, int] = {}) -> None:
+    """But for the functions that it has of its `own`, and those that another copy gives it."""
+    due = {**lammps.redirected, **own}
+    for name in due.keys() & {*copy.imports()}:
+        if copy.redirected.get(name) != due[name] and not (
+            own and name.startswith(outside.CARRIED)
+        ):
+            copy.redirect(name, due[name])  # Some change when the ranks join again.
+
+
+def foreign_functions(copy: Relocated, carried: Sequence[Relocated]) -> list[tuple[str, Path]]:
+    """What it imports from libraries that may have state outside an image, with their files."""
+    original, inside = ctypes.CDLL(str(copy.path)), {each.original for each in carried}
+    functions = {name: getattr(original, name, None) for name in sorted({*copy.imports()} - {""})}
+    homes = {name: library_of(function) for name, function in functions.items() if function}
+    return [
+        (name, path)
+        for name, (path, at) in homes.items()
+        if at not in inside and not _WITHOUT_STATE.fullmatch(path.name)
+    ]
 
 
 class Plugins:
-    def __init__(self, libraries: Sequence[Relocated], lammps: Relocated, bases: range) -> None:
-        self._libraries, self._lammps, self._bases = libraries, lammps, bases
+    def __init__(
+        self,
+        libraries: Sequence[Relocated],
+        lammps: Relocated,
+        bases: range,
+        adapt: Callable[[Relocated], None],
+    ) -> None:
+        self._libraries, self._lammps, self._bases, self._adapt = libraries, lammps, bases, adapt
         self._mapped: dict[int, tuple[Relocated, bytes]] = {}  # With their first variables.
         self._open: dict[str, Relocated] = {}
 
@@ -86,14 +104,11 @@ class Plugins:
         copy, first = self._mapped[base]
         copy.variables()[:] = np.frombuffer(first, np.int64)
         redirect_as(self._lammps, copy)
+        self._adapt(copy)
         return copy
 
     def _outside_function(self, copy: Relocated) -> str | None:
-        original, carried = ctypes.CDLL(str(copy.path)), {e.original for e in self._libraries}
-        for name in sorted({*copy.imports()} - copy.redirected.keys() - {""}):
-            if function := getattr(original, name, None):
-                path, at = library_of(function)
-                is_carried = at in carried or _WITHOUT_STATE.fullmatch(path.name)
-                if not is_carried or outside.refused([name]):
-                    return name
-        return None
+        names = {name for name, _ in foreign_functions(copy, self._libraries)}
+        return min(
+            {*names, *outside.refused(copy.imports())} - copy.redirected.keys(), default=None
+        )

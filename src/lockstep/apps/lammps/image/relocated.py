@@ -3,14 +3,18 @@
 The system's loader has linked the original, so the copy takes its imports from there.
 """
 
+import contextlib
 import ctypes
+import functools
 import mmap
 import struct
+import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from lockstep import ProgramError
@@ -34,7 +38,7 @@ _RELOCATION = _record(slot="i8", type="u4", symbol="u4", addend="i8")
 _LOAD, _EXECUTABLE, _WRITABLE = 1, 1, 2
 _RELATIVE = (8, 1027)  # On x86-64 and on AArch64.
 _THREAD_LOCAL, _INDIRECT = 6, 10
-_MAP_FIXED = 0x10
+_MAP_FIXED, _LINK_MAP = 0x10, 2
 
 
 def words_at(address: int, size: int) -> NDArray[np.int64]:
@@ -47,12 +51,22 @@ def reserve(address: int, size: int) -> None:
         raise ProgramError(f"LAMMPS needs the memory at {address:#x}, which this process lacks")
 
 
-class Relocated:
-    """An ELF library at `base`. Its constructors have not run."""
+def load_original(path: Path) -> tuple[Path, int]:
+    """Through the system's loader, which searches for a bare name. Returns its file and address."""
+    # The loader runs the constructors, which may write files.
+    with tempfile.TemporaryDirectory() as folder, contextlib.chdir(folder):
+        handle = ctypes.CDLL(str(path))._handle
+    libc.dlinfo(ctypes.c_void_p(handle), _LINK_MAP, ctypes.byref(entry := ctypes.c_void_p()))
+    _, _, dynamic = (ctypes.c_size_t * 3).from_address(entry.value or 0)
+    return library_of(ctypes.c_void_p(dynamic))
 
-    def __init__(self, path: Path, original: int, base: int) -> None:
-        self.path, self.original, self.base = path, original, base
-        self.redirected: dict[str, int] = {}
+
+def build_of(path: Path) -> bytes:
+    return _File(path).digest
+
+
+class _File:
+    def __init__(self, path: Path) -> None:
         self._file = file = np.memmap(path, np.uint8, "r")
         segments_at, sections_at = struct.unpack_from("<qq", file.data, 32)
         segments, _, sections, names = struct.unpack_from("<4H", file.data, 56)
@@ -61,6 +75,33 @@ class Relocated:
         headers = np.frombuffer(file, _SECTION, sections, sections_at)
         text = file[headers[names]["offset"] :][: headers[names]["size"]].tobytes()
         self._sections = {_text_at(text, each["name"]): each for each in headers}
+
+    def build_id(self) -> bytes:
+        """The linker's checksum, or for lack of one the code itself."""
+        note = self._read(".note.gnu.build-id", np.uint8)
+        return (note if len(note) else self._read(".text", np.uint8)).tobytes()
+
+    @functools.cached_property
+    def digest(self) -> bytes:
+        """Tells builds apart. Constants are left out, since conda writes its folder among them."""
+        state = xxhash.xxh3_128(self._read(".note.gnu.build-id", np.uint8).data)
+        for name in (".text", ".data"):
+            state.update(self._read(name, np.uint8).data)
+        return state.digest()
+
+    def _read(self, name: str, dtype: Any) -> NDArray[Any]:
+        if (section := self._sections.get(name)) is None:
+            return np.empty(0, dtype)
+        return np.frombuffer(self._file[section["offset"] :][: section["size"]], dtype)
+
+
+class Relocated(_File):
+    """An ELF library at `base`. Its constructors have not run."""
+
+    def __init__(self, path: Path, original: int, base: int) -> None:
+        super().__init__(path)
+        self.path, self.original, self.base = path, original, base
+        self.redirected: dict[str, int] = {}
         self._names = self._read(".dynstr", np.uint8).tobytes()
         self._symbols = self._read(".dynsym", _SYMBOL)
         self._relocations = np.concatenate(
@@ -124,22 +165,12 @@ class Relocated:
         data, zeroed = self._sections[".data"], self._sections[".bss"]
         return self._words[data["address"] // 8 : -(-(zeroed["address"] + zeroed["size"]) // 8)]
 
-    def build_id(self) -> bytes:
-        """The linker's checksum, or for lack of one the code itself."""
-        note = self._read(".note.gnu.build-id", np.uint8)
-        return (note if len(note) else self._read(".text", np.uint8)).tobytes()
-
     def _tell_unwinder(self, function: str) -> None:
         frames = self.base + int(self._sections[".eh_frame"]["address"])
         ctypes.CDLL("libgcc_s.so.1")[function](ctypes.c_void_p(frames))
 
     def _was_at(self, addresses: NDArray[np.int64]) -> NDArray[np.bool_]:
         return (self.original <= addresses) & (addresses < self.original + self.size)
-
-    def _read(self, name: str, dtype: Any) -> NDArray[Any]:
-        if (section := self._sections.get(name)) is None:
-            return np.empty(0, dtype)
-        return np.frombuffer(self._file[section["offset"] :][: section["size"]], dtype)
 
     def _packed_slots(self) -> Iterator[int]:
         """An even entry is a slot, and an odd one a bitmap of the 63 that follow."""

@@ -24,6 +24,7 @@ from lockstep.apps.lammps import children, image
 from lockstep.apps.lammps.driver import interpreter, outputs
 from lockstep.apps.lammps.driver.interpreter import Run, blamed_on
 from lockstep.apps.lammps.image import gist
+from lockstep.apps.lammps.start import unreached
 from lockstep.apps.lammps.start.inputs import Inputs, has_earlier_inputs
 from lockstep.apps.lammps.start.miniature import Miniature
 from lockstep.apps.lammps.start.survey import Survey
@@ -162,6 +163,7 @@ class _Rehearsal(Miniature):
         self._read = survey.names.read()
         self._line = Line(request.script, 1, "")
         self._commands = 0
+        self._reached: set[unreached.Command] = set()
         self.has_atom_energies = survey.lacks_atom_energies_at is None
         self._turns: Counter[Line] = Counter()
         self._has_skipped = False  # Dynamics, so that its results are not the true ones.
@@ -174,6 +176,7 @@ class _Rehearsal(Miniature):
         self._made: set[Line] = set()  # Those that have worked since the first skipped run.
         self._doubt, self._may_have_branched = Foresight(False, False), False
         self._early_doubt, self._is_clock_true = Foresight(True, False), True
+        self.plugins = image.installed_plugins()
 
     @property
     def _estimates(self) -> bool:
@@ -194,12 +197,16 @@ class _Rehearsal(Miniature):
         else:
             self._give_up()
         survey.is_thinned = self.is_thinned
+        survey.plugins = [*self.plugins]
         if self.is_thinned and survey.open_at and survey.sample is None:
             raise _NeedsAllAtoms
         survey.has_ended = run is None and survey.steps <= (request.steps or math.inf)
         survey.has_ended &= not self._has_given_up
         if self._has_branched or self._may_have_branched or not survey.has_ended:
             self._check_all_lines()
+            if request.is_vectorised:
+                lines = itertools.chain(*(survey.names.scripts | self._scripts).values())
+                unreached.bind_styles(self, [*lines], self._reached)
 
     def read(self, name: str) -> list[Line]:
         self._scripts[name] = super().read(name)
@@ -212,6 +219,7 @@ class _Rehearsal(Miniature):
         _latest_line[:] = str(line).encode().ljust(len(_latest_line), b"\0")[: len(_latest_line)]
         if not words:
             return None
+        self._reached.add((line.file, line.number, *map(unquoted, words)))
         if words[0] == "next":
             self._turns.clear()
         depends = self._foresight.depends_on_results(
@@ -286,6 +294,8 @@ class _Rehearsal(Miniature):
     def check(self, words: list[str]) -> None:
         super().check(words)
         self._note_features(words)
+        if self.is_thinned and self._survey.has_biases:
+            raise _NeedsAllAtoms
         if self._survey.earliest is None and {*words[:1]} & {"run", "minimize", "write_dump"}:
             may_go_back = self._survey.names.may_set_clock([self._line, *self.cursor.lines_left()])
             self._survey.earliest = 0 if may_go_back else self.instance.timestep

@@ -41,6 +41,7 @@ class Survey(Struct):
     has_timesteps: bool = False
     exits_at_once: bool = False  # In its first set-up. It runs, for the sake of what that writes.
     earliest: int | None = None  # No dump can be of a timestep before it, whatever the results.
+    plugins: list[str] = []  # The installed ones, if it may need them.
     reboxed: tuple[Line, int] | None = None
     """The last line that is sure to rebox atoms after a run, and the steps before it."""
 
@@ -62,6 +63,11 @@ class Survey(Struct):
         """Those of the script's values for each atom whose evaluation LAMMPS must not forget."""
         drawing = commands.drawing(itertools.chain(*self.names.scripts.values()))
         return tuple(name for name in names if self.remembers and name not in drawing)
+
+    @property
+    def has_biases(self) -> bool:
+        """Their libraries name files in inputs of their own, and atoms by their true ids."""
+        return not self.features.keys().isdisjoint(("fix plumed", "fix colvars"))
 
     @property
     def needs_scratch(self) -> bool:

@@ -4,10 +4,11 @@ A memory image will not do for `lockstep export`: it is code, fits one build, an
 script. See journal/exporting-whole-states.md.
 """
 
+import contextlib
 import re
 import shutil
 import tempfile
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -47,6 +48,22 @@ def read(instance: Instance, features: Collection[str]) -> dict[str, Any] | None
         if not interpreter.is_from_lammps(error):
             raise
         return {_FAILURE: str(error).partition("\n")[0]}  # The script itself may well go on.
+    finally:
+        undo()
+
+
+@contextlib.contextmanager
+def shrink_wrapped(instance: Instance) -> Iterator[None]:
+    """Meanwhile the box is as a run's set-up will leave it. That run reports any error."""
+    undo = instance.undoer()
+    try:
+        with (
+            instance.files.unwritten(),
+            instance.files.passing(_NAME),
+            contextlib.suppress(Exception),
+        ):
+            instance.lammps.command(f"write_restart {_NAME}.%")
+        yield
     finally:
         undo()
 

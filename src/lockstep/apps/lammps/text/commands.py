@@ -33,6 +33,9 @@ _NEVER = {
         "it needs MPI partitions that talk to each other, and replicas here are independent. "
         "Run it in plain LAMMPS",
     ),
+    "kim query": "a node may have no network. Put its answer in the script",
+    "dump h5md": "its library changes frames that have been published. Use `dump netcdf`",
+    "dump_modify at": "earlier steps' frames have been published. Leave it out to append",
     **dict.fromkeys(("hyper", "rerun"), "it cannot be cut into steps. Run it in plain LAMMPS"),
     **dict.fromkeys(
         ("shell", "geturl", "mdi", "fix imd", "fix ipi"),
@@ -41,7 +44,8 @@ _NEVER = {
     **dict.fromkeys(
         (
             *("python", "variable python", "pair_style python", "fix python/invoke"),
-            *("fix python/move", "package gpu", "fix external", "fix colvars", "fix lb/fluid"),
+            *("fix python/move", "package gpu", "fix external", "fix lb/fluid"),
+            *("kim property", "pair_style mliap mliappy", "dump netcdf/mpiio"),
         ),
         "it keeps state outside LAMMPS, where a snapshot cannot save it. Run it in plain LAMMPS",
     ),
@@ -76,6 +80,28 @@ def features_of(words: list[str], lammps: Any) -> list[str]:
     if styles and styles[0].startswith("hybrid"):
         styles += [word for word in words[place + 1 :] if _exists(name, word, lammps)]
     return [f"{name} {_VARIANT.sub('', style)}" for style in styles if style != "none"]
+
+
+def is_known(words: list[str], lammps: Any) -> bool:
+    """Whether LAMMPS has the command and its style. A hybrid's others cannot be told from words."""
+    name, *style = words[:1] + words[_STYLE_PLACES.get(words[0], len(words)) :][:1]
+    if _BUILT_IN.fullmatch(" ".join([name, *style])) or style in (["none"], ["delete"]):
+        return True
+    if style and style[0].startswith("hybrid"):
+        return False
+    return _exists(name, style[0], lammps) if style else _exists("command", name, lammps)
+
+
+def _uses(words: list[str]) -> list[str]:
+    """Keywords that count as features."""
+    match words:
+        case ["kim", use, *_]:
+            return [f"kim {use}"]
+        case ["pair_style", *rest] if "mliappy" in rest:
+            return ["pair_style mliap mliappy"]
+        case ["dump_modify", _, *rest] if ("append", "at") in zip(rest, rest[2:], strict=False):
+            return ["dump_modify at"]
+    return []
 
 
 def only_printed(lines: Iterable[Line]) -> set[str]:
@@ -114,7 +140,7 @@ def check(words: list[str], lammps: Any, allowed: Collection[str]) -> None:
         return
     if words[0] == "variable" and words[2:3] == ["equal"] and f"v_{words[1]}" in allowed:
         return
-    for feature in features_of(words, lammps):
+    for feature in [*filter(_NEVER.__contains__, _uses(words)), *features_of(words, lammps)]:
         if feature in allowed and feature not in _NEVER:
             continue
         if reason := _REFUSED.get(feature):

@@ -217,6 +217,15 @@ class FileNames(Struct):
         """Whether these lines may lead to a timestep that lies before the present one."""
         return any(each[0] in _SETTING_CLOCK or "$" in each[0] for each in self._reach(lines))
 
+    def may_use(self, lines: Iterable[Line], words: Collection[str]) -> bool:
+        """Whether these lines may lead to a command or a fix of one of these names."""
+        texts = (
+            word
+            for each in self._reach(lines)
+            for word in each[:1] + each[3:4] * (each[0] == "fix")
+        )
+        return any("$" in each or each in words for each in texts)
+
     def _appends(self, options: list[str]) -> bool:
         """Those of a dump."""
         values = (self._spellings(word, ()) for word in self._after(options, "append"))

@@ -32,7 +32,8 @@ _BLIND = re.compile(
 
 def is_blind(command: str) -> bool:
     """Whether it looks at no atom, and so fails with all of them if it fails with some."""
-    return bool(_BLIND.match(" ".join(command.split())))
+    has_index = "[" in command  # A fix may have a row for each molecule.
+    return bool(_BLIND.match(" ".join(command.split()))) and not has_index
 
 
 def is_in_the_text(message: str) -> bool:

@@ -90,20 +90,35 @@ void settle_stresses() {
   for (StandIn *each : stand_ins) each->settle_stress();
 }
 
+// The styles that are known to leave the atoms' types, the lists and the pair style's sums alone, and
+// to read no stress between a move and the next forces. A name stands for all that begin with it.
+const std::vector<std::string> HARMLESS_FIXES = {
+    "nv", "np", "langevin", "temp/", "press/berendsen", "heat", "ehex", "indent", "setforce", "addforce", "aveforce",
+    "lineforce", "planeforce", "move", "spring", "drag", "viscous", "gravity", "efield", "wall/", "momentum", "recenter",
+    "enforce2d", "deform", "box/relax", "dt/reset", "halt", "ave/", "print", "vector", "store/", "STORE/", "MINIMIZE"};
+const std::vector<std::string> HARMLESS_COMPUTES = {
+    "temp", "pe", "ke", "pressure", "stress/atom", "heat/flux", "reduce", "property/", "chunk/", "com", "gyration", "msd",
+    "vacf", "vcm/", "displace/", "centro/", "cna/", "cnp/", "coord/", "cluster/", "ptm/", "voronoi/", "orientorder/", "rdf"};
+
+bool is_among(const std::vector<std::string> &starts, const std::string &style) {
+  return std::any_of(starts.begin(), starts.end(), [&](const std::string &each) { return style.rfind(each, 0) == 0; });
+}
+
 // Makes each `compute stress/atom` settle first. Returns whether the stress can wait for that.
 bool watch_stress(LAMMPS *lmp, const Pair *pair) {
   using namespace FixConst;
   const std::string whole = lmp->force->pair_style;
   bool can_wait = lmp->force->pair == pair || whole == "hybrid" || whole == "hybrid/overlay";
   can_wait &= !strcmp(lmp->update->integrate_style, "verlet");
-  // Such a fix may change atoms, or read the stress of the timestep before once they have new places.
   constexpr int EARLY = PRE_EXCHANGE | PRE_NEIGHBOR | POST_NEIGHBOR | PRE_FORCE | MIN_PRE_EXCHANGE | MIN_PRE_NEIGHBOR |
                         MIN_POST_NEIGHBOR | MIN_PRE_FORCE;
   for (int at = 0; at < lmp->modify->nfix; at++) {
     const std::string style = lmp->modify->fix[at]->style;
     can_wait &= !(lmp->modify->fmask[at] & EARLY) || style == "npt" || style == "nph" || style == "deform";
+    can_wait &= is_among(HARMLESS_FIXES, style);
   }
   for (Compute *each : lmp->modify->get_compute_list()) {
+    can_wait &= is_among(HARMLESS_COMPUTES, each->style);
     void **&virtuals = virtuals_of(each);
     if (!each->pressatomflag || virtuals == stress_slots + 2) continue;
     if (strcmp(each->style, "stress/atom") || (stock_stress && virtuals != stock_stress)) {

@@ -100,7 +100,7 @@ struct StandIn {
 
  private:
   // The stock style checks the first call, the hundredth, the thousandth, and then every 10,000th.
-  static constexpr bigint FIRST_GAP = 100, GAP_MAX = 10000, CALLS_BETWEEN_RUNS = 1000;
+  static constexpr bigint FIRST_GAP = 100, GAP_MAX = 10000, CALLS_BETWEEN_RUNS = 100;
   bigint calls = 0, due = 0, checked = 0, builds = -1, owed_at = -1;
   bool owes_stress = false, has_warned = false;
   std::vector<double> owed;  // The positions.
@@ -119,6 +119,16 @@ struct StandIn {
   void evaluate(Columns columns) {
     kernels.evaluate(lmp, pair, is("meam") ? pair->listfull : pair->list, columns);
     is_stock_stale = true;
+  }
+
+  // LAMMPS screens a pair of MEAM by one atom's neighbours, and the kernel by each one's.
+  bool lacks_pairs() const {
+    const Neighbor *all = lmp->neighbor;
+    const NeighList *own = pair->listfull;
+    bool lacks = all->nex_type || all->nex_group || all->nex_mol || all->includegroup || own->molskip;
+    for (int a = 1; own->iskip && a <= lmp->atom->ntypes; a++)
+      for (int b = 1; b <= lmp->atom->ntypes; b++) lacks |= !own->iskip[a] && !own->iskip[b] && own->ijskip[a][b];
+    return lacks;
   }
 
   std::string find_obstacle() const {
@@ -145,6 +155,7 @@ struct StandIn {
     for (const std::string *why : {&failure, &intrusion, &obstacle})
       if (!why->empty()) return say(*why), false;
     if (pair->num_tally_compute) return say("a tally compute"), false;
+    if (is("meam") && lacks_pairs()) return say("excluded pairs"), false;
     if (calls++ < due) return true;
     checked = calls, due = std::clamp(10 * (calls - 1), FIRST_GAP, calls - 1 + GAP_MAX);
     check();

@@ -5,6 +5,8 @@ import ctypes
 import functools
 import importlib.metadata
 import os
+import sys
+import types
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -13,6 +15,8 @@ from lockstep import ProgramError
 
 INSTALL = 'pip install "lammps[mpi]==2025.7.22.*"'
 """Lockstep uses LAMMPS's internals, so it names the release against which those are tested."""
+
+PLUGIN_PATH = "LAMMPS_PLUGIN_PATH"
 
 _ENVIRONMENT = {
     # Each instance is one MPI rank, which needs no network and no signal handlers of its own.
@@ -32,7 +36,8 @@ def load() -> Any:
         del os.environ[name]
     os.environ.setdefault("OMPI_MCA_ess_singleton_isolated", "1")  # Open MPI 4 starts no daemon.
     try:
-        import lammps
+        with _without_entry_points():
+            import lammps
     except ImportError:
         raise ProgramError(f"this run needs LAMMPS 22 Jul 2025: {INSTALL}") from None
     is_old = 0 < lammps.__version__ < 20250722  # It is 0 unless the module is installed.
@@ -49,6 +54,25 @@ def load() -> Any:
         with _variables({"UCX_MEM_EVENTS": os.environ.get("UCX_MEM_EVENTS", "no")}):
             ctypes.CDLL(str(mpi), ctypes.RTLD_GLOBAL)
     return lammps
+
+
+@contextlib.contextmanager
+def _without_entry_points() -> Iterator[None]:
+    """The wheel runs those of packages with plugins, and DeePMD's imports all of TensorFlow."""
+    if "lammps" in sys.modules:
+        yield
+        return
+    found = (each.dist for each in importlib.metadata.entry_points(group="lammps.plugins"))
+    files = (file for package in found if package for file in package.files or ())
+    folders = [str(Path(str(e.locate())).parent) for e in files if e.name.endswith("plugin.so")]
+    if folders:
+        folders += filter(None, os.environ.get(PLUGIN_PATH, "").split(os.pathsep))
+        os.environ[PLUGIN_PATH] = os.pathsep.join(dict.fromkeys(folders))
+    sys.modules["lammps.executable"] = types.ModuleType("lammps.executable")
+    try:
+        yield
+    finally:
+        del sys.modules["lammps.executable"]
 
 
 @contextlib.contextmanager
