@@ -18,6 +18,7 @@ from tests.simulation.scenario import (
     elastic_gangs,
     gangs,
     heal,
+    lasting_gangs,
     malleable_gangs,
     play,
     shuffle,
@@ -121,7 +122,8 @@ def main():
     parser.add_argument(
         "--elastic", dest="kind", action="store_const", const=elastic_gangs, help="or elastic ones"
     )
-    for name, kind in {"malleable": malleable_gangs, "waiting": waiting_gangs}.items():
+    kinds = {"malleable": malleable_gangs, "lasting": lasting_gangs, "waiting": waiting_gangs}
+    for name, kind in kinds.items():
         parser.add_argument(
             f"--{name}", dest="kind", action="store_const", const=kind, help=f"or {name} ones"
         )

@@ -31,6 +31,7 @@ class GangProgram(Program):
     wires: dict = field(default_factory=lambda: defaultdict(dict))
     mishaps: set = field(default_factory=set)
     turns: list = field(default_factory=list)  # Those that rank 0 has ended.
+    forks: list = field(default_factory=list)  # The hosts on which ranks have got new processes.
     moves: list = field(default_factory=list)  # Of single cores: the step, and a node's new count.
 
     @property
@@ -55,7 +56,7 @@ class Launcher(Worker):
             for rank, state in zip(partitions, launch.states, strict=True)
         }
         self.sent = {}  # By step: the states from which it began.
-        self.is_dead = False
+        self.is_dead = self.is_abandoned = False
         self.began_at = self.looked_at = 0.0
         self.moved_at = self.held_s = 0.0  # When its cores last changed, and its time until then.
         self.left_s = None  # Of a malleable turn that computes: the core-seconds, as of then.
@@ -69,6 +70,10 @@ class GangPool(Pool):
         agent, program = self._agent, self._program
         if turn.launch:
             assert turn.launcher not in self.workers
+            if (old := self.workers.pop(turn.heir_of, None)) and not old.is_dead:
+                assert old.is_abandoned and old.effect is None
+            else:
+                program.forks.append(agent.host)
             self.workers[turn.launcher] = Launcher(agent, turn.launch)
             program.wires[turn.launcher][turn.launch.node] = self.workers[turn.launcher]
         launcher = self.workers.get(turn.launcher)
@@ -169,6 +174,9 @@ class GangPool(Pool):
             self._agent.after(
                 delay_s, self._hand_over, launcher, launcher.effect, effect.message.core
             )
+        elif isinstance(effect.message, work.Abandon):
+            launcher.is_abandoned = True
+            self._agent.after(0.01, self._leave_step, launcher, launcher.effect)
         elif isinstance(effect.message, work.Dismiss):
             self._agent.after(0.01, self.kill, launcher, None)
             self._agent.after(0.01, self._agent.wake)
@@ -176,6 +184,16 @@ class GangPool(Pool):
             everyone = [*range(len(launcher.launch.hosts))]
             assert sorted(map(int, effect.message.data.split())) == everyone
             self._agent.after(0.01, self._turned, launcher, [RankReport() for _ in launcher.hands])
+
+    def _leave_step(self, launcher, effect):
+        if not effect or launcher.effect is not effect:
+            return
+        if effect.message.launch or launcher.fate == "hangs" or self._random.random() < 0.1:
+            self._agent.after(1.0 * (not effect.message.launch), self.kill, launcher, None)
+            self._agent.after(1.0 * (not effect.message.launch), self._agent.wake)
+        else:
+            launcher.token = launcher.left_s = None
+            self._turned(launcher, [RankReport() for _ in launcher.hands])
 
     def kill(self, worker, blame="was killed"):
         worker.is_dead = True
@@ -257,6 +275,7 @@ class GangPool(Pool):
             usage = work.Usage(
                 wall_s, wall_s * self._agent.host.speed, sum(r.cpu_s for r in reports)
             )
-            self._program.turns.extend([effect.message] * (0 in launcher.states))
+            if 0 in launcher.states and not launcher.is_abandoned:
+                self._program.turns.append(effect.message)
             waits_s = self._program.waits * wall_s
             self._reply(launcher, work.Turned(reports, usage, turn_s, True, waits_s=waits_s))

@@ -103,7 +103,8 @@ class Program:
     flaw: str = ""  # "crashes", "raises" or "stalls", in partition 0 of `flawed_step`.
     flawed_step: int = 2
     has_threads: bool = False  # So its tasks cannot be suspended.
-    malleable: bool = False  # Only a gang can be.
+    malleable: bool = False  # Only a gang can be this, or the next.
+    lasting: bool = False
     writes: Callable[[int], bool] = lambda step: False  # Whether a step has written copies.
 
     @property

@@ -63,13 +63,13 @@ def shuffle(seed, nodes=None, faults=None):
         return play(seed, nodes, faults)
 
 
-def gangs(seed, nodes=None, faults=None, like=play, ranks_max=0, waits=0.0, malleable=False):
+def gangs(seed, nodes=None, faults=None, like=play, ranks_max=0, waits=0.0, **kind):
     """Like `play`, but every simulation is a gang."""
 
     def gang(*arguments, flaw="", **options):
         state_bytes = (1000, 10**8, 10**9)[seed % 3]
         options |= {"stored_bytes": _STORED_BYTES[-1]} if seed % 10 == 1 else {}
-        options |= {"waits": waits, "malleable": malleable}
+        options |= {"waits": waits} | kind
         flaw, options["ranks_max"] = flaw.replace("stalls", "raises"), ranks_max
         return GangProgram(*arguments, flaw=flaw, state_bytes=state_bytes, **options)
 
@@ -84,6 +84,11 @@ def elastic_gangs(seed, nodes=None, faults=None, like=play):
 def malleable_gangs(seed, nodes=None, faults=None, like=play):
     ranks_max, waits = (999, 999, 5)[seed % 3], (0.0, 0.05, 0.3, 0.0)[seed % 4]
     return gangs(seed, nodes, faults, like, ranks_max, waits, malleable=True)
+
+
+def lasting_gangs(seed, nodes=None, faults=None, like=play):
+    ranks_max, waits = (999, 999, 5)[seed % 3], (0.0, 0.05, 0.3, 0.0)[seed % 4]
+    return gangs(seed, nodes, faults, like, ranks_max, waits, malleable=seed % 5 > 0, lasting=True)
 
 
 def waiting_gangs(seed, nodes=None, faults=None, like=play):

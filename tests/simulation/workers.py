@@ -137,9 +137,9 @@ class Pool:
             if error := self._agent.host.load_error:
                 self._agent.tell(events.ProgramFailed(self._run, error))
             else:
-                self._agent.tell(
-                    events.ProgramLoaded(self._run, Loaded(is_malleable=self._program.malleable))
-                )
+                program = self._program
+                loaded = Loaded(is_malleable=program.malleable, is_lasting=program.lasting)
+                self._agent.tell(events.ProgramLoaded(self._run, loaded))
             self._agent.wake()
 
     def _bury_all(self):

@@ -40,6 +40,8 @@ class Gang:
     """No rank waits for another within a step, so each core takes one rank after the other."""
     malleable: bool = False
     """Its ranks can leave a step and join it, so its cores follow the grants within a step."""
+    lasting: bool = False
+    """After a move or a fault elsewhere, `main` is called again in the same processes."""
     keeps_files: bool = True
     """Off for ranks that write none to their working folder: that spares three sums a step."""
     threads: int = 1
@@ -56,6 +58,8 @@ class Gang:
             raise ProgramError("a malleable gang needs ranks_max and mpi=False")
         if not 1 <= whole_number("threads", self.threads) <= RANKS_MAX:
             raise ProgramError(f"threads must be from 1 to {RANKS_MAX:,}, not {self.threads}")
+        if self.lasting and (self.mpi or self.keeps_files or not self.ranks_max):
+            raise ProgramError("a lasting gang needs ranks_max, mpi=False and keeps_files=False")
         most = self.ranks_max
         if most is not None and not 1 <= whole_number("ranks_max", most) <= RANKS_MAX:
             raise ProgramError(f"ranks_max must be from 1 to {RANKS_MAX:,}, not {most}")

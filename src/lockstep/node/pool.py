@@ -78,6 +78,7 @@ class Worker:
         self.link: Link[work.FromWorker] = Link(_FROM_WORKER)
         self.memory = memory  # It carries the descriptors of each board.
         memory.setblocking(False)
+        self.calls: socket.socket | None = None  # Of a launcher: for connections to its ranks.
         self.pid = 0
         self.thread: syscalls.Thread | None = None  # Once it is forked.
         self.fate: str | None = None
@@ -91,6 +92,16 @@ class Worker:
             socket.send_fds(self.memory, [b"."], [source.board_fd, source.arena_fd])
         except OSError:
             self.memory.close()  # If the worker still lives, it ends at that.
+
+    def open_door(self) -> None:
+        self.calls, theirs = socket.socketpair()
+        self.calls.setblocking(False)
+        with theirs:
+            socket.send_fds(self.memory, [b"."], [theirs.fileno()])
+
+    def close_lines(self) -> None:
+        for line in filter(None, (self.memory, self.calls)):
+            line.close()
 
     def falls_asleep(self) -> bool:
         """Whether it sleeps, after a moment's wait. Its reply may have let the agent preempt it."""
@@ -149,6 +160,8 @@ class Pool:
     def execute(self, effect: Execute) -> None:
         message = effect.message
         place = message.launcher if isinstance(message, work.Turn) else self._place_of(effect)
+        if isinstance(message, work.Turn) and (old := self._placed.pop(message.heir_of, None)):
+            old.place, self._placed[place] = place, old
         row, worker = effect.rows[0], self._worker(place)
         worker.rows.append(row)
         board = self._item(row).lane.board
@@ -178,9 +191,9 @@ class Pool:
     async def usher(self, knock: bytes, connection: socket.socket) -> None:
         """Gives a connection to the launcher that its caller has named, if that is one of these."""
         name = KNOCK.unpack(knock)[0].decode(errors="replace")
-        while launcher := self._placed.get(name):
+        while (launcher := self._placed.get(name)) and launcher.calls:
             try:
-                socket.send_fds(launcher.memory, [knock], [connection.fileno()])
+                socket.send_fds(launcher.calls, [knock], [connection.fileno()])
             except BlockingIOError:
                 await asyncio.sleep(10 * TIMER_STEP_S)
             else:
@@ -311,6 +324,8 @@ class Pool:
         memory, their_memory = socket.socketpair()
         worker = self._placed[place] = Worker(next(self._numbers), place, cpu, memory)
         self._workers[worker.number] = worker
+        if isinstance(place, str):
+            worker.open_door()
         worker.link.on_message = functools.partial(self._on_worker, worker)
         worker.link.on_close = functools.partial(self._on_worker_closed, worker)
         ours, theirs = socket.socketpair()
@@ -393,7 +408,7 @@ class Pool:
         known = worker.fate or self._server_fate
         if worker.link.closed and known and self._workers.pop(worker.number, None):
             self._outbox.pop(worker, None)
-            worker.memory.close()
+            worker.close_lines()
             while worker.rows:
                 row = worker.rows.popleft()
                 self._reset_gate(worker.place)

@@ -137,6 +137,7 @@ class Launch(Struct, array_like=True):
     partitions: bytes  # Like `owners`, for each partition.
     ports: list[int] = []  # Each node's own.
     is_trial: bool = False
+    is_lasting: bool = False  # Its ranks may have served the last launch, and may serve the next.
 
 
 class Probed(Struct, frozen=True, array_like=True):

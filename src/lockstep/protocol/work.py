@@ -81,6 +81,7 @@ class Turn(Message):
     gates: list[int] = []  # For each row, its core, if the ranks lend those while they wait.
     # A malleable turn lists all cores above. It begins on these, and never loses the first.
     present: list[int] | None = None
+    heir_of: str = ""  # With a launch: an abandoned launcher, which takes this name if it lives.
 
 
 class Offer(Message):
@@ -126,9 +127,13 @@ class Dismiss(Message):
     """Has a launcher kill its ranks, and end."""
 
 
+class Abandon(Message):
+    """A lasting gang's launch is over. Its turn, if any, ends at once, or else the launcher."""
+
+
 Work = Call | Unfold | Serve
 ToWorker = Work | Attach
-ToLauncher = Attach | Turn | Fenced | Offer | Recall | Dismiss
+ToLauncher = Attach | Turn | Fenced | Offer | Recall | Dismiss | Abandon
 
 
 class Usage(Struct, array_like=True, gc=False):
@@ -211,6 +216,7 @@ class Loaded(Message):
     ranks_max: Annotated[int, Meta(ge=0, le=RANKS_MAX)] = 0
     release: str = ""  # Of the code that is installed now, and so of what it has imported.
     is_malleable: bool = False
+    is_lasting: bool = False
 
 
 class Forked(Message):

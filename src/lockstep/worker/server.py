@@ -16,7 +16,7 @@ import time
 import traceback
 from pathlib import Path
 
-from msgspec import structs
+from msgspec import json, structs
 
 from lockstep.board import Gates
 from lockstep.bundle import bundle, sealing, seeds, stored
@@ -32,7 +32,7 @@ from lockstep.worker import canonical, execute, orphans, prints, threads
 from lockstep.worker.handover import Handover
 from lockstep.worker.worker import Worker
 
-NO_PRELOAD, MALLEABLE = "--no-preload", "--malleable"
+NO_PRELOAD = "--no-preload"
 _ROOM_BYTES_MIN, _FULL_DISK_RETRY_S = 4 << 20, 0.5
 
 
@@ -56,12 +56,13 @@ def serve(agent: socket.socket, folder: Path, mode: str, loaded: Loaded | None) 
             is_local = execute.may_be_local(error.__context__ or error)
             agent.sendall(frame(Raised(str(error), may_be_local=is_local)))
             return
-        is_malleable = isinstance(program.simulate, Gang) and program.simulate.malleable
-        loaded = Loaded(program.ranks_max, is_malleable=is_malleable)
+        loaded = Loaded(program.ranks_max)
+        if isinstance(gang := program.simulate, Gang):
+            loaded.is_malleable, loaded.is_lasting = bool(gang.malleable), bool(gang.lasting)
         prints.flush()  # Or each worker would print the rest again.
         if threads.prevent_forking():
             os.chdir(folder)
-            known = [NO_PRELOAD, str(loaded.ranks_max), *[MALLEABLE] * is_malleable]
+            known = [NO_PRELOAD, json.encode(loaded).decode()]
             os.execve(sys.executable, [*sys.orig_argv, *known], environment)
     if program and isinstance(program.simulate, Gang):
         _prepare_launches()

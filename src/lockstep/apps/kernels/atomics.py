@@ -7,6 +7,7 @@ from llvmlite import ir  # type: ignore[import-untyped, unused-ignore]
 from numba import types
 from numba.core import cgutils
 
+from lockstep.apps.kernels.kernel import inlined
 from lockstep.apps.kernels.simd import _operation
 
 _INT, _LONG = ir.IntType(32), ir.IntType(64)
@@ -36,11 +37,18 @@ def replace(builder: Any, array: Any, place: Any, old: Any, new: Any) -> Any:
     return builder.extract_value(both, 1)
 
 
-@_operation(types.none)
-def give_way(builder: Any) -> None:
-    """`sched_yield`, by which a rank that waits passes its core on."""
+@_operation(types.int64)
+def _sched_yield(builder: Any) -> Any:
     kind = ir.FunctionType(_INT, [])
-    builder.call(cgutils.get_or_insert_function(builder.module, kind, "sched_yield"), [])
+    function = cgutils.get_or_insert_function(builder.module, kind, "sched_yield")
+    return builder.sext(builder.call(function, []), _LONG)
+
+
+@inlined
+def give_way() -> None:
+    """A rank that waits passes its core on. That fails once a lasting gang's step is void."""
+    if _sched_yield():
+        raise InterruptedError
 
 
 @_operation(types.int64)

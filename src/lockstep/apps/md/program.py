@@ -170,6 +170,7 @@ def assemble(
             steady=observer is None,
             keeps_files=False,
             malleable=observer is None,
+            lasting=observer is None,
         ),
         analyse=analyse,
         check_steering=analysis.steered if analyses else None,

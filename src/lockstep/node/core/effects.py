@@ -7,7 +7,7 @@ from lockstep.protocol.graph import Side
 from lockstep.protocol.peer import PeerMessage
 from lockstep.protocol.record import Member, RunSpec
 from lockstep.protocol.vault import Request, Unpacked
-from lockstep.protocol.work import Dismiss, Fenced, Offer, Recall, Turn, Work
+from lockstep.protocol.work import Abandon, Dismiss, Fenced, Offer, Recall, Turn, Work
 
 
 @dataclass(slots=True)
@@ -114,7 +114,7 @@ class TellLauncher:
 
     run: str
     launcher: str
-    message: Fenced | Offer | Recall | Dismiss
+    message: Fenced | Offer | Recall | Dismiss | Abandon
 
 
 @dataclass(slots=True)

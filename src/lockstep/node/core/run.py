@@ -18,9 +18,9 @@ from lockstep.node.core.effects import (
     SettleAgain,
     StartProgram,
     StopProgram,
-    TellLauncher,
 )
 from lockstep.node.core.gang.failures import Failure, Failures
+from lockstep.node.core.gang.launchers import Launchers
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.metrics.logs import RunLogs
 from lockstep.node.core.metrics.long_tasks import Sighting
@@ -70,7 +70,6 @@ from lockstep.protocol.work import (
     CRASHES_MAX,
     KILLS_MAX,
     STARVED,
-    Dismiss,
     Fenced,
     Loaded,
     Straggling,
@@ -112,7 +111,8 @@ class Run:
         self.lookahead = MemoryWindow(hardware.memory_bytes)
         self.sampling = Sampling(hardware.processor)
         self.program: Literal["absent", "unpacking", "loading", "loaded"] = "absent"
-        self.is_malleable = False  # Its gang, as the loaded program has it.
+        self.loaded = Loaded()
+        self.launchers = Launchers(record.id, out)
         self.busy_s = self.paused_s = 0.0
         self.inspected: set[int] = set()  # For its meter.
         self._me = me
@@ -129,7 +129,6 @@ class Run:
         self._alterations = Counter[str]()  # Of the program's files, since the last result.
         self._load_crashes = 0  # Since the last result.
         self._gang_failures = Failures(me.name)
-        self._launchers: set[str] = set()
         self._altered_in: int | None = None  # The generation in which a block first changed.
         self._recorded_s = 0.0  # `busy_s` when the last record came.
         self._rebuild: Rebuild | None = None
@@ -177,6 +176,8 @@ class Run:
         if is_outdated or not record.phase.active:
             self.memo.give_up()  # Or its board would go on taking notes, which nobody drops.
             self.memo = Memo(self._hardware.memory_bytes)
+        if record.doubts != old.doubts:
+            self.launchers.distrust()
         if not record.phase.active or record.spec.bundle != old.spec.bundle:
             self._checks.request = None
             self._predictors = [Predictor() for _ in Side]
@@ -197,16 +198,14 @@ class Run:
         self.follow_gang()
 
     def follow_gang(self) -> None:
-        """Acts on its failures, and dismisses the launchers that no attempt wants any more."""
+        """Acts on its failures, and lets go of the launchers that no attempt wants any more."""
         gang = self.attempt and self.attempt.gang
         if gang:
             gang.failed_steps = self._gang_failures
         while gang and gang.failures:
             self._on_gang_failed(gang.failures.pop(0))
-        wanted = {*gang.launchers} if gang else set()
-        for name in sorted(self._launchers - wanted):
-            self._out.append(TellLauncher(self.record.id, name, Dismiss()))
-        self._launchers = wanted
+        has_partitions = self.active and self._me.name in self.record.plan.owners
+        self.launchers.follow(gang.launchers if gang else set(), has_partitions)
 
     def collect(self, now: float) -> None:
         if self._unlisted:
@@ -398,7 +397,7 @@ class Run:
             self._recast = ranks_max
             self._manage_program()
         else:
-            self.program, self.is_malleable = "loaded", program.is_malleable
+            self.program, self.loaded = "loaded", program
 
     def on_program_failed(
         self, error: str, what: str = "does not load", retry: str = "", is_kill: bool = False
@@ -663,6 +662,7 @@ class Run:
     def _announce(self, message: _News) -> None:
         if isinstance(message, Broken) and message.cause:  # This node's memory is in doubt.
             self.memo.give_up()
+            self.launchers.distrust()
         if message not in self._news:
             self._news.append(message)
             self._tell_leader(message)

@@ -2,8 +2,8 @@
 
 In reading order:
 
-    The launcher        service, launcher, seating, scratch, departures, stragglers, relief
-    A rank              rank, baton, executable, probe
+    The launcher        service, launcher, seating, scratch, departures, stragglers, relief, lasting
+    A rank              rank, messages, baton, executable, probe
     Its connections     mpi/, links/
     Its output          files/
     Its C library       preloaded/

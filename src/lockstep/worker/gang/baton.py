@@ -15,6 +15,7 @@ from lockstep.linux import preload, syscalls
 # As in C.
 _FIELDS = ["may_run", "is_parked", "next", "is_pinned", "process", "is_asleep", "giver", "broken"]
 _FIELDS += ["waits", "waited_ns", "was_hung_up_on", "claimant", "lent_ns", "core", "should_leave"]
+_FIELDS += ["is_void"]
 _FORMATS = ["i8" if name.endswith("_ns") else "i4" for name in _FIELDS]
 _SEAT = np.dtype({"names": _FIELDS, "formats": _FORMATS, "itemsize": 128}, align=True)
 
@@ -46,6 +47,17 @@ class Batons:
     def should_leave(self, seat: int) -> NDArray[np.int32]:
         """One element, which the ranks that this process forks see too."""
         return self._seats["should_leave"][seat, ...].reshape(1)
+
+    def is_void(self, seat: int) -> bool:
+        return bool(self._seats["is_void"][seat])
+
+    def void(self) -> None:
+        """From now on, the ranks' calls of `sched_yield` fail."""
+        self._seats["is_void"] = True
+
+    def forget(self) -> None:
+        """What has gone wrong in the last launch."""
+        self._seats[["is_void", "broken", "was_hung_up_on"]] = 0
 
     def in_rings_of(self, seats: Iterable[int]) -> set[int]:
         """These, and all to which they may yet pass a baton."""

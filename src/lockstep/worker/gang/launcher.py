@@ -13,7 +13,9 @@ import time
 import traceback
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import NamedTuple, NoReturn, TypeVar
+from typing import NamedTuple, NoReturn
+
+import msgspec
 
 from lockstep.board import Gates
 from lockstep.bundle import seeds
@@ -22,10 +24,10 @@ from lockstep.linux import syscalls
 from lockstep.model.program import Program
 from lockstep.net.frames import Channel, Codec
 from lockstep.protocol import work
-from lockstep.protocol.gang import RankReport, unfinished_in
+from lockstep.protocol.gang import Launch, RankReport, unfinished_in
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, orphans
-from lockstep.worker.gang import baton, proc
+from lockstep.worker.gang import baton, lasting, proc
 from lockstep.worker.gang.departures import Departures
 from lockstep.worker.gang.files import audit, luggage, markers, mending
 from lockstep.worker.gang.files.history import notes_of
@@ -33,16 +35,23 @@ from lockstep.worker.gang.files.printed import Printed
 from lockstep.worker.gang.files.streams import Streams
 from lockstep.worker.gang.files.working_folder import Clash, WorkingFolder, kept_folder
 from lockstep.worker.gang.links.door import Door, Doorway
+from lockstep.worker.gang.messages import (
+    Closing,
+    Exited,
+    FromRank,
+    Leaving,
+    NeedsPmix,
+    Relaunch,
+    receive,
+)
 from lockstep.worker.gang.mpi.meetings import Meetings
 from lockstep.worker.gang.mpi.pmi import Aborted
 from lockstep.worker.gang.mpi.wiring import ALL_SEATS, PathClosed, Wiring
-from lockstep.worker.gang.rank import Closing, Exited, FromRank, Leaving, NeedsPmix, RankProcess
+from lockstep.worker.gang.rank import RankProcess
 from lockstep.worker.gang.relief import SLICE_S, Relief
 from lockstep.worker.gang.scratch import Scratch, remove_segments
 from lockstep.worker.gang.seating import Child, Seating, await_sleep
 from lockstep.worker.gang.stragglers import Stragglers, await_helpers, is_in_own_code
-
-T = TypeVar("T")
 
 _WATCH_EVERY_S = 1.0
 _GLANCE_EVERY_S = 0.1  # At the connections, which takes no system call.
@@ -93,9 +102,9 @@ class Launcher:
         self._tell = agent.tell if agent else lambda news: None
         self.departures = Departures(self._tell)
         self._program, self._attach, self._launch = program, attach, first.launch
-        owners = unpack_indices(first.launch.owners)
-        self._ranks = [rank for rank, node in enumerate(owners) if node == first.launch.node]
-        self._count = len(owners)
+        self._ranks, self._count = _ranks_of(first.launch)
+        self._may_last = self._has_lasted = False
+        self._deadline: lasting.Deadline | None = None  # While the ranks leave a void step.
         self._may_replay = self._is_steady = self._is_independent = self._keeps_files = False
         self._fence = fence
         self._is_linked = True  # Until the ranks say otherwise.
@@ -104,7 +113,8 @@ class Launcher:
         self.meetings = Meetings(first.launch.node, self._tell)
         peers = (self.selector, fence, self.meetings)
         self._wiring = Wiring(first.launcher, first.launch, self._batons, *peers)
-        self._scratch = Scratch(first.launcher)
+        # A host's nodes share it, unless they may each end by themselves.
+        self._scratch = Scratch(first.launcher + f"-{first.launch.node}" * first.launch.is_lasting)
         self._streams = Streams(self._scratch.path)
         self._folder = self._scratch.path / f"node-{first.launch.node}"
         self._children: list[Child] = []
@@ -126,15 +136,22 @@ class Launcher:
     def turn(self, turn: work.Turn) -> work.Turned | work.Raised:
         try:
             self.seating.prepare(turn)
-            if turn.launch and self._working:
+            self._may_last, self._deadline = self._launch.is_lasting and not turn.launch, None
+            if turn.launch and self._children:
+                self._relaunch(turn, turn.launch)
+            elif turn.launch and self._working:
                 luggage.unpack(self._working, self._attach, turn.launch, self._fence)
             for rank in self._ranks[len(self._children) :]:
                 self._fork(rank)
             if turn.launch and self._agent and not self._wiring.is_on_one_host:
-                self._door.open(self._agent.calls)
+                self._door.open(self._agent.calls, self._ranks)
             # Linked ranks may wait for each other outside the steps, as in MPI_Finalize.
             self.seating.wake(may_queue=self._is_independent and not self._is_linked)
             reports = self._await_reports(turn)
+            self._may_last = self._launch.is_lasting and not any(each.has_left for each in reports)
+            if self._deadline:
+                await_sleep(self._pids())
+                return self.seating.account_for([RankReport() for _ in reports], False)
             if all(each.has_left for each in reports):
                 await_helpers(self._helpers, self._serve_for)
             await_sleep(self._pids())
@@ -147,6 +164,9 @@ class Launcher:
             if self._working and self._working.is_carried and not self._launch.is_trial:
                 luggage.pack(self._working, self._attach, self._launch, turn, reports)
         except _Failed as failure:
+            if self._deadline:
+                raise lasting.Dismissed from None
+            self._may_last = False
             self.seating.close()
             reply = self._judge(failure)
             # Killed, they would close their links, and ranks elsewhere would fail with that.
@@ -165,8 +185,28 @@ class Launcher:
         turned.may_lend &= not self.relief.is_frequent
         return turned
 
-    def close(self) -> None:
-        """On a node, it may hold no core now, so it leaves the costly work to the janitor."""
+    def abandon(self) -> None:
+        """Within a turn: makes every wait of the ranks fail, so that they leave `main`."""
+        if not self._may_last:
+            raise lasting.Dismissed
+        self._deadline = lasting.Deadline(self._pids())
+        self.seating.close()
+        self._batons.void()
+
+    def may_serve(self, launch: Launch) -> bool:
+        """Whether its ranks could do so as new ones would."""
+        fits = self._may_last and len(_ranks_of(launch)[0]) == len(self._ranks)
+        is_blank = fits and self._working and self._working.is_blank()
+        return bool(
+            is_blank and lasting.has_room_for_two() and not any(map(_has_ended, self._pids()))
+        )
+
+    def follow(self, attach: work.Attach) -> None:
+        """The board of the next launch."""
+        self._attach = attach
+
+    def close(self, has_core: bool = False) -> None:
+        """Without a core, on a node, it leaves the costly work to the janitor."""
         if not self._agent:  # Only those ranks lack the preloaded library.
             for pid in self._pids():
                 remove_segments(pid)
@@ -177,8 +217,37 @@ class Launcher:
             self._working.remove()
         self._close_links()
         os.close(self._batons.fd)
-        if not self._agent:
+        if has_core or not self._agent:
             self._scratch.remove()
+
+    def _relaunch(self, turn: work.Turn, launch: Launch) -> None:
+        """Takes the ranks out of `main`, and gives them what they need to call it again."""
+        assert self._working
+        self._batons.void()
+        self._send_all(work.Abandon())
+        self.seating.wake(may_queue=False)
+        self.seating.close()
+        self._await_reports(turn)
+        lasting.empty(self._folder)
+        self._batons.forget()
+        self._launch, (self._ranks, self._count), self._has_lasted = launch, _ranks_of(launch), True
+        self.departures = Departures(self._tell)
+        self._wiring.begin_again(turn.launcher, launch)
+        self._working.begin_again(turn.launcher, launch)
+        for child, rank in zip(self._children, self._ranks, strict=True):
+            child.rank, child.is_closing = rank, False
+        (file := self._scratch.path / "launch").write_bytes(msgspec.msgpack.encode(launch))
+        source = self._attach.source
+        self._send_all(Relaunch(self._attach, str(file)), source.board_fd, source.arena_fd)
+
+    def _send_all(self, message: object, *fds: int) -> None:
+        for child in self._children:
+            try:
+                child.link.send(message)
+                if fds:
+                    socket.send_fds(child.link.socket, [b"."], fds)
+            except ConnectionError:
+                self._mourn(child)
 
     def _pids(self) -> list[int]:
         return [child.pid for child in self._children if child.pid]
@@ -223,7 +292,7 @@ class Launcher:
     def _fork(self, rank: int) -> None:
         (ours, theirs), streams = socket.socketpair(), (Printed(1), Printed(2))
         wire, variables = self._wiring.pmi.connect(rank)
-        doorway = self._door.way_to(rank)
+        doorway = self._door.add_way()
         if not (pid := self._fork_asleep()):
             ours.close()
             self._become_rank(theirs, streams, doorway, variables)
@@ -283,11 +352,10 @@ class Launcher:
                 self._attach,
                 self._launch,
                 seat,
-                self._batons.fd,
+                self._batons,
                 self._folder,
                 self._streams,
                 doorway,
-                self._batons.should_leave(seat),
             )
             process.run(program, variables)
         except BaseException:
@@ -322,6 +390,8 @@ class Launcher:
 
     def _serve(self, wait_s: float = _GLANCE_EVERY_S) -> None:
         """Answers what has come, after a short wait for it."""
+        if self._deadline and self._deadline.has_passed():
+            raise lasting.Dismissed
         for key, _ in self.selector.select(wait_s):
             try:
                 key.data()
@@ -357,6 +427,7 @@ class Launcher:
             reply.tries = work.BREAKS_MAX  # Also on one host, where another node may have died.
         elif self._wiring.is_on_one_host and reply.tries < work.CRASHES_MAX:
             reply.tries = 1  # No network can have caused it.
+        reply.tries = max(reply.tries, 2 * self._has_lasted)  # New processes get a try too.
         return reply
 
     def _may_be_echo(self, failure: _Failed) -> bool:
@@ -396,8 +467,7 @@ class Launcher:
             threads = syscalls.threads_below(child.pid) if waits == child.waits else ()
             stopped, child.waits = any(syscalls.Thread(n).is_stopped() for n in threads), waits
             child.stopped_looks = (child.stopped_looks + 1) * stopped
-            has_ended = os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-            if has_ended or child.stopped_looks == _STOPPED_LOOKS_MAX:
+            if _has_ended(child.pid) or child.stopped_looks == _STOPPED_LOOKS_MAX:
                 self._mourn(child)
 
     def _read_report(self, child: Child) -> None:
@@ -445,18 +515,14 @@ class Launcher:
         raise _Failed(end, slice(seat := self._children.index(child), seat + 1))
 
 
-def receive(link: socket.socket, codec: Codec[T]) -> T:
-    """Reads no more than one message, so that the socket shows whether another waits."""
+def _ranks_of(launch: Launch) -> tuple[list[int], int]:
+    """This node's, and how many there are in all."""
+    owners = unpack_indices(launch.owners)
+    return [rank for rank, node in enumerate(owners) if node == launch.node], len(owners)
 
-    def take(nbytes: int) -> bytearray:
-        data = bytearray()
-        while len(data) < nbytes:
-            if not (more := link.recv(nbytes - len(data))):
-                raise ConnectionResetError
-            data += more
-        return data
 
-    return codec.read(take)
+def _has_ended(pid: int) -> bool:
+    return bool(os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT))
 
 
 def _death_of(rank: int, code: int) -> work.Raised:

@@ -23,6 +23,12 @@ def read(thread: int, name: str) -> bytes:
     return b""
 
 
+def schedule_times(pid: int) -> tuple[float, float]:
+    """On a core, and waiting for one."""
+    running_ns, waiting_ns, *_ = *map(int, read(pid, "schedstat").split()), 0, 0
+    return running_ns / 1e9, waiting_ns / 1e9
+
+
 def name_of(pid: int) -> str:
     return read(pid, "comm").decode(errors="replace").strip()
 

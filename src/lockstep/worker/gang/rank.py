@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import functools
+import gc
 import os
 import shutil
 import socket
@@ -11,9 +12,7 @@ from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NoReturn
 
-import numpy as np
-from msgspec import Struct
-from numpy.typing import NDArray
+import msgspec
 
 from lockstep.board import Attachment, WorkerHandle
 from lockstep.errors import Ended, LockstepError, ProgramError
@@ -35,75 +34,37 @@ from lockstep.protocol.gang import (
 from lockstep.protocol.graph import digest_of
 from lockstep.protocol.layout import unpack_indices
 from lockstep.worker import execute, orphans, prints
-from lockstep.worker.gang import baton, executable, probe
+from lockstep.worker.gang import baton, executable, probe, proc
 from lockstep.worker.gang.files.descriptors import OpenFile
 from lockstep.worker.gang.files.ending import ExitHandlers
 from lockstep.worker.gang.files.jobs import Threads, idle_workers
 from lockstep.worker.gang.files.streams import Streams
 from lockstep.worker.gang.links.door import Doorway
-from lockstep.worker.gang.links.mesh import Mesh
+from lockstep.worker.gang.links.mesh import Directory, Mesh
+from lockstep.worker.gang.messages import (
+    Begin,
+    Closing,
+    Exited,
+    FromRank,
+    Leaving,
+    NeedsPmix,
+    Parked,
+    Relaunch,
+    ToRank,
+    receive,
+)
 from lockstep.worker.gang.mpi import mpi_library
+from lockstep.worker.handover import Handover
 from lockstep.worker.values import Heap
-
-
-class Begin(Struct, array_like=True):
-    """From the launcher, before each turn."""
-
-    step: int
-    wants_state: bool
-    is_replay: bool
-    seat: int  # Where it gets memory. Only the rank that has the baton uses it.
-    rows: int
-    all_are_idle: bool
-    is_retry: bool
-    is_probed: bool
-    is_last: bool
-    is_joining: bool
-
-
-class Parked(Struct, tag=True, array_like=True):
-    report: RankReport
-    uses_mpi: bool
-    may_replay: bool
-    is_steady: bool
-    is_independent: bool
-    keeps_files: bool
-    is_linked: bool  # To other ranks, by MPI or by `connect`.
-    program: int  # The process that makes its calls.
-    has_children: bool
-    open_files: list[OpenFile]  # Of the rank, and of that process.
-    kept_open: list[bytes]
-    idle: list[int] = []  # Workers that have no task.
-
-
-class Leaving(Struct, tag=True, array_like=True):
-    """It has left `main` before the steps ran out, and waits for the others."""
-
-    has_exited: bool  # A process that ran in its place.
-
-
-class Closing(Struct, tag=True, array_like=True):
-    """It has broken out of its loop over the steps."""
-
-
-class Exited(Struct, tag=True, array_like=True):
-    """The process that ran in its place has failed."""
-
-    code: int
-
-
-class NeedsPmix(Struct, tag=True, array_like=True):
-    """It is answered with environment variables."""
-
-    library: str
-
-
-FromRank = Parked | Closing | Leaving | Exited | NeedsPmix | work.Raised
 
 _TOO_EARLY = (
     "MPI was initialised while the program loaded, so each rank would be alone. "
     "Initialise it in the gang's main(): with mpi4py, import MPI there"
 )
+
+
+class _Void(BaseException):
+    """Takes a lasting rank out of `main`, once its launch is over."""
 
 
 class _Restored(Mapping[str, Any]):
@@ -135,39 +96,23 @@ class RankProcess(Rank):
         attach: work.Attach,
         launch: Launch,
         seat: int,
-        batons: int,
+        batons: baton.Batons,
         scratch: Path,
         streams: Streams,
         doorway: Doorway,
-        should_leave: NDArray[np.int32],
     ) -> None:
-        self._should_leave = should_leave
+        self._batons, self._seat, self._pid = batons, seat, os.getpid()
         self._streams, self._exit_handlers, self._threads = streams, ExitHandlers(), Threads()
         self._open_files: list[OpenFile] = []
         self._child_files: list[OpenFile] = []
         self._kept_open: set[bytes] = set()
-        owners = unpack_indices(launch.owners)
-        self._ranks, self._partitions = _by_node(launch.owners), _by_node(launch.partitions)
-        self.nodes, self.beside = tuple(self._ranks.values()), self._ranks[launch.node]
-        self.number, self.count = self.beside[seat], len(owners)
-        self.scratch, self._owners = scratch, owners
+        self.scratch, self._doorway = scratch, doorway
         if any(part.startswith(WORKING_PREFIX) for part in Path.cwd().parts):
             self.working_folder = Path.cwd()
-        self._pmi: int | None = None
-        self.first_step = launch.first_step
-        self._baton = batons, seat
+        self._directory: Directory | None = None
         self._child = 0  # A process that runs in this one's place.
         self._child_uses_mpi = self._has_executed = False
-        self._launcher: Channel[Any] = Channel(link, Codec(Begin | dict[str, str]))
-        # In an inline run it has inherited the board.
-        self._board = attach.address and Attachment(attach.source, attach.address)
-        self._heap = Heap(attach.source)
-        self._hosts, self._node = launch.hosts, launch.node
-        self.partitions = self.partitions_beside = self.partitions_of(self.number)
-        own = dealt(launch.states, len(self.beside))[seat]
-        self.is_idle = all(IDLE in each for each in own or launch.states)
-        states = zip(self.partitions, own, strict=True)
-        self.pieces = self._restored = {at: _Restored(self._heap, each) for at, each in states}
+        self._launcher: Channel[Any] = Channel(link, Codec(ToRank))
         self._steps_left = 0
         self._step: RankStep | None = None
         self._mpi: ctypes.c_void_p | None = None
@@ -177,10 +122,29 @@ class RankProcess(Rank):
         self._times = self._child_times = (0.0, 0.0)
         self._checks_mpi = self._may_replay = self._is_elastic = self._is_steady = False
         self._is_independent = self._keeps_files = False
-        self._launch, self._doorway = launch, doorway
         self._mesh: Mesh | None = None
-        self._probe_due: int | None = launch.first_step  # Its number, if this turn ends with one.
         self._probe: Callable[[int], Any] | None = None
+        self._enter(attach, launch)
+
+    def _enter(self, attach: work.Attach, launch: Launch) -> None:
+        """Sets all that comes with a launch."""
+        self._launch, self._source, self.first_step = launch, attach.source, launch.first_step
+        self._owners, self._hands = unpack_indices(launch.owners), dict[int, Any]()
+        self._ranks, self._partitions = _by_node(launch.owners), _by_node(launch.partitions)
+        self.nodes, self.beside = tuple(self._ranks.values()), self._ranks[launch.node]
+        self.number, self.count = self.beside[self._seat], len(self._owners)
+        self._board: object = None  # The next may lie at the same address.
+        if attach.address:  # In an inline run it has inherited the board.
+            self._board = Attachment(attach.source, attach.address)
+        self._heap = Heap(attach.source)
+        self.partitions = self.partitions_beside = self.partitions_of(self.number)
+        own = dealt(launch.states, len(self.beside))[self._seat]
+        self.is_idle = all(IDLE in each for each in own or launch.states)
+        states = zip(self.partitions, own, strict=True)
+        self.pieces = self._restored = {at: _Restored(self._heap, each) for at, each in states}
+        self.all_are_idle, self.is_retry, self.replay_may_differ = False, True, False
+        self._is_meshed = False
+        self._probe_due: int | None = launch.first_step  # Its number, if this turn ends with one.
 
     def run(self, program: Program, wiring: dict[str, str]) -> None:
         """Never returns. Its MPI library keeps its links until the launcher ends the process."""
@@ -189,23 +153,47 @@ class RankProcess(Rank):
         self._checks_mpi, self._may_replay = gang.mpi and self.count > 1, gang.replay
         self._probe, self._is_steady = gang.probe, gang.steady
         self._is_independent, self._keeps_files = bool(gang.independent), bool(gang.keeps_files)
-        self._steps_left = program.steps - self.first_step
         self._is_elastic = bool(gang.ranks_max)
-        if self._is_elastic:
-            self.partitions_beside = self._partitions[self._node]
-        self._pmi = None if gang.mpi else int(wiring["PMI_FD"])
+        self._directory = None if gang.mpi else Directory(int(wiring["PMI_FD"]))
 
         def main() -> None:
             if gang.mpi:
                 if mpi_library.in_use():
                     raise ProgramError(_TOO_EARLY)
-                mpi_library.set_up(
-                    mpi_library.settings(self._hosts, self._hosts[self._node]) | wiring
-                )
+                hosts = self._launch.hosts
+                mpi_library.set_up(mpi_library.settings(hosts, hosts[self._launch.node]) | wiring)
                 self._join_pmix(mpi_library.pmix_for())
-            gang.main(self)
+            while self._is_cut_short(gang, program.steps):
+                self._await_launch()
 
         self.finish(main)
+
+    def _is_cut_short(self, gang: Gang, steps: int) -> bool:
+        """Calls `main`. Once its launch is void, it does not matter how that ends."""
+        self._steps_left = steps - self.first_step
+        if self._is_elastic:
+            self.partitions_beside = self._partitions[self._launch.node]
+        try:
+            gang.main(self)
+        except BaseException:
+            if not self._is_void():
+                raise
+        return self._is_void()
+
+    def _is_void(self) -> bool:
+        return self._batons.is_void(self._seat) and os.getpid() == self._pid
+
+    def _await_launch(self) -> None:
+        if self._step:
+            self._step._keep, self._step = None, None
+        self._report, self._probe_due = RankReport(), None
+        gc.collect()
+        while not isinstance(order := self._park(), Relaunch):
+            pass
+        os.close(self._source.board_fd)
+        os.close(self._source.arena_fd)
+        launch = msgspec.msgpack.decode(Path(order.launch_file).read_bytes(), type=Launch)
+        self._enter(Handover(self._launcher.socket).take(order.attach), launch)
 
     def finish(self, rest: Callable[[], object]) -> NoReturn:
         pid = os.getpid()
@@ -236,14 +224,16 @@ class RankProcess(Rank):
 
     def partitions_of(self, rank: int) -> tuple[int, ...]:
         ranks = self._ranks[node := self._owners[rank]]
-        return tuple(dealt(self._partitions[node], len(ranks))[ranks.index(rank)])
+        if node not in self._hands:
+            self._hands[node] = dealt(self._partitions[node], len(ranks))
+        return tuple(self._hands[node][ranks.index(rank)])
 
     def steps(self) -> Iterator[RankStep]:
         pid = os.getpid()
         try:
             yield from super().steps()
         except GeneratorExit:
-            if os.getpid() == pid:
+            if os.getpid() == pid and not self._is_void():
                 self._launcher.send(Closing())
             raise
 
@@ -255,7 +245,8 @@ class RankProcess(Rank):
         if not self._child:
             self._threads.wait(os.getpid(), self._kept_open)
         self._open_files = self._streams.flush()
-        begin = self._park()
+        if not isinstance(begin := self._park(), Begin):
+            raise _Void
         self._steps_left += begin.is_joining
         if begin.is_last:
             self._steps_left = 1
@@ -264,8 +255,9 @@ class RankProcess(Rank):
         self._heap.begin(WorkerHandle(begin.seat))
         firsts = tuple(self.beside[ring[0]] for ring in rings(len(self.beside), begin.rows) if ring)
         self._saved, self._checked = {each: {} for each in self.partitions}, {}
+        should_leave = self._batons.should_leave(self._seat)
         about = (begin.step, begin.wants_state, begin.is_replay, firsts)
-        self._step = RankStep(*about, self, self._keep, self._should_leave, begin.is_joining)
+        self._step = RankStep(*about, self, self._keep, should_leave, begin.is_joining)
         return self._step
 
     def end_step(self) -> None:
@@ -279,13 +271,15 @@ class RankProcess(Rank):
         self._steps_left -= 1
 
     def connect(self, peers: Collection[int]) -> Mapping[int, RankLink]:
-        if self._pmi is None:
+        if self._directory is None:
             raise ProgramError("connect() needs a gang with mpi=False")
         if strangers := [
             each for each in peers if each == self.number or each not in range(self.count)
         ]:
             raise ProgramError(f"rank {self.number} cannot connect to {strangers[0]!r}")
-        self._mesh = self._mesh or Mesh(self._pmi, self.number, self._launch, self._doorway)
+        if not (self._mesh and self._is_meshed):
+            self._mesh = Mesh(self._directory, self.number, self._launch, self._doorway, self._mesh)
+            self._is_meshed = True
         return self._mesh.connect(peers)
 
     def execute(self, command: Sequence[str | os.PathLike[str]]) -> None:
@@ -299,7 +293,8 @@ class RankProcess(Rank):
         mpi_library.adapt_to(str(program))
         self._has_executed = True
         settle = functools.partial(self._threads.wait, kept_open=self._kept_open)
-        executable.execute(self, [*map(str, command)], self._baton, self._on_child, settle)
+        seat = self._batons.fd, self._seat
+        executable.execute(self, [*map(str, command)], seat, self._on_child, settle)
 
     def keep_open(self, path: str | os.PathLike[str]) -> None:
         for each in filter(None, (path, shutil.which(path))):
@@ -307,12 +302,12 @@ class RankProcess(Rank):
 
     def _on_child(self, pid: int, uses_mpi: bool, files: list[OpenFile]) -> None:
         self._child, self._child_uses_mpi, self._child_files = pid, uses_mpi, files
-        self._child_times = _schedule_times(pid)
+        self._child_times = proc.schedule_times(pid)
 
     def _join_pmix(self, library: str | None) -> None:
         if library and "PMIX_RANK" not in os.environ:
             self._launcher.send(NeedsPmix(library))
-            os.environ.update(self._launcher.receive())
+            os.environ.update(receive(self._launcher.socket, self._launcher.codec))
             for part in ("btl_sm", "osc_sm", "osc_rdma"):
                 os.environ[f"OMPI_MCA_{part}_backing_directory"] = str(self.scratch)
 
@@ -324,7 +319,7 @@ class RankProcess(Rank):
         if checked:
             self._checked[name] = blob
 
-    def _park(self, failure: FromRank | None = None) -> Begin:
+    def _park(self, failure: FromRank | None = None) -> ToRank:
         for piece in self._restored.values():
             piece.is_open = False
         self._heap.end()
@@ -356,13 +351,13 @@ class RankProcess(Rank):
         baton.park()
         self._launcher.socket.sendall(message)
         baton.wait()
-        begin: Begin = self._launcher.receive()
-        return begin
+        order: ToRank = receive(self._launcher.socket, self._launcher.codec)
+        return order
 
     def _read_times(self) -> tuple[float, float]:
         """On a core, and waiting for one."""
         cpu_s, delay_s = self._child_times
-        return time.process_time() + cpu_s, _schedule_times(os.getpid())[1] + delay_s
+        return time.process_time() + cpu_s, proc.schedule_times(os.getpid())[1] + delay_s
 
 
 def _call_to_its_end(function: Callable[[], object]) -> None:
@@ -380,10 +375,3 @@ def _by_node(owners: bytes) -> dict[int, tuple[int, ...]]:
     for number, node in enumerate(unpack_indices(owners)):
         numbers.setdefault(node, []).append(number)
     return {node: tuple(its) for node, its in numbers.items()}
-
-
-def _schedule_times(pid: int) -> tuple[float, float]:
-    with contextlib.suppress(OSError):
-        running_ns, waiting_ns, _ = Path(f"/proc/{pid}/schedstat").read_text().split()
-        return int(running_ns) / 1e9, int(waiting_ns) / 1e9
-    return 0.0, 0.0

@@ -14,7 +14,7 @@ from lockstep.protocol import work
 from lockstep.protocol.gang import RankReport, rings
 from lockstep.worker.gang import baton
 from lockstep.worker.gang.files.printed import Printed
-from lockstep.worker.gang.rank import Begin, FromRank, Parked
+from lockstep.worker.gang.messages import Begin, FromRank, Parked
 
 _NAP_S = 50e-6
 _EVICTING_S = 0.02  # After that, each rank waits for its own core.

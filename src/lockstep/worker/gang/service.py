@@ -11,14 +11,12 @@ from lockstep.model.program import Program
 from lockstep.net.frames import Codec, frame
 from lockstep.protocol import work
 from lockstep.worker import execute
-from lockstep.worker.gang.launcher import Agent, Launcher, receive
+from lockstep.worker.gang.lasting import Dismissed
+from lockstep.worker.gang.launcher import Agent, Launcher
+from lockstep.worker.gang.messages import receive
 from lockstep.worker.gang.mpi.meetings import is_of_a_meeting
 from lockstep.worker.gang.relief import is_a_standstill
 from lockstep.worker.handover import Handover
-
-
-class _Dismissed(BaseException):
-    pass
 
 
 class Service:
@@ -37,30 +35,40 @@ class Service:
         self._codec: Codec[work.ToLauncher] = Codec(work.ToLauncher)
         self._program = program
         self._launcher: Launcher | None = None
+        self._calls = socket.socket(fileno=socket.recv_fds(memory.line, 1, 1)[1][0])
+        self._calls.set_inheritable(False)
 
     def run(self) -> None:
         syscalls.ask_for_short_slices()  # Ranks wait for it, on cores that other ranks keep busy.
         try:
-            attach = self._next()
-            assert isinstance(attach, work.Attach)
-            attach = self._memory.take(attach)
+            reply: work.Turned | work.Raised | None = None
             while True:
-                if isinstance(turn := self._next(), work.Turn):
-                    self._link.sendall(frame(self._take(turn, attach)))
-        except _Dismissed:
+                if isinstance(request := self._next(), work.Attach):
+                    attach = self._memory.take(request)
+                elif isinstance(request, work.Turn):
+                    reply = self._take(request, attach, isinstance(reply, work.Turned))
+                    self._link.sendall(frame(reply))
+        except Dismissed:
             pass
         finally:
             if self._launcher:
                 self._launcher.close()  # The agent frees the rows when this process has ended.
 
-    def _take(self, turn: work.Turn, attach: work.Attach) -> work.Turned | work.Raised:
+    def _take(
+        self, turn: work.Turn, attach: work.Attach, is_sound: bool
+    ) -> work.Turned | work.Raised:
         if self._launcher is None and turn.launch is None:
             return work.Raised("the process that starts its ranks was killed", tries=work.KILLS_MAX)
         try:
+            if (old := self._launcher) and turn.launch:
+                old.follow(attach)
+                if not (is_sound and old.may_serve(turn.launch)):
+                    self._launcher = None
+                    old.close(has_core=True)
             if self._launcher is None:
-                agent = Agent(self._tell, self._memory.line, self._folder, self._gates)
+                agent = Agent(self._tell, self._calls, self._folder, self._gates)
                 self._launcher = Launcher(self._program, attach, turn, self._fence, agent)
-                self._launcher.selector.register(self._link, selectors.EVENT_READ, self._next)
+                self._launcher.selector.register(self._link, selectors.EVENT_READ, self._hear)
             return self._launcher.turn(turn)
         except Exception as error:
             tries = work.CRASHES_MAX if execute.may_be_local(error) else 1
@@ -73,18 +81,25 @@ class Service:
         self._tell(work.Fenced(data))
         while True:
             answer = self._next()
+            if isinstance(answer, work.Abandon):  # Its ranks sleep, and would not notice.
+                raise Dismissed
             assert isinstance(answer, work.Fenced)
             if not answer.topic:
                 return answer.data
 
+    def _hear(self) -> None:
+        """Within a turn."""
+        if isinstance(self._next(), work.Abandon) and self._launcher:
+            self._launcher.abandon()
+
     def _next(self) -> work.ToLauncher:
-        """Within a turn, nothing comes unasked but notices, moves of cores and a dismissal."""
+        """Acts on what may come at any time: notices, moves of cores and a dismissal."""
         try:
             request = receive(self._link, self._codec)
         except ConnectionError:
-            raise _Dismissed from None
+            raise Dismissed from None
         if isinstance(request, work.Dismiss):
-            raise _Dismissed
+            raise Dismissed
         if isinstance(request, work.Fenced) and request.topic and (launcher := self._launcher):
             if is_a_standstill(request):
                 launcher.relief.hear(request)

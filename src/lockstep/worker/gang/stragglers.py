@@ -118,10 +118,10 @@ def is_in_own_code(pid: int) -> bool:
 
 def _activity(pid: int) -> _Activity:
     """Of a process and all that it has started."""
-    cpu_ns, traffic, sleeps = 0, list[bytes](), False
+    cpu_s, traffic, sleeps = 0.0, list[bytes](), False
     for thread in syscalls.threads_below(pid):
-        running_ns, waiting_ns, *_ = *map(int, proc.read(thread, "schedstat").split()), 0, 0
-        cpu_ns += running_ns + int(_WAITING * waiting_ns)
+        running_s, waiting_s = proc.schedule_times(thread)
+        cpu_s += running_s + _WAITING * waiting_s
         traffic += (line for line in proc.read(thread, "io").splitlines() if b"sysc" not in line)
         sleeps |= b"nanosleep" in proc.read(thread, "wchan")
-    return _Activity(cpu_ns / 1e9, traffic, sleeps)
+    return _Activity(cpu_s, traffic, sleeps)

@@ -117,17 +117,18 @@ class Gang:
         self._courtesy = sharing.Courtesy()
         self._pieces: defaultdict[int, dict[int, Piece]] = defaultdict(dict)
         self._stint: _Stint | None = None
-        self._has_stopped = False
+        self._has_stopped = self._is_lasting = False
 
     def offer(self, step: int, partition: int, piece: Piece) -> None:
         """A step has its credit, and this is the partition's piece of the step before."""
         self._pieces[step][partition] = piece
 
-    def arrange(self, table: CoreTable, is_malleable: bool, now: float) -> None:
+    def arrange(self, table: CoreTable, program: work.Loaded, now: float) -> None:
         """Asks for the next turn if it is time."""
         owned, running = table.owned, table.running
         lane, policy, stint = self._lane, self.record.spec.policy, self._current_stint()
-        self.division.arrange(self.record, table, is_malleable, stint is None or stint.pauses)
+        self._is_lasting, pauses = program.is_lasting, stint is None or stint.pauses
+        self.division.arrange(self.record, table, program.is_malleable, pauses)
         if stint is not None:
             self.division.fit(self.record, table, len(stint.ranks), stint.step, now)
             if stint.state is State.RESTING and self._is_ready(stint, owned, running, now):
@@ -274,6 +275,8 @@ class Gang:
     ) -> bool:
         if stint.has_left:
             return True
+        if self._is_lasting and self.launchers and not stint.turns:
+            return False  # Other nodes may still need the ranks that are to serve it.
         if len(self._pieces.get(stint.step, ())) < len(stint.partitions):
             stint.pauses = True
             return False
@@ -425,6 +428,7 @@ class Gang:
             layout.owners,
             ports,
             order.is_trial,
+            self._is_lasting,
         )
 
     def _compare(

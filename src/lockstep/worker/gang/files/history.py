@@ -17,6 +17,7 @@ Shape = dict[str, str]
 
 FOLDER, FILE = "", "\0"  # No link can say either.
 _FORMAT = 1
+_NAME = "written.jsonl"
 _ANEW = ""  # In place of a name: from its step on, that launch computes new steps.
 
 
@@ -31,6 +32,10 @@ class Change(NamedTuple):
 def notes_of(kept: Path) -> Path:
     """The output folder's hidden one."""
     return kept.with_name(".lockstep")
+
+
+def has_notes(kept: Path) -> bool:
+    return (notes_of(kept) / _NAME).exists()
 
 
 def _undone(changes: list[Change], step: int, launch: str | None = None) -> set[Change]:
@@ -48,7 +53,7 @@ class History:
 
     def __init__(self, kept: Path, shape: Shape) -> None:
         """The folder has that `shape` now."""
-        self._kept, self._path, self._shape = kept, notes_of(kept) / "written.jsonl", shape
+        self._kept, self._path, self._shape = kept, notes_of(kept) / _NAME, shape
         changes, self._voided = self._valid()
         self._files = {(each.start, each.name) for each in changes if each.to == FILE}
         self._changes = [each for each in changes if each.to != FILE]

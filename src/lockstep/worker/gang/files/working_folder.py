@@ -27,7 +27,15 @@ from lockstep.protocol.confinement import MEMORY_VARIABLE
 from lockstep.protocol.gang import WORKING_PREFIX, WRITTEN_VARIABLE, Launch
 from lockstep.protocol.work import Turn
 from lockstep.worker.gang.files.carried import CarriedFolder
-from lockstep.worker.gang.files.history import FILE, FOLDER, Change, History, Shape, notes_of
+from lockstep.worker.gang.files.history import (
+    FILE,
+    FOLDER,
+    Change,
+    History,
+    Shape,
+    has_notes,
+    notes_of,
+)
 
 _ADVICE = (
     "Let main() change to a folder that all nodes share, with os.chdir(), or to rank.scratch for "
@@ -93,8 +101,19 @@ class WorkingFolder:
         self._touched: set[str] = set()  # The folders and links that these ranks have changed.
         self._is_starting = True
         self._seen, self._shape = self._look(), _shape_of(self._path)
+        self._first_shape = dict(self._shape)
         self._restore(launch.first_step)
         self._replaceable = self._links_that_may_be_made_again()
+
+    def is_blank(self) -> bool:
+        """Whether a later launch would find it just as it is, since no rank has written yet."""
+        if self._kept and (_versions(self._kept) or _shape_of(self._kept) or has_notes(self._kept)):
+            return False
+        return not self._look() and _shape_of(self._path) == self._first_shape
+
+    def begin_again(self, gang: str, launch: Launch) -> None:
+        """For such a launch, if it `is_blank`."""
+        self._gang, self._launch, self._is_starting, self._has_gone_on = gang, launch, True, False
 
     def enter(self) -> None:
         """In a rank."""

@@ -1,4 +1,4 @@
 """The encrypted links between the ranks of a gang without MPI.
 
-In reading order: mesh, switchboard, door, tls_link, stream.
+In reading order: mesh, switchboard, line, door, tls_link, stream.
 """

@@ -5,8 +5,10 @@ launcher, and that to the rank. Neither carries its bytes.
 """
 
 import contextlib
+import select
 import socket
 import threading
+from collections.abc import Sequence
 from typing import Any
 
 from lockstep.protocol.gang import KNOCK
@@ -27,25 +29,39 @@ class Door:
     """The launcher's side."""
 
     def __init__(self) -> None:
-        self._ways: dict[int, socket.socket] = {}
+        self._ways: list[socket.socket] = []  # By seat.
+        self._by_rank: dict[int, socket.socket] = {}
+        self._usher: tuple[threading.Thread, socket.socket] | None = None
 
-    def way_to(self, rank: int) -> Doorway:
-        self._ways[rank], theirs = socket.socketpair()
+    def add_way(self) -> Doorway:
+        ours, theirs = socket.socketpair()
+        self._ways.append(ours)
         return Doorway(fileno=theirs.detach())
 
-    def open(self, agent: socket.socket) -> None:
+    def open(self, agent: socket.socket, ranks: Sequence[int]) -> None:
         """Starts a thread, so the ranks must have been forked. Calls come between turns too."""
-        line = Doorway(fileno=agent.dup().detach())
-        threading.Thread(target=self._usher, args=[line], daemon=True).start()
+        self._by_rank = dict(zip(ranks, self._ways, strict=True))
+        if not self._usher:
+            line, (stop, stopped) = Doorway(fileno=agent.dup().detach()), socket.socketpair()
+            thread = threading.Thread(target=self._pass_calls_on, args=[line, stopped], daemon=True)
+            self._usher = thread, stop
+            thread.start()
 
     def close(self) -> None:
-        for way in self._ways.values():
+        if self._usher:
+            thread, stop = self._usher
+            stop.close()
+            thread.join()
+        for way in self._ways:
             way.close()
 
-    def _usher(self, agent: Doorway) -> None:
-        with agent, contextlib.suppress(ConnectionError):
-            while True:
+    def _pass_calls_on(self, agent: Doorway, stopped: socket.socket) -> None:
+        poller = select.poll()
+        for each in (agent, stopped):
+            poller.register(each, select.POLLIN)
+        with agent, stopped, contextlib.suppress(ConnectionError):
+            while stopped.fileno() not in dict(poller.poll()):
                 connection, knock = agent.accept()
                 with connection, contextlib.suppress(OSError, KeyError):
                     _, rank = KNOCK.unpack(knock)
-                    socket.send_fds(self._ways[rank], [knock], [connection.fileno()])
+                    socket.send_fds(self._by_rank[rank], [knock], [connection.fileno()])

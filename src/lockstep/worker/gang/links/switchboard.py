@@ -14,20 +14,20 @@ import struct
 import threading
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from lockstep.net import tls
 from lockstep.net.resending import OVERDUE_S, Patience, is_final
 from lockstep.worker.gang import baton
-from lockstep.worker.gang.links.stream import Counts, Stream
+from lockstep.worker.gang.links.line import Line
+from lockstep.worker.gang.links.stream import Stream
 from lockstep.worker.gang.links.tls_link import Context, TlsLink
 
 THREAD_NAME = "lockstep switchboard"
 
 _SILENCE_S = 60.0
 _PROBE_S = 2  # So soon, a caller that only waits learns of a reset that reached just the other end.
-_PATIENCE_S = 5.0  # If a rank or a node was lost, the gang has been dismissed by then.
 _CALLERS_MAX, _NAP_S = 32, 2e-4
 _GREETING = struct.Struct("!3I2Q")
 _SIGNATURE_BYTES = 32
@@ -49,62 +49,42 @@ class _Greeting(NamedTuple):
     received: int  # All the bytes that its sender has got on that line.
 
 
-class _Line:
-    def __init__(self, peer: int, number: int) -> None:
-        self.peer, self.number, self.calls = peer, number, 0
-        self.stream, self.lock = Stream(_PATIENCE_S), threading.Lock()
-        self.connection: socket.socket | None = None
-        self.counts, self.starved_looks = Counts(), 0
-
-    def is_overdue(self) -> bool:
-        """Whether its rank has waited for it in vain for 1, 2, 4 or more such looks."""
-        before, self.counts = self.counts, self.stream.counts()
-        has_waited = before.empty_reads < self.counts.empty_reads
-        is_starved = has_waited and before.received == self.counts.received
-        self.starved_looks = (self.starved_looks + 1) * is_starved
-        return self.starved_looks.bit_count() == 1
-
-    def hang_up(self) -> int:
-        received = self.stream.halt()
-        if self.connection:
-            self.connection.close()
-        return received
-
-    def go_on(self, connection: socket.socket, arrived: int) -> int:
-        """Returns its own descriptor for the connection."""
-        self.connection = connection.dup()
-        self.stream.resume(self.connection, arrived)
-        return self.connection.fileno()
-
-
 class Switchboard:
-    """It and its links last as long as the process, also when the rank has left `main`."""
+    """It and its links last until the next launch, also when the rank has left `main`."""
 
-    def __init__(self, rank: int, listener: socket.socket, key: bytes) -> None:
+    def __init__(
+        self, rank: int, listener: socket.socket, key: bytes, inherited: Iterable[Line] = ()
+    ) -> None:
         self._rank, self._listener = rank, listener
         self._context, self._key = Context(key), hmac.digest(key, b"greetings", "sha256")
-        self._lines: dict[tuple[int, int], _Line] = {}
+        self._lines = {(each.peer, each.number): each for each in inherited}
         self._addresses: dict[int, Address] = {}
         self._links = Counter[int]()  # By peer.
-        self._called: dict[int, _Line] = {}  # By file descriptor.
+        self._called: dict[int, Line] = {}  # By file descriptor.
         self._events = select.epoll()
         self._events.register(listener, select.EPOLLIN)
+        self._retiring = os.eventfd(0)
+        self._events.register(self._retiring, select.EPOLLIN)
+        self._is_retired = False
         listener.setblocking(False)
-        _in_thread(self._serve)
+        self._server = _in_thread(self._serve)
 
     def link(self, peers: Mapping[int, Address]) -> dict[int, TlsLink]:
         """New links to the ranks that listen there. It waits until they have asked for them too."""
-        links, uncalled, errors = {}, deque[_Line](), list[OSError]()
+        links, waiting, uncalled, errors = {}, [], deque[Line](), list[OSError]()
         self._addresses |= peers
         for peer in peers:
             line, calls = self._line(peer, self._links[peer]), peer < self._rank
             self._links[peer] += 1
-            uncalled += [line] * calls
+            if calls and line.is_inherited and line.connection:
+                self._watch(line, line.connection.fileno())
+            elif calls:
+                uncalled.append(line)
             links[peer] = TlsLink(line.stream, self._context, calls)
+            waiting.append(self._open(line, links[peer], calls))
         for _ in range(min(len(uncalled), _CALLERS_MAX)):
             _in_thread(self._call_all, uncalled, errors)
-        waiting = [*links.values()]
-        while waiting := [link for link in waiting if not link.shake_hands()]:
+        while waiting := [each for each in waiting if next(each, False)]:
             if errors:  # The network's fault, and not the program's.
                 baton.native.lockstep_note_broken(errors[0].errno or errno.ECONNRESET)
                 raise errors[0]
@@ -112,7 +92,34 @@ class Switchboard:
             time.sleep(_NAP_S)  # The threads that call and answer need this core.
         return links
 
-    def _call_all(self, lines: deque[_Line], errors: list[OSError]) -> None:
+    def retire(self) -> tuple[list[Line], set[int]]:
+        """The lines that the next launch may inherit, and the peers that must not keep theirs."""
+        self._is_retired = True
+        os.eventfd_write(self._retiring, 1)
+        self._server.join()
+        heirs = {key: line.hand_on() for key, line in [*self._lines.items()]}
+        self._events.close()
+        os.close(self._retiring)
+        unfit = {peer for (peer, n), heir in heirs.items() if n < self._links[peer] and not heir}
+        lines = [*filter(None, heirs.values())]
+        for line in lines:
+            if line.peer in unfit:
+                line.close()
+        return [line for line in lines if line.peer not in unfit], unfit
+
+    def _open(self, line: Line, link: TlsLink, calls: bool) -> Iterator[bool]:
+        """Yields for as long as it must wait."""
+        if line.is_inherited:
+            yield from line.stream.drop_until(self._signed(b"marker"), goes_first=calls)
+        while not link.shake_hands():
+            yield True
+        line.has_session = True
+
+    def _watch(self, line: Line, fd: int) -> None:
+        self._called[fd] = line
+        self._events.register(fd, select.EPOLLRDHUP)
+
+    def _call_all(self, lines: deque[Line], errors: list[OSError]) -> None:
         """Several do so at once, since a rank that computes takes a time slice or two to answer."""
         try:
             with contextlib.suppress(IndexError):
@@ -121,9 +128,9 @@ class Switchboard:
         except OSError as error:
             errors.append(error)
 
-    def _line(self, peer: int, number: int) -> _Line:
+    def _line(self, peer: int, number: int) -> Line:
         known = self._lines.get((peer, number))
-        return known or self._lines.setdefault((peer, number), _Line(peer, number))
+        return known or self._lines.setdefault((peer, number), Line(peer, number))
 
     def _serve(self) -> None:
         with self._listener:
@@ -131,8 +138,10 @@ class Switchboard:
                 look_at = time.monotonic() + OVERDUE_S
                 while (left_s := look_at - time.monotonic()) > 0:
                     for fd, _ in self._events.poll(left_s):
+                        if self._is_retired:
+                            return
                         self._on_event(fd)
-                for line in filter(_Line.is_overdue, [*self._lines.values()]):
+                for line in filter(Line.is_overdue, [*self._lines.values()]):
                     _in_thread(self._inquire, line)
 
     def _on_event(self, fd: int) -> None:
@@ -143,7 +152,7 @@ class Switchboard:
             with contextlib.suppress(BlockingIOError, ConnectionError):
                 _in_thread(self._answer, self._listener.accept()[0])
 
-    def _inquire(self, line: _Line) -> None:
+    def _inquire(self, line: Line) -> None:
         """Ends a connection that has swallowed bytes. The other rank may just be late."""
         host, port, knock = self._addresses[line.peer]
         with socket.create_connection((host, port), _SILENCE_S) as connection:
@@ -155,7 +164,7 @@ class Switchboard:
         if line.stream.counts().received == received < sent and line.connection:
             line.connection.shutdown(socket.SHUT_RDWR)
 
-    def _call(self, line: _Line) -> None:
+    def _call(self, line: Line) -> None:
         patience = Patience()
         while True:
             try:
@@ -165,7 +174,7 @@ class Switchboard:
                     raise
                 time.sleep(pause_s)
 
-    def _dial(self, line: _Line) -> None:
+    def _dial(self, line: Line) -> None:
         received, line.calls = line.hang_up(), line.calls + 1
         host, port, knock = self._addresses[line.peer]
         with socket.create_connection((host, port)) as connection:
@@ -175,8 +184,8 @@ class Switchboard:
             theirs = self._hear(connection)
             if (theirs.sender, theirs.line, theirs.call) != (line.peer, line.number, line.calls):
                 raise ConnectionResetError("another rank has answered")
-            self._called[fd := line.go_on(connection, theirs.received)] = line
-            self._events.register(fd, select.EPOLLRDHUP)
+            with line.lock:
+                self._watch(line, line.go_on(connection, theirs.received))
             _repeat(line.stream, connection)
 
     def _answer(self, connection: socket.socket) -> None:
@@ -187,14 +196,14 @@ class Switchboard:
             with (line := self._line(theirs.sender, theirs.line)).lock:
                 if theirs.call == _INQUIRY:
                     self._greet(connection, line, _INQUIRY, line.stream.counts().sent)
-                if theirs.call <= line.calls:
+                if theirs.call <= line.calls or self._is_retired:
                     return
                 line.calls = theirs.call
                 self._greet(connection, line, line.calls, line.hang_up())
                 line.go_on(connection, theirs.received)
             _repeat(line.stream, connection)
 
-    def _greet(self, connection: socket.socket, line: _Line, call: int, received: int) -> None:
+    def _greet(self, connection: socket.socket, line: Line, call: int, received: int) -> None:
         ours = _Greeting(self._rank, line.peer, line.number, call, received)
         connection.sendall(self._signed(_GREETING.pack(*ours)))
 
@@ -227,11 +236,12 @@ def _repeat(stream: Stream, connection: socket.socket) -> None:
         pass
 
 
-def _in_thread(work: Callable[..., None], *arguments: object) -> None:
+def _in_thread(work: Callable[..., None], *arguments: object) -> threading.Thread:
     """A stream that gets no connection fails by itself, and a stranger must not stop the gang."""
 
     def run() -> None:
         with contextlib.suppress(OSError):
             work(*arguments)
 
-    threading.Thread(target=run, name=THREAD_NAME, daemon=True).start()
+    (thread := threading.Thread(target=run, name=THREAD_NAME, daemon=True)).start()
+    return thread

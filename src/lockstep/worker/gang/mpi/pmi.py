@@ -47,12 +47,17 @@ class Pmi:
             b"init": b"response_to_init pmi_version=1 pmi_subversion=1 rc=0",
             b"get_maxes": b"maxes kvsname_max=256 keylen_max=64 vallen_max=%d" % chars,
             b"get_appnum": b"appnum appnum=0",
-            b"get_my_kvsname": b"my_kvsname kvsname=" + gang.encode(),
             b"get_universe_size": b"universe_size size=%d" % len(hosts),
             b"put": b"put_result rc=0",
             b"get": b"get_result rc=-1 msg=missing value=unknown",
             b"finalize": b"finalize_ack",
         }
+        self._name(gang)
+
+    def begin_again(self, gang: str) -> None:
+        """For another launch of ranks without MPI."""
+        self._values.clear()
+        self._name(gang)
 
     def connect(self, rank: int) -> tuple[socket.socket, dict[str, str]]:
         """The socket that a rank must inherit, and its environment variables."""
@@ -67,6 +72,9 @@ class Pmi:
     def close(self) -> None:
         for link in self._links.values():
             link.close()
+
+    def _name(self, gang: str) -> None:
+        self._answers[b"get_my_kvsname"] = b"my_kvsname kvsname=" + gang.encode()
 
     def _read(self, rank: int, inbox: bytearray) -> None:
         link = self._links[rank]

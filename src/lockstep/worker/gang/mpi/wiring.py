@@ -40,6 +40,11 @@ class Wiring:
         self.pmi = Pmi(gang, hosts, selector, self._fence)
         self._pmix: Pmix | None = None
 
+    def begin_again(self, gang: str, launch: Launch) -> None:
+        """For another launch of ranks without MPI."""
+        self.is_on_one_host = len({*launch.hosts}) == 1
+        self.pmi.begin_again(gang)
+
     def pmix(self, library: str, folder: Path) -> Pmix:
         if self._pmix is None:
             place = (self._owners, self._launch.node, folder)

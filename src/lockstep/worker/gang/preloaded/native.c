@@ -46,6 +46,7 @@ typedef struct {  // `baton.py` lays out the rings.
     int64_t lent_ns;
     int32_t core;  // Whose gate it has in this turn, or -1.
     int32_t should_leave;  // From the launcher to the rank's program.
+    int32_t is_void;       // From the launcher too: the launch is over, so every wait must fail.
 } __attribute__((aligned(64))) Seat;
 
 static Seat *seats, *mine;
@@ -154,6 +155,7 @@ int sched_yield(void) {
     if (mine) mine->waits++;
     static int64_t polled_ns, began_ns, returned_ns;
     if (!may_pass) return syscall(SYS_sched_yield);
+    if (mine->is_void) return errno = ECANCELED, -1;
     int64_t now_ns = lockstep_now_ns(), since_ns = now_ns - polled_ns;
     if (since_ns < POLL_NS_MAX) mine->waited_ns += since_ns;
     else began_ns = now_ns;

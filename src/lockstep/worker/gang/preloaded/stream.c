@@ -133,6 +133,15 @@ int64_t lockstep_stream_halt(Stream *stream) {
     return stream->received;
 }
 
+int lockstep_stream_is_up(Stream *stream) { return stream->is_up; }
+
+void lockstep_stream_close(Stream *stream) {
+    pthread_mutex_lock(&stream->lock);
+    free(stream->in.bytes), free(stream->out.bytes);
+    stream->in = stream->out = (Buffer){0}, stream->lost_at_ns = 0;
+    pthread_mutex_unlock(&stream->lock);
+}
+
 // Goes on after the bytes that have `arrived`. It stays down if it no longer has all the others.
 void lockstep_stream_resume(Stream *stream, int fd, int64_t arrived) {
     pthread_mutex_lock(&stream->lock);
