@@ -29,6 +29,8 @@ class Shape(NamedTuple):
 
     is_second_kind: bool
     """Whether the second term is 2 t times the first, and not t times."""
+    is_inner: bool
+    """Whether its bonds also have a wider basis, which has already given them a force."""
     terms: int
     mixed: int
     radials: tuple[tuple[int, ...], ...]
@@ -129,14 +131,21 @@ class _Row:
 
     def _put_force(self, by_unit: list[Any], along: Any) -> None:
         """Only the part of `by_unit` that lies across the bond counts."""
+        if len(self._shape.radials) <= 1 and not self._shape.is_inner:  # It has no angles.
+            for axis, unit in enumerate(self._unit):
+                self._put(self._kept, lanes.FORCE + axis, self._times(along, unit))
+            return
         per_r, both = self._get(self._kept, lanes.PER_R), [*zip(by_unit, self._unit, strict=True)]
         along = self._fma(self._builder.fneg(self._dot(both)), per_r, along)
         for axis, (slope, unit) in enumerate(both):
-            self._put(self._kept, lanes.FORCE + axis, self._dot([(along, unit), (slope, per_r)]))
+            before = self._get(self._kept, lanes.FORCE + axis) if self._shape.is_inner else None
+            force = self._dot([(along, unit), (slope, per_r)], before)
+            self._put(self._kept, lanes.FORCE + axis, force)
 
     def _terms(self) -> tuple[list[Any], list[Any]]:
         """With their slopes, which LLVM drops where they are not used."""
-        twice, rate, first, slope = (self._get(self._kept, layout.TWICE + n) for n in range(4))
+        place = layout.INNER_TWICE if self._shape.is_inner else layout.TWICE
+        twice, rate, first, slope = (self._get(self._kept, place + n) for n in range(4))
         share, minus = self._vector(1.0 if self._shape.is_second_kind else 0.5), self._builder.fneg
         values = [first, self._times(self._times(twice, first), share)]
         slopes = [slope, self._times(self._dot([(twice, slope), (rate, first)]), share)]
@@ -229,7 +238,7 @@ def _emit(_: Any, text: Any, is_back: Any, kept: Any, later: Any, sums: Any, wei
     return types.none(text, is_back, kept, later, sums, weights), lower
 
 
-_PLACES = (lanes.UNIT, lanes.PER_R, lanes.FORCE, layout.TWICE, layout.MIXED)
+_PLACES = (lanes.UNIT, lanes.PER_R, lanes.FORCE, layout.TWICE, layout.INNER_TWICE, layout.MIXED)
 
 
 @functools.cache

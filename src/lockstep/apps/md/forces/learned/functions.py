@@ -59,7 +59,7 @@ def switch(x: Any, end: Any, width: Any) -> tuple[Any, Any]:
 def _argument(r: Any, per_r: Any, bond: Reals) -> tuple[Any, Any, Any, Any]:
     """The recurrence's t and its first term, each with its slope."""
     family, cutoff, parameter = bond[layout.FAMILY], bond[layout.CUTOFF], bond[layout.PARAMETER]
-    zero, one, per_cutoff = simd.doubles(0.0), simd.doubles(1.0), 1 / cutoff
+    zero, one, per_cutoff = simd.doubles(0.0), simd.doubles(1.0), bond[layout.PER_CUTOFF]
     if family == _BESSEL:
         rate = math.pi * per_cutoff
         sine, cosine = _sin_cos(r * rate)
@@ -89,28 +89,22 @@ def _argument(r: Any, per_r: Any, bond: Reals) -> tuple[Any, Any, Any, Any]:
 
 
 @inlined
-def _distance(kept: Reals, j: int, bond: Reals) -> Any:
+def _distance(real: Any, r: Any, bond: Reals) -> Any:
     """A spare neighbour lies where nothing needs care."""
-    middle = 0.5 * (bond[layout.CUTOFF] + bond[layout.INNER])
-    return simd.if_less(0.0, get(kept, j + lanes.REAL), get(kept, j + lanes.R), middle)
+    return simd.if_less(0.0, real, r, 0.5 * (bond[layout.CUTOFF] + bond[layout.INNER]))
 
 
 @inlined
-def begin_terms(kept: Reals, first: int, end: int, size: int, bond: Reals, core: int) -> bool:
-    """For some bonds of one kind. Returns whether any is within reach of the repulsion."""
-    inner, least = bond[layout.INNER] * (core < ZBL), simd.doubles(math.inf)
-    for j in range(first, end, size):
-        r, real = _distance(kept, j, bond), get(kept, j + lanes.REAL)
-        t, rate, term, slope = _argument(r, get(kept, j + lanes.PER_R), bond)
-        if simd.count_less(r, inner):
-            off, falling = switch(r, simd.doubles(inner), simd.doubles(bond[layout.INNER_WIDTH]))
-            term, slope = term * (1 - off), slope * (1 - off) - term * falling
-        put(kept, j + layout.TWICE, t + t)
-        put(kept, j + layout.TWICE_SLOPE, rate + rate)
-        put(kept, j + layout.FIRST, term * real)
-        put(kept, j + layout.FIRST_SLOPE, slope * real)
-        least = simd.minimum(least, r)
-    return bool(simd.count_less(least, bond[layout.REACH]))
+def begin_terms(kept: Reals, at: int, real: Any, r: Any, per_r: Any, bond: Reals, core: int) -> int:
+    """Keeps four values from `at` on. Gives a bit for each lane within reach of the repulsion."""
+    r, inner = _distance(real, r, bond), bond[layout.INNER]
+    t, rate, term, slope = _argument(r, per_r, bond)
+    if core < ZBL and simd.count_less(r, inner):
+        off, falling = switch(r, simd.doubles(inner), simd.doubles(bond[layout.INNER_WIDTH]))
+        term, slope = term * (1 - off), slope * (1 - off) - term * falling
+    lanes.put_three(kept, at, (t + t, rate + rate, term * real))
+    put(kept, at + 3, slope * real)
+    return int(simd.less_bits(r, bond[layout.REACH]))
 
 
 @called
@@ -125,9 +119,9 @@ def _add_screened(energy: Any, slope: Any, height: Any, bond: Reals, r: Any, per
 @inlined
 def repel(kept: Reals, j: int, bond: Reals, core: int) -> Any:
     """Gives one bond's repulsion, and keeps its slope."""
-    r, per_r = _distance(kept, j, bond), get(kept, j + lanes.PER_R)
-    energy = slope = simd.doubles(0.0)
     real, rate = get(kept, j + lanes.REAL), bond[layout.RATE]
+    r, per_r = _distance(real, get(kept, j + lanes.R), bond), get(kept, j + lanes.PER_R)
+    energy = slope = simd.doubles(0.0)
     height = real * per_r * bond[layout.HEIGHT]
     if core == ZBL:
         past = simd.maximum(r - (bond[layout.CUTOFF] - bond[layout.FADE]), 0.0)

@@ -29,11 +29,13 @@ from lockstep.apps.kernels.kernel import (
 )
 from lockstep.apps.md.forces.learned import functions, layout
 from lockstep.apps.md.forces.learned.nodes import energy_of
+from lockstep.apps.md.forces.pairwise import is_tallying
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import WIDTH, get, put
 from lockstep.apps.md.timestep.layout import FULL_TALLY, TALLY, TYPE
 
 _Words = Annotated[NDArray[np.int64], numba_types.Array(numba_types.int64, 3, "C", readonly=True)]
+_SQUARE = lanes.KIND  # The rows tell the types.
 _BYTES = 8 * WIDTH
 
 
@@ -48,57 +50,91 @@ def _room(count: int) -> Reals:
 @inlined
 def _list_neighbours(
     firsts: Indices, others: Indices, entry: int, points: Reals, wanted: Reals, lane: int,
-    near: Any, counts: Any,
+    lists: Any,
 ) -> None:  # fmt: skip
     """For the atom whose list starts at `entry`, in the order of their ids.
 
-    Each kind of bond has a list, and is `wanted` with one type and within a squared distance.
+    Each type has a list, which begins with those of an inner basis. They are `wanted` within a
+    squared distance for each basis and type.
     """
-    i, kinds, most = firsts[entry], len(wanted), near.shape[2]
+    (near, counts, masks), (bases, types) = lists, wanted.shape
+    i, first, at = firsts[entry], entry * WIDTH, unsigned(0)
     x, y, z = points[i, 0], points[i, 1], points[i, 2]
     while entry < len(firsts) and firsts[unsigned(entry)] == i:
-        xs, ys, zs, types = simd.load_rows(points, others, entry * WIDTH)
+        xs, ys, zs, theirs = simd.load_rows(points, others, entry * WIDTH)
         apart = xs - x, ys - y, zs - z
         square = lanes.dot(apart, apart)
-        for kind in range(unsigned(kinds)):
-            bits = simd.equal_bits(types, wanted[kind, 0]) & simd.less_bits(square, wanted[kind, 1])
-            at = (signed(kind) * WIDTH + lane) * most
-            end = simd.append_chosen(near, at + counts[kind, lane], bits, others, entry * WIDTH)
-            counts[kind, lane] = end - at
-        entry += 1
+        for other in range(unsigned(types)):
+            own = simd.equal_bits(theirs, other)
+            inner = own & simd.less_bits(square, wanted[0, other])
+            masks[0, other, at] = inner
+            masks[1, other, at] = own & simd.less_bits(square, wanted[bases - 1, other]) ^ inner
+        entry, at = entry + 1, at + unsigned(1)
+    for other in range(unsigned(types)):
+        end = start = (signed(other) * WIDTH + lane) * near.shape[2]
+        for basis in range(unsigned(bases)):
+            for each in range(at):
+                bits, source = masks[basis, other, each], first + signed(each) * WIDTH
+                end = simd.append_chosen(near, end, bits, others, source)
+            counts[basis, other, lane] = end - start
 
 
 @inlined
-def _fill_table(table: Indices, filled: int, far: int, near: Any, counts: Any, edges: Any) -> None:
-    """As one batch of `lanes.batches`, in which each kind of bond has rows of its own."""
+def _fill_table(table: Indices, filled: int, far: int, lists: Any, edges: Any, ends: Any) -> None:
+    """As one batch of `lanes.batches`, in which each type of neighbour has rows of its own."""
+    near, counts, _ = lists
     most = near.shape[2]
-    for kind in range(len(counts)):
-        rows = 0
-        for lane in range(WIDTH):
-            rows = max(rows, counts[kind, lane] + 1 & ~1)  # They are added up in twos.
+    for other in range(len(near)):
+        for basis in range(len(ends)):
+            rows = 0
+            for lane in range(filled):
+                rows = max(rows, counts[basis, other, lane] + 1 & ~1)  # They are added up in twos.
+            edges[other + 1] = ends[basis, other] = edges[other] + rows
         for lane in range(WIDTH):  # Any real point is far from a spare atom.
             spare = simd.doubles(far + lane if lane < filled else table[0])
-            for row in range(counts[kind, lane], rows, WIDTH):
-                simd.store_whole(near, (kind * WIDTH + lane) * most + row, spare)
+            for row in range(counts[len(ends) - 1, other, lane] * (lane < filled), rows, WIDTH):
+                simd.store_whole(near, (other * WIDTH + lane) * most + row, spare)
         for row in range(0, rows, WIDTH):
-            top = (1 + edges[kind] + row) * WIDTH
-            simd.transpose(table, top, near, kind * WIDTH * most + row, most)
-        edges[kind + 1] = edges[kind] + rows
+            top = (1 + edges[other] + row) * WIDTH
+            simd.transpose(table, top, near, other * WIDTH * most + row, most)
+
+
+@inlined
+def _begin(
+    points: Reals, table: Indices, edges: Any, ends: Any, wanted: Reals, kept: Reals, size: int,
+    bonds: Reals, core: int,
+) -> bool:  # fmt: skip
+    """Keeps each bond and its first terms. Returns whether any is within reach of the repulsion."""
+    (x, y, z, _), (bases, types), close = simd.load_rows(points, table, 0), ends.shape, 0
+    for row in range(edges[types]):
+        xs, ys, zs, _ = simd.load_rows(points, table, (row + 1) * WIDTH)
+        put(kept, row * size + _SQUARE, lanes.keep_bond(kept, row * size, (xs - x, ys - y, zs - z)))
+    for other in range(types):
+        for basis in range(bases):
+            bond, limit = bonds[basis * types + other], wanted[basis, other]
+            at = layout.TWICE if basis == bases - 1 else layout.INNER_TWICE
+            for j in range(edges[other] * size, ends[basis, other] * size, size):
+                real = simd.where_less(get(kept, j + _SQUARE), limit, 1.0)
+                r, per_r = get(kept, j + lanes.R), get(kept, j + lanes.PER_R)
+                close |= functions.begin_terms(kept, j + at, real, r, per_r, bond, core)
+    return close != 0
 
 
 @inlined
 def _pass(
-    is_back: int, codes: Any, edges: Any, kept: Reals, size: int, sums: Reals, weights: Reals
-) -> None:
-    words = simd.on_stack(6, np.int64)
-    for kind in range(len(codes)):
-        start, step = signed(kept.ctypes.data), size * _BYTES
-        words[0], words[3] = is_back, step
-        words[1], words[2] = start + edges[kind] * step, start + edges[kind + 1] * step
-        words[4] = signed(sums.ctypes.data) + codes[kind, layout.FIRST_SUM] * _BYTES
-        words[5] = signed(weights.ctypes.data) + codes[kind, layout.FIRST_WEIGHT] * 8
-        if edges[kind] < edges[kind + 1]:
-            atomics.call_with_two(codes[kind, layout.CODE], signed(words.ctypes.data), 0)
+    is_back: int, codes: Any, edges: Any, ends: Any, kept: Reals, size: int, sums: Reals,
+    weights: Reals,
+) -> None:  # fmt: skip
+    words, start, step = simd.on_stack(6, np.int64), signed(kept.ctypes.data), size * _BYTES
+    for basis in range(len(ends) - 1, -1, -1):
+        for other in range(ends.shape[1]):
+            code = codes[basis * ends.shape[1] + other]
+            words[0], words[3] = is_back, step
+            words[1], words[2] = start + edges[other] * step, start + ends[basis, other] * step
+            words[4] = signed(sums.ctypes.data) + code[layout.FIRST_SUM] * _BYTES
+            words[5] = signed(weights.ctypes.data) + code[layout.FIRST_WEIGHT] * 8
+            if words[1] < words[2]:
+                atomics.call_with_two(code[layout.CODE], signed(words.ctypes.data), 0)
 
 
 @called
@@ -106,7 +142,7 @@ def _repulsion(kept: Reals, size: int, edges: Any, bonds: Reals, core: int) -> A
     """Its sum, and the bond that lies deepest within its inner cutoff: place, depth and width."""
     total = place = width = simd.doubles(0.0)
     least = simd.doubles(math.inf)
-    for kind in range(len(bonds)):
+    for kind in range(len(edges) - 1):
         bond = bonds[kind]
         for j in range(edges[kind] * size, edges[kind + 1] * size, size):
             total = total + functions.repel(kept, j, bond, core)
@@ -138,17 +174,14 @@ def _add_stresses(
 
 @inlined
 def _batch(
-    edges: Any, kept: Reals, size: int, values: Reals, falls: Reals, bonds: Reals, codes: Any,
-    element: Reals, span: Indices, nodes: Any, coefficients: Reals,
+    edges: Any, ends: Any, kept: Reals, size: int, values: Reals, falls: Reals, bonds: Reals,
+    codes: Any, element: Reals, span: Indices, nodes: Any, coefficients: Reals, is_close: bool,
 ) -> Any:  # fmt: skip
     """Gives the atoms' grades, or else their energies, and keeps the neighbours' forces."""
-    core, zero, is_close = int(element[layout.CORE]), simd.doubles(0.0), False
+    core, zero = int(element[layout.CORE]), simd.doubles(0.0)
     for at in range(span[layout.SUMS]):
         put(values, at, simd.doubles(at < layout.ONES))
-    for kind in range(len(bonds)):
-        first, end = edges[kind] * size, edges[kind + 1] * size
-        is_close |= functions.begin_terms(kept, first, end, size, bonds[kind], core)
-    _pass(0, codes, edges, kept, size, values, nodes[4])
+    _pass(0, codes, edges, ends, kept, size, values, nodes[4])
 
     repulsion, place, above, width = zero, zero, simd.doubles(math.inf), zero
     if is_close:
@@ -164,12 +197,12 @@ def _batch(
     energy = energy_of(values, falls, span, nodes, coefficients, element, share * factor)
     if element[layout.INVARIANTS]:
         return energy
-    _pass(1, codes, edges, kept, size, falls, nodes[4])
+    _pass(1, codes, edges, ends, kept, size, falls, nodes[4])
 
     by_repulsion, by_nearest = weight + energy * slope, zero
     if core == functions.ZBL:
         by_repulsion, by_nearest = weight, (repulsion - energy) * slope
-    for j in range(0, edges[len(bonds)] * size * is_close, size):
+    for j in range(0, edges[-1] * size * is_close, size):
         rise = simd.where_less(simd.absolute(place - j), 0.5, by_nearest)
         rise = simd.fma(by_repulsion, get(kept, j + layout.CORE_SLOPE), rise)
         lanes.push(kept, j, lanes.get_three(kept, j + lanes.UNIT), rise * -factor)
@@ -182,53 +215,54 @@ def add(
     size: int, bonds: In3, codes: _Words, elements: In2, spans: IndicesIn, starts: IndicesIn,
     targets: IndicesIn, ones: IndicesIn, seconds: IndicesIn, weights: In1, coefficients: In2,
 ) -> None:  # fmt: skip
-    kinds, far, atoms, most, count = bonds.shape[1], len(points) - WIDTH, 0, 0, 0
-    entries = np.empty(len(firsts), np.int32)
+    types, far, atoms, most, count = len(bonds), len(points) - WIDTH, 0, 0, 0
+    entries, bases = np.empty(len(firsts), np.int32), bonds.shape[1] // types
     for entry in range(len(firsts)):
         if entry == 0 or firsts[entry] != firsts[entry - 1]:
             entries[atoms], atoms = entry, atoms + 1
         most = max(most, (entry - entries[atoms - 1] + 2) * WIDTH)
-    for kind in range(len(bonds)):
+    for kind in range(types):
         span = spans[kind * layout.SPAN :]
         later = span[layout.NEURONS] + 2 * (span[layout.LAST] - span[layout.RESULTS])
         count = max(count, span[layout.VALUES] + later)
-    near, counts = np.empty((kinds, WIDTH, most), np.int32), np.empty((kinds, WIDTH), np.int64)
-    table, heads = np.empty((kinds * most + 1) * WIDTH, np.int32), np.zeros(2, np.int32)
-    edges, nodes = np.zeros(kinds + 1, np.int64), (starts, targets, ones, seconds, weights)
+    near, counts = np.empty((types, WIDTH, most), np.int32), np.empty((2, types, WIDTH), np.int32)
+    lists, wanted = (near, counts, np.empty((2, types, most), np.int32)), np.empty((bases, types))
+    table, heads = np.empty((types * most + 1) * WIDTH, np.int32), np.empty(2, np.int32)
+    edges, ends = np.empty(types + 1, np.int32), np.empty((bases, types), np.int32)
     values, falls, kept = _room(count), _room(count), _room(most * size + 1)
-    wanted = np.empty((kinds, 2))
-    for kind in range(len(bonds)):
-        atom, span = 0, spans[kind * layout.SPAN :]
-        for each in range(kinds):
-            other, cutoff = each % len(bonds), bonds[kind, each, layout.CUTOFF]
-            wanted[each, 0], wanted[each, 1] = other, min(cutoff * cutoff, limits[kind, other, 0])
+    edges[0], heads[0], nodes = 0, 0, (starts, targets, ones, seconds, weights)
+    for kind in range(types):
+        atom, span, core = 0, spans[kind * layout.SPAN :], int(elements[kind, layout.CORE])
+        for basis in range(bases):
+            for other in range(types):
+                cutoff = bonds[kind, basis * types + other, layout.CUTOFF]
+                wanted[basis, other] = min(cutoff * cutoff, limits[kind, other, 0])
         while atom < atoms and span[layout.VALUES]:
             filled = 0
-            for lane in range(WIDTH):
-                table[lane] = far
-                for other in range(kinds):
-                    counts[other, lane] = 0
+            simd.store_whole(table, 0, simd.doubles(far))
             while atom < atoms and filled < WIDTH:
                 entry, atom = signed(entries[atom]), atom + 1
                 if points[firsts[entry], TYPE] == kind:
-                    _list_neighbours(firsts, others, entry, points, wanted, filled, near, counts)
+                    _list_neighbours(firsts, others, entry, points, wanted, filled, lists)
                     table[filled], filled = firsts[entry], filled + 1
             if not filled:
                 break
-            _fill_table(table, filled, far, near, counts, edges)
-            heads[1] = edges[kinds] + 1
+            _fill_table(table, filled, far, lists, edges, ends)
+            heads[1] = edges[types] + 1
             if heads[1] * size * WIDTH > len(kept):
                 kept = _room(2 * heads[1] * size)
-            lanes.begin(points, heads, table, 0, kept, size)
+            is_close = _begin(points, table, edges, ends, wanted, kept, size, bonds[kind], core)
             energy = _batch(
-                edges, kept, size, values, falls, bonds[kind], codes[kind], elements[kind], span,
-                nodes, coefficients,
+                edges, ends, kept, size, values, falls, bonds[kind], codes[kind], elements[kind],
+                span, nodes, coefficients, is_close,
             )  # fmt: skip
             if elements[kind, layout.INVARIANTS]:  # Its grade follows the tally.
                 zero, width = simd.doubles(0.0), out.shape[1]
                 column = FULL_TALLY if width > FULL_TALLY else TALLY
                 simd.add_to_rows(out, column - 1, width, table, 0, 0, 0, zero, energy, zero, zero)
                 continue
+            for row in range(edges[types] * is_tallying(out)):
+                put(kept, row * size + lanes.ENERGY, simd.doubles(0.0))
             lanes.end(heads, table, 0, kept, size, energy, out, rounder)
             if out.shape[1] > FULL_TALLY:
-                _add_stresses(table, signed(edges[kinds]), kept, size, out, rounder)
+                _add_stresses(table, signed(edges[types]), kept, size, out, rounder)

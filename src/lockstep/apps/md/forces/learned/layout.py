@@ -3,12 +3,14 @@
 from lockstep.apps.md.forces.vectorised import lanes
 
 # For each bond, after what `lanes.begin` keeps: 2 t and the first term, each with its slope, and
-# the repulsion's slope. Its mixed radial functions follow.
-TWICE, TWICE_SLOPE, FIRST, FIRST_SLOPE, CORE_SLOPE, MIXED = range(lanes.KEPT, lanes.KEPT + 6)
+# the same for an inner basis. Then the repulsion's slope, and the mixed radial functions.
+TWICE, INNER_TWICE = lanes.KEPT, lanes.KEPT + 4
+CORE_SLOPE, MIXED = INNER_TWICE + 4, INNER_TWICE + 5
 
 # Numbers for each type and kind of bond: a `Bond`, its repulsion's reach, and a family's constant.
 FAMILY, TERMS, CUTOFF, PARAMETER, FADE, INNER, INNER_WIDTH, HEIGHT, RATE, REACH, END = range(11)
-CUBIC, QUARTIC, LIFT, SCREENING = range(11, 15)  # Of `zbl.switching`, and eight of the `Bond`.
+PER_CUTOFF, CUBIC, QUARTIC, LIFT = range(11, 15)  # The last three are of `zbl.switching`.
+SCREENING = 15
 BOND = SCREENING + 8
 
 # Whole numbers for the same: their code's address, first sum and first weight for mixing.

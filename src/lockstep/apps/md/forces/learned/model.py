@@ -92,7 +92,7 @@ class Model(Protocol):
     def core(self) -> Core: ...
 
     def bonds(self, centre: int, other: int) -> Sequence[Bond]:
-        """One for each `Variable.basis`."""
+        """One for each `Variable.basis`. A first of two is *inner*: it reaches no further."""
 
     def radial(self, centre: int, other: int, variable: Variable) -> Reals:
         """Its radial function, as weights on the bond's terms."""

@@ -199,7 +199,9 @@ class Expansion:
                     self._weights.extend(self._model.radial(centre, other, variable))
                 numbers[degree, n] = known[key]
             radials.append((*(numbers[degree, n] for n in sorted(ns)),))
-        shape = Shape(bond.family is Family.BESSEL, terms, len(known), (*radials,))
+        shape = Shape(
+            bond.family is Family.BESSEL, basis < self._bases[-1], terms, len(known), (*radials,)
+        )
         self._codes[centre, other, basis] = shape, first, start
         return shape, numbers
 
@@ -216,7 +218,14 @@ class Expansion:
             reach = 0.0
         elif bond.core_rate and core is not Core.ADDED_ZBL:
             reach = min(reach, math.sqrt(_CORE_EXPONENT_MAX / bond.core_rate))
-        return [*bond[:-1], reach, elementary.exp(-bond.parameter), *switching, *bond.screening]
+        return [
+            *bond[:-1],
+            reach,
+            elementary.exp(-bond.parameter),
+            1 / bond.cutoff,
+            *switching,
+            *bond.screening,
+        ]
 
     def _numbers(self, element: Element, scale: float) -> list[float]:
         numbers = [element.constant, element.is_shifted, self._model.core]

@@ -291,16 +291,25 @@ def begin(points: Reals, heads: Indices, table: Indices, batch: int, kept: Reals
         b = _from(others, simd.load_rows(points, table, later + row * WIDTH))
         x, y = simd.narrowed(kept, a[0], b[0]), simd.narrowed(kept, a[1], b[1])
         apart, types = (x, y, simd.narrowed(kept, a[2], b[2])), simd.narrowed(kept, a[3], b[3])
-        square = dot(apart, apart)
-        r = simd.sqrt(simd.if_less(square, FAR, square, 1.0))
-        real, per_r = simd.where_less(square, FAR, 1.0), 1 / r
-        put_three(kept, end + UNIT, scaled(apart, real * per_r))
-        put_three(kept, end + R, (r, per_r, types))
+        keep_bond(kept, end, apart)
+        put(kept, end + KIND, types)
         put_three(kept, end + FORCE, (zero, zero, zero))
-        put(kept, end + REAL, real)
         put(kept, end + ENERGY, zero)
         end += size
     return int(simd.lane(centre[TYPE], 0)), end
+
+
+@inlined
+def keep_bond(kept: Reals, j: int, apart: Any) -> Any:
+    """Keeps its `UNIT`, `R`, `PER_R` and `REAL`. Gives its squared length."""
+    square = dot(apart, apart)
+    r = simd.sqrt(simd.if_less(square, FAR, square, 1.0))
+    real, per_r = simd.where_less(square, FAR, 1.0), 1 / r
+    put_three(kept, j + UNIT, scaled(apart, real * per_r))
+    put(kept, j + R, r)
+    put(kept, j + PER_R, per_r)
+    put(kept, j + REAL, real)
+    return square
 
 
 @inlined
