@@ -8,6 +8,7 @@ __version__ = "0.9.3"
 
 if TYPE_CHECKING:
     from lockstep.bundle.findings import computed_once as computed_once
+    from lockstep.bundle.findings import sent_along as sent_along
     from lockstep.bundle.listing import input_names as input_names
     from lockstep.bundle.listing import program_folder as program_folder
     from lockstep.bundle.loading import earlier_identity as earlier_identity
@@ -62,7 +63,7 @@ if TYPE_CHECKING:
 
 # Names load on first use, so that agents, controllers and `--help` never import NumPy.
 _MODULES = {
-    "bundle.findings": ["computed_once"],
+    "bundle.findings": ["computed_once", "sent_along"],
     "bundle.listing": ["input_names", "program_folder"],
     "bundle.loading": [
         "earlier_identity",

@@ -20,7 +20,14 @@ import msgspec
 import xxhash
 
 from lockstep import __version__
-from lockstep.bundle import earlier_settings, library_settings, loading, parameters, variables
+from lockstep.bundle import (
+    earlier_settings,
+    findings,
+    library_settings,
+    loading,
+    parameters,
+    variables,
+)
 from lockstep.bundle.imports import (
     APP_PACKAGES,
     Imports,
@@ -30,6 +37,7 @@ from lockstep.bundle.imports import (
     without_main_part,
 )
 from lockstep.bundle.manifest import (
+    ALONG_FOLDER,
     BUNDLE_FORMAT,
     MANIFEST_NAME,
     TOPOLOGY_NAME,
@@ -153,7 +161,7 @@ def load(folder: Path) -> Program:
                 f"the program was submitted with {name} {wanted}, but this node has {found}: "
                 "after an upgrade, resume with the program's file"
             )
-    parameters.given = manifest.parameters
+    parameters.given, findings.unzipped = manifest.parameters, folder.resolve()
     parallel.processes_max, environment = 1, dict(os.environ)
     os.environ.update(earlier_settings.variables(manifest.library_settings))
     homes = dict.fromkeys(map(top_of, manifest.modules), str(Path(manifest.entry).parent))
@@ -223,6 +231,13 @@ def pack_loading(entry: Entry, load_it: Callable[[], Program], output: IO[bytes]
     contents.manifest = msgspec.structs.replace(contents.manifest, findings=origin.findings)
     contents.write(output, read)
     return contents
+
+
+def add_what_goes_along(output: IO[bytes]) -> None:
+    """To the bundle of the program that has just loaded."""
+    with zipfile.ZipFile(output, "a") as archive, users_errors():
+        for name, make in sorted(loading.origin.along.items()):
+            archive.writestr(zipfile.ZipInfo(f"{ALONG_FOLDER}/{name}"), make())
 
 
 @contextmanager

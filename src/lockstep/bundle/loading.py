@@ -57,6 +57,7 @@ class _Origin:
     earlier: Manifest | None = None
     prepared: dict[str, tuple[Input, OpenFile | None]] = field(default_factory=dict)
     findings: dict[str, bytes] = field(default_factory=dict)
+    along: dict[str, Callable[[], bytes]] = field(default_factory=dict)
     has_travelled: bool = False
     rank_counts: set[int] = field(default_factory=set)  # The answers of `rank_count`.
     functions: list[FunctionType] = field(default_factory=list)  # A script's, from its pickle.

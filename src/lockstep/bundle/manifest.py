@@ -15,6 +15,7 @@ BUNDLE_FORMAT = 1
 MANIFEST_NAME = "manifest.json"
 TOPOLOGY_NAME = "topology.json"
 EARLIER_NAME = "earlier.json"
+ALONG_FOLDER = "along"
 
 
 class Preparation(Struct, frozen=True):

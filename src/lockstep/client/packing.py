@@ -24,6 +24,7 @@ from msgspec import structs
 
 from lockstep.bundle import relocation, variables
 from lockstep.bundle.manifest import (
+    ALONG_FOLDER,
     EARLIER_NAME,
     MANIFEST_NAME,
     TOPOLOGY_NAME,
@@ -201,6 +202,8 @@ class Packed:
         with zipfile.ZipFile(self.file) as source, zipfile.ZipFile(scratch, "w") as target:
             target.writestr(zipfile.ZipInfo(MANIFEST_NAME), msgspec.json.encode(manifest))
             for each in source.infolist():
+                if each.filename.startswith(f"{ALONG_FOLDER}/"):
+                    continue
                 if each.filename != MANIFEST_NAME and (topology or each.filename != TOPOLOGY_NAME):
                     (info := zipfile.ZipInfo(each.filename)).file_size = each.file_size
                     with source.open(each) as old, target.open(info, "w") as new:
@@ -346,7 +349,7 @@ def packing(
     parameters = dict(parameters or (earlier.parameters if earlier else {}))
     command = [sys.executable, "-P", "-m", __name__, str(path)]
     exchange = OpenFile()  # The child replaces what it is given by the `sources`.
-    with Path(exchange).open("w+b") as given, Path(packed.file).open("wb") as output:
+    with Path(exchange).open("w+b") as given, Path(packed.file).open("w+b") as output:
         pickle.dump((path, earlier, offer or Offer(), variables.of_script(), parameters), given)
         given.seek(0)
         child = subprocess.Popen(command, stdin=given, stdout=output)
@@ -367,10 +370,10 @@ def packing(
 
 
 def _child() -> int:
-    with os.fdopen(os.dup(1), "wb") as output, os.fdopen(os.dup(0), "r+b") as exchange:
+    with os.fdopen(os.dup(1), "r+b") as output, os.fdopen(os.dup(0), "r+b") as exchange:
         os.dup2(2, 1)  # What the program prints must not mix with the bundle.
         from lockstep.bundle import parameters
-        from lockstep.bundle.bundle import pack_file
+        from lockstep.bundle.bundle import add_what_goes_along, pack_file
 
         source, earlier, rank_count.offer, variables.of_submitter, parameters.given = pickle.load(
             exchange
@@ -380,6 +383,8 @@ def _child() -> int:
                 contents = pack_file(source, output, earlier)
             else:
                 contents = source.pack(output, earlier)
+            if rank_count.offer.is_remote:
+                add_what_goes_along(output)
         except LockstepError as error:
             output.truncate(output.seek(0))
             output.write(str(error).encode(errors="replace"))

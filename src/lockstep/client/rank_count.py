@@ -18,6 +18,7 @@ class Offer(NamedTuple):
 
     ranks: int = 0
     is_final: bool = False  # The run exists, with so many.
+    is_remote: bool = False  # Its nodes may not see this machine's caches.
 
     @classmethod
     def of_nodes(cls, cores: Sequence[int], policy: Policy) -> "Offer":

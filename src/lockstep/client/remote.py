@@ -113,7 +113,7 @@ class Cluster:
         chosen = Policy.parse(policy)
         origin = None if checkpoint is None else Checkpoint.find(Path(checkpoint))
         if program is not None:
-            offer = Offer.of_cluster(self.status(), chosen, nodes_max)
+            offer = Offer.of_cluster(self.status(), chosen, nodes_max)._replace(is_remote=True)
             packed = pack(program, origin.program().manifest if origin else None, offer)
         elif origin:
             packed = origin.program() if self._is_own(origin) else origin.program().as_foreign()
@@ -533,7 +533,8 @@ class Run:
         swept = before.manifest.parameters if before else json.loads(old.parameters or "{}")
         if callable(program) and not before:
             swept = {}  # A factory brings its own.
-        packed = pack(program, manifest, Offer(old.partitions, is_final=True), swept)
+        offer = Offer(old.partitions, is_final=True, is_remote=True)
+        packed = pack(program, manifest, offer, swept)
         before = before or (packed if packed.digest == old.bundle else None)
         record = self.status().record  # Packing takes time.
         accept |= record.reach < 0 and record.phase.stopped and record.settled

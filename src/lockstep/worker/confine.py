@@ -24,7 +24,7 @@ from lockstep.worker import broker
 _ETC = "/etc"
 _SYSTEM = "/usr /bin /sbin /lib /lib32 /lib64 /opt /proc /sys /nix/store /gnu/store"
 _NAME_SERVICES = "/etc/resolv.conf /run/nscd /run/systemd/resolve /run/systemd/userdb /var/lib/sss"
-_SEARCH_PATHS = ("PATH", "LD_LIBRARY_PATH", "LIBRARY_PATH", "CPATH", "LAMMPS_POTENTIALS")
+_SEARCH_PATHS = "PATH LD_LIBRARY_PATH LIBRARY_PATH CPATH LAMMPS_POTENTIALS LOCKSTEP_CACHE"
 _DEVICES = "null zero full random urandom infiniband hfi1* cxi* xpmem nvidia* kfd dri"
 _OF_THE_ACCOUNT = ("XDG_", "SSH_AUTH_SOCK", "DBUS_SESSION_BUS_ADDRESS", "KRB5CCNAME", "SLURM_JWT")
 _FULL_DISK_RETRY_S = 0.5
@@ -41,8 +41,6 @@ def enter(confinement: Confinement) -> None:
         if not any(map(key.is_relative_to, hidden)):
             hidden += _keys_beside(key)
     rules: list[landlock.Rule] = [(confinement.program, landlock.READ), _thread_names()]
-    adapters = _accounts_adapters()
-    rules += [(adapter, landlock.READ) for adapter in adapters]
     rules += [(each, landlock.WRITE) for each in (home, scratch, memory, *_devices())]
     for names, closed, rights in (
         (_software(), [*hidden, *_private_below(resolved(_ETC))], landlock.READ),
@@ -55,7 +53,6 @@ def enter(confinement: Confinement) -> None:
     landlock.confine(rules)
     broker.close_gaps(rules)
     _redirect(home, scratch, memory)
-    _link_into(home / ".cache/lockstep", adapters)
     _remove_lost_kernels(Path(os.environ["NUMBA_CACHE_DIR"]))
     os.chdir(confinement.program)
 
@@ -75,7 +72,9 @@ def _make_on_disk(home: Path, scratch: Path) -> int:
 
 def _software() -> list[str]:
     python = (sys.prefix, sys.base_prefix, *sys.path, str(Path(preload.__file__).parent))
-    searched = (each for name in _SEARCH_PATHS for each in os.environ.get(name, "").split(":"))
+    searched = (
+        each for name in _SEARCH_PATHS.split() for each in os.environ.get(name, "").split(":")
+    )
     named = (_ETC, *_SYSTEM.split(), *_NAME_SERVICES.split(), *python, *searched)
     return [each for each in named if each.startswith("/") and Path(each) != Path.cwd()]
 
@@ -150,21 +149,6 @@ def _redirect(home: Path, scratch: Path, memory: Path) -> None:
         (link := memory / f"preload-{os.urandom(8).hex()}.so").symlink_to(library)
         library = str(link)
     os.environ["LD_PRELOAD"] = f"{library} {os.environ.get('LD_PRELOAD', '')}".strip()
-
-
-def _accounts_adapters() -> list[Path]:
-    """The compiled adapters to LAMMPS in the account's own cache, for nodes without a compiler."""
-    cache = resolved(os.environ.get("XDG_CACHE_HOME") or "~/.cache") / "lockstep"
-    with contextlib.suppress(OSError):
-        return list(cache.glob("*.so"))
-    return []
-
-
-def _link_into(folder: Path, files: Sequence[Path]) -> None:
-    for file in files:
-        with contextlib.suppress(OSError):  # The folder has it already.
-            folder.mkdir(0o700, parents=True, exist_ok=True)
-            (folder / file.name).symlink_to(file)
 
 
 def _remove_lost_kernels(cache: Path) -> None:

@@ -27,6 +27,7 @@ from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import KINETIC, UNITS
 from lockstep.apps.dump import frames, series
 from lockstep.apps.dump.frames import Frame
+from lockstep.apps.kernels import compiling
 from lockstep.apps.kernels.kernel import Array
 from lockstep.apps.md.toolkit import CheckingAnalysis
 
@@ -289,7 +290,7 @@ def _build(settings: Settings, table: Mapping[str, Any], in_place: bool) -> lock
         partitions=dump.system.grid.size,
         neighbours=dump.system.grid,
         steps=steps,
-        warm_up=analysis.warm_up,
+        warm_up=compiling.for_nodes(analysis.warm_up),
         identity=identity,
         description="\n".join([description, *analysis.notes()]),
         snapshot_bytes=max(each.atoms for each in dump.frames) * 8 * (len(columns) + 2),

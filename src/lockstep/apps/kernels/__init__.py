@@ -2,10 +2,6 @@
 
 In reading order:
 
-    Compiling     kernel, kernel_cache, simd
+    Compiling     kernel, kernel_cache, store, compiling, simd
     Exact digits  exact_sums, elementary, exact_numpy, noise, grouping
 """
-
-from lockstep.apps.kernels import kernel_cache
-
-kernel_cache.ensure_writable()

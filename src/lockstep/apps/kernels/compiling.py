@@ -1,11 +1,12 @@
 """Shares a first run's compiling among a machine's cores. See journal/compiling-in-parallel.md.
 
 A process claims each kernel that it compiles, and passes over those that others have claimed. The
-results meet in Numba's cache. A helper or a claim that goes wrong costs only time.
+results meet in the `store`. A helper or a claim that goes wrong costs only time.
 """
 
 import contextlib
 import errno
+import functools
 import gc
 import hashlib
 import os
@@ -20,7 +21,7 @@ from typing import Any
 from numba.core import event
 
 import lockstep
-from lockstep.apps.kernels import kernel_cache
+from lockstep.apps.kernels import kernel_cache, store
 
 Job = Callable[[], object]
 
@@ -31,6 +32,12 @@ _OBJECTS_PER_COLLECTION = 100_000  # With the usual 700, collecting takes a sixt
 
 class Taken(BaseException):
     """Another process is compiling the kernel."""
+
+
+def for_nodes(*jobs: Job) -> Callable[[], None]:
+    """A program's `warm_up`. A client does the jobs first, and sends their kernels to a cluster."""
+    store.send_along(warming := functools.partial(warm_up, *jobs))
+    return warming
 
 
 def warm_up(*jobs: Job) -> None:
@@ -96,15 +103,13 @@ class _Turn(event.Listener):  # type: ignore[misc]
     def on_start(self, started: Any) -> None:
         compiled = started.data["dispatcher"]
         is_own = (os.getpid(), threading.current_thread()) == (self._process, self._thread)
-        if not (is_own and kernel_cache.is_named(compiled.py_func)):
+        if not (is_own and isinstance(compiled._cache, kernel_cache.Cache)):
             return
         self._claim.close()
         self._before_compiling()
-        is_claimed = self._try_claim(f"{compiled.stats.cache_path}/{compiled.py_func.__qualname__}")
+        is_claimed = self._try_claim(f"{store.own_folder()}/{compiled.py_func.__qualname__}")
         # Another process may have saved it since Numba looked.
-        if not is_claimed or compiled._cache.load_overload(
-            started.data["args"], compiled.targetctx
-        ):
+        if not is_claimed or compiled._cache.has(started.data["args"], compiled.targetctx):
             self._is_complete = False
             raise Taken
 

@@ -11,11 +11,11 @@ import functools
 from collections.abc import Callable, Iterator
 from typing import Any
 
-import numba
 import numpy as np
 from numba import types
+from numba.core.ccallback import CFunc
 
-from lockstep.apps.kernels import elementary
+from lockstep.apps.kernels import elementary, kernel_cache
 
 FUNCTIONS = {
     getattr(np, name): getattr(elementary, name)
@@ -34,7 +34,7 @@ _LOOP = types.void(types.CPointer(types.CPointer(types.float64)), _SIZES, _SIZES
 
 @contextlib.contextmanager
 def exact_numpy() -> Iterator[None]:
-    """The first use in a process compiles, or loads from Numba's cache."""
+    """The first use in a process compiles, or loads from the cache."""
     usual = {ufunc: _replace(ufunc, loop.address) for ufunc, loop in _loops().items()}
     try:
         yield
@@ -65,10 +65,10 @@ def _loops() -> dict[np.ufunc, Any]:
     loops = {}
     for ufunc, function in FUNCTIONS.items():
         loop = (_unary if ufunc.nin == 1 else _binary)(function)
-        # Numba renews their cache when this file changes, and not when `elementary` does.
-        # Under one name they would share a cache index, which two processes can garble.
-        loop.__qualname__ = ufunc.__name__
-        loops[ufunc] = numba.cfunc(_LOOP, cache=True, error_model="numpy")(loop)
+        kernel_cache.named_for_its_sources(loop)
+        loops[ufunc] = made = CFunc(loop, (_LOOP.args, types.void), {}, {"error_model": "numpy"})
+        made._cache = kernel_cache.Cache(loop)
+        made.compile()
     return loops
 
 

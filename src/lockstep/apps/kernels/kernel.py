@@ -9,11 +9,10 @@ from typing import Annotated, Any, Generic, NoReturn, ParamSpec, TypeVar
 import numba
 import numpy as np
 from numba import types
-from numba.core import caching
 from numba.extending import register_jitable
 from numpy.typing import DTypeLike, NDArray
 
-from lockstep.apps.kernels import helpers, kernel_cache
+from lockstep.apps.kernels import helpers, kernel_cache, store
 from lockstep.apps.kernels.compiling import Taken
 
 P = ParamSpec("P")
@@ -68,14 +67,16 @@ class Kernel(Generic[P, R]):
                 *signature[: self._floats_from],
                 *map(_narrowed, signature[self._floats_from :]),
             )
-            options = {"cache": True, "error_model": "numpy", "no_cfunc_wrapper": True}
+            is_typed = all(each is not None for each in signature)
+            options = {"_nrt": is_typed, "error_model": "numpy", "no_cfunc_wrapper": True}
             options["nogil"] = True  # A kernel may wait for a link that another thread mends.
-            if any(each is None for each in signature):
-                compiler = numba.njit(_nrt=False, **options)
-            else:
-                compiler = numba.njit(signature, **options)
+            dispatcher = numba.njit(**options)(kernel_cache.named_for_its_sources(self._function))
+            dispatcher._cache = kernel_cache.Cache(self._function)
             with contextlib.suppress(Taken):  # The warm-up will come back for it.
-                self._compiled = compiler(kernel_cache.named_for_its_sources(self._function))
+                if is_typed:
+                    dispatcher.compile(signature)
+                    dispatcher.disable_compile()
+                self._compiled = dispatcher
         return self._compiled or _not_yet
 
     def compiled(self) -> Any:
@@ -87,8 +88,7 @@ class Kernel(Generic[P, R]):
 
     def is_cached(self) -> bool:
         """For any processor. Unlike `load`, it takes no time."""
-        cache = caching.FunctionCache(kernel_cache.named_for_its_sources(self._function))
-        return bool(cache._cache_file._load_index())
+        return store.has_any(kernel_cache.named_for_its_sources(self._function).__qualname__)
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
         return (self._compiled or self.load())(*args, **kwargs)

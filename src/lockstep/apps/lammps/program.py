@@ -20,6 +20,7 @@ from lockstep.apps.analysis.materials import reference
 from lockstep.apps.analysis.measures.displacement import CHANGES, ORIGINS, carried_origins
 from lockstep.apps.analysis.measures.shells import with_gap
 from lockstep.apps.atoms.snapshot import ENERGIES, STARTS, VELOCITIES, VIRIALS, System
+from lockstep.apps.kernels import compiling
 from lockstep.apps.lammps import image, spread
 from lockstep.apps.lammps.driver import columns, edits, failures, stepping
 from lockstep.apps.lammps.driver.stepping import Replica, Report
@@ -172,7 +173,7 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
             for name, unit in columns.readout(analyses[0].system.units).items()
         }
         | ({failures.COUNT: ""} if len(replicas) > 1 else {}),
-        warm_up=analyses[0].warm_up,
+        warm_up=compiling.for_nodes(analyses[0].warm_up),
         identity={
             "lammps format": "1",  # Of the run. Each snapshot names its own.
             **({"open length": "yes"} if is_open else {}),

@@ -182,7 +182,7 @@ def assemble(
         readout=_READOUT[units],
         remedies=remedies.FOR_MD,
         neighbours=system.grid,
-        warm_up=lambda: compiling.warm_up(*warming),
+        warm_up=compiling.for_nodes(*warming),
         identity=_identity(settings, system, source, choice, schedule) | first_shell.note(gap),
         description="\n".join([description, *notes]),
         snapshot_bytes=system.atoms * (snapshot.BYTES_PER_ATOM + more_bytes),

@@ -4,17 +4,15 @@ A library has each kernel for AVX2 and for AVX-512. Both come from one piece of 
 not be regrouped, so they give the same digits.
 """
 
-import contextlib
 import tempfile
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
 import llvmlite.binding as llvm  # type: ignore[import-untyped, unused-ignore]
-import xxhash
 from numba import types
 
-from lockstep.apps.kernels import drafts
+from lockstep.apps.kernels import store
 from lockstep.apps.kernels.kernel import Kernel
 from lockstep.apps.lammps import image
 from lockstep.apps.md.forces.pair_style import compiler
@@ -103,18 +101,10 @@ def _object(code: bytes, function: str, name: str, processor: str) -> bytes:
 
 
 def _cached(kind: str, ingredients: object, build: Callable[[Path], None]) -> bytes:
-    """A file of the cache ends in its checksum."""
     paths = sorted(path for end in ("*.cpp", "*.h", "libraries.py") for path in _HERE.glob(end))
-    key = repr((ingredients, [path.read_text() for path in paths]))
-    kept = compiler.cache_folder() / f"{kind}-{xxhash.xxh3_64_hexdigest(key.encode())}"
-    with contextlib.suppress(OSError):
-        if xxhash.xxh3_64_digest((data := kept.read_bytes())[:-8]) == data[-8:]:
-            return data[:-8]
-    with tempfile.TemporaryDirectory() as folder:
-        build(target := Path(folder, "built.so"))
-        code = target.read_bytes()
-    with contextlib.suppress(OSError):
-        kept.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with drafts.replacing(kept) as file:
-            file.write(code + xxhash.xxh3_64_digest(code))
+    name = store.name_of(kind, (ingredients, [path.read_text() for path in paths]), ".so")
+    if not (code := store.get(name)):
+        with tempfile.TemporaryDirectory() as folder:
+            build(target := Path(folder, "built.so"))
+            store.put(name, code := target.read_bytes())
     return code

@@ -6,7 +6,6 @@ rounded and LLVM may not regroup them, so all instruction sets give the same dig
 
 import ast
 import functools
-import hashlib
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
@@ -238,9 +237,6 @@ def _emit(_: Any, text: Any, is_back: Any, kept: Any, later: Any, sums: Any, wei
     return types.none(text, is_back, kept, later, sums, weights), lower
 
 
-_PLACES = (lanes.UNIT, lanes.PER_R, lanes.FORCE, layout.TWICE, layout.INNER_TWICE, layout.MIXED)
-
-
 @functools.cache
 def kernel_for(shape: Shape) -> Kernel[..., None]:
     """It takes addresses, so that one compiled loop can call the code of any shape."""
@@ -253,9 +249,6 @@ def kernel_for(shape: Shape) -> Kernel[..., None]:
             for row in range(kept + half, end * (1 - is_back), 2 * step):
                 _emit(text, False, row, row + step, sums + half, weights)
 
-    # The cache does not look into classes, so the name stands for what `_Row` takes from elsewhere.
-    steps = [harmonics.step(degree, 1) for degree in range(len(shape.radials))]
-    passes.__name__ += hashlib.sha256(f"{text} {_PLACES} {steps}".encode()).hexdigest()[:16]
     return Kernel(passes)
 
 

@@ -22,10 +22,6 @@ def options_for(lammps: Any) -> list[str]:
     return [*options, f"-idirafter{Path(__file__).parent}"]  # For json_fwd.h.
 
 
-def cache_folder() -> Path:
-    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "lockstep")
-
-
 def run(arguments: list[str]) -> None:
     compiler = shlex.split(os.environ.get("CXX") or "c++")
     try:

@@ -6,7 +6,6 @@ It uses LAMMPS's C++ classes, whose layout changes between releases, so it canno
 import contextlib
 import ctypes
 import enum
-import os
 import tempfile
 from collections.abc import Sequence
 from ctypes import c_double, c_int, c_void_p
@@ -14,10 +13,9 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
-import xxhash
 
 from lockstep import LockstepError
-from lockstep.apps.kernels import drafts
+from lockstep.apps.kernels import store
 from lockstep.apps.kernels.kernel import Array, Reals
 from lockstep.apps.kernels.terms import Term, address_of
 from lockstep.apps.md.forces import neighbours
@@ -26,9 +24,12 @@ from lockstep.apps.md.forces.pair_style import compiler
 from lockstep.apps.md.forces.pair_style.builds import build_of
 
 _SOURCE = Path(__file__).with_name("shim.cpp")
+_OPTIONS = ("-O2", "-std=c++17", "-shared", "-fPIC")
 _FORWARD = 1
 _NUMBERS = ("owned", "count", "tally", "is_last", "is_local", "answered", "left_out")
 _GIVEN = ("positions", "types", "ids", "firsts", "others", "box", "answers")
+
+_loaded: dict[str, ctypes.CDLL] = {}
 
 
 class StyleFailed(LockstepError):
@@ -151,23 +152,20 @@ class Shim:
 
 
 def _load(lammps: Any) -> ctypes.CDLL:
-    options = ["-O2", "-std=c++17", "-shared", "-fPIC", *compiler.options_for(lammps)]
     sources = [path.read_text() for path in sorted(_SOURCE.parent.glob("*.cpp"))]
-    built_for = (options, build_of(lammps.lib.lammps_version), sources)
-    name = f"pair-style-{xxhash.xxh3_64_hexdigest(repr(built_for).encode())}.so"
-    cache = compiler.cache_folder()
-    with contextlib.suppress(OSError):
-        return ctypes.CDLL(str(cache / name))
-    try:
-        cache.mkdir(mode=0o700, parents=True, exist_ok=True)
-        scratch = tempfile.TemporaryDirectory(dir=cache)
-    except OSError:  # Compute nodes may have no home to write to.
-        scratch = tempfile.TemporaryDirectory()
-    with scratch:
-        built = Path(scratch.name, name)
-        compiler.run([*options, str(_SOURCE), "-o", str(built)])
-        native = ctypes.CDLL(str(built))
-        with contextlib.suppress(OSError), drafts.replacing(cache / name) as file:
-            file.write(built.read_bytes())
-            os.fchmod(file.fileno(), built.stat().st_mode)
-    return native
+    built_for = (_OPTIONS, build_of(lammps.lib.lammps_version), sources)
+    name = store.name_of("pair-style", built_for, ".so")
+    if name not in _loaded:
+        with tempfile.TemporaryDirectory(dir=store.own_folder()) as scratch:
+            _loaded[name] = _open(name, lammps, Path(scratch, name))
+    return _loaded[name]
+
+
+def _open(name: str, lammps: Any, file: Path) -> ctypes.CDLL:
+    if code := store.get(name):
+        with contextlib.suppress(OSError):  # It may be from a machine with a newer C++ library.
+            file.write_bytes(code)
+            return ctypes.CDLL(str(file))
+    compiler.run([*_OPTIONS, *compiler.options_for(lammps), str(_SOURCE), "-o", str(file)])
+    store.put(name, file.read_bytes())
+    return ctypes.CDLL(str(file))
