@@ -13,6 +13,7 @@ import msgspec
 import pytest
 
 import lockstep as api
+from lockstep.apps.kernels import store
 from lockstep.cluster import launch
 from lockstep.cluster.hosts import host, hosts, probe, remote
 from lockstep.errors import LockstepError, RunFailed
@@ -85,8 +86,7 @@ def lab(tmp_path_factory, etcd_program):
     (folder / "etc/motd").write_text("hello")
     (folder / "etc/motd").chmod(0o644)
     (cache := other / "cache/lockstep").mkdir(parents=True)
-    for name in ("adapter.so", "replay.npz"):
-        (cache / name).write_text(name)
+    (cache / "replay.npz").write_text("replay")
 
     def outcomes(form=AS_TASK, user="ada", **deeds):
         (program := other / "deeds.py").write_text(f"{HEAD}\nDEEDS = {deeds!r}\n{form}")
@@ -139,7 +139,6 @@ def test_only_the_listed_files_can_be_used(lab, form):
         "readable": read(lab.folder / "table"),
         "writable": write(lab.folder / "drop/new"),
         "beside the keys": read(lab.folder / "etc/motd"),
-        "compiled adapter": "(Path.home() / '.cache/lockstep/adapter.so').read_text()",
         "shared value": "multiprocessing.Value('i', 1), multiprocessing.Barrier(1).wait()",
         "tmpfile": "ctypes.CDLL(None).tmpfile() or 'denied'",
         "program": "len(Path(__file__).read_text())",
@@ -211,13 +210,36 @@ def test_the_accounts_other_processes_are_out_of_reach(lab):
 def test_the_installations_compiled_kernels_are_used(lab, monkeypatch):
     kernels = "vars(__import__('lockstep.apps.kernels.grouping', fromlist='*')).values()"
     loaded = f"[k.load() for k in {kernels} if type(k).__name__ == 'Kernel']"
-    monkeypatch.delenv("NUMBA_CACHE_DIR", raising=False)
+    monkeypatch.delenv("LOCKSTEP_CACHE", raising=False)
     subprocess.run([sys.executable, "-c", f"assert {loaded}"], check=True)
     counts = lab.outcomes(
         hits=f"any(k.stats.cache_hits for k in {loaded})",
         misses=f"any(k.stats.cache_misses for k in {loaded})",
     )
     assert counts == {"hits": "True", "misses": "False"}
+
+
+WITH_KERNEL = f"""
+from lockstep.apps.kernels import compiling, store
+from lockstep.apps.kernels.kernel import Kernel
+
+@Kernel
+def doubled(x: int) -> int:
+    return 2 * x
+
+store.get("planted")
+{AS_TASK.replace("steps=1", "steps=1, warm_up=compiling.for_nodes(doubled.load)")}"""
+
+
+def test_a_run_brings_its_compiled_code_which_serves_no_other_run(lab, tmp_path, monkeypatch):
+    deeds = {"hit": "doubled(2), len(doubled.load().stats.cache_hits)"}
+    deeds["planted"] = "store.get('planted')"
+    monkeypatch.setenv("LOCKSTEP_CACHE", str(tmp_path / "first"))
+    store.put("planted", b"code")
+    assert lab.outcomes(WITH_KERNEL, **deeds) == {"hit": "(4, 1)", "planted": "b'code'"}
+    monkeypatch.setenv("LOCKSTEP_CACHE", str(tmp_path / "second"))
+    for user in ("ada", "bob"):
+        assert lab.outcomes(WITH_KERNEL, user, **deeds) == {"hit": "(4, 1)", "planted": "None"}
 
 
 def test_a_refused_task_is_told_what_it_may_use(lab):

@@ -296,6 +296,7 @@ def test_a_snapshot_needs_no_compiler_and_keeps_its_code(write, tmp_path, monkey
     table = {"input": str(write("eam over zbl", END)), "ranks": 1, "timesteps_per_step": 40}
     first = build(table := table | {"analysis": {"frame_every": 0}})
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setenv("LOCKSTEP_CACHE", str(tmp_path))
     monkeypatch.setenv("CXX", "no-such-compiler")
     later = build(table)
     assert "compute eam/alloy, zbl" in first.description and "C++ compiler" in later.description

@@ -6,7 +6,7 @@ import sys
 
 
 def test_listing_all_neighbours_stays_within_its_arrays(tmp_path, pytestconfig):
-    checked = os.environ | {"NUMBA_BOUNDSCHECK": "1", "NUMBA_CACHE_DIR": str(tmp_path)}
+    checked = os.environ | {"NUMBA_BOUNDSCHECK": "1", "LOCKSTEP_CACHE": str(tmp_path)}
     command = [sys.executable, "-m", "benchmarks.md.agreement", "tersoff:bulk:nve"]
     done = subprocess.run(
         command, cwd=pytestconfig.rootpath, env=checked, capture_output=True, text=True, check=False

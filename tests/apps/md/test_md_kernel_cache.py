@@ -4,27 +4,28 @@ import os
 import subprocess
 import sys
 import tempfile
-from pathlib import Path
 
-import numba
 import pytest
-from numba.core import caching
 
-from lockstep.apps.kernels import kernel_cache
+from lockstep.apps.kernels import store
+
+
+@pytest.fixture(autouse=True)
+def cache(tmp_path, monkeypatch):
+    monkeypatch.setenv(store.VARIABLE, str(tmp_path / "cache"))
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "home"))
+    return tmp_path / "cache"
 
 
 @pytest.fixture
-def chosen(tmp_path, monkeypatch):
-    (tmp_path / "file").touch()  # Not even root can make a folder below it.
-    monkeypatch.setattr(kernel_cache, "__file__", str(tmp_path / "file/kernel_cache.py"))
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "file"))
-    monkeypatch.setenv("NUMBA_CACHE_DIR", "")
+def chosen(tmp_path, cache, monkeypatch):
+    for each in (cache, tmp_path / "home"):
+        each.touch()  # Not even root can make a folder below it.
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
 
     def choose():
-        monkeypatch.setattr(numba.config, "CACHE_DIR", "")
-        kernel_cache.ensure_writable()
-        return Path(numba.config.CACHE_DIR)
+        store._first_writable.cache_clear()
+        return store.own_folder()
 
     return choose
 
@@ -167,33 +168,47 @@ def test_helpers_fill_the_cache_for_the_nodes(tmp_path):
     assert said.split() == ["False", *["forked"] * 3, "True", "0"]
 
 
-def test_two_processes_that_save_at_once_do_not_swap_their_kernels(tmp_path):
-    one, other = (caching.IndexDataCacheFile(str(tmp_path), "kernel", 1) for _ in range(2))
-    save_data = one._save_data
-
-    def overtaken(name, data):
-        other._load_index = dict  # It has read the index before the first wrote it.
-        other.save("floats", "code for floats")
-        save_data(name, data)
-
-    one._save_data = overtaken
-    one.save("doubles", "code for doubles")
-    found = {key: code for key in ("floats", "doubles") if (code := one.load(key))}
-    assert found and all(code == f"code for {key}" for key, code in found.items())
-
-
-@pytest.mark.parametrize("suffix", ["nbi", "nbc"])
 @pytest.mark.parametrize(
     "tear",
     [lambda _: b"", lambda data: data[:5000], lambda data: data[:4096] + bytes(4096) + data[8192:]],
     ids=["empty", "short", "hole"],
 )
-def test_a_file_that_a_power_cut_tore_counts_as_absent(tmp_path, suffix, tear):
-    cache = caching.IndexDataCacheFile(str(tmp_path), "kernel", 1)
-    key, code = tuple(range(5000)), b"code" * 5000
-    cache.save(key, code)
-    [path] = tmp_path.glob(f"*.{suffix}")
-    path.write_bytes(tear(path.read_bytes()))
-    assert cache.load(key) is None
-    cache.save(key, code)
-    assert cache.load(key) == code
+def test_a_file_that_a_power_cut_tore_counts_as_absent(cache, tear):
+    store.put("kernel", code := b"code" * 5000)
+    (cache / "kernel").write_bytes(tear((cache / "kernel").read_bytes()))
+    assert store.get("kernel") is None
+    store.put("kernel", code)
+    assert store.get("kernel") == code
+
+
+_VARIED = """
+import numpy as np
+from lockstep.apps.kernels.kernel import In1, Kernel
+
+def adding(offset):
+    def total(x: In1) -> float:
+        return (x * x + offset).sum()
+    return Kernel(total)
+
+kernels = [adding(1.0), adding(2.0)]
+print(*(each(np.arange(100.0)) for each in kernels), len(kernels[0].load().stats.cache_misses))
+"""
+
+
+def test_what_may_change_the_code_is_compiled_again_and_other_processors_share_it(tmp_path, cache):
+    def is_compiled(first="", **settings):
+        (tmp_path / "varied.py").write_text(_VARIED)
+        named = {f"NUMBA_{name}": value for name, value in settings.items()}
+        command = [sys.executable, "-c", f"{first}import varied"]
+        said = subprocess.check_output(command, cwd=tmp_path, env=os.environ | named, text=True)
+        assert said.split()[:2] == ["328450.0", "328550.0"]
+        return said.split()[2] == "1"
+
+    assert is_compiled(CPU_NAME="generic", CPU_FEATURES="+sse2")
+    assert not [*cache.glob("machine-*")]
+    for _ in range(2):
+        assert not is_compiled(CPU_NAME="generic", CPU_FEATURES="-sse4.2")
+        assert len([*cache.glob("machine-*")]) == 2
+    assert is_compiled(CPU_NAME="generic", CPU_FEATURES="+sse2", BOUNDSCHECK="1")
+    upgrade = "import lockstep; lockstep.__version__ = '99'; "
+    assert is_compiled(upgrade, CPU_NAME="generic", CPU_FEATURES="+sse2")

@@ -31,9 +31,9 @@ def test_each_build_gets_an_adapter_also_if_its_headers_lack_json(tmp_path, monk
         library.shared_folder().parents[1] / "include", tmp_path / "include", ignore=lacking
     )
     monkeypatch.setattr(module, "__file__", str(tmp_path / "__init__.py"))
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    monkeypatch.setenv("LOCKSTEP_CACHE", str(tmp_path))
     for build in ("old", "new", "old"):
         monkeypatch.setattr(shim, "build_of", lambda _, build=build: build)
         assert shim._load(lammps).lockstep_cutoff
     lammps.close()
-    assert len(list(tmp_path.glob("lockstep/*.so"))) == 2
+    assert len(list(tmp_path.glob("*.so"))) == 2
