@@ -14,6 +14,7 @@ from lockstep.bundle.manifest import ALONG_FOLDER
 from lockstep.errors import ProgramError
 
 T = TypeVar("T")
+_BINARY = (bytes, bytearray, memoryview)
 
 unzipped: Path | None = None
 """On a node, the run's bundle."""
@@ -49,4 +50,5 @@ def sent_along(name: str, make: Callable[[], bytes] | None = None) -> Path | Non
 
 def _encoded(value: Any) -> bytes:
     """With sets and dicts sorted, so that the same program gives the same bundle."""
-    return msgspec.msgpack.encode(value, order="deterministic")
+    plain = msgspec.to_builtins(value, builtin_types=_BINARY, order="deterministic")
+    return msgspec.msgpack.encode(plain)  # Its own `order` takes only texts as keys.

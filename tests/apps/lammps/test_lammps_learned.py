@@ -9,6 +9,9 @@ import pytest
 import lockstep
 from benchmarks.lammps import differential, on_ranks
 from lockstep.apps.lammps.image import carried
+from lockstep.apps.lammps.spread import translator
+from lockstep.bundle import loading
+from lockstep.bundle.bundle import pack_file
 from tests.apps.lammps import test_lammps_vectorised as vectorised
 from tests.apps.lammps.test_lammps_gang import apart as apart
 from tests.apps.lammps.test_lammps_vectorised import END, SCRIPTS, inline, trajectory
@@ -92,6 +95,28 @@ def test_no_fault_or_processor_changes_a_bit(name, write, monkeypatch):
     first = trajectory(inline(path))
     monkeypatch.setattr(carried, "has_avx512", lambda: False)
     assert trajectory(differential.ThisProcess().run(path, timesteps_per_step=7)) == first
+
+
+@pytest.mark.parametrize("name", ["pace", "an overlay", "mlip", "mlip 2", "nep"])
+def test_md_takes_a_script_that_it_can_run(name, write, monkeypatch):
+    monkeypatch.setattr(translator, "ATOMS_MIN", 0)
+    path = write(name, "timestep 0.0002; fix 1 all nve; run 12")
+    text = path.read_text().replace("prism", "block").replace(" 0.5 -0.3 0.4", "")
+    text = text.replace("pe c_p[*]", "pe press pxy")
+    path.write_text(text.replace("compute e", "minimize 0 0 2 10\ncompute e"))
+    with path.with_name("bundle.zip").open("wb") as bundle:
+        files = pack_file(path, bundle, None).files
+    assert {each.name for each in files.values()} & {"a.yace", "a.mtp", "nep.txt"}
+    program = loading.load(path)
+    assert "md does its timesteps" in program.description
+    ours, theirs = map(differential.joined, ([*lockstep.run_inline(program)], inline(path)))
+    for file in ("atoms.dump", "log.lammps"):
+        one, other = (vectorised.numbers(file, each.files[file]) for each in (theirs, ours))
+        assert len(one) and np.allclose(one, other, 1e-6, 1e-8 * abs(one).max())
+
+
+def test_a_gang_loads_from_its_file(write):
+    assert "Lockstep's kernels compute pace" in loading.load(write("pace", "run 1")).description
 
 
 @pytest.mark.parametrize(

@@ -12,12 +12,25 @@ from lockstep.apps.lammps import library
 from lockstep.apps.lammps.spread.fixes import Unfit, options
 from lockstep.apps.lammps.spread.plan import Obstacle
 from lockstep.apps.lammps.text.script import Line
+from lockstep.apps.lammps.vectorised.bindings import LEARNED
+from lockstep.apps.lammps.vectorised.stand_ins import StandIns
+from lockstep.apps.md.forces import Cost
 from lockstep.apps.md.forces.pair_style import styles
 
 NO_KERNEL = "md has no kernel of its own for this potential"
 _KERNELS = {"eam", "eam/alloy", "eam/fs", "adp", "meam", "sw", "snap", "tersoff", "zbl"}
 _PAIRS = 30  # For each atom of a solid.
+_OF_OUR_KERNELS = dict.fromkeys(LEARNED, Cost(5e-6, 2e-7))
+_OPTIONS_OF_PACE = ("recursive", "product", "chunksize")
+_LOAD_FROM = "load_from="
 _SECTION = re.compile(rb"\s*Pair(IJ)? Coeffs")
+
+
+class LearnedStandIns(StandIns):
+    """LAMMPS may lack these styles. For the others it keeps its own code, to check md by."""
+
+    def take_over(self, words: list[str]) -> None:
+        super().take_over([*words[:1], *(each for each in words if each in LEARNED)])
 
 
 class Potential:
@@ -72,23 +85,35 @@ class Potential:
                 raise Obstacle.at(line, str(error)) from None
 
     def _has_kernels(self) -> bool:
-        names = [word.removesuffix("/opt") for word in self.style if word[0].isalpha()]
+        words = (w for before, w in itertools.pairwise(["", *self.style]) if before != "mlip")
+        names = [word for word in words if word[0].isalpha() and word not in _OPTIONS_OF_PACE]
         parts = names[1:] if names[0] in ("hybrid", "hybrid/overlay") else names
-        return names == ["lj/cut"] or len(_KERNELS.intersection(parts)) == len(parts)
+        return names == ["lj/cut"] or len({*_KERNELS, *LEARNED} & {*parts}) == len(parts)
 
     def words(self) -> list[str]:
         return [*self.style, *itertools.chain(*self.coefficients)]
 
+    def files(self, find: Callable[[str], Path | None]) -> list[str]:
+        """The words that may name a file, with those behind the option of `mlip`."""
+        named = [word for before, word in itertools.pairwise(self.style) if before == "mlip"]
+        texts = (
+            path.read_text("latin-1") for path in filter(None, map(find, named)) if path.is_file()
+        )
+        settings = re.findall(r"(?m)^\s*mtp-filename[\s=]+([^\s#]+)", "\n".join(texts))
+        return [*(word.removeprefix(_LOAD_FROM) for word in self.words()), *settings]
+
     def atom_s(self, find: Callable[[str], Path | None]) -> float:
         """What an atom costs in a timestep."""
         paths = (find(word) or library.potentials_folder() / word for word in self.words())
-        return float(styles.cost(self.style, [p for p in paths if p.is_file()]).of(1, _PAIRS))
+        files = [path for path in paths if path.is_file()]
+        return float(styles.cost(self.style, files, _OF_OUR_KERNELS).of(1, _PAIRS))
 
     def keys(self, lammps: Any, given: dict[str, str]) -> dict[str, Any]:
         """After a run, for which LAMMPS has mixed the coefficients. `given` renames files."""
         kinds = range(1, lammps.extract_setting("ntypes") + 1)
         modify = [word for _, words in self.modifiers for word in words]
         given = {word: _shipped_as(word) for word in self.words()} | given
+        given |= {_LOAD_FROM + word: _LOAD_FROM + name for word, name in given.items()}
         lines = [[given.get(word, word) for word in line] for line in self.coefficients]
         match self.style, lines:
             case ["lj/cut", cutoff], _ if "yes" not in modify and all(

@@ -85,7 +85,7 @@ def _translate(job: Job, target: Path, sample: Path, scouts: bool) -> tuple[Plan
         assert potential is not None
         named = {
             word: inputs.given[name]
-            for word in potential.words()
+            for word in potential.files(instance.files.find)
             for name in (in_lab(word), image.plain_name(word))
             if name in inputs.given
         }

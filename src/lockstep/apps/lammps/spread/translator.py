@@ -28,11 +28,13 @@ from lockstep.apps.lammps.spread.faces import Faces
 from lockstep.apps.lammps.spread.fixes import Unfit
 from lockstep.apps.lammps.spread.formulas import Unknown
 from lockstep.apps.lammps.spread.plan import Obstacle, Periodic, Text
+from lockstep.apps.lammps.spread.potential import LearnedStandIns
 from lockstep.apps.lammps.start import miniature
 from lockstep.apps.lammps.system import atoms
 from lockstep.apps.lammps.text import mistakes
 from lockstep.apps.lammps.text.script import Line, unquoted
-from lockstep.apps.lammps.vectorised.bindings import LEARNED
+from lockstep.apps.lammps.vectorised.bindings import Catalogue
+from lockstep.apps.lammps.vectorised.making import Maker
 
 ATOMS_MIN = 2_000
 COSTLY = (250, 0.02)
@@ -79,6 +81,7 @@ class Translator(miniature.Miniature):
         self._scouts, self._line, self._commands = scouts, Line("", 0, ""), 0
         self._plain = Interpreter(instance, self.cursor, ())
         self._gap = self._new_gap()
+        self.stand_ins = LearnedStandIns(instance, Maker(instance, Catalogue()))
 
     def _new_gap(self) -> gap.Gap:
         return gap.Gap(self._plain, self.defined, self.runs, self.script)
@@ -124,8 +127,6 @@ class Translator(miniature.Miniature):
                 r"(suffix|package|quit\s+\S)\b|shell\b(?!\s+mkdir)|run\b.*\bevery\b", line.code
             ):
                 raise Unfit("md has no equivalent of this command")
-            if line.code.startswith("pair_style") and {*line.code.split()} & {*LEARNED}:
-                raise Unfit("md takes this potential only from a run file")
             if not (self.runs and self._gap.takes_results(line)):
                 super().interpret(line)
         except (Unfit, Unknown) as error:

@@ -82,6 +82,7 @@ def perform(
     masks = atoms.read(instance.lammps, "mask")[np.argsort(atoms.read(instance.lammps, "id"))]
     instance.load(image)
     player, lammps = Interpreter(instance, cursor, ()), instance.lammps
+    player.stand_ins = translator.stand_ins
     size = int(np.clip(_TIMESTEP_S / translator.atom_s, *_ATOMS))
     if lammps.get_natoms() > size:
         members = _cut(lammps, size, members, members[1] << 32 | masks)
@@ -179,7 +180,8 @@ def _run(player: Interpreter, watched: Watched, timesteps: int) -> Outcome:
     lammps.commands_list([f"log {_LOG}", "thermo 1", _EVERY_DIGIT])
     lammps.command("neigh_modify every 1 delay 0 check no")
     atoms.ask_for_energies(lammps, first + timesteps)
-    lammps.commands_list([f"run {timesteps} start {first} stop {stop} post no", "log none"])
+    with player.stand_ins.running():
+        lammps.commands_list([f"run {timesteps} start {first} stop {stop} post no", "log none"])
     lammps.command(f"unfix {_ENERGY}")
 
     stage, order = fixes.shortened(run.stage, timesteps), np.argsort(atoms.read(lammps, "id"))
