@@ -67,7 +67,7 @@ def _loops() -> dict[np.ufunc, Any]:
         loop = (_unary if ufunc.nin == 1 else _binary)(function)
         kernel_cache.named_for_its_sources(loop)
         loops[ufunc] = made = CFunc(loop, (_LOOP.args, types.void), {}, {"error_model": "numpy"})
-        made._cache = kernel_cache.Cache(loop)
+        vars(made)["_cache"] = kernel_cache.Cache(loop)
         made.compile()
     return loops
 
