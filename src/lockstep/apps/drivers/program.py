@@ -12,6 +12,7 @@ from lockstep.apps.drivers import set_up, with_lammps
 from lockstep.apps.drivers.loop import Driver
 from lockstep.apps.drivers.sights import Analyses
 from lockstep.apps.drivers.with_lammps import LammpsDriver
+from lockstep.apps.kernels import compiling
 from lockstep.apps.lammps import image
 from lockstep.apps.lammps.driver import columns
 from lockstep.apps.lammps.system import per_atom
@@ -88,7 +89,7 @@ def _program(
         simulate=gang,
         analyse=analyses.declare,
         check_steering=analyses.check_steering,
-        warm_up=analyses.warm_up,
+        warm_up=compiling.for_nodes(analyses.warm_up),
         partitions=ranks,
         steps=steps,
         keep_every=keep_every,

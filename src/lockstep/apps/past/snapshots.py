@@ -17,6 +17,7 @@ from lockstep.apps.analysis.custom import Workshop
 from lockstep.apps.analysis.view import Moment
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.dump import series
+from lockstep.apps.kernels import compiling
 
 _ALWAYS = {snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS}
 _OF_THE_START = {snapshot.STARTS, snapshot.FIRST_ATOMS, snapshot.FIRST_BOX}
@@ -106,7 +107,7 @@ def build(
         partitions=grid.size,
         neighbours=grid,
         steps=len(kept),
-        warm_up=analysis.warm_up,
+        warm_up=compiling.for_nodes(analysis.warm_up),
         identity={"past format": "1", "replica": str(replica or 0)}
         | series.identity_of([each.digest.encode() for each in kept]),
         description="\n".join(notes),
