@@ -28,7 +28,7 @@ The rank waits for its own threads, the programs that can wake them and its pool
 | A host that hides `/proc/PID/syscall` | `wchan` still shows a sleep, but no time limit. |
 
 **What no rule can see.** A loop that has looked into a folder each second since the start may be a monitor, or a converter that has yet to find this step's file. Both make the same calls until its next look, and the monitor must be accepted.
-The same holds for a request to a server outside the ranks. The manual leaves both to the program.
+A rank's own pending `alarm` may likewise be a watchdog's, which must be accepted. The same holds for a request to a server outside the ranks. The manual leaves these to the program.
 
 ## Options
 

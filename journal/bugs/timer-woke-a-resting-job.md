@@ -5,3 +5,4 @@
 - **Cause.** Only the arguments of the waiting call were searched for a time limit.
 - **Fix.** A job rests only if [its process's timers and its socket's options](../jobs-of-ranks.md#the-rule) are known to set none.
 - **Test.** `test_or_until_a_timer_ends_its_wait` in `tests/gang/test_background_jobs.py`.
+- **The fix first broke** inline runs with a pipe to `gzip`: they preload nothing, so every child seemed to have an alarm.

@@ -102,7 +102,8 @@ def _may_have_a_timer(thread: int) -> bool:
         return False
     found = re.findall(rb"signal: (\d+)/(\w+)", Path(f"/proc/{thread}/timers").read_bytes())
     timers = {int(number): int(value, 16) for number, value in found}
-    due_ns = timers.pop(_ALARM_MARK, None)
+    is_inline = "LOCKSTEP_GANG_FOLDER" not in os.environ  # It preloads nothing, and never resumes.
+    due_ns = timers.pop(_ALARM_MARK, 0 if is_inline else None)
     timers.pop(_BATON_SIGNAL, None)
     return bool(timers) or due_ns is None or time.monotonic_ns() < due_ns + _ALARM_LATE_NS
 
