@@ -15,7 +15,7 @@ import click
 import psutil
 
 import lockstep
-from lockstep.client import checkpoint, last_snapshot, stores
+from lockstep.client import access, checkpoint, stores
 from lockstep.client.kept import Downloader
 from lockstep.client.leader import Leader
 from lockstep.client.packing import pack
@@ -26,6 +26,9 @@ from lockstep.output.folder import DRAFTS, last_step
 from lockstep.protocol.client import Inspect, Submit
 
 _SETTLE_S = 8.0  # An idle vault looks every 5 s.
+_cluster_option = click.option(
+    "--cluster", type=click.Path(exists=True, path_type=Path), help="A standing one's access file."
+)
 
 
 @contextlib.contextmanager
@@ -37,6 +40,18 @@ def _cluster(
         LocalCluster(Path(scratch, "cluster"), nodes, cores, virtual) as local,
     ):
         yield local, Path(scratch)
+
+
+@contextlib.contextmanager
+def _site(
+    cluster: Path | None, nodes: int, cores: int = 2, virtual: bool = True
+) -> Iterator[tuple[Leader, Path]]:
+    if cluster:
+        with tempfile.TemporaryDirectory() as scratch:
+            yield Leader(access.find(cluster)), Path(scratch)
+    else:
+        with _cluster(nodes, cores, virtual) as (local, folder):
+            yield Leader(local.access), folder
 
 
 def _job(folder: Path, steps: int, partitions: int, result_bytes: int) -> Path:
@@ -175,7 +190,8 @@ def _write_plainly(path: Path, nbytes: int) -> None:
 @click.option("--nodes", default=8)
 @click.option("--mb", default=1500, help="A snapshot's size.")
 @click.option("--partitions", default=512)
-def out(nodes: int, mb: int, partitions: int) -> None:
+@_cluster_option
+def out(nodes: int, mb: int, partitions: int, cluster: Path | None) -> None:
     """How fast a kept snapshot, the last one and a checkpoint come out, beside the disk's speed."""
 
     def simulate(step: lockstep.SimulationStep) -> None:
@@ -187,16 +203,18 @@ def out(nodes: int, mb: int, partitions: int) -> None:
         action()
         print(f"{what}: {mb / (time.monotonic() - began):.0f} MB/s", flush=True)
 
-    with _cluster(nodes) as (local, folder):
-        leader, shape = Leader(local.access), {"partitions": partitions, "steps": 2}
+    with _site(cluster, nodes) as (leader, folder):
+        shape = {"partitions": partitions, "steps": 2}
         program = lockstep.Program(simulate=simulate, analyse=lambda _: None, keep_every=2, **shape)
         (run := Cluster(leader).submit(program, nodes_min=nodes)).wait()
         record, target = leader.ask(Inspect(run.id)).record, folder / "out"
         (target / DRAFTS).mkdir(parents=True)
         timed("the disk", lambda: _write_plainly(folder / "plain", mb * 10**6))
-        timed("kept", lambda: Downloader(leader, run.id, target, lambda _: True).download(0, None))
-        timed("last", lambda: last_snapshot.download(leader, record, target, lambda _: None))
+        with contextlib.closing(Downloader(leader, run.id, target, lambda _: True)) as downloader:
+            timed("kept", lambda: downloader.download(0, None))
+            timed("last", lambda: downloader.download_last(record))
         timed("checkpoint", lambda: checkpoint.write(leader, record, folder / "c", lambda _: None))
+        run.delete()
 
 
 @main.command()
@@ -222,34 +240,53 @@ def refill(steps: int, result_bytes: int) -> None:
         print(f"refilled {steps / (time.monotonic() - first_at):.0f} results a second")
 
 
+_FORMS = {
+    "none": "[analysis]\n",
+    "kept": "keep_every = 1\n[analysis]\n",
+    **{e: f'[analysis]\ndump_every = 1\ndump_format = "{e}"\n' for e in ("binary", "text")},
+}
+
+
 @main.command()
 @click.option("--cells", default=100, help="Along each side, with four atoms each.")
 @click.option("--nodes", default=4)
 @click.option("--cores", default=8, help="Of each node.")
 @click.option("--timesteps", default=60, help="Of each step.")
-@click.option("--forms", default="none,binary,text")
-def dumps(cells: int, nodes: int, cores: int, timesteps: int, forms: str) -> None:
-    """What a dump in every step adds to a step of `md`, until its line is in the output folder."""
-    steps, first = 8, 2
+@click.option("--forms", default="none,binary,text", help=f"Of {', '.join(_FORMS)}.")
+@_cluster_option
+def dumps(
+    cells: int, nodes: int, cores: int, timesteps: int, forms: str, cluster: Path | None
+) -> None:
+    """What a dump or a kept snapshot in every step adds to a step of `md`."""
+    steps, first, last = 9, 2, 7  # The last line waits for all snapshots.
     for form in forms.split(","):
-        with _cluster(nodes, cores, virtual=False) as (local, folder), ThreadPoolExecutor() as pool:
+        with _site(cluster, nodes, cores, False) as (leader, folder), ThreadPoolExecutor() as pool:
             (job := folder / "job.toml").write_text(
                 f'app = "md"\nsteps = {steps}\ntimesteps_per_step = {timesteps}\n'
                 f"lattice = {{ cells = {cells}, density = 0.8442 }}\ninitial_temperature = 1.44\n"
-                "keep_last = false\n[analysis]\nframe_every = 0\nrdf_bins = 0\nclusters = false\n"
-                + f'dump_every = 1\ndump_format = "{form}"\n'
-                * (form != "none")
+                f"keep_last = false\n{_FORMS[form]}"
+                "frame_every = 0\nrdf_bins = 0\nclusters = false\n"
             )
-            run = Cluster(Leader(local.access)).submit(job, nodes_min=nodes)
-            fetching, times = pool.submit(run.fetch, folder / "out", follow=True), []
-            for step in (first, steps - 1):
-                while last_step(folder / "out") < step and not fetching.done():
-                    time.sleep(0.01)
-                times.append(time.monotonic())
+            run, times = (
+                Cluster(leader).submit(job, nodes_min=nodes),
+                dict[tuple[str, int], float](),
+            )
+            fetching = pool.submit(run.fetch, out := folder / "out", follow=True)
+            while not fetching.done():
+                ends = {"published": run.status().record.published, "lines": last_step(out)}
+                for what, end in ends.items():
+                    times = {(what, n): time.monotonic() for n in range(end + 1)} | times
+                time.sleep(0.05)
             fetching.result()
-            mb = sum(path.stat().st_size for path in folder.glob("out/files/*")) / 1e6 / steps
-            step_s = (times[1] - times[0]) / (steps - 1 - first)
-            print(f"{form}: {step_s:.2f} s a step, with {mb:.0f} MB", flush=True)
+            mb = sum(path.stat().st_size for path in _files(out)) / 1e6 / steps
+            paces = (f"{e} {(times[e, last] - times[e, first]) / (last - first):.2f}" for e in ends)
+            late_s = time.monotonic() - times["published", last]
+            print(
+                f"{form}, {mb:.0f} MB a step. Seconds a step: {', '.join(paces)}. "
+                f"All had come {late_s:.1f} s after the last step but one",
+                flush=True,
+            )
+            run.delete()
 
 
 def _open(uri: str) -> sqlite3.Connection:

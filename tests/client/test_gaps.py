@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 import lockstep
-from lockstep.client import access, collect, feed, kept, links
+from lockstep.client import access, collect, copies, feed, links
 from lockstep.cluster import admin
 from lockstep.output import folder
 from lockstep.output.output import Output
@@ -109,7 +109,7 @@ def contents(out):
 @pytest.fixture
 def loss(tmp_path, monkeypatch):
     monkeypatch.setattr(feed, "_SEARCH_AFTER_S", 0.3)
-    for module in (feed, kept, collect):
+    for module in (feed, copies, collect):
         monkeypatch.setattr(module, "PATIENCE_S", 4)
     with Lab(tmp_path, Shape("sqlite", nodes=4)) as lab:
         yield Loss(lab, tmp_path)

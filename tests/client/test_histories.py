@@ -6,7 +6,7 @@ import pytest
 from msgspec import structs
 
 import lockstep
-from lockstep.client import collect
+from lockstep.client import claiming
 from lockstep.errors import LockstepError
 from lockstep.output import folder
 from lockstep.output.output import Output
@@ -23,7 +23,7 @@ def adopt(path, **fields):
     record = RunRecord(id=run, user="ann", submitted_at=0, spec=spec, phase=Phase.FAILED)
     with Output(path) as output:
         status = RunStatus(structs.replace(record, **fields), 0, 0, (0, 0), "", [])
-        collect.adopt(Mock(ask=lambda request: status), output, status)
+        claiming.adopt(Mock(ask=lambda request: status), output, status)
         return output.next_step
 
 

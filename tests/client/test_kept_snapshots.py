@@ -1,7 +1,9 @@
 """Kept snapshots and spread results, through the commands that people use."""
 
 import shutil
+import threading
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from unittest import mock
 from unittest.mock import Mock
@@ -10,11 +12,13 @@ import psutil
 import pytest
 
 import lockstep
-from lockstep.client import kept, lanes, links
+from lockstep.client import copies, links
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.cluster.slurm.origins import Checkpoints
 from lockstep.net.vault_client import VaultClient
+from lockstep.output import folder, pending, snapshots
 from lockstep.protocol import homes
+from lockstep.protocol.bulk import Damaged
 from lockstep.protocol.record import Kind
 from tests.client.test_shared_cluster import running
 from tests.processes import freeze, kill
@@ -166,6 +170,81 @@ def test_a_lost_snapshot_is_reported_and_withholds_no_result(program, tmp_path):
         lockstep.read_snapshot(out, 2)
 
 
+@pytest.fixture
+def held_up(monkeypatch):
+    """No piece comes until this is set."""
+    gate, read = threading.Event(), links.Links.read
+
+    def slowly(*arguments):
+        gate.wait()
+        return read(*arguments)
+
+    monkeypatch.setattr(links.Links, "read", slowly)
+    yield gate
+    gate.set()
+
+
+def test_only_the_last_line_waits_for_snapshots_and_a_reader_waits_for_its_own(
+    program, tmp_path, held_up
+):
+    out = tmp_path / "out"
+    with running(tmp_path / "state", 2), ThreadPoolExecutor() as pool:
+        (run := lockstep.connect().submit(program(6, 2))).wait()
+        try:
+            fetching = pool.submit(run.fetch, out)
+            eventually(lambda: folder.last_step(out) == 4)
+            reading = pool.submit(lockstep.read_snapshot, out, 2)
+            assert (pending.steps(out), lockstep.verify(out).problems) == ([0, 2, 4], [])
+            assert folder.last_step(out) == 4 and not reading.done()
+        finally:
+            held_up.set()
+        assert (reading.result().step, fetching.result()["steps"]) == (2, 6)
+    check(out, [0, 2, 4])
+    assert not pending.steps(out)
+
+
+@pytest.mark.parametrize("goes_on", ["the same run", "a later run"])
+def test_snapshots_that_an_interrupted_fetch_left_pending_are_not_forgotten(
+    program, tmp_path, goes_on
+):
+    out, saved = tmp_path / "out", tmp_path / "saved"
+    with running(tmp_path / "state", 2):
+        run = lockstep.connect().submit(program(10**6, 2))
+        eventually(lambda: run.status().record.published >= 2)
+        run.checkpoint(saved)
+        last = run.status().record.published
+
+        def interrupt(progress):
+            if progress.written > last:
+                raise KeyboardInterrupt
+
+        silence = mock.patch.object(links, "BulkClient", side_effect=TimeoutError)
+        with silence, pytest.raises(KeyboardInterrupt):
+            run.fetch(out, observe=interrupt)
+        with pytest.raises(lockstep.LockstepError, match="step 2 has yet to be fetched"):
+            lockstep.read_snapshot(out, 2)
+        if goes_on == "a later run":
+            later = lockstep.connect().submit(program(last + 2, 0), checkpoint=saved)
+            later.fetch(out, follow=True)
+            assert "step 0 has yet to be fetched from the run" in lockstep.verify(out).problems[0]
+        run.fetch(out)
+    check(out, [*range(0, last + 1, 2)])
+    assert not pending.steps(out)
+
+
+def test_pieces_in_any_order_give_the_same_file(program, cli, tmp_path):
+    cli("run", program(1, 1), "--inline", "--out", out := tmp_path / "out")
+    whole = (stored := lockstep.read_snapshot(out)).path.read_bytes()
+    (other := tmp_path / "other").joinpath(folder.DRAFTS).mkdir(parents=True)
+    with snapshots.writing(other, 0, 4) as writer:
+        writer.pass_over(0)
+        for partition, is_cut in ((1, True), (2, False), (0, False), (3, False), (1, False)):
+            with stored._open(partition) as (manifest, file), suppress(Damaged):
+                writer.add(manifest, [file.read(manifest.nbytes - is_cut)])
+        writer.finish(bytes.fromhex(stored.digest), stored.name, stored.identity)
+    assert snapshots.path_of(other, 0).read_bytes() == whole
+
+
 def test_status_reads_an_inline_folder_and_names_a_lost_snapshot(program, cli, tmp_path):
     cli("run", program(2, 1), "--inline", "--out", out := tmp_path / "out")
     assert cli("status", out).strip() == "inline is finished: 2/2 published"
@@ -181,8 +260,8 @@ def test_a_checkpoint_is_written_and_fails_while_silent_homes_have_a_kept_snapsh
         run = lockstep.connect().submit(program(3, 4))
         run.wait()
         with monkeypatch.context() as patch:
-            patch.setattr(links, "VaultClient", Mock(side_effect=TimeoutError))
-            patch.setattr(kept, "PATIENCE_S", 0)
+            patch.setattr(links, "BulkClient", Mock(side_effect=TimeoutError))
+            patch.setattr(copies, "PATIENCE_S", 0)
             with pytest.raises(lockstep.LockstepError, match=r"is written, but .* step 0 .* may"):
                 run.checkpoint(saved, out)
             Checkpoint.find(saved).check()
@@ -198,9 +277,9 @@ def test_a_note_no_longer_names_homes_that_are_back_without_the_snapshot(
     with running(tmp_path / "state", 2):
         run = lockstep.connect().submit(program(3, 4))
         run.wait()
-        monkeypatch.setattr(kept, "PATIENCE_S", 0)
+        monkeypatch.setattr(copies, "PATIENCE_S", 0)
         with monkeypatch.context() as patch:
-            patch.setattr(links, "VaultClient", Mock(side_effect=TimeoutError))
+            patch.setattr(links, "BulkClient", Mock(side_effect=TimeoutError))
             with pytest.raises(lockstep.LockstepError, match="may be on"):
                 run.fetch(out)
         monkeypatch.setattr(links.Links, "read", lambda *_: iter(()))
@@ -224,9 +303,9 @@ program = lockstep.Program(
 
 def test_the_last_snapshot_takes_one_link_to_each_node_in_each_lane(tmp_path, monkeypatch):
     """Each row of the grid lies on several."""
-    monkeypatch.setattr(lanes, "LANES", 2)
+    monkeypatch.setattr(copies, "LANES", 2)
     (path := tmp_path / "grid.py").write_text(GRID)
-    with mock.patch.object(links, "VaultClient", wraps=links.VaultClient) as opened:
+    with mock.patch.object(links, "BulkClient", wraps=links.BulkClient) as opened:
         lockstep.run(path, out=tmp_path / "out", nodes=3, cores=1, virtual_cores=True).wait()
     assert [piece["x"] for piece in lockstep.read_snapshot(tmp_path / "out")] == [*range(24)]
     assert opened.call_count <= 2 * 3

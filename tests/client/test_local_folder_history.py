@@ -255,7 +255,7 @@ def test_of_two_folders_that_begin_with_the_same_links_only_one_writes(tmp_path)
         with pytest.raises(lockstep.LockstepError, match=f"leads to the files of {second}"):
             output.append([*results(1)])
         with pytest.raises(lockstep.LockstepError, match=f"leads to the files of {second}"):
-            snapshots.writing(first, 0).__enter__()
+            snapshots.writing(first, 0, 1).__enter__()
     assert {each: each.stat().st_ino for each in (tmp_path / "files").iterdir()} == before
 
 

@@ -36,13 +36,13 @@ def piece(step, partition, run="run", generation=1):
 def write(out, step, digest=None, **origin):
     (out / folder.HIDDEN / "drafts").mkdir(parents=True, exist_ok=True)
     pieces = [piece(step, partition, **origin) for partition in range(3)]
-    with snapshots.writing(out, step) as writer:
+    with snapshots.writing(out, step, 3) as writer:
         for manifest, chunks in pieces:
             with pytest.raises(Damaged):
                 writer.add(manifest, [bytes(len(chunk)) for chunk in chunks])
             writer.add(manifest, chunks)
         digest = digest or add_digests(*(manifest.copy.digest for manifest, _ in pieces))
-        writer.finish(step, digest, "melt", {"seed": "1"})
+        writer.finish(digest, "melt", {"seed": "1"})
     return snapshots.path_of(out, step)
 
 

@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 import lockstep
-from lockstep.client import access, kept
+from lockstep.client import access, copies
 from lockstep.dashboard.sources import ClusterSource
 from lockstep.output import folder
 from lockstep.output.output import Output
@@ -74,7 +74,7 @@ def test_a_resume_on_other_nodes_gives_the_folder_of_an_inline_run(program, cli,
 
 
 def test_files_on_silent_homes_withhold_nothing_else_and_come_later(program, tmp_path, monkeypatch):
-    monkeypatch.setattr(kept, "PATIENCE_S", 2)
+    monkeypatch.setattr(copies, "PATIENCE_S", 2)
     with Lab(tmp_path, Shape("sqlite", nodes=4)) as lab:
         eventually(lambda: len(lab.cluster.status().nodes) == 4)
         run, out = lab.cluster.submit(program(4), nodes_min=4), tmp_path / "out"
@@ -101,7 +101,7 @@ def test_files_on_silent_homes_withhold_nothing_else_and_come_later(program, tmp
 
 
 def test_late_files_reach_whole_although_their_fetch_is_cut_short(program, tmp_path, monkeypatch):
-    monkeypatch.setattr(kept, "PATIENCE_S", 2)
+    monkeypatch.setattr(copies, "PATIENCE_S", 2)
     with Lab(tmp_path, Shape("sqlite", nodes=4)) as lab:
         eventually(lambda: len(lab.cluster.status().nodes) == 4)
         run, out = lab.cluster.submit(program(2), nodes_min=4), tmp_path / "out"

@@ -5,8 +5,8 @@ In reading order:
     The API             remote, outline
     Reaching a cluster  access, leader
     Submitting          packing, stores, continuing, rewind
-    Fetching results    feed, gaps, written, collect, interrupts
-    Fetching snapshots  links, lanes, kept, last_snapshot, checkpoint
+    Fetching results    feed, gaps, claiming, collect, interrupts
+    Fetching bulk       links, copies, written, kept, backlog, checkpoint
     Fetching logs       logs, exports
     Without a cluster   inline, seeded
 """

@@ -4,33 +4,39 @@ import functools
 import logging
 import math
 import sys
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from lockstep.bundle.manifest import Manifest
-from lockstep.client import feed, last_snapshot, steering, stores
+from lockstep.client import feed, steering
+from lockstep.client.backlog import Backlog, pending_in
+from lockstep.client.claiming import describe, hash_of_result
+from lockstep.client.copies import Stopped
 from lockstep.client.feed import Batch, Feed
 from lockstep.client.gaps import Gap, Missing, Search
 from lockstep.client.interrupts import deferring_interrupts
-from lockstep.client.kept import Downloader, Stopped
+from lockstep.client.kept import Downloader
 from lockstep.client.leader import PATIENCE_S, Leader, Unreachable
-from lockstep.client.packing import Packed
 from lockstep.client.written import Files
 from lockstep.durable import replace_file
 from lockstep.errors import LockstepError, RunFailed
-from lockstep.net.vault_client import Unavailable
-from lockstep.output import doubts, folder, histories, losses, ownership, snapshots, versions
-from lockstep.output.folder import LocalShape, NamedGap, Provenance
+from lockstep.output import (
+    doubts,
+    folder,
+    histories,
+    losses,
+    snapshots,
+)
+from lockstep.output.folder import NamedGap
 from lockstep.output.meter import Meter
 from lockstep.output.output import Output
 from lockstep.protocol.client import Inspect, RunStatus
 from lockstep.protocol.doubts import spoilt
 from lockstep.protocol.record import Phase, RunRecord
-from lockstep.protocol.result import Result, asks_to_keep, hash_of
-from lockstep.words import span
+from lockstep.protocol.result import Result, asks_to_keep, failure_in, hash_of
 
 log = logging.getLogger(__name__)
 
@@ -52,6 +58,8 @@ class Incomplete(LockstepError):
 
 
 class Collector:
+    _backlog: Backlog
+
     def __init__(
         self,
         leader: Leader,
@@ -75,22 +83,23 @@ class Collector:
         self._described = _programs(status.record)
         self._doubts: object = []
         self._steering: object = None
-        self._kept_through = -1
 
     def collect(self, observe: Observer, stop: Callable[[], bool]) -> None:
         """Call `require_all` afterwards."""
         output = self._output
         self._observe, self._stop = observe, stop
         access_path = self.leader.access.credential.path.resolve()
-        hash_at = functools.partial(_hash_at, self._hasty_leader, self.status)
+        hash_at = functools.partial(hash_of_result, self._hasty_leader, self.status)
         histories.reconcile(output, self.status.record, hash_at)
         replace_file(output.path / folder.ACCESS_PATH, bytes(access_path))
         began, chain = output.next_step, output.chain
         self._meter.heard(self.status)
-        with suppress(Stopped), closing(self._files):
+        with suppress(Stopped), self._fetching():
             self._fill_gaps()
+            self._backlog.take_over(self.status.record)
             while not self._read_feed():
                 self._read_past_gaps()
+            self._await_snapshots()
             if output.hash_at(self.status.record.published) not in (None, self.status.record.chain):
                 raise feed.put_back(self.status.record)
             self._describe()
@@ -103,6 +112,12 @@ class Collector:
         with suppress(Stopped):
             self._note_steering()
 
+    @contextmanager
+    def _fetching(self) -> Iterator[None]:
+        self._backlog = Backlog(self._hasty_leader, self.status.record, self._output, self._follow)
+        with closing(self._backlog), closing(self._downloader), closing(self._files):
+            yield
+
     @property
     def phase(self) -> Phase:
         """The run's, as far as the folder has come: one that lacks steps is not finished."""
@@ -110,14 +125,30 @@ class Collector:
         behind = record.phase is Phase.FINISHED and self._output.next_step <= record.published
         return Phase.CANCELLED if behind else record.phase
 
+    def keep_pending(self, leader: Leader) -> None:
+        """After a stop, with no patience. What it cannot get stays pending."""
+        with suppress(LockstepError), self._downloading(leader, "kept snapshots") as downloader:
+            for step, digest in pending_in(self._output, self.status.record).items():
+                downloader.download(step, digest, waits=False)
+
+    def _downloading(self, leader: Leader, what: str) -> "closing[Downloader]":
+        """It goes on in spite of a stop."""
+
+        def tell(trouble: str) -> bool:
+            self._go_on(trouble or f"fetching {what}")
+            return True
+
+        self._output.require_in_place()
+        return closing(Downloader(leader, self.status.record.id, self._output.path, tell))
+
     def keep_last(self, leader: Leader) -> None:
         """Gets the snapshot at which the run has ended or stopped, if its program wants that."""
         record = self.status.record
         if not (record.spec.keep_last and record.phase.stopped and self.phase is record.phase):
             return
         try:
-            self._output.require_in_place()
-            last_snapshot.download(leader, record, self._output.path, self._go_on)
+            with self._downloading(leader, f"the snapshot of step {record.saved}") as downloader:
+                downloader.download_last(record)
         except LockstepError as error:
             self._output.require_in_place()
             if record.phase is Phase.FINISHED:
@@ -172,11 +203,14 @@ class Collector:
         last = max(
             (at for at in lacking if record.first_result <= at <= record.published), default=-1
         )
-        if last < 0 or output.hash_at(last) != _hash_at(self._hasty_leader, self.status, last):
+        if last < 0 or output.hash_at(last) != hash_of_result(
+            self._hasty_leader, self.status, last
+        ):
             return False
         self._observe, self._stop = observe, lambda: False
-        with closing(self._files):
+        with self._fetching():
             self._fill_gaps(last + 1)
+            self._await_snapshots()
         if summary := folder.read_summary(output.path):
             summary.pop("steps_missing", None)
             output.write_json(folder.SUMMARY, summary | self._missing())
@@ -235,6 +269,8 @@ class Collector:
         record, before = self.status.record, self._output.provenance
         if before and self._described != _programs(record):
             self._described = _programs(record)
+            if self._output.next_step >= record.spec.steps:  # It then passes for complete.
+                self._await_snapshots()
             self._output.claim(describe(self.leader, self._output, record, local=before.local))
 
     def _read(self, search: Search, steps: range) -> Iterator[tuple[Result, bytes] | Gap]:
@@ -262,6 +298,7 @@ class Collector:
 
     def _keep_snapshots(self, gap: Gap) -> None:
         """They have other homes than their steps' results."""
+        self._await_snapshots()
         for step in filter(self.status.record.keeps, gap.steps):
             if not snapshots.path_of(self._output.path, step).exists():
                 self._downloader.download(step, None)
@@ -270,29 +307,22 @@ class Collector:
         start, record = 0, self.status.record
         self._describe()
         for index, (result, _) in enumerate(batch):
-            is_kept = record.keeps(result.step) or asks_to_keep(result.line)
-            if is_kept or result.joined:
+            # A folder with the line that ends its run passes for complete.
+            is_last = result.step == record.spec.steps - 1 or failure_in(result.line)
+            if result.joined or is_last or asks_to_keep(result.line):
                 self._append(batch[start:index])
                 start = index
-            if is_kept:
-                self._keep_earlier(result)
-                self._downloader.download(result.step, result.snapshot)
+            if record.keeps(result.step) or asks_to_keep(result.line):
+                self._backlog.expect(result, self.leader)
+            if is_last:
+                self._backlog.note()
+                self._await_snapshots()
             self._output.join(result, self._files.fill)
         self._append(batch[start:])
         self._wait("")
 
-    def _keep_earlier(self, result: Result) -> None:
-        """Their lines may have been written before this result asked for them."""
-        if not asks_to_keep(result.line):
-            return
-        output, step = self._output, result.step
-        record = self.leader.ask(Inspect(self.status.record.id)).record  # Results outrun a status.
-        while record.was_requested(step := step - 1):
-            if not (seal := output.seal_at(step)) or step <= self._kept_through:
-                break
-            if not snapshots.path_of(output.path, step).exists():
-                self._downloader.download(step, bytes.fromhex(seal.snapshot))
-        self._kept_through = result.step
+    def _await_snapshots(self) -> None:
+        self._backlog.drain(self.status.record, self._wait)
 
     def _note_doubts(self) -> None:
         if self._doubts != (found := self.status.record.steps_in_doubt):
@@ -305,11 +335,13 @@ class Collector:
             steering.note(self.leader, self.status.record, self._output.path)
 
     def _wait(self, trouble: str) -> None:
-        if not self._go_on(trouble):
+        self._backlog.check()
+        if not self._go_on(trouble or self._backlog.trouble):
             raise Stopped
 
     def _append(self, batch: Batch) -> None:
         self._output.require_in_place()
+        self._backlog.note()
         self._note_steering()
         if batch:
             self._output.append(batch)
@@ -383,111 +415,6 @@ def require_no_doubt(record: RunRecord) -> None:
         raise RunFailed(error)
 
 
-def _hash_at(leader: Leader, status: RunStatus, step: int) -> bytes:
-    """The next result names it, even if it is that of the run's checkpoint."""
-    if step == status.record.published:
-        return status.record.chain
-    return feed.result_at(leader, status, step + 1)[0].previous
-
-
-def _first_result(leader: Leader, run: str) -> int:
-    with suppress(LockstepError):  # It was deleted, or is another cluster's.
-        return leader.ask(Inspect(run)).record.first_result
-    return 0
-
-
 def _programs(record: RunRecord) -> object:
     spec = record.spec
     return record.programs, record.releases, spec.bundle, spec.steps, spec.steering
-
-
-def describe(
-    leader: Leader,
-    output: Output,
-    record: RunRecord,
-    *,
-    first_step: int | None = None,
-    local: LocalShape | None = None,
-    packed: Packed | None = None,
-) -> Provenance:
-    """What the folder's record becomes once it takes results of this run.
-
-    `first_step` is for a folder without lines. `packed` spares a download of the run's program.
-    """
-
-    @functools.cache
-    def downloaded() -> Mapping[str, Manifest]:
-        with suppress(Unavailable):  # A later fetch tries again.
-            return stores.download_bundle(leader, record.id).manifests
-        return {}
-
-    def manifest_of(bundle: str) -> Manifest | None:
-        if packed and bundle in packed.manifests:
-            return packed.manifests[bundle]
-        is_listed = bundle in (spec.bundle.hex(), *(each.bundle.hex() for each in record.programs))
-        return downloaded().get(bundle) if is_listed else None
-
-    before, spec = output.provenance, record.spec
-    next_step = output.next_step if first_step is None else first_step
-    if first_step is None:
-        first_step = before.first_step if before else 0
-    written = before.versions if before else ()
-    if before and before.run != record.id:
-        written = tuple(each for each in written if output.last and each.from_step < next_step)
-    return Provenance(
-        run=record.id,
-        name=spec.name,
-        first_step=first_step,
-        partitions=spec.partitions,
-        steps=spec.steps,
-        identity=spec.identity,
-        versions=versions.updated(written, next_step, record, manifest_of),
-        computed_by=versions.releases(before.computed_by if before else (), next_step, record),
-        local=local,
-        steering=spec.steering,
-    )
-
-
-def require_unowned(out: Path) -> None:
-    """Before another run gets a folder: only that leads a sweep or a job to its saved steps."""
-    if ownership.is_member(out):
-        raise LockstepError(f"{out} belongs to a sweep: choose another output folder")
-    if Path(f"{out.absolute()}.jobs").is_dir():  # A job itself comes by a link elsewhere.
-        raise LockstepError(f"{out} belongs to a batch job: choose another output folder")
-
-
-def adopt(leader: Leader, output: Output, status: RunStatus, start: int | None = None) -> None:
-    """Gives the folder to a run on a shared cluster, unless that would mix or skip results."""
-    hash_at = functools.partial(_hash_at, leader, status)
-    before, record = output.provenance, status.record
-    if before and before.local:
-        raise LockstepError(f"{output.path} belongs to `lockstep run`: choose another folder")
-    if before and before.run == record.id:
-        histories.reconcile(output, record, hash_at)
-    elif before and output.last is None:
-        require_unowned(output.path)
-    if before is None or output.last is None:
-        if start is None:
-            same = before and before.run == record.id
-            start = before.first_step if before and same else record.first_result
-            if start < record.first_result:
-                raise LockstepError(
-                    f"{output.path} begins at step {start}, but run {record.id} at "
-                    f"{record.first_result}: fetch the run before it first"
-                )
-        return output.claim(describe(leader, output, record, first_step=start))
-    is_cut = before.run != record.id and output.next_step < _first_result(leader, before.run)
-    histories.require_same(output, record, hash_at, is_cut)
-    if start is not None and not before.first_step <= start <= output.next_step:
-        raise LockstepError(
-            f"{output.path} holds {span(range(before.first_step, output.next_step))}: "
-            f"choose a new one to start from step {start}"
-        )
-    if output.next_step < record.first_result:
-        earlier = "the run before it" if before.run == record.id else f"run {before.run}"
-        raise LockstepError(
-            f"{output.path} ends at step {output.last.step}, but run {record.id} begins at "
-            f"{record.first_result}: fetch the rest of {earlier} first, or use the folder "
-            "of results that was made with the checkpoint"
-        )
-    return output.claim(describe(leader, output, record))

@@ -117,9 +117,9 @@ def write_inline(path: Path, out: Path, steering: Steering = ()) -> Iterator[Res
         steering_file.write(out, steering)
 
         def keep(result: Result) -> None:
-            with snapshots.writing(out, result.step) as writer:
+            with snapshots.writing(out, result.step, program.partitions) as writer:
                 runner.write_pieces(result.step, writer)
-                writer.finish(result.step, result.snapshot, run_name(path), identity)
+                writer.finish(result.snapshot, run_name(path), identity)
 
         unkept = deque[Result](maxlen=program.keep_on_request)
         for result in runner.results():

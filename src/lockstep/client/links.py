@@ -1,9 +1,13 @@
 """A client's links to the vaults, for copies that many nodes have a share of."""
 
+import socket
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from typing import Any
 
 from lockstep.client.leader import Leader
+from lockstep.net import streams, tls
+from lockstep.net.credentials import Credential, Identity, Role, WrongPeer
 from lockstep.net.vault_client import Unavailable, VaultClient
 from lockstep.protocol.bulk import Chunk, Manifest
 from lockstep.protocol.record import Key, Member
@@ -13,6 +17,24 @@ _LINKS_MAX = 256  # Many accounts may have only 1,024 open files.
 
 class LinkFailed(Exception):
     """Unlike an `OSError` of the output folder's disk, this is reason to try another node."""
+
+
+class BulkClient(VaultClient):
+    """Its TLS keeps clear of the GIL, so several threads move more than one does."""
+
+    def interrupt(self) -> None:
+        """From another thread, which must not touch the state of TLS."""
+        self._link.plain.shutdown(socket.SHUT_RDWR)
+
+    def _connect(self, credential: Credential, connect_s: float) -> tuple[Any, Identity]:
+        address = self.member.host, self.member.vault_port
+        plain = socket.create_connection(address, connect_s or self._timeout_s)
+        tls.tune(plain, self._timeout_s)
+        self._link = link = streams.Connection(credential, plain, self._timeout_s)
+        if link.peer.role is not Role.NODE:
+            link.close()
+            raise WrongPeer(f"{tls.format_address(*address)} is a {link.peer.role}, not a node")
+        return link, link.peer
 
 
 class Links:
@@ -35,7 +57,7 @@ class Links:
 
         with _link(), ExitStack() as unless_read_out:
             vault = self._idle.pop((member.name, timeout_s), None)
-            vault = vault or VaultClient(self._credential, member, timeout_s)
+            vault = vault or BulkClient(self._credential, member, timeout_s)
             unless_read_out.callback(vault.close)
             for manifest, chunks in vault.open_copies(keys):
                 yield manifest, watched(chunks)

@@ -15,7 +15,16 @@ from typing import Any
 
 from msgspec import structs
 
-from lockstep.client import access, checkpoint, collect, continuing, exports, results_first, stores
+from lockstep.client import (
+    access,
+    checkpoint,
+    claiming,
+    collect,
+    continuing,
+    exports,
+    results_first,
+    stores,
+)
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import Collector, Incomplete, Observer
 from lockstep.client.continuing import Verdict
@@ -253,7 +262,7 @@ class Run:
             _check_start(start := whole_number("start", start), status.record, follow)
         with Output(out) as output:
             try:
-                collect.adopt(self._leader, output, status, start)
+                claiming.adopt(self._leader, output, status, start)
             except LockstepError:
                 collector = Collector(self._leader, status, output, follow=False)
                 if not collector.fill_in_for_successor(observe):

@@ -17,7 +17,7 @@ from lockstep.client.collect import Incomplete, require_whole
 from lockstep.client.feed import TICK_S
 from lockstep.client.leader import PATIENCE_S, warn_of_wait
 from lockstep.errors import LockstepError
-from lockstep.output import folder, snapshots
+from lockstep.output import folder, pending, snapshots
 from lockstep.output.ownership import InUse
 from lockstep.protocol.client import RunStatus
 from lockstep.protocol.record import Phase, RunRecord
@@ -64,6 +64,9 @@ def _awaited(out: Path, status: RunStatus, step: int, waited_s: float) -> str:
         raise LockstepError(status.incomplete)
     if step >= owner.first_step and not _has_result(out, record, step):
         return f"step {step}"
+    for due in pending.steps(out):
+        if record.first_result <= due <= step:
+            return f"the snapshot of step {due}"
     if record.phase is Phase.FINISHED and record.spec.keep_last:
         return "" if snapshots.path_of(out, record.saved).exists() else "the last snapshot"
     return ""

@@ -5,7 +5,7 @@ from pathlib import Path
 from msgspec import structs
 
 from lockstep.client.checkpoint import Checkpoint
-from lockstep.client.collect import require_unowned
+from lockstep.client.claiming import require_unowned
 from lockstep.errors import LockstepError
 from lockstep.output.aside import Aside
 from lockstep.output.folder import NamedGap

@@ -2,7 +2,6 @@
 
 import re
 import secrets
-import socket
 import tempfile
 import threading
 import time
@@ -13,6 +12,7 @@ from multiprocessing.pool import ThreadPool
 from pathlib import Path
 
 from lockstep.client.leader import PATIENCE_S, Leader
+from lockstep.client.links import BulkClient
 from lockstep.client.packing import Packed
 from lockstep.errors import LockstepError
 from lockstep.net.vault_client import Unavailable, VaultClient
@@ -30,12 +30,6 @@ _LOOK_EVERY_S = 2.0
 def new_run_id(name: str) -> str:
     slug = "-".join(re.findall("[a-z0-9]+", name.lower()))[:40].strip("-")
     return f"{slug or 'run'}-{secrets.token_hex(4)}"
-
-
-class _Visit(VaultClient):
-    def interrupt(self) -> None:
-        """From another thread, which must not touch the state of TLS."""
-        socket.socket.shutdown(self._channel.socket, socket.SHUT_RDWR)
 
 
 @contextmanager
@@ -58,7 +52,7 @@ def visiting(
                     vault.interrupt()
 
     over = threading.Event()
-    with _Visit(leader.access.credential, member) as vault:
+    with BulkClient(leader.access.credential, member) as vault:
         threading.Thread(target=watch, daemon=True).start()
         try:
             yield vault

@@ -8,6 +8,7 @@ one does. OpenSSL's own filters loop over the records of a whole megabyte instea
 See journal/bulk-transfers.md. The other side sees ordinary TLS.
 """
 
+import contextlib
 import ctypes
 import errno
 import functools
@@ -57,6 +58,37 @@ def opener(credential: Credential, server: bool) -> Callable[[socket.socket], St
     if lib is None:
         return functools.partial(PortableStream, context, server)
     return functools.partial(NativeStream, libssl.copy_context(context, credential.path), server)
+
+
+class Connection:
+    """A client's stream, with the part of a socket's interface that a `Channel` uses."""
+
+    def __init__(self, credential: Credential, plain: socket.socket, timeout_s: float) -> None:
+        """It takes over the socket."""
+        with contextlib.ExitStack() as stack:
+            self.plain = stack.enter_context(plain)
+            self._stream = opener(credential, server=False)(plain)
+            stack.callback(self._stream.close)
+            self.getpeername = plain.getpeername
+            self.settimeout = self._stream.set_timeout
+            self.settimeout(timeout_s)
+            self.peer = self._stream.shake_hands()
+            self.close = stack.pop_all().close
+
+    def makefile(self, mode: str) -> "Connection":
+        return self
+
+    def sendall(self, data: Chunk) -> None:
+        self._stream.write(data)
+        self._stream.flush()
+
+    def readinto(self, buffer: memoryview) -> int:
+        self._stream.fill(buffer)
+        return buffer.nbytes
+
+    def read(self, nbytes: int) -> bytearray:
+        self.readinto(memoryview(data := bytearray(nbytes)))
+        return data
 
 
 class NativeStream:

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from lockstep import durable
-from lockstep.output import folder, snapshots
+from lockstep.output import folder, pending, snapshots
 
 
 def of_files(out: Path) -> dict[int, str]:
@@ -26,7 +26,8 @@ def note_files(out: Path, step: int, reason: str) -> None:
 
 def by_step(out: Path) -> dict[int, str]:
     """Why a step's files or its kept snapshot are incomplete."""
-    return dict(sorted((of_files(out) | snapshots.losses(out)).items()))
+    due = {step: pending.reason(step) for step in pending.steps(out)}
+    return dict(sorted((due | of_files(out) | snapshots.losses(out)).items()))
 
 
 def reasons(out: Path, first: int = 0) -> list[str]:

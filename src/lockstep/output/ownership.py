@@ -15,7 +15,7 @@ from lockstep import durable
 from lockstep.errors import LockstepError
 from lockstep.linux import syscalls
 from lockstep.locks import flock, open_lock
-from lockstep.output import aside, data_link, doubts, folder, linked_files
+from lockstep.output import aside, data_link, doubts, folder, linked_files, pending
 
 _LOCK = f"{folder.HIDDEN}/lock"
 _OF_A_SWEEP = f"{folder.HIDDEN}/sweep.lock"  # An empty file, which outlasts sweep.json.
@@ -37,7 +37,7 @@ _HIDDEN_FILES = (
     *(folder.SEALS, folder.TIMINGS, folder.LOGS, folder.CLUSTER, folder.DATA_LINK, folder.DRAFTS),
     *(folder.DATA_TURN, folder.FORKED, folder.JOINED, folder.ACCESS_PATH, aside.DRAFT),
     *(f"{folder.HIDDEN}/{name}" for name in (folder.VALUES, folder.SWEEP_TABLE)),
-    *(folder.APPLIED, MEMBER, _OF_A_SWEEP),
+    *(folder.APPLIED, pending.LOCK, MEMBER, _OF_A_SWEEP),
 )
 
 

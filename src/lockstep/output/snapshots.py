@@ -7,11 +7,12 @@ import itertools
 import os
 import re
 import struct
+import threading
 from array import array
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any, BinaryIO, NamedTuple
 
 import msgspec
 import xxhash
@@ -21,7 +22,7 @@ from lockstep import durable
 from lockstep.errors import LockstepError, check_format
 from lockstep.file_system import LOCAL, REPLACE, File
 from lockstep.net.checked_files import copy_head, read_chunks, read_manifest
-from lockstep.output import folder, linked_files
+from lockstep.output import folder, linked_files, pending
 from lockstep.output.file_errors import own_errors
 from lockstep.protocol.bulk import Chunk, Damaged, Manifest
 from lockstep.protocol.gang import HIDDEN
@@ -83,6 +84,7 @@ def read_snapshot(path: Place, step: int | None = None, *, trusted: bool = False
     """Takes an output folder and a step, by default its last, or a snapshot's own file.
 
     Unless it is `trusted`, a block that could run code is refused when it is looked up.
+    It waits for a snapshot that is still being fetched.
     """
     if not Path(path).is_dir():
         snapshot = Snapshot(Path(path), trusted)
@@ -90,12 +92,16 @@ def read_snapshot(path: Place, step: int | None = None, *, trusted: bool = False
             raise LockstepError(f"{path} is the snapshot of step {snapshot.step}, not of {step}")
         return snapshot
     out = Path(path)
+    for due in pending.steps(out)[-1:] if step is None else [step]:
+        pending.wait_for(out, due)
     files = of_stops(out) | {each: path_of(out, each) for each in kept_steps(out)}
     step = max(files, default=None) if step is None else step
     if step is not None and step in files:
         return read_snapshot(files[step], step, trusted=trusted)
     if step is not None and (note := path_of(out, step).with_suffix(_LOST)).is_file():
         raise LockstepError(note.read_text().strip())
+    if step is not None and pending.path_of(out, step).exists():
+        raise LockstepError(f"{pending.reason(step)}: repeat the command that wrote {path}")
     if not files:
         raise LockstepError(f"{path} has no kept snapshot: the run needs `keep_every`")
     steps = few([str(each) for each in sorted(files)], 8)
@@ -189,94 +195,93 @@ class _Piece(Mapping[str, Any]):
         return (encoding.read if self._trusted else inert.read)(blob.form, blob.rows, data)
 
 
+class _Room(NamedTuple):
+    start: int
+    nbytes: int
+
+
 class Writer:
-    """Takes a snapshot's pieces in order. The same snapshot always gives the same bytes."""
+    """Takes a snapshot's pieces from any threads. The same snapshot always gives the same bytes.
 
-    def __init__(self, file: File, earlier: Snapshot | None = None) -> None:
-        """`earlier` has the pieces that an earlier download could get."""
-        self.loss = ""  # Why the first missing piece is missing.
-        self.is_first_try = earlier is None
-        self._file, self._end = file, 0
-        self._offsets = array("Q")
-        self._digests: list[bytes] = []  # Of the pieces that it has.
-        self._earlier = earlier
-        self._surviving = _pieces_of(earlier)
+    A piece's place follows from the sizes of those before it, so it waits until those are known.
+    One that was passed over comes last, and the file is then put in order.
+    """
 
-    @property
-    def pieces(self) -> int:
-        """How many it has taken or skipped."""
-        return len(self._offsets)
+    def __init__(self, step: int, partitions: int, new_file: Callable[[], File]) -> None:
+        self.loss = ""  # Why it lacks some.
+        self.lacking = {*range(partitions)}
+        self._step, self._partitions, self._new_file = step, partitions, new_file
+        self._file, self._end = new_file(), 0
+        self._rooms: dict[int, _Room] = {}
+        self._digests: dict[int, bytes] = {}  # Of the pieces that it has.
+        self._turn, self._passed, self._changed = 0, set[int](), threading.Condition()
 
     @property
     def is_empty(self) -> bool:
         return not self._digests
 
-    def lacked(self, partition: int) -> bool:
-        return partition not in self._surviving
-
-    def add_surviving(self) -> int:
-        """Takes the next pieces from the earlier download, and returns `pieces`."""
-        while self._earlier and self.pieces in self._surviving:
-            self._surviving.remove(self.pieces)
-            with suppress(LockstepError), self._earlier._open(self.pieces) as (manifest, file):
+    def take_from(self, earlier: Snapshot) -> None:
+        """The pieces that an earlier download could get."""
+        for partition in range(self._partitions):
+            with suppress(LockstepError), earlier._open(partition) as (manifest, file):
                 self.add(manifest, read_chunks(file, manifest.nbytes))
-        return self.pieces
-
-    def skip(self, end: int, why: str) -> None:
-        """Leaves out the pieces up to the partition `end`."""
-        self._offsets.extend([_ABSENT] * (end - self.pieces))
-        self.loss = self.loss or why
+            self.pass_over(partition)
 
     def add(self, manifest: Manifest, chunks: Iterable[Chunk]) -> None:
-        """A piece that fails leaves no trace, and may be tried again."""
-        before = self.pieces
-        try:
-            self.reserve(manifest)(chunks)
-        except BaseException:
-            self.keep_only(before)
-            raise
+        """A piece that fails may be tried again."""
+        partition = manifest.key.partition
+        head = copy_head(Manifest.of(_plain_key(self._step, partition), manifest.blobs))
+        with self._changed:
+            self._changed.wait_for(lambda: self._turn >= partition)
+            nbytes, room = len(head) + manifest.nbytes, self._rooms.get(partition)
+            if room is None or room.nbytes != nbytes:
+                self._rooms[partition] = room = _Room(self._end, nbytes)
+                self._end += nbytes
+            self.pass_over(partition)
+        self._write(itertools.chain([head], manifest.checked(chunks)), room.start)
+        self._digests[partition] = manifest.copy.digest
+        self.lacking.discard(partition)
 
-    def reserve(self, manifest: Manifest) -> Callable[[Iterable[Chunk]], None]:
-        """Makes room for the next piece. Any thread may fill it, with the function returned."""
-        head = copy_head(Manifest.of(_plain_key(manifest.key.step, self.pieces), manifest.blobs))
-        self._offsets.append(start := self._end)
-        self._digests.append(manifest.copy.digest)
-        self._end += len(head) + manifest.nbytes
+    def pass_over(self, partition: int) -> None:
+        """No later piece waits for this one."""
+        with self._changed:
+            self._passed.add(partition)
+            while self._turn in self._passed:
+                self._turn += 1
+            self._changed.notify_all()
 
-        def fill(chunks: Iterable[Chunk]) -> None:
-            at = start
-            for chunk in itertools.chain([head], manifest.checked(chunks)):
-                self._file.write_at(chunk, at)
-                if len(chunk) >= _EAGER_BYTES:
-                    self._file.uncache(at, len(chunk))  # Starts the write to disk.
-                at += len(chunk)
-
-        return fill
-
-    def keep_only(self, pieces: int) -> None:
-        """Takes back the later ones, which were reserved and not filled."""
-        if (dropped := self.pieces - pieces) > 0:
-            self._end = self._offsets[pieces]
-            del self._offsets[pieces:], self._digests[-dropped:]
-            self._file.truncate(self._end)
-
-    def finish(
-        self, step: int, digest: bytes | None, name: str, identity: Mapping[str, str]
-    ) -> None:
+    def finish(self, digest: bytes | None, name: str, identity: Mapping[str, str]) -> None:
         """`digest` is the snapshot's, as the step's result names it."""
-        own = add_digests(*self._digests)
+        step, own = self._step, add_digests(*self._digests.values())
         digest = digest or own
         if digest != own and not self.loss:
             raise LockstepError(f"the kept pieces of step {step} are not those that were analysed")
-        identity, offsets = dict(sorted(identity.items())), self._offsets.tobytes()
-        head = _Index(step=step, name=name, identity=identity, digest=digest, offsets=offsets)
+        offsets, end = array("Q", [_ABSENT]) * self._partitions, 0
+        for partition in sorted(self._digests):
+            offsets[partition], end = end, end + self._rooms[partition].nbytes
+        if end != self._end or any(offsets[at] != self._rooms[at].start for at in self._digests):
+            earlier, self._file = self._file, self._new_file()
+            for partition in sorted(self._digests):
+                earlier.seek((room := self._rooms[partition]).start)
+                self._write(read_chunks(earlier, room.nbytes), offsets[partition])
+        identity = dict(sorted(identity.items()))
+        head = _Index(
+            step=step, name=name, identity=identity, digest=digest, offsets=bytes(offsets)
+        )
         index = msgspec.msgpack.encode(head)
         foot = _FOOT.pack(len(index), xxhash.xxh3_128_digest(index), _MAGIC)
-        self._file.write_at(index + foot, self._end)
+        self._file.write_at(index + foot, end)
+
+    def _write(self, chunks: Iterable[Chunk], at: int) -> None:
+        for chunk in chunks:
+            self._file.write_at(chunk, at)
+            if len(chunk) >= _EAGER_BYTES:
+                self._file.uncache(at, len(chunk))  # Starts the write to disk.
+            at += len(chunk)
 
 
 @contextmanager
-def writing(out: Path, step: int, stopped: bool = False) -> Iterator[Writer]:
+def writing(out: Path, step: int, partitions: int, stopped: bool = False) -> Iterator[Writer]:
     """The file appears whole and durable, or not at all. The caller holds the folder's lock.
 
     One that lacks pieces gets another suffix, and a note that says why.
@@ -285,21 +290,36 @@ def writing(out: Path, step: int, stopped: bool = False) -> Iterator[Writer]:
     linked_files.require_own(path.parent)
     draft = folder.draft_for(out, f"{folder.SNAPSHOTS}/{path.name}", "snapshot")
     note, incomplete = path.with_suffix(_LOST), path.with_suffix(_INCOMPLETE)
-    file = LOCAL.open(draft, REPLACE)
-    own = os.fstat(file.fileno())
+    files: list[File] = []
 
     def is_own() -> bool:
-        return draft.exists() and os.path.samestat(own, draft.stat())
+        return (
+            bool(files)
+            and draft.exists()
+            and os.path.samestat(os.fstat(files[-1].fileno()), draft.stat())
+        )
 
-    try:
-        with file:
-            yield (writer := Writer(file, _incomplete(out, step)))
+    def require_own() -> None:
         if not is_own():
             raise LockstepError(f"{out} was moved or removed while Lockstep wrote to it")
-        durable.sync(draft)
+
+    def new_file() -> File:
+        if files:
+            require_own()
+            draft.unlink()
+        files.append(LOCAL.open(draft, REPLACE))
+        return files[-1]
+
+    try:
+        writer = Writer(step, partitions, new_file)
+        if earlier := _incomplete(out, step):
+            writer.take_from(earlier)
+        yield writer
+        require_own()
+        files[-1].sync()
         linked_files.require_own(path.parent)
         if not path.parent.exists():
-            path.parent.mkdir()
+            path.parent.mkdir(exist_ok=True)
             durable.sync(out)
         if writer.loss and not path.exists():
             rest = "" if writer.is_empty else f". The pieces that survive are in {incomplete.name}"
@@ -312,10 +332,14 @@ def writing(out: Path, step: int, stopped: bool = False) -> Iterator[Writer]:
             durable.sync(path.parent)
             for each in (incomplete, note):
                 each.unlink(missing_ok=True)
+        if not stopped:
+            pending.path_of(out, step).unlink(missing_ok=True)
         durable.sync(path.parent)
     finally:
         if is_own():
             draft.unlink()
+        for file in files:
+            file.close()
 
 
 def is_sound(path: Path, digest: bytes) -> bool:

@@ -12,7 +12,7 @@ from typing import Any
 
 from msgspec import structs
 
-from lockstep.client import access, collect, continuing, steering, stores
+from lockstep.client import access, claiming, collect, continuing, steering, stores
 from lockstep.client.collect import Collector, Observer, Progress
 from lockstep.client.continuing import Earlier, Verdict
 from lockstep.client.leader import Leader
@@ -192,7 +192,7 @@ def labels(shape: LocalShape, sleeping: bool) -> list[str]:
 def _require_local(output: Output) -> None:
     before = output.provenance
     if before and before.local is None and output.last is None:
-        collect.require_unowned(output.path)
+        claiming.require_unowned(output.path)
     elif before and before.local is None:
         raise LockstepError(
             f"{output.path} holds the results of run {before.run}, which no local cluster made: "
@@ -264,7 +264,7 @@ def admit(
     def claim(record: RunRecord) -> None:
         first_step = None if output.last else 0
         output.claim(
-            collect.describe(
+            claiming.describe(
                 leader, output, record, first_step=first_step, local=shape, packed=packed
             )
         )
@@ -291,7 +291,7 @@ def admit(
 
 def _earlier(leader: Leader, output: Output, record: RunRecord, packed: Packed) -> Earlier:
     """By the record, since the folder may be behind its nodes, or have lost its lines."""
-    made = collect.describe(leader, output, record, packed=packed).versions
+    made = claiming.describe(leader, output, record, packed=packed).versions
     earlier = continuing.in_record(record, made, output.path)
     if not (earlier.saved or record.settled):  # Only the disks may know of its first step.
         earlier = replace(earlier, saved=1)
@@ -320,4 +320,5 @@ def wind_up(leader: Leader, collector: Collector, out: Path) -> None:
             collector.status = hasty.ask(Cancel(run))
         logs = LOGS if collector.status.record.spec.trace else set(LOGS) - set(TRACE_LOGS)
         save_logs(hasty, run, logs, out / folder.LOGS)
+    collector.keep_pending(hasty)
     collector.keep_last(leader if collector.phase is Phase.FINISHED else hasty)

@@ -19,7 +19,8 @@ from pathlib import Path
 
 from lockstep.client import access, continuing, rewind
 from lockstep.client.access import Access
-from lockstep.client.collect import Observer, adopt, require_finished, require_unowned
+from lockstep.client.claiming import adopt, require_unowned
+from lockstep.client.collect import Observer, require_finished
 from lockstep.client.continuing import Verdict
 from lockstep.client.leader import Leader, Unreachable
 from lockstep.client.packing import Packed, pack

@@ -3,7 +3,7 @@
 A checkpoint appears only once they are stored beside it, since a killed job's disks may be cleared.
 """
 
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -35,10 +35,10 @@ class Spares:
             if step + count <= min(earlier, default=-1):
                 path.unlink()
         (self.store / folder.DRAFTS).mkdir(parents=True, exist_ok=True)
-        downloader = Downloader(leader, record.id, self.store, lambda _: True)
-        for step in range(max(record.first_result, last + 2 - count), last + 1):
-            if record.may_keep(step) and not self._has(step):
-                downloader.download(step, None)
+        with closing(Downloader(leader, record.id, self.store, lambda _: True)) as downloader:
+            for step in range(max(record.first_result, last + 2 - count), last + 1):
+                if record.may_keep(step) and not self._has(step):
+                    downloader.download(step, None)
 
     def deliver_after(self, checkpointed: int) -> None:
         """For the lines beyond the newest checkpoint, when the folder gets no further one."""

@@ -1,0 +1,128 @@
+"""Gives an output folder to a run, and says in it what that run is."""
+
+import functools
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+
+from lockstep.bundle.manifest import Manifest
+from lockstep.client import feed, stores
+from lockstep.client.leader import Leader
+from lockstep.client.packing import Packed
+from lockstep.errors import LockstepError
+from lockstep.net.vault_client import Unavailable
+from lockstep.output import (
+    histories,
+    ownership,
+    versions,
+)
+from lockstep.output.folder import LocalShape, Provenance
+from lockstep.output.output import Output
+from lockstep.protocol.client import Inspect, RunStatus
+from lockstep.protocol.record import RunRecord
+from lockstep.words import span
+
+
+def hash_of_result(leader: Leader, status: RunStatus, step: int) -> bytes:
+    """The next result names it, even if it is that of the run's checkpoint."""
+    if step == status.record.published:
+        return status.record.chain
+    return feed.result_at(leader, status, step + 1)[0].previous
+
+
+def _first_result(leader: Leader, run: str) -> int:
+    with suppress(LockstepError):  # It was deleted, or is another cluster's.
+        return leader.ask(Inspect(run)).record.first_result
+    return 0
+
+
+def describe(
+    leader: Leader,
+    output: Output,
+    record: RunRecord,
+    *,
+    first_step: int | None = None,
+    local: LocalShape | None = None,
+    packed: Packed | None = None,
+) -> Provenance:
+    """What the folder's record becomes once it takes results of this run.
+
+    `first_step` is for a folder without lines. `packed` spares a download of the run's program.
+    """
+
+    @functools.cache
+    def downloaded() -> Mapping[str, Manifest]:
+        with suppress(Unavailable):  # A later fetch tries again.
+            return stores.download_bundle(leader, record.id).manifests
+        return {}
+
+    def manifest_of(bundle: str) -> Manifest | None:
+        if packed and bundle in packed.manifests:
+            return packed.manifests[bundle]
+        is_listed = bundle in (spec.bundle.hex(), *(each.bundle.hex() for each in record.programs))
+        return downloaded().get(bundle) if is_listed else None
+
+    before, spec = output.provenance, record.spec
+    next_step = output.next_step if first_step is None else first_step
+    if first_step is None:
+        first_step = before.first_step if before else 0
+    written = before.versions if before else ()
+    if before and before.run != record.id:
+        written = tuple(each for each in written if output.last and each.from_step < next_step)
+    return Provenance(
+        run=record.id,
+        name=spec.name,
+        first_step=first_step,
+        partitions=spec.partitions,
+        steps=spec.steps,
+        identity=spec.identity,
+        versions=versions.updated(written, next_step, record, manifest_of),
+        computed_by=versions.releases(before.computed_by if before else (), next_step, record),
+        local=local,
+        steering=spec.steering,
+    )
+
+
+def require_unowned(out: Path) -> None:
+    """Before another run gets a folder: only that leads a sweep or a job to its saved steps."""
+    if ownership.is_member(out):
+        raise LockstepError(f"{out} belongs to a sweep: choose another output folder")
+    if Path(f"{out.absolute()}.jobs").is_dir():  # A job itself comes by a link elsewhere.
+        raise LockstepError(f"{out} belongs to a batch job: choose another output folder")
+
+
+def adopt(leader: Leader, output: Output, status: RunStatus, start: int | None = None) -> None:
+    """Gives the folder to a run on a shared cluster, unless that would mix or skip results."""
+    hash_at = functools.partial(hash_of_result, leader, status)
+    before, record = output.provenance, status.record
+    if before and before.local:
+        raise LockstepError(f"{output.path} belongs to `lockstep run`: choose another folder")
+    if before and before.run == record.id:
+        histories.reconcile(output, record, hash_at)
+    elif before and output.last is None:
+        require_unowned(output.path)
+    if before is None or output.last is None:
+        if start is None:
+            same = before and before.run == record.id
+            start = before.first_step if before and same else record.first_result
+            if start < record.first_result:
+                raise LockstepError(
+                    f"{output.path} begins at step {start}, but run {record.id} at "
+                    f"{record.first_result}: fetch the run before it first"
+                )
+        return output.claim(describe(leader, output, record, first_step=start))
+    is_cut = before.run != record.id and output.next_step < _first_result(leader, before.run)
+    histories.require_same(output, record, hash_at, is_cut)
+    if start is not None and not before.first_step <= start <= output.next_step:
+        raise LockstepError(
+            f"{output.path} holds {span(range(before.first_step, output.next_step))}: "
+            f"choose a new one to start from step {start}"
+        )
+    if output.next_step < record.first_result:
+        earlier = "the run before it" if before.run == record.id else f"run {before.run}"
+        raise LockstepError(
+            f"{output.path} ends at step {output.last.step}, but run {record.id} begins at "
+            f"{record.first_result}: fetch the rest of {earlier} first, or use the folder "
+            "of results that was made with the checkpoint"
+        )
+    return output.claim(describe(leader, output, record))
