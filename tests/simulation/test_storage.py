@@ -42,7 +42,7 @@ def test_so_do_the_files_that_results_name(first):
 
 def test_the_audit_catches_a_result_that_does_not_wait_for_its_files():
     with (
-        mock.patch.object(Copies, "when_written", lambda self, step, then: then()),
+        mock.patch.object(Copies, "is_written", lambda self, step: True),
         pytest.raises(AssertionError, match="was stored before Key"),
     ):
         Story(writes=lambda step: True).reach(3)

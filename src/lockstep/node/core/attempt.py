@@ -100,7 +100,7 @@ class Attempt:
         self.simulation = Pipeline(here, self.lanes[Side.SIMULATION], first, shifts)
         self.analysis = Pipeline(here, self.lanes[Side.ANALYSIS], record.published + 1, shifts)
         self.pipelines = (self.simulation, self.analysis)
-        self.copies = Copies(here, record, held, lookahead, checks, out, self._stored, self._loaded)
+        self.copies = Copies(here, record, held, lookahead, checks, out, self)
         self.handovers = Handovers(self.copies, self._send_reliably)
         self.words = Words(self._send)
         self.vouching = Vouching(here, self.copies, checks, self.words)
@@ -136,6 +136,7 @@ class Attempt:
         self._returning: set[StolenTask] = set()  # Done, and waiting for a check.
         self._pieces: dict[tuple[int, int], Blobs] = {}  # By the step and partition they start.
         self._carries: dict[tuple[int, int], Blobs] = {}
+        self._undoubled: dict[Key, Part] = {}  # By piece: the analysis that withholds its digest.
         self._receipts: dict[int, Receipt] = {}
         self._lingered_s = board.idle_s(range(cores))
         self._cores = cores
@@ -153,6 +154,8 @@ class Attempt:
         """Takes a later record of the same generation, with its credits."""
         self.record = record
         self._lookahead.on_published(record.published)
+        for key in [key for key in self._undoubled if key.step <= record.saved]:
+            self._undoubled.pop(key).release_digest()
         self.copies.update(record)
         self.handovers.update(record)
         self.words.forget_through(record.published)
@@ -452,11 +455,10 @@ class Attempt:
 
     def _analyse(self, step: int, partition: int, piece: Blobs) -> None:
         if step in self.analysis.stages and self._owns(step, partition):
-            begin = functools.partial(self._unfold, self.analysis, step, partition, piece)
             if self.record.may_keep(step):  # So wherever its result is found, its pieces are kept.
-                self.copies.keep(step, partition, piece, begin)
+                self.copies.store(self.record.key(Kind.KEPT, step, partition), piece)
             else:
-                begin()
+                self._unfold(self.analysis, step, partition, piece)
 
     def _finish_task(self, task: OwnTask, reply: Called) -> None:
         if reply.receipt is not None:
@@ -479,7 +481,10 @@ class Attempt:
         self._unposted.append(part)
         if pipeline is self.analysis:
             # So a result proves that its step was saved, to a recovery that has no other proof.
-            self.copies.when_doubled(*at, part.release_digest)
+            if self.copies.is_doubled(key := self.record.key(Kind.PIECE, *at)):
+                part.release_digest()
+            else:
+                self._undoubled[key] = part
             if at in self._carries:
                 part.carry(self._carries.pop(at))
 
@@ -560,10 +565,16 @@ class Attempt:
             self.vouching.analysed(step, result, is_last=not stage.computing)
             self._carry(step + 1, partition, blobs)
 
-    def _stored(self, key: Key) -> None:
-        if key.kind is Kind.RESULT:
+    def on_stored(self, key: Key, blobs: Blobs) -> None:
+        if key.kind is Kind.KEPT:
+            self._unfold(self.analysis, key.step, key.partition, blobs)
+        elif key.kind is Kind.WRITTEN:
+            self.vouching.on_written(key.step)
+        elif key.kind is Kind.RESULT:
             self.sealing.stored(self._receipts.pop(key.step))
         else:
+            if (part := self._undoubled.pop(key, None)) is not None:
+                part.release_digest()
             pipeline = self.simulation if key.kind is Kind.PIECE else self.analysis
             stage = pipeline.stages[key.step]
             stage.stored()
@@ -575,7 +586,7 @@ class Attempt:
     def _note_news(self) -> None:
         self.has_news = True
 
-    def _loaded(self, key: Key, blobs: Blobs, now: float) -> None:
+    def on_loaded(self, key: Key, blobs: Blobs, now: float) -> None:
         self.board.adopt(blobs.values())
         holders = self.record.plan.layout(key.step).holders(key.partition)
         self.waits.explain(Use.WAIT_DISK if self._here in holders else Use.WAIT_COPY)

@@ -1,5 +1,5 @@
 """Gets a node's pieces onto two machines, and to their partitions' next owners.
 
-In reading order: copies, file_checks, tree, vouching, sealing, memory_window, migration, repair,
-retries, disk_watch.
+In reading order: life, copies, file_checks, tree, vouching, sealing, memory_window, migration,
+repair, retries, disk_watch.
 """

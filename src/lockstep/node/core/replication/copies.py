@@ -2,11 +2,13 @@
 
 import functools
 from collections import Counter, deque
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Protocol
 
 from lockstep.node.core.effects import AskVault, Effect
 from lockstep.node.core.replication.file_checks import FileChecks
+from lockstep.node.core.replication.life import NEXT, Event, State
 from lockstep.node.core.replication.memory_window import MemoryWindow
 from lockstep.protocol import homes
 from lockstep.protocol.graph import Blob, Side
@@ -17,14 +19,26 @@ from lockstep.protocol.vault import Load, Read, Reply, Send, Write
 Blobs = dict[str, Blob]
 
 
+class Owner(Protocol):
+    """Is told what has happened."""
+
+    def on_stored(self, key: Key, blobs: Blobs) -> None:
+        """All holders have confirmed a copy that was made here."""
+
+    def on_loaded(self, key: Key, blobs: Blobs, now: float) -> None: ...
+
+
 @dataclass(slots=True)
 class _Saving:
-    waiting: set[str]  # The holders that have not confirmed it.
-    unsent: Blobs | None = None  # Set while a piece's second copy waits for its turn.
+    blobs: Blobs
+    is_checked: bool  # From the start.
+    state: State = State.EARLY
+    holders: Sequence[str] = ()
+    waiting: set[str] = field(default_factory=set)  # The holders that have not confirmed it.
 
 
 class Copies:
-    """For one generation. `stored` and `loaded` tell the owner what has happened."""
+    """For one generation."""
 
     def __init__(
         self,
@@ -34,8 +48,7 @@ class Copies:
         lookahead: MemoryWindow,
         checks: FileChecks,
         out: list[Effect],
-        stored: Callable[[Key], None],
-        loaded: Callable[[Key, Blobs, float], None],
+        owner: Owner,
     ) -> None:
         self.record = record
         self.requests = 0  # With the vault now.
@@ -45,19 +58,15 @@ class Copies:
         self._lookahead = lookahead
         self._checks = checks
         self._out = out
-        self._stored = stored
-        self._loaded = loaded
+        self._owner = owner
         self._saving: dict[Key, _Saving] = {}
         self._unconfirmed: Counter[tuple[Use, int]] = Counter()  # Writes and sends, by step.
         self._elsewhere: set[Key] = set()  # Handed over, and not known to be on both holders.
         self._awaited: set[Key] = set()
         self._early: list[Key] = []
         self._turns: dict[tuple[str, int], deque[Key]] = {}  # By target and partition.
-        self._keeping: dict[Key, Callable[[], None]] = {}
-        self._doubling: dict[Key, Callable[[], None]] = {}
+        self._keeping: dict[Key, None] = {}  # Kept pieces on their way, the oldest first.
         self._writing: Counter[int] = Counter()  # Written copies on their way, by step.
-        self._written: dict[int, Callable[[], None]] = {}
-        self._postponed: list[tuple[Key, Blobs]] = []  # For their homes, under a later record.
 
     @property
     def busy(self) -> bool:
@@ -84,52 +93,26 @@ class Copies:
         waits = (use for use in (Use.WAIT_DISK, Use.WAIT_COPY) if self._unconfirmed[use, step] > 0)
         return next(waits, None)
 
-    def keep(self, step: int, partition: int, blobs: Blobs, then: Callable[[], None]) -> None:
-        """Gets a piece to its homes, and `then` says so."""
-        key = self.record.key(Kind.KEPT, step, partition)
-        self._keeping[key] = then
-        self.store(key, blobs)
-
     def write(self, step: int, partition: int, blobs: Blobs | None) -> None:
         """Gets what an analysis has written to its homes. None if the result has it all."""
         if blobs is not None or self.record.written.demands(step):
-            self._writing[step] += 1
             self.store(self.record.key(Kind.WRITTEN, step, partition), blobs or {})
 
-    def when_written(self, step: int, then: Callable[[], None]) -> None:
-        """Calls `then` once all that `write` has been given for a step is on its homes."""
-        if step in self._writing:
-            self._written[step] = then
-        else:
-            then()
+    def is_written(self, step: int) -> bool:
+        """Whether all that `write` has been given for a step is on its homes."""
+        return step not in self._writing
 
-    def when_doubled(self, step: int, partition: int, then: Callable[[], None]) -> None:
-        """Calls `then` once a piece that is analysed here is known to be on two machines."""
-        key = self.record.key(Kind.PIECE, step, partition)
-        if key in self._saving or self.record.saved < step <= self.record.reach:
-            self._doubling[key] = then
-        else:
-            then()
+    def is_doubled(self, key: Key) -> bool:
+        """Whether a piece that is analysed here is known to be on two machines."""
+        return not (key in self._saving or self.record.saved < key.step <= self.record.reach)
 
     def store(self, key: Key, blobs: Blobs, is_checked: bool = False) -> None:
-        record = self.record
-        # Its homes would save a kept piece ahead of the lag limit.
-        is_early = key.kind is Kind.KEPT and key.step > record.saved
-        if is_early or (key.kind is Kind.WRITTEN and not record.sends_to_homes):
-            self._postponed.append((key, blobs))
-            return
-        if key.kind.has_homes:
-            holders = sorted(set(homes.first_holders(record, key)))
-        else:
-            holders = record.plan.layout(key.step).holders(key.partition)
-        self._saving[key] = _Saving(set(holders))
-        self._count_wait(Use.WAIT_DISK, key.step, 1)
-        if is_checked:
-            self._begin(key, holders, blobs)
-        else:
-            side = Side.SIMULATION if key.kind is Kind.PIECE else Side.ANALYSIS
-            begin = functools.partial(self._begin, key, holders, blobs)
-            self._checks.after_step(side, key.step, begin)
+        self._saving[key] = _Saving(blobs, is_checked)
+        if key.kind is Kind.KEPT:
+            self._keeping[key] = None
+        elif key.kind is Kind.WRITTEN:
+            self._writing[key.step] += 1
+        self._advance(key)
 
     def is_saving(self, key: Key) -> bool:
         return key in self._saving
@@ -141,7 +124,7 @@ class Copies:
 
     def stored_elsewhere(self, key: Key) -> None:
         self._elsewhere.discard(key)
-        self._double_if_allowed(_shifted(key, 1))
+        self._advance(_shifted(key, 1))
 
     def load(self, key: Key) -> None:
         """Reads a copy into memory, now or when it arrives."""
@@ -183,7 +166,7 @@ class Copies:
         self._count(request, -1)
         if isinstance(request, Load):
             if isinstance(reply, Read):
-                self._loaded(request.copy.key, reply.blobs, now)
+                self._owner.on_loaded(request.copy.key, reply.blobs, now)
         elif isinstance(request, Send) and request.blobs is None:
             turns = self._turns.get((request.target.name, request.key.partition))
             if turns and turns[0] == request.key:
@@ -194,56 +177,76 @@ class Copies:
             key, saving = request.key, self._saving[request.key]
             saving.waiting.remove(self._here if isinstance(request, Write) else request.target.name)
             if not saving.waiting:
-                del self._saving[key]
-                if key.kind is Kind.KEPT:
-                    self._keeping.pop(key)()
-                elif key.kind is Kind.WRITTEN:
-                    self._count_written(key.step)
-                else:
-                    if then := self._doubling.pop(key, None):
-                        then()
-                    self._stored(key)
-                    self._double_if_allowed(_shifted(key, 1))
+                self._on(key, Event.CONFIRMED)
 
     def update(self, record: RunRecord) -> None:
         self.record = record
-        for key in [key for key in self._doubling if key.step <= record.saved]:
-            self._doubling.pop(key)()
         self._elsewhere = {key for key in self._elsewhere if key.step > record.saved}
         self._awaited = {key for key in self._awaited if not record.is_obsolete(key)}
         early, self._early = self._early, []
         for key in early:
             self.load(key)
-        for key in sorted(self._saving):
-            self._double_if_allowed(key)
-        postponed, self._postponed = self._postponed, []
-        for key, blobs in postponed:
-            self.store(key, blobs)
+        postponed = [key for key, each in self._saving.items() if each.state is State.EARLY]
+        in_line = (key for key, each in self._saving.items() if each.state is State.IN_LINE)
+        for key in (*sorted(in_line), *postponed):
+            self._advance(key)
 
-    def _count_written(self, step: int) -> None:
-        self._writing[step] -= 1
-        if not self._writing[step]:
-            del self._writing[step]
-            if then := self._written.pop(step, None):
-                then()
+    def _advance(self, key: Key) -> None:
+        """For the two events that depend on the record, or on other copies."""
+        saving = self._saving.get(key)
+        if saving and saving.state is State.EARLY and self._is_allowed(key):
+            self._on(key, Event.ALLOWED)
+        elif saving and saving.state is State.IN_LINE and self._has_turn(key, saving):
+            self._on(key, Event.ITS_TURN)
 
-    def _begin(self, key: Key, holders: list[str], blobs: Blobs) -> None:
-        # Whoever made a piece, its first copy goes to the first holder. Recoveries rely on that.
-        in_turn = key.kind is Kind.PIECE and len(holders) > 1
-        self._saving[key].unsent = blobs if in_turn else None
-        for node in holders[:1] if in_turn else holders:
-            self._put(key, node, blobs)
-        self._count_wait(Use.WAIT_DISK, key.step, -1)
-        self._double_if_allowed(key)
+    def _is_allowed(self, key: Key) -> bool:
+        if key.kind is Kind.KEPT:  # Its homes would save its step ahead of the lag limit.
+            return key.step <= self.record.saved
+        return key.kind is not Kind.WRITTEN or self.record.sends_to_homes
 
-    def _double_if_allowed(self, key: Key) -> None:
-        saving, before = self._saving.get(key), _shifted(key, -1)
-        if saving is None or saving.unsent is None or not self.record.may_copy(key.step):
-            return
+    def _has_turn(self, key: Key, saving: _Saving) -> bool:
+        if key.kind is not Kind.PIECE or len(saving.holders) == 1:
+            return True
         # In step order, or a step could be saved while the one before it is lost.
-        if before not in self._saving and before not in self._elsewhere:
-            blobs, saving.unsent = saving.unsent, None
-            self._put(key, self.record.plan.layout(key.step).holders(key.partition)[1], blobs)
+        before = _shifted(key, -1)
+        is_next = before not in self._saving and before not in self._elsewhere
+        return is_next and self.record.may_copy(key.step)
+
+    def _on(self, key: Key, event: Event) -> None:
+        saving = self._saving[key]
+        saving.state = NEXT[saving.state, event]
+        match saving.state:
+            case State.UNCHECKED:
+                saving.holders = self._holders_of(key)
+                saving.waiting = {*saving.holders}
+                self._count_wait(Use.WAIT_DISK, key.step, 1)
+                if saving.is_checked:
+                    self._on(key, Event.CHECKED)
+                else:
+                    side = Side.SIMULATION if key.kind is Kind.PIECE else Side.ANALYSIS
+                    checked = functools.partial(self._on, key, Event.CHECKED)
+                    self._checks.after_step(side, key.step, checked)
+            case State.IN_LINE:
+                # Whoever made a piece, its first holder gets it first. Recoveries rely on that.
+                self._put(key, saving.holders[0], saving.blobs)
+                self._count_wait(Use.WAIT_DISK, key.step, -1)
+                self._advance(key)
+            case State.DOUBLING:
+                for node in saving.holders[1:]:
+                    self._put(key, node, saving.blobs)
+            case State.STORED:
+                del self._saving[key]
+                self._keeping.pop(key, None)
+                if key.kind is Kind.WRITTEN:
+                    self._writing -= Counter([key.step])
+                self._owner.on_stored(key, saving.blobs)
+                if key.kind is Kind.PIECE:
+                    self._advance(_shifted(key, 1))
+
+    def _holders_of(self, key: Key) -> Sequence[str]:
+        if key.kind.has_homes:
+            return sorted(set(homes.first_holders(self.record, key)))
+        return self.record.plan.layout(key.step).holders(key.partition)
 
     def _put(self, key: Key, node: str, blobs: Blobs) -> None:
         if node == self._here:

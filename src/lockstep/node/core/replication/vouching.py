@@ -32,8 +32,11 @@ class Vouching:
             self._results[step] = result
         if is_last:
             checked = functools.partial(self._on_checked, step)
-            written = functools.partial(self._copies.when_written, step, checked)
-            self._checks.after_step(Side.ANALYSIS, step, written)
+            self._checks.after_step(Side.ANALYSIS, step, checked)
+
+    def on_written(self, step: int) -> None:
+        """One of this node's written copies is on its homes."""
+        self._pass_on(step)
 
     def on_vouch(self, node: str, word: Vouch) -> None:
         if self._words.hear(node, word.step, word):
@@ -44,7 +47,7 @@ class Vouching:
         self._pass_on(step)
 
     def _pass_on(self, step: int) -> None:
-        if step not in self._checked:
+        if step not in self._checked or not self._copies.is_written(step):
             return
         record = self._copies.record
         place = place_of(self._here, record.plan, step)
