@@ -50,7 +50,6 @@ def require_whole(files, steps, ranks, large):
     assert files["log"].split() == [b"%d" % step for step in range(steps)]
     assert [files[f"restart/{rank}"] for rank in range(ranks)] == [b"%d" % (steps - 1)] * ranks
     frames = {name: data for name, data in files.items() if name.startswith("frame.")}
-    frames = {name: data for name, data in frames.items() if "before-step" not in name}
     assert frames == {f"frame.{n}": bytes([n]) * large for n in (steps - 2, steps - 1)}
     assert files["end"] == b"done"
 
@@ -87,13 +86,17 @@ def test_a_file_that_later_ranks_begin_afresh_stays(cluster, tmp_path):
     code = """
     def main(rank):
         log = open("log", "w")
+        Path("first").unlink(missing_ok=True)
         for step in rank.steps():
             rank.number or print(step.number, file=log)
+            if rank.number == step.number == 0:
+                Path("first").write_text("0")
             step.save("x", 0)
     """
     (run := cluster.submit(gang(tmp_path, code, 4, 2, mpi=False))).wait()
     run.resume(gang(tmp_path, code, 4, 4, mpi=False))
-    assert fetched(run, tmp_path / "out") == {"log": b"2\n3\n", "log.before-step-2": b"0\n1\n"}
+    aside = {"log.before-step-2": b"0\n1\n", "first.before-step-2": b"0"}
+    assert fetched(run, tmp_path / "out") == {"log": b"2\n3\n", **aside}
 
 
 @pytest.mark.parametrize(

@@ -35,6 +35,7 @@ class CarriedFolder:
         self._published: Files = {}  # The same, with the changes that were saved since.
         self._own: Files = {}  # This node's pieces have them.
         self._claims: dict[bytes, Claim] = {}
+        self._cleared: set[bytes] = set()  # Of the earlier ones: removed before any step.
         self._since: int | None = None
 
     def restore(
@@ -53,6 +54,10 @@ class CarriedFolder:
             path.chmod(each.mode)
             os.utime(path, ns=(each.changed_ns, each.changed_ns))
 
+    def end_start(self, names: Iterable[str]) -> None:
+        """The folder has those files. Ranks that have removed one take this for a new run."""
+        self._cleared = self._earlier.keys() - map(os.fsencode, names)
+
     def unsaved(self, sizes: dict[str, int]) -> str | None:
         """A file with bytes that no step has saved. The folder has files of these `sizes`."""
         changed = (name for name, each in self._changed(sizes, -1).items() if each.data)
@@ -70,7 +75,7 @@ class CarriedFolder:
                 continue
             earlier = self._earlier.get(name, _GONE).data or b""
             is_continued = bool(earlier) and _continues(new.data or b"", earlier)
-            is_afresh = not is_continued and (new.data is not None or step == since)
+            is_afresh = not is_continued and (new.data is not None or name in self._cleared)
             if earlier and is_afresh and name not in self._claims:
                 aside = name + f".before-step-{since}".encode()
                 changes.append(self._claim(aside, _GONE, self._earlier[name], False))

@@ -139,6 +139,8 @@ class WorkingFolder:
             self._keep(step, self._seen, self._shape)
             self._mapped = self._mapped_copies(ranks)
         was_starting, self._is_starting = self._is_starting, False
+        if was_starting and self.carried:
+            self.carried.end_start(self._seen)
         if was_starting:
             self._restore(step)
         elif turn and turn.is_replay:  # The ranks may have left out what they wrote before.
