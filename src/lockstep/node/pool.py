@@ -467,10 +467,12 @@ class Pool:
 
     def _finish(self, row: int, reply: work.Reply) -> None:
         self._open_after(row)
-        is_task = not isinstance(self._item(row), GangTurn)
-        suspended_s = self._keeper.gates.suspended_s(row) if self._keeper and is_task else 0.0
-        self._tell(events.WorkerReplied(self._run, row, reply, suspended_s))
+        self._tell(events.WorkerReplied(self._run, row, reply, self._suspended_s(row)))
         self._host.wake()
+
+    def _suspended_s(self, row: int) -> float:
+        is_task = not isinstance(self._item(row), GangTurn)
+        return self._keeper.gates.suspended_s(row) if self._keeper and is_task else 0.0
 
     def _tell(self, event: events.Event) -> None:
         self._host.node.handle(event, time.monotonic())

@@ -1,16 +1,18 @@
-"""Suspends long tasks of later steps for those that an overdue result waits for.
+"""Suspends long tasks for more urgent ones: those of an overdue result, and the simulation's.
 
 The urgent task becomes the core's host, and the other goes on afterwards, so no work is lost.
 See journal/suspending-tasks.md.
 """
 
+import heapq
 from collections.abc import Iterator, Sequence
 
 from lockstep.node.core.effects import Effect, SuspendTask
 from lockstep.node.core.metrics.long_tasks import Sighting
 from lockstep.node.core.scheduling.core_table import CoreTable
-from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, ReadyQueue
+from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, ReadyQueue, StolenTask
 from lockstep.node.core.scheduling.rows import Row, Yield
+from lockstep.node.core.scheduling.steps import SHORT_S
 
 _LONG_S = 1.0  # A task is waited for if it is due to end sooner, and has not yet run for so long.
 _LOOKED_AT_MAX = 64
@@ -21,7 +23,7 @@ class Preemption:
         self._table, self._out = table, out
         self._has_asked = False  # Some task has been, and has yet to go on or end.
 
-    def serve(
+    def serve_result(
         self, lanes: Sequence[ReadyQueue], step: int, seen: Sequence[Sighting], now: float
     ) -> Iterator[tuple[Row, Item]]:
         """After free cores are given out. Tasks of one run's `lanes` are urgent up to `step`."""
@@ -40,8 +42,27 @@ class Preemption:
         own = (each for each in seen if each.run == run and each.row in running)
         victims = [each for each in own if each.step > step and _is_worth_suspending(each)]
         for victim in sorted(victims, key=lambda each: (-each.step, each.ran_s))[: len(urgent)]:
-            victim.row.yielding, self._has_asked = Yield.ASKED, True
-            self._out.append(SuspendTask(run, victim.row.index, True))
+            self._ask(victim.row)
+
+    def recall_loans(self, lanes: Sequence[ReadyQueue], now: float) -> Iterator[tuple[Row, Item]]:
+        """After free cores are given out: the simulation takes its own back from the analysis.
+
+        Only while that is not yet due, and no other run waits for a core to come free.
+        """
+        table, (simulation, analysis) = self._table, lanes
+        is_first = simulation.open and simulation.loan > 0 and len(table.granted) == 1
+        if table.free or not (is_first and simulation.waiting and table.claim(simulation) > 0):
+            return
+        coming = [row for row in self._rows(Yield.ASLEEP, Yield.ASKED) if _is_loan(row, analysis)]
+        running = [row for row in self._rows(Yield.NO) if _is_loan(row, analysis)]
+        if (coming or running) and not any(map(table.shifts, lanes)):
+            simulation.claim_head()  # No worker would take it from the board.
+        for row in coming:
+            if row.yielding is Yield.ASLEEP and self._owed_to(simulation):
+                yield table.host(task := simulation.pop(), [row.index], now), task
+        count = self._owed_to(simulation) - sum(row.yielding is Yield.ASKED for row in coming)
+        for row in heapq.nlargest(count, running, lambda row: (_item(row).step, row.started_at)):
+            self._ask(row)
 
     def resume(self) -> None:
         """Last of all: lets those go on whose cores no urgent task has wanted."""
@@ -52,15 +73,34 @@ class Preemption:
             self._out.append(SuspendTask(_run_of(row), row.index, False))
         self._has_asked = any(row.yielding is not Yield.NO for row in self._table.taken())
 
+    def _owed_to(self, lane: ReadyQueue) -> int:
+        is_narrow = lane.heap and not lane.heap[0][2].wide
+        return max(0, min(self._table.claim(lane), len(lane.heap))) if is_narrow else 0
+
+    def _ask(self, row: Row) -> None:
+        row.yielding, self._has_asked = Yield.ASKED, True
+        self._out.append(SuspendTask(_run_of(row), row.index, True))
+
     def _rows(self, *states: Yield) -> list[Row]:
         """Those whose cores have no host."""
         rows = [row for row in self._table.rows if row.item and row.index not in self._table.hosts]
         return [row for state in states for row in rows if row.yielding is state]
 
 
-def _run_of(row: Row) -> str:
+def _item(row: Row) -> Item:
     assert row.item is not None
-    return row.item.lane.tenant[0]
+    return row.item
+
+
+def _run_of(row: Row) -> str:
+    return _item(row).lane.tenant[0]
+
+
+def _is_loan(row: Row, analysis: ReadyQueue) -> bool:
+    """A short task ends too soon to be worth a signal."""
+    task = _item(row)
+    is_long = isinstance(task, OwnTask | StolenTask) and task.predicted_s > SHORT_S
+    return is_long and task.lane is analysis and not task.wide
 
 
 def _call_of(item: Item) -> object:

@@ -491,11 +491,6 @@ class Run:
         elif isinstance(task, StolenTask) and self.is_current(task):
             attempt.shipping.give_back(task, [], None, is_untried=True)
 
-    def may_preempt(self) -> bool:
-        """Whether the tasks of its next result go before those that are running."""
-        attempt, is_loaded = self.attempt, self.program == "loaded" and self._has_workers()
-        return bool(attempt and is_loaded and not attempt.gang and attempt.is_overdue())
-
     def _has_workers(self) -> bool:
         return not (self._hardware.virtual and self.record.spec.sleeping)
 

@@ -245,7 +245,7 @@ class CoreTable(Rows):
         self, lane: ReadyQueue, sharing: Sequence[ReadyQueue], lanes: Sequence[ReadyQueue]
     ) -> Terms:
         """`sharing` are the programs whose tasks its rows take."""
-        shifts, claim = sum(self._shifts[each] for each in sharing), sum(map(self._claim, sharing))
+        shifts, claim = sum(self._shifts[each] for each in sharing), sum(map(self.claim, sharing))
         others = [each for each in lanes if each not in sharing and each.waiting and each.open]
         if len(self.granted) > 1 and self._unused_by(lane.tenant[0]) >= 0:
             others = [
@@ -264,14 +264,14 @@ class CoreTable(Rows):
         return Terms(
             shifts - owed,
             shifts + more if more > 0 else 0,
-            self._claim(lane) + self._shifts[lane],
+            self.claim(lane) + self._shifts[lane],
             lane.low,
             len(lane.heap),
             *((rival.priority, rival.predicted_s) if rival else ((0, 0), 0.0)),
             0.0 if others or all(each.finished for each in sharing) else linger_s,
         )
 
-    def _claim(self, lane: ReadyQueue) -> int:
+    def claim(self, lane: ReadyQueue) -> int:
         """How many more rows are a program's to take."""
         return self.owned[lane.tenant] + lane.loan - self.running[lane.tenant]
 
@@ -354,7 +354,7 @@ class CoreTable(Rows):
                 gathering, gang = True, lane.tenant[0]
             if not lane.waiting or not lane.open:
                 continue
-            claim, head = self._claim(lane), lane.head()
+            claim, head = self.claim(lane), lane.head()
             if head.wide:
                 if self.running[lane.tenant] or self._awaits_analysis(lane, lanes):
                     continue
@@ -376,7 +376,7 @@ class CoreTable(Rows):
         self, lane: ReadyQueue, freed: ReadyQueue | None = None
     ) -> tuple[bool, bool, int]:
         """A run's idle row goes to its other program before any other run, lest that starve."""
-        claim = self._claim(lane) + (freed is lane)
+        claim = self.claim(lane) + (freed is lane)
         idle = int(freed is not None and freed.tenant in lane.family)
         for tenant in lane.family:
             idle += self.owned[tenant] - self.running[tenant]
@@ -406,7 +406,7 @@ class CoreTable(Rows):
             return max(0, spare)
         owed, outranked = 0, False
         for other in others:
-            claim, head = self._claim(other), other.head()
+            claim, head = self.claim(other), other.head()
             if claim > 0:
                 owed += claim if head.wide else min(claim, other.waiting)
             outranks = all(self._outranks(other, lane) for lane in sharing if self._shifts[lane])
@@ -416,7 +416,7 @@ class CoreTable(Rows):
     def _outranks(self, other: ReadyQueue, lane: ReadyQueue) -> bool:
         """Whether `other` would win a row that `lane` has just given back."""
         wins = self._standing(other, freed=lane) > self._standing(lane, freed=lane)
-        return wins and (self._claim(other) > 0 or self._may_borrow(other))
+        return wins and (self.claim(other) > 0 or self._may_borrow(other))
 
 
 def _in_order(lanes: Sequence[ReadyQueue]) -> Sequence[ReadyQueue]:
