@@ -1,4 +1,4 @@
-# Suspending a task for an overdue result
+# Suspending a task for a more urgent one
 
 ## The problem
 
@@ -38,6 +38,30 @@ P5 wants each to finish a task of each program, and one task may be all that is 
 A task's own sleep does not stop them, so such a task at first kept its core. That left a miss of P5, and a rank that waited for one was taken to hang.
 The agent or the launcher now *freezes* it with `SIGSTOP`, with all that it has started. The gate counts its threads that have the board's lock. If one has, it goes on and is tried again.
 A frozen task gets no loans, since each would cost two signals for every thread.
+
+## The simulation takes its cores back
+
+With tasks of 0.5 s, a round of the simulation has 42 tasks for 32 cores. The analysis fills the rest of the second wave, and is still there when the next round begins, so a step took seven waves for six of work.
+Now a ready task of the simulation suspends one of the analysis, while the simulation has less than its share. These are simulated efficiencies over 16 steps, one seed each, on 32 nodes (16 for the even load):
+
+| Rule | Even | Slow nodes | A hot spot | Drift |
+|---|---|---|---|---|
+| None | 0.823 | 0.839 | 0.893 | 0.953 |
+| Any ready task of the simulation suspends | | 0.857 | 0.922 | 0.956 |
+| Up to its share, and brief tasks always | | 0.861 | 0.930 | 0.963 |
+
+On 16 nodes, three narrower rules gave these, with the mean seconds from a saved step to its result:
+
+| Rule | Even | Slow nodes | A hot spot |
+|---|---|---|---|
+| None | 0.823, 1.9 | 0.842, 1.9 | 0.875, 2.1 |
+| **Up to its share, while the analysis is not yet due** | 0.877, 3.1 | 0.873, 3.5 | 0.901, 3.5 |
+| Also when it is due | The same | The same | The same |
+| Never a task that another node has shipped | 0.877, 3.1 | 0.870, 3.3 | 0.890, 2.9 |
+
+So results come about 0.4 steps later. A run that shares its node suspends nothing, since a host keeps the core from other runs.
+
+**A wrong alarm.** Eight shapes with one round a step seemed to lose up to 0.055 over 16 steps. A result that slips by a step shifts so short a window by 6%. Over 64 steps they ranged from a loss of 0.008 to a gain of 0.044.
 
 ## Open
 

@@ -1,5 +1,6 @@
 """Analysis is kept back only where the simulation has waits for it to fill."""
 
+import random
 import statistics
 
 import pytest
@@ -49,3 +50,17 @@ def test_results_wait_for_the_next_step_only_under_skew(hot, prompt):
     latency_s = statistics.median(each.latency_s for each in steps)
     assert (latency_s < 0.9 * step_s) == prompt, latency_s / step_s
     assert judge(world) == []
+
+
+def test_long_tasks_of_the_analysis_do_not_hold_up_the_simulation():
+    def cost_s(side, step, partition):
+        return (2, 1)[side] * random.Random(hash((side, step, partition))).lognormvariate(0, 0.3)
+
+    def took_s(can_be_suspended):
+        world = World(0, cores=[2] * 3)
+        world.submit(RUN, Program(3, 200, cost_s, has_threads=not can_be_suspended), nodes_min=3)
+        world.run_until(lambda: world.audit.published[RUN] >= 70, limit_s=600)
+        assert judge(world) == []
+        return world.audit.published_at[RUN][70] - world.audit.published_at[RUN][6]
+
+    assert took_s(can_be_suspended=True) < 0.98 * took_s(can_be_suspended=False)

@@ -1,4 +1,4 @@
-"""A long task makes way for those of an overdue result, on real processes."""
+"""A long task makes way for more urgent ones, on real processes."""
 
 import lockstep
 
@@ -47,3 +47,52 @@ def test_the_first_result_after_a_resume_does_not_wait_for_a_task_of_a_later_ste
                 (tmp_path / "published").touch()
     assert values == [[step, step] for step in range(4)]
     assert len([*tmp_path.glob("began*")]) == 1
+
+
+# Each task leaves a file while it is under way. A node's tasks outnumber its cores only if some of
+# them are suspended, so the run goes on until a task of the simulation sees that.
+LOANS = """
+import os, time
+from pathlib import Path
+import lockstep
+
+HERE, CORES = Path({folder!r}), 4
+
+@lockstep.task
+def work(x, seconds, tag):
+    (mark := HERE / f"node-{{os.getppid()}}-{{os.getpid()}}").touch()
+    until = time.thread_time() + seconds
+    while time.thread_time() < until:
+        pass
+    if len([*HERE.glob(f"node-{{os.getppid()}}-*")]) > CORES:
+        (HERE / "seen").touch()
+    mark.unlink()
+    return x + tag
+
+@lockstep.task
+def total(parts):
+    return sum(parts)
+
+def simulate(step):
+    x = work(step.number, 0.3, 0)  # The analysis borrows the other cores meanwhile.
+    step.save("x", total([work(x, 0.12, tag) for tag in range(4)]))
+
+def analyse(step):
+    parts = [work(step.snapshot("x"), 0.25, tag) for tag in range(5)]
+    step.publish("x", step.gather(total(parts)))
+
+program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=2, steps=200)
+"""
+
+
+def test_the_simulation_takes_its_cores_back_from_long_tasks_of_the_analysis(tmp_path):
+    (path := tmp_path / "sim.py").write_text(LOANS.format(folder=str(tmp_path)))
+    seen = []
+    with lockstep.run(path, out=tmp_path / "out", nodes=2, cores=4, virtual_cores=True) as run:
+        for line in run:
+            assert line["x"] == [5 * (4 * line["step"] + 6) + 10] * 2
+            seen += [line["step"]] * (tmp_path / "seen").exists()
+            if len(seen) > 3:  # So the steps of the suspended tasks are out.
+                break
+        run.stop()
+    assert seen
