@@ -23,13 +23,17 @@ class Prepared(NamedTuple):
 
 
 def prepared_input(
-    path: str | os.PathLike[str], prepare: Callable[..., Any], **options: Any
+    path: str | os.PathLike[str],
+    prepare: Callable[..., Any],
+    *,
+    may_change: bool = False,
+    **options: Any,
 ) -> Prepared:
     """Like `input_file`, for an initial state that is costly to read.
 
     `prepare(source, target, **options)` writes a file that travels in place of the source, and
     returns a small summary. Nodes and resumes get that summary without a call, so a run that has
-    published a step no longer needs the file.
+    published a step no longer needs the file. One that `may_change` is then prepared again.
     """
     name, origin, options = os.fspath(path), loading.origin, _through_json(options)
     if not loading.under_way or name in origin.prepared:
@@ -49,7 +53,9 @@ def prepared_input(
         digest = thread.submit(digest_of, source)
         summary, scratch = _prepare(prepare, source, options)
     inside, size = f"prepared/{len(origin.prepared)}", source.stat().st_size
-    described = Input(inside, size, digest.result(), prepared=Preparation(options, summary))
+    described = Input(
+        inside, size, digest.result(), may_change, prepared=Preparation(options, summary)
+    )
     origin.prepared[name] = described, scratch
     return Prepared(summary, scratch)
 

@@ -18,11 +18,12 @@ from lockstep.output.snapshots import read_snapshot
 def export(out: Path, file: Path, step: int | None) -> None:
     """Write a kept snapshot to FILE, with its velocities and masses.
 
-    A name that ends in .data gives a LAMMPS data file, and .dump a dump. Add .gz to
-    compress it. DIR is an output folder, or a snapshot's own file.
+    A name that ends in .data gives a LAMMPS data file, .dump a dump, and .restart a
+    restart file. Add .gz to compress the first two. DIR is an output folder, or a
+    snapshot's own file.
     """
     snapshot = read_snapshot(out, step, trusted=False)
-    exporter = module_for(snapshot, "exporting")
+    exporter = module_for(snapshot, "exporting", file.suffix.lower())
     if not file.parent.is_dir():
         raise LockstepError(f"the folder {file.parent} does not exist")
     durable.replace_file(file, exporter.export(snapshot, file.name))

@@ -1,10 +1,10 @@
-"""Writes the atoms in a snapshot of a script on one node. That of a spread script is md's."""
+"""Writes the atoms in a snapshot of a script, and the restart file for one of md."""
 
 import math
 import os
 import re
 import tempfile
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures.process import BrokenProcessPool
 from pathlib import Path
 from typing import Any, cast
@@ -21,7 +21,7 @@ from lockstep.apps.lammps import children
 from lockstep.apps.lammps.driver.failures import FAILED
 from lockstep.apps.lammps.driver.stepping import Report
 from lockstep.apps.lammps.gang import pieces
-from lockstep.apps.lammps.system import atoms, final_state, whole_state
+from lockstep.apps.lammps.system import atoms, final_state, restart_files, whole_state
 from lockstep.apps.md import exporting
 
 _TOO_OLD = (
@@ -46,6 +46,8 @@ class _AsOfMd:
 
 def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
     """With several replicas, the file's name says which."""
+    if restart_files.is_named(name) and "md format" in stored.identity:
+        return _written_by_lammps(restart_files.write_for_md, stored, name)
     replicas = pieces.replicas_in(stored)
     named = re.search(r"replica(\d+)", name) if replicas > 1 else None
     if replicas > 1 and not named:
@@ -53,9 +55,15 @@ def export(stored: lockstep.Snapshot, name: str) -> Iterator[bytes]:
     if (replica := int(named[1]) if named else 0) >= replicas:
         raise LockstepError(f"this run has the replicas 0 to {replicas - 1}")
     piece = final_state.or_last_seen(pieces.of_replica(stored, replica))
+    if restart_files.is_named(name):
+        return _restart_file(piece.get(whole_state.BLOCK) or {}, stored.step)
     is_data = exporting.is_data_file(name)
-    if is_data and (whole := piece.get(whole_state.BLOCK)):
-        return _written_by_lammps(whole, name)
+    if (
+        is_data
+        and (whole := piece.get(whole_state.BLOCK))
+        and whole_state.ONLY_RESTART not in whole
+    ):
+        return _written_by_lammps(whole_state.write_data, whole, name)
     report: Report = piece.get("last report") or piece["report"]
     if not (box := report.box) or not (kinds := report.kinds):
         if report.values.get("atoms") and whole_state.BLOCK not in piece:
@@ -99,11 +107,20 @@ def why_no_atoms(report: Report) -> str:
     return str(values.get("not_analysed") or values.get(FAILED, "the script did not run in it"))
 
 
-def _written_by_lammps(whole: dict[str, Any], name: str) -> Iterator[bytes]:
+def _restart_file(whole: dict[str, Any], step: int) -> Iterator[bytes]:
+    if restart_files.BASE not in whole:
+        why = whole.get(whole_state.FAILURE) or "it has no atoms, or is of a release before 0.10.0"
+        raise LockstepError(f"step {step} has no restart file: {why}")
+    return restart_files.joined(whole)
+
+
+def _written_by_lammps(
+    write: Callable[[Any, Path], None], whole: Any, name: str
+) -> Iterator[bytes]:
     with tempfile.TemporaryDirectory(prefix="lockstep-export-") as folder:
         try:
             with children.child() as child:
-                child.submit(whole_state.write_data, whole, path := Path(folder, "data")).result()
+                child.submit(write, whole, path := Path(folder, "data")).result()
         except BrokenProcessPool:
             raise LockstepError(f"LAMMPS crashed while it wrote {name}. Export a dump") from None
 

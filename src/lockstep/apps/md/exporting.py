@@ -46,7 +46,7 @@ def _layout_of(name: str) -> Callable[[Kept], list[Section]]:
     if (layout := _FORMATS.get(PurePath(name.lower().removesuffix(".gz")).suffix)) is None:
         raise lockstep.LockstepError(
             f"cannot tell the format of {name}: end its name in {', '.join(_FORMATS)}, "
-            "and add .gz to compress it"
+            "and add .gz to compress it. Or end it in .restart"
         )
     return layout
 

@@ -44,6 +44,10 @@ class Observer(ABC):
     recalls: Collection[str] = ()
     """The notes that it reads from the piece of the step before."""
 
+    def fix_ids(self, step: int) -> dict[str, str]:
+        """The names of its thermostats and barostat, by their groups."""
+        return {}
+
     @abstractmethod
     def needs_virials(self, needs: Collection[str]) -> bool:
         """Is called once, with the names of all that the analysis uses."""

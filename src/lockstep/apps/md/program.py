@@ -200,7 +200,7 @@ def _stagings(
         reports = settings.pressure_tensor or not all(system.periodic) or bool(stage.groups)
         reports |= stage.number > 1 or settings.steps is None
         earlier, known = stagings[-1] if stagings else None, stage.groups
-        stagings.append(Staging(system, stage, settings.seed, reports, earlier))
+        stagings.append(Staging(system, stage, settings.seed, reports, earlier, source.held))
     return stagings
 
 

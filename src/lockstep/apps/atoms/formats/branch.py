@@ -80,5 +80,6 @@ def read_kept(path: Path, name: str) -> Frame:
             "types": len(header.masses),
             "masses": dict(enumerate(header.masses, 1)),
             **{key: getattr(header, key) for key in _INHERITED},
+            "held": header.held or None,
         },
     )

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import Struct, field
 
 from lockstep.apps.atoms.formats.bins import Bins
+from lockstep.apps.atoms.formats.held import Held
 from lockstep.apps.atoms.formats.shuffle import read_ranges
 from lockstep.apps.atoms.formats.source import Atoms, Source
 from lockstep.apps.atoms.formats.table import InputError
@@ -35,6 +36,7 @@ class Summary(Struct, kw_only=True):
     timestep: int = 0
     time: float | None = None
     starts_at: int | None = None
+    held: Held | None = None
     has_velocities: bool
     momenta: bool = False
     lacks_velocities: bool = False

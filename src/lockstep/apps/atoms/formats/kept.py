@@ -11,6 +11,7 @@ from msgspec import UNSET, Struct, UnsetType
 import lockstep
 from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.box import Box
+from lockstep.apps.atoms.formats.held import Held
 from lockstep.apps.atoms.formats.source import Atoms, Source
 from lockstep.apps.atoms.formats.table import InputError
 from lockstep.apps.atoms.prism import UPRIGHT, Prism
@@ -44,6 +45,7 @@ class Header(Struct, frozen=True, kw_only=True):
     gridded: tuple[Vector, Vector] | None = None  # As in `System`.
     faces: tuple[Vector, Vector] | None = None  # Likewise. Not noted before 0.8.0.
     first: tuple[Vector, Vector] | None = None  # The run's first box. Not noted before 0.4.0.
+    held: Held | UnsetType = UNSET  # If there is more than the run's `dt`. Not before 0.10.0.
 
     @property
     def prism(self) -> Prism:
@@ -78,7 +80,14 @@ def header_of(system: System, source: Source) -> Header:
     )
 
 
-def dated(header: Header, system: System, timestep: int, time: float, box: Reals | None) -> Any:
+def dated(
+    header: Header,
+    system: System,
+    timestep: int,
+    time: float,
+    box: Reals | None,
+    held: Held | None = None,
+) -> Any:
     """The block. Its box has all atoms inside."""
     found = Box.read(box, system)
     system, time = found.enclosing(system), time + found.ahead
@@ -90,6 +99,7 @@ def dated(header: Header, system: System, timestep: int, time: float, box: Reals
         lengths=system.lengths,
         gridded=system.gridded,
         faces=system.faces,
+        held=UNSET if held in (None, Held(system.dt)) else held,
     )
     return np.frombuffer(msgspec.json.encode(header), np.uint8)
 

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lockstep import ProgramError
+from lockstep.apps.atoms.formats.held import Held
 from lockstep.apps.atoms.periodic_table import by_label
 from lockstep.apps.atoms.snapshot import System, Vector
 from lockstep.apps.atoms.units import UNITS
@@ -63,6 +64,7 @@ class Source:
     numbered: bool = True
     """False if the input names its types without numbering them."""
     is_snapshot: bool = False
+    held: Held | None = None
     starts_at: int | None = None
     """Where a branch's prepared file says how its parent's atoms began, if it goes on counting."""
     is_resumed: bool = False

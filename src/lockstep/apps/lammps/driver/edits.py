@@ -47,6 +47,14 @@ def editable(names: FileNames, earlier: Mapping[str, str]) -> set[str]:
     return {name for name in names.scripts if name not in written}
 
 
+def only_writes(line: Line) -> bool:
+    return bool(_ONLY_WRITES.fullmatch(line.code))
+
+
+def is_plain_run(line: Line) -> bool:
+    return bool(_RUN.fullmatch(line.code))
+
+
 def number_of(scripts: Scripts, earlier: Mapping[str, str]) -> int:
     """How often the run's scripts have been edited. Each time may cost two further steps."""
     digest, _, number = earlier.get(_REST, "").partition(", edit ")
@@ -163,7 +171,7 @@ def _shorten(cursor: Cursor, was: Line, now: Line) -> bool:
         return False
     *_, start, stop = run.span
     keeps_ramps = after.group(3, 4) == (str(start), str(stop))
-    if not keeps_ramps and (before[3] or after[3] or _ramps(past)):
+    if not keeps_ramps and (before[3] or after[3] or ramps_of(past)):
         raise InDoubt(
             f"{now}: this is shorter, and a fix may ramp over its length. "
             f"Add `start {start} stop {stop}`, which keeps what has run"
@@ -180,7 +188,7 @@ def check_cut(run: Run, timestep: int) -> None:
         )
 
 
-def _ramps(past: Past) -> list[Line]:
+def ramps_of(past: Past) -> list[Line]:
     """What may depend on the length of the latest run."""
     lines = itertools.chain(*past.scripts.values())
     return [*past.ramps.values(), *(each for each in lines if _OF_THE_RUN.search(each.text))]
@@ -196,7 +204,7 @@ def _sequel(past: Past, since: list[Line], now: Line) -> Line | None:
     more = _growth(since[0], now)
     if not (more and all(_ONLY_WRITES.fullmatch(each.code) for each in since[1:])):
         return None
-    if ramps := _ramps(past):
+    if ramps := ramps_of(past):
         raise InDoubt(f"{now}: this is longer, and {ramps[0]} may depend on its length. {_ADVICE}")
     return now._replace(text=f"run {more} start {past.run[1]}")
 

@@ -27,6 +27,7 @@ from lockstep.apps.lammps.text.script import (
 
 CHANGING, WRITING = ("velocity", "group"), ("write_data", "write_dump")
 _INHERITED_BYTES_MAX = 1 << 20  # They become part of the plan.
+_TOO_LATE = "the run before it may have been published. Move it after the next `run`"
 
 
 class Gap:
@@ -38,6 +39,7 @@ class Gap:
         self.written: list[plan.Output] = []
         self.opening: dict[str, Any] = {}  # Keys for the next stage.
         self.changed_by: Line | None = None  # The first line that changes atoms.
+        self.is_added = False  # Its lines, after the run before them may have been published.
 
     def _add_velocity(self, group: str, words: list[str], spacing: Spacing) -> None:
         match words:
@@ -62,6 +64,8 @@ class Gap:
         found = substitutions(text, depth=int(words[0] in ("if", "print", "include")))
         if not (taken := [each for each in found if not vocabulary.is_foreseen(each.formula)]):
             return False
+        if self.is_added:
+            raise Unfit(_TOO_LATE)
         is_variable = words[0] == "variable" and words[2:3] == ["equal"] and "$" not in words[1]
         if not (is_variable or words[0] == "print"):
             raise Unfit("it depends on the results of a run")
@@ -99,6 +103,8 @@ class Gap:
 
     def write(self, words: list[str]) -> None:
         defined = self._defined
+        if self.is_added:
+            raise Unfit(_TOO_LATE)
         if any(fix.style == "property/atom" for fix in defined.fixes.values()):
             raise Unfit("md does not write what `fix property/atom` holds")
         if words[0] == "write_data":  # It wraps the atoms.
@@ -159,7 +165,12 @@ class Gap:
 
     def close(self) -> None:
         self._take_pieces()
-        self._runs[-1].after += self.written
+        self._runs[-1].after += [] if self.is_added else self.written
+
+    def end_edition(self) -> None:
+        """What is `written` from here on goes with the next run's first timestep."""
+        self.close()
+        self.written, self.is_added = self.written * self.is_added, True
 
     def _take_pieces(self) -> None:
         files = self._player.instance.files

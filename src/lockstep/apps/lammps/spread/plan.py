@@ -164,6 +164,7 @@ class Run(Struct, kw_only=True):
     after: list[Output] = []  # What the script writes up to its next run.
     stray: float | None = None  # LAMMPS has lost an atom that is further beyond an `f` face.
     rebuilds: Rebuilds | None = None  # If a `Handover` depends on them.
+    fixes: dict[str, str] = {}  # The ids of its Nose-Hoover fixes, by their groups.
 
     @property
     def duration(self) -> float:

@@ -12,14 +12,18 @@ import msgspec
 import lockstep
 from lockstep import ProgramError
 from lockstep.apps.lammps.driver import columns
-from lockstep.apps.lammps.spread import program
+from lockstep.apps.lammps.spread import extending, program
 from lockstep.apps.lammps.spread.plan import FORMAT, Job, Obstacle, Plan
 from lockstep.apps.lammps.spread.translation import make_plan
+from lockstep.apps.lammps.spread.writing import Writer
+from lockstep.apps.lammps.text.script import read_lines
 from lockstep.apps.md import remedies
 
 _MARK = "spread format"
 _STEPS_ASKED = "steps asked for"
 """More than the script has. The runtime then goes on after a result has ended the run."""
+_EDITIONS = f"editions from step {2**40}"  # An entry of that form may change.
+_GROUPS = "groups of the set-up"
 _OWN_THERMOSTAT = (
     "This run goes on with md's random thermostat, as it began. Its friction differs from LAMMPS's "
     "by about the timestep over the damping time. A new run uses LAMMPS's own"
@@ -37,11 +41,15 @@ def is_spread(identity: Mapping[str, str]) -> bool:
 def build(job: Job) -> lockstep.Program:
     """Raises `Obstacle` if the script is left to LAMMPS itself."""
 
+    earlier = lockstep.earlier_identity()
+
     def prepare(source: Path, target: Path, **_: Any) -> Any:
-        return {"plan": make_plan(job, target), "digest": _digest(source)}
+        return _translated(job, source, target, earlier)
 
     try:
-        summary, file = lockstep.prepared_input(job.script, prepare, variables=job.variables)
+        summary, file = lockstep.prepared_input(
+            job.script, prepare, may_change=True, variables=job.variables
+        )
     except ProgramError as error:  # As for a program that is not made from a file.
         raise Obstacle(str(error)) from None
     if (found := summary["plan"]["format"]) > FORMAT:
@@ -58,10 +66,10 @@ def build(job: Job) -> lockstep.Program:
     }
     identity = {**made.identity, **digests, "input": summary["digest"], _MARK: str(found)}
     identity["variables"] = json.dumps(job.variables, sort_keys=True)
+    identity |= summary.get("identity", {})
     if job.steps and job.steps > made.steps:
         identity[_STEPS_ASKED] = str(job.steps)
     opening = f"{job.script} runs across nodes. LAMMPS has set it up, and md does its timesteps"
-    opening += ". So it cannot be edited or extended later: for that, set `ranks` in a run file"
     notes = plan.notes + [_OUTDATED] * (found == 1)
     notes += [_OWN_THERMOSTAT] * any(each.random for each in plan.runs)
     return dataclasses.replace(
@@ -71,6 +79,25 @@ def build(job: Job) -> lockstep.Program:
         remedies=remedies.FOR_ANY_RUN_FILE,
         readout=columns.readout(plan.start.summary["units"]),
     )
+
+
+def _translated(job: Job, source: Path, target: Path, earlier: Mapping[str, str]) -> Any:
+    """A script that has only been extended keeps the digest of its first edition."""
+    lines, digest = read_lines(source, source.name), _digest(source)
+    editions = extending.first_of(lines)
+    if _EDITIONS in earlier:
+        before = msgspec.json.decode(earlier[_EDITIONS], type=extending.Editions)
+        if later := extending.extended(before, lines):
+            editions, digest = later, earlier["input"]
+    plan = make_plan(job, target, editions)
+    groups = hashlib.sha256(repr(plan.start.groups).encode()).hexdigest()[:12]
+    if editions.parts[1:] and groups != earlier.get(_GROUPS):
+        raise Obstacle("the added lines use a group of the set-up that md has not kept")
+    identity = {_EDITIONS: msgspec.json.encode(editions).decode(), _GROUPS: groups}
+    if Writer(plan, job.timesteps_per_step, list).late:  # No run can follow those steps.
+        del identity[_EDITIONS]
+    is_new = not earlier or _GROUPS in earlier
+    return {"plan": plan, "digest": digest, "identity": identity if is_new else {}}
 
 
 def _digest(path: Path) -> str:

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 from lockstep import LockstepError
 from lockstep.apps.lammps import children, image
 from lockstep.apps.lammps.driver import interpreter, outputs
-from lockstep.apps.lammps.spread import comparison, fixes, formulas, start, trial
+from lockstep.apps.lammps.spread import comparison, extending, fixes, formulas, start, trial
 from lockstep.apps.lammps.spread.plan import Frame, Handover, Job, Obstacle, Plan
 from lockstep.apps.lammps.spread.translator import Translator
 from lockstep.apps.lammps.spread.trial import Trial
@@ -23,16 +23,16 @@ T = TypeVar("T")
 _BUILDS = "builds the system"
 
 
-def make_plan(job: Job, target: Path) -> Plan:
+def make_plan(job: Job, target: Path, editions: extending.Editions | None = None) -> Plan:
     """Writes the prepared file to `target`. Its costly set-up waits until all lines are known."""
     image.prepare()
     with tempfile.NamedTemporaryFile(prefix="lockstep-trial-") as file:
         sample = Path(file.name)
-        if isinstance(made := _in_child(_translate, job, target, sample, True), str):
+        if isinstance(made := _in_child(_translate, job, target, sample, True, editions), str):
             print(
                 f"{job.script}: LAMMPS {made}, before the run begins", file=sys.stderr, flush=True
             )
-            made = _in_child(_translate, job, target, sample, False)
+            made = _in_child(_translate, job, target, sample, False, editions)
         assert not isinstance(made, str)
         _in_child(comparison.compare, job, *made, sample)
     return made[0]
@@ -52,7 +52,9 @@ def _in_child(function: Callable[..., T], *arguments: Any) -> T:
             raise Obstacle(f"its translation failed with {error!r}") from error
 
 
-def _translate(job: Job, target: Path, sample: Path, scouts: bool) -> tuple[Plan, Trial] | str:
+def _translate(
+    job: Job, target: Path, sample: Path, scouts: bool, editions: extending.Editions | None
+) -> tuple[Plan, Trial] | str:
     """If it `scouts` and has left out some of the set-up, it only says what."""
     inputs = Inputs(job.script, job.variables, job.files)
     _check_paths(inputs)
@@ -60,7 +62,7 @@ def _translate(job: Job, target: Path, sample: Path, scouts: bool) -> tuple[Plan
         interpreter.start(instance, job.variables, has_omp=False)
         translator = Translator(instance, scouts)
         try:
-            translator.translate(PurePath(job.script).name)
+            translator.translate(PurePath(job.script).name, editions)
         except Exception as error:
             if not translator.may_be_for_want_of_atoms(error):
                 raise

@@ -10,10 +10,12 @@ from collections.abc import Iterable
 
 from lockstep import ProgramError
 from lockstep.apps.atoms.prism import is_tilt
+from lockstep.apps.lammps.driver import edits
 from lockstep.apps.lammps.driver.interpreter import Cursor, Interpreter, Run, blamed_on
 from lockstep.apps.lammps.image import Image, Instance, Piece
 from lockstep.apps.lammps.spread import (
     averages,
+    extending,
     fixes,
     formulas,
     gap,
@@ -82,6 +84,7 @@ class Translator(miniature.Miniature):
         self._plain = Interpreter(instance, self.cursor, ())
         self._gap = self._new_gap()
         self.stand_ins = LearnedStandIns(instance, Maker(instance, Catalogue()))
+        self._sequels, self._ends = set[Line](), set[Line]()
 
     def _new_gap(self) -> gap.Gap:
         return gap.Gap(self._plain, self.defined, self.runs, self.script)
@@ -90,7 +93,10 @@ class Translator(miniature.Miniature):
     def results(self) -> list[plan.Formula]:
         return [*self.defined.vocabulary.results.values()]
 
-    def translate(self, script: str) -> None:
+    def translate(self, script: str, editions: extending.Editions | None = None) -> None:
+        if editions and editions.parts[1:]:
+            lines, self._sequels = extending.script_of(editions, self.read(script))
+            self.cursor.past.edition = {script: lines}
         self.include(script)
         while run := self.advance():
             self._line = run.line
@@ -104,6 +110,8 @@ class Translator(miniature.Miniature):
         if line := self._gap.changed_by:
             raise Obstacle.at(line, "md's last step would not show what this does")
         self._gap.close()
+        if self._gap.is_added:
+            raise Obstacle("what is added needs a `run`. `lockstep export` writes the last atoms")
         if self.is_thinned:  # Or only the trial would find that a coefficient is missing.
             self._line = self.first_line
             with blamed_on(self._line):
@@ -118,6 +126,11 @@ class Translator(miniature.Miniature):
         return not (mistakes.is_blind(self._line.code) or mistakes.is_in_the_text(str(error)))
 
     def interpret(self, line: Line) -> None:
+        if line.text == extending.END:
+            if line not in self._ends and self.runs:
+                self._gap.end_edition()
+            self._ends.add(line)
+            return
         self._line = self._gap.line = line
         self._commands += 1
         try:
@@ -170,6 +183,9 @@ class Translator(miniature.Miniature):
             self._gap.close()
         else:
             self._begin_dynamics()
+        if run.line in self._sequels and (ramps := edits.ramps_of(self.cursor.past)):
+            why = f"{ramps[0]} may depend on this run's length. Add a further run instead"
+            raise Obstacle(why)
         if len(self.runs) == _RUNS_MAX:
             raise Obstacle.at(run.line, f"md takes at most {_RUNS_MAX} runs")
         if keyword := next((key for key in run.options if key != "post"), None):
@@ -204,6 +220,12 @@ class Translator(miniature.Miniature):
             reductions=vocabulary.reductions,
             per_atom=per_atom,
             lacking=lacking,
+            periodic=[Periodic(0, True, each) for each in self._gap.written if self._gap.is_added],
+            fixes={
+                fix.group: name
+                for name, fix in self.defined.fixes.items()
+                if fix.style in ("nvt", *fixes.BAROSTATS)
+            },
         )
         shows_volume = box_changes or any(fix.style == "balance" for fix in active)
         self.script.append(self._add_reports(made, shows_volume))

@@ -164,6 +164,9 @@ class Writer(Observer):
     def _blocks_for(self, output: Output) -> Collection[str]:
         return atom_files.blocks_for(output) if isinstance(output, Frame) else ()
 
+    def fix_ids(self, step: int) -> dict[str, str]:
+        return self._place(step)[1].fixes
+
     def clock(self, step: int) -> tuple[int, float]:
         _, run, _, end = self._place(step)
         return end, run.time + (end - run.first) * run.dt

@@ -1,4 +1,4 @@
-"""A system that has more than the atoms' arrays, such as bonds, as LAMMPS itself writes it.
+"""A system with all that the atoms' arrays lack, such as bonds, as LAMMPS itself writes it.
 
 A memory image will not do for `lockstep export`: it is code, fits one build, and ends with the
 script. See journal/exporting-whole-states.md.
@@ -22,7 +22,9 @@ BLOCK = "whole state"
 """`None`, or this rank's files by their suffixes, or else why LAMMPS could write none."""
 
 _NAME = "lockstep-whole-state"
-_DATA, _FAILURE = "data", "failure"
+_DATA, FAILURE = "data", "failure"
+ONLY_RESTART = "only restart"
+"""Among those suffixes, if the atoms' arrays are enough for a data file."""
 _WITH_SECTIONS = ("fix property/atom", "fix cmap", "atom_style template")
 """Their values come out of a restart file only for the script that has defined them."""
 _SET_BY_INIT = re.compile("(lj|buck)/long/")
@@ -32,22 +34,30 @@ _SET_BY_INIT = re.compile("(lj|buck)/long/")
 def read(instance: Instance, features: Collection[str]) -> dict[str, Any] | None:
     """The block. LAMMPS forgets the writing, for which it sets up again and reorders its atoms."""
     lammps, has_sections = instance.lammps, any(each in features for each in _WITH_SECTIONS)
-    is_plain = lammps.extract_global("atom_style") == "atomic" and not has_sections
-    if not lammps.get_natoms() or (is_plain and not atoms.obstacle_to_analysis(lammps)):
+    if not lammps.get_natoms():
         return None
-    as_data = has_sections or _SET_BY_INIT.match(lammps.extract_global("pair_style"))
-    write = f"write_data {_NAME}.{_DATA} pair ij" if as_data else f"write_restart {_NAME}.%"
+    is_plain = lammps.extract_global("atom_style") == "atomic" and not has_sections
+    block = _written(instance, f"write_restart {_NAME}.%")
+    if is_plain and not atoms.obstacle_to_analysis(lammps):
+        return block | {ONLY_RESTART: b""}
+    if has_sections or _SET_BY_INIT.match(lammps.extract_global("pair_style")):
+        block.pop(FAILURE, None)
+        block |= _written(instance, f"write_data {_NAME}.{_DATA} pair ij")
+    return block
+
+
+def _written(instance: Instance, command: str) -> dict[str, Any]:
     undo = instance.undoer()
     try:
         with instance.files.unwritten(), instance.files.passing(_NAME):
-            lammps.command(write)
+            instance.lammps.command(command)
             return {
                 e.name.partition(".")[2]: e.read_bytes() for e in sorted(Path().glob(f"{_NAME}.*"))
             }
     except Exception as error:
         if not interpreter.is_from_lammps(error):
             raise
-        return {_FAILURE: str(error).partition("\n")[0]}  # The script itself may well go on.
+        return {FAILURE: str(error).partition("\n")[0]}  # The script itself may well go on.
     finally:
         undo()
 
@@ -70,8 +80,8 @@ def shrink_wrapped(instance: Instance) -> Iterator[None]:
 
 def write_data(block: dict[str, Any], path: Path) -> None:
     """`block` joins those of all ranks. It may start LAMMPS, so call it in a child process."""
-    if _FAILURE in block:
-        raise LockstepError(f"LAMMPS could not write the state of that step: {block[_FAILURE]}")
+    if FAILURE in block:
+        raise LockstepError(f"LAMMPS could not write the state of that step: {block[FAILURE]}")
     if _DATA in block:
         path.write_bytes(block[_DATA])
         return

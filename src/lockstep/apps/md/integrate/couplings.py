@@ -11,6 +11,7 @@ import numpy as np
 
 from lockstep import ProgramError
 from lockstep.apps.atoms.box import AHEAD, DT, LENGTHS, Box
+from lockstep.apps.atoms.formats.held import Held, Piston
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels import elementary, exact_sums
@@ -38,10 +39,13 @@ from lockstep.apps.md.integrate.nose_hoover import (
     BEGIN,
     CHAIN,
     END,
+    OWN_HEAT,
     PADDING,
     RATES,
+    REFERENCE,
     SET_UP,
     SIZE,
+    VOLUME,
 )
 from lockstep.apps.md.timestep.crew import fields_of
 
@@ -218,9 +222,15 @@ def _barostat_rules(keys: conditions.Barostat | None, system: System) -> tuple[l
 
 class Couplings:
     def __init__(
-        self, system: System, stage: Stage, seed: int, earlier: "Couplings | None"
+        self,
+        system: System,
+        stage: Stage,
+        seed: int,
+        earlier: "Couplings | None",
+        held: Held | None = None,
     ) -> None:
-        """`earlier` are those of the stage before."""
+        """`earlier` are those of the stage before, and a branch's parent has `held` others."""
+        self._held = held
         self._stage, self._seed, self._stretches = stage, seed, stage.keys.stretches
         self._system = system
         self._changing, self._shortest = stage.keys.changing_axes, _SHORTEST * system.cutoff
@@ -258,6 +268,8 @@ class Couplings:
         if saved is not None:  # Until 0.3.0, a stage with only `csvr` had none.
             for span, source in self._kept if is_new else [(slice(None), slice(None))]:
                 variables[span] = saved[source]
+        elif self._held:
+            self._inherit(variables, self._held)
         if is_new or saved is None:
             variables[DT] = self._stage.dt
             for axis in {0, 1, 2} - {*(self._barostat.terms if self._barostat else ())}:
@@ -266,6 +278,23 @@ class Couplings:
         variables[_FIRST], variables[AHEAD] = box.first, box.ahead
         self.take_volume(variables, box)
         return variables
+
+    def held(self, variables: Reals, fixes: dict[str, str]) -> Held:
+        chains = {e.keys.acts_on: variables[e.span][: e.rules[0]].tolist() for e in self._chains}
+        own, keys = variables[BAROSTAT:].tolist(), self._barostat
+        rates, reference = (tuple(own[at : at + 3]) for at in (RATES, REFERENCE))
+        piston = None
+        if keys:
+            piston = Piston(keys.group, own[: keys.chain], rates, reference, *own[VOLUME:][:2])
+        return Held(float(variables[DT]), self._stage.groups, chains, piston, fixes)
+
+    def _inherit(self, variables: Reals, held: Held) -> None:
+        for each in self._chains:
+            if each.keys.keep_state and (chain := held.chains.get(each.keys.acts_on)):
+                variables[each.span][: len(chain)] = chain
+        if self._barostat and self._barostat.keep_state and (piston := held.barostat):
+            (own := variables[BAROSTAT:])[: len(piston.chain)] = piston.chain
+            own[RATES : OWN_HEAT + 1] = *piston.rates, *piston.reference, piston.volume, piston.heat
 
     def take_volume(self, variables: Reals, box: Box) -> None:
         """Gives the barostat the volume within faces that follow the atoms."""

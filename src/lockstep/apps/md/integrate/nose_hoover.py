@@ -19,7 +19,7 @@ BAROSTAT = PADDING + 1
 # A chain has its links' velocities, a zero, their accelerations, and twice the energy it feels.
 _PULLS, _FELT, CHAIN = CHAIN_MAX + 1, 2 * CHAIN_MAX + 1, 2 * CHAIN_MAX + 2
 # The barostat has a chain, the strain rates, its reference box, and the two energies of its masses.
-RATES, _REFERENCE, _VOLUME, _OWN_HEAT, _HEAT, SIZE = (CHAIN + at for at in (0, 3, 6, 7, 8, 9))
+RATES, REFERENCE, VOLUME, OWN_HEAT, _HEAT, SIZE = (CHAIN + at for at in (0, 3, 6, 7, 8, 9))
 
 SET_UP, BEGIN, END = range(3)
 """Before a stage, before a timestep's first kick, and after its second."""
@@ -120,11 +120,11 @@ def _set_up_barostat(variables: Reals, sums: Reals, rules: Reals, heat: float) -
     """Without a thermostat's `heat`, it takes the temperature at which it first began."""
     own = variables[BAROSTAT:]
     own[_FELT], count = _felt(sums)
-    if not own[_VOLUME]:
+    if not own[VOLUME]:
         for axis in range(3):
-            own[_REFERENCE + axis] = variables[axis]
-        own[_VOLUME], own[_OWN_HEAT] = _volume(variables), own[_FELT] / count or rules[ROOM_HEAT]
-    own[_HEAT] = heat or own[_OWN_HEAT]
+            own[REFERENCE + axis] = variables[axis]
+        own[VOLUME], own[OWN_HEAT] = _volume(variables), own[_FELT] / count or rules[ROOM_HEAT]
+    own[_HEAT] = heat or own[OWN_HEAT]
     _set_up_chain(own, rules, 1.0, own[_HEAT])
 
 
@@ -159,11 +159,11 @@ def _push(variables: Reals, sums: Reals, rules: Reals, axes: Reals, done: float)
         if axes[axis, _INERTIA]:
             alone, stretch = (
                 _along(sums, axis) + virial[axis],
-                variables[axis] / own[_REFERENCE + axis],
+                variables[axis] / own[REFERENCE + axis],
             )
             force = together / coupled if axes[axis, _IS_COUPLED] else alone
             force += felt * rules[SHARE] - hydrostatic * _volume(variables)
-            force -= (_target(axes, axis, done) - hydrostatic) * own[_VOLUME] * stretch * stretch
+            force -= (_target(axes, axis, done) - hydrostatic) * own[VOLUME] * stretch * stretch
             rate = own[RATES + axis] + force / (own[_HEAT] * axes[axis, _INERTIA]) * dt / 2
             own[RATES + axis] = rate * _kept(rules, dt)
 

@@ -301,7 +301,10 @@ class Simulation:
                 end = stage.timestep(step.number)
                 timestep, time = observer.clock(step.number) if observer else (end, stage.time(end))
                 clock = (timestep - (undone := end - state.timestep), time - undone * stage.dt)
-                piece[kept.HEADER] = kept.dated(self._header, system, *clock, piece.get(BOX))
+                held = self._staging.held(
+                    state.variables, observer.fix_ids(step.number) if observer else {}
+                )
+                piece[kept.HEADER] = kept.dated(self._header, system, *clock, piece.get(BOX), held)
                 piece |= self._notes
             self._keep(step, partition, piece)
 

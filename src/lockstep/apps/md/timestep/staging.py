@@ -1,7 +1,11 @@
 """What follows from a stage's keys: its integrator, and what its pieces have."""
 
+import numpy as np
+
+from lockstep.apps.atoms.formats.held import Held
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
+from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.config.conditions import ALL
 from lockstep.apps.md.config.stages import Stage
 from lockstep.apps.md.integrate.couplings import Couplings
@@ -12,7 +16,13 @@ from lockstep.apps.md.integrate.minimizer import Minimizer
 
 class Staging:
     def __init__(
-        self, system: System, stage: Stage, seed: int, reports: bool, earlier: "Staging | None"
+        self,
+        system: System,
+        stage: Stage,
+        seed: int,
+        reports: bool,
+        earlier: "Staging | None",
+        held: Held | None = None,
     ) -> None:
         self.stage, keys = stage, stage.keys
         self.reports = reports or bool(keys.velocities) or not _is_plain(stage, "csvr")
@@ -26,8 +36,14 @@ class Staging:
             self.integrator = Minimizer(system, stage, seed)
         elif not _is_plain(stage):
             before = earlier._couplings if earlier else None
-            self._couplings = Couplings(system, stage, seed, before)
+            self._couplings = Couplings(system, stage, seed, before, None if earlier else held)
             self.integrator = Dynamics(system, stage, seed, self._couplings)
+
+    def held(self, variables: Reals | None, fixes: dict[str, str]) -> Held:
+        plain = Held(self.stage.dt, self.stage.groups)
+        if self._couplings is None or variables is None or not np.isfinite(variables).all():
+            return plain
+        return self._couplings.held(variables, fixes)
 
 
 def _is_plain(stage: Stage, *thermostats: str) -> bool:
