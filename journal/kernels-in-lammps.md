@@ -26,3 +26,19 @@ It must hold that a stop, a fault or another processor changes no byte, that an 
 | Where the code lives | In the image | In the run's bundle. That spares each snapshot some hundred kilobytes, but a snapshot could outlive the code that it points into. |
 | How a style is replaced | A copied virtual table | A style of our own under the stock name. It would have to repeat LAMMPS's parsing, restart data and `single`, and would have nothing to be checked against. |
 | Which neighbours | A subset of LAMMPS's list | `md`'s own lists. They are faster to build, but exclusions, hybrids and `neigh_modify` would have to be repeated. |
+
+## Charges
+
+Half of all scripts have `lj/cut/coul/long`, `lj/charmm/coul/long` or `buck/coul/long` under PPPM. Their kernel is C++ in the plugin, since it has nothing in common with `md`'s and needs no binding: it reads the coefficients from the style's own restart data. So it also serves after `read_restart`, and with coefficients that follow from results.
+
+- It uses LAMMPS's table of the Coulomb term. A polynomial would need no loads, but the table's own error of 1e-6 would then show in every printed energy.
+- It has only a form for AVX2, which gives the same digits everywhere. AVX-512 might gain another third of the kernel, and so a sixth of a run.
+- The wheel's KISS FFT is compiled into it, so the whole of `fft_3d` is replaced. LAMMPS still moves the grid. No library was taken, since users would have to install one, and FFTW's plans depend on the processor.
+
+| Seconds on one rank, one run each on a crowded machine | Pairs | With the kernel | PPPM | With our transforms |
+|---|---|---|---|---|
+| MgO, 2,744 atoms, 150 timesteps | 1.40 | 0.44 | 0.87 | 0.55 |
+| Water, 2,187 atoms, 150 timesteps | 1.31 | 0.45 | 0.12 | 0.10 |
+| Rhodopsin, 32,000 atoms, 20 timesteps, of which two are checked or tallied by LAMMPS | 3.11 | 1.77 | 0.23 | 0.22 |
+
+Picking the neighbours in two loops, so that no store waits for a comparison, gained nothing. Within a hybrid the first version found no pair at all, since LAMMPS sets `cutforce` only for the whole. The check divided by that cutoff, and passed.

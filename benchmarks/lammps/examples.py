@@ -71,7 +71,7 @@ def _compare(script: Path, expected: differential.Outcome, ranks: int) -> dict[s
         int(each) for each in re.findall(rb"for (\d+) steps", b"".join(expected.files.values()))
     ]
     table = {"input": str(script), "timesteps_per_step": max(7, sum(timesteps) // _STEPS + 1)}
-    table["analysis"] = {"width": 64, "height": 48}
+    table |= {"analysis": {"width": 64, "height": 48}, "vectorised": False}
     try:
         made = build(table | {"ranks": 1})
     except ProgramError as error:

@@ -8,6 +8,7 @@ Lockstep saves two copies of each step, renders it and measures it. LAMMPS only 
 for a share of one step's timesteps, whose last temperature the two must agree on.
 """
 
+import shutil
 import tempfile
 from pathlib import Path
 from typing import NamedTuple
@@ -16,6 +17,7 @@ import click
 
 from benchmarks import jobs
 from benchmarks.jobs import Site
+from benchmarks.lammps import ideal_peer
 from benchmarks.md.studies import write_toml
 
 
@@ -42,16 +44,27 @@ JOBS = {
     "sw": Job("diamond 5.44", 8, _SILICON.format("sw"), 6000, 1500),
     "eam": Job("bcc 2.87", 2, "pair_style eam/fs; pair_coeff * * Fe_mm.eam.fs Fe", 3000, 1500),
 }
+_CHARGED = {"buck": ("charges", 3000, 600), "water": ("shear", 1000, 250)}
+"""Scripts of `ideal_peer`, with their timesteps."""
 _SCRIPT = """units metal; boundary p p m; lattice {lattice}; region box block 0 {n} 0 {n} 0 {n}
 create_box 1 box; create_atoms 1 box; {potential}; velocity all create 1200 1 loop geom
 timestep 0.001; fix 1 all nvt temp 600 600 0.1; variable z equal $(zhi+20)-0.00005*step
 fix 2 all indent 10 sphere $(lx/2) $(ly/2) v_z 20 units box
-thermo_style custom step temp press etotal; thermo {thermo}; run {timesteps}
 """
+_END = "\nthermo_style custom step temp press etotal; thermo {}; run {}\n"
+_WATER = Path(__file__).parents[2] / "tests/apps/lammps/water.mol"
+
+
+def _job(name: str) -> tuple[Job, str]:
+    if name in JOBS:
+        return JOBS[name], _SCRIPT
+    theirs, *timesteps = _CHARGED[name]
+    found = ideal_peer.JOBS[theirs]
+    return Job("", round(found.atoms_per_cell), "", *timesteps), found.script
 
 
 @click.command(help=__doc__)
-@click.argument("names", nargs=-1, type=click.Choice([*JOBS]))
+@click.argument("names", nargs=-1, type=click.Choice([*JOBS, *_CHARGED]))
 @click.option("--shape", type=(int, int), default=(4, 8), help="Local nodes, and cores a node.")
 @click.option("--grain", default=1200, help="Atoms a core.")
 @click.option("--repeats", default=3, help="Runs of each side, in turns.")
@@ -66,18 +79,17 @@ def main(
     peer: Path,
 ) -> None:
     site = Site(*shape)
-    for name in names or [each for each in JOBS if each != "ace" or peer != jobs.BIN]:
-        job = JOBS[name]
+    for name in names or [e for e in (*JOBS, *_CHARGED) if e != "ace" or peer != jobs.BIN]:
+        job, script = _job(name)
         cells, each = (
             round((grain * site.cores / job.atoms_per_cell) ** (1 / 3)),
             job.timesteps_per_step,
         )
-        given = {"lattice": job.lattice, "n": cells}
-        given |= {"potential": job.potential, "thermo": job.of_the_peer}
+        given = {"lattice": job.lattice, "n": cells, "potential": job.potential}
         with tempfile.TemporaryDirectory(prefix="lockstep-kernels-") as scratch:
-            folder = Path(scratch)
+            shutil.copy(_WATER, folder := Path(scratch))
             for file, timesteps in (("in.peer", job.of_the_peer), ("in.job", each * steps)):
-                text = _SCRIPT.format(**given, timesteps=timesteps)
+                text = script.format(**given) + _END.format(job.of_the_peer, timesteps)
                 (folder / file).write_text(text.replace("; ", "\n"))
             keys = {"app": "lammps", "input": "in.job", "timesteps_per_step": each}
             write_toml(folder / "run.toml", keys | {"ranks": site.cores})

@@ -75,7 +75,7 @@ def differences(seed, folder):
     path.write_text(script(draw))
     shutil.copy(Path(__file__).with_name("water.mol"), folder)
     expected = on_ranks.unbroken(path, ranks := draw.randint(2, 4), seconds=60)
-    found = on_ranks.run(path, ranks, timesteps_per_step=draw.randint(7, 15))
+    found = on_ranks.run(path, ranks, timesteps_per_step=draw.randint(7, 15), vectorised=False)
     return differential.differences(expected, differential.joined(found))
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from benchmarks.lammps import differential
-from lockstep.apps.lammps.vectorised.bindings import STYLES
+from lockstep.apps.lammps.vectorised.bindings import CHARGED, STYLES
 from tests.apps.lammps import styles
 from tests.apps.lammps.keywords import KEYWORDS
 from tests.apps.lammps.rarer_styles import RARER
@@ -28,7 +28,7 @@ def test_a_script_gives_what_an_unbroken_lammps_gives(name, machines, tmp_path):
     assert len(results) >= 3
     # A timestep that tallies energies may round otherwise.
     assert differential.differences(expected, differential.joined(results), 1e-11) == []
-    if {*SCRIPTS[name].split()} & {*STYLES}:
+    if {*SCRIPTS[name].split()} & {*STYLES, *CHARGED}:
         results = machines.run(path, timesteps_per_step=10)
         assert differential.differences(expected, differential.joined(results), 1e-8) == []
         assert "not_vectorised" not in results[-1]

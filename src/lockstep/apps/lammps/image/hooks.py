@@ -319,6 +319,7 @@ class Hooked:
         c_void_p.in_dll(self.native, "scratch_names").value = ctypes.addressof(_SCRATCH)
         for symbol, hook in _NAMING.items():
             self._wrap(self._lammps, symbol, hook)
+        self._wrap(self._lammps, "fft_3d", "fft")
         has_omp = self._wrap(self._lammps, _OMP_INIT, "omp_init")
         for symbol, name in (_CALLED | (_CALLED_OF_OMP if has_omp else {})).items():
             function = self._lammps.function(self._original[symbol])

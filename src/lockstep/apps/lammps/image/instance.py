@@ -182,6 +182,10 @@ class Instance:
             for name in names:
                 self.command(f'plugin load "{installed.path_of(name)}"')
 
+    def transform_by(self, function: int) -> None:
+        """Lets code in the image do LAMMPS's Fourier transforms."""
+        self._hooked.native.set_transform(ctypes.c_void_p(function))
+
     def begin_step(self) -> None:
         """Makes libraries outside the image forget what a restored one would not know."""
         self._hooked.libraries.begin_step()

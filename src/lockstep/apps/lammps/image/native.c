@@ -29,6 +29,7 @@ typedef struct {
     int box_freedoms;                   // The length of the second.
     void *scratch[SCRATCH_MAX];         // Large arrays that each timestep fills anew.
     void *exit_handlers;                // See exits.c.
+    int (*transform)(void *, void *, int, void *);  // See vectorised/fourier.h.
 } Heap;
 
 typedef struct {
@@ -192,6 +193,13 @@ int scratch_spans(size_t (*spans)[2]) {
         spans[count][1] = spans[count][0] + ((Header *)*each)[-1].size, count++;
     }
     return count;
+}
+
+void (*real_fft)(void *, void *, int, void *);
+void set_transform(void *function) { heap->transform = function; }
+
+void hook_fft(void *in, void *out, int sign, void *plan) {
+    if (!heap->transform || !heap->transform(in, out, sign, plan)) real_fft(in, out, sign, plan);
 }
 
 int hook_nothing(void) { return 0; }

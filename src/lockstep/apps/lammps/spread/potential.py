@@ -30,7 +30,8 @@ class LearnedStandIns(StandIns):
     """LAMMPS may lack these styles. For the others it keeps its own code, to check md by."""
 
     def take_over(self, words: list[str]) -> None:
-        super().take_over([*words[:1], *(each for each in words if each in LEARNED)])
+        if names := [each for each in words if each in LEARNED]:
+            super().take_over([words[0], *names])
 
 
 class Potential:

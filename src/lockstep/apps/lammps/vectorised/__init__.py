@@ -2,5 +2,5 @@
 
 Where the run is submitted   making, libraries
 What travels with it         bindings
-Within LAMMPS                stand_ins, and plugin.cpp with stand_in.h and kernels.h
+Within LAMMPS                stand_ins, and plugin.cpp with its headers
 """

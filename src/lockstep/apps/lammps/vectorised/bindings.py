@@ -1,7 +1,7 @@
 """A binding is what the plugin needs to compute one style: compiled kernels, and their tables."""
 
 import json
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,6 +10,8 @@ from msgspec import Struct
 EAM = ("eam", "eam/alloy", "eam/fs")
 LEARNED = ("pace", "mlip", "nep")
 """These work even if LAMMPS lacks them."""
+CHARGED = ("buck/coul/long", "lj/charmm/coul/long", "lj/cut/coul/long")
+"""The plugin has these itself, and needs no binding."""
 STYLES = (*EAM, "meam", "snap", "sw", "tersoff", "tersoff/mod", "tersoff/mod/c", "vashishta", "zbl")
 
 _UNFORESEEN = "arguments that the rehearsal has not met"
@@ -63,8 +65,9 @@ class Catalogue(Struct):
     lacking: str = ""  # Why there is no plugin, if a script could have used one.
     bindings: dict[str, Binding | str] = {}  # Or why there is none.
     libraries: dict[str, bytes] = {}
+    charged: list[str] = []  # Those of them that a script has named.
 
-    def get_plugin(self) -> bytes:
+    def get_plugin(self, names: Sequence[str]) -> bytes:
         return self.plugin
 
     def note_files(self, paths: Mapping[str, Path]) -> None:
@@ -78,6 +81,7 @@ class Catalogue(Struct):
         """For the start of a run."""
         found = [(Style.read(key).name, each) for key, each in self.bindings.items()]
         names = dict.fromkeys(name for name, each in found if isinstance(each, Binding))
+        names |= dict.fromkeys(self.charged if self.plugin else ())
         left = dict.fromkeys((name, why) for name, why in found if isinstance(why, str))
         notes = [f"Lockstep's kernels compute {', '.join(names)}"] * bool(names)
         notes += [f"LAMMPS's own code computes {name}, because of {why}" for name, why in left]

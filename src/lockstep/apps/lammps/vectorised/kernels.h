@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "atom.h"
+#include "charges.h"
 #include "comm.h"
 #include "force.h"
 #include "neigh_list.h"
@@ -74,6 +75,15 @@ class Kernels {
         call(term, {word(&firsts[from]), count, word(&others[from * WIDTH]), count * WIDTH, word(out), rows,
                     width, word(points), rows, 4});
     }
+  }
+
+  void evaluate(LAMMPS *lmp, Pair *pair, Charges &charges, Columns columns) {
+    const NeighList *list = pair->list;
+    int most = 0;
+    for (int n = 0; n < list->inum; n++) most = std::max(most, list->numneigh[list->ilist[n]]);
+    const size_t count = (width = FORCES) * size_t((all = lmp->atom->nlocal + lmp->atom->nghost) + 1);
+    std::fill_n(out = scratch(OUT, count), count, 0.0);
+    charges.evaluate(lmp, pair, scratch(POINTS, count), out, reinterpret_cast<int *>(scratch(SLOPED, most / 2 + 8)), columns > FORCES);
   }
 
   // Adds the ghosts' values to their atoms'. LAMMPS's buffers hold at least three for each.

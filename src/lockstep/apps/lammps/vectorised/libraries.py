@@ -19,7 +19,14 @@ from lockstep.apps.md.forces.pair_style import compiler
 
 _HERE = Path(__file__).parent
 _PROCESSORS = {"avx2": "haswell", "avx512": "skylake-avx512"}
-_OPTIONS = ["-O3", "-mavx2", "-ffp-contract=off", "-fno-strict-aliasing", "-fvisibility=hidden"]
+_OPTIONS = [
+    "-O3",
+    "-mavx2",
+    "-mfma",
+    "-ffp-contract=off",
+    "-fno-strict-aliasing",
+    "-fvisibility=hidden",
+]
 _OPTIONS += ["-std=c++17", "-shared", "-fPIC", "-s", "-Wl,-z,noexecstack", "-w"]
 _ENTRY = """
 extern "C" int avx2_{number}({parameters}), avx512_{number}({parameters});

@@ -17,6 +17,7 @@ from lockstep.apps.kernels.kernel import Kernel, Reals
 from lockstep.apps.lammps import image
 from lockstep.apps.lammps.vectorised import libraries
 from lockstep.apps.lammps.vectorised.bindings import (
+    CHARGED,
     LEARNED,
     Argument,
     Binding,
@@ -45,8 +46,9 @@ class Maker:
         self._instance, self._catalogue = instance, catalogue
         self._contents: dict[str, bytes] = {}
 
-    def get_plugin(self) -> bytes:
+    def get_plugin(self, names: Sequence[str]) -> bytes:
         made = self._catalogue
+        made.charged = sorted({*made.charged, *filter(CHARGED.__contains__, names)})
         if not (made.plugin or made.lacking):
             try:
                 if not image.has_avx2():

@@ -6,6 +6,8 @@
 
 #include <map>
 
+#include "fourier.h"
+#include "info.h"
 #include "memory.h"
 #include "stand_in.h"
 
@@ -95,7 +97,8 @@ void settle_stresses() {
 const std::vector<std::string> HARMLESS_FIXES = {
     "nv", "np", "langevin", "temp/", "press/berendsen", "heat", "ehex", "indent", "setforce", "addforce", "aveforce",
     "lineforce", "planeforce", "move", "spring", "drag", "viscous", "gravity", "efield", "wall/", "momentum", "recenter",
-    "enforce2d", "deform", "box/relax", "dt/reset", "halt", "ave/", "print", "vector", "store/", "STORE/", "MINIMIZE"};
+    "enforce2d", "deform", "box/relax", "dt/reset", "halt", "ave/", "print", "vector", "store/", "STORE/", "MINIMIZE",
+    "shake", "rattle"};
 const std::vector<std::string> HARMLESS_COMPUTES = {
     "temp", "pe", "ke", "pressure", "stress/atom", "heat/flux", "reduce", "property/", "chunk/", "com", "gyration", "msd",
     "vacf", "vcm/", "displace/", "centro/", "cna/", "cnp/", "coord/", "cluster/", "ptm/", "voronoi/", "orientorder/", "rdf"};
@@ -110,6 +113,8 @@ bool watch_stress(LAMMPS *lmp, const Pair *pair) {
   const std::string whole = lmp->force->pair_style;
   bool can_wait = lmp->force->pair == pair || whole == "hybrid" || whole == "hybrid/overlay";
   can_wait &= !strcmp(lmp->update->integrate_style, "verlet");
+  // These add to the pair style's own sums.
+  can_wait &= !is_among({"charmm", "hybrid"}, lmp->force->dihedral_style) && !is_among({"quartic", "hybrid"}, lmp->force->bond_style);
   constexpr int EARLY = PRE_EXCHANGE | PRE_NEIGHBOR | POST_NEIGHBOR | PRE_FORCE | MIN_PRE_EXCHANGE | MIN_PRE_NEIGHBOR |
                         MIN_POST_NEIGHBOR | MIN_PRE_FORCE;
   for (int at = 0; at < lmp->modify->nfix; at++) {
@@ -143,6 +148,8 @@ std::string line_of(int count, char **words) {
   return line;
 }
 
+const std::vector<std::string> ONLY_READ = {"cut_coul", "implicit", "lj14_"};  // By solvers and dihedrals.
+
 void *noting_intrusion(Pair *pair, const char *name, void *found) {
   if (found) stand_in_of(pair).intrusion = std::string("a command that uses its ") + name;
   return found;
@@ -153,6 +160,7 @@ void subclass(Pair *pair, LAMMPS *lmp, const std::string &name, bool is_stock) {
   Table *table = new Table();
   StandIn &made = table->stand_in;
   made.lmp = lmp, made.pair = static_cast<Open *>(pair), made.name = name.substr(0, name.find("/opt"));
+  made.charges.form = Charges::form_of(made.name), made.unbind();
   if (is_stock) made.stock_compute = reinterpret_cast<decltype(made.stock_compute)>(original[slot_of(&Pair::compute)]);
   memcpy(table->before, original - SLOTS, sizeof table->before);
   memcpy(table->slots, table->stock = original, sizeof table->slots);
@@ -188,7 +196,8 @@ void subclass(Pair *pair, LAMMPS *lmp, const std::string &name, bool is_stock) {
   });
 
   replace(&Pair::extract, [](Pair *p, const char *name, int &dimensions) {  // As `fix adapt` does.
-    return noting_intrusion(p, name, stock(p, &Pair::extract, name, dimensions));
+    void *found = stock(p, &Pair::extract, name, dimensions);
+    return is_among(ONLY_READ, name) ? found : noting_intrusion(p, name, found);
   });
   replace(&Pair::extract_peratom, [](Pair *p, const char *name, int &columns) {
     void *found = stock(p, &Pair::extract_peratom, name, columns);
@@ -255,6 +264,12 @@ EXPORTED void lockstep_take_over(LAMMPS *lmp, const char *name, Word is_learned)
   if (at == taken.size()) taken.emplace_back(name, nullptr);
   creators[name] = creator_at(at, std::make_index_sequence<NAMES_MAX>());
   if (present != creators[name]) taken[at].second = present;
+}
+
+// What may take the place of `fft_3d`, if anything.
+EXPORTED void *lockstep_fourier(LAMMPS *lmp) {
+  const bool is_known = lmp->num_ver == 20250722 && !Info::has_fft_single_support();
+  return is_known && Info::get_fft_info().find("KISS") != std::string::npos ? (void *)fourier::transform : nullptr;
 }
 
 EXPORTED void lockstep_note_files(const char *text) { files = text; }

@@ -21,7 +21,7 @@
 #define HERE "Lockstep", 1
 
 struct Open : Pair {  // Only to reach what is protected.
-  using Pair::ev_init, Pair::num_tally_compute, Pair::vflag_fdotr, Pair::virial_fdotr_compute;
+  using Pair::ev_init, Pair::offset_flag, Pair::num_tally_compute, Pair::vflag_fdotr, Pair::virial_fdotr_compute;
 };
 
 struct StandIn {
@@ -34,8 +34,9 @@ struct StandIn {
   std::vector<std::string> coefficients;
   enum { UNBOUND, BOUND, DECLINED } status = UNBOUND;
   Kernels kernels;
+  Charges charges;  // In place of a binding, for the styles that it has.
   std::vector<double> cutoffs;  // For each two types.
-  double tolerance = 0;
+  double tolerance = 1e-7;
 
   std::string intrusion;  // Something has the address of the stock style's data, for good.
   std::string obstacle;   // In this run.
@@ -45,12 +46,12 @@ struct StandIn {
   bool is(const char *start) const { return name.rfind(start, 0) == 0; }
 
   void unbind() {
-    status = UNBOUND, kernels = {}, owed.clear();
+    status = charges.form ? BOUND : UNBOUND, kernels = {}, owed.clear();
     owes_stress = false, calls = due = 0;
   }
 
   void begin_run() {
-    kernels.needs_listing = true, owes_stress = false;
+    kernels.needs_listing = needs_coefficients = true, owes_stress = false;
     if (calls > checked + CALLS_BETWEEN_RUNS) due = calls;
     obstacle = find_obstacle();
     if (!stock_compute && !obstacle.empty()) lmp->error->all(HERE, "Pair style " + name + " does not work with " + obstacle);
@@ -102,7 +103,7 @@ struct StandIn {
   // The stock style checks the first call, the hundredth, the thousandth, and then every 10,000th.
   static constexpr bigint FIRST_GAP = 100, GAP_MAX = 10000, CALLS_BETWEEN_RUNS = 100;
   bigint calls = 0, due = 0, checked = 0, builds = -1, owed_at = -1;
-  bool owes_stress = false, has_warned = false;
+  bool needs_coefficients = true, owes_stress = false, has_warned = false;
   std::vector<double> owed;  // The positions.
   std::string said;
 
@@ -117,8 +118,10 @@ struct StandIn {
   }
 
   void evaluate(Columns columns) {
-    kernels.evaluate(lmp, pair, is("meam") ? pair->listfull : pair->list, columns);
     is_stock_stale = true;
+    if (!charges.form) return kernels.evaluate(lmp, pair, is("meam") ? pair->listfull : pair->list, columns);
+    if (std::exchange(needs_coefficients, false)) charges.prepare(pair, lmp->atom->ntypes, pair->offset_flag);
+    kernels.cutoff = charges.cutoff, kernels.evaluate(lmp, pair, charges, columns);
   }
 
   // LAMMPS screens a pair of MEAM by one atom's neighbours, and the kernel by each one's.
@@ -133,6 +136,8 @@ struct StandIn {
 
   std::string find_obstacle() const {
     if (!lmp->force->newton_pair) return "newton off";
+    if (charges.form && !pair->ncoultablebits) return "pair_modify table 0";
+    if (charges.form && strcmp(lmp->update->integrate_style, "verlet")) return lmp->update->integrate_style;
     if (is("meam") && lmp->atom->molecular && lmp->atom->nbondtypes) return "bonds";
     // These call `single`, which needs the densities that EAM's own code leaves behind.
     const char *readers[] = {"pair/local", "group/group", "born/", "pressure/cyl", "stress/mop", "stress/cart",
@@ -187,7 +192,7 @@ struct StandIn {
       most[3] = std::abs(most[3]) / std::max<bigint>(1, atom->natoms);
     }
     const double length = kernels.cutoff, allowed = tolerance * (most[0] + (most[1] + 1e-3) / length);
-    if (!std::isfinite(allowed) || (most[2] <= allowed && most[3] <= allowed * length)) return;
+    if (!std::isfinite(most[0] + most[1]) || (most[2] <= allowed && most[3] <= allowed * length)) return;
     char text[200];
     snprintf(text, sizeof text, "a difference from the kernel at timestep %lld, by %.2g in a force and %.2g in an energy",
              (long long)lmp->update->ntimestep, most[2], most[3]);
@@ -225,7 +230,9 @@ struct StandIn {
     double *__restrict f = all ? lmp->atom->f[0] : nullptr;
     for (size_t i = 0; i < all; i++)
       for (int k = 0; k < 3; k++) f[3 * i + k] += times * out[i * width + k];
-    if (has_energy && pair->eflag_global) {
+    if (has_energy && pair->eflag_global && charges.form) {
+      pair->eng_vdwl += charges.rest, pair->eng_coul += charges.coulomb;
+    } else if (has_energy && pair->eflag_global) {
       double energy = 0;
       for (size_t i = 0; i < all; i++) energy += out[i * width + ENERGY];
       pair->eng_vdwl += times * energy;

@@ -8,7 +8,7 @@ import ctypes
 import json
 import os
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from ctypes import c_char_p, c_int64
 from pathlib import Path, PurePath
 from typing import Any, Protocol
@@ -18,15 +18,24 @@ import xxhash
 
 from lockstep.apps.lammps import image, library
 from lockstep.apps.lammps.image import ranks
-from lockstep.apps.lammps.vectorised.bindings import EAM, LEARNED, STYLES, Binding, Style, Table
+from lockstep.apps.lammps.vectorised.bindings import (
+    CHARGED,
+    EAM,
+    LEARNED,
+    STYLES,
+    Binding,
+    Style,
+    Table,
+)
 
 _PLUGIN = "plugin"
-_NAMES = {*STYLES, *LEARNED, *(f"{each}/opt" for each in EAM)}
+_WITH_OPT = (*EAM, *CHARGED)
+_NAMES = {*STYLES, *LEARNED, *CHARGED, *(f"{each}/opt" for each in _WITH_OPT)}
 _SETTINGS_BYTES_MAX = 1 << 16
 
 
 class Source(Protocol):
-    def get_plugin(self) -> bytes: ...
+    def get_plugin(self, names: Sequence[str]) -> bytes: ...
     def note_files(self, paths: Mapping[str, Path]) -> None: ...
     def get(self, key: str) -> tuple[Binding, bytes] | str: ...
 
@@ -43,15 +52,21 @@ class StandIns:
     def take_over(self, words: list[str]) -> None:
         """Before a command is checked, since it may name a style that LAMMPS lacks."""
         names = sorted(_NAMES.intersection(words[1:])) if words[:1] == ["pair_style"] else []
-        if not (names and self._source):
+        has_grid = words[:1] == ["kspace_style"] and "".join(words[1:2]).startswith("pppm")
+        if not (self._source and (names or has_grid or words[:1] == ["read_restart"])):
             return
+        code = self._source.get_plugin(names)
         if not self._is_there:
-            code = ranks.broadcast(self._source.get_plugin())
-            if ranks.anywhere(not (code and image.has_avx2())):
+            if ranks.anywhere(not ((code := ranks.broadcast(code)) and image.has_avx2())):
                 return
             self._instance.carried.add(_PLUGIN, code)
-        for name in names + [f"{each}/opt" for each in names if each in EAM]:  # For `suffix opt`.
-            self._call("take_over", self._instance.lammps.lmp, name.encode(), name in LEARNED)
+        lammps = self._instance.lammps.lmp
+        if has_grid:
+            self._instance.transform_by(self._call("fourier", lammps))
+        elif not names:  # A restart file may have one.
+            names = [*CHARGED]
+        for name in names + [f"{each}/opt" for each in names if each in _WITH_OPT]:  # By `suffix`.
+            self._call("take_over", lammps, name.encode(), name in LEARNED)
 
     @contextlib.contextmanager
     def executing(self, words: list[str]) -> Iterator[None]:
