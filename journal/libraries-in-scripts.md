@@ -12,7 +12,7 @@ There is no new way to save. Each library gets one of the two treatments that LA
 | Treatment | As for | Libraries | Why |
 |---|---|---|---|
 | Relocate it, so that the image holds its heap and variables | FFTW, plugins | PLUMED, KIM with its drivers and models, DeePMD's plugin | They are plain C++ or Fortran without threads. |
-| Leave it outside, and give LAMMPS a stand-in from which any process makes the object again | MKL's plans, MPI's handles | DeePMD's C library, Python models, NetCDF | They have threads, an interpreter, or bare descriptors. |
+| Leave it outside, and give LAMMPS a stand-in from which any process makes the object again | MKL's plans, MPI's handles | DeePMD's C library, Python models, NetCDF, HDF5 | They have threads, an interpreter, or bare descriptors. |
 
 Colvars is part of LAMMPS. It only needed `access` and `rename` to see the run's files.
 
@@ -21,6 +21,7 @@ Colvars is part of LAMMPS. It only needed `access` and `rename` to see the run's
 - DeePMD is told on every timestep that the neighbours are new. So it keeps nothing, and a TensorFlow model need not be loaded again in each step, which takes seconds.
 - Python and PyTorch models are loaded afresh in every step. The two further timesteps that check a snapshot are computed by the old object, and again by the new one, so a model with a memory stops the run.
 - PLUMED and Colvars move old files aside under names of their own. A snapshot therefore keeps their closed files whole, and their open ones if a later line may define the fix again.
+- HDF5 changes its index anywhere in the file. So a step's part may have patches, and a snapshot keeps all of such a file but its frames. To find those cheaply, each is one chunk.
 
 ## The options
 
@@ -43,6 +44,5 @@ None of these was built.
 
 ## What is left
 
-- `dump h5md` is refused. HDF5 changes its index anywhere in the file, and a step's part can only add to a file and replace its start. It needs parts with patches, and a snapshot that keeps the index without the frames.
 - DeePMD's PyTorch backend and `.pt` models of `mliap unified` have not been tried.
 - Other force libraries, such as metatomic's or NequIP's own pair styles, are still refused by the name of their first call.

@@ -8,7 +8,8 @@ from lockstep.protocol import not_finite
 
 _ENTRIES_MAX = 16
 _COMPONENTS_MAX = 4  # A longer list is a curve.
-_OF_FILES = ("whole_files", "continued", "heads", "taken_back")  # How to join a script's files.
+_OF_FILES = ("whole_files", "continued", "heads", "patches", "taken_back")
+"""How to join a script's files."""
 
 
 def named_values(line: bytes) -> dict[str, Any]:

@@ -1,7 +1,8 @@
 """whole/: each file that a run publishes in parts, joined under its own name.
 
 A line's `whole_files` maps the names of its parts to paths. Those in its `continued` follow the
-earlier parts, and `heads` may give such a file a new start, in hexadecimal. `taken_back` first
+earlier parts, and `heads` may give such a file a new start, in hexadecimal,
+as `patches` may at any place. `taken_back` first
 voids so many bytes of the latest parts. The parts are the record: a file whose length is not the
 noted one is joined again, and so is one that is missing when the folder is opened.
 See journal/whole-files.md.
@@ -29,6 +30,7 @@ from lockstep.output.compressed import Merger, Unmergeable, chunks_of
 log = logging.getLogger(__name__)
 
 _PATHS, _CONTINUED, _HEADS, _TAKEN_BACK = "whole_files", "continued", "heads", "taken_back"
+_PATCHES = "patches"
 _QUIT = "quit"  # A failure, although the step's parts are not named so.
 _OF_A_FAILED_STEP = re.compile(r".*-\d+\.failed\.\w+")
 _OF_THE_DISK = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO)
@@ -57,7 +59,7 @@ class _File(NamedTuple):
 class _Part(NamedTuple):
     file: str
     continues: bool
-    head: bytes
+    patches: list[tuple[int, bytes]]
     cut: int  # So many bytes at its end are void.
 
 
@@ -221,7 +223,7 @@ class WholeFiles:
     def _append(self, path: str, parts: list[_Part], file: BinaryIO) -> None:
         if not Merger.of(path, file):
             self._copy(parts, file)
-        elif any(each.head for each in parts):  # A new start fits only the parts' own bytes.
+        elif any(each.patches for each in parts):  # They fit only the parts' own bytes.
             raise Unmergeable
         else:
             self._merge(path, map(self._read, parts), file)
@@ -245,8 +247,12 @@ class WholeFiles:
                 shutil.copyfileobj(source, file, 1 << 20)
             if part.cut:
                 file.truncate(file.tell() - part.cut)
-            file.seek(0)
-            file.write(part.head)
+            end = file.tell() - part.cut
+            for at, data in part.patches:
+                if at and at + len(data) > end:
+                    raise ValueError("a patch lies beyond its end")
+                file.seek(at)
+                file.write(data)
 
     def _lines(self, after: int = -1) -> Iterator[dict[str, Any]]:
         """From the last one back."""
@@ -273,7 +279,7 @@ def joined_in(out: Path) -> set[str]:
 
 def is_note(name: str) -> bool:
     """Whether a result's dictionary of that name says how to join files."""
-    return name.rpartition(".")[2] in (_PATHS, _HEADS, _TAKEN_BACK)
+    return name.rpartition(".")[2] in (_PATHS, _HEADS, _PATCHES, _TAKEN_BACK)
 
 
 def names_of_parts(line: dict[str, Any]) -> set[str]:
@@ -322,8 +328,10 @@ def _parts_of(out: Path, of: _File, lines: Iterator[dict[str, Any]]) -> tuple[li
         if may_be_void and void >= (size := (out / file).stat().st_size):
             void -= size
         else:
-            head = bytes.fromhex(line.get(of.prefix + _HEADS, {}).get(name, ""))
-            parts.append(_Part(file, name in line.get(of.prefix + _CONTINUED, ()), head, void))
+            given = [(0, line.get(of.prefix + _HEADS, {}).get(name))]
+            given += line.get(of.prefix + _PATCHES, {}).get(name, [])
+            patches = [(at, bytes.fromhex(text)) for at, text in given if text]
+            parts.append(_Part(file, name in line.get(of.prefix + _CONTINUED, ()), patches, void))
             void = 0
             if not parts[-1].continues:
                 break

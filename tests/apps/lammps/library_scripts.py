@@ -95,6 +95,10 @@ CASES = {
         f"dump m all netcdf 20 b*.nc id vx; {RUN.format('')}",
         ("a.nc", "b20.nc"),
     ),
+    "h5md": Case(
+        f"{COPPER}; {EAM}; dump h all h5md 1 a.h5 position image velocity every 3; "
+        f"write_dump all h5md a2.h5 species; {RUN.format('')}"
+    ),
     "deepmd": Case(f"{COPPER}; pair_style deepmd a.pb; pair_coeff * *; {RUN.format('')}"),
     "deepmd deviations": Case(
         f"{COPPER}; pair_style deepmd a.pb b.pb out_file devi.out out_freq 4; pair_coeff * *; "

@@ -101,6 +101,18 @@ def test_the_libraries_of_conda_forge(name, ranks, conda, tmp_path):
     require_equal(case, plain, resumed(conda, ours, ranks))
 
 
+def test_h5md(conda, tmp_path):
+    CASES["h5md"].write(ours := tmp_path / "ours")
+    conda.require("lmp", "-nocite", "-in", "in.test", cwd=(plain := copy_for_lammps(ours)))
+    resumed(conda, ours, 1)
+    for name in ("a.h5", "a2.h5"):
+        one, other = (
+            conda.call("h5dump", "-m", "%a", name, cwd=e) for e in (plain, ours / "out/whole")
+        )
+        assert one == other and not one[0] and "DATASET" in one[1]
+    assert len((ours / "out/results.jsonl").read_bytes()) < (plain / "a.h5").stat().st_size / 4
+
+
 def test_deepmd(tmp_path):
     installation, for_plain = library_scripts.deepmd(tmp_path)
     for name in ("deepmd", "deepmd deviations"):
@@ -136,9 +148,7 @@ def test_a_model_that_remembers_stops_the_run(conda, tmp_path):
     assert status and "keeps state outside LAMMPS" in said
 
 
-@pytest.mark.parametrize(
-    "line", ["dump 1 all h5md 1 a position", "kim query a b", "dump_modify 1 append yes at 3"]
-)
+@pytest.mark.parametrize("line", ["kim query a b", "dump_modify 1 append yes at 3"])
 def test_what_cannot_be_carried_is_refused_by_name(line, tmp_path):
     Case(f"{COPPER}; {EAM}; {line}; run 1").write(tmp_path)
     with pytest.raises(ProgramError, match=f"`{line.split()[0]} .*` is not supported"):

@@ -37,7 +37,12 @@ def read_configuration(
     """Only the machine that submits a new run parses the file."""
     more = {"boundary": boundary} if boundary else {}  # So that earlier runs keep their input.
     prepared = lockstep.prepared_input(
-        name, functools.partial(prepare, name), frame=frame, atom_style=atom_style, **more
+        name,
+        functools.partial(prepare, name),
+        frame=frame,
+        atom_style=atom_style,
+        may_change=False,
+        **more,
     )
     found = Configuration(prepared.summary, prepared.file)
     found.is_snapshot = _is_snapshot(name)

@@ -16,7 +16,7 @@ _TAKEN = {
     *("step", "timestep", "time", "atoms", "threads", "msd", "rdf", "frame", "minimising"),
     *("not_analysed", "trajectory_changed", failures.FAILED, failures.QUIT, failures.COUNT),
     *(failures.RUN_FAILED, "run_ended", "keep_snapshots"),
-    *(outputs.CONTINUED, outputs.HEADS, outputs.TAKEN_BACK, outputs.WHOLE_FILES),
+    *(outputs.CONTINUED, outputs.HEADS, outputs.PATCHES, outputs.TAKEN_BACK, outputs.WHOLE_FILES),
 }
 """They mean something else in any result, even in a step that lacks them."""
 _NAMED_AS_WRITTEN = ("c_", "f_", "v_")

@@ -13,6 +13,7 @@ from lockstep.apps.lammps.image import Piece, local_name
 from lockstep.apps.lammps.text.file_names import FileNames
 
 CONTINUED, HEADS, TAKEN_BACK, WHOLE_FILES = "continued", "heads", "taken_back", "whole_files"
+PATCHES = "patches"
 """The values by which an output folder joins the parts of each file."""
 _OF_A_VIEW = ("frame", "dump", "shown", "colour_range")
 
@@ -46,6 +47,8 @@ def values_of(
         values.setdefault(WHOLE_FILES, {})[name] = piece.name
         if piece.head:
             values.setdefault(HEADS, {})[name] = piece.head.hex()
+        if piece.patches:
+            values.setdefault(PATCHES, {})[name] = [[at, data.hex()] for at, data in piece.patches]
         if piece.takes_back:
             values.setdefault(TAKEN_BACK, {})[name] = piece.takes_back
     return dict(sorted(values.items()))
@@ -99,8 +102,9 @@ def _joined(earlier: Piece, later: Piece) -> Piece:
     kept = len(earlier.data) - later.takes_back
     data = earlier.own_bytes[: max(0, kept)] if later.takes_back else earlier.data
     data, void = data + later.data, earlier.takes_back + max(0, -kept)
+    patches = earlier.patches + later.patches
     is_void = later.takes_back > 0 and kept <= 0
-    return Piece(earlier.name, data, earlier.continues or is_void, head, void)
+    return Piece(earlier.name, data, earlier.continues or is_void, head, void, patches)
 
 
 def published_names(paths: list[str], reserved: Iterable[str] = ()) -> dict[str, tuple[str, str]]:

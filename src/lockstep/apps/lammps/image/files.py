@@ -1,6 +1,7 @@
 """The files of an instance: finds what it reads, keeps what it writes, and reopens both."""
 
 import contextlib
+import copy
 import ctypes
 import errno
 import itertools
@@ -18,6 +19,7 @@ from msgspec import Struct, structs
 from lockstep import ProgramError, Stored
 from lockstep.apps.lammps.image import ranks
 from lockstep.apps.lammps.image.descriptors import number_of, numbers
+from lockstep.apps.lammps.image.patched import Patch, Patched
 from lockstep.apps.lammps.image.places import Places, ascii_name, plain_name, true_name
 from lockstep.apps.lammps.image.relocated import libc
 
@@ -54,6 +56,7 @@ class Piece(Struct):
     continues: bool  # It follows the file's earlier pieces. Otherwise it replaces them.
     head: bytes = b""  # It replaces the start of those, as when `dump dcd` counts its frames.
     takes_back: int = 0  # So many bytes at the end of those are of a failed step, and void.
+    patches: list[Patch] = []  # They replace bytes anywhere in those.
 
     @property
     def own_bytes(self) -> bytes:
@@ -85,6 +88,7 @@ class SavedFiles(Struct):
     publishes_appended: bool = False  # What a file held before the run. Up to 0.8.0, none did.
     temporary: list[str] = []  # A library's folders, whose files are kept and not published.
     reopened: list[str] = []
+    patched: dict[str, Patched] = {}
 
 
 class Files:
@@ -123,7 +127,8 @@ class Files:
         self._lost: str | None = None  # One that it has tried to move.
         self._temporary: list[str] = []
         self._reopened: set[str] = set()
-        self._closers: dict[int, Callable[[], bool]] = {}  # Of `lend_to_library`.
+        self._patched: dict[str, Patched] = {}
+        self._closers: dict[int | str, Callable[[], bool]] = {}  # By their streams or files.
 
     def open(self, name: str, mode: str, program: str | None = None) -> int:
         free = (self._base + STREAM_BYTES * slot for slot in range(STREAMS_MAX))
@@ -157,6 +162,7 @@ class Files:
         if not appends or local in self._forgotten:
             self._taken.pop(local, None)
             self._dropped.pop(local, None)
+            self._patched.pop(local, None)
             self._forgotten.discard(local)
             Path(local).write_bytes(b"")
         elif not os.path.lexists(local):
@@ -186,6 +192,24 @@ class Files:
         """Its file, until `close` is called. That returns whether all has been written."""
         self._closers[address := self._base + STREAM_BYTES * slot] = close
         return Path(self._places.of(self._streams[address].name)).absolute()
+
+    def begin_patched(self, full_name: str) -> None:
+        self._take_back_lent()
+        self._prepare_to_write(full_name, appends=False)
+        self._patched[self._places.of(full_name)] = Patched()
+
+    def patched(self, full_name: str) -> Patched:
+        return self._patched[self._places.of(full_name)]
+
+    def lend_patched(self, full_name: str, close: Callable[[], bool]) -> Path:
+        """Like `lend_to_library`."""
+        self._closers[local := self._places.of(full_name)] = close
+        return Path(local).absolute()
+
+    def _take_back_lent(self) -> None:
+        for name in [each for each in self._closers if isinstance(each, str)]:
+            if not self._closers.pop(name)():
+                self._note_failure(name, None)
 
     def close_slot(self, slot: int) -> int:
         return self.close(self._base + STREAM_BYTES * slot)
@@ -238,6 +262,7 @@ class Files:
         return self.remove(name)
 
     def rename(self, old: str, new: str) -> int:
+        self._take_back_lent()
         source = self.to_read(self.full_name(old))
         old, new = self._local(old), self._places.claim(self.full_name(new))
         if old in self._dropped:
@@ -272,6 +297,7 @@ class Files:
 
     def copy(self, old: str, new: str) -> bool:
         """Returns whether there was anything to do."""
+        self._take_back_lent()
         source, own = self.to_read(self.full_name(old)), self._local(old)
         if source is None or own == self._local(new):
             return False
@@ -356,7 +382,7 @@ class Files:
         """Like `find`. If an image has left the file out, `misreading` says so from now on."""
         self.wanted.add(full_name)
         if (local := self._places.of(full_name)) in self._dropped and not Path(local).is_dir():
-            self._missed |= {local} - self._reopened
+            self._missed |= {local} - self._reopened - self._patched.keys()
         return self._find(full_name)
 
     def input(self, full_name: str) -> Path:
@@ -443,10 +469,12 @@ class Files:
             with Path(name).open("rb") as file:
                 before, self._heads[name] = self._heads.get(name, b""), file.read(_HEAD_BYTES)
                 head = _changed_start(before, self._heads[name]) if name in self._taken else b""
+                patches = self._patched[name].take(Path(name)) if name in self._patched else []
+                head *= name not in self._patched
                 file.seek(self._taken.get(name, 0))
                 # An empty file may replace one that was published before.
-                if (data := file.read()) or head or name not in self._taken:
-                    pieces.append(Piece(name, data, name in self._taken, head))
+                if (data := file.read()) or head or patches or name not in self._taken:
+                    pieces.append(Piece(name, data, name in self._taken, head, patches=patches))
                 self._taken[name] = file.tell()
         return pieces
 
@@ -462,6 +490,7 @@ class Files:
                 whole.add(local)
             kept[local] = -1 if local in whole else start
         kept |= dict.fromkeys(self._reopened - whole, _HEADER_BYTES_MAX)
+        kept |= dict.fromkeys(self._patched.keys() - whole, 0)
         for name, size in sorted(kept.items()):
             if os.path.isfile(name):  # noqa: PTH113 (a Path raises on a name that is too long)
                 with Path(name).open("rb") as file:
@@ -481,6 +510,7 @@ class Files:
             self._publishes_appended,
             [*self._temporary],
             sorted(self._reopened),
+            copy.deepcopy(self._patched),
         )
 
     def lacking(self, read_later: ReadLater) -> list[str]:
@@ -512,6 +542,9 @@ class Files:
             Path(name).parent.mkdir(parents=True, exist_ok=True)
             Path(name).write_bytes(start)
             os.truncate(name, length)
+        self._patched = {k: copy.deepcopy(v) for k, v in saved.patched.items() if k in self._taken}
+        for name, each in self._patched.items():
+            each.restore(Path(name))
         for address, stream in saved.streams.items():
             self._reopen(address, stream)
         self._has_news = True
@@ -591,6 +624,7 @@ class Files:
             self._entered = entered
 
     def close_all(self) -> None:
+        self._take_back_lent()
         for address in list(self._streams):
             self.close(address)
 
@@ -601,6 +635,7 @@ class Files:
 
     def flush(self) -> None:
         """Raises if any write has failed. LAMMPS itself checks only a few of them."""
+        self._take_back_lent()
         for address, stream in list(self._streams.items()):
             if stream.program and stream.writes:  # Compressed files can be joined.
                 self.close(address)

@@ -2,7 +2,7 @@
 
 A script's own plugin          plugins     travels with the run, and is relocated
 PLUMED, KIM, installed plugins installed   is relocated
-DeePMD, Python models, NetCDF  outer/      stays outside, behind stand-ins
+DeePMD, Python, NetCDF, HDF5   outer/      stays outside, behind stand-ins
 """
 
 import ctypes
@@ -14,7 +14,7 @@ from typing import Any, Protocol
 
 from lockstep.apps.lammps.image import installed, outside, plugins, relocated
 from lockstep.apps.lammps.image.files import PLUMED_KERNEL, STREAM_BYTES
-from lockstep.apps.lammps.image.outer import deepmd, netcdf, unified
+from lockstep.apps.lammps.image.outer import deepmd, hdf5, netcdf, unified
 from lockstep.apps.lammps.image.outer.host import Host, callback
 from lockstep.apps.lammps.image.relocated import Relocated, address_of, libc
 
@@ -41,6 +41,7 @@ class Libraries:
         self.installed = installed.Installed(copies, lammps, _INSTALLED_AT, self._adapt)
         self._deepmd, self._unified = deepmd.DeePmd(hooks), unified.Unified(hooks, original, lammps)
         self._netcdf, self._refusals = netcdf.NetCdf(hooks, original), dict[str, Any]()
+        self._hdf5 = hdf5.Hdf5(hooks, original)
         self._error = ctypes.create_string_buffer(1024)
         relocated.reserve(_NOWHERE_AT, STREAM_BYTES)
         ctypes.memmove(_NOWHERE_AT, libc.fopen(os.fsencode(os.devnull), b"we"), STREAM_BYTES)
@@ -61,6 +62,7 @@ class Libraries:
             "dlsym": CFUNCTYPE(c_void_p, c_void_p, c_char_p)(self._symbol),
             "setenv": CFUNCTYPE(c_int, c_char_p, c_char_p)(self._set_variable),
             **self._unified.callbacks(),
+            **self._hdf5.callbacks(),
             **self._netcdf.callbacks(self._lammps.imports()),
         }
 

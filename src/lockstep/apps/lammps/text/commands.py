@@ -34,7 +34,6 @@ _NEVER = {
         "Run it in plain LAMMPS",
     ),
     "kim query": "a node may have no network. Put its answer in the script",
-    "dump h5md": "its library changes frames that have been published. Use `dump netcdf`",
     "dump_modify at": "earlier steps' frames have been published. Leave it out to append",
     **dict.fromkeys(("hyper", "rerun"), "it cannot be cut into steps. Run it in plain LAMMPS"),
     **dict.fromkeys(
