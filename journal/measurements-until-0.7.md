@@ -319,7 +319,7 @@ Three VMs of 4 cores were kept saturated for 30 minutes (`python -m benchmarks.r
 How long does a fault hold up a run?
 
 **Measured on 0.2.0 and not since.** The command for the first six rows is `python -m benchmarks.recovery run --jobs 16`, with etcd, 4 × 2 virtual cores and **sleeping tasks** in steps of 0.4 s.
-The last three rows are older, from the development of 0.2.0. They come from [`python -m tests.faults`](../docs/reference/guarantees.md#on-separate-machines) on ten VMs of 2 cores, with etcd and CPU-burning tasks.
+The last three rows are older, from the development of 0.2.0. They come from [`python -m tests.faults`](../docs/internals/fault-tests.md#on-separate-machines) on ten VMs of 2 cores, with etcd and CPU-burning tasks.
 
 | Event | Trials | Goal | Seconds |
 |---|---|---|---|
@@ -469,7 +469,7 @@ After that one node has two partitions, and can send their blocks to only about 
 
 ## Under faults
 
-Did any promise break in long campaigns of faults? [Guarantees](../docs/reference/guarantees.md#how-it-is-tested) describes the tests, and what they excuse.
+Did any promise break in long campaigns of faults? [Guarantees](../docs/internals/fault-tests.md) describes the tests, and what they excuse.
 
 **Measured on 0.3.0.**
 
