@@ -19,7 +19,7 @@ from lockstep.apps.atoms.formats.kept import HEADER, Header
 from lockstep.apps.atoms.prism import Prism
 from lockstep.apps.lammps import children
 from lockstep.apps.lammps.driver.failures import FAILED
-from lockstep.apps.lammps.driver.stepping import Report
+from lockstep.apps.lammps.driver.replica import Report
 from lockstep.apps.lammps.gang import pieces
 from lockstep.apps.lammps.system import atoms, final_state, restart_files, whole_state
 from lockstep.apps.md import exporting

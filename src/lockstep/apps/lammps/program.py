@@ -23,7 +23,7 @@ from lockstep.apps.atoms.snapshot import ENERGIES, STARTS, VELOCITIES, VIRIALS, 
 from lockstep.apps.kernels import compiling
 from lockstep.apps.lammps import image, spread
 from lockstep.apps.lammps.driver import columns, edits, failures, stepping
-from lockstep.apps.lammps.driver.stepping import Replica, Report
+from lockstep.apps.lammps.driver.replica import Replica, Report, failure_of
 from lockstep.apps.lammps.gang import program as gang
 from lockstep.apps.lammps.gang.pieces import GRID, IS_IDLE, WAS_SKIPPED
 from lockstep.apps.lammps.single_partition import Solo
@@ -207,7 +207,7 @@ def _analyse(
     except ProgramError as error:  # Its settings suit only an earlier system.
         values = report.values | {"not_analysed": str(error)}
         analysis, report = analyses.first, msgspec.structs.replace(report, box=None, values=values)
-    failure = stepping.failure_of(replicas, number, report)
+    failure = failure_of(replicas, number, report)
     is_last = step.number == replicas[number].steps - 1
     solo.outlook = not (is_last or (IS_IDLE in step.names and step.snapshot(IS_IDLE).value)), []
     if failure:

@@ -10,7 +10,7 @@ import lockstep
 from lockstep.apps.analysis.again import Scene, Setup, read_table, render_again
 from lockstep.apps.analysis.settings import AnalysisSettings
 from lockstep.apps.analysis.view import Moment
-from lockstep.apps.lammps.driver.stepping import Report
+from lockstep.apps.lammps.driver.replica import Report
 from lockstep.apps.lammps.exporting import why_no_atoms
 from lockstep.apps.lammps.gang import pieces
 from lockstep.apps.lammps.gang.pieces import replicas_in as replicas_in

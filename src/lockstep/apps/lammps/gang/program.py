@@ -6,7 +6,8 @@ from typing import Any
 
 import lockstep
 from lockstep.apps.lammps.driver import failures, outputs
-from lockstep.apps.lammps.driver.stepping import PIECES, Replica
+from lockstep.apps.lammps.driver.replica import Replica
+from lockstep.apps.lammps.driver.stepping import PIECES
 from lockstep.apps.lammps.gang import rank, teams
 from lockstep.apps.lammps.gang.pieces import GOES_BACK
 from lockstep.apps.lammps.image import Piece

@@ -13,7 +13,8 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.lammps import image
 from lockstep.apps.lammps.driver import failures, replay, stepping
-from lockstep.apps.lammps.driver.stepping import PIECES, Replica, Report, Stepper
+from lockstep.apps.lammps.driver.replica import Replica, Report, failure_of
+from lockstep.apps.lammps.driver.stepping import PIECES, Stepper
 from lockstep.apps.lammps.gang import fallback, pieces
 from lockstep.apps.lammps.gang.fallback import Fallback
 from lockstep.apps.lammps.image import crashes, ranks
@@ -56,7 +57,7 @@ class _Loop:
         members: range,
     ) -> None:
         self._rank, self._instance, self._replica = rank, instance, replicas[number]
-        self._failure_of = functools.partial(stepping.failure_of, replicas, number)
+        self._failure_of = functools.partial(failure_of, replicas, number)
         self._members, self._is_torn, saved = members, False, rank.restored
         self._stepper = Stepper(instance, self._replica)
         self._remarks = self._stepper.restore(rank.first_step, saved)

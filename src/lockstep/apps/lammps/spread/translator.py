@@ -12,7 +12,7 @@ from lockstep import ProgramError
 from lockstep.apps.atoms.prism import is_tilt
 from lockstep.apps.lammps.driver import edits
 from lockstep.apps.lammps.driver.interpreter import Cursor, Interpreter, Run, blamed_on
-from lockstep.apps.lammps.image import Image, Instance, Piece
+from lockstep.apps.lammps.image import Image, Instance, Piece, installed_plugins
 from lockstep.apps.lammps.spread import (
     averages,
     extending,
@@ -33,7 +33,7 @@ from lockstep.apps.lammps.spread.plan import Obstacle, Periodic, Text
 from lockstep.apps.lammps.spread.potential import LearnedStandIns
 from lockstep.apps.lammps.start import miniature
 from lockstep.apps.lammps.system import atoms
-from lockstep.apps.lammps.text import mistakes
+from lockstep.apps.lammps.text import commands, mistakes
 from lockstep.apps.lammps.text.script import Line, unquoted
 from lockstep.apps.lammps.vectorised.bindings import Catalogue
 from lockstep.apps.lammps.vectorised.making import Maker
@@ -144,6 +144,14 @@ class Translator(miniature.Miniature):
                 super().interpret(line)
         except (Unfit, Unknown) as error:
             raise _obstacle(line, error) from None
+
+    def check(self, words: list[str]) -> None:
+        try:
+            super().check(words)
+        except ProgramError:
+            if installed_plugins() and not commands.is_known(words, self.lammps):
+                raise Unfit("md has no styles of plugins") from None
+            raise
 
     def execute(self, words: list[str]) -> None:
         plain = [unquoted(word) for word in words]
