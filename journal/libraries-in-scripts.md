@@ -20,7 +20,7 @@ Colvars is part of LAMMPS. It only needed `access` and `rename` to see the run's
 - An installed library is refused only for a function that it does call. PLUMED imports `fork` and GSL, and hardly ever uses them.
 - DeePMD is told on every timestep that the neighbours are new. So it keeps nothing, and a TensorFlow model need not be loaded again in each step, which takes seconds.
 - Python and PyTorch models are loaded afresh in every step. The two further timesteps that check a snapshot are computed by the old object, and again by the new one, so a model with a memory stops the run.
-- PLUMED and Colvars move old files aside under names of their own. A snapshot therefore keeps their closed files whole, and their open ones if a later line may define the fix again.
+- PLUMED and Colvars move old files aside under names of their own. A snapshot therefore keeps their files whole, but for long ones that only grow, such as the hills. Dropping all open files failed for PLUMED's grid, which it moves aside while it is open.
 - HDF5 changes its index anywhere in the file. So a step's part may have patches, and a snapshot keeps all of such a file but its frames. To find those cheaply, each is one chunk.
 
 ## The options

@@ -153,3 +153,24 @@ def test_what_cannot_be_carried_is_refused_by_name(line, tmp_path):
     Case(f"{COPPER}; {EAM}; {line}; run 1").write(tmp_path)
     with pytest.raises(ProgramError, match=f"`{line.split()[0]} .*` is not supported"):
         build({"input": str(tmp_path / "in.test"), "ranks": 1})
+
+
+def test_several_at_once_on_a_confined_cluster(conda, tmp_path):
+    bias = "fix p all plumed plumedfile plumed.dat; dump h all h5md 5 a.h5 position; thermo_style"
+    script = CASES["kim simulator"].script.replace("thermo_style", bias)
+    (case := Case(script, ("HILLS",), CASES["plumed"].inputs)).write(ours := tmp_path / "ours")
+    conda.require("lmp", "-nocite", "-in", "in.test", cwd=(plain := copy_for_lammps(ours)))
+    (ours / "run.toml").write_text('app = "lammps"\ninput = "in.test"\ntimesteps_per_step = 10')
+    own = conda._replace(environment=conda.environment | {"XDG_CONFIG_HOME": str(tmp_path)})
+    state = ("--state", tmp_path / "state")
+
+    def command(*words):
+        own.require("python", "-m", "lockstep", *words, cwd=ours)
+
+    command("cluster", "start", *state, *CLUSTER, "--confine")
+    try:
+        command("submit", "run.toml", "--out", "out")
+    finally:
+        command("cluster", "stop", *state)
+    for name in ("end.txt", *case.outputs):
+        assert (ours / "out/whole" / name).read_bytes() == (plain / name).read_bytes()

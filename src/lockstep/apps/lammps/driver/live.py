@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Collection, Iterator, Mapping
+from pathlib import PurePath
 from typing import Any
 
 import numpy as np
@@ -28,6 +29,7 @@ from lockstep.apps.lammps.system.changes import Changes
 from lockstep.apps.lammps.text.script import unquoted
 from lockstep.apps.lammps.vectorised.stand_ins import StandIns
 
+_LONG_BYTES = 1 << 20
 _PAUSING = ("cg", "sd", "quickmin", "fire")  # Other minimisers keep state on the stack.
 _WITH_FURTHER_FREEDOMS = ("electron", "wavepacket")
 
@@ -279,11 +281,16 @@ def files_read_later(live: Live, replica: Replica) -> Callable[[list[str]], set[
 
 
 def _of_biases(live: Live, replica: Replica, written: list[str]) -> set[str]:
-    """PLUMED and Colvars move a file aside, or read it, whenever they open it again."""
+    """PLUMED and Colvars move a file aside, or read it, whenever they begin it again.
+
+    So only a long file is dropped, which has stayed open and has no such copy.
+    """
     names = replica.survey.names
-    is_set_again = names.may_use(live.cursor.lines_left(), ("plumed", "colvars", "fix_modify"))
-    left_open = set[str]() if is_set_again else live.instance.files.being_written()
-    return {name for name in written if name not in names.written()} - left_open
+    own = {name for name in written if name not in names.written()}
+    if names.may_use(live.cursor.lines_left(), ("plumed", "colvars", "fix_modify")):
+        return own
+    long = live.instance.files.being_written(_LONG_BYTES)
+    return own - {e for e in long if not any(PurePath(e).name in other for other in own - {e})}
 
 
 def drop_published(live: Live, replica: Replica) -> None:

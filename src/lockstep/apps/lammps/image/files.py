@@ -571,8 +571,11 @@ class Files:
             if stream.writes and stream is not before.get(address):
                 stream.header_bytes = max(0, libc.ftell(ctypes.c_void_p(address)))
 
-    def being_written(self) -> set[str]:
-        return {os.path.normpath(each.name) for each in self._streams.values() if each.writes}
+    def being_written(self, bytes_min: int) -> set[str]:
+        """The open files that have reached that size."""
+        writing = ((at, each) for at, each in self._streams.items() if each.writes)
+        large = (each for at, each in writing if libc.ftell(ctypes.c_void_p(at)) >= bytes_min)
+        return {os.path.normpath(each.name) for each in large}
 
     def compressed(self) -> set[str]:
         """The open files to which each `flush` adds an empty stream."""
