@@ -237,7 +237,6 @@ def test_pieces_in_any_order_give_the_same_file(program, cli, tmp_path):
     whole = (stored := lockstep.read_snapshot(out)).path.read_bytes()
     (other := tmp_path / "other").joinpath(folder.DRAFTS).mkdir(parents=True)
     with snapshots.writing(other, 0, 4) as writer:
-        writer.pass_over(0)
         for partition, is_cut in ((1, True), (2, False), (0, False), (3, False), (1, False)):
             with stored._open(partition) as (manifest, file), suppress(Damaged):
                 writer.add(manifest, [file.read(manifest.nbytes - is_cut)])

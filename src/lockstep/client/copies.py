@@ -5,8 +5,10 @@ Rounds follow until nothing is left, or patience has ended. See journal/getting-
 """
 
 import contextlib
+import math
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from concurrent import futures
 from dataclasses import dataclass, field
@@ -37,11 +39,7 @@ class Sink(Protocol):
     def lacking(self) -> Collection[int]:
         """Partitions."""
 
-    def add(self, manifest: Manifest, chunks: Iterable[Chunk]) -> None:
-        """It may wait until all lower partitions have been begun, or passed over."""
-
-    def pass_over(self, partition: int) -> None:
-        """Its holders have been asked."""
+    def add(self, manifest: Manifest, chunks: Iterable[Chunk]) -> None: ...
 
 
 class Places(NamedTuple):
@@ -67,6 +65,7 @@ class _Round:
     places: Places
     sink: Sink
     timeout_s: float
+    with_bytes: bool = True
     silent: set[str] = field(default_factory=set)
     ended: threading.Event = field(default_factory=threading.Event)
 
@@ -110,49 +109,56 @@ class Fetcher:
                 time.sleep(_RETRY_S)
                 timeout_s = min(2 * timeout_s, PATIENCE_S)
 
-    def has_any(self, places: Places, partitions: Collection[int]) -> tuple[bool, bool]:
-        """Whether some node offers one of those, and whether any is silent. It waits for none."""
-        silent = self._round(_Round(places, sink := _Look({*partitions}), _TIMEOUT_S))
-        self._awaited |= silent
-        return sink.has_seen, bool(silent)
+    def heads(self, places: Places, partitions: Collection[int]) -> tuple[list[Manifest], bool]:
+        """Those that one round finds, and whether any node was silent."""
+        silent = self._round(_Round(places, found := _Heads({*partitions}), _TIMEOUT_S, False))
+        return found.manifests, bool(silent)
+
+    def give_up_on_silence(self) -> None:
+        """Of the nodes that have failed so far."""
+        self._awaited |= self._failed
 
     def _round(self, now: _Round) -> set[str]:
         """Returns the nodes that did not answer."""
-        places, wanted = now.places, iter(sorted(now.sink.lacking))
-
-        def ask_holders(links: Links) -> None:
-            for partition in wanted:  # The lanes share it.
-                # Neighbours have the same holders, which so share the reading.
-                holders = places.holders(partition)[:: 1 if partition % 2 else -1]
-                try:
-                    for name in sorted(holders, key=self._failed.__contains__):
-                        self._get(now, links, name, [partition])
-                finally:
-                    now.sink.pass_over(partition)
-
-        def ask_others(links: Links) -> None:
-            for name in places.everyone:
-                left = [
-                    each for each in sorted(now.sink.lacking) if name not in places.holders(each)
-                ]
-                if left and name in self._awaited:
-                    now.silent.add(name)
-                self._get(now, links, name, left)
-
-        self._in_lanes(now, ask_holders, self._lanes[: len(now.sink.lacking)])
-        self._in_lanes(now, ask_others, self._lanes[: bool(now.sink.lacking)])
+        # Neighbours have the same holders, which so share the reading.
+        holders = {
+            each: sorted(
+                now.places.holders(each)[:: 1 if each % 2 else -1], key=self._failed.__contains__
+            )
+            for each in sorted(now.sink.lacking)
+        }
+        for choice in range(max(map(len, holders.values()), default=0)):
+            shares = defaultdict[str, list[int]](list)
+            for partition in sorted(now.sink.lacking):
+                for name in holders[partition][choice : choice + 1]:
+                    shares[name].append(partition)
+            parts = math.ceil(LANES / (len(shares) or 1)) if now.with_bytes else 1
+            jobs = ((name, its[at::parts]) for at in range(parts) for name, its in shares.items())
+            self._in_lanes(now, [job for job in jobs if job[1]])
+        for name in now.places.everyone:  # One by one, or two might give the same copy at once.
+            if left := [each for each in sorted(now.sink.lacking) if name not in holders[each]]:
+                now.silent |= {name} & self._awaited
+                self._in_lanes(now, [(name, left)])
         self._failed |= now.silent
         return now.silent
 
-    def _in_lanes(self, now: _Round, work: Callable[[Links], None], lanes: list[Links]) -> None:
+    def _in_lanes(self, now: _Round, jobs: list[tuple[str, list[int]]]) -> None:
+        """Each asks one node for some partitions."""
+        left = iter(jobs)
+
+        def work(links: Links) -> None:
+            for job in left:  # The lanes share it.
+                self._get(now, links, *job)
+
         with futures.ThreadPoolExecutor(LANES) as pool:
             try:
-                working = {pool.submit(work, links) for links in lanes}
+                working = {pool.submit(work, links) for links in self._lanes[: len(jobs)]}
                 while working:
                     done, working = futures.wait(working, TICK_S, futures.FIRST_EXCEPTION)
                     for each in done:
                         each.result()
-                    self._ask("")
+                    if working:
+                        self._ask("")
             except BaseException:
                 now.ended.set()
                 raise
@@ -163,18 +169,16 @@ class Fetcher:
                 raise Stopped
             return chunk
 
-        keys = [now.places.key(each) for each in partitions if each in now.sink.lacking]
-        if keys and name not in now.places.members:
+        if name not in now.places.members:
             now.silent.add(name)
-        if not keys or name in now.silent:
+        if name in now.silent:
             return
         unless_ended(b"")
+        member, keys = now.places.members[name], [*map(now.places.key, partitions)]
         try:
-            for manifest, chunks in links.read(now.places.members[name], keys, now.timeout_s):
+            for manifest, chunks in links.read(member, keys, now.timeout_s, now.with_bytes):
                 with contextlib.suppress(Damaged):
                     now.sink.add(manifest, map(unless_ended, chunks))
-                for _ in chunks:  # The link goes on behind them.
-                    pass
         except LinkFailed:
             now.silent.add(name)
         else:
@@ -187,12 +191,10 @@ class Fetcher:
 
 
 @dataclass
-class _Look:
+class _Heads:
     lacking: set[int]
-    has_seen: bool = False
+    manifests: list[Manifest] = field(default_factory=list)
 
     def add(self, manifest: Manifest, chunks: Iterable[Chunk]) -> None:
-        self.has_seen, self.lacking = True, set()
-
-    def pass_over(self, partition: int) -> None:
-        pass
+        self.manifests.append(manifest)
+        self.lacking.discard(manifest.key.partition)

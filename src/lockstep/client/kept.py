@@ -43,8 +43,9 @@ class Downloader:
         """Whether a node has a piece that the folder lacks, or all that were silent now answer."""
         record = self._inspect()
         lacking = {*range(record.spec.partitions)} - snapshots.surviving_pieces(self._out, step)
-        found, is_unsure = self._fetcher.has_any(Places.at_homes(record, Kind.KEPT, step), lacking)
-        return found or (gaps.may_return(reason) and not is_unsure)
+        found, is_unsure = self._fetcher.heads(Places.at_homes(record, Kind.KEPT, step), lacking)
+        self._fetcher.give_up_on_silence()
+        return bool(found) or (gaps.may_return(reason) and not is_unsure)
 
     def download_last(self, record: RunRecord) -> None:
         """Of a run that has stopped. It waits for silent nodes only if the run has finished.
@@ -70,8 +71,13 @@ class Downloader:
                 earlier.unlink()
 
     def _fill(self, writer: Writer, locate: Callable[[], Places], name: str, waits: bool) -> str:
+        known = [locate()]
+        writer.plan(self._fetcher.heads(known[0], writer.lacking)[0])
         return self._fetcher.fill(
-            writer, locate, lambda: f"partition {min(writer.lacking)} of the {name}", waits
+            writer,
+            lambda: known.pop() if known else locate(),
+            lambda: f"partition {min(writer.lacking)} of the {name}",
+            waits,
         )
 
     def _holders(self, record: RunRecord) -> Places:

@@ -47,7 +47,7 @@ class Links:
         self._idle: dict[tuple[str, float], VaultClient] = {}  # The least recently used first.
 
     def read(
-        self, member: Member, keys: list[Key], timeout_s: float
+        self, member: Member, keys: list[Key], timeout_s: float, with_bytes: bool = True
     ) -> Iterator[tuple[Manifest, Iterator[Chunk]]]:
         """Those of `keys` that a node has. It raises `LinkFailed` for any fault of the link."""
 
@@ -59,7 +59,7 @@ class Links:
             vault = self._idle.pop((member.name, timeout_s), None)
             vault = vault or BulkClient(self._credential, member, timeout_s)
             unless_read_out.callback(vault.close)
-            for manifest, chunks in vault.open_copies(keys):
+            for manifest, chunks in vault.open_copies(keys, with_bytes):
                 yield manifest, watched(chunks)
             unless_read_out.pop_all()
         self._idle[member.name, timeout_s] = vault

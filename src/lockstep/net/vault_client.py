@@ -100,15 +100,18 @@ class VaultClient:
         """Those of `keys` that this vault has, each whole in memory."""
         return ((manifest, self._whole(manifest)) for manifest, _ in self.open_copies(keys))
 
-    def open_copies(self, keys: list[Key]) -> Iterator[tuple[Manifest, Iterator[Chunk]]]:
+    def open_copies(
+        self, keys: list[Key], with_bytes: bool = True
+    ) -> Iterator[tuple[Manifest, Iterator[Chunk]]]:
         """Those of `keys` that this vault has. Read all chunks of each, and check them."""
+        request = bulk.GetCopies if with_bytes else bulk.GetHeads
         for at in range(len(keys)):
             if at % _KEYS_PER_REQUEST == 0:
-                self._send(bulk.GetCopies(keys[at : at + _KEYS_PER_REQUEST]))
+                self._send(request(keys[at : at + _KEYS_PER_REQUEST]))
             reply = self._channel.receive()
             if not isinstance(reply, bulk.Lacking):
                 manifest = self._expect(bulk.Found, reply).manifest
-                yield manifest, self._chunks(manifest.nbytes)
+                yield manifest, self._chunks(manifest.nbytes * with_bytes)
 
     def vouch(self, keys: list[Key]) -> list[Key]:
         """Those of `keys` of which this vault is a home, with a good copy."""

@@ -45,9 +45,6 @@ class Joining:
     def incomplete(self) -> set[str]:
         return {place.file for places in self.lacking.values() for place in places}
 
-    def pass_over(self, partition: int) -> None:
-        """No copy waits for another."""
-
     def add(self, manifest: Manifest, chunks: Iterable[Chunk]) -> None:
         """Reads all chunks, and then raises `Damaged` unless they had what the result names."""
         sizes = (blob.nbytes for blob in manifest.blobs.values())

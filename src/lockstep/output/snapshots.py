@@ -203,8 +203,8 @@ class _Room(NamedTuple):
 class Writer:
     """Takes a snapshot's pieces from any threads. The same snapshot always gives the same bytes.
 
-    A piece's place follows from the sizes of those before it, so it waits until those are known.
-    One that was passed over comes last, and the file is then put in order.
+    A piece's place follows from the sizes of those before it. One that comes out of its turn, and
+    was not planned for, goes to the end, and the file is later put in order.
     """
 
     def __init__(self, step: int, partitions: int, new_file: Callable[[], File]) -> None:
@@ -214,7 +214,7 @@ class Writer:
         self._file, self._end = new_file(), 0
         self._rooms: dict[int, _Room] = {}
         self._digests: dict[int, bytes] = {}  # Of the pieces that it has.
-        self._turn, self._passed, self._changed = 0, set[int](), threading.Condition()
+        self._lock = threading.Lock()
 
     @property
     def is_empty(self) -> bool:
@@ -225,30 +225,28 @@ class Writer:
         for partition in range(self._partitions):
             with suppress(LockstepError), earlier._open(partition) as (manifest, file):
                 self.add(manifest, read_chunks(file, manifest.nbytes))
-            self.pass_over(partition)
+
+    def plan(self, manifests: Iterable[Manifest]) -> None:
+        """For pieces that will come in any order."""
+        for manifest in sorted(manifests, key=lambda each: each.key.partition):
+            self._place(manifest)
 
     def add(self, manifest: Manifest, chunks: Iterable[Chunk]) -> None:
         """A piece that fails may be tried again."""
+        head, start = self._place(manifest)
+        self._write(itertools.chain([head], manifest.checked(chunks)), start)
+        self._digests[manifest.key.partition] = manifest.copy.digest
+        self.lacking.discard(manifest.key.partition)
+
+    def _place(self, manifest: Manifest) -> tuple[bytes, int]:
         partition = manifest.key.partition
         head = copy_head(Manifest.of(_plain_key(self._step, partition), manifest.blobs))
-        with self._changed:
-            self._changed.wait_for(lambda: self._turn >= partition)
+        with self._lock:
             nbytes, room = len(head) + manifest.nbytes, self._rooms.get(partition)
             if room is None or room.nbytes != nbytes:
                 self._rooms[partition] = room = _Room(self._end, nbytes)
                 self._end += nbytes
-            self.pass_over(partition)
-        self._write(itertools.chain([head], manifest.checked(chunks)), room.start)
-        self._digests[partition] = manifest.copy.digest
-        self.lacking.discard(partition)
-
-    def pass_over(self, partition: int) -> None:
-        """No later piece waits for this one."""
-        with self._changed:
-            self._passed.add(partition)
-            while self._turn in self._passed:
-                self._turn += 1
-            self._changed.notify_all()
+        return head, room.start
 
     def finish(self, digest: bytes | None, name: str, identity: Mapping[str, str]) -> None:
         """`digest` is the snapshot's, as the step's result names it."""

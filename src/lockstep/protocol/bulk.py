@@ -135,6 +135,12 @@ class GetCopies(Message, frozen=True):
     keys: list[Key]
 
 
+class GetHeads(Message, frozen=True):
+    """As `GetCopies`, but no bytes follow a `Found`."""
+
+    keys: list[Key]
+
+
 class Vouch(Message, frozen=True):
     """From a node, for keys of one run. Answered by `Vouched` for each."""
 
@@ -177,6 +183,7 @@ Request = (
     | PutCopy
     | PutBundle
     | GetCopies
+    | GetHeads
     | Vouch
     | GetResult
     | Follow

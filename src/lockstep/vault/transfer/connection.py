@@ -66,8 +66,8 @@ class Connection:
                     self._take_checkpoint(request.manifest)
                 case bulk.PutBundle():
                     self._take_bundle(request)
-                case bulk.GetCopies():
-                    self._give_copies(request.keys)
+                case bulk.GetCopies() | bulk.GetHeads():
+                    self._give_copies(request.keys, isinstance(request, bulk.GetCopies))
                 case bulk.Vouch():
                     self._vouch(request.keys)
                 case bulk.GetResult():
@@ -170,13 +170,13 @@ class Connection:
             pass
         self.wire.send(bulk.Verdicts([verdict]))
 
-    def _give_copies(self, keys: list[Key]) -> None:
+    def _give_copies(self, keys: list[Key], with_bytes: bool) -> None:
         for (name, kind), group in itertools.groupby(keys, lambda key: (key.run, key.kind)):
             some, run = [*group], self._disk.find(name, 0)
             with run.stores[kind].reading_ahead(some) if run else contextlib.nullcontext():
                 for key in some:
                     try:
-                        self._give(self._find(name, _READ_WAIT_S / len(keys)), key)
+                        self._give(self._find(name, _READ_WAIT_S / len(keys)), key, with_bytes)
                     except _Lacks as lack:
                         self.wire.write(frame(Lacking(str(lack))))
 
@@ -198,7 +198,7 @@ class Connection:
         for key in keys:  # One by one, as reading them all can outlast the asker's patience.
             self.wire.send(bulk.Vouched(run.vouch(key)))
 
-    def _give(self, run: Run, key: Key) -> None:
+    def _give(self, run: Run, key: Key, with_bytes: bool = True) -> None:
         """No refusal fits in the middle of a copy, so a small one is checked first.
 
         Checking a large one could outlast the reader's patience. If it is bad, the link ends.
@@ -209,7 +209,9 @@ class Connection:
         store, has_begun = run.stores[key.kind], False
         try:
             with store.read(key) as (manifest, chunks):
-                if manifest.nbytes <= _CHECKED_FIRST_BYTES_MAX:
+                if not with_bytes:
+                    chunks = iter(())
+                elif manifest.nbytes <= _CHECKED_FIRST_BYTES_MAX:
                     chunks = iter([bytes(chunk) for chunk in chunks])
                 has_begun = True
                 self.wire.write(frame(bulk.Found(manifest)))
