@@ -1,6 +1,7 @@
 """Steering as users do it: of a program of their own, of md and of scripts."""
 
 import math
+from pathlib import Path
 
 import pytest
 
@@ -110,6 +111,54 @@ def test_a_local_run_that_a_result_has_ended_goes_on_with_more_steps(tmp_path):
         assert last_step(out) == last
 
 
+MINE = "def count(ids): return len(ids)\ndef spare(ids): return 1\n"
+ADDED = """import numpy as np
+def height(positions): return positions[:, 2]
+def heights(positions): return positions[:, 2].sum()
+def lowest(positions): return np.min(positions[:, 2]) / {}
+"""
+
+
+def test_functions_are_added_to_a_running_run(tmp_path, cli, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    wait = "def gate(step):\n    while step == 1 and not os.path.exists({!r}): time.sleep(0.02)\n"
+    Path("mine.py").write_text(f"import os, time\n{MINE}{wait.format(str(tmp_path / 'gate'))}")
+    Path("new.py").write_text(ADDED.format("positions.size"))
+    Path("broken.py").write_text("def f(velocitys): pass")
+    table = "[analysis]\nwidth = 48\nheight = 48\nmeasure = ['mine.py:count', 'mine.py:gate']\n"
+    Path("run.toml").write_text(MD.replace("steps = 5", "steps = 9\ngrid = [2, 1, 1]") + table)
+    with running(tmp_path / "state", 2):
+        run = lockstep.connect().submit("run.toml")
+        eventually(lambda: run.status().record.published == 0)
+        with pytest.raises(lockstep.ProgramError, match="velocitys"):
+            run.steer({"measure": "broken.py:f"})
+        measures = "measure=['mine.py:count', 'mine.py:spare', 'new.py:lowest']"
+        cli("steer", run.id, measures, "total=new.py:heights", "colour=new.py:height")
+        Path("new.py").write_text(ADDED.format("int('zero')"))
+        assert run.steer({"total": "new.py:heights"}, 7) == 7
+        Path("gate").touch()
+        with pytest.raises(lockstep.RunFailed, match=r"(?s)new\.py, as steered.*int\('zero'\)"):
+            run.wait()
+        Path("new.py").write_text(ADDED.format(1))
+        Path("run.toml").write_text(Path("run.toml").read_text() + "total = 'new.py:heights'")
+        run.resume("run.toml")
+        run.fetch("out", follow=True)
+        lines = [*run]
+        run.checkpoint("saved", "out")
+        run.delete()
+        Path("run.toml").write_text(Path("run.toml").read_text().replace("= 9", "= 10"))
+        with pytest.raises(lockstep.LockstepError, match="may be another user's"):
+            lockstep.connect().submit("run.toml", checkpoint="saved")
+        trusted = {"checkpoint": "saved", "steering": "out/steering.json"}
+        assert "lowest" in next(iter(lockstep.connect().submit("run.toml", **trusted)))
+    assert [each.get("spare") for each in lines] == [None] * 5 + [1] * 4
+    assert all(each["count"] == 500 for each in lines)
+    for each in lines[5:]:
+        lowest = each["colour_range"][0] / (1500 if each["step"] < 7 else 1)
+        assert each["lowest"] == pytest.approx(lowest, abs=1e-2 * (each["step"] > 6) + 1e-5)
+        assert each["heights"] == pytest.approx(500 * 4.27, rel=0.1)
+
+
 def results(folder, head, table, *changes):
     (folder / "in.melt").write_text(MELT)
     (folder / "run.toml").write_text(f"{head}[analysis]\nwidth = 48\nheight = 48\n{table}")
@@ -137,7 +186,7 @@ def test_a_steered_step_is_as_if_the_run_file_had_said_so(tmp_path, head):
         ({"rdf_distance": 1000}, "shortest side"),
         ({"colour": "von_mises"}, "no virials"),
         ({"msd": False}, "from the run's start"),
-        ({"measure": "mine.py:count"}, "has not loaded"),
+        ({"measure": "mine.py:count"}, "has no file mine.py"),
     ],
 )
 def test_what_md_cannot_honour_is_refused(tmp_path, change, reason):

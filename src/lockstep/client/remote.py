@@ -33,7 +33,13 @@ from lockstep.client.leader import Leader, Unreachable, warn_of_wait
 from lockstep.client.logs import read_log, save_logs
 from lockstep.client.packing import Packed, Source, pack, with_arguments
 from lockstep.client.rank_count import Offer
-from lockstep.client.steering import change_of, require_known_resets, warn_of_steering
+from lockstep.client.steering import (
+    change_of,
+    require_known_resets,
+    require_no_code,
+    warn_of_steering,
+    with_files,
+)
 from lockstep.client.steering import check as check_steering
 from lockstep.client.steering import note as note_steering
 from lockstep.client.written import Files
@@ -145,6 +151,8 @@ class Cluster:
                     "to check further steering would load the checkpoint's program on this "
                     "machine, and it may be another user's: if you trust it, name its file"
                 )
+            if origin and steering is None and not self._is_own(origin):
+                require_no_code(spec.steering, "the checkpoint")
             check_steering(packed, spec.steering, origin.head.origin.step + 1 if origin else 0)
         run = Run(self._leader, stores.new_run_id(spec.name))
         try:
@@ -317,6 +325,7 @@ class Run:
                 f"run {self.id} has its program from a checkpoint that may be another user's. "
                 "You can steer it with --trust, which loads that program on this machine"
             )
+        change = with_files(change, packed, spec.steering)
         check_steering(packed, (*spec.steering, change), step)
         order = ask.Steer(self.id, change, packed.digest, known, or_later=from_step is None)
         try:
@@ -554,6 +563,8 @@ class Run:
         verdict = continuing.verdict_on(earlier, packed, accept)
         if verdict is Verdict.COMPLETE and earlier.published == old.steps:  # Or it cuts the run.
             return None
+        if before and before.is_foreign:
+            require_no_code(old.steering, f"run {self.id}")
         check_steering(packed, old.steering, record.published + 1)
         return packed.after(before) if before else packed
 

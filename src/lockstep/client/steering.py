@@ -4,11 +4,17 @@ import contextlib
 import json
 import logging
 import os
+import re
 import sys
 import tempfile
+import zipfile
 from collections.abc import Iterable, Iterator, Mapping
+from importlib.util import decode_source
 from pathlib import Path
 from typing import Any
+
+from msgspec import structs
+from xxhash import xxh3_128_hexdigest
 
 from lockstep.client import seeded
 from lockstep.client.leader import Leader
@@ -19,6 +25,9 @@ from lockstep.protocol.client import Cancel, Inspect, Steer
 from lockstep.protocol.record import RunRecord
 from lockstep.protocol.result import Result
 from lockstep.protocol.steering import Change, Steering, flaw, in_force, settings_of
+from lockstep.words import few
+
+SENT = "sent_files"
 
 log = logging.getLogger(__name__)
 
@@ -32,6 +41,44 @@ def change_of(step: int, settings: Mapping[str, Any]) -> Change:
     except (TypeError, ValueError) as error:
         raise LockstepError(f"a setting cannot be recorded: {error}") from None
     return Change(step, text)
+
+
+def with_files(change: Change, packed: Packed, earlier: Steering) -> Change:
+    """With the text of each file here whose function it names, unless the run has that text."""
+    table, sent = json.loads(change.settings), {}
+    had = settings_of(in_force(earlier, change.step)).get(SENT, {})
+    for name in sorted(filter(os.path.isfile, _files_named_in(table))):
+        own = ""
+        if known := packed.manifest.inputs.get(name):
+            with zipfile.ZipFile(packed.file) as archive:
+                own = decode_source(archive.read(known.path))
+        try:
+            text = decode_source(Path(name).read_bytes())
+        except (SyntaxError, ValueError) as error:
+            raise LockstepError(f"{name} is no file of Python: {error}") from None
+        entry = {"text": text, "replaces": xxh3_128_hexdigest(own.encode()) if known else ""}
+        if had.get(name) != entry and (name in had or text != own):
+            sent[name] = entry
+    if not sent:
+        return change
+    log.warning("The run gets %s, as found in this folder.", few([*sent]))
+    return structs.replace(change, settings=change_of(change.step, table | {SENT: sent}).settings)
+
+
+def _files_named_in(value: Any) -> set[str]:
+    if isinstance(value, str):
+        return {*re.findall(r"^(.+\.py):\w+$", value)}
+    parts = [*value, *value.values()] if isinstance(value, dict) else value
+    return set[str]().union(*map(_files_named_in, parts)) if isinstance(parts, list) else set()
+
+
+def require_no_code(steering: Steering, whose: str) -> None:
+    """A check of it would run that code here."""
+    if any(SENT in json.loads(each.settings) for each in steering):
+        raise LockstepError(
+            f"the steering of {whose} holds functions that may be another user's. If you trust "
+            "them, give `submit --from` the run's steering.json with --steering"
+        )
 
 
 def require_known_resets(change: Change, earlier: Steering) -> None:
@@ -81,7 +128,9 @@ def note(leader: Leader, record: RunRecord, out: Path, racing: bool = False) -> 
 
 def warn_of_steering(record: RunRecord) -> None:
     if settings := settings_of(in_force(record.spec.steering, record.published + 1)):
-        table = json.dumps(settings)
+        table = json.dumps(
+            {key: [*each] if key == SENT else each for key, each in settings.items()}
+        )
         log.warning("The run was steered, so these settings override its program's: %s", table)
 
 

@@ -11,18 +11,24 @@ from typing import Any, ClassVar, overload
 from lockstep.errors import ProgramError
 from lockstep.model import builder, pickling, symbols
 from lockstep.model.builder import Block
+from lockstep.protocol.uses import name_for
 
 _scope = ContextVar("scope", default="")
+_purpose = ContextVar("purpose", default="")
 
 
 @contextmanager
 def naming(name: str) -> Iterator[None]:
-    """Names the tasks that are made within it, where one line of code makes several."""
-    token = _scope.set(f"{_scope.get()}:{name}")
+    """Names the tasks that are made within it, where one line of code makes several.
+
+    Of those that a step declares within it, it names the purpose, whose cost the status tells.
+    """
+    token, purpose = _scope.set(f"{_scope.get()}:{name}"), _purpose.set(name)
     try:
         yield
     finally:
         _scope.reset(token)
+        _purpose.reset(purpose)
 
 
 class Task:
@@ -69,7 +75,7 @@ class Task:
         """
         several = outputs is not None or self.outputs != 1
         count = operator.index(self.outputs if outputs is None else outputs)
-        name = str(name or self.name)
+        name = name_for(str(name or self.name), _purpose.get())
         if count < 1:
             raise ProgramError(f"task {self.name} needs at least one output, not {count}")
 

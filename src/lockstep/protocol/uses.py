@@ -70,6 +70,15 @@ class Spent(Struct, frozen=True, array_like=True):
     services_cpu_s: Amounts  # Also what they took from idle cores.
     tasks: list[tuple[Awaited, float]]  # The few that cores waited for longest.
     senders: list[tuple[str, float]]  # The same for the nodes that blocks came from.
+    purposes: list[tuple[str, float]] = []  # Of the analysis's tasks: those that took the most.
+
+
+def name_for(task: str, purpose: str) -> str:
+    return task if purpose in ("", task) else f"{task} for {purpose}"
+
+
+def purpose_of(name: str) -> str:
+    return name.partition(" for ")[2] or name
 
 
 def add(one: Sequence[float], other: Sequence[float]) -> Amounts:

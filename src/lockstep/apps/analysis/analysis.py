@@ -154,7 +154,7 @@ class Analysis:
     def steered(self, steering: Mapping[str, Any]) -> "Analysis":
         """This analysis with some keys of its table changed. It serves as `check_steering`."""
         settings = self._periods.without_dropped(steered.changed(self._settings, steering))
-        own = self._workshop.closed()
+        own = self._workshop.closed(steered.sent_in(steering))
         new = type(self)(
             self.system,
             settings,
@@ -248,38 +248,44 @@ class Analysis:
         per_atom = not needs.isdisjoint(CLUSTER_ARRAYS)
         has_clusters = per_atom or (settings.clusters and "clusters" not in skipped)
         to_label = (ids, rows) if has_clusters and distances.neighbour else None
-        examine = find_neighbours.options(outputs=5 if to_label else 3)
-        ghosts, counts, values["coordination"], *labelled = examine(
-            positions, around.swap(step, border), around, prism, near_rule, to_label
-        )
+        with lockstep.naming("neighbours"):
+            examine = find_neighbours.options(outputs=5 if to_label else 3)
+            ghosts, counts, values["coordination"], *labelled = examine(
+                positions, around.swap(step, border), around, prism, near_rule, to_label
+            )
         counts, far = step.reduce(np.add, counts), None
         if self._distances.rdf_is_far and rule.rdf_bins:
-            far = far_pairs.declare_histogram(step, system, values, rule)
+            with lockstep.naming("rdf"):
+                far = far_pairs.declare_histogram(step, system, values, rule)
         sides = box.lengths[: system.dimensions]
         step.publish_all(pairs.summarise_pairs(counts, sides, rule, near_rule, far))
         if not distances.neighbour:
             step.publish("neighbours_not_measured", _NO_NEIGHBOURS)
             del values["coordination"]
         if settings.partial_rdf and "partial_rdf" not in skipped:
-            partial_pairs.declare(step, system, values, self._rule)
+            with lockstep.naming("partial_rdf"):
+                partial_pairs.declare(step, system, values, self._rule)
         has_images = snapshot.IMAGES not in self._workshop.lacking
         wishes = Wishes(needs, skipped, has_images)
         self._survey.declare(step, system, values, wishes, near_rule, neighbour)
         if labelled:
-            arrays = clusters.declare_clusters(step, around, ids, labelled, ghosts, per_atom)
+            with lockstep.naming("clusters"):
+                arrays = clusters.declare_clusters(step, around, ids, labelled, ghosts, per_atom)
             values.update(zip(CLUSTER_ARRAYS, arrays, strict=False))
         if follows_atoms:
             places = [values[_AS_SAVED * (not now.is_placed) + name] for name in _UNWRAPPING]
             are_near = now.is_placed or snapshot.STARTS not in step.names
-            squares, mean = displacement.declare(
-                step, prism, [ids, *places], around if are_near else None, self.is_foreign
-            )
+            with lockstep.naming("msd"):
+                squares, mean = displacement.declare(
+                    step, prism, [ids, *places], around if are_near else None, self.is_foreign
+                )
             step.publish("msd", mean)
             if "displacement" in self.needs:
                 values["displacement"] = displacement.distances_of(squares)
         near = (positions, ghosts, prism)
         if "structure" in needs:
-            values["structure"], counts = structure.declare(step, around, near, rows, searched)
+            with lockstep.naming("structures"):
+                values["structure"], counts = structure.declare(step, around, near, rows, searched)
             values["structures"] = structure.name_counts(step.reduce(np.add, counts))
             step.publish("structures", values["structures"])
         values.makers["centrosymmetry"] = lambda: self._centrosymmetry(*near, self._opposite)
@@ -292,7 +298,8 @@ class Analysis:
         for function in (each for each in self._totals if each.name not in skipped):
             function.declare_total(step, values)
         for view in self._views:
-            view.declare(step, now, values, ghosts, (around, rows))
+            with lockstep.naming(view.purpose):
+                view.declare(step, now, values, ghosts, (around, rows))
 
     def declare_first_gap(self, step: lockstep.AnalysisStep, now: Moment, atoms: list[Any]) -> Any:
         """A block of the default neighbour distance, if that is measured while the run goes on."""
@@ -300,7 +307,8 @@ class Analysis:
 
     def _centrosymmetry(self, *near: Any) -> Any:
         usual = 12 if self.system.dimensions == 3 else 6
-        return centrosymmetry_of(*near, self._settings.centrosymmetry_neighbours or usual)
+        with lockstep.naming("centrosymmetry"):
+            return centrosymmetry_of(*near, self._settings.centrosymmetry_neighbours or usual)
 
     def warm_up(self) -> None:
         """Compiles or loads the kernels, by analysing one atom."""

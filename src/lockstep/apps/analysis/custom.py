@@ -1,12 +1,16 @@
 """A researcher's own functions of NumPy arrays, named in the run file as "file.py:function"."""
 
 import functools
+import importlib.util
 import inspect
+import linecache
 import runpy
 from collections.abc import Callable, Container, Mapping
 from typing import Any
 
 import numpy as np
+import xxhash
+from msgspec import Struct
 
 import lockstep
 from lockstep import ProgramError
@@ -28,11 +32,21 @@ _OFTEN_OWN = (snapshot.CHARGES, snapshot.MOLECULES, "box_vectors")
 """With a default, such a parameter may be a constant, such as the charge of each type."""
 
 
+class Sent(Struct, forbid_unknown_fields=True):
+    """A file of functions that came with a change of steering."""
+
+    text: str
+    replaces: str  # The digest of the text that the program then had, if any.
+
+
 class Workshop:
     """What is the user's own: the files of functions, and the simulation's further arrays."""
 
     is_closed = False
-    """The program has loaded, so no further function can be named to all its workers."""
+    """The program has loaded, so no further file can be read."""
+
+    texts: Mapping[str, str] = {}
+    """Of the files. A closed workshop's tasks carry that of a function which no worker has."""
 
     def __init__(self, arrays: Container[str], lacking: Mapping[str, str] | None = None) -> None:
         """`lacking` has the usual arrays that the atoms do not have, each with the reason."""
@@ -42,18 +56,51 @@ class Workshop:
         self.tasks: dict[str, tuple[Any, ...]] = {}  # By a function's reference.
         self.functions: list[UserFunction] = []
 
-    def closed(self) -> "Workshop":
+    def closed(self, sent: Mapping[str, Sent] | None = None) -> "Workshop":
+        """A file that was `sent` holds until the program is given another than it has replaced."""
         other = Workshop(self.arrays, self.lacking)
-        other.files, other.tasks, other.is_closed = self.files, self.tasks, True
+        sent = {n: e for n, e in (sent or {}).items() if e.replaces == self._digest_of(n)}
+        other.texts = {**self.texts, **{name: each.text for name, each in sent.items()}}
+        other.files = {name: each for name, each in self.files.items() if name not in sent}
+        other.tasks = {n: e for n, e in self.tasks.items() if n.rpartition(":")[0] not in sent}
+        other.is_closed = True
         return other
+
+    def _digest_of(self, file: str) -> str:
+        return xxhash.xxh3_128_hexdigest(self.texts[file].encode()) if file in self.texts else ""
 
     def has(self, array: str) -> bool:
         return array in self.arrays or array in self.measured
 
     def find(self, file: str, name: str) -> Any:
+        if self.is_closed and f"{file}:{name}" not in self.tasks:
+            if file not in self.texts:
+                raise ProgramError(f"the run has no file {file}, and none lies in this folder")
+            return _names_in(file, self.texts[file]).get(name)
         if file not in self.files:
-            self.files[file] = runpy.run_path(str(lockstep.input_file(file, may_change=True)))
+            self.files[file] = runpy.run_path(
+                str(path := lockstep.input_file(file, may_change=True))
+            )
+            self.texts = {**self.texts, file: importlib.util.decode_source(path.read_bytes())}
         return self.files[file].get(name)
+
+
+class _InText:
+    """A function that travels as its file's text."""
+
+    def __init__(self, file: str, text: str, name: str) -> None:
+        self._file, self._text, self.__name__ = file, text, name
+
+    def __call__(self, **arguments: Any) -> Any:
+        return _names_in(self._file, self._text)[self.__name__](**arguments)
+
+
+@functools.lru_cache(maxsize=64)
+def _names_in(file: str, text: str) -> dict[str, Any]:
+    shown = f"{file}, as steered"  # So that a traceback does not quote the program's own copy.
+    linecache.cache[shown] = len(text), None, text.splitlines(keepends=True), shown
+    exec(compile(text, shown, "exec"), names := {"__name__": "<run_path>", "__file__": file})
+    return names
 
 
 class UserFunction:
@@ -63,10 +110,6 @@ class UserFunction:
         file, _, self.name = reference.rpartition(":")
         if not file:
             raise ProgramError(f'analysis.{key} looks like "file.py:function", not {reference!r}')
-        if workshop.is_closed and reference not in workshop.tasks:
-            raise ProgramError(
-                f"the run has not loaded {reference}: stop it, and resume it with that in its file"
-            )
         function = workshop.find(file, self.name)
         if not callable(function):
             raise ProgramError(f"analysis.{key}: {file} has no function {self.name!r}")
@@ -86,6 +129,8 @@ class UserFunction:
                     f"it can ask for {', '.join(PER_ATOM + CONSTANTS)}"
                 )
         if reference not in workshop.tasks:
+            if workshop.is_closed:
+                function = _InText(file, workshop.texts[file], self.name)
             with lockstep.naming(reference):
                 workshop.tasks[reference] = _tasks(_with_exact_numpy(function), reference)
         self._run, self._run_on_all, self._paint, self._add = workshop.tasks[reference]
@@ -103,7 +148,8 @@ class UserFunction:
 
     def declare_per_atom(self, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> Any:
         """Its result for one partition's atoms."""
-        return self._declare(self._paint, step, values)
+        with lockstep.naming(self.name):
+            return self._declare(self._paint, step, values)
 
     def declare_measure(self, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> None:
         arrays, constants = self._arguments(values)
@@ -111,7 +157,8 @@ class UserFunction:
         step.publish_all(named(self.name, self._run_on_all(pieces, constants)))
 
     def declare_total(self, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> None:
-        share = named(self.name, self._declare(self._add, step, values))
+        with lockstep.naming(self.name):
+            share = named(self.name, self._declare(self._add, step, values))
         step.publish_all(step.reduce(surroundings.add_totals, share))
 
     def _declare(self, tasks: Any, step: lockstep.AnalysisStep, values: Mapping[str, Any]) -> Any:
@@ -137,7 +184,7 @@ def _tasks(function: Callable[..., Any], reference: str) -> tuple[Any, ...]:
 
 
 def _with_exact_numpy(function: Callable[..., Any]) -> Callable[..., Any]:
-    @functools.wraps(function)
+    @functools.wraps(function, updated=())
     def run(**arguments: Any) -> Any:
         with exact_numpy():
             return function(**arguments)

@@ -7,13 +7,15 @@ import msgspec
 
 import lockstep
 from lockstep import ProgramError
+from lockstep.apps.analysis.custom import Sent
 from lockstep.apps.analysis.settings import AnalysisSettings
 from lockstep.apps.atoms import snapshot
 
 _OF_SNAPSHOTS = (snapshot.VELOCITIES, snapshot.ENERGIES, snapshot.FORCES, snapshot.VIRIALS)
 _SINCE_THE_START = ("msd", "strain", "vacancies", "reference")
 """These hand a state on from step to step, so they cannot begin later or have a break."""
-_BY_KEY = ("camera", "every")
+_SENT = "sent_files"
+_BY_KEY = ("camera", "every", _SENT)
 _ONLY_THESE_VIEWS = "only these views"
 """In a sum: a change has removed the views of the run file."""
 
@@ -36,6 +38,7 @@ def summed(steering: Mapping[str, Any]) -> dict[str, Any]:
 
 def changed(settings: AnalysisSettings, steering: Mapping[str, Any]) -> AnalysisSettings:
     steering, kept = summed(steering), settings.views
+    steering.pop(_SENT, None)
     if "colour" in steering:  # A view without a colour of its own takes this one.
         kept = {name: _without_range(each) for name, each in kept.items()}
     if is_cleared := steering.pop(_ONLY_THESE_VIEWS, False):
@@ -56,6 +59,13 @@ def changed(settings: AnalysisSettings, steering: Mapping[str, Any]) -> Analysis
         if getattr(new, key) != getattr(settings, key):
             raise ProgramError(f"{key} counts from the run's start, so it cannot be steered")
     return new
+
+
+def sent_in(steering: Mapping[str, Any]) -> dict[str, Sent]:
+    try:
+        return msgspec.convert(summed(steering).get(_SENT, {}), dict[str, Sent])
+    except msgspec.ValidationError as error:
+        raise ProgramError(f"{_SENT} is not as `lockstep steer` writes it: {error}") from None
 
 
 def require_saved(added: Set[str], arrays: Container[str], follows_atoms: bool) -> None:

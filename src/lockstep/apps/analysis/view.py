@@ -66,6 +66,10 @@ class View:
         if settings.colour == "structure":
             self.needs.add("structure")  # For its counts, even without frames.
 
+    @property
+    def purpose(self) -> str:
+        return f"{self._prefix}frame"
+
     def needs_in(self, step: int) -> set[str]:
         needs = set[str]()
         if is_due(self.settings.frame_every, step):
@@ -112,7 +116,8 @@ class View:
             if frame is not None:
                 step.publish(f"{self._prefix}frame", frame)
         if has_dump:
-            dump = self._dump.declare(step, values, shown, now.system, now.timestep)
+            with lockstep.naming(f"{self._prefix}dump"):
+                dump = self._dump.declare(step, values, shown, now.system, now.timestep)
             step.publish(f"{self._prefix}dump", dump)
 
 

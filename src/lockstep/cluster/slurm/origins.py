@@ -81,7 +81,9 @@ class Checkpoints:
                 origin = _load(path)
                 self._require_leads_to(origin, jobs)
                 accept = accept_changed_inputs
-                later = steered if steering.has_more(self.out, origin.head.spec.steering) else None
+                had = origin.head.spec.steering  # The folder vouches for its functions.
+                is_whole = steering.has_more(self.out, had) or steering.begins_with(self.out, had)
+                later = steered if is_whole else None
                 run = cluster.submit(
                     program, checkpoint=path, accept_changed_inputs=accept, steering=later
                 )

@@ -119,38 +119,49 @@ class Survey:
 
         if self._templates and (has_grains or (has_templates and "templates" not in skipped)):
             depth = max(_TEMPLATE_DEPTH * min(mean, _SPARSEST * spacing), self._shell_max)
-            mine = tiles.declare(step, Tiling.of(system, count, depth, 2 * depth), atoms)
-            matching = templates.Rule(self._templates, settings.rmsd_max, settings.grains)
-            matches, pairs, counts = templates.declare(step, mine, matching)
-            values[templates.COUNTS] = counts
-            step.publish("templates", counts)
-            values.update(templates.declare_per_atom(step, mine, matches, ids, needs))
-            if has_grains:
-                limits = settings.grain_angle, settings.grain_atoms_min
-                hand_back(grains.declare(step, mine, matches, pairs, *limits), {"grain": 0})
+            with lockstep.naming("grains" if has_grains else "templates"):
+                mine = tiles.declare(step, Tiling.of(system, count, depth, 2 * depth), atoms)
+                matching = templates.Rule(self._templates, settings.rmsd_max, settings.grains)
+                matches, pairs, counts = templates.declare(step, mine, matching)
+                values[templates.COUNTS] = counts
+                step.publish("templates", counts)
+                values.update(templates.declare_per_atom(step, mine, matches, ids, needs))
+                if has_grains:
+                    limits = settings.grain_angle, settings.grain_atoms_min
+                    hand_back(grains.declare(step, mine, matches, pairs, *limits), {"grain": 0})
         if settings.surface and "surface" not in skipped:
             depth = 2.05 * (settings.probe_radius or neighbour_max)
             tiling = Tiling.of(system, count, depth)
-            mine = tiles.declare(step, tiling, atoms, step.partitions // 3)
-            surface.declare(step, mine, settings.probe_radius or _neighbour_distance(rule), volume)
+            with lockstep.naming("surface"):
+                mine = tiles.declare(step, tiling, atoms, step.partitions // 3)
+                surface.declare(
+                    step, mine, settings.probe_radius or _neighbour_distance(rule), volume
+                )
         if (lattice := settings.dislocations) and "dislocations" not in skipped:
             few = system.atoms / LINE_TILE_ATOMS
             few = few * room if few > 1.25 else 1
             tiling = Tiling.of(system, few, LINE_DEPTH * spacing, _LINE_SIDE_MIN * spacing)
-            mine = tiles.declare(step, tiling, atoms, 2 * step.partitions // 3)
-            values[dislocations.LINES] = dislocations.declare(step, tiling, mine, lattice, spacing)
+            with lockstep.naming("dislocations"):
+                mine = tiles.declare(step, tiling, atoms, 2 * step.partitions // 3)
+                values[dislocations.LINES] = dislocations.declare(
+                    step, tiling, mine, lattice, spacing
+                )
         if settings.has_reference:
             cutoff = settings.strain_distance or _neighbour_distance(rule)
             depth = max(settings.strain_distance or neighbour_max, _SITE_DEPTH * spacing)
             tolerance = _STAYS * min(system.spacing, _spacing_max(system, neighbour_max))
+            compared = [each for each in ("strain", "vacancies") if getattr(settings, each)]
             given = Given(system, has_images and IMAGES in values, tolerance)
-            then = reference.declare(
-                step, given, values, settings.reference, depth, follows_atoms=settings.strain
-            )
-            if settings.strain and "strain" not in skipped:
-                hand_back([strain.declare(step, then, system.dimensions, cutoff)], strain.BLANKS)
-            if settings.vacancies and "vacancies" not in skipped:
-                hand_back([sites.declare(step, [*atoms.values()], then)], {"occupancy": 0})
+            with lockstep.naming(" and ".join(compared)):
+                then = reference.declare(
+                    step, given, values, settings.reference, depth, follows_atoms=settings.strain
+                )
+                if settings.strain and "strain" not in skipped:
+                    hand_back(
+                        [strain.declare(step, then, system.dimensions, cutoff)], strain.BLANKS
+                    )
+                if settings.vacancies and "vacancies" not in skipped:
+                    hand_back([sites.declare(step, [*atoms.values()], then)], {"occupancy": 0})
 
 
 def _spacing_max(system: System, neighbour: float) -> float:

@@ -25,6 +25,7 @@ _WAITERS = 3  # While some nodes wait for their own copies, so many times more w
 _SHORT_STEP_S = 0.05
 _SHORT_TASKS = 0.1  # The work around such tasks, over that in them.
 _NEAR_EMPTY = 0.1  # Of the runtime's work. With so little in its steps, no node is to blame.
+_COSTLY = 0.2
 _LONGER = 10  # The factor that is advised for the length of a step.
 
 _AROUND = (Use.WORKER_OVERHEAD, *SERVICES, Use.OTHER_PROCESSES)
@@ -72,6 +73,20 @@ class Bottleneck:
             self._slow = {}
 
     def verdict(self, before: Verdict) -> Verdict:
+        verdict = self._of_the_largest_loss(before)
+        return verdict._replace(line=verdict.line + self._costly_part())
+
+    def _costly_part(self) -> str:
+        """Of an analysis that has several, such as one measurement."""
+        total, purposes = self._window.total, self._window.purposes
+        if len(purposes) < 2:
+            return ""
+        name = max(purposes, key=purposes.__getitem__)
+        analysis_s = max(total[Use.ANALYSIS], sum(purposes.values()))
+        share = purposes[name] / (total[Use.SIMULATION] + analysis_s)
+        return f"; `{name}` takes {share:.0%} of the computing time" * (share >= _COSTLY)
+
+    def _of_the_largest_loss(self, before: Verdict) -> Verdict:
         lost, whole_s = self._lost(), sum(self._window.total)
         by_use = self._causes(lost)
         causes: defaultdict[str, float] = defaultdict(float)

@@ -40,6 +40,7 @@ class _Period:
     nodes: dict[str, Amounts] = field(default_factory=dict)
     tasks: list[tuple[Awaited, float]] = field(default_factory=list)
     senders: list[tuple[str, float]] = field(default_factory=list)
+    purposes: list[tuple[str, float]] = field(default_factory=list)
     works: Sequence[Work] = ()  # Of the last step that was simulated.
 
 
@@ -59,6 +60,7 @@ class Window:
         self.costs_s = functools.reduce(uses.add, (period.costs_s for period in periods))
         self.tasks = _summed(each for period in periods for each in period.tasks)
         self.senders = _summed(each for period in periods for each in period.senders)
+        self.purposes = _summed(each for period in periods for each in period.purposes)
         self.width = max(1, sum(work.width for work in periods[-1].works))
         self._works = [period.works for period in periods]
 
@@ -145,6 +147,9 @@ class Breakdown:
             period.nodes[node] = uses.add(period.nodes.get(node, ()), spent.core_s)
             period.tasks += spent.tasks
             period.senders += spent.senders
+            period.purposes += spent.purposes
+            if len(period.purposes) > _NAMES_MAX:
+                period.purposes = _longest(period.purposes)
             if len(period.tasks) + len(period.senders) > _NAMES_MAX:
                 period.tasks, period.senders = _longest(period.tasks), _longest(period.senders)
 

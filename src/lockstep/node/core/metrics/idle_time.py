@@ -135,14 +135,20 @@ class Waits:
             core_s[Use.WAIT_COMMIT] += late_s[Side.ANALYSIS]
             core_s[Use.WAIT_NETWORK] += in_transit_s
             senders[node] = sum(late_s) + in_transit_s
+        purposes = defaultdict[str, float](float)
         for pipeline in self._pipelines:
             for stage in pipeline.stages.values():
                 for part in stage.flow.parts.values():
                     self._harvest(part)
+            for name, useful_s in pipeline.useful_s.items():
+                if useful_s > 0 and pipeline.lane.side is Side.ANALYSIS:
+                    purposes[uses.purpose_of(name)] += useful_s
+            pipeline.useful_s.clear()
         tasks = [(self._describe(*task), idle_s) for task, idle_s in _longest(self._tasks)]
         self._core_s = [0.0] * len(Use)
         self._tasks.clear()
-        return Spent(uses.rounded(core_s), uses.rounded(services_cpu_s), tasks, _longest(senders))
+        amounts = uses.rounded(core_s), uses.rounded(services_cpu_s)
+        return Spent(*amounts, tasks, _longest(senders), _longest(purposes))
 
     def _follow(self, state: tuple[int, int, Use, Use]) -> None:
         cores, queued, limit, _ = state

@@ -1,6 +1,7 @@
 """One program's open steps on one node: their graphs, their ready tasks and their costs."""
 
 import math
+from collections import defaultdict
 
 from lockstep.node.core.scheduling.costs import Tally
 from lockstep.node.core.scheduling.partition_graph import Flow, Part
@@ -64,6 +65,7 @@ class Pipeline:
         self.stages: dict[int, Stage] = {}  # In step order.
         self.next_step = first_step  # The first that is not open yet.
         self.graphs = Graphs()
+        self.useful_s = defaultdict[str, float](float)  # By task name, since the last report.
         self._here = here
         self._shifts = shifts
         self._predictor = lane.predictor
@@ -125,6 +127,7 @@ class Pipeline:
         self, part: Part, name: str, count: int, nbytes: int, cost_s: float, useful_s: float
     ) -> None:
         self._predictor.learn(name, part.partition, cost_s / count, nbytes)
+        self.useful_s[name] += useful_s
         self.stages[part.flow.step].tallies[part.partition].add(name, count, cost_s, useful_s)
         if self._shifts:
             self._predict(part, name)
