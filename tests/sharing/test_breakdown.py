@@ -13,6 +13,8 @@ from lockstep.controller.core.metrics.totals import Accounts
 from lockstep.protocol.control import Disk, Work
 from lockstep.protocol.record import RunSpec, Totals
 from lockstep.protocol.uses import Spent, Use
+from tests.client.test_shared_cluster import running
+from tests.waiting import eventually
 
 
 def amounts(**core_s):
@@ -71,6 +73,20 @@ def test_a_program_is_advised_in_its_own_keys(core_s, width, kind, ending):
 def test_a_costly_analysis_is_named_where_the_lost_time_has_no_remedy(analysis, line):
     core_s = {"simulation": 70 - analysis, "analysis": analysis, "wait_ranks": 30}
     assert re.match(line, judge(core_s, costs_s=(70 - analysis, analysis)).line)
+
+
+def test_the_status_names_the_function_that_takes_the_time(tmp_path):
+    (tmp_path / "mine.py").write_text(
+        "import time\ndef slow(ids):\n    end = time.thread_time() + 0.3\n"
+        "    while time.thread_time() < end: pass\n    return 0"
+    )
+    (file := tmp_path / "run.toml").write_text(
+        'app = "md"\nsteps = 1000\ntimesteps_per_step = 5\nlattice = {cells = 5, density = 0.8}\n'
+        'analysis = {width = 48, height = 48, measure = "mine.py:slow"}'
+    )
+    with running(tmp_path / "state", 2):
+        run = lockstep.connect().submit(file)
+        eventually(lambda: re.search(r"; `slow` takes \d+% of the computing", run.status().reason))
 
 
 def test_a_script_is_not_advised_to_set_a_key_that_it_lacks():
