@@ -66,7 +66,7 @@ def runs_table(runs: Sequence[RunStatus]) -> str:
         for run in runs
     ]
     heads = ("RUN", "USER", "PHASE", "PUBLISHED", "NODES", "CORES", "WHY")
-    return _table([heads, *rows]) if rows else "There are no runs."
+    return table([heads, *rows]) if rows else "There are no runs."
 
 
 def cluster_text(status: ClusterStatus) -> str:
@@ -93,7 +93,7 @@ def cluster_text(status: ClusterStatus) -> str:
     heads = ("NODE", "MACHINE", "STATE", "CORES", "BUSY", "SPEED", "DISK FREE")
     if rows:
         hidden = len(status.nodes) - len(shown)
-        lines.append(_table([heads, *rows]) + (f"\nand {hidden} more (--json)" if hidden else ""))
+        lines.append(table([heads, *rows]) + (f"\nand {hidden} more (--json)" if hidden else ""))
     if refused := [node for node in status.nodes if node.state == "refused"]:
         lines.append(plain(f"{refused[0].member.name} is refused, since {refused[0].reason}."))
     lines += [plain(f"{n.member.name} is {each}.") for n in status.nodes for each in n.aside]
@@ -108,7 +108,7 @@ def _state(node: NodeStatus) -> str:
     return "set aside" if node.aside and node.state == "up" else node.state
 
 
-def _table(rows: Iterable[Sequence[object]]) -> str:
+def table(rows: Iterable[Sequence[object]]) -> str:
     cells = [[plain(str(cell)) for cell in row] for row in rows]
     widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
     return "\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in cells)

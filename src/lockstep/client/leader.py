@@ -81,8 +81,8 @@ class Leader:
         """For a request about one run."""
         return _expect(self.call(request), RunStatus)
 
-    def survey(self) -> ClusterStatus:
-        return _expect(self.call(Survey()), ClusterStatus)
+    def survey(self, days: tuple[int, int] | None = None) -> ClusterStatus:
+        return _expect(self.call(Survey(days=days)), ClusterStatus)
 
     def call(self, request: Request) -> RunStatus | ClusterStatus:
         if isinstance(request, Drain):

@@ -10,6 +10,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
+from datetime import date
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +25,7 @@ from lockstep.client import (
     exports,
     results_first,
     stores,
+    usage,
 )
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import Collector, Incomplete, Observer
@@ -81,6 +83,18 @@ class Cluster:
     def status(self) -> ClusterStatus:
         return self._leader.survey()
 
+    def usage(
+        self, since: date | None = None, until: date | None = None, by: str = "month"
+    ) -> list[dict[str, Any]]:
+        """A row for each period and user, with its `core_hours`. Both days count, in UTC."""
+        return usage.report(self._leader, since, until, by)
+
+    def cap(self, user: str, cores: int | None) -> None:
+        """For an administrator: limits the cores of a user's runs together. `None` lifts that."""
+        if cores is not None and whole_number("cores", cores) < 1:
+            raise LockstepError(f"a cap needs at least one core, not {cores}")
+        self._leader.call(ask.Cap(user, int(cores or 0)))
+
     def runs(self) -> list["Run"]:
         """Every user's, oldest first."""
         return [Run(self._leader, each.record.id) for each in self.status().runs]
@@ -128,7 +142,10 @@ class Cluster:
         chosen = Policy.parse(policy)
         origin = None if checkpoint is None else Checkpoint.find(Path(checkpoint))
         if program is not None:
-            offer = Offer.of_cluster(self.status(), chosen, nodes_max)._replace(is_remote=True)
+            status, user = self.status(), read_identity(self._leader.access.credential.path).name
+            offer = Offer.of_cluster(status, chosen, nodes_max)._replace(is_remote=True)
+            if cap := status.caps.get(user):
+                offer = offer._replace(ranks=min(offer.ranks, usage.cores_within(cap, status)))
             packed = pack(program, origin.program().manifest if origin else None, offer)
         elif origin:
             packed = origin.program() if self._is_own(origin) else origin.program().as_foreign()

@@ -17,6 +17,7 @@ from lockstep.controller.core.membership.admin import SETTINGS_KEY
 from lockstep.controller.core.membership.health_key import HEALTH_KEY
 from lockstep.controller.core.membership.known_nodes import CENSUS_KEY
 from lockstep.controller.core.runs.stored import PLANS_PREFIX, RUNS_PREFIX, fits_plan
+from lockstep.controller.core.sharing.usage import USERS_PREFIX
 from lockstep.errors import LockstepError
 from lockstep.ledger.interface import Ledger, Unavailable
 
@@ -24,7 +25,7 @@ VALUE_FORMAT = 2
 _MARK = b"\xc1" * 3  # No bare value begins so, even if one of these bytes rots.
 _HEAD_BYTES = len(_MARK) + 8
 _BARE = msgspec.msgpack.Decoder(dict[str, msgspec.Raw] | list[msgspec.Raw] | int)
-_PREFIXES = (LEAD_PREFIX, RUNS_PREFIX, PLANS_PREFIX)
+_PREFIXES = (LEAD_PREFIX, RUNS_PREFIX, PLANS_PREFIX, USERS_PREFIX)
 _KEYS = (SETTINGS_KEY, HEALTH_KEY, CENSUS_KEY, DELETIONS_KEY)
 
 

@@ -15,6 +15,9 @@ from lockstep.protocol.steering import Change
 WITH_SPARES = "+spares"
 """Ends the name of a `Hold` that includes the snapshots for which the next result may ask."""
 
+DAY_S = 86_400
+"""Days are numbered by Unix time."""
+
 NO_TICKET = bytes(8)
 """An order's `ticket` is random, and the same in each repeat, so that none undoes a later order."""
 
@@ -116,6 +119,7 @@ class Survey(Message, frozen=True):
     """Asks for a `ClusterStatus`."""
 
     node: str = ""  # It is listed even if it was forgotten, as long as a run names it.
+    days: tuple[int, int] | None = None  # The first and the last whose use of cores is wanted.
 
 
 class Drain(Message, frozen=True):
@@ -145,6 +149,13 @@ class Revoke(Message, frozen=True):
     others: list[str] = []  # More serials.
 
 
+class Cap(Message, frozen=True):
+    """For an administrator: a user's runs get at most so many cores together."""
+
+    user: str
+    cores: int  # 0 lifts it.
+
+
 JobsOwn = Submit | Prepare | Resume | Cancel
 
 
@@ -154,7 +165,7 @@ class FromJob(Message, frozen=True):
     request: JobsOwn
 
 
-Administration = Drain | Suspend | Unlist | Revoke
+Administration = Drain | Suspend | Unlist | Revoke | Cap
 Request = (
     Submit
     | Prepare
@@ -229,6 +240,8 @@ class ClusterStatus(Message, frozen=True):
     ledger: str = ""  # What is wrong with it, if anything.
     disputed: list[str] = []  # The nodes for which no drain or undo is known to be the last.
     orders_about_node: int = 0  # How many drains and undos `Survey.node` has had.
+    caps: dict[str, int] = {}  # By user.
+    core_s: dict[str, dict[int, float]] = {}  # By user and day, for `Survey.days`.
 
 
 class Refused(Message, frozen=True):

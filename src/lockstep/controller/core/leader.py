@@ -1,5 +1,6 @@
 """One term in office: greets nodes, routes what they say, and answers reports with grants."""
 
+from collections import Counter
 from collections.abc import Mapping
 
 from lockstep.controller.core.api.requests import ClientApi, User
@@ -13,6 +14,7 @@ from lockstep.controller.core.membership.nodes import Membership, NodeState
 from lockstep.controller.core.runs.registry import RunRegistry
 from lockstep.controller.core.runs.slow_links import SlowLinks
 from lockstep.controller.core.runs.stored import RUNS_PREFIX, read_record
+from lockstep.controller.core.sharing.usage import Usage
 from lockstep.protocol import control
 
 
@@ -38,7 +40,9 @@ class Leader:
             context, self.membership, self.registry, ledger.get(DELETIONS_KEY)
         )
         parts = (self.membership, self.registry, self.registrar, self._census, self._tombstones)
-        self.desk = ClientApi(name, context, *parts, users)
+        self._usage = usage = Usage(context, ledger, now)
+        self.registry.caps = lambda: usage.caps
+        self.desk = ClientApi(name, context, *parts, usage, users)
         self.registry.on_phase = self.desk.on_phase
         for key, value in sorted(ledger.items()):
             if key.startswith(RUNS_PREFIX):
@@ -80,6 +84,7 @@ class Leader:
         self._census.tick(now)
         self._health.tick(now)
         self._tombstones.tick(now)
+        self._usage.tick(now)
         self.registry.tick(now)
         self.desk.tick(now)
 
@@ -123,15 +128,17 @@ class Leader:
             return
         runs = [self.registry.open[run_id] for run_id in meters]
         tenants = [r for r in runs if r.record.phase.active and name in r.record.plan.workers]
-        shares = []
+        shares, by_user = [], Counter[str]()
         counts = self.registry.queue.divide(
             node.cores, [r.record.id for r in tenants], report.nonce
         )
         for run, cores in zip(tenants, counts, strict=True) if name in self.membership.up else ():
             split = run.accounts.steer(name, cores, run.record.spec, meters[run.record.id], now)
+            by_user[run.record.user] += cores
             shares.append(
                 control.Share(run.record.id, (split.simulation, cores - split.simulation))
             )
+        self._usage.granted(name, by_user, now)
         shares.sort(key=lambda share: self.registry.ranks.get(share.run, 0))  # The order of turns.
         may_leave = report.is_leaving and not self.registry.is_moving_off(name)
         grant = control.Grant(self.context.term.epoch, report.nonce, shares, may_leave)

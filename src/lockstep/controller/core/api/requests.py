@@ -18,12 +18,13 @@ from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.runs import edits, orders
 from lockstep.controller.core.runs.coordinator import Coordinator, Edit
 from lockstep.controller.core.runs.registry import RunRegistry
+from lockstep.controller.core.sharing.usage import Usage
 from lockstep.protocol import client, serials
 from lockstep.protocol.client import Delete, NotNow, Refused, RunStatus
 from lockstep.protocol.orders import SUBMITTED, OrderRegister
 from lockstep.protocol.record import Phase, RunRecord
 from lockstep.protocol.steering import SteeringNote
-from lockstep.words import few
+from lockstep.words import count, few
 
 _STATUS_EVERY_S = 0.2
 _HARMLESS = client.Survey | client.Inspect | client.Watch | client.Revoke | client.Suspend
@@ -52,6 +53,7 @@ class ClientApi:
         registrar: Registrar,
         census: KnownNodes,
         tombstones: Tombstones,
+        usage: Usage,
         users: Mapping[LinkId, User],
     ) -> None:
         self._name = name
@@ -61,6 +63,7 @@ class ClientApi:
         self._registrar = registrar
         self._census = census
         self._tombstones = tombstones
+        self._usage = usage
         self._users = users
         self._watchers: dict[LinkId, _Watcher] = {}
         self._status_at = 0.0
@@ -82,6 +85,9 @@ class ClientApi:
         elif not self._membership.nodes and not isinstance(request, _HARMLESS):
             reason = "no node is up to say whether the ledger is out of date"
             self._reply(link, NotNow(reason, leads=True))
+        elif isinstance(request, client.Survey) and request.days:
+            core_s = self._usage.core_s(range(request.days[0], request.days[1] + 1))
+            self._reply(link, structs.replace(self._cluster_status(now), core_s=core_s))
         elif isinstance(request, client.Survey):
             self._reply(link, self._listing(request.node, now))
         elif isinstance(request, client.Administration):
@@ -289,7 +295,10 @@ class ClientApi:
             for run in self._registry.runs.values():
                 run.suspension.begin(now)
                 self._registry.touch(run)
+            self._usage.store()
             self._administered(link, now)
+        elif isinstance(request, client.Cap):
+            self._cap(link, request)
         elif isinstance(request, client.Unlist):
             self._registrar.forget(request.nodes)
             self._census.forget(request.nodes, functools.partial(self._administered, link))
@@ -304,6 +313,16 @@ class ClientApi:
             self._registrar.confirm(lambda absent, now: self._administered(link, now))
         else:
             self._registrar.confirm(functools.partial(self._confirmed, link))
+
+    def _cap(self, link: LinkId, request: client.Cap) -> None:
+        least = min((node.cores for node in self._census.nodes().values() if node.cores), default=1)
+        if request.cores and not least <= request.cores < 2**31:
+            why = f"a cap withholds whole nodes, so it needs at least {count(least, 'core')}"
+            self._reply(link, Refused(why))
+        else:
+            self._usage.cap(
+                request.user, request.cores, functools.partial(self._administered, link)
+            )
 
     def _listed(self) -> dict[str, Known]:
         """A lost ledger may not know a voter that orders wait for, which must be struck off."""
@@ -347,8 +366,8 @@ class ClientApi:
         return statuses.of_run(run, self._membership, now)
 
     def _listing(self, node: str, now: float) -> client.ClusterStatus:
-        count = self._registrar.orders_about(node)
-        status = structs.replace(self._cluster_status(now), orders_about_node=count)
+        about = self._registrar.orders_about(node)
+        status = structs.replace(self._cluster_status(now), orders_about_node=about)
         if not node or any(each.member.name == node for each in status.nodes):
             return status
         runs = [run for run in self._registry.runs.values() if run.exists]
@@ -371,6 +390,7 @@ class ClientApi:
                 sorted(self._registrar.revoked),
                 self._registrar.absent(),
                 disputed=self._registrar.disputed,
+                caps=self._usage.caps,
             )
             self._survey = (now, status)
         return self._survey[1]

@@ -30,6 +30,7 @@ class RunRegistry:
         self.deleted: dict[str, Coordinator] = {}  # Those whose record is still in the ledger.
         self.on_phase: Callable[[float], None] = lambda now: None
         self.queue = queue.Queue()
+        self.caps: Callable[[], Mapping[str, int]] = dict  # On users' cores.
         self.ranks: dict[str, int] = {}  # By active run: its place in the order of turns.
         self._context = context
         self._membership = membership
@@ -200,7 +201,7 @@ class RunRegistry:
             for run_id, run in runs.items()
             if run_id not in too_large
         ]
-        chosen = self.queue.allocate(entrants, membership.workers(), now)
+        chosen = self.queue.allocate(entrants, membership.workers(), now, self.caps())
         # A task that is shipped over a slow link holds its run up too.
         guests = {name for name, case in membership.aside.items() if case.why != SLOW_LINK.why}
         for run_id, run in runs.items():

@@ -5,12 +5,12 @@ import math
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence, Set
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from lockstep import words
 from lockstep.controller.core.membership.nodes import NodeState
 from lockstep.controller.core.metrics.totals import Accounts
-from lockstep.controller.core.sharing import fair_share, memory, packing
+from lockstep.controller.core.sharing import caps, fair_share, memory, packing
 from lockstep.controller.core.sharing.fair_share import Demand
 from lockstep.protocol.gang import with_spares
 from lockstep.protocol.record import SNAPSHOTS_IN_MEMORY, Phase, RunRecord
@@ -74,6 +74,7 @@ class Queue:
     def __init__(self) -> None:
         self.rationed: dict[str, str] = {}  # Why a run waits, or has less than it could use.
         self._appetites: dict[str, Demand] = {}
+        self._allowed: dict[str, caps.Allowance] = {}  # By user, for those who have a cap.
         self._claims: dict[str, float] = {}  # Cores on each node of its crew.
         self._seats: dict[str, dict[str, float]] = {}  # By run and node: until when it is kept.
         self._had: dict[str, dict[str, float]] = {}  # The same: when it was last in the crew.
@@ -90,13 +91,18 @@ class Queue:
         return [counts.get(run, 0) for run in runs]
 
     def allocate(
-        self, entrants: Sequence[Candidate], nodes: Mapping[str, NodeState], now: float
+        self,
+        entrants: Sequence[Candidate],
+        nodes: Mapping[str, NodeState],
+        now: float,
+        user_caps: Mapping[str, int] = {},
     ) -> dict[str, list[str]]:
         """The crew of each run that should be running."""
         if not nodes:
             self.rationed = {}
             return {}
         room = _Room(nodes)
+        entrants = self._within_caps(entrants, nodes, user_caps)
         self._find_dormant(entrants, now)
         self._appetites = {each.record.id: self._measure(each, room, now) for each in entrants}
         held = {
@@ -117,6 +123,33 @@ class Queue:
         self._claims = {run: p.claim or self._claims.get(run, 1.0) for run, p in parties.items()}
         return crews
 
+    def _within_caps(
+        self, entrants: Sequence[Candidate], nodes: Mapping[str, NodeState], cap: Mapping[str, int]
+    ) -> Sequence[Candidate]:
+        self._allowed, crews = {}, [each.crew for each in entrants]
+        for user in sorted(cap.keys() & {each.record.user for each in entrants}):
+            own = [
+                caps.Tenant(each.crew, each.barred, _needed_bytes(each))
+                for each in entrants
+                if each.record.user == user
+            ]
+            self._allowed[user] = caps.allowance(cap[user], own, crews, nodes)
+        others = {user: nodes.keys() - each.nodes for user, each in self._allowed.items()}
+        return [
+            replace(e, barred=e.barred | others[e.record.user]) if e.record.user in others else e
+            for e in entrants
+        ]
+
+    def _hold_to_caps(self, wants: dict[str, float], users: Mapping[str, str]) -> set[str]:
+        """Lowers the wants of those runs, and returns the ones that it has."""
+        capped = set[str]()
+        for user, allowed in self._allowed.items():
+            own = {run: wants[run] for run in users if users[run] == user}
+            most = fair_share.level([*own.values()], allowed.cores)
+            capped |= {run for run, want in own.items() if want > most}
+            wants |= {run: min(want, most) for run, want in own.items()}
+        return capped
+
     def _parties(
         self,
         entrants: Sequence[Candidate],
@@ -133,9 +166,13 @@ class Queue:
         usual = {r.id: min(wants[r.id], room.ceiling(r) * room.node_cores) for r in records}
         admitted = self._admit(records, usual, room, misfits)
         users = {record.id: record.user for record in admitted}
+        capped = self._hold_to_caps(wants, users)
         fair = fair_share.fair_shares({run: wants[run] for run in users}, users, room.cores)
         for run, share in fair.items():
-            if share < usual[run] and len(fair) > 1:
+            if run in capped and share >= wants[run]:
+                cap = words.count(self._allowed[users[run]].cap, "core")
+                self.rationed[run] = f"held to {users[run]}'s cap of {cap}"
+            elif share < usual[run] and len(fair) > 1:
                 self.rationed[run] = (
                     f"held to its fair share of {words.count(max(round(share), 1), 'core')}"
                 )
@@ -156,6 +193,8 @@ class Queue:
             crew = len(held[record.id])
             sizes[record.id] = max(sizes[record.id], min(crew, record.spec.nodes_max or crew))
         self._spend_idle_nodes([r for r in admitted if r.id not in self._dormant], sizes, room)
+        for record in (each for each in admitted if each.user in self._allowed):
+            sizes[record.id] = min(sizes[record.id], len(self._allowed[record.user].nodes))
         unmeasured = {each.record.id for each in entrants if each.crew and each.step_bytes is None}
         return {
             r.id: packing.PackingRequest(
@@ -256,13 +295,14 @@ class Queue:
             user = min(lines, key=lambda u: (running[u], lines[u][0].submitted_at))
             record = lines[user][0]
             lack = _waiting_for_memory(record) * (record.id in misfits)
-            obstacle = _obstacle(record, admitted, wants, room) or lack
+            beyond = _beyond_cap(record, admitted, wants, self._allowed.get(user))
+            obstacle = beyond or _obstacle(record, admitted, wants, room) or lack
             delayed = (run for run, w in waiting.items() if _may_delay(record, w, admitted, room))
             if not obstacle and (run := next(delayed, "")):
                 obstacle = f"waiting behind {run}, whose room it could take"
             if obstacle:
                 self.rationed |= dict.fromkeys((each.id for each in lines.pop(user)), obstacle)
-                if not running[user]:
+                if not (running[user] or beyond):
                     waiting[record.id] = record
                 continue
             admitted.append(lines[user].pop(0))
@@ -279,6 +319,8 @@ class Queue:
         for record in admitted:
             reach = math.ceil(self._appetites[record.id].reach / room.node_cores)
             limit = min(max(reach, record.spec.nodes_min), room.ceiling(record))
+            if allowed := self._allowed.get(record.user):
+                limit = min(limit, len(allowed.nodes))
             limits[record.user][record.id] = limit
         users = sorted((sum(sizes[run] for run in runs), user) for user, runs in limits.items())
         idle = room.nodes - sum(sizes[record.id] for record in admitted)
@@ -351,6 +393,27 @@ def _obstacle(
     if len(admitted) >= part * room.seats:
         return f"waiting for a place: {len(admitted)} runs share the {room.nodes} nodes"
     return ""
+
+
+def _beyond_cap(
+    record: RunRecord,
+    admitted: list[RunRecord],
+    wants: Mapping[str, float],
+    allowed: caps.Allowance | None,
+) -> str:
+    if allowed is None:
+        return ""
+    own = [each for each in admitted if each.user == record.user]
+    is_full = sum(wants[each.id] for each in own) >= allowed.cores
+    lacks_memory = sum(map(memory.stated, (*own, record))) > allowed.memory_bytes
+    if is_full or lacks_memory or record.spec.nodes_min > len(allowed.nodes):
+        return f"waiting for room within {record.user}'s cap of {words.count(allowed.cap, 'core')}"
+    return ""
+
+
+def _needed_bytes(entrant: Candidate) -> int:
+    measured = (entrant.step_bytes or 0) * SNAPSHOTS_IN_MEMORY
+    return max(memory.stated(entrant.record), measured) * entrant.record.phase.active
 
 
 def _may_delay(

@@ -1,0 +1,120 @@
+"""Keeps each user's core-seconds by day, and the caps on users' cores, in the ledger.
+
+Neither depends on a run's record, so both outlast it. No node has a copy.
+"""
+
+import functools
+from collections import Counter, defaultdict
+from collections.abc import Callable, Mapping
+
+import msgspec
+from msgspec import Struct
+
+from lockstep.controller.core.consensus.fenced_key import Entry, LeaderContext
+from lockstep.errors import check_format
+from lockstep.protocol.client import DAY_S
+from lockstep.protocol.control import REPORT_EVERY_S
+
+USERS_PREFIX = "users/"
+USERS_FORMAT = 1
+_CAPS_KEY, _DAYS_PREFIX = f"{USERS_PREFIX}caps", f"{USERS_PREFIX}days/"
+_WRITE_EVERY_S = 30.0  # So much may a change of leader lose.
+_QUIET_S = 4 * REPORT_EVERY_S
+_SILENCE_S = 10.0  # A node that is heard of after longer has lost its grants meanwhile.
+
+
+class _Stored(Struct, frozen=True):
+    format: int
+    revision: tuple[str, int]  # The term's holder, and how often it has written.
+    by_user: dict[str, float]
+
+
+class _Key:
+    """A number for each user."""
+
+    def __init__(self, context: LeaderContext, key: str, stored: bytes | None) -> None:
+        self.by_user: dict[str, float] = {}
+        if stored:
+            found = msgspec.msgpack.decode(stored, type=_Stored)
+            check_format(found.format, USERS_FORMAT, f"the ledger's {key}")
+            self.by_user = found.by_user
+        self._entry, self._holder = Entry(context, key, stored), context.term.holder
+        self._writes = 0
+        self._waiting: list[Callable[[float], None]] = []
+
+    @property
+    def is_at_rest(self) -> bool:
+        return not (self._waiting or self._entry.busy)
+
+    def store(self, then: Callable[[float], None] = lambda now: None) -> None:
+        self._waiting.append(then)
+
+    def tick(self, now: float) -> None:
+        self._entry.tick(now)
+        if self._waiting and not self._entry.busy:
+            waiting, self._waiting, self._writes = self._waiting, [], self._writes + 1
+            stored = _Stored(USERS_FORMAT, (self._holder, self._writes), self.by_user)
+            self._entry.write(stored, functools.partial(_call, waiting))
+
+
+class Usage:
+    def __init__(self, context: LeaderContext, ledger: Mapping[str, bytes], now: float) -> None:
+        self._context = context
+        self._caps = _Key(context, _CAPS_KEY, ledger.get(_CAPS_KEY))
+        self._days = {
+            int(key.removeprefix(_DAYS_PREFIX)): _Key(context, key, stored)
+            for key, stored in ledger.items()
+            if key.startswith(_DAYS_PREFIX)
+        }
+        self._granted: dict[str, tuple[float, Counter[str]]] = {}  # By node: when, and to whom.
+        self._changed, self._written = set[int](), set[int]()  # Days.
+        self._written_at = self._counted_at = now
+
+    @property
+    def caps(self) -> dict[str, int]:
+        return {user: int(cores) for user, cores in self._caps.by_user.items()}
+
+    def cap(self, user: str, cores: int, then: Callable[[float], None]) -> None:
+        """0 lifts it."""
+        self._caps.by_user = {n: e for n, e in (self._caps.by_user | {user: cores}).items() if e}
+        self._caps.store(then)
+
+    def granted(self, node: str, cores: Counter[str], now: float) -> None:
+        """Counts the node's last grant, which has held until this one."""
+        (since, before), self._granted[node] = self._granted.get(node, (now, {})), (now, cores)
+        if not before or now - since > _SILENCE_S:
+            return
+        day = int((now + self._context.unix_offset_s) // DAY_S)
+        if day not in self._days:
+            self._days[day] = _Key(self._context, f"{_DAYS_PREFIX}{day}", None)
+        by_user = self._days[day].by_user
+        for user, count in before.items():
+            by_user[user] = by_user.get(user, 0.0) + count * (now - since)
+        self._changed.add(day)
+        self._counted_at = now
+
+    def core_s(self, days: range) -> dict[str, dict[int, float]]:
+        found = defaultdict[str, dict[int, float]](dict)
+        for day in sorted(filter(days.__contains__, self._days)):
+            for user, core_s in self._days[day].by_user.items():
+                found[user][day] = core_s
+        return dict(found)
+
+    def tick(self, now: float) -> None:
+        is_due = now >= self._written_at + _WRITE_EVERY_S or now >= self._counted_at + _QUIET_S
+        if self._changed and is_due:
+            self._written_at = now
+            self.store()
+        for key in (self._caps, *map(self._days.__getitem__, sorted(self._written))):
+            key.tick(now)
+        self._written = {day for day in self._written if not self._days[day].is_at_rest}
+
+    def store(self) -> None:
+        for day in self._changed:
+            self._days[day].store()
+        self._changed, self._written = set(), self._written | self._changed
+
+
+def _call(functions: list[Callable[[float], None]], now: float) -> None:
+    for each in functions:
+        each(now)

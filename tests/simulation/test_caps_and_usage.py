@@ -1,0 +1,62 @@
+"""A user's cap and core-seconds, through changes of the leader and deaths of nodes."""
+
+import pytest
+
+from lockstep.protocol import client
+from tests.simulation import faults
+from tests.simulation.program import Program
+from tests.simulation.world import World
+
+
+def ask(world, request):
+    replies = []
+
+    def script():
+        replies.append((yield from world.request(request)))
+
+    world.spawn(script())
+    world.run_until(lambda: replies)
+    return replies[0]
+
+
+def core_s(world, user):
+    return sum(ask(world, client.Survey(days=(0, 10**6))).core_s[user].values())
+
+
+def cores_of(world, run):
+    return sum(world.host(name).cores for name in world.audit.records[run].plan.owners)
+
+
+def replace_the_leader(world):
+    old = world.leader
+    world.spawn(faults.kill_leader(world, 1))
+    world.run_until(lambda: world.leader not in (None, old))
+
+
+def test_a_cap_holds_and_the_others_get_the_rest():
+    world = World(0, [2, 2, 4, 2, 2])
+    for run in "ab":
+        world.submit(run, Program(20, 10_000, lambda *_: 0.3))
+    world.run_until(lambda: min(world.audit.published[run] for run in "ab") > 2)
+    user = world.audit.records["a"].user
+    assert user != world.audit.records["b"].user
+    assert "at least 2 cores" in ask(world, client.Cap(user, 1)).reason
+    assert ask(world, client.Cap(user, 3)).caps == {user: 3}
+    world.run_until(lambda: cores_of(world, "a") == 2 and cores_of(world, "b") >= 10)
+    assert f"held to {user}'s cap of 3 cores" in ask(world, client.Inspect("a")).reason
+
+    world.clock.run_for(5)
+    before, held = core_s(world, user), ask(world, client.Inspect("a")).record.totals.core_s
+    world.clock.run_for(35)
+    held = ask(world, client.Inspect("a")).record.totals.core_s - held
+    assert 30 < core_s(world, user) - before == pytest.approx(held, rel=0.05) and held < 2 * 36
+    replace_the_leader(world)
+    assert core_s(world, user) > before
+    [node] = world.audit.records["a"].plan.owners
+    world.spawn(faults.kill_node(world, 60, world.host(node)))
+    published = world.audit.published["a"]
+    world.run_until(lambda: world.audit.published["a"] > published + 5)
+    assert cores_of(world, "a") == 2
+
+    ask(world, client.Cap(user, 0))
+    world.run_until(lambda: cores_of(world, "a") > 3)
