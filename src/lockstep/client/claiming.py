@@ -1,7 +1,8 @@
 """Gives an output folder to a run, and says in it what that run is."""
 
 import functools
-from collections.abc import Mapping
+import zipfile
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from lockstep.net.vault_client import Unavailable
 from lockstep.output import (
     histories,
     ownership,
+    program_files,
     versions,
 )
 from lockstep.output.folder import LocalShape, Provenance
@@ -36,7 +38,7 @@ def _first_result(leader: Leader, run: str) -> int:
     return 0
 
 
-def describe(
+def claim(
     leader: Leader,
     output: Output,
     record: RunRecord,
@@ -44,23 +46,62 @@ def describe(
     first_step: int | None = None,
     local: LocalShape | None = None,
     packed: Packed | None = None,
-) -> Provenance:
-    """What the folder's record becomes once it takes results of this run.
+) -> None:
+    """`first_step` is for a folder without lines. `packed` spares a download of the program."""
+    download, bundle = _downloader(leader, record), record.spec.bundle
+    output.claim(made := _describe(output, record, first_step, local, packed, download))
+    manifest = made.versions[-1].manifest
+    if manifest and _has_sources(manifest) and program_files.is_due(output.path, bundle.hex()):
+        source = packed if packed and packed.digest == bundle else download()
+        if source and source.digest == bundle:  # Or else the run has just been given another.
+            program_files.write(output.path, bundle.hex(), _sources_in(source), made.versions)
 
-    `first_step` is for a folder without lines. `packed` spares a download of the run's program.
-    """
 
+def describe(leader: Leader, output: Output, record: RunRecord, packed: Packed) -> Provenance:
+    """What the folder's record becomes once it takes results of this run."""
+    return _describe(output, record, None, None, packed, _downloader(leader, record))
+
+
+def _downloader(leader: Leader, record: RunRecord) -> Callable[[], Packed | None]:
     @functools.cache
-    def downloaded() -> Mapping[str, Manifest]:
+    def download() -> Packed | None:
         with suppress(Unavailable):  # A later fetch tries again.
-            return stores.download_bundle(leader, record.id).manifests
-        return {}
+            return stores.download_bundle(leader, record.id)
+        return None
 
+    return download
+
+
+def _has_sources(manifest: Manifest) -> bool:
+    """A program that was an object in a script has only a pickle."""
+    sizes = {name: each.bytes for name, each in manifest.inputs.items() if not each.prepared}
+    is_pickle = manifest.entry.endswith(".pickle")
+    return not is_pickle or bool(manifest.modules or program_files.small(sizes))
+
+
+def _sources_in(packed: Packed) -> dict[str, bytes]:
+    entry, inputs = packed.manifest.entry, packed.manifest.inputs.values()
+    with zipfile.ZipFile(packed.file) as archive:
+        code = [name for name in archive.namelist() if name.endswith(".py")]
+        others = program_files.small({e.path: e.bytes for e in inputs if not e.prepared})
+        names = {*code, *others, *[entry] * packed.from_file}
+        return program_files.placed({name: archive.read(name) for name in sorted(names)}, entry)
+
+
+def _describe(
+    output: Output,
+    record: RunRecord,
+    first_step: int | None,
+    local: LocalShape | None,
+    packed: Packed | None,
+    download: Callable[[], Packed | None],
+) -> Provenance:
     def manifest_of(bundle: str) -> Manifest | None:
         if packed and bundle in packed.manifests:
             return packed.manifests[bundle]
         is_listed = bundle in (spec.bundle.hex(), *(each.bundle.hex() for each in record.programs))
-        return downloaded().get(bundle) if is_listed else None
+        found = download() if is_listed else None
+        return found.manifests.get(bundle) if found else None
 
     before, spec = output.provenance, record.spec
     next_step = output.next_step if first_step is None else first_step
@@ -110,7 +151,7 @@ def adopt(leader: Leader, output: Output, status: RunStatus, start: int | None =
                     f"{output.path} begins at step {start}, but run {record.id} at "
                     f"{record.first_result}: fetch the run before it first"
                 )
-        return output.claim(describe(leader, output, record, first_step=start))
+        return claim(leader, output, record, first_step=start)
     is_cut = before.run != record.id and output.next_step < _first_result(leader, before.run)
     histories.require_same(output, record, hash_at, is_cut)
     if start is not None and not before.first_step <= start <= output.next_step:
@@ -125,4 +166,4 @@ def adopt(leader: Leader, output: Output, status: RunStatus, start: int | None =
             f"{record.first_result}: fetch the rest of {earlier} first, or use the folder "
             "of results that was made with the checkpoint"
         )
-    return output.claim(describe(leader, output, record))
+    return claim(leader, output, record)

@@ -13,7 +13,7 @@ from typing import Any
 from lockstep.bundle.manifest import Manifest
 from lockstep.client import feed, steering
 from lockstep.client.backlog import Backlog, pending_in
-from lockstep.client.claiming import describe, hash_of_result
+from lockstep.client.claiming import claim, hash_of_result
 from lockstep.client.copies import Stopped
 from lockstep.client.feed import Batch, Feed
 from lockstep.client.gaps import Gap, Missing, Search
@@ -271,7 +271,7 @@ class Collector:
             self._described = _programs(record)
             if self._output.next_step >= record.spec.steps:  # It then passes for complete.
                 self._await_snapshots()
-            self._output.claim(describe(self.leader, self._output, record, local=before.local))
+            claim(self.leader, self._output, record, local=before.local)
 
     def _read(self, search: Search, steps: range) -> Iterator[tuple[Result, bytes] | Gap]:
         for item in search.read(steps):

@@ -17,6 +17,7 @@ from lockstep.board import Job, WorkerHandle
 from lockstep.board import pack as pack_graph
 from lockstep.bundle import leftovers, loading, reloading, sealing, seeds
 from lockstep.bundle.factory import Factory
+from lockstep.bundle.imports import Imports
 from lockstep.client import rank_count, seeded
 from lockstep.client.packing import Source, factory_of, run_name, with_arguments
 from lockstep.client.steering import tables_from
@@ -28,7 +29,7 @@ from lockstep.model.program import Program
 from lockstep.node.boards import shared_board
 from lockstep.node.core.scheduling.partition_graph import Flow, Part, waits_on
 from lockstep.node.cpus import memory_bytes
-from lockstep.output import joining, snapshots
+from lockstep.output import joining, program_files, snapshots
 from lockstep.output import steering as steering_file
 from lockstep.output.folder import INLINE_RUN, SUMMARY, Provenance, Release, values_of
 from lockstep.output.meter import SUMMARY_FORMAT
@@ -109,6 +110,7 @@ def write_inline(path: Path, out: Path, steering: Steering = ()) -> Iterator[Res
                 steering=steering,
             )
         )
+        _keep_sources(path, out)
         stack.enter_context(_noting_failure(output))
         program.check()
         runner = _Runner(program, True, steering)
@@ -137,6 +139,24 @@ def write_inline(path: Path, out: Path, steering: Steering = ()) -> Iterator[Res
             if program.keep_last:
                 keep(result)
             output.claim(structs.replace(output.provenance, steps=output.next_step))
+
+
+def _keep_sources(path: Path, out: Path) -> None:
+    """Of the program that has just been loaded."""
+    entry, imports = loading.place_of(path), Imports()
+    if entry.suffix == ".py":
+        imports.add_file(entry.name, entry)
+    inputs = {
+        str(loading.place_of_input(entry.parent, n, p)): p for n, p in loading.inputs().items()
+    }
+    chosen = program_files.small({name: each.stat().st_size for name, each in inputs.items()})
+    paths = {str(entry.parent / name): each for name, each in imports.files.items()}
+    paths |= {name: inputs[name] for name in chosen} | {str(entry): entry}
+    files = program_files.placed(
+        {name: each.read_bytes() for name, each in paths.items()}, str(entry)
+    )
+    if program_files.is_due(out, bundle := os.urandom(16).hex()):
+        program_files.write(out, bundle, files, ())
 
 
 @contextlib.contextmanager

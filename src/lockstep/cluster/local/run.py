@@ -263,11 +263,7 @@ def admit(
 
     def claim(record: RunRecord) -> None:
         first_step = None if output.last else 0
-        output.claim(
-            claiming.describe(
-                leader, output, record, first_step=first_step, local=shape, packed=packed
-            )
-        )
+        claiming.claim(leader, output, record, first_step=first_step, local=shape, packed=packed)
 
     if status is None or verdict is Verdict.NEW:
         steering.check(packed, spec.steering)
