@@ -134,6 +134,7 @@ def test_a_cluster_is_the_same_size_after_many_deleted_runs():
     def size_after(runs):
         for run in runs:
             story.submit(run, Program(2, 1, lambda *_: 0.01))
+            story.owners[run].user = story.owners[RUN].user  # Each user's core-seconds stay.
             story.run_until(lambda run=run: story.audit.published[run] == 0)
             story.wait(0.1)
             story.spawn(story.request(client.Delete(run)))
