@@ -5,7 +5,7 @@
 | Usage | Verdict |
 |---|---|
 | Add a run's totals when it is deleted | They have no dates, so no periods. |
-| **The leader adds up its grants, in one ledger key a day** | Chosen. It writes every 30 s and when the cluster falls idle, so a change of leader loses at most that. |
+| **The leader adds up its grants, in one ledger key a day** | Chosen. It writes every 30 s and when a user's grant ends, so a change of leader loses at most that. |
 | Nodes keep a copy, as of orders | Not built. A lost ledger therefore loses usage and caps. |
 
 A cap counts whole nodes. A run borrows the idle cores of every node that it is on, so a cap on its share alone would not hold.

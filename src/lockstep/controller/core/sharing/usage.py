@@ -13,13 +13,12 @@ from msgspec import Struct
 from lockstep.controller.core.consensus.fenced_key import Entry, LeaderContext
 from lockstep.errors import check_format
 from lockstep.protocol.client import DAY_S
-from lockstep.protocol.control import REPORT_EVERY_S
 
 USERS_PREFIX = "users/"
 USERS_FORMAT = 1
 _CAPS_KEY, _DAYS_PREFIX = f"{USERS_PREFIX}caps", f"{USERS_PREFIX}days/"
 _WRITE_EVERY_S = 30.0  # So much may a change of leader lose.
-_QUIET_S = 4 * REPORT_EVERY_S
+_APART_S = 1.0  # The least time between writes, which also follow the end of a user's grant.
 _SILENCE_S = 10.0  # A node that is heard of after longer has lost its grants meanwhile.
 
 
@@ -68,7 +67,7 @@ class Usage:
         }
         self._granted: dict[str, tuple[float, Counter[str]]] = {}  # By node: when, and to whom.
         self._changed, self._written = set[int](), set[int]()  # Days.
-        self._written_at = self._counted_at = now
+        self._written_at, self._wait_s = now - _APART_S, _WRITE_EVERY_S
 
     @property
     def caps(self) -> dict[str, int]:
@@ -91,7 +90,8 @@ class Usage:
         for user, count in before.items():
             by_user[user] = by_user.get(user, 0.0) + count * (now - since)
         self._changed.add(day)
-        self._counted_at = now
+        if before.keys() - cores.keys():
+            self._wait_s = _APART_S
 
     def core_s(self, days: range) -> dict[str, dict[int, float]]:
         found = defaultdict[str, dict[int, float]](dict)
@@ -101,9 +101,8 @@ class Usage:
         return dict(found)
 
     def tick(self, now: float) -> None:
-        is_due = now >= self._written_at + _WRITE_EVERY_S or now >= self._counted_at + _QUIET_S
-        if self._changed and is_due:
-            self._written_at = now
+        if self._changed and now >= self._written_at + self._wait_s:
+            self._written_at, self._wait_s = now, _WRITE_EVERY_S
             self.store()
         for key in (self._caps, *map(self._days.__getitem__, sorted(self._written))):
             key.tick(now)
