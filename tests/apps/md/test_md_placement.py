@@ -120,7 +120,7 @@ def test_a_droplet_and_its_vapour_in_a_huge_box_get_few_bins_and_none_is_crowded
     shares = np.concatenate([0.4 + random.random((20_000, 3)) / 100, random.random((500, 3))])
     survey = Survey(len(shares), np.sort(shares[::10].T.copy()))
     boxes = divided(shares, [1])
-    bins = Layout(boxes, survey, 0, space, 2.8, False).tiled(boxes, 0).bins
+    bins = Layout(boxes, survey, 0, space, 2.8, False).bins_for(boxes[0])
     places = space.origin + shares * space.lengths
     found = [[bin_of(bins, axis, x) for axis, x in enumerate(each)] for each in places]
     assert math.prod(bins[SHAPE]) < 8 * len(shares)

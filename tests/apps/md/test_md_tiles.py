@@ -85,7 +85,7 @@ def test_workers_without_a_tile_take_over_chunks(tmp_path, monkeypatch, kind):
 
     def all_to_the_first(self, layout, *rest):
         has_cut = fit(self, layout, *rest)
-        self.boxes = np.zeros_like(self.boxes)
+        self.boxes, self.cuts = np.zeros_like(self.boxes), self.cuts[:0]
         self.boxes[0] = layout.boxes[layout.here]
         return has_cut
 

@@ -1,5 +1,6 @@
 """What kernels need to work together: atomic places in `flat` arrays of int64, and C calls."""
 
+import platform
 import time
 from typing import Any
 
@@ -11,6 +12,7 @@ from lockstep.apps.kernels.kernel import inlined
 from lockstep.apps.kernels.simd import _operation
 
 _INT, _LONG = ir.IntType(32), ir.IntType(64)
+_PAUSES = 8 if platform.machine() == "x86_64" else 0
 
 
 @_operation(types.int64)
@@ -39,6 +41,10 @@ def replace(builder: Any, array: Any, place: Any, old: Any, new: Any) -> Any:
 
 @_operation(types.int64)
 def _sched_yield(builder: Any) -> Any:
+    """It pauses first, since a loop at full speed slows the other hardware thread of its core."""
+    for _ in range(_PAUSES):
+        kind, name = ir.FunctionType(ir.VoidType(), []), "llvm.x86.sse2.pause"
+        builder.call(cgutils.get_or_insert_function(builder.module, kind, name), [])
     kind = ir.FunctionType(_INT, [])
     function = cgutils.get_or_insert_function(builder.module, kind, "sched_yield")
     return builder.sext(builder.call(function, []), _LONG)

@@ -1,6 +1,7 @@
 """A tile's pairs are in *chunks*, which its worker takes from the front and others from the back.
 
-Those of the *border*, which touch a ghost or an atom that another domain holds too, all come first.
+Those of the *border*, which touch a ghost or an atom that another domain holds too, come first,
+since others wait for them. Until its ghosts are there, a worker begins with the interior.
 A *helper* adds into an array of its own, and hands that in once the worker has no chunk left.
 """
 
@@ -40,11 +41,13 @@ ListsIn = Annotated[Lists, fields_of(Lists)]
 
 
 @inlined
-def open_queue(queues: Longs2, tile: int, kind: int, stamp: int, terms: int, chunk_ns: int) -> None:
+def open_queue(
+    queues: Longs2, tile: int, kind: int, done: int, stamp: int, terms: int, chunk_ns: int
+) -> None:
     """In the round with that `stamp`. Only helpers that have the same `terms` at hand can help."""
     queue, tag = queues[tile], (2 * stamp + kind) & _MASK
     queue[_TERMS], queue[_IS_LOCKED], queue[_HANDED_IN], queue[_CHUNK_NS] = terms, 1, 0, chunk_ns
-    atomics.store(queue, _TAKEN, (tag << _BITS | queue[LISTED + kind]) << _BITS)
+    atomics.store(queue, _TAKEN, (tag << _BITS | queue[LISTED + kind]) << _BITS | done)
 
 
 @inlined

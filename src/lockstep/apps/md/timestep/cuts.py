@@ -6,7 +6,9 @@ from typing import Any
 import numpy as np
 
 from lockstep.apps.kernels.kernel import In2, Indices, IndicesIn, Kernel, Reals, unsigned
+from lockstep.apps.md.timestep.crew import Longs2
 from lockstep.apps.md.timestep.division import HIGH
+from lockstep.apps.md.timestep.tile_boxes import CUT, TILES, TOUCHING
 
 # Atoms are sorted into columns along z. The cells in which ranks read and analyse the atoms are
 # numbered along x first.
@@ -27,6 +29,7 @@ class Bisection:
         self._homes, self._cells = homes, cells
         self._axes: dict[int, int] = {}
         """Of the last cuts, by their places in the tree. If they turn, costs never settle."""
+        self._leaves: dict[int, int] = {}
 
     def boxes(
         self, sample: Reals, cores: Sequence[int], lengths: Reals, whole: Reals = _WHOLE
@@ -34,12 +37,14 @@ class Bisection:
         """One for each number of `cores`. Each row of the `sample` costs the same."""
         boxes, rates, cells = np.zeros((len(cores), 6)), np.array(cores), self._cells
         parts = [(1, whole, sample.T.copy(), np.arange(len(rates)))]
+        self._leaves.clear()
         while parts:
             place, box, points, domains = parts.pop()
             ends = np.round(box.reshape(2, 3).clip(0, 1) * cells) if cells else np.array([[0], [2]])
             count, may_cut = points.shape[1], ends[1] - ends[0] > 1
             if len(domains) == 1 or not (count and may_cut.any()):
-                boxes[domains[rates[domains].argmax()]] = box
+                chosen = int(domains[rates[domains].argmax()])
+                boxes[chosen], self._leaves[chosen] = box, place
                 continue
             axis = self._axis(place, points, lengths, may_cut)
             domains = domains[self._homes[domains, axis].argsort(kind="stable")]
@@ -57,6 +62,19 @@ class Bisection:
             parts.append((2 * place, lower, points[:, :below], domains[:half]))
             parts.append((2 * place + 1, upper, points[:, below:], domains[half:]))
         return boxes
+
+    def cuts(self) -> Longs2:
+        """Those of the last `boxes`, as a `Tiled` has them."""
+        rows: dict[int, list[int]] = {}
+        for tile, place in self._leaves.items():
+            faces = set()
+            while place > 1:
+                place, side = divmod(place, 2)
+                row = rows.setdefault(place, [axis := self._axes[place]] + [0] * (CUT - 1))
+                row[TILES + side] |= 1 << tile
+                row[TOUCHING + side] |= ((axis, side) not in faces) << tile
+                faces.add((axis, side))
+        return np.array([rows[each] for each in sorted(rows)], np.int64).reshape(-1, CUT)
 
     def _axis(self, place: int, points: Reals, lengths: Reals, may_cut: Any) -> int:
         some, tail = np.sort(points[:, (_SOME * points.shape[1]).astype(int)]), len(_SOME) // 16

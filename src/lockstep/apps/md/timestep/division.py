@@ -19,11 +19,13 @@ from lockstep.apps.md.timestep.space import Space
 
 HIGH = 3
 ORIGIN, LENGTH, LOW, CORNER, BOTTOM, TOP, PERIOD, RATE, SHAPE = range(9)
-"""Rows of `Tiled.bins`, which has a column for each axis: the whole, owned and held boxes first.
+"""Rows of a tile's `bins`, which has a column for each axis: the whole, owned and held boxes first.
 
 Each axis is cut into *slabs*, `RATE` to a unit of length. A bin is one or more of them.
 """
 _START, _SLABS, _PER_LAP, _FIRST, _BIN_OF_SLAB = range(9, 14)
+BELOW, ABOVE, REACH, _GRAIN, _FRAME = range(PERIOD + 1, PERIOD + 6)
+"""A domain's `frame` begins as those do. The first two are the margins that are held."""
 
 _SLABS_PER_REACH = (1.0, 1.0, 12.0)
 _SLABS_MAX = 1 << 14
@@ -62,31 +64,27 @@ class Layout:
             )
         self.boxes, self.survey, self.here, self.space = boxes, survey, here, space
         self.reach, margin = reach, space.snapped(reach)
-        self._owned, self._margins = _corners(boxes, space), (margin * around, margin)
+        self.frame = frame = np.zeros((_FRAME, 3))
+        frame[[ORIGIN, LENGTH, PERIOD]] = space.origin, space.lengths, space.periods
+        frame[BELOW], frame[ABOVE], frame[REACH] = margin * around, margin, reach
+        frame[_GRAIN], self._margins = space.grain, (frame[BELOW], margin)
+        self._owned = _corners(boxes, frame)
         self._held = _within_a_period(
             self._widened(self._owned, *self._margins), self._owned, space
         )
         self.owned, self.held = self._owned[here], self._held[here]
+        frame[LOW:PERIOD] = np.reshape([self.owned, self.held], (4, 3))
         domains, laps = self.holders_of(self.held)
         self.overlaps = self.held_by(Views(domains, laps))
         partners, self.places = np.unique(domains, return_inverse=True)
         """For each of the `overlaps`, its domain's place among the `partners`."""
         self.partners: list[int] = partners.tolist()
 
-    def tiled(self, boxes: Reals, here: int) -> "Tiled":
-        """As one of the tiles sees it, whose `boxes` fill this domain's."""
-        space, owned = self.space, _corners(boxes, self.space)
-        held = self._widened(owned, *self._margins)
-        moved = np.where((owned == self.owned) & (held != owned).any(1)[:, None], self.held, owned)
-        head = np.concatenate([space.origin, space.lengths, owned[here], held[here], space.periods])
-        most = _BINS_PER_ATOM * self.survey.atoms
-        bins = _bins(head.reshape(-1, 3), self.survey.shares, self.reach, most)
-        found = _meeting(held, moved[here], space.periods, here)
-        seen = held[found[:, 0]] + np.tile(found[:, 1:] * space.periods, 2)
-        is_near = (self.overlaps[:, :HIGH] < moved[here, HIGH:]).all(axis=1)
-        is_near &= (moved[here, :HIGH] < self.overlaps[:, HIGH:]).all(axis=1)
-        seen = np.concatenate([seen, self.overlaps[is_near]])
-        return Tiled(self, boxes, moved, bins, found, self.places[is_near], seen)
+    def bins_for(self, box: Reals) -> Reals:
+        """A tile's, which is in shares. They stay good while its box shifts."""
+        head, owned = self.frame[: PERIOD + 1].copy(), _corners(box[None], self.frame)
+        head[LOW:PERIOD] = np.reshape([owned, self._widened(owned, *self._margins)], (4, 3))
+        return _bins(head, self.survey.shares, self.reach, _BINS_PER_ATOM * self.survey.atoms)
 
     def holders_of(self, box: Reals) -> Views:
         """The views that hold some of it, apart from this domain itself."""
@@ -112,20 +110,6 @@ class Layout:
         return np.asarray(boxes + has_room * np.concatenate([-below, above]))
 
 
-class Tiled(NamedTuple):
-    layout: Layout
-    boxes: Reals
-    moved: Reals
-    """The box in which each tile moves the atoms. Together they are what the domain holds."""
-    bins: Reals
-    takers: Longs2
-    """Rows of a tile that has ghosts of this one's atoms, and its laps."""
-    places: Longs
-    """Of the partners that hold some of them."""
-    seen: Reals
-    """The box of each of those two kinds of views."""
-
-
 def _within_a_period(held: Reals, owned: Reals, space: Space) -> Reals:
     """All this arithmetic is exact."""
     wraps = space.periodic & (held[:, HIGH:] - held[:, :HIGH] >= space.periods)
@@ -133,15 +117,24 @@ def _within_a_period(held: Reals, owned: Reals, space: Space) -> Reals:
     return np.where(np.tile(wraps, 2), np.hstack([low, low + space.periods]), held)
 
 
-def _corners(boxes: Reals, space: Space) -> Reals:
-    shares = boxes.reshape(-1, 3)
-    inside = space.origin + space.snapped(shares.clip(0, 1) * space.lengths)
-    anywhere = (space.origin + shares * space.lengths).clip(-_BEYOND, _BEYOND)
-    return np.where(space.periodic, inside, anywhere).reshape(boxes.shape)
+@also_compiled
+def compiled_corners(boxes: In2, frame: In2) -> Reals:
+    """Of boxes that are in shares."""
+    corners = np.empty((len(boxes), 6))
+    for at in range(len(boxes)):
+        for column in range(6):
+            share, axis = boxes[at, column], column % HIGH
+            origin, length, grain = frame[ORIGIN, axis], frame[LENGTH, axis], frame[_GRAIN, axis]
+            if frame[PERIOD, axis]:
+                along = np.ceil(min(max(share, 0.0), 1.0) * length / grain) * grain
+                corners[at, column] = origin + along
+            else:
+                corners[at, column] = min(max(origin + share * length, -_BEYOND), _BEYOND)
+    return corners
 
 
-@Kernel
-def _meeting(boxes: In2, box: In1, periods: In1, here: int) -> Longs2:
+@also_compiled
+def compiled_meeting(boxes: In2, box: In1, periods: In1, here: int) -> Longs2:
     """Rows of a domain and its laps, in order. All this arithmetic is exact."""
     found, count, ranges = np.empty((64, 4), np.int64), 0, np.empty((3, 2), np.int64)
     for domain in range(len(boxes)):
@@ -163,6 +156,9 @@ def _meeting(boxes: In2, box: In1, periods: In1, here: int) -> Longs2:
                     row[0], row[1], row[2], row[3] = domain, x, y, z
                     count += (domain != here) | (x != 0) | (y != 0) | (z != 0)
     return found[:count]
+
+
+_corners, _meeting = Kernel(compiled_corners), Kernel(compiled_meeting)
 
 
 @Kernel
@@ -203,12 +199,18 @@ def _bins(head: In2, shares: In2, reach: float, most: int) -> Reals:
             for at in range(slab, int(bins[_SLABS, axis])):
                 bins[_BIN_OF_SLAB + at, axis] = number
             bins[_PER_LAP, axis] = number + 1
-            bins[_FIRST, axis] = 0
-            bins[_FIRST, axis] = bin_of(bins, axis, bins[BOTTOM, axis])
-            bins[SHAPE, axis] = bin_of(bins, axis, bins[TOP, axis]) + 1
+            fit_bins(bins, axis)
         if counted == 1 or (bins[_PER_LAP].prod() <= most and bins[SHAPE].prod() <= _TILE_BINS_MAX):
             return bins
         counted = counted * 3 // 4
+
+
+@also_compiled
+def fit_bins(bins: Reals, axis: int) -> None:
+    """To their held box."""
+    bins[_FIRST, axis] = 0
+    bins[_FIRST, axis] = bin_of(bins, axis, bins[BOTTOM, axis])
+    bins[SHAPE, axis] = bin_of(bins, axis, bins[TOP, axis]) + 1
 
 
 @also_compiled

@@ -19,7 +19,7 @@ from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.forces import FORCES
 from lockstep.apps.md.forces.neighbours import FAR, WIDTH
 from lockstep.apps.md.integrate.course import CLOCK, Course
-from lockstep.apps.md.timestep import anchors, renewal, sorting, sweep, tile, ulimits
+from lockstep.apps.md.timestep import anchors, renewal, shifts, sorting, sweep, tile, ulimits
 from lockstep.apps.md.timestep.chunks import BLOCK, QUEUE, Lists
 from lockstep.apps.md.timestep.crew import LINE, Crew, release
 from lockstep.apps.md.timestep.division import Layout
@@ -107,7 +107,7 @@ class Domain:
         )
         self.mail = Mail(crew, post, self.tile, self._room)
         self.renewal: terms.Terms | None = None
-        """The calls that renew the lists, as long as nothing is cut again."""
+        """The calls that renew the lists, as long as no cut does more than shift."""
         self._mailing: list[terms.Term] = []
         self._tiles = 0
         """Their number, when this worker last had one."""
@@ -167,16 +167,18 @@ class Domain:
         arrived = self._sides[own.rows[3], slice(*own.state[tile.ARRIVED :][:2])]
         if self.tiling.fit(new, [self.atoms, arrived], bool(old)):
             self._release()
-        tiled, self._tiles = new.tiled(self.tiling.boxes, crew.worker), crew.size
+        tiled, self._tiles = self.tiling.tiled(new), crew.size
         listing = Listing(
             tiled.bins, float(new.reach), len(self.points) - WIDTH, own.lists, crew.worker
         )
         lister, self.owned[:] = self._potential.lister(self, listing), new.owned
-        calls = renewal.calls_for(own, self._room, tiled, self._post, lister, self._potential.ids)
+        given = new, tiled, self._post, lister, self._potential.ids
+        calls = renewal.calls_for(own, self._room, *given)
         terms.Terms(calls).call()
         if old is not new:
             self._mailing = self.mail.to_neighbours(new, new)
-        self.renewal = terms.Terms(self._mailing + calls)
+        report, shift = (terms.call_of(each, own, tiled) for each in (shifts.report, shifts.shift))
+        self.renewal = terms.Terms([report, *self._mailing, shift, *calls])
 
     def part(self, width: int) -> Reals:
         """What this tile's terms add to."""

@@ -98,7 +98,7 @@ class Mail:
         lanes[:, LANES] = [count for _, count in used.values()]
         return [
             call_of(_address, *self._own, *_Addresses.of(views, old, new)),
-            call_of(_swap, *self._own, new.here, lanes, bool(sizes)),
+            call_of(_swap, *self._own, new.here, lanes),
         ]
 
     def to_anywhere(self, atoms: Reals, old: Layout | None, new: Layout) -> None:
@@ -201,13 +201,10 @@ def _address(
 
 
 @Kernel
-def _swap(
-    tile: TileIn, room: RoomIn, sacks: _SacksIn, here: int, lanes: Longs2, has_partners: bool
-) -> None:
+def _swap(tile: TileIn, room: RoomIn, sacks: _SacksIn, here: int, lanes: Longs2) -> None:
     """A parcel begins with a row that says how many follow."""
     worker, size, nowhere = tile.standing[WORKER], tile.standing[SIZE], np.empty((0, ANCHOR))
-    if has_partners:
-        meet(tile.arrivals, tile.standing)
+    meet(tile.arrivals, tile.standing)
     parcels, end = np.zeros((len(lanes), _RECEIVED + 1), np.int64), 0
     for at, lane in enumerate(lanes):
         count = _pick(sacks, lane[DOMAIN], range(lane[LANE], size, lane[LANES]), nowhere)

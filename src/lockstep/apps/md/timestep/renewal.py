@@ -7,35 +7,21 @@ import numpy as np
 from lockstep.apps.kernels import terms
 from lockstep.apps.kernels.kernel import In2, Indices, Kernel, Out2
 from lockstep.apps.kernels.terms import Term, Terms, call_of
-from lockstep.apps.md.timestep import matching, sorting
+from lockstep.apps.md.timestep import matching, shifts, sorting
 from lockstep.apps.md.timestep.crew import Longs2, meet
-from lockstep.apps.md.timestep.division import Tiled
+from lockstep.apps.md.timestep.division import Layout
 from lockstep.apps.md.timestep.post import Post
 from lockstep.apps.md.timestep.sorting import IDS, Room, RoomIn
-from lockstep.apps.md.timestep.tile import (
-    GHOST_VIEWS,
-    GHOSTS_END,
-    LISTING,
-    READER,
-    SORTING,
-    VIEWS,
-    Tile,
-    TileIn,
-    charge,
-)
+from lockstep.apps.md.timestep.tile import GHOSTS_END, LISTING, SORTING, Tile, TileIn, charge
+from lockstep.apps.md.timestep.tile_boxes import Tiled, TiledIn, lay_out
 
 
 def calls_for(
-    tile: Tile, room: Room, tiled: Tiled, post: Post, lister: Term, ids: Any
+    tile: Tile, room: Room, layout: Layout, tiled: Tiled, post: Post, lister: Term, ids: Any
 ) -> list[Term]:
     """All that follows the mail. The `ids` are filled in, unless they are empty."""
-    ghostly, count, partners = len(tiled.takers), len(tiled.seen), tiled.layout.partners
-    if count > len(tile.views):
-        raise MemoryError("a core shares too many atoms")
-    tile.views[:ghostly, READER:] = tiled.takers
-    tile.views[ghostly:count, READER] = len(room.seen) + tiled.places
-    tile.state[[GHOST_VIEWS, VIEWS]] = ghostly, count
-    tile.periods[1], lanes = tiled.layout.space.periods, post.lanes_to(partners)
+    partners = layout.partners
+    tile.periods[1], lanes = layout.space.periods, post.lanes_to(partners)
 
     def open_links(heads: Indices, *_: Any) -> None:
         sizes = dict(zip(partners, np.diff(heads).tolist(), strict=True))
@@ -43,18 +29,17 @@ def calls_for(
         lanes[:] = post.lanes_to(partners)
 
     opener, listing = Terms([terms.of_function(open_links)]), Terms([lister])
-    boxes = tiled.moved, tiled.seen, tiled.bins
     return [
-        terms.around([opener], call_of(_deal, tile, room, *boxes, lanes, opener.table)),
+        terms.around([opener], call_of(_deal, tile, room, tiled, lanes, opener.table)),
         terms.around([listing], call_of(_list, tile, room, tiled.bins, ids, listing.table)),
     ]
 
 
 @Kernel
-def _deal(
-    tile: TileIn, room: RoomIn, moved: In2, seen: In2, bins: In2, lanes: Longs2, opener: terms.Table
-) -> None:
-    table, count = sorting.deal(tile, room, moved, bins)
+def _deal(tile: TileIn, room: RoomIn, tiled: TiledIn, lanes: Longs2, opener: terms.Table) -> None:
+    moved, seen = lay_out(tile, tiled, len(room.seen))
+    table, count = sorting.deal(tile, room, moved, tiled.bins)
+    shifts.count_layers(tile, tiled, table, count)
     heads = sorting.find_views(tile, room, table, count, seen, len(room.seen) + len(lanes))
     sorting.fill_views(tile, room, table)
     while not matching.lay_stripes(tile, room, lanes, heads):
@@ -77,4 +62,4 @@ def _list(tile: TileIn, room: RoomIn, bins: In2, ids: Out2, lister: terms.Table)
     charge(tile, SORTING)
 
 
-CALLS = (_deal, _list)
+CALLS = (_deal, _list, shifts.report, shifts.shift)

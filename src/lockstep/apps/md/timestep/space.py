@@ -29,7 +29,7 @@ class Space:
         """How far beyond the box an image may lie."""
         needed = np.maximum(lengths + 2 * room, np.abs(origin) + 2 * lengths)
         floor = np.array([math.ldexp(1, math.frexp(each)[1]) for each in needed])
-        self._grain = floor * 2.0**-51  # Two spacings, since a tie rounds to an even one.
+        self.grain = floor * 2.0**-51  # Two spacings, since a tie rounds to an even one.
         low, high = self.snapped(origin), -self.snapped(-(origin + lengths))
         self.lengths = np.where(periodic, high - low, lengths)
         self.periods = self.lengths * periodic
@@ -39,7 +39,7 @@ class Space:
 
     def snapped(self, lengths: Reals | float) -> Reals:
         """The next larger ones that can be added to a position without rounding."""
-        return np.asarray(np.ceil(lengths / self._grain) * self._grain)
+        return np.asarray(np.ceil(lengths / self.grain) * self.grain)
 
     def shares(self, positions: Reals) -> Reals:
         """How far across the box they lie. Along a periodic axis that is from 0 to 1."""

@@ -9,8 +9,8 @@ from typing import Annotated, NamedTuple
 from lockstep.apps.kernels import atomics, simd, terms
 from lockstep.apps.kernels.kernel import Indices, Kernel, Out2, Reals, inlined, signed, unsigned
 from lockstep.apps.md.forces.neighbours import WIDTH
-from lockstep.apps.md.timestep import ballots, chunks, halos
-from lockstep.apps.md.timestep.chunks import BLOCK, BORDER, HELPED_NS, INTERIOR
+from lockstep.apps.md.timestep import ballots, chunks, halos, shifts
+from lockstep.apps.md.timestep.chunks import BLOCK, BORDER, HELPED_NS, INTERIOR, LISTED
 from lockstep.apps.md.timestep.crew import ROUND, SIZE, WAITED, WORKER, Longs, Out3, fields_of
 from lockstep.apps.md.timestep.tile import (
     ADDING,
@@ -18,6 +18,7 @@ from lockstep.apps.md.timestep.tile import (
     CHUNK_NS,
     COUNTING,
     DELIVERED,
+    EARLY,
     FEEDERS,
     GHOSTS_END,
     GIVERS,
@@ -48,7 +49,7 @@ from lockstep.apps.md.timestep.tree import BROKEN_LINK
 _BORDER, _INTERIOR, _FINISH, _RECEIVE, _CLOSE, _STAGES = range(6)
 _PACKS, _IS_PACKED, _SENDS, _RECEIVES = range(1, 5)
 
-_POLL_NS = 10_000
+_POLL_NS = 20_000
 _PATIENCE_NS, _COSTLY_NS = 500_000, 30_000  # Cheap chunks are not worth moving in a usual wait.
 _FETCHED_MAX = 1 << 14  # More doubles would only push each other out of the cache.
 
@@ -93,7 +94,7 @@ def sweep(tile: TileIn, boxes: BoxesIn, job: RoundIn) -> None:
     raise_flag(tile, PROGRESS, standing[ROUND] + _BORDER)
     if state[MUST_CAST]:
         ballots.cast(tile, standing[ROUND])
-    state[MUST_CAST], ghosts = 0, -(-tile.rows[1] // BLOCK) * BLOCK
+    state[MUST_CAST], state[EARLY], ghosts = 0, 0, -(-tile.rows[1] // BLOCK) * BLOCK
     halos.clear(part, tile.rows[0], ghosts)
     for stage in range(_STAGES):
         charge(tile, ADDING)
@@ -112,6 +113,8 @@ def sweep(tile: TileIn, boxes: BoxesIn, job: RoundIn) -> None:
         if stage < _FINISH:
             charge(tile, ADDING)
             _work(tile, boxes, job, BORDER if stage == _BORDER else INTERIOR)
+    if job.notes[IS_LAST]:
+        shifts.note_cost(tile)
 
 
 @inlined
@@ -129,12 +132,18 @@ def _is_due(tile: Tile, job: Round, stage: int) -> bool:
 
 @inlined
 def _wait(tile: Tile, boxes: Boxes, job: Round, stage: int) -> None:
-    waited, patience = 0, _COSTLY_NS if tile.state[CHUNK_NS] > _COSTLY_NS else _PATIENCE_NS
+    state, worker = tile.state, tile.standing[WORKER]
+    waited, patience = 0, _COSTLY_NS if state[CHUNK_NS] > _COSTLY_NS else _PATIENCE_NS
     while True:
         _keep_going(tile, boxes)
         if _is_due(tile, job, stage):
             tile.standing[WAITED] += charge(tile, WAITING)
             return
+        if stage == _BORDER and state[EARLY] < tile.lists.queues[worker, LISTED + INTERIOR]:
+            _add(tile, job, worker, INTERIOR, state[EARLY], boxes.parts[worker])
+            state[EARLY] += 1
+            charge(tile, TERMS)
+            continue
         atomics.give_way()
         took = charge(tile, WAITING)
         tile.standing[WAITED], waited = tile.standing[WAITED] + took, waited + took
@@ -145,12 +154,13 @@ def _wait(tile: Tile, boxes: Boxes, job: Round, stage: int) -> None:
 @inlined
 def _work(tile: Tile, boxes: Boxes, job: Round, kind: int) -> None:
     state, worker, queues, count = tile.state, tile.standing[WORKER], tile.lists.queues, 0
-    chunks.open_queue(queues, worker, kind, tile.standing[ROUND], job.notes[NAME], state[CHUNK_NS])
+    done, stamp = state[EARLY] * (kind == INTERIOR), tile.standing[ROUND]
+    chunks.open_queue(queues, worker, kind, done, stamp, job.notes[NAME], state[CHUNK_NS])
     place, before = chunks.take(queues, worker), tile.clocks[TERMS]
     while place >= 0:
         _add(tile, job, worker, kind, place, boxes.parts[worker])
         place, count = chunks.take(queues, worker), count + 1
-        if state[COUNTING] or (kind == INTERIOR and _PACKS <= state[POSTING] <= _SENDS):
+        if state[COUNTING] or (kind == INTERIOR and state[POSTING]):
             state[POLL_DUE] -= charge(tile, TERMS)
             if state[POLL_DUE] < 0 or state[POSTING] < _SENDS:
                 _keep_going(tile, boxes)

@@ -1,4 +1,7 @@
-"""Cuts a domain's box into tiles that take equally long. No other domain needs to know them."""
+"""Cuts a domain's box into tiles that take equally long. No other domain needs to know them.
+
+The cuts then follow the costs in small `shifts`, and are made anew with each survey.
+"""
 
 import time
 from collections.abc import Sequence
@@ -6,13 +9,13 @@ from collections.abc import Sequence
 import numpy as np
 
 from lockstep.apps.kernels.kernel import Reals
-from lockstep.apps.md.timestep import cuts
-from lockstep.apps.md.timestep.chunks import HELPED_NS
+from lockstep.apps.md.timestep import cuts, shifts
 from lockstep.apps.md.timestep.crew import Crew
-from lockstep.apps.md.timestep.division import HIGH, Layout
-from lockstep.apps.md.timestep.tile import ADDING, LINKS, MOVING, TERMS, Tile
+from lockstep.apps.md.timestep.division import HIGH, Layout, Survey
+from lockstep.apps.md.timestep.tile import COST_NS, TIMED, Tile
+from lockstep.apps.md.timestep.tile_boxes import CUT, Tiled
 
-_SAMPLE_PER_TILE = 2048
+_SAMPLE_PER_TILE = 1024
 _UNEVEN, _PAYBACK = 0.05, 5
 _NOISE_NS = 1e6  # A core is often away for so long.
 
@@ -20,21 +23,25 @@ _NOISE_NS = 1e6  # A core is often away for so long.
 class Tiling:
     def __init__(self, crew: Crew, tile: Tile, cells: Sequence[int] | None, spacing: float) -> None:
         self._crew, self._tile, self._cells, self._spacing = crew, tile, cells, spacing
+        self._reports = crew.array("reports", (crew.seats, shifts.REPORT))
         self.forget()
 
     def forget(self) -> None:
         """For other workers."""
         self.boxes: Reals = np.empty((0, 6))
         """In shares of the whole, as a `Layout` has them."""
+        self.cuts = np.empty((0, CUT), np.int64)
         self.is_uneven = False
         """Until the next cut."""
         self._whole: Reals | None = None
+        self._survey: Survey | None = None
         self._bisection = cuts.Bisection(np.zeros((self._crew.seats, 3)), self._cells)
-        self._charged_ns, self._price_ns = self._total_ns(), 0.0
+        self._price_ns = 0.0
+        shifts.forget_costs(self._tile)
 
     def judge(self, renewal_ns: float) -> None:
         """Whether other cuts would have paid, with the renewal that they need. All workers ask."""
-        own = np.array([self._total_ns() - self._charged_ns, self._price_ns + renewal_ns])
+        own = np.array([self._tile.state[COST_NS], self._price_ns + renewal_ns])
         costs_ns, prices_ns = self._crew.show(own).T
         excess_ns, price_ns = costs_ns.max() - costs_ns.mean(), prices_ns.mean() + _NOISE_NS
         is_uneven = excess_ns > max(_UNEVEN * costs_ns.mean(), _PAYBACK * price_ns)
@@ -47,26 +54,28 @@ class Tiling:
         """
         whole, began = layout.boxes[layout.here], time.perf_counter_ns()
         is_same = self._whole is not None and np.array_equal(whole, self._whole)
-        if is_same and not (self.is_uneven and are_own):
+        is_due = self.is_uneven or (layout.survey is not self._survey and not self._cells)
+        if is_same and not (is_due and are_own):
             return False
         crew, positions = self._crew, np.concatenate([each[:, :3] for each in atoms])
         is_owned = (layout.owned[:HIGH] <= positions) & (positions < layout.owned[HIGH:])
         rows = np.flatnonzero(is_owned.all(axis=1)).astype(np.int32)
         weights = cuts.weigh(positions, rows, self._spacing)
         cost = weights.sum(keepdims=True)
-        if is_same:
-            cost[0] = self._total_ns() - self._charged_ns
+        if is_same and self._tile.state[TIMED]:
+            cost[0] = self._tile.state[COST_NS]
         wanted = _SAMPLE_PER_TILE * crew.size * cost[0] / max(crew.reduce(cost, np.add)[0], 1e-9)
         sample = layout.space.shares(positions[rows[cuts.scattered(weights, round(wanted))]])
-        boxes = None
+        found = None
         if samples := crew.gather(sample.astype(np.float32), for_all=False):
             given = (np.concatenate(samples), [1] * crew.size, layout.space.lengths)
             boxes = self._bisection.boxes(*given, whole)
-        self.boxes, self._whole, self.is_uneven = crew.tell(boxes), whole, False
-        self._charged_ns, self._price_ns = self._total_ns(), time.perf_counter_ns() - began
+            found = boxes, self.cuts if self._cells else self._bisection.cuts()
+        (self.boxes, self.cuts), self._whole, self.is_uneven = crew.tell(found), whole, False
+        self._survey, self._price_ns = layout.survey, time.perf_counter_ns() - began
+        shifts.forget_costs(self._tile)
         return True
 
-    def _total_ns(self) -> int:
-        clocks = self._tile.clocks.tolist()
-        helped_ns = self._tile.lists.queues.item(self._crew.worker, HELPED_NS)
-        return int(clocks[TERMS] + clocks[ADDING] + clocks[LINKS] + clocks[MOVING] + helped_ns)
+    def tiled(self, layout: Layout) -> Tiled:
+        own = self.boxes, self.cuts, self._reports, layout.bins_for(self.boxes[self._crew.worker])
+        return Tiled(layout.frame, layout.overlaps, layout.places, *own)
