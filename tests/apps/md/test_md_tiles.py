@@ -1,5 +1,6 @@
 """Tiles and legs: no byte depends on them, or on who has done which chunk."""
 
+import random
 import re
 import subprocess
 import sys
@@ -9,6 +10,7 @@ import pytest
 
 import lockstep
 from lockstep.apps.md.timestep import legs, placement, tile, tiling
+from lockstep.apps.md.timestep.domain import Domain
 from lockstep.apps.md.timestep.placement import Placement
 from lockstep.apps.md.timestep.points import BROKEN
 from tests.apps.md import harness
@@ -109,6 +111,40 @@ def test_tiles_that_are_cut_again_change_no_byte(tmp_path, monkeypatch):
 
     monkeypatch.setattr(tiling.Tiling, "judge", always)
     assert bytes_of(run(tmp_path, (3, 3), **keys)) == expected
+
+
+def with_costs(monkeypatch, cost_of):
+    """They stand in for the clock's before each renewal, and only shifts answer them."""
+    renew, fit = Domain.renew, tiling.Tiling.fit
+
+    def renewing(self, *given):
+        self.tile.state[[tile.COST_NS, tile.TIMED]] = cost_of(self), 1
+        renew(self, *given)
+
+    without_legs(monkeypatch)
+    monkeypatch.setattr(Domain, "renew", renewing)
+    monkeypatch.setattr(tiling.Tiling, "fit", lambda self, *x: not len(self.boxes) and fit(self, *x))
+
+
+def test_a_core_that_is_three_times_as_slow_gets_a_third_as_many_atoms(tmp_path, monkeypatch):
+    def cost_of(domain):
+        (tmp_path / f"atoms {domain._crew.worker}").write_text(str(len(domain.atoms)))
+        return len(domain.atoms) * (3000 if domain._crew.worker == 2 else 1000)
+
+    with_costs(monkeypatch, cost_of)
+    run(tmp_path, (5, 5), **MELT | {"lattice": {"cells": 10, "density": 0.8}, "timesteps_per_step": 200})
+    counts = [int((tmp_path / f"atoms {each}").read_text()) for each in range(5)]
+    assert counts == pytest.approx(np.array([3, 3, 1, 3, 3]) * 4000 / 13, rel=0.1)
+
+
+@pytest.mark.parametrize("kind", ["lj", "sw", "droplet"])
+def test_wild_shifts_change_no_byte(tmp_path, monkeypatch, kind):
+    """Some tiles shrink to nothing."""
+    keys = droplet(tmp_path) | {"boundary": "p s p"} if kind == "droplet" else keys_for(kind)
+    keys |= {"steps": 2, "timesteps_per_step": 200}
+    expected = bytes_of(run(tmp_path, **keys))
+    with_costs(monkeypatch, lambda at: random.choice([1, 10**3, 10**6]) * 100**at._crew.worker)
+    assert bytes_of(run(tmp_path, (7, 4), **keys)) == expected
 
 
 @pytest.mark.parametrize("kind", ["lj", "eam", "npt"])
