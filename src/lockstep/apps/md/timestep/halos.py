@@ -26,18 +26,35 @@ from lockstep.apps.md.timestep.tile import (
 )
 
 _RECEIPTS_AHEAD = 32
+_FETCHED = 256 * simd.DOUBLES  # Of each view. In a longer one, the processor sees what comes.
+
+
+@inlined
+def _fetch(array: Reals, view: Longs, to_write: bool) -> None:
+    """Most views are short, so their misses overlap only if all are asked for at first.
+
+    The lines beyond a view's end are another core's.
+    """
+    first, size = view[TARGET] * array.shape[1], (view[END] - view[BEGIN]) * array.shape[1]
+    for at in range(first - first % simd.DOUBLES, first + min(size, _FETCHED), simd.DOUBLES):
+        if to_write:
+            simd.prefetch_to_write(array, at)
+        else:
+            simd.prefetch(array, at)
 
 
 @inlined
 def give(tile: Tile, array: Reals, periods: Reals) -> None:
     """Writes the ghosts. Their first columns, as many as there are `periods`, are positions."""
     base, width, shift = tile.rows[0], array.shape[1], simd.on_stack(POINT, np.float64)
-    for view in tile.views[: tile.state[GHOST_VIEWS] * (width > 0)]:
+    views = tile.views[: tile.state[GHOST_VIEWS] * (width > 0)]
+    for view in views:
+        _fetch(array, view, True)
+    for view in views:
         for axis in range(POINT):
             shift[axis] = -(view[LAPS + axis] * periods[axis] if axis < len(periods) else 0.0)
         to = view[TARGET]
         for row in tile.sent[view[BEGIN] : view[END]]:
-            simd.prefetch_to_write(array, to * width + AHEAD)
             if width == POINT:
                 simd.put_four(array, to * POINT, array, (base + row) * POINT, shift)
             else:
@@ -50,11 +67,12 @@ def give(tile: Tile, array: Reals, periods: Reals) -> None:
 def take_back(tile: Tile, parts: Reals, totals: Reals) -> None:
     """Begins the tile's `totals` with what has been added to its atoms' ghosts."""
     base, width = tile.rows[0], totals.shape[1]
+    for view in tile.views[: tile.state[GHOST_VIEWS]]:
+        _fetch(parts[view[READER]], view, False)
     clear(totals, base, tile.rows[1])
     for view in tile.views[: tile.state[GHOST_VIEWS]]:
         at, part = view[TARGET], parts[view[READER]]
         for row in tile.sent[view[BEGIN] : view[END]]:
-            simd.prefetch(part, at * width + AHEAD)
             _add_row(totals, base + row, part, at)
             at += 1
 
@@ -63,11 +81,13 @@ def take_back(tile: Tile, parts: Reals, totals: Reals) -> None:
 def pack(tile: Tile, parts: Reals, totals: Reals, outbox: Reals) -> None:
     """After `take_back`: the domain's totals for the atoms that others hold too."""
     base, width = tile.rows[0], parts.shape[1]
-    for view in tile.views[tile.state[GHOST_VIEWS] : tile.state[VIEWS]]:
+    views = tile.views[tile.state[GHOST_VIEWS] : tile.state[VIEWS]]
+    for view in views:
+        _fetch(outbox, view, True)
+    for view in views:
         to = view[TARGET]
         for each in tile.sent[view[BEGIN] : view[END]]:
             row = base + each
-            simd.prefetch_to_write(outbox, to * width + AHEAD)
             if width == FORCES:
                 simd.put_four(outbox, to * FORCES, parts, row * FORCES, totals[unsigned(row)])
             else:

@@ -183,10 +183,7 @@ def _weigh(course: CourseIn, state: Longs, parts: In2, bound: float) -> None:
     course.sums[0] = totals.compiled_count_beyond(rows_of(course)[1], bound)
     if len(course.virial):
         first, end = course.rows[0], state[GHOSTS_END]
-        virial = totals.compiled_virial(course.points[first:end], parts[first:end], 3, 1.0)
-        for limb in range(len(virial)):
-            for axis in range(3):
-                course.virial[limb, axis] = virial[limb, axis]
+        totals.plain_virial(course.points[first:end], parts[first:end], course.virial)
 
 
 @Kernel
