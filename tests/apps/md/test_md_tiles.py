@@ -192,3 +192,11 @@ def test_no_rank_compiles(tmp_path, kind):
     harness.run_file(tmp_path, **keys_for(kind), timesteps_per_step=100)
     done = subprocess.run([sys.executable, "-c", WARMED], cwd=tmp_path, capture_output=True)
     assert not done.returncode, done.stderr.decode()
+
+
+def test_a_long_stretch_of_an_odd_number_of_atoms_keeps_its_pressure_tensor(tmp_path):
+    positions = np.indices((3, 3, 3)).reshape(3, -1).T * 2.0 + 1
+    keys = {"input": write_data(tmp_path / "a.data", positions, [6.0] * 3), "dt": 1e-6}
+    [result] = run(tmp_path, **keys, timesteps_per_step=12_000, deform={"x": {"scale": 1.2}})
+    trace = sum(result.pressure_tensor[each] for each in ("xx", "yy", "zz"))
+    assert trace / 3 == pytest.approx(result.pressure)

@@ -79,10 +79,12 @@ def compiled_stretch(points: Out2, frame: In2, scales: In1, cutoff: float) -> Re
     """The `frame` has the rows of a `Scene`. Returns those of the stretched box.
 
     It takes whole vectors, so an odd number of points needs a spare row after them.
+    That stays as it is, or it would grow with each timestep until it spoiled the virial.
     """
-    box, rules = frame.copy(), np.zeros((6, simd.DOUBLES))
+    box, rules = frame.copy(), np.zeros((7, simd.DOUBLES))
     for lane in range(simd.DOUBLES):
         axis, rules[0, lane], rules[1, lane] = lane % POINT, 1.0, np.inf  # That changes nothing.
+        rules[6, lane] = lane
         if axis < 3 and scales[axis] != 1:
             origin, length, scale = frame[2, axis], frame[3, axis], scales[axis]
             rounder = math.ldexp(1.5, math.frexp(2 * (length + 4 * cutoff) * scale)[1])
@@ -94,10 +96,12 @@ def compiled_stretch(points: Out2, frame: In2, scales: In1, cutoff: float) -> Re
     factor, period = simd.load_at(rules, 0, 0), simd.load_at(rules, 1, 0)
     low, lap = simd.load_at(rules, 2, 0), simd.load_at(rules, 3, 0)
     new_low, new_lap = simd.load_at(rules, 4, 0), simd.load_at(rules, 5, 0)
+    lanes = simd.load_at(rules, 6, 0)
     for at in range(0, points.size, simd.DOUBLES):
-        along = simd.load(points, at) - low
-        laps = simd.floor(along / period)
-        simd.store(points, at, (along - laps * lap) * factor + new_low + laps * new_lap)
+        before = simd.load(points, at)
+        laps = simd.floor((before - low) / period)
+        after = (before - low - laps * lap) * factor + new_low + laps * new_lap
+        simd.store(points, at, simd.if_less(lanes, points.size - at, after, before))
     return box
 
 
