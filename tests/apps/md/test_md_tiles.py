@@ -115,7 +115,7 @@ def test_tiles_that_are_cut_again_change_no_byte(tmp_path, monkeypatch):
 
 def with_costs(monkeypatch, cost_of):
     """They stand in for the clock's before each renewal, and only shifts answer them."""
-    renew, fit = Domain.renew, tiling.Tiling.fit
+    renew = Domain.renew
 
     def renewing(self, *given):
         self.tile.state[[tile.COST_NS, tile.TIMED]] = cost_of(self), 1
@@ -123,7 +123,8 @@ def with_costs(monkeypatch, cost_of):
 
     without_legs(monkeypatch)
     monkeypatch.setattr(Domain, "renew", renewing)
-    monkeypatch.setattr(tiling.Tiling, "fit", lambda self, *x: not len(self.boxes) and fit(self, *x))
+    monkeypatch.setattr(tiling.Tiling, "judge", lambda *_: None)
+    monkeypatch.setattr(placement, "_SURVEY_RENEWALS", 10**6)
 
 
 def test_a_core_that_is_three_times_as_slow_gets_a_third_as_many_atoms(tmp_path, monkeypatch):
