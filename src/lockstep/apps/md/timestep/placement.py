@@ -12,6 +12,7 @@ import lockstep
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels.kernel import Indices, Kernel, Reals
+from lockstep.apps.md.integrate.course import WINDOW
 from lockstep.apps.md.timestep import (
     anchors,
     cuts,
@@ -35,8 +36,8 @@ from lockstep.apps.md.timestep.space import Space
 from lockstep.apps.md.timestep.tuning import Record, Times
 
 _SAMPLE_MIN, _SAMPLE_PER_DOMAIN = 16_384, 512  # The atoms by which the box is cut.
-_SURVEYED, _SURVEY_RENEWALS = 2048, 64
-_COMMON = ("space", "_boxes", "_layout", "_survey", "_survey_left", "_listed_skin", "boldness")
+_SURVEYED, _SURVEY_RENEWALS = 2048, 64  # The next survey then waits for a step or a muster.
+_COMMON = ("space", "_boxes", "_layout", "_survey", "_survey_age", "_listed_skin", "boldness")
 
 
 def load() -> None:
@@ -77,7 +78,8 @@ class Placement:
         self._boxes = np.empty((0, 6))
         self._layout: Layout | None = None
         """That of the lists. Without one the atoms are *loose*: each is in some domain, once."""
-        self._survey, self._survey_left = Survey(0, np.empty((3, 0))), 0
+        self._survey, self._survey_age = Survey(0, np.empty((3, 0))), _SURVEY_RENEWALS
+        self._needs_survey = True
         self._record = Record(np.zeros(len(self.crews)))
         self.times, self._listed_skin, self._renewal_s = Times(), 0.0, 0.0
         self.waited_s = 0.0
@@ -146,6 +148,7 @@ class Placement:
         """
         cost_s, self._cost_s, began = self._cost_s, None, time.perf_counter()
         is_new, self._has_new_crews = self._has_new_crews, False
+        self._needs_survey = self._survey_age >= _SURVEY_RENEWALS
         if cost_s is not None:
             self._boxes = self._cut(cost_s)
             self._cutting_s += (time.perf_counter() - began) * (not is_new)
@@ -162,15 +165,15 @@ class Placement:
         elif self._skin == self._listed_skin and points.suits((old.reach - cutoff) / 2, self._skin):
             reach = old.reach
         self._try_anchors(age if old and old.boxes is self._boxes else None)
-        if not self._survey_left:
-            self._survey, self._survey_left = self._surveyed(), _SURVEY_RENEWALS
+        if self._needs_survey:
+            self._survey, self._survey_age, self._needs_survey = self._surveyed(), 0, False
         if not (
             new and new.reach == reach and new.boxes is self._boxes and new.survey is self._survey
         ):
             around = self._rounds.looks_around
             new = Layout(self._boxes, self._survey, self._post.here, self.space, reach, around)
         self.domain.renew(old, new)
-        self._layout, self._survey_left = new, self._survey_left - 1
+        self._layout, self._survey_age = new, self._survey_age + 1
         self._listed_skin, self._renewal_s = self._skin, time.perf_counter() - began
         if old and old.boxes is not new.boxes:
             self._cutting_s += self._renewal_s
@@ -186,11 +189,11 @@ class Placement:
     def routine_renewals(self) -> int:
         """So many can follow that need only the domain's `renewal`, and a note of their life."""
         is_settled = self._skin == self._listed_skin and anchors.is_ready(self.domain.trial)
-        return self._survey_left * is_settled
+        return WINDOW * (is_settled and not self._needs_survey)
 
     def note_renewals(self, count: int, seconds: float) -> None:
         """Of those."""
-        self._survey_left, self._renewals = self._survey_left - count, self._renewals + count
+        self._survey_age, self._renewals = self._survey_age + count, self._renewals + count
         self._renewing_s += seconds
         self._renewal_s = seconds / count if count else self._renewal_s
 
@@ -228,7 +231,7 @@ class Placement:
     def _try_anchors(self, life: int | None) -> None:
         """Lists that are given up for another reason than their age have no `life`."""
         trial = self.domain.trial
-        if not self._survey_left or self._skin != self._listed_skin:
+        if self._needs_survey or self._skin != self._listed_skin:
             anchors.begin(trial)
         elif life:
             if not anchors.is_ready(trial):

@@ -27,7 +27,7 @@ _LAYERS = 32  # Together they are as deep as the lists reach. They must resolve 
 REPORT = LINE + 6 * _LAYERS
 """A tile's cost, and from `LINE` on the share of its atoms in each layer behind each face."""
 _COUNTED_MAX = 1024
-_BOLDNESS = 0.6  # The share of a difference that one shift takes away. Some of it is noise.
+_BOLDNESS = 0.3  # The share of a difference that one shift takes away. Much of it is noise.
 _STALL = 1.3
 
 
