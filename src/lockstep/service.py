@@ -11,6 +11,7 @@ from typing import Any
 
 import uvloop
 
+from lockstep import beats
 from lockstep.errors import LockstepError
 from lockstep.linux import syscalls
 
@@ -51,7 +52,7 @@ async def ticks(every_s: float) -> AsyncIterator[float]:
     while True:
         began, cpu_began = time.monotonic(), time.thread_time()
         yield began
-        await asyncio.sleep(every_s)
+        await asyncio.sleep(beats.wait_s(every_s))
         if (cpu_s := time.thread_time() - cpu_began) > _LONG_TURN_S:
             took_s = time.monotonic() - began
             log.info("a long turn: %.2f s of CPU time in %.2f s", cpu_s, took_s)

@@ -12,7 +12,7 @@ import socket
 import time
 from collections.abc import Collection
 
-from lockstep import service
+from lockstep import beats, service
 from lockstep.board import Board
 from lockstep.errors import LockstepError
 from lockstep.linux import landlock, oom, syscalls
@@ -297,7 +297,7 @@ class Agent:
 
     async def _weigh_runs(self) -> None:
         while True:
-            await asyncio.sleep(_WEIGH_EVERY_S)
+            await asyncio.sleep(beats.wait_s(_WEIGH_EVERY_S))
             self._private_bytes = {run: pool.private_bytes() for run, pool in self._pools.items()}
             for pool in list(self._pools.values()):  # In a thread, since the disk may hang.
                 await asyncio.to_thread(pool.disk_use.look)
@@ -305,7 +305,7 @@ class Agent:
     async def _keep_house(self) -> None:
         watchdog = Watchdog()
         while True:
-            await asyncio.sleep(1)
+            await asyncio.sleep(beats.wait_s(1))
             now = time.monotonic()
             pids = [pid for pool in self._pools.values() for pid in pool.watched(now)]
             watchdog.check([self._vault.process.pid, *pids], now)

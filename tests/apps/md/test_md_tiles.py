@@ -133,7 +133,11 @@ def test_a_core_that_is_three_times_as_slow_gets_a_third_as_many_atoms(tmp_path,
         return len(domain.atoms) * (3000 if domain._crew.worker == 2 else 1000)
 
     with_costs(monkeypatch, cost_of)
-    run(tmp_path, (5, 5), **MELT | {"lattice": {"cells": 10, "density": 0.8}, "timesteps_per_step": 200})
+    run(
+        tmp_path,
+        (5, 5),
+        **MELT | {"lattice": {"cells": 10, "density": 0.8}, "timesteps_per_step": 200},
+    )
     counts = [int((tmp_path / f"atoms {each}").read_text()) for each in range(5)]
     assert counts == pytest.approx(np.array([3, 3, 1, 3, 3]) * 4000 / 13, rel=0.1)
 
