@@ -66,7 +66,7 @@ def give(tile: Tile, array: Reals, periods: Reals) -> None:
 @inlined
 def take_back(tile: Tile, parts: Reals, totals: Reals) -> None:
     """Begins the tile's `totals` with what has been added to its atoms' ghosts."""
-    base, width = tile.rows[0], totals.shape[1]
+    base = tile.rows[0]
     for view in tile.views[: tile.state[GHOST_VIEWS]]:
         _fetch(parts[view[READER]], view, False)
     clear(totals, base, tile.rows[1])
