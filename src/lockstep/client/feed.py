@@ -9,6 +9,7 @@ from typing import Self
 
 import msgspec
 
+from lockstep import beats
 from lockstep.client import gaps
 from lockstep.client.leader import PATIENCE_S, Leader, Unreachable
 from lockstep.errors import LockstepError
@@ -133,7 +134,7 @@ class Feed:
         while True:
             with self._changed:
                 if not self._batch:
-                    self._changed.wait(TICK_S)
+                    self._changed.wait(beats.wait_s(TICK_S))
                 batch, self._batch, self._batch_bytes = self._batch, [], 0
                 step, error = self._step, self._error
                 self._changed.notify_all()
@@ -190,7 +191,7 @@ class Feed:
                     self._changed.notify_all()
         except Unreachable as error:
             self._leader_trouble = str(error)
-        self._closed.wait(TICK_S)
+        self._closed.wait(beats.wait_s(TICK_S))
 
     def _on_earlier(self, status: RunStatus) -> None:
         """A leader may not know yet that it was replaced, or that the nodes know more."""
@@ -287,7 +288,7 @@ class Feed:
                 or key.generation > self.status.record.attempt
                 or (self._lags_status and found.step > self.status.record.last_credited)
             ):
-                self._changed.wait(TICK_S)
+                self._changed.wait(beats.wait_s(TICK_S))
             self._batch.append((found, hash))
             self._batch_bytes += len(packed)
             self._step, self._chain = found.step + 1, hash

@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from pathlib import Path
 
+from lockstep import beats
 from lockstep.errors import LockstepError
 from lockstep.linux.syscalls import PARENT_VARIABLE
 
@@ -180,7 +181,7 @@ class Supervisor:
                     if trim:
                         child.trim_log()
                         trim_at = time.monotonic() + _LOG_CHECK_S
-                self._stopping.wait(_POLL_S)
+                self._stopping.wait(beats.wait_s(_POLL_S))
         finally:
             for tier in Tier:
                 _stop([child for child in self._children if child.service.tier is tier])

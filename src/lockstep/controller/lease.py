@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Callable
 
+from lockstep import beats
 from lockstep.controller.core.consensus.election import Election
 from lockstep.controller.core.controller import TICK_S
 from lockstep.controller.core.effects import Swap
@@ -36,7 +37,7 @@ async def keep(election: Election, connect: Callable[[], Ledger], wake: Callable
                 if swap := election.renewal(time.monotonic()):
                     pending = [each for each in pending if not each.done()]
                     pending.append(group.create_task(renew(ledger, swap)))
-                await asyncio.sleep(TICK_S)
+                await asyncio.sleep(beats.wait_s(TICK_S))
             for each in pending:
                 each.cancel()
         await ledger.close()

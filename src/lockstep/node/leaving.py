@@ -10,6 +10,8 @@ import time
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from lockstep import beats
+
 if TYPE_CHECKING:
     from lockstep.node.core.node import Node
 
@@ -38,7 +40,7 @@ async def watch(data: Path, node: "Node") -> None:
     """It looks from a thread, since the disk may hang."""
     notice = _notice(data)
     while True:
-        await asyncio.sleep(_LOOK_EVERY_S)
+        await asyncio.sleep(beats.wait_s(_LOOK_EVERY_S))
         node.is_leaving = await asyncio.to_thread(_answer, notice)
         if node.is_leaving and node.may_leave(time.monotonic()):
             with contextlib.suppress(OSError):

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
+from lockstep import beats
 from lockstep.file_system import LOCAL
 from lockstep.vault.store.logs import Logs
 
@@ -63,7 +64,7 @@ def printed(nodes: Path, run: str, is_running: Callable[[], bool]) -> Iterator[t
                 yield from ((node, line.decode(errors="replace")) for line in lines)
         if not goes_on:
             break
-        time.sleep(_POLL_S)
+        time.sleep(beats.wait_s(_POLL_S))
     yield from ((node, rest.decode(errors="replace")) for node, rest in rests.items() if rest)
 
 
