@@ -2,10 +2,11 @@
 
 SNAP (Thompson et al., J. Comput. Phys. 285, 316) sums each neighbour's Wigner matrices, of sizes 1
 to `twojmax` + 1, and its energy is a sum of products of three of their elements. Here each element
-is scaled so that a row is the row before it times a linear polynomial, with no roots in between.
+is scaled so that it is a sum of `moments`, with no roots in between.
 All matrices lie in one list, row by row. The second half of each mirrors the first.
 """
 
+import collections
 import itertools
 import math
 from fractions import Fraction
@@ -15,25 +16,37 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from lockstep.apps.kernels.kernel import Indices, Reals
+from lockstep.apps.md.forces.vectorised import moments
+from lockstep.apps.md.forces.vectorised.lanes import WIDTH
+
+OUTPUTS = 4
+"""The most slopes that a run of products adds to."""
+_NOISE = 1e-14  # What is left of a sum that cancels, as a share of its terms.
+
+
+class Linear(NamedTuple):
+    """A sparse matrix. Places count in eighths of a value of lanes, as do those of `Tables`."""
+
+    places: Indices
+    """The target and the source of each entry."""
+    weights: Reals
 
 
 class Tables(NamedTuple):
-    rows: Indices
-    """For each row of the first halves: its place, its parent's, its size, and 1 in the middle.
-
-    Then for itself and its parent, 1 if no later row comes from that one.
-    """
-    mirrors: Indices
-    """For each later element: its place, that of its conjugate, and the sign between them."""
-    diagonal: Indices
-    used: Indices
-    """The elements of the `rows`, and the first of all."""
-    starts: Indices
-    """For each element, where the terms of the energy's slope with it begin."""
+    own: Reals
+    """The atom's own share of each moment."""
+    to_elements: Linear
+    """From the moments to the elements' real and imaginary parts."""
+    to_moments: Linear
+    """From the energy's slopes with the elements to those with the moments."""
+    runs: Indices
+    """Of products that add to the same slopes: their end, the slopes' number, and their places."""
     factors: Indices
-    """The two elements in each term."""
+    """The two elements in each product."""
     weights: Reals
-    """Of each term, for each set of coefficients."""
+    """Of each product in each of its slopes, for each set of coefficients."""
+    terms: int
+    """A measure of the work."""
 
 
 def components(twojmax: int) -> list[tuple[int, int, int]]:
@@ -50,17 +63,10 @@ def components(twojmax: int) -> list[tuple[int, int, int]]:
 def tables(twojmax: int, coefficients: Reals) -> Tables:
     """`coefficients` has rows with one for each of the `components`."""
     elements = [(j, m, n) for j in range(twojmax + 1) for m in range(j + 1) for n in range(j + 1)]
-    rows = [
-        (_place(j, m, 0), _place(j - 1, m - (2 * m == j), 0), j + 1, 2 * m == j)
-        for j, m, n in elements[1:]
-        if not n and 2 * m <= j
-    ]
-    latest = {parent: at for at, (_, parent, *_) in enumerate(rows)}
-    ends = [(row[0] not in latest, latest[row[1]] == at) for at, row in enumerate(rows)]
-    mirrors = [(_place(j, m, n), _place(j, j - m, j - n), (-1) ** (m + n)) for j, m, n in elements]
-    diagonal = [_place(j, m, n) for j, m, n in elements if m == n]
     # An element of the first half also stands for its mirror image.
-    counts = np.array([1 + np.sign(image - place) for place, image, _ in mirrors])
+    counts = np.array(
+        [1 + np.sign(_place(j, j - m, j - n) - _place(j, m, n)) for j, m, n in elements]
+    )
     scales = np.sqrt([_ways(j, n) / _ways(j, m) for j, m, n in elements])
 
     keys, values, size = [], [], len(elements)
@@ -70,20 +76,74 @@ def tables(twojmax: int, coefficients: Reals) -> Tables:
         for turn in range(3):
             own, *others = np.roll(places, turn, axis=0)
             kept = counts[own] > 0
-            keys.append(((own * size + np.minimum(*others)) * size + np.maximum(*others))[kept])
+            keys.append(((np.minimum(*others) * size + np.maximum(*others)) * size + own)[kept])
             values.append(np.multiply.outer(column, (weights * counts[own])[kept]))
     terms, merged = np.unique(np.concatenate(keys), return_inverse=True)
-    weights = np.array([np.bincount(merged, each) for each in np.hstack(values)])
-    own, *factors = np.unravel_index(terms, (size,) * 3)
-    return Tables(
-        _flat(np.hstack([rows, ends])),
-        _flat([each for each in mirrors if each[0] > each[1]]),
-        _flat(diagonal),
-        _flat(np.flatnonzero(np.array([2 * m <= j for j, m, _ in elements]))),
-        _flat(np.searchsorted(own, np.arange(size + 1))),
-        _flat(np.transpose(factors)),
-        weights,
+    weights, sizes = (
+        np.array([np.bincount(merged, row) for row in each])
+        for each in (np.hstack(values), np.abs(np.hstack(values)))
     )
+    is_kept = (np.abs(weights) > _NOISE * sizes).any(axis=0)
+    runs, factors, order = _in_runs(terms[is_kept], size)
+
+    numbers = {key: at for at, key in enumerate(moments.keys(twojmax))}
+    entries = [
+        (turn, 2 * at + part, numbers[key], weight)
+        for at, element in enumerate(elements)
+        for turn, (part, key, weight) in enumerate(_in_moments(*element))
+    ]
+    entries.sort()  # So that no entry waits for the one before.
+    back = [(b, a, w * (-1) ** a) for _, a, b, w in entries if counts[a // 2]]
+    return Tables(
+        np.array([p >= 0 == q for _, p, q in numbers], float),
+        _linear([each[1:] for each in entries]),
+        _linear(back),
+        runs,
+        factors,
+        np.ascontiguousarray(weights[:, is_kept][:, order]),
+        len(terms),
+    )
+
+
+def _in_moments(j: int, m: int, n: int) -> list[tuple[int, moments.Key, float]]:
+    """The terms of an element's real part, 0, and of its imaginary part, 1.
+
+    Its row is the polynomial (a - b* X)^(j - m) (b + a* X)^m.
+    """
+    p, q, polynomial = j - m - n, m - n, np.zeros(1)
+    for s in range(max(n - m, 0), min(n, j - m) + 1):
+        term = np.array([(-1.0) ** s * math.comb(j - m, s) * math.comb(m, n - s)])
+        for half in [0.5] * min(j - m - s, n - s) + [-0.5] * min(s, q + s):  # |a|^2 and |b|^2
+            term = np.convolve(term, [0.5, half])
+        polynomial = polynomial + term
+    signs, (p, q) = np.sign([p, q]).tolist(), (abs(p), abs(q))
+    parts = [(0, p, q, 1), (1, -p, q, signs[0]), (0, -p, -q, -math.prod(signs)), (1, p, -q, signs[1])]
+    return [
+        (part, (k, one, other), sign * weight)
+        for k, weight in enumerate(polynomial.tolist())
+        for part, one, other, sign in parts
+        if sign * weight
+    ]
+
+
+def _linear(entries: list[tuple[int, int, float]]) -> Linear:
+    return Linear(_flat([each[:2] for each in entries]) * WIDTH, np.array([e[2] for e in entries]))
+
+
+def _in_runs(terms: Any, size: int) -> tuple[Indices, Indices, list[int]]:
+    """Several slopes have the same product, which is then computed once. Also gives the order."""
+    (pairs, owns), grouped = np.divmod(terms, size), collections.defaultdict(list)
+    starts, owns = np.flatnonzero(np.diff(pairs, prepend=-1, append=-1)).tolist(), owns.tolist()
+    for start, end in itertools.pairwise(starts):
+        for first in range(start, end, OUTPUTS):
+            grouped[(*owns[first : min(first + OUTPUTS, end)],)].append(first)
+    runs, firsts, order = [], [], []
+    for targets in sorted(grouped, key=len):
+        firsts += grouped[targets]
+        order += [first + n for first in grouped[targets] for n in range(len(targets))]
+        places = [2 * WIDTH * each for each in targets] + [0] * (OUTPUTS - len(targets))
+        runs.append([2 * len(firsts), len(targets), *places])
+    return _flat(runs), _flat(np.transpose(np.divmod(pairs[firsts], size))) * 2 * WIDTH, order
 
 
 def _flat(numbers: Any) -> Indices:

@@ -1,10 +1,10 @@
 """The linear SNAP potential, with the files of LAMMPS's `snap`.
 
-One pass over an atom's neighbours sums their matrices, and `bispectrum` gives the energy's slope
-with each element of the sums. A second pass takes those slopes back through each neighbour's
-recursion, which gives all three components of its force for the price of two recursions.
+One pass over an atom's neighbours sums their `moments`, and the tables of `bispectrum` give the
+energy's slope with each. A second pass takes those slopes back to each neighbour's force.
 """
 
+import functools
 import math
 from typing import Any
 
@@ -27,13 +27,14 @@ from lockstep.apps.kernels.kernel import (
 from lockstep.apps.md.forces import Cost
 from lockstep.apps.md.forces.by_type import look_up
 from lockstep.apps.md.forces.pair_style.engine import Part
-from lockstep.apps.md.forces.vectorised import bispectrum, lanes
-from lockstep.apps.md.forces.vectorised.lanes import KEPT
+from lockstep.apps.md.forces.vectorised import bispectrum, lanes, moments
+from lockstep.apps.md.forces.vectorised.lanes import WIDTH, get, put
 
 _DEFAULTS = {"rfac0": 0.99363, "switchflag": 1, "bzeroflag": 1, "bnormflag": 0}
 _KNOWN = {*_DEFAULTS, "rcutfac", "twojmax", "wselfallflag", "chunksize", "parallelthresh"}
 _TWOJMAX = range(1, 15)
-_ROW = 6  # Numbers for each of `Tables.rows`.
+_RUN = 2 + bispectrum.OUTPUTS
+_COSINE, _SINE, _WEIGHT, _FADING, _RATE, _KEPT = range(lanes.KEPT, lanes.KEPT + 6)
 _TERM_S, _ELEMENT_S = 1.5e-10, 1e-9
 
 
@@ -52,159 +53,151 @@ class Snap:
         sizes = np.array([j + 1 for _, _, j in bispectrum.components(twojmax)])
         coefficients = coefficients / sizes if keys["bnormflag"] else coefficients
         constants = constants - bool(keys["bzeroflag"]) * (coefficients * sizes).sum(axis=1)
-        tables = bispectrum.tables(twojmax, coefficients)
+        own, forth, back, *products, terms = bispectrum.tables(twojmax, coefficients)
         self.cutoffs = cutoffs = np.add.outer(radii, radii) * keys["rcutfac"]
         rates, middles = (
             keys["rfac0"] * math.pi / cutoffs,
             cutoffs * (0.5 if keys["switchflag"] else 2),
         )
         pairs = np.stack(np.broadcast_arrays(rates, weights, middles, cutoffs / 2), axis=-1)
-        self.kernel, self.tables = _add, (pairs, constants, *tables)
-        terms, elements = tables.weights.shape[1], len(tables.starts)
-        self.cost = Cost(_TERM_S * terms, _ELEMENT_S * elements)
+        self.kernel, self.tables = _kernel(twojmax), (pairs, constants, own, *forth, *back, *products)
+        self.cost = Cost(_TERM_S * terms, _ELEMENT_S * (len(own) + 1))
 
 
 @inlined
-def _get(values: Reals, at: int) -> tuple[Any, Any]:
-    """A complex number in each lane."""
-    return lanes.get(values, 2 * at), lanes.get(values, 2 * at + 1)
+def _get(values: Reals, place: int) -> Any:
+    """At a place of the tables."""
+    return simd.load(values, signed(place) * (simd.count(values) // WIDTH))
 
 
 @inlined
-def _put(values: Reals, at: int, number: Any) -> None:
-    lanes.put(values, 2 * at, number[0])
-    lanes.put(values, 2 * at + 1, number[1])
+def _put(values: Reals, place: int, value: Any) -> None:
+    simd.store(values, signed(place) * (simd.count(values) // WIDTH), value)
 
 
 @inlined
-def _times(a: Any, b: Any) -> tuple[Any, Any]:
-    return simd.fma(a[0], b[0], simd.negative(a[1] * b[1])), simd.fma(a[0], b[1], a[1] * b[0])
+def _apply(places: Indices, weights: Reals, source: Reals, target: Reals) -> None:
+    for at in range(unsigned(len(weights))):
+        to, given = places[at + at], _get(source, places[at + at + unsigned(1)])
+        _put(target, to, simd.fma(given, weights[at], _get(target, to)))
 
 
 @inlined
-def _fma(a: Any, b: Any, c: Any) -> tuple[Any, Any]:
-    real = simd.fma(a[0], b[0], simd.fma(simd.negative(a[1]), b[1], c[0]))
-    return real, simd.fma(a[0], b[1], simd.fma(a[1], b[0], c[1]))
+def _plus(total: Any, product: Any, weights: Reals, at: int, is_wanted: bool) -> Any:
+    if not is_wanted:
+        return total
+    weight = weights[unsigned(at)]
+    return simd.fma(product[0], weight, total[0]), simd.fma(product[1], weight, total[1])
 
 
 @inlined
-def _factor(cosine: Any, axis: Any, is_middle: int) -> tuple[Any, Any]:
-    """The polynomial that takes a row's parent to the row."""
-    x, y, z = axis
-    if is_middle:
-        return (y, simd.negative(x)), (cosine, simd.negative(z))
-    return (cosine, z), (simd.negative(y), simd.negative(x))
-
-
-@inlined
-def _expand(
-    matrices: Reals, rows: Indices, scale: Any, cosine: Any, axis: Any, sums: Reals | None
+def _add_run(
+    elements: Reals, slopes: Reals, factors: Indices, weights: Reals, targets: Indices, count: int
 ) -> None:
-    """The first halves of the matrices of one rotation, which is given as a quaternion."""
-    zero = simd.like(matrices, 0.0)
-    _keep(matrices, 0, (scale, zero), sums)
-    for at in range(0, len(rows), _ROW):
-        place, parent, last = signed(rows[at]), rows[at + 1], rows[at + 2] - 1
-        (constant, linear), carried = _factor(cosine, axis, rows[at + 3]), (zero, zero)
-        for column in range(last):
-            element = _get(matrices, parent + column)
-            _keep(matrices, place + column, _fma(constant, element, carried), sums)
-            carried = _times(linear, element)
-        _keep(matrices, place + last, carried, sums)
+    """LLVM makes a loop of its own for each constant `count`."""
+    one = two = three = four = simd.like(slopes, 0.0), simd.like(slopes, 0.0)
+    at = weight = 0
+    while at < len(factors):
+        first, second = signed(factors[unsigned(at)]), signed(factors[unsigned(at + 1)])
+        a, b = _get(elements, first), _get(elements, first + WIDTH)
+        c, d = _get(elements, second), _get(elements, second + WIDTH)
+        product = simd.fma(a, c, simd.negative(b * d)), simd.fma(a, d, b * c)
+        one = _plus(one, product, weights, weight, count > 0)
+        two = _plus(two, product, weights, weight + 1, count > 1)
+        three = _plus(three, product, weights, weight + 2, count > 2)
+        four = _plus(four, product, weights, weight + 3, count > 3)
+        at, weight = at + 2, weight + count
+    for n in range(count):
+        (real, imaginary), to = (one, two, three, four)[n], signed(targets[n])
+        _put(slopes, to, _get(slopes, to) + real)
+        _put(slopes, to + WIDTH, _get(slopes, to + WIDTH) + imaginary)
 
 
 @inlined
-def _keep(matrices: Reals, at: int, element: Any, sums: Reals | None) -> None:
-    _put(matrices, at, element)
-    if sums is not None:
-        total = _get(sums, at)
-        _put(sums, at, (total[0] + element[0], total[1] + element[1]))
-
-
-@inlined
-def _take_back(slopes: Reals, matrices: Reals, rows: Indices, cosine: Any, axis: Any) -> Any:
-    """From the slopes with all elements to those with the quaternion's cosine and axis.
-
-    They are given in the second half of `slopes`. The first gets them with what is passed back.
-    """
-    given = len(slopes) // (4 * simd.count(slopes))
-    by_cosine = x = y = z = zero = simd.like(slopes, 0.0)
-    for at in range(len(rows) - _ROW, -1, -_ROW):
-        place, parent, is_middle = rows[at] + given * rows[at + 4], rows[at + 1], rows[at + 3]
-        so_far = parent + given * rows[at + 5]
-        constant, linear = _factor(cosine, axis, is_middle)
-        one, other, left = (zero, zero), (zero, zero), _get(slopes, place)
-        for column in range(rows[at + 2] - 1):
-            element, right = _get(matrices, parent + column), _get(slopes, place + column + 1)
-            one, other = _fma(left, element, one), _fma(right, element, other)
-            passed = _fma(constant, left, _get(slopes, so_far + column))
-            _put(slopes, parent + column, _fma(linear, right, passed))
-            left = right
-        if is_middle:
-            by_cosine, x, y, z = by_cosine + other[0], x + one[1], y + one[0], z + other[1]
+def _add_slopes(
+    elements: Reals, slopes: Reals, runs: Indices, factors: Indices, weights: Reals
+) -> None:
+    first = weight = 0
+    for run in range(0, len(runs), _RUN):
+        end, count = signed(runs[run]), signed(runs[run + 1])
+        given = elements, slopes, factors[first:end], weights[weight:], runs[run + 2 :]
+        if count == 1:
+            _add_run(*given, 1)
+        elif count == 2:
+            _add_run(*given, 2)
+        elif count == 3:
+            _add_run(*given, 3)
         else:
-            by_cosine, x, y, z = by_cosine + one[0], x + other[1], y - other[0], z - one[1]
-    return by_cosine, (x, y, z)
+            _add_run(*given, 4)
+        first, weight = end, weight + (end - first) // 2 * count
 
 
 @inlined
-def _slope(sums: Reals, factors: Indices, weights: Reals, first: int, end: int) -> tuple[Any, Any]:
-    """Each of a complex product's four parts has its own sum, so that none waits for another."""
-    xx = yy = xy = yx = simd.like(sums, 0.0)
-    for term in range(unsigned(first), unsigned(end)):
-        a, b = _get(sums, factors[term + term]), _get(sums, factors[term + term + unsigned(1)])
-        x, y = b[0] * weights[term], b[1] * weights[term]
-        xx, yy = simd.fma(a[0], x, xx), simd.fma(a[1], y, yy)
-        xy, yx = simd.fma(a[0], y, xy), simd.fma(a[1], x, yx)
-    return xx - yy, xy + yx
-
-
-@inlined
-def _rotation(kept: Reals, j: int, kind: int, pairs: Reals) -> Any:
-    unit, r = lanes.get_three(kept, j + lanes.UNIT), lanes.get(kept, j + lanes.R)
-    real, types = lanes.get(kept, j + lanes.REAL), lanes.get(kept, j + lanes.KIND)
+def _keep_angle(kept: Reals, j: int, kind: int, pairs: Reals) -> None:
+    r, real, types = get(kept, j + lanes.R), get(kept, j + lanes.REAL), get(kept, j + lanes.KIND)
     rate, weight, middle, half = look_up(pairs, kind * len(pairs) * 4, types, 4)
     cosine, sine = lanes.sin_cos(math.pi / 2 - r * rate * real)
     fade, fading = lanes.fade(r, middle, half)
-    return unit, r, rate, cosine, sine, real * weight * fade, real * weight * fading
+    lanes.put_three(kept, j + _COSINE, (cosine, sine, real * weight * fade))
+    put(kept, j + _FADING, real * weight * fading)
+    put(kept, j + _RATE, rate)
 
 
-@Kernel
-def _add(
-    firsts: IndicesIn, others: IndicesIn, out: Out2, points: In2, limits: In3, rounder: float,
-    pairs: In3, constants: In1, rows: IndicesIn, mirrors: IndicesIn, diagonal: IndicesIn,
-    used: IndicesIn, starts: IndicesIn, factors: IndicesIn, weights: In2,
-) -> None:  # fmt: skip
-    heads, table = lanes.batches(firsts, others, points, limits, 1, pairs)
-    size, zero, one = len(starts) - 1, simd.like(pairs, 0.0), simd.like(pairs, 1.0)
-    room, each = lanes.room(8 * size, pairs), 2 * size * simd.count(pairs)
-    sums, matrices, slopes = room[:each], room[each : 2 * each], room[2 * each :]
-    kept = lanes.room_for(heads, KEPT, pairs)
-    for batch in range(len(heads) - 1):
-        kind, end = lanes.begin(points, heads, table, batch, kept, KEPT)
-        sums[:] = 0
-        for at in diagonal:
-            _put(sums, at, (one, zero))
-        for j in range(0, end, KEPT):
-            unit, _, _, cosine, sine, weight, _ = _rotation(kept, j, kind, pairs)
-            _expand(matrices, rows, weight, cosine, lanes.scaled(unit, sine), sums)
-        for at in range(0, len(mirrors), 3):
-            (real, imaginary), sign = _get(sums, mirrors[at + 1]), float(mirrors[at + 2])
-            _put(sums, mirrors[at], (real * sign, imaginary * -sign))
+@inlined
+def _rotation(kept: Reals, j: int) -> Any:
+    x, y, z = lanes.scaled(lanes.get_three(kept, j + lanes.UNIT), get(kept, j + _SINE))
+    t = simd.fma(simd.fma(x, x, y * y), -2.0, 1.0)
+    return t, get(kept, j + _COSINE), z, y, simd.negative(x)
 
-        energy = zero
-        for at in used:
-            slope = _slope(sums, factors, weights[kind], starts[at], starts[at + 1])
-            _put(slopes, size + at, slope)
-            energy = energy + _times(slope, _get(sums, at))[0]
 
-        for j in range(0, end, KEPT):
-            unit, r, rate, cosine, sine, weight, fading = _rotation(kept, j, kind, pairs)
-            axis = lanes.scaled(unit, sine)
-            _expand(matrices, rows, one, cosine, axis, None)
-            by_cosine, by_axis = _take_back(slopes, matrices, rows, cosine, axis)
-            along = lanes.dot(by_axis, unit) * (sine / r - cosine * rate) + by_cosine * sine * rate
-            lanes.push(kept, j, unit, weight * along - fading * _get(slopes, 0)[0])
-            lanes.push(kept, j, by_axis, simd.negative(weight * sine / r))
-        # The energy is a cubic form, so its slopes give it three times over.
-        lanes.end(heads, table, batch, kept, KEPT, energy / 3 + constants[kind], out, rounder)
+@inlined
+def _push(kept: Reals, j: int, rotation: Any, slopes: Any) -> None:
+    energy, by_t, by_cosine, by_z, by_y, against_x = slopes
+    by_t = -4 * by_t
+    by_x = simd.negative(simd.fma(by_t, rotation[4], against_x))
+    by_axis = by_x, simd.fma(by_t, rotation[3], by_y), by_z
+    unit, rate = lanes.get_three(kept, j + lanes.UNIT), get(kept, j + _RATE)
+    cosine, sine, weight = lanes.get_three(kept, j + _COSINE)
+    swing = sine * get(kept, j + lanes.PER_R)
+    along = lanes.dot(by_axis, unit) * (swing - cosine * rate) + by_cosine * sine * rate
+    force = lanes.scaled(unit, weight * along - get(kept, j + _FADING) * energy)
+    force = lanes.plus_scaled(force, by_axis, simd.negative(weight * swing))
+    lanes.put_three(kept, j + lanes.FORCE, force)
+
+
+@functools.cache
+def _kernel(twojmax: int) -> Kernel[..., None]:
+    def add(
+        firsts: IndicesIn, others: IndicesIn, out: Out2, points: In2, limits: In3, rounder: float,
+        pairs: In3, constants: In1, own: In1, forth: IndicesIn, forth_weights: In1,
+        back: IndicesIn, back_weights: In1, runs: IndicesIn, factors: IndicesIn, weights: In2,
+    ) -> None:  # fmt: skip
+        heads, table = lanes.batches(firsts, others, points, limits, 1, pairs)
+        room, each = lanes.room(6 * len(own), pairs), len(own) * simd.count(pairs)
+        sums, by_sums, elements = room[:each], room[each : 2 * each], room[2 * each : 4 * each]
+        slopes, kept = room[4 * each :], lanes.room_for(heads, _KEPT, pairs)
+        for batch in range(len(heads) - 1):
+            kind, end = lanes.begin(points, heads, table, batch, kept, _KEPT)
+            for at in range(len(own)):
+                put(sums, at, simd.like(pairs, own[at]))
+            for j in range(0, end, _KEPT):
+                _keep_angle(kept, j, kind, pairs)
+            for j in range(0, end, _KEPT):
+                moments.add(twojmax, sums, _rotation(kept, j), get(kept, j + _WEIGHT))
+            room[each:] = 0
+            _apply(forth, forth_weights, sums, elements)
+            _add_slopes(elements, slopes, runs, factors, weights[kind])
+            _apply(back, back_weights, slopes, by_sums)
+            for j in range(0, end, _KEPT):
+                rotation = _rotation(kept, j)
+                _push(kept, j, rotation, moments.slopes(twojmax, by_sums, rotation))
+            energy = simd.like(pairs, 0.0)
+            for at in range(len(own)):
+                energy = simd.fma(get(sums, at), get(by_sums, at), energy)
+            # The energy is a cubic form, so its slopes give it three times over.
+            lanes.end(heads, table, batch, kept, _KEPT, energy / 3 + constants[kind], out, rounder)
+
+    return Kernel(add)
+
+
+_six, _eight = _kernel(6), _kernel(8)  # A first run's helpers compile these usual ones ahead.
