@@ -10,7 +10,7 @@ from lockstep.apps.md.forces import eam_files, samples
 from lockstep.apps.md.forces.eam import EmbeddedAtom
 from lockstep.apps.md.forces.pair_style.commands import Commands
 from lockstep.apps.md.forces.pair_style.engine import PairStyle
-from lockstep.apps.md.forces.vectorised import Vectorised, lanes
+from lockstep.apps.md.forces.vectorised import Vectorised, bispectrum, lanes
 from lockstep.apps.md.integrate.integrator import BlowUp
 from tests.apps.md.harness import lammps, load, potential_file, run, write_data
 from tests.apps.md.test_md_pair_styles import system
@@ -98,6 +98,16 @@ def test_modified_tersoff_with_other_parameters_for_each_triplet(tmp_path, names
 def test_the_options_of_snap(tmp_path, option):
     (own := tmp_path / "own").write_text(f"{(SHIPPED / 'Ta06A.snapparam').read_text()}\n{option}\n")
     assert_agree("snap", f"Ta06A.snapcoeff {own}", ["Ta"])
+
+
+@pytest.mark.parametrize("twojmax", [1, 3, 11])
+def test_snap_of_other_sizes(tmp_path, twojmax):
+    weights = np.random.default_rng(0).normal(size=(2, 1 + len(bispectrum.components(twojmax))))
+    rows = ["2", str(weights.shape[1]), "\nA 0.4 1", *map("\n{}".format, weights[0])]
+    rows += ["\nB 0.35 0.7", *map("\n{}".format, weights[1])]
+    (tmp_path / "own").write_text(" ".join(rows) + "\n")
+    (tmp_path / "keys").write_text(f"rcutfac 4.5\ntwojmax {twojmax}\n")
+    assert_agree("snap", f"{tmp_path / 'own'} {tmp_path / 'keys'}", "AB")
 
 
 @pytest.mark.parametrize(

@@ -21,7 +21,6 @@ from lockstep.apps.kernels.kernel import (
     Kernel,
     Out2,
     Reals,
-    also_compiled,
     called,
     inlined,
     signed,
@@ -37,14 +36,6 @@ from lockstep.apps.md.timestep.layout import FULL_TALLY, TALLY, TYPE
 _Words = Annotated[NDArray[np.int64], numba_types.Array(numba_types.int64, 3, "C", readonly=True)]
 _SQUARE = lanes.KIND  # The rows tell the types.
 _BYTES = 8 * WIDTH
-
-
-@also_compiled
-def _room(count: int) -> Reals:
-    """As `lanes.room`, but not cleared, which would take as long as a few atoms."""
-    flat = np.empty((count + 1) * WIDTH)
-    skipped = -np.int64(flat.ctypes.data) // flat.itemsize % WIDTH
-    return flat[skipped : skipped + count * WIDTH]
 
 
 @inlined
@@ -229,7 +220,8 @@ def add(
     lists, wanted = (near, counts, np.empty((2, types, most), np.int32)), np.empty((bases, types))
     table, heads = np.empty((types * most + 1) * WIDTH, np.int32), np.empty(2, np.int32)
     edges, ends = np.empty(types + 1, np.int32), np.empty((bases, types), np.int32)
-    values, falls, kept = _room(count), _room(count), _room(most * size + 1)
+    values, falls = lanes.uncleared(count, weights), lanes.uncleared(count, weights)
+    kept = lanes.uncleared(most * size + 1, weights)
     edges[0], heads[0], nodes = 0, 0, (starts, targets, ones, seconds, weights)
     for kind in range(types):
         atom, span, core = 0, spans[kind * layout.SPAN :], int(elements[kind, layout.CORE])
@@ -250,7 +242,7 @@ def add(
             _fill_table(table, filled, far, lists, edges, ends)
             heads[1] = edges[types] + 1
             if heads[1] * size * WIDTH > len(kept):
-                kept = _room(2 * heads[1] * size)
+                kept = lanes.uncleared(2 * heads[1] * size, weights)
             is_close = _begin(points, table, edges, ends, wanted, kept, size, bonds[kind], core)
             energy = _batch(
                 edges, ends, kept, size, values, falls, bonds[kind], codes[kind], elements[kind],

@@ -5,6 +5,7 @@ from typing import Any
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import Indices, Reals, called, inlined, signed, unsigned
 from lockstep.apps.md.forces.learned import functions, layout
+from lockstep.apps.md.forces.learned.bond_code import register_width
 from lockstep.apps.md.forces.vectorised import lanes
 from lockstep.apps.md.forces.vectorised.lanes import get, put
 
@@ -85,21 +86,24 @@ def _take_two_back(
             at += unsigned(1)
 
 
+@inlined
+def _plus_four(sums: Any, x: Any, matrix: Reals, at: int) -> Any:
+    (a, b, c, d), w = sums, simd.spread_row(matrix, at)
+    return simd.fma(x, w[0], a), simd.fma(x, w[1], b), simd.fma(x, w[2], c), simd.fma(x, w[3], d)
+
+
 @called
 def _apply(values: Reals, first: int, count: int, matrix: Reals, out: Reals, to: int) -> None:
     """Eight rows of a matrix, which lie column by column, times `count` values."""
-    a = b = c = d = e = f = g = h = simd.doubles(0.0)
-    for column in range(count):
-        x, w = get(values, first + column), simd.spread_row(matrix, layout.TILE * column)
-        a, b = simd.fma(x, w[0], a), simd.fma(x, w[1], b)
-        c, d = simd.fma(x, w[2], c), simd.fma(x, w[3], d)
-        w = simd.spread_row(matrix, layout.TILE * column + 4)
-        e, f = simd.fma(x, w[0], e), simd.fma(x, w[1], f)
-        g, h = simd.fma(x, w[2], g), simd.fma(x, w[3], h)
-    lanes.put_three(out, to, (a, b, c))
-    lanes.put_three(out, to + 3, (d, e, f))
-    put(out, to + 6, g)
-    put(out, to + 7, h)
+    zero, at_once = simd.doubles(0.0), register_width()  # Their sums must fit in the registers.
+    for row in range(0, layout.TILE, at_once):
+        low = high = zero, zero, zero, zero
+        for column in range(count):
+            x, at = get(values, first + column), layout.TILE * column + row
+            low = _plus_four(low, x, matrix, at)
+            high = _plus_four(high, x, matrix, at + 4) if at_once > 4 else high
+        for n in range(at_once):
+            put(out, to + row + n, low[n] if n < 4 else high[n - 4])
 
 
 @inlined

@@ -117,7 +117,12 @@ def _in_moments(j: int, m: int, n: int) -> list[tuple[int, moments.Key, float]]:
             term = np.convolve(term, [0.5, half])
         polynomial = polynomial + term
     signs, (p, q) = np.sign([p, q]).tolist(), (abs(p), abs(q))
-    parts = [(0, p, q, 1), (1, -p, q, signs[0]), (0, -p, -q, -math.prod(signs)), (1, p, -q, signs[1])]
+    parts = [
+        (0, p, q, 1),
+        (1, -p, q, signs[0]),
+        (0, -p, -q, -math.prod(signs)),
+        (1, p, -q, signs[1]),
+    ]
     return [
         (part, (k, one, other), sign * weight)
         for k, weight in enumerate(polynomial.tolist())

@@ -212,9 +212,16 @@ def _depths(firsts: Indices, others: Indices, points: Reals, limits: Reals, shel
 
 @also_compiled
 def room(count: int, model: Reals) -> Reals:
-    """For so many values of lanes of the model's precision, each in one cache line."""
+    values = uncleared(count, model)
+    values[:] = 0
+    return values
+
+
+@also_compiled
+def uncleared(count: int, model: Reals) -> Reals:
+    """Room for so many values of lanes of the model's precision, each in one cache line."""
     width = simd.count(model)
-    flat = np.zeros((count + 1) * width, model.dtype)
+    flat = np.empty((count + 1) * width, model.dtype)
     skipped = -np.int64(flat.ctypes.data) // flat.itemsize % width
     return flat[skipped : skipped + count * width]
 

@@ -43,6 +43,7 @@ _CUTOFF, _FADE_WIDTH, _SMOOTHING, _BELOW_ZERO, _REACH = range(4, 9)
 # What is kept for each neighbour. It has four screened densities.
 _SCREEN, _FADING, _SCREENED, _OVERLAPS, _BEND = (lanes.KEPT + n for n in (0, 1, 2, 6, 9))
 _STRETCH, _KEPT = _BEND + 3, _BEND + 4  # Its force along the bond, times the length.
+_NOTE = 4
 
 
 class Meam:
@@ -66,7 +67,7 @@ class Meam:
             factor, reach = each.embedding * each.cohesion, part.cutoff / cutoff
             owns[at] = factor, *reference, each.form, *rest, reach
         least, greatest = np.moveaxis(screening, -1, 0)
-        ellipses = np.stack([least, 1 / (greatest - least), least, least], axis=-1)
+        ellipses = np.stack([greatest, 1 / (greatest - least), least, least], axis=-1)
         self.cutoffs = np.full(part.pairs.shape, part.cutoff)
         self._spacing = _TABLE_CUTOFFS * cutoff / _INTERVALS
         known = (parameters, owns, ellipses, 1 / self._spacing)
@@ -97,74 +98,68 @@ class Meam:
 
 
 @inlined
-def _smooth(x: Any) -> tuple[Any, Any]:
-    """Rises from 0 to 1 as `x` does. The second result is its logarithm's slope."""
-    left = 1 - simd.clamp(x, 0.0, 1.0)
+def _fade(left: Any) -> tuple[Any, Any]:
+    """Falls from 1 to 0 as `left` rises from 0 to 1. The second result is its logarithm's fall."""
+    if not simd.less_bits(0.0, left):
+        return simd.like(left, 1.0), simd.like(left, 0.0)
+    left = simd.clamp(left, 0.0, 1.0)
     cube = left * left * left
     root = 1 - cube * left
     return root * root, simd.where_less(0.0, root, 8 * cube / root)
 
 
 @inlined
-def _ellipse(kept: Reals, j: int, k: int, screening: Reals, kind: int) -> tuple[Any, ...]:
-    """Where `k` lies between screening pair `j` fully and not at all, and what gives that."""
-    cosine = lanes.dot(get_three(kept, j + UNIT), get_three(kept, k + UNIT))
-    ratio = get(kept, k + R) * get(kept, j + PER_R)
-    between = cosine * (1 - ratio * cosine)  # Positive if it lies between the pair's ends.
-    shape = ratio * (1 - cosine * cosine) / between
-    kinds = len(screening)
-    types = get(kept, j + KIND), get(kept, k + KIND), 4
-    least, rate, _, _ = look_up_both(screening, kind * kinds * kinds * 4, *types)
-    return (
-        simd.if_less(0.0, between, (shape - least) * rate, 1.0),
-        rate,
-        shape,
-        cosine,
-        ratio,
-        between,
-    )
-
-
-@inlined
 def _screened(
     kept: Reals, j: int, end: int, screening: Reals, kind: int, reach: Any, screen: Any,
-    noted: Indices,
+    noted: Indices, notes: Reals,
 ) -> Any:  # fmt: skip
     """What the other neighbours leave of `screen`. None beyond `reach` can matter.
 
-    Those that screen some lane are `noted`, after their number.
+    Those that screen some lane are `noted`, after their number, and have `_NOTE` values each.
     """
-    count = 0
+    count, kinds, unit = 0, len(screening), get_three(kept, j + UNIT)
+    per_r, types = get(kept, j + PER_R), get(kept, j + KIND)
     for k in range(0, end, _KEPT):
-        left = simd.less_bits(0.0, screen)
-        if left == 0:
+        open_lanes = simd.less_bits(0.0, screen)
+        if open_lanes == 0:
             break
-        if (k != j) & (left & simd.less_bits(get(kept, k + R), reach) != 0):
-            x = _ellipse(kept, j, k, screening, kind)[0]
-            screen, noted[unsigned(count + 1)] = screen * _smooth(x)[0], k
-            count += left & simd.less_bits(x, 1.0) != 0
-    noted[0] = count
+        if (k != j) & (open_lanes & simd.less_bits(get(kept, k + R), reach) != 0):
+            cosine, ratio = lanes.dot(unit, get_three(kept, k + UNIT)), get(kept, k + R) * per_r
+            between = cosine * (1 - ratio * cosine)  # Positive if it lies between the pair's ends.
+            per_between = 1 / between
+            shape = ratio * (1 - cosine * cosine) * per_between  # Of the ellipse through `k`.
+            first, others = kind * kinds * kinds * 4, get(kept, k + KIND)
+            most, rate, _, _ = look_up_both(screening, first, types, others, 4)
+            left = simd.where_less(0.0, between, simd.clamp((most - shape) * rate, 0.0, 1.0))
+            root = 1 - (left * left) * (left * left)
+            screen, is_near = screen * (root * root), open_lanes & simd.less_bits(0.0, left) != 0
+            noted[unsigned(count + 1)] = 2 * k + is_near
+            lanes.put_three(notes, count * _NOTE, (left, rate * per_between, shape))
+            put(notes, count * _NOTE + 3, cosine)
+            count += 1
+    # A loop of its own drops the others. Above, each load would wait to learn where a store goes.
+    to = 0
+    for at in range(count * (simd.less_bits(0.0, screen) != 0)):
+        both, three = signed(noted[unsigned(at + 1)]), get_three(notes, at * _NOTE)
+        cosine, noted[unsigned(to + 1)] = get(notes, at * _NOTE + 3), both >> 1
+        lanes.put_three(notes, to * _NOTE, three)
+        put(notes, to * _NOTE + 3, cosine)
+        to += both & 1
+    noted[0] = to
     return screen
 
 
 @inlined
-def _unscreen(
-    kept: Reals, j: int, noted: Indices, screening: Reals, kind: int, strain: Any
-) -> None:
+def _unscreen(kept: Reals, j: int, noted: Indices, notes: Reals, strain: Any) -> None:
     """Adds torques and stretches. `strain` is the energy's slope with the screening's logarithm."""
-    unit, count = (
-        get_three(kept, j + UNIT),
-        noted[0] * (simd.less_bits(0.0, get(kept, j + _SCREEN)) != 0),
-    )
+    unit, per_r = get_three(kept, j + UNIT), get(kept, j + PER_R)
     torques, stretches = get_three(kept, j + lanes.FORCE), get(kept, j + _STRETCH)
-    for at in range(count):
-        k = signed(noted[unsigned(at + 1)])
-        x, rate, shape, cosine, ratio, between = _ellipse(kept, j, k, screening, kind)
-        left = 1 - simd.clamp(x, 0.0, 1.0)
-        cube = left * left * left
-        root = simd.where_less(x, 1.0, 1 - cube * left)  # As in `_smooth`, with one division less.
-        weight = simd.where_less(0.0, root, 8 * rate * strain * cube / (root * between))
-        shape = simd.where_less(x, 1.0, shape)
+    for at in range(noted[0]):
+        k, (left, rate, shape) = signed(noted[unsigned(at + 1)]), get_three(notes, at * _NOTE)
+        cosine, ratio = get(notes, at * _NOTE + 3), get(kept, k + R) * per_r
+        root = simd.where_less(0.0, left, 1 - (left * left) * (left * left))
+        weight = simd.where_less(0.0, root, 8 * strain * rate * (left * left) * left / root)
+        shape = simd.where_less(0.0, root, shape)
         stretch = weight * (ratio * (1 - cosine * cosine * (1 - shape)))
         torque = weight * (shape - 2 * ratio * cosine * (shape - 1))
         torques = lanes.plus_scaled(torques, get_three(kept, k + UNIT), torque)
@@ -208,23 +203,61 @@ def _embed(rho: Any, gamma: Any, own: Reals) -> tuple[Any, Any, Any]:
 
 
 @inlined
-def _overlap(kept: Reals, j: int, end: int, weights: Any) -> None:
+def _products(unit: Any) -> tuple[Any, Any]:
+    x, y, z = unit
+    return (x * x, y * y, z * z), (y * z, z * x, x * y)
+
+
+@inlined
+def _moments(kept: Reals, end: int) -> Any:
+    """The angular densities, as sums over the neighbours of products of their directions."""
+    zero = simd.like(kept, 0.0)
+    first = straight = crossed = by_x = by_y = by_z = zero, zero, zero
+    corner = zero
+    for j in range(0, end, _KEPT):
+        unit, (one, two, three) = get_three(kept, j + UNIT), get_three(kept, j + _SCREENED + 1)
+        (squares, others), (x, y, z) = _products(unit), lanes.scaled(unit, three)
+        first, corner = lanes.plus_scaled(first, unit, one), simd.fma(others[0], x, corner)
+        straight = lanes.plus_scaled(straight, squares, two)
+        crossed = lanes.plus_scaled(crossed, others, two)
+        by_x, by_y = lanes.plus_scaled(by_x, squares, x), lanes.plus_scaled(by_y, squares, y)
+        by_z = lanes.plus_scaled(by_z, squares, z)
+    return first, straight, crossed, (by_x, by_y, by_z), corner
+
+
+@inlined
+def _overlap(kept: Reals, j: int, moments: Any, weights: Any) -> None:
     """Keeps half the slopes of the angular densities: with `j`'s shares, and with its direction."""
-    unit, zero = get_three(kept, j + UNIT), simd.like(kept, 0.0)
-    own = get_three(kept, j + _SCREENED + 1)
-    one, two, three = own[0] * weights[0], 2 * own[1] * weights[1], own[2] * weights[2]
-    first = second = third = zero
-    bend = (zero, zero, zero)
-    for k in range(0, end, _KEPT):
-        other, (a, b, c) = get_three(kept, k + UNIT), get_three(kept, k + _SCREENED + 1)
-        cosine = lanes.dot(unit, other)
-        square = cosine * cosine
-        first, second = simd.fma(a, cosine, first), simd.fma(b, square - 1 / 3, second)
-        third = simd.fma(c * cosine, square - 0.6, third)
-        turn = simd.fma(one, a, simd.fma(two * b, cosine, three * c * simd.fma(square, 3.0, -0.6)))
-        bend = lanes.plus_scaled(bend, other, turn)
-    lanes.put_three(kept, j + _OVERLAPS, (first, second, third))
+    first, straight, crossed, (by_x, by_y, by_z), corner = moments
+    unit, own = get_three(kept, j + UNIT), get_three(kept, j + _SCREENED + 1)
+    squares, others = _products(unit)
+    doubled = lanes.scaled(others, 2.0)
+    second = (
+        lanes.dot((straight[0], crossed[2], crossed[1]), unit),
+        lanes.dot((crossed[2], straight[1], crossed[0]), unit),
+        lanes.dot((crossed[1], crossed[0], straight[2]), unit),
+    )
+    third = (
+        lanes.dot(by_x, squares) + lanes.dot((corner, by_z[0], by_y[0]), doubled),
+        lanes.dot(by_y, squares) + lanes.dot((by_z[1], corner, by_x[1]), doubled),
+        lanes.dot(by_z, squares) + lanes.dot((by_y[2], by_x[2], corner), doubled),
+    )
+    traces = _total(by_x), _total(by_y), _total(by_z)
+    overlaps = (
+        lanes.dot(first, unit),
+        lanes.dot(second, unit) - _total(straight) * (1 / 3),
+        lanes.dot(lanes.plus_scaled(third, traces, -0.6), unit),
+    )
+    one, two, three = _each(own, weights)
+    bend = lanes.plus_scaled(lanes.scaled(first, one), second, 2 * two)
+    bend = lanes.plus_scaled(bend, lanes.plus_scaled(third, traces, -0.2), 3 * three)
+    lanes.put_three(kept, j + _OVERLAPS, overlaps)
     lanes.put_three(kept, j + _BEND, bend)
+
+
+@inlined
+def _total(vector: Any) -> Any:
+    return vector[0] + vector[1] + vector[2]
 
 
 @inlined
@@ -240,21 +273,24 @@ def _add(
     heads, table = lanes.batches(firsts, others, points, limits, _SHELLS, parameters)
     kept, zero = lanes.room_for(heads, _KEPT, parameters), simd.like(parameters, 0.0)
     noted = np.empty((lanes.longest(heads), lanes.longest(heads) + 1), np.int32)
+    notes = lanes.uncleared(noted.size * _NOTE, parameters)  # Only its start gets touched.
+    note = _NOTE * simd.count(parameters)
     for batch in range(len(heads) - 1):
         kind, end = lanes.begin(points, heads, table, batch, kept, _KEPT)
         own, first = owns[kind], kind * len(owns) * _PARAMETERS
         rho, above, below = zero, (zero, zero, zero), (zero, zero, zero)
+        per_width, used = 1 / own[_FADE_WIDTH], 0
         seen = 0  # Lists begin with the nearest, so the later neighbours are screened in all lanes.
         for j in range(0, end, _KEPT):
             r, types = get(kept, j + R), get(kept, j + KIND)
-            screen, fading = _smooth((own[_CUTOFF] - r) / own[_FADE_WIDTH])
-            screen = screen * get(kept, j + lanes.REAL)
-            screen = _screened(
-                kept, j, end, screening, kind, r * own[_REACH], screen, noted[j // _KEPT]
-            )
+            screen, fading = _fade(1 - (own[_CUTOFF] - r) * per_width)
+            screen, reach = screen * get(kept, j + lanes.REAL), r * own[_REACH]
+            row, later = noted[j // _KEPT], notes[used * note :]
+            screen = _screened(kept, j, end, screening, kind, reach, screen, row, later)
+            used += row[0]
             put(kept, j + _SCREEN, screen)
             put(kept, j + _STRETCH, zero)
-            put(kept, j + _FADING, fading / own[_FADE_WIDTH])
+            put(kept, j + _FADING, fading * per_width)
             if not simd.less_bits(0.0, screen):
                 for n in range(4):
                     put(kept, j + _SCREENED + n, zero)
@@ -274,8 +310,9 @@ def _add(
 
         per_below = (_quotient(1.0, below[0]), _quotient(1.0, below[1]), _quotient(1.0, below[2]))
         means, squares = _each(above, per_below), (zero, zero, zero)
+        moments, used = _moments(kept, seen), 0
         for j in range(0, seen, _KEPT):
-            _overlap(kept, j, seen, means)
+            _overlap(kept, j, moments, means)
             more = _each(get_three(kept, j + _SCREENED + 1), get_three(kept, j + _OVERLAPS))
             squares = lanes.plus_scaled(squares, more, 1.0)
         per_rho = _quotient(1.0, rho)
@@ -304,8 +341,8 @@ def _add(
             push = push + strain * get(kept, j + _FADING) - half * rise * per_spacing
             lanes.push(kept, j, get_three(kept, j + _BEND), -2 * by_square)
             lanes.add(kept, j + _STRETCH, push * r)
-            _unscreen(kept, j, noted[j // _KEPT], screening, kind, strain)
-            energy = energy + half * pair
+            _unscreen(kept, j, noted[j // _KEPT], notes[used * note :], strain)
+            energy, used = energy + half * pair, used + noted[j // _KEPT, 0]
         for j in range(0, end, _KEPT):
             lanes.swing(kept, j, get(kept, j + _STRETCH) * get(kept, j + PER_R))
         lanes.end(heads, table, batch, kept, _KEPT, energy, out, rounder)

@@ -60,7 +60,10 @@ class Snap:
             cutoffs * (0.5 if keys["switchflag"] else 2),
         )
         pairs = np.stack(np.broadcast_arrays(rates, weights, middles, cutoffs / 2), axis=-1)
-        self.kernel, self.tables = _kernel(twojmax), (pairs, constants, own, *forth, *back, *products)
+        self.kernel, self.tables = (
+            _kernel(twojmax),
+            (pairs, constants, own, *forth, *back, *products),
+        )
         self.cost = Cost(_TERM_S * terms, _ELEMENT_S * (len(own) + 1))
 
 
@@ -173,7 +176,7 @@ def _kernel(twojmax: int) -> Kernel[..., None]:
         back: IndicesIn, back_weights: In1, runs: IndicesIn, factors: IndicesIn, weights: In2,
     ) -> None:  # fmt: skip
         heads, table = lanes.batches(firsts, others, points, limits, 1, pairs)
-        room, each = lanes.room(6 * len(own), pairs), len(own) * simd.count(pairs)
+        room, each = lanes.uncleared(6 * len(own), pairs), len(own) * simd.count(pairs)
         sums, by_sums, elements = room[:each], room[each : 2 * each], room[2 * each : 4 * each]
         slopes, kept = room[4 * each :], lanes.room_for(heads, _KEPT, pairs)
         for batch in range(len(heads) - 1):
