@@ -79,3 +79,47 @@ Now 27 of those and YBCO's agree with LAMMPS, the grades within 3e-10. One has a
 
 NEP's further invariants are Wigner's symbols, with no other factor, and its typewise ZBL has DFT-D3's radii to six digits. Both came from calorine's outputs.
 GPUMD's files in `format_version 1` give exactly the parameters of the same potentials in the older format.
+
+## NEP's two bases share their rows
+
+Each basis had lists, rows and distances of its own. Now a type's list begins with the neighbours that both reach. These are µs an atom on one Emerald Rapids core, as the sum of each chunk's best time, in two turns.
+
+| | Cu | YBCO | Fe, level 16 | C | Al | MoTaVW |
+|---|---|---|---|---|---|---|
+| Before | 15.3, 14.9 | 2.49, 2.41 | 3.20, 3.23 | 2.92, 2.95 | 1.77, 1.82 | 2.35, 2.40 |
+| After | 14.5, 14.8 | 2.45, 2.49 | 3.28, 3.31 | 2.81, 2.85 | 1.63, 1.62 | 2.18, 2.16 |
+
+It was kept for NEP's 4 to 10%, and may cost MTP 2%. Under AVX2 the network's sixteen sums spilled from the registers. Half as many at a time took C from 4.84 to 4.53, and MoTaVW from 3.36 to 3.14.
+
+## Whole runs
+
+From `benchmarks.md.learned` on 2 × 16 threads of an EPYC, at 1,200 atoms each, three times. Core-µs for an atom and timestep, with the range. A frame is rendered and two copies are saved in each step, while the peers send and save nothing.
+
+| | Ours | Compiled for Haswell | The peer | Times, median and worst | Waits |
+|---|---|---|---|---|---|
+| ACE, Cu | 52 to 59 | 50 to 61 | conda-forge's `pace recursive`, untuned: 336 to 415 | 6.8, 6.4 | 0.12 |
+| ACE, YBCO | 7.8 to 8.6 | 7.8 to 9.0 | The same: 128 to 150 | 16.5, 15.9 | 0.22 |
+| MTP, Fe, level 16 | 10.1 to 11.2 | 10.1 to 11.2 | conda-forge's `mlip`, untuned: 500 to 556 | 50, 49 | 0.14 |
+| NEP, C | 9.5 to 9.9 | 9.2 to 10.9 | nep-adapters, built for this processor: 41 to 46 | 4.6, 4.3 | 0.14 |
+| NEP, MoTaVW | 6.8 to 7.8 | | The same: 34 to 36 | 4.7, 4.6 | 0.21 |
+
+The goals were 12 times, and 10 for NEP. grace-runtime was not run.
+
+I first took the factor of 3.5 over the kernels' times above for a loss in `md`. It is not: on that core, `md`'s whole timestep took 15.7 for Cu and 2.94 for C.
+Native code was no faster than Haswell's on the EPYC, so it has no wider multipliers, and two threads probably share them. Our kernels then slow down with the multipliers, and the peers' scalar code far less.
+
+Under AVX2, the two passes over the bonds are 0.5 to 0.7 of the time. By their instructions and an assumed 2.9 GHz, they keep the multipliers 70 to 90% busy, and each sum needs three operations for each bond.
+So in double precision, tuning cannot reach the goals for Cu and NEP on such a machine. Single precision could double the passes' speed.
+
+| Atoms in a chunk | 32 | 64 | 128 | 256 | All |
+|---|---|---|---|---|---|
+| YBCO | 3.33 | 2.80 | 2.54 | 2.41 | 2.26 |
+| MoTaVW | 2.86 | 2.48 | 2.34 | 2.17 | 2.06 |
+| C | 2.94 | 2.72 | 2.72 | 2.81 | 2.88 |
+
+An idle core takes whole chunks, so large ones lengthen the waits. Chunks of one type would be both small and full.
+
+## Scripts
+
+A script with one of these styles goes to `md` like any other. LAMMPS may lack the style, so the plugin computes it during the set-up and the trial, and only it.
+The trial then checks the translation but not the kernel, unless LAMMPS has the style, against which the plugin checks itself.

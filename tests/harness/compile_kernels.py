@@ -4,6 +4,7 @@ import contextlib
 import importlib
 import io
 import multiprocessing
+import re
 import tempfile
 from pathlib import Path
 
@@ -28,7 +29,7 @@ colour = "centrosymmetry"
 
 def all_kernels():
     top = Path(apps.__file__).parent
-    files = (each for each in top.rglob("*.py") if "@Kernel" in each.read_text())
+    files = (each for each in top.rglob("*.py") if re.search(r"@Kernel|Kernel\(", each.read_text()))
     names = (".".join(each.relative_to(top).with_suffix("").parts) for each in sorted(files))
     modules = [importlib.import_module(f"{apps.__name__}.{name}") for name in names]
     values = (value for module in modules for value in vars(module).values())
