@@ -79,10 +79,8 @@ def tables(twojmax: int, coefficients: Reals) -> Tables:
             keys.append(((np.minimum(*others) * size + np.maximum(*others)) * size + own)[kept])
             values.append(np.multiply.outer(column, (weights * counts[own])[kept]))
     terms, merged = np.unique(np.concatenate(keys), return_inverse=True)
-    weights, sizes = (
-        np.array([np.bincount(merged, row) for row in each])
-        for each in (np.hstack(values), np.abs(np.hstack(values)))
-    )
+    weights = np.array([np.bincount(merged, row) for row in np.hstack(values)])
+    sizes = np.array([np.bincount(merged, np.abs(row)) for row in np.hstack(values)])
     is_kept = (np.abs(weights) > _NOISE * sizes).any(axis=0)
     runs, factors, order = _in_runs(terms[is_kept], size)
 
