@@ -6,7 +6,7 @@ import time
 import pytest
 
 import lockstep
-from lockstep.apps.md.timestep import roll
+from lockstep.apps.md.timestep import chunks, roll, tile
 from lockstep.apps.md.timestep.placement import Placement
 from lockstep.apps.md.timestep.worker import Worker
 from lockstep.client.leader import Leader
@@ -77,6 +77,26 @@ def test_ranks_that_come_and_go_change_no_byte(tmp_path, monkeypatch, kind):
     expected = bytes_of(run(tmp_path, **keys))
     restless(monkeypatch, tmp_path)
     assert bytes_of(run(tmp_path, (5, 3), **keys)) == expected
+    assert (tmp_path / "joined").exists()
+
+
+def test_the_help_that_another_tile_got_does_not_count_in_a_workers_cost(tmp_path, monkeypatch):
+    """It made costs negative when workers changed their places."""
+    muster, hurry = Placement.muster, Worker._hurry
+
+    def helped(self):
+        self.domain.tile.lists.queues[self.crew.worker, chunks.HELPED_NS] += self._rank * 10**12
+        return muster(self)
+
+    def checking(self, *given):
+        reached = hurry(self, *given)
+        assert self._domain.tile.state[tile.COST_NS] >= 0
+        return reached
+
+    restless(monkeypatch, tmp_path)
+    monkeypatch.setattr(Placement, "muster", helped)
+    monkeypatch.setattr(Worker, "_hurry", checking)
+    run(tmp_path, (4, 4), **MELT, steps=2, timesteps_per_step=300)
     assert (tmp_path / "joined").exists()
 
 

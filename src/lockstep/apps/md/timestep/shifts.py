@@ -34,15 +34,20 @@ _STALL = 1.3
 @inlined
 def note_cost(tile: Tile) -> None:
     """Of the timestep that ends. No cut makes up for a rare stall, so little of one counts."""
-    state, clocks = tile.state, tile.clocks
-    busy_ns = clocks[TERMS] + clocks[ADDING] + clocks[LINKS] + clocks[MOVING]
-    busy_ns += tile.lists.queues[tile.standing[WORKER], HELPED_NS]
+    state, busy_ns = tile.state, _busy_ns(tile)
     state[COST_NS] += min(busy_ns - state[BUSY_NS], state[COST_MAX_NS] or busy_ns)
     state[BUSY_NS], state[TIMED] = busy_ns, state[TIMED] + 1
 
 
 def forget_costs(tile: Tile) -> None:
-    tile.state[[COST_NS, TIMED, COST_MAX_NS]] = 0
+    """The worker may have another tile now, and so another count of the help that it got."""
+    tile.state[[COST_NS, TIMED, COST_MAX_NS]], tile.state[BUSY_NS] = 0, _busy_ns(tile)
+
+
+@also_compiled
+def _busy_ns(tile: Tile) -> int:
+    clocks, helped_ns = tile.clocks, tile.lists.queues[tile.standing[WORKER], HELPED_NS]
+    return int(clocks[TERMS] + clocks[ADDING] + clocks[LINKS] + clocks[MOVING] + helped_ns)
 
 
 @Kernel
