@@ -121,6 +121,11 @@ def rings(ranks: int, rows: int) -> list[range]:
     return [range(-(-row * ranks // rows), -(-(row + 1) * ranks // rows)) for row in range(rows)]
 
 
+def roams(ranks: int, rows: int) -> bool:
+    """Whether ranks that share a row move on to others, so that all get the same time."""
+    return rows < ranks < 2 * rows
+
+
 def dealt(pieces: Sequence[T], ranks: int) -> list[Sequence[T]]:
     """Which of a node's pieces each of its ranks restores and saves."""
     return [pieces[each.start : each.stop] for each in rings(len(pieces), ranks)]

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import fcntl
 import mmap
 import os
 from collections.abc import Iterable, Iterator
@@ -15,7 +16,7 @@ from lockstep.linux import preload, syscalls
 # As in C.
 _FIELDS = ["may_run", "is_parked", "next", "is_pinned", "process", "is_asleep", "giver", "broken"]
 _FIELDS += ["waits", "waited_ns", "was_hung_up_on", "claimant", "lent_ns", "core", "should_leave"]
-_FIELDS += ["is_void"]
+_FIELDS += ["is_void", "may_roam", "thread", "inbox", "taken_ns"]
 _FORMATS = ["i8" if name.endswith("_ns") else "i4" for name in _FIELDS]
 _SEAT = np.dtype({"names": _FIELDS, "formats": _FORMATS, "itemsize": 128}, align=True)
 
@@ -39,6 +40,22 @@ class Batons:
         self._seats["is_parked"][seats], self._seats["is_pinned"][seats] = False, is_pinned
         for ring in rings:
             native.lockstep_baton_give(ctypes.c_void_p(self._address + ring[0] * _SEAT.itemsize))
+
+    def let_roam(self, may_roam: bool) -> None:
+        """Ranks that share a row then move to the others' in turn. All must be parked."""
+        self._seats["may_roam"] = may_roam
+
+    @contextlib.contextmanager
+    def keeping(self, memory: int) -> Iterator[None]:
+        """For a rank that allocates. One that began on its row may have roamed, and be awake."""
+        with kept():
+            if may_roam := self._seats["may_roam"][0]:
+                fcntl.lockf(self.fd, fcntl.LOCK_EX, 1, memory)
+            try:
+                yield
+            finally:
+                if may_roam:
+                    fcntl.lockf(self.fd, fcntl.LOCK_UN, 1, memory)
 
     def lend_at(self, seat: int, core: int | None) -> None:
         """While the rank waits, it lets the worker at that core's gate run."""

@@ -19,7 +19,7 @@ class Begin(Struct, tag=True, array_like=True):
     step: int
     wants_state: bool
     is_replay: bool
-    seat: int  # Where it gets memory. Only the rank that has the baton uses it.
+    seat: int  # Where it gets memory. The ranks that begin on one row share it.
     rows: int
     all_are_idle: bool
     is_retry: bool

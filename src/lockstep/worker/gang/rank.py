@@ -113,7 +113,7 @@ class RankProcess(Rank):
         self._child = 0  # A process that runs in this one's place.
         self._child_uses_mpi = self._has_executed = False
         self._launcher: Channel[Any] = Channel(link, Codec(ToRank))
-        self._steps_left = 0
+        self._steps_left = self._memory = 0
         self._step: RankStep | None = None
         self._mpi: ctypes.c_void_p | None = None
         self._saved: dict[int, Piece] = {}
@@ -253,6 +253,7 @@ class RankProcess(Rank):
         self.all_are_idle, self.is_retry = begin.all_are_idle, begin.is_retry
         self._probe_due = begin.step if begin.is_probed else None
         self._heap.begin(WorkerHandle(begin.seat))
+        self._memory = begin.seat
         firsts = tuple(self.beside[ring[0]] for ring in rings(len(self.beside), begin.rows) if ring)
         self._saved, self._checked = {each: {} for each in self.partitions}, {}
         should_leave = self._batons.should_leave(self._seat)
@@ -312,7 +313,7 @@ class RankProcess(Rank):
                 os.environ[f"OMPI_MCA_{part}_backing_directory"] = str(self.scratch)
 
     def _keep(self, partition: int, name: str, value: Any, checked: bool) -> None:
-        with baton.kept():
+        with self._batons.keeping(self._memory):
             blob = self._heap.write([value]).blob(0)
         self._saved.setdefault(partition, {})[name] = blob
         blob.digest = self._heap.checksum(blob)

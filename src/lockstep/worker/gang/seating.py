@@ -11,7 +11,7 @@ from lockstep.board import Gates
 from lockstep.linux import syscalls
 from lockstep.net.frames import Channel
 from lockstep.protocol import work
-from lockstep.protocol.gang import RankReport, rings
+from lockstep.protocol.gang import RankReport, rings, roams
 from lockstep.worker.gang import baton
 from lockstep.worker.gang.files.printed import Printed
 from lockstep.worker.gang.messages import Begin, FromRank, Parked
@@ -58,7 +58,7 @@ class Seating:
         self._began_at = self._vacated_s = 0.0
         self._offered: list[int] = []  # Rows that wait for a rank.
         self._recalled: set[int] = set()
-        self._is_open = self._takes_joiners = False
+        self._is_open = self._takes_joiners = self._may_roam = False
         if gates:
             baton.lend_through(gates)
 
@@ -82,6 +82,9 @@ class Seating:
             sharing = [[self.queued.pop()] for _ in rows]
         for child in children:
             child.report = child.earlier = None
+            child.cpus = frozenset() if self._may_roam else child.cpus
+        self._may_roam = roams(len(children), len(rows)) and not (self.queued or turn.present)
+        self._batons.let_roam(self._may_roam)
         for row, ring in zip(rows, sharing, strict=True):
             for seat in ring:
                 self._place(seat, row)

@@ -3,7 +3,7 @@
 from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.costs import LENGTHY_S
 from lockstep.node.core.scheduling.priority import is_overdue
-from lockstep.protocol.gang import Figures
+from lockstep.protocol.gang import Figures, roams
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import RunRecord
 
@@ -55,11 +55,13 @@ def cores_for(record: RunRecord, table: CoreTable) -> int:
 
 
 def rows_for(ranks: int, record: RunRecord, table: CoreTable) -> int:
-    """The fullest row sets the pace, so a gang takes no row that would not make that emptier."""
+    """If the fullest row sets the pace, a gang takes no row that would not make that emptier."""
     cores = cores_for(record, table)
     if record.spec.threads > 1:
         return min(record.spec.threads, cores)
-    return min(ranks, cores) if record.spec.independent else -(-ranks // -(-ranks // cores))
+    if record.spec.independent or roams(ranks, cores):
+        return min(ranks, cores)
+    return -(-ranks // -(-ranks // cores))
 
 
 class Courtesy:

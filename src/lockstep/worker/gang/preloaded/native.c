@@ -2,6 +2,8 @@
 //
 // The baton: the ranks on one row of the core table form a ring, and only one of them is awake.
 // It wakes the next when it waits, which MPI shows by calling sched_yield, or after a time slice.
+// If other rows have only one rank, those that are asleep *roam*: each is sent on to the row that
+// has run for longest, so that all ranks lose the same time. See journal/gang-cores.md.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -9,7 +11,9 @@
 #include <limits.h>
 #include <linux/futex.h>
 #include <pthread.h>
+#include <sched.h>
 #include <signal.h>
+#include <stdatomic.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -24,6 +28,7 @@
 
 enum {
     SLICE_NS = 10000000,  // For waits that never yield, such as a read.
+    ROAMING_SLICE_NS = 1000000,  // All must have had their turns within a timestep.
     HOLD_NS_MIN = 50000,  // Two ranks that both wait would otherwise do nothing but switch.
     POLL_NS_MAX = 20000,  // Between two calls of sched_yield that are so close, a rank has waited.
     POLL_NS_MIN = 5000,   // Between two loans, so that a message of several parts gets through.
@@ -31,6 +36,8 @@ enum {
     AWAY_NS_MAX = 500000,  // After a longer yield, none follows for so many times its length.
     AWAY_TIMES = 50,
 };
+
+enum { SHUT = 0, OPEN = -1 };  // Or else an inbox has a seat's number, plus one.
 
 typedef struct {  // `baton.py` lays out the rings.
     _Atomic int32_t may_run, is_parked;
@@ -47,18 +54,39 @@ typedef struct {  // `baton.py` lays out the rings.
     int32_t core;  // Whose gate it has in this turn, or -1.
     int32_t should_leave;  // From the launcher to the rank's program.
     int32_t is_void;       // From the launcher too: the launch is over, so every wait must fail.
+    int32_t may_roam;
+    int32_t thread;         // The one that waits for the baton.
+    _Atomic int32_t inbox;  // It is open only while the rank is awake, and alone on its row.
+    int64_t taken_ns;       // When it got the baton.
 } __attribute__((aligned(64))) Seat;
 
 static Seat *seats, *mine;
-static int process;
+static int process, own_thread, seat_count;
 static timer_t timer;
-static int64_t taken_ns;
+static volatile sig_atomic_t has_missed_slice;
 static __thread volatile sig_atomic_t may_pass __attribute__((tls_model("initial-exec")));
 
 int64_t lockstep_now_ns(void) {
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);
     return now.tv_sec * 1000000000L + now.tv_nsec;
+}
+
+static void time_slice(int is_timed) {
+    long slice_ns = is_timed * (mine->may_roam ? ROAMING_SLICE_NS : SLICE_NS);
+    has_missed_slice = 0;
+    timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = slice_ns}, NULL);
+}
+
+// Takes a rank that was sent here into the ring.
+static void shut_inbox(void) {
+    int sent = mine->inbox == SHUT ? SHUT : atomic_exchange(&mine->inbox, SHUT);
+    if (sent <= SHUT) return;
+    Seat *seat = seats + sent - 1;
+    seat->next = mine->next, seat->core = mine->core, mine->next = sent - 1;
+    cpu_set_t here;
+    if (mine->is_pinned && !sched_getaffinity(0, sizeof here, &here))
+        sched_setaffinity(seat->thread, sizeof here, &here);
 }
 
 // It drops parked seats from the ring, so that the launcher can give them other cores.
@@ -72,11 +100,15 @@ static Seat *successor(void) {
 // Whether the baton may pass from this thread. It must not while the rank has the board's lock.
 void lockstep_baton_allow(int allowed) {
     if (!mine) return;
+    may_pass = 0;
+    shut_inbox();
+    int is_alone = seats + mine->next == mine;
+    if (allowed && is_alone && mine->may_roam && mine->may_run) mine->inbox = OPEN;
     if ((may_pass = allowed)) mine->process = process;
     static int is_timed;
     int was_timed = is_timed;
-    if ((is_timed = allowed && seats + mine->next != mine) || was_timed)
-        timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = is_timed * SLICE_NS}, NULL);
+    is_timed = allowed && (!is_alone || mine->may_roam);
+    if (is_timed || was_timed) time_slice(is_timed);
 }
 
 void lockstep_baton_give(Seat *seat) {
@@ -91,13 +123,13 @@ static void give_on(void) {
 }
 
 void lockstep_baton_await(void) {
-    mine->is_asleep = 1;
+    mine->thread = own_thread, mine->is_asleep = 1;
     while (!mine->may_run) syscall(SYS_futex, &mine->may_run, FUTEX_WAIT, 0, NULL);
     // The kernel often preempts the giver as it wakes this rank, and both would then want the core.
     while (!seats[mine->giver].is_asleep && !seats[mine->giver].may_run) syscall(SYS_sched_yield);
     mine->is_asleep = 0;
     if (mine->core >= 0) lockstep_await_core(mine->core);
-    taken_ns = lockstep_now_ns();
+    mine->taken_ns = lockstep_now_ns();
     successor();
     lockstep_baton_allow(1);
 }
@@ -124,13 +156,32 @@ void lockstep_baton_claim(void) {
     lockstep_baton_allow(1);
 }
 
+// Sends the next of the ring to another row, where it runs next. Returns whether it has.
+static int send_away(void) {
+    Seat *seat = successor(), *host = NULL;
+    for (Seat *each = seats; each < seats + seat_count; each++)
+        if (each->inbox == OPEN && (!host || each->taken_ns < host->taken_ns)) host = each;
+    int open = OPEN, next = seat->next;
+    if (seat == mine || !host || !atomic_compare_exchange_strong(&host->inbox, &open, seat - seats + 1))
+        return 0;
+    mine->next = next;
+    return 1;
+}
+
 static void pass(int signal) {
+    has_missed_slice = !may_pass;
     if (!may_pass || (mine->process != process && is_alive(mine->process))) return;
+    if (mine->inbox == OPEN) return time_slice(1);
     int error = errno;
+    int is_slice_over = signal && mine->inbox == SHUT;
     lockstep_baton_allow(0);
-    mine->may_run = 0;
-    give_on();
-    lockstep_baton_await();
+    if (is_slice_over && mine->may_roam && send_away()) {
+        lockstep_baton_allow(1);
+    } else {
+        mine->may_run = 0;
+        give_on();
+        lockstep_baton_await();
+    }
     errno = error;
 }
 
@@ -142,10 +193,10 @@ int lockstep_baton_join(int fd, int seat) {
     if (fcntl(fd, F_GET_SEALS) < 0 || fstat(fd, &file)) return -1;  // Only a file in memory.
     seats = mmap(NULL, file.st_size, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
     if (seats == MAP_FAILED) return -1;
-    mine = seats + seat, process = getpid();
+    mine = seats + seat, process = getpid(), seat_count = file.st_size / sizeof(Seat);
     pthread_atfork(NULL, NULL, leave_to_parent);
     struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = SIGRTMAX - 2};
-    event._sigev_un._tid = syscall(SYS_gettid);
+    event._sigev_un._tid = own_thread = syscall(SYS_gettid);
     sigaction(event.sigev_signo, &(struct sigaction){.sa_handler = pass, .sa_flags = SA_RESTART}, NULL);
     return timer_create(CLOCK_MONOTONIC, &event, &timer);
 }
@@ -160,13 +211,17 @@ int sched_yield(void) {
     if (since_ns < POLL_NS_MAX) mine->waited_ns += since_ns;
     else began_ns = now_ns;
     polled_ns = now_ns;
-    if (successor() != mine) {
-        if (now_ns - taken_ns > HOLD_NS_MIN) pass(0);
+    if (seats + mine->next != mine || mine->inbox > SHUT) {  // The timer may change the ring here.
+        if (now_ns - mine->taken_ns > HOLD_NS_MIN) pass(0);
         return 0;
     }
     int64_t cost_ns;
-    if (mine->core >= 0 && now_ns > returned_ns + POLL_NS_MIN &&
-        lockstep_lend(mine->core, mine->is_pinned, now_ns, now_ns - began_ns, &cost_ns)) {
+    may_pass = 0;
+    int has_lent = mine->core >= 0 && now_ns > returned_ns + POLL_NS_MIN &&
+                   lockstep_lend(mine->core, mine->is_pinned, now_ns, now_ns - began_ns, &cost_ns);
+    may_pass = 1;
+    if (has_missed_slice && mine->may_roam) time_slice(1);
+    if (has_lent) {
         polled_ns = returned_ns = lockstep_now_ns();
         mine->waited_ns += cost_ns;
         mine->lent_ns += returned_ns - now_ns - cost_ns;
