@@ -23,6 +23,22 @@ and that one gap can be two steps long. Lending one row for the analysis's brief
 Ranks that only yield are all runnable, which breaks P4. So those on a row pass a baton by futex: in `sched_yield`, which MPI calls when it waits, and else on a timer, for waits that never yield.
 Four ranks with a sum every millisecond took 5.0 s on four cores, and 9.6 s on two.
 
+### Roaming
+
+After a loss, nine ranks on eight cores ran at half speed, since the two on one core set the pace. Now the sleeping rank of such a core is sent on every millisecond, to the core whose rank has run for longest, and runs there next.
+So all ranks sit out in turn. Waits still pass the baton within a core, which moves no cache. Each rank has an inbox that is open only while it is awake and alone, so no lock is needed.
+
+| Six ranks on four cores: time over that on six, with so much work between three sums | 50 ms | 10 ms | 2 ms | 0.5 ms |
+|---|---|---|---|---|
+| Fixed rings | 2.08 | 2.11 | 2.22 | 2.68 |
+| Roaming, where 1.5 is ideal | 1.57 | 1.69 | 2.14 | 2.78 |
+
+These are medians of three steps in one run each. A slice of 0.4 ms gave the same at 10 ms.
+
+- *Rejected:* LAMMPS's `balance` with weights. It changes the digits, and so the bytes would depend on faults.
+- *Rejected:* to signal the rank that gets the visitor. A script that runs `exec` loses its handler, and would die. Each rank has a timer instead.
+- **A bug on the way.** One run in seven hung. `sched_yield` wrote the ring's next seat back just after the timer's handler had changed it, so a rank was in no ring. A stress of random waits lost two ranks within 30 s, and none after the fix.
+
 ## Over nodes
 
 One core with two ranks halves the speed, so from 16 nodes on the default rank count leaves a node's worth free.

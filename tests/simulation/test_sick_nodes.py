@@ -239,3 +239,7 @@ def test_the_watch_for_long_tasks_holds_no_inputs_of_a_task_that_has_ended():
         assert seen <= {row.item for row in node.table.taken()}
         watched += len(seen)
     assert watched
+
+
+def test_the_workers_of_a_stopped_program_keep_their_cores_until_they_have_died():
+    assert sickness.sicken(7300894)[1] == []
