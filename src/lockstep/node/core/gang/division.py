@@ -26,6 +26,7 @@ class Division:
 
     def __init__(self, analysis: Pipeline, out: list[Effect]) -> None:
         self.spare = 0  # Cores that the analysis could have during the turn, and has no task for.
+        self.pauses = True  # The analysis gets all cores after the present turn.
         self._analysis, self._out = analysis, out
         self._lane = analysis.lane.siblings[Side.SIMULATION]
         self._may_lend = True  # Until a task could not be suspended.
@@ -33,13 +34,11 @@ class Division:
         self._share = 0.0  # Of a malleable gang's cores, the analysis's. All nodes have the same.
         self._following: Following | None = None  # While cores may come and go.
 
-    def arrange(
-        self, record: RunRecord, table: CoreTable, is_malleable: bool, pauses: bool
-    ) -> None:
-        """Says whether a turn hosts. If it `pauses`, the analysis gets all cores after it."""
+    def arrange(self, record: RunRecord, table: CoreTable, is_malleable: bool) -> None:
+        """Says whether a turn hosts."""
         lane, may_suspend = self._lane, self._may_suspend(record)
         lane.is_malleable, lane.has_guests = is_malleable, may_suspend and self._waiting > 0
-        goes_on = lane.has_guests or is_malleable or pauses  # Or else a guest never would.
+        goes_on = lane.has_guests or is_malleable or self.pauses  # Or else a guest never would.
         is_due = is_overdue(record) or table.overdue[record.id] > 0
         lane.hosts = may_suspend and goes_on and table.granted == [record.id] and not is_due
 

@@ -7,9 +7,7 @@ so that no rank spins while another node lacks the step's credit, or is busy wit
 import functools
 from collections import defaultdict
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field
 
-import xxhash
 from msgspec import structs
 
 from lockstep.errors import ProgramError
@@ -19,19 +17,17 @@ from lockstep.node.core.gang.division import Division
 from lockstep.node.core.gang.failures import Failure, Failures
 from lockstep.node.core.gang.fences import Fences
 from lockstep.node.core.gang.probes import Probes
-from lockstep.node.core.gang.replay import DIFFERS, Replay, checked_in, have_same_state
-from lockstep.node.core.gang.schedule import Order, Schedule
-from lockstep.node.core.gang.sizing import Sizing
+from lockstep.node.core.gang.replay import DIFFERS
+from lockstep.node.core.gang.schedule import Order
 from lockstep.node.core.gang.states import Event, State
+from lockstep.node.core.gang.stint import Stint
 from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.priority import is_overdue
 from lockstep.node.core.scheduling.ready_queue import GangTurn, Tenant
 from lockstep.node.core.scheduling.steps import Pipeline, Stage
 from lockstep.protocol import work
 from lockstep.protocol.gang import (
-    STATE,
     Figures,
-    Launch,
     Piece,
     RankReport,
     add_marks,
@@ -40,52 +36,11 @@ from lockstep.protocol.gang import (
     with_earlier_state,
 )
 from lockstep.protocol.graph import Packed
-from lockstep.protocol.layout import Layout, pack_indices
 from lockstep.protocol.peer import Fence
 from lockstep.protocol.record import RunRecord
 
 _ONE_TASK = Packed(b"", b"", 0, {GangTurn.NAME: 1}, 1, [], {}, {}, {}, None, width=1)
 _NOTICE = " notice "  # In a key, between the launcher's name and the topic.
-
-
-@dataclass
-class _Stint:
-    """The gang for as long as its partitions stay on their nodes. A move starts all ranks again."""
-
-    name: str
-    layout: Layout
-    partitions: list[int]  # This node's.
-    sizing: Sizing | None  # Without it, each partition is a rank.
-    step: int  # The first that is not computed.
-    schedule: Schedule
-    replay: Replay | None
-    figures: Figures = field(default_factory=Figures)
-    order: Order | None = None  # Of the last turn.
-    state: State = State.RESTING
-    pauses: bool = True  # For the analysis, after the present turn.
-    keeps_rows_until: float = 0.0
-    has_spare: bool = False
-    may_replay: bool = True
-    has_work: bool = True
-    turns: int = 0
-    fences: int = 0
-    sizes: int = 0  # How many it has had.
-    notices: list[TellLauncher] = field(default_factory=list)
-
-    @property
-    def ranks(self) -> list[int]:
-        return self.sizing.own if self.sizing and self.sizes else self.partitions
-
-    @property
-    def has_left(self) -> bool:
-        """Whether one of its ranks has in the last turn, without ending the step."""
-        return self.figures.left >= 0 and self.state in (State.RESTING, State.MEETING)
-
-    def on(self, event: Event) -> None:
-        self.state = self.state.after(event)
-
-    def launcher(self, is_trial: bool) -> str:
-        return f"{self.name}{self.sizes or ''}{'t' if is_trial else ''}"
 
 
 class Gang:
@@ -116,8 +71,9 @@ class Gang:
         self._fences = Fences(here, self._send)
         self._courtesy = sharing.Courtesy()
         self._pieces: defaultdict[int, dict[int, Piece]] = defaultdict(dict)
-        self._stint: _Stint | None = None
+        self._stint: Stint | None = None
         self._has_stopped = self._is_lasting = False
+        self._keeps_rows_until = 0.0
 
     def offer(self, step: int, partition: int, piece: Piece) -> None:
         """A step has its credit, and this is the partition's piece of the step before."""
@@ -127,16 +83,16 @@ class Gang:
         """Asks for the next turn if it is time."""
         owned, running = table.owned, table.running
         lane, policy, stint = self._lane, self.record.spec.policy, self._current_stint()
-        self._is_lasting, pauses = program.is_lasting, stint is None or stint.pauses
-        self.division.arrange(self.record, table, program.is_malleable, pauses)
+        self._is_lasting = program.is_lasting
+        self.division.arrange(self.record, table, program.is_malleable)
         if stint is not None:
             self.division.fit(self.record, table, len(stint.ranks), stint.step, now)
             if stint.state is State.RESTING and self._is_ready(stint, owned, running, now):
-                if not stint.pauses:
-                    stint.keeps_rows_until = now + sharing.FENCE_S
+                if not self.division.pauses:
+                    self._keeps_rows_until = now + sharing.FENCE_S
                     self._out.append(SettleAgain(sharing.FENCE_S))
                 self._muster(stint, table)
-        lane.keeps_rows = stint is not None and now < stint.keeps_rows_until
+        lane.keeps_rows = stint is not None and now < self._keeps_rows_until
         if policy.lends:
             rows = lane.width if lane.waiting or lane.keeps_rows else running[lane.tenant]
             self.loan = rows - owned[lane.tenant]
@@ -180,26 +136,13 @@ class Gang:
         stint = self._stint
         if not (stint and stint.order and item.turn.launcher in self.launchers):
             return
-        order, reports = stint.order, dict(zip(stint.ranks, reply.reports, strict=True))
-        left = [rank for rank, each in reports.items() if each.has_left and each.pieces is None]
-        stint.on(Event.TURNED)
-        stint.may_replay = reply.may_replay
+        stint.on_turned(order := stint.order, reply, self._pieces.get(stint.step, {}))
         self.division.on_turned(self.record.id, reply)
-        has_work = not all(each.is_idle for each in reply.reports)
-        if not order.is_trial:
-            stint.has_work = has_work
-        stint.figures = Figures(
-            turn_s=reply.turn_s,
-            state_bytes=sum(_state_bytes(each.pieces or {}) for each in reply.reports),
-            ended=max(reports.keys() - left, default=-1),
-            left=max(left, default=-1),
-            differs=-1 if order.is_new else self._compare(stint, order, reply.reports, left),
-            trial_has_work=has_work,
-            has_checked=any(map(checked_in, reply.reports)),
-        )
-        if item.turn.is_probed and not left:
+        if stint.has_left:
+            return
+        if item.turn.is_probed:
             self._vote(stint, reply.reports)
-        if order.is_new and not left:
+        if order.is_new:
             self._keep(stint, order, reply.reports, now)
 
     def on_lost(self, item: GangTurn, error: str, tries: int) -> None:
@@ -225,66 +168,52 @@ class Gang:
             return [work.LEFT_ALONE.format(stint.figures.left)]
         return [f"simulation step {stint.step}: the gang waits for its other nodes"]
 
-    def _current_stint(self) -> _Stint | None:
+    def _current_stint(self) -> Stint | None:
         stint, record = self._stint, self.record
-        if (
-            stint and stint.state.has_begun_turn and stint.step > record.last_step
-        ):  # The run has failed.
+        if stint and stint.state.has_begun_turn and stint.step > record.last_step:  # It has failed.
             while self._lane.heap:
                 self._lane.pop()
             self._lane.ticket = None
-            self._has_stopped, self._stint, self.launchers = True, None, set()
+            self._has_stopped, self.launchers = True, set()
+            self._end(stint, Event.STOP)
         elif (
             stint
             and stint.step < self._simulation.next_step
-            and not self._lasts_to(stint, stint.step)
+            and not stint.lasts_to(self.record, stint.step)
         ):
-            self._stint = None
+            self._end(stint, Event.MOVE)
             self._retire(stint)
         if self._stint is None and self._pieces and not self._has_stopped:
-            self._stint = self._new_stint(min(self._pieces))
+            pieces = self._pieces[step := min(self._pieces)]
+            if len(pieces) == len(record.plan.placement(step).partitions_of[self._here]):
+                self._stint = Stint(self._here, record, step, pieces)
         return self._stint
 
-    def _lasts_to(self, stint: _Stint, step: int) -> bool:
-        layout = self.record.plan.placement(step)
-        return (layout.nodes, layout.owners) == (stint.layout.nodes, stint.layout.owners)
+    def _end(self, stint: Stint, cause: Event) -> None:
+        stint.on(cause)
+        self._stint, self._keeps_rows_until, self.division.pauses = None, 0.0, True
 
-    def _retire(self, stint: _Stint) -> None:
+    def _retire(self, stint: Stint) -> None:
         """Ranks on other nodes may still be in their last step, and need ours until it ends."""
         name = stint.launcher(is_trial=False)
         part = self._part(f"{name} end", b"", Figures())
         self._fences.enter(stint.layout.nodes, part, lambda _: self.launchers.discard(name))
 
-    def _new_stint(self, step: int) -> _Stint | None:
-        record, layout = self.record, self.record.plan.placement(step)
-        partitions, sizing = layout.partitions_of[self._here], None
-        if len(self._pieces[step]) < len(partitions):
-            return None
-        replay = Replay(step - 1, [self._pieces[step][each] for each in partitions])
-        if record.spec.ranks_max:
-            sizing = Sizing(
-                len(layout.nodes), layout.nodes.index(self._here), record.spec.ranks_max
-            )
-        root = record.plan.member[layout.nodes[0]].incarnation
-        name = xxhash.xxh3_64_hexdigest(f"{record.id} {record.generation} {step} {root}".encode())
-        schedule = Schedule(replay.state_step, step)
-        return _Stint(name, layout, partitions, sizing, step, schedule, replay)
-
     def _is_ready(
-        self, stint: _Stint, owned: Mapping[Tenant, int], running: Mapping[Tenant, int], now: float
+        self, stint: Stint, owned: Mapping[Tenant, int], running: Mapping[Tenant, int], now: float
     ) -> bool:
         if stint.has_left:
             return True
         if self._is_lasting and self.launchers and not stint.turns:
             return False  # Other nodes may still need the ranks that are to serve it.
         if len(self._pieces.get(stint.step, ())) < len(stint.partitions):
-            stint.pauses = True
+            self.division.pauses = True
             return False
         policy, analysis, rows = self.record.spec.policy, self._analysis.lane, self._lane.width
         has_own_cores = not policy.lends and owned[analysis.tenant] > 0
         if has_own_cores or self._analysis.computed_through() >= stint.step - 1:
             return True
-        if not (stint.pauses or is_overdue(self.record)):
+        if not (self.division.pauses or is_overdue(self.record)):
             return True
         if policy.name == "turns":
             return False
@@ -301,15 +230,14 @@ class Gang:
             self._out.append(SettleAgain(wait_s))
         return wait_s == 0
 
-    def _muster(self, stint: _Stint, table: CoreTable) -> None:
+    def _muster(self, stint: Stint, table: CoreTable) -> None:
         record, step, cores = self.record, stint.step, sharing.cores_for(self.record, table)
         may_replay = stint.may_replay and not (stint.sizing or self.failed_steps.has_failed_trial)
         must_save = not may_replay or step == record.last_step or record.may_keep(step)
         is_awaited = not {*record.plan.owed}.isdisjoint(record.plan.crew)  # For a node's return.
         figures = structs.replace(
             stint.figures,
-            must_save=must_save or is_awaited or not self._lasts_to(stint, step + 1),
-            has_work=stint.has_work,
+            must_save=must_save or is_awaited or not stint.lasts_to(self.record, step + 1),
             goes_on=not all(is_final(p, record.spec.steps) for p in self._pieces[step].values()),
             needs_pause=self._lane.width >= cores or self._analysis.computed_through() < step - 2,
             is_shared=table.granted != [record.id],
@@ -325,14 +253,14 @@ class Gang:
             news = stint.sizing.news(min(most, len(table.rows)))
         elif stint.sizing:
             if step_s or not stint.sizes:
-                stint.has_spare = sharing.wants_spare(record, cores, step_s, stint.has_spare)
-            news = stint.sizing.news(cores - stint.has_spare)
+                stint.sizing.spare = sharing.wants_spare(record, cores, step_s, stint.sizing.spare)
+            news = stint.sizing.news(cores - stint.sizing.spare)
         part = self._part(f"{stint.name} turn {stint.turns}", news, figures)
         self._fences.enter(
             stint.layout.nodes, part, functools.partial(self._queue_up, stint, table)
         )
 
-    def _queue_up(self, stint: _Stint, table: CoreTable, total: Fence) -> None:
+    def _queue_up(self, stint: Stint, table: CoreTable, total: Fence) -> None:
         """Skeen's way to one order: each node proposes a ticket, and the highest counts."""
         if not total.figures.is_shared:
             self._begin_turn(stint, table, total)
@@ -344,17 +272,20 @@ class Gang:
             stint.layout.nodes, part, functools.partial(self._begin_turn, stint, table)
         )
 
-    def _begin_turn(self, stint: _Stint, table: CoreTable, total: Fence) -> None:
+    def _begin_turn(self, stint: Stint, table: CoreTable, total: Fence) -> None:
         figures, was_trial = total.figures, bool(stint.order and stint.order.is_trial)
         self._lane.ticket, table.last_ticket = None, max(table.last_ticket, figures.ticket)
-        if stint is not self._stint or (not was_trial and self._stops(stint, figures)):
+        if stint.state is State.OVER or (not was_trial and self._stops(stint, figures)):
             return
         if stint.sizing and stint.sizing.follow(
             total.data, figures.turn_s, stint.schedule.launch_s
         ):
             self._resize(stint)
         order = stint.order = stint.schedule.next(figures, self.record.last_step)
-        stint.pauses, stint.keeps_rows_until = sharing.wants_pause(self.record, figures), 0.0
+        self.division.pauses, self._keeps_rows_until = (
+            sharing.wants_pause(self.record, figures),
+            0.0,
+        )
         if was_trial and not order.is_trial:
             self.launchers.remove(stint.launcher(is_trial=True))
             verdict = stint.schedule.replays.name.lower()
@@ -363,7 +294,7 @@ class Gang:
             self._begin_step(stint, order)
         stint.on(Event.MET)
         self.launchers.add(name := stint.launcher(order.is_trial))
-        launch = self._launch(stint, order) if order.is_launch else None
+        launch = stint.launch(self.record, order, self._is_lasting) if order.is_launch else None
         turn = work.Turn(name, order.step, order.wants_state, order.is_replay, launch)
         turn.all_are_idle = not (figures.trial_has_work if order.is_trial else figures.has_work)
         turn.is_last = order.is_new and order.step == self.record.spec.steps - 1
@@ -380,17 +311,12 @@ class Gang:
         self._lane.ticket = figures.ticket
         self._lane.push(GangTurn(self._lane, turn, stint.ranks, figures.turn_s))
 
-    def _resize(self, stint: _Stint) -> None:
+    def _resize(self, stint: Stint) -> None:
         """The old ranks can go at once, since those of all nodes have ended their turn."""
         self.launchers.discard(stint.launcher(is_trial=False))
-        stint.schedule, stint.sizes = Schedule(stint.step - 1, stint.step), stint.sizes + 1
-        stint.replay = self._replay_from_here(stint)
+        stint.resize(self._pieces[stint.step])
 
-    def _replay_from_here(self, stint: _Stint) -> Replay:
-        pieces = [self._pieces[stint.step][each] for each in stint.partitions]
-        return Replay(stint.step - 1, pieces)
-
-    def _stops(self, stint: _Stint, figures: Figures) -> bool:
+    def _stops(self, stint: Stint, figures: Figures) -> bool:
         if figures.differs >= 0:
             self.fail(DIFFERS.format(figures.differs))
         elif figures.left >= 0 and figures.ended >= 0:
@@ -401,65 +327,21 @@ class Gang:
             return False
         return True
 
-    def _begin_step(self, stint: _Stint, order: Order) -> None:
+    def _begin_step(self, stint: Stint, order: Order) -> None:
         for partition in stint.partitions:
             costs = {GangTurn.NAME: self._lane.predictor.cost_s(GangTurn.NAME, partition)}
             self._simulation.stages[order.step].add(partition, _ONE_TASK, costs)
         if not order.is_sampled:
             stint.replay = None
         elif stint.replay is None:
-            stint.replay = self._replay_from_here(stint)
+            stint.replay = stint.replay_from(self._pieces[stint.step])
 
-    def _launch(self, stint: _Stint, order: Order) -> Launch:
-        assert stint.replay is not None
-        layout = stint.layout
-        members = [self.record.plan.member[node] for node in layout.nodes]
-        hosts, ports = [each.host for each in members], [each.port for each in members]
-        here = layout.nodes.index(self._here)
-        owners = layout.owners
-        if stint.sizing:
-            owners = b"".join(pack_indices([at]) * n for at, n in enumerate(stint.sizing.counts))
-        return Launch(
-            owners,
-            hosts,
-            here,
-            order.step,
-            stint.replay.states,
-            layout.owners,
-            ports,
-            order.is_trial,
-            self._is_lasting,
-        )
-
-    def _compare(
-        self, stint: _Stint, order: Order, reports: list[RankReport], left: list[int]
-    ) -> int:
-        """After a launch or a replayed step: a rank that is now known to differ, or -1."""
-        replay = stint.replay
-        assert replay is not None
-        if left and order.step < stint.step:
-            return left[0]
-        if order.is_replay:
-            replay.follow(order.step, stint.ranks, reports)
-        if not (order.is_replay and order.step == stint.step - 1):
-            return -1
-        for seat, (rank, report) in enumerate(zip(stint.ranks, reports, strict=True)):
-            if order.is_trial:
-                saved, repeated = self._pieces[stint.step][rank], (report.pieces or {})[rank]
-                is_exact = replay.has_repeated(seat) and have_same_state(saved, repeated)
-                passes = is_exact and not report.may_differ
-            else:
-                passes = replay.has_repeated(seat) or report.may_differ
-            if not passes:
-                return rank
-        return -1
-
-    def _vote(self, stint: _Stint, reports: list[RankReport]) -> None:
+    def _vote(self, stint: Stint, reports: list[RankReport]) -> None:
         ballot, count = self._probes.vote(self.record, stint.step, [r.probed for r in reports])
         part = self._part(f"{stint.name} probe {stint.turns}", ballot, Figures())
         self._fences.enter(stint.layout.nodes, part, count)
 
-    def _keep(self, stint: _Stint, order: Order, reports: list[RankReport], now: float) -> None:
+    def _keep(self, stint: Stint, order: Order, reports: list[RankReport], now: float) -> None:
         try:
             pieces = joined(reports, stint.partitions)
         except ProgramError as error:
@@ -493,7 +375,3 @@ class Gang:
 
     def _part(self, key: str, data: bytes, figures: Figures) -> Fence:
         return Fence(self.record.id, self.record.generation, [], key, data, figures)
-
-
-def _state_bytes(pieces: Mapping[int, Piece]) -> int:
-    return sum(each[n].nbytes for each in pieces.values() for n in each if n.startswith(STATE))

@@ -16,6 +16,7 @@ _LAUNCH_S_MIN = 0.1  # The first step after a launch is slower too.
 class Sizing:
     def __init__(self, nodes: int, here: int, ranks_max: int) -> None:
         self.counts: list[int] = []  # Each node's ranks.
+        self.spare = False  # This node leaves a core to the rest.
         self._cores, self._here, self._ranks_max = [0] * nodes, here, ranks_max
         self._wanted: list[int] = []
         self._lost_s = 0.0

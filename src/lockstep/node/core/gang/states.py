@@ -1,4 +1,4 @@
-"""Where one node's part of a gang is, on its way from one turn to the next."""
+"""Where a stint is, on its way from one turn to the next."""
 
 from enum import Enum, auto
 
@@ -9,6 +9,7 @@ class State(Enum):
     IN_TURN = auto()  # The turn waits for its rows, or has them.
     FAILED = auto()  # Only a recovery, with a new gang, leads on from this and the next.
     FAILED_IN_TURN = auto()  # Ranks on other nodes may still be waiting for ours.
+    OVER = auto()  # Another stint may follow.
 
     def after(self, event: "Event") -> "State":
         assert (self, event) in _TRANSITIONS, f"{event} cannot happen in {self}"
@@ -24,6 +25,8 @@ class Event(Enum):
     MET = auto()  # All nodes are ready.
     TURNED = auto()  # Every rank here is at the beginning of a step again, or has left.
     FAILURE = auto()
+    MOVE = auto()  # The next step has its credit, and another layout.
+    STOP = auto()  # The run has failed in an earlier step.
 
 
 _TRANSITIONS = {
@@ -33,4 +36,8 @@ _TRANSITIONS = {
     (State.RESTING, Event.FAILURE): State.FAILED,  # What the ranks have saved is not valid.
     (State.MEETING, Event.FAILURE): State.FAILED,  # Some have left, or have replayed otherwise.
     (State.IN_TURN, Event.FAILURE): State.FAILED_IN_TURN,
+    (State.RESTING, Event.MOVE): State.OVER,
+    (State.MEETING, Event.MOVE): State.OVER,
+    (State.IN_TURN, Event.STOP): State.OVER,
+    (State.FAILED_IN_TURN, Event.STOP): State.OVER,
 }
