@@ -10,27 +10,53 @@ from lockstep.apps.lammps.image.places import Places
 
 
 class _AsNamed(Places):
+    """But for libraries' temporary folders, whose names are the same in every rank and run."""
+
+    def __init__(self, private: Path) -> None:
+        super().__init__()
+        self.private, self.temporary = str(private), tuple[str, ...]()
+
     def of(self, name: str) -> str:
-        return os.path.normpath(name)
+        name = os.path.normpath(name)
+        return self.private * name.startswith(self.temporary) + name
 
     claim = of
 
 
 class FilesInPlace(Files):
-    """An image has only their streams. The gang keeps their contents."""
+    """An image has only their streams, and temporary files. The gang keeps the others."""
 
     def __init__(self, base: int, inputs: Mapping[str, Path], potentials: Path) -> None:
         super().__init__(base, inputs, potentials)
-        self._places = _AsNamed()
+        self._places = self._as_named = _AsNamed(Path.cwd())  # The session's own folder.
+
+    def make_temporary(self, template: str) -> str:
+        self._as_named.temporary += (os.path.normpath(template[:-6]),)
+        name = super().make_temporary(template)
+        Path(self._local(name)).mkdir(parents=True, exist_ok=True)
+        return name
 
     def save(self, read_later: ReadLater) -> SavedFiles:
         self.flush()
         streams = {address: self._as_it_stands(address) for address in self._streams}
-        return SavedFiles(streams, {}, entered=self._entered)
+        private = self._as_named.private
+        contents = {
+            str(path).removeprefix(private): (path.read_bytes(), path.stat().st_size)
+            for folder in self._temporary
+            for path in sorted(Path(folder).iterdir())
+        }
+        temporary = [each.removeprefix(private) for each in self._temporary]
+        return SavedFiles(streams, contents, entered=self._entered, temporary=temporary)
 
     def load(self, saved: SavedFiles) -> None:
         self.close_all()
         self._entered = saved.entered
+        self._as_named.temporary += tuple(saved.temporary)
+        self._temporary = [*map(self._places.of, saved.temporary)]
+        for folder in self._temporary:
+            Path(folder).mkdir(parents=True, exist_ok=True)
+        for name, (data, _) in saved.contents.items():
+            Path(self._places.of(name)).write_bytes(data)
         for address, stream in saved.streams.items():
             self._reopen(address, stream)
         self.look_again()
@@ -44,11 +70,12 @@ class FilesInPlace(Files):
         """What `flush` has emptied: the open files, and the programs that compress them."""
         streams = self._streams.values()
         programs = [word for each in streams if each.program for word in each.program.split()[:1]]
-        return [each.name for each in streams if each.writes] + programs + ["sh"] * bool(programs)
+        names = [self._places.of(each.name) for each in streams if each.writes]
+        return names + programs + ["sh"] * bool(programs)
 
     def _prepare_to_write(self, name: str, appends: bool) -> None:
         """Python opens it first, so that the rank knows of it."""
-        path, self._has_news = Path(name), True
+        path, self._has_news = Path(self._places.of(name)), True
         if path.is_symlink() and (earlier := self._travelling(name)) and path.samefile(earlier):
             path.unlink()
             shutil.copyfile(earlier if appends else os.devnull, path)

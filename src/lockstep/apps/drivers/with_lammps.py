@@ -49,6 +49,7 @@ class Lammps(Engine):
         assert isinstance(instance.files, FilesInPlace)
         self._instance, self._files, self._kept = instance, instance.files, _Kept(Cursor([]))
         self._feeder = _Feeder(instance, self._kept.cursor, ())
+        self._feeder.plugins = image.installed_plugins()
         self._given: Any = None  # What the driver holds, also after it has closed and opened it.
 
     def open(self, arguments: Sequence[str]) -> Any:
@@ -109,6 +110,7 @@ class Lammps(Engine):
 
     def state(self) -> dict[str, Any]:
         self._kept.cursor.past = Past()
+        self._instance.begin_step()
         if self._kept.first:
             self._kept.upheavals = self._kept.upheavals or self._upheavals
         blocks = self._instance.save()._asdict() if self._kept.is_open else {}
@@ -118,6 +120,7 @@ class Lammps(Engine):
         self._kept = msgspec.msgpack.decode(saved["kept"], type=_Kept)
         if self._kept.is_open:
             self._instance.load(image.Image(saved["pages"], saved["contents"]))
+            self._instance.begin_step()
             self._attach()
         else:
             self._given.lmp = None
@@ -202,6 +205,11 @@ class _Feeder(Interpreter):
         self.has_atom_energies = snapshot.ENERGIES in self.needs
         if self.has_atom_energies or per_atom.among(self.needs):
             super().ask_for_energies(timestep)
+
+    def check(self, words: list[str]) -> None:
+        if words[0] == "dump" and (style := "".join(words[3:4])).startswith(("netcdf", "h5md")):
+            raise ProgramError(f"a driver has no dump {style}, which a resume could not cut back")
+        super().check(words)
 
     def execute(self, words: list[str]) -> None:
         if words[0].startswith(_READING):
