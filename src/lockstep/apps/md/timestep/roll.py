@@ -18,7 +18,7 @@ from lockstep.apps.md.timestep.crew import Crew, Longs, fields_of
 _TURN, _ENDED, _SEATS = range(3)  # The door then has an entry for each seat.
 _KNOCKS, _IS_HEARD = -1, -2  # Or else 0, or the seats of the crew that takes it in.
 _FOR_CORES, _FOR_COSTS = 10, 100  # The least times between musters, in what the last one took.
-_COSTS_S_MIN = 1.0
+_COSTS_S_MIN, _GROWTH_MAX = 1.0, 4
 
 
 class Wishes(NamedTuple):
@@ -62,9 +62,9 @@ class Roll:
         return self._muster(seats)
 
     def note_price(self, seconds: float) -> None:
-        """Of the muster that has just ended."""
-        self._price_s = seconds
-        self._put_off(_FOR_CORES * seconds)
+        """Of the muster that has just ended. One stall must not hold the cores for seconds."""
+        self._price_s = min(seconds, _GROWTH_MAX * self._price_s or seconds)
+        self._put_off(_FOR_CORES * self._price_s)
 
     def close(self) -> None:
         """Once the step has no timesteps left."""
