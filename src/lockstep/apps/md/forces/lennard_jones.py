@@ -77,7 +77,8 @@ def _forces(
         batch, listed = firsts[begin : begin + BATCH], others[begin * WIDTH :]
         for n in range(len(batch)):
             square, types = pairwise.gather(points, batch, listed, n, kept)
-            put(kept, n, FOURTH, types)
+            if kinds > 1:
+                put(kept, n, FOURTH, types)
             put(kept, n, PUSH, 1.0 / square)
         for n in range(len(batch)):
             if kinds > 1:
