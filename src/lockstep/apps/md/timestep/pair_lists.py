@@ -32,8 +32,6 @@ from lockstep.apps.md.timestep.division import CORNER, LOW, RATE, SHAPE, bin_of
 from lockstep.apps.md.timestep.sorting import IDS
 
 _GROUP = 8  # So many points of one column share their candidates.
-_SPREAD = 3 * _GROUP * WIDTH
-_ROUNDING = 2.0**-20  # Several times that of floats. A pair that is listed in vain adds nothing.
 # With a byte for each point of a group: ones, and which of the group itself a point may meet.
 _EACH, _LATER, _OTHERS = (
     int.from_bytes(bytes(bits(n) & 255 for n in range(_GROUP)), "little", signed=True)
@@ -98,7 +96,6 @@ def _build(
     candidates, allowed = np.empty(room, np.int32), np.empty(room, np.int64)
     masks = np.empty(room * _GROUP, np.uint8)
     words, outer = masks.view(np.int64), allowed.view(np.uint8)
-    twos, group = masks.view(np.uint16), simd.on_stack(_SPREAD, np.float32)
     ends = np.zeros((2, _POINTS + 1), np.int64)
     ends[INTERIOR, :_POINTS], lists.queues[worker, LISTED : LISTED + 2] = half, 0
     while i < end:
@@ -109,10 +106,9 @@ def _build(
                 i += 1
                 continue
         stop, found = _find_runs(table, starts, bins, reach, i, stop, spans, corner, around, runs)
-        limit = _spread_group(table, reach, i, stop, group)
         for run in range(found):
             low, high = signed(runs[run, 0]), signed(runs[run, 1])
-            count = _compare(table, limit, i, group, low, high, candidates, allowed, twos, count)
+            count = _compare(table, reach, i, low, high, candidates, allowed, masks, count)
         if max(ends[BORDER, _END], ends[INTERIOR, _END] - half) + (count + 2) * _GROUP > half:
             raise MemoryError("a core has too many pairs of atoms")
         if not around:
@@ -205,30 +201,10 @@ def _find_runs(
 
 
 @inlined
-def _spread_group(table: Reals, reach: float, first: int, end: int, group: Array) -> float:
-    """Its places as floats, from its first point on. A vector has two points, in half its lanes each.
-
-    Returns the squared reach, with room for their rounding.
-    """
-    extent = 0.0
-    for axis in range(3):
-        origin = table[axis, unsigned(first)]
-        for i in range(first, end):
-            extent = max(extent, abs(table[axis, unsigned(i)] - origin))
-        for two in range(_GROUP // 2):
-            i = unsigned(first + 2 * two)
-            one, other = table[axis, i] - origin, table[axis, i + unsigned(1)] - origin
-            both = simd.narrowed(group, simd.doubles(one), simd.doubles(other))
-            simd.store(group, (two * 3 + axis) * simd.FLOATS, both)
-    return (reach + (extent + reach) * _ROUNDING) ** 2
-
-
-@inlined
 def _compare(
     table: Reals,
-    limit: float,
-    first: int,
-    group: Array,
+    reach: float,
+    group: int,
     low: int,
     high: int,
     candidates: Indices,
@@ -238,20 +214,16 @@ def _compare(
 ) -> int:
     """Appends a run to the `candidates`, eight points to each, and returns their new number.
 
-    For each of them and each point of the group, a byte of `masks` says which may be in reach, and
-    a byte of `allowed` which count.
+    For each of them and each point of the group, a byte of `masks` says which are in reach, and a
+    byte of `allowed` which count.
     """
-    origin = table[0, unsigned(first)], table[1, unsigned(first)], table[2, unsigned(first)]
     for j in range(low, high, WIDTH):
-        a, b = simd.load_at(table, 0, j) - origin[0], simd.load_at(table, 1, j) - origin[1]
-        c = simd.load_at(table, 2, j) - origin[2]
-        x, y, z = simd.narrowed(group, a, a), simd.narrowed(group, b, b), simd.narrowed(group, c, c)
-        for two in range(_GROUP // 2):
-            at = two * 3 * simd.FLOATS
-            dx, dy = x - simd.load(group, at), y - simd.load(group, at + simd.FLOATS)
-            dz = z - simd.load(group, at + 2 * simd.FLOATS)
+        x, y, z = simd.load_at(table, 0, j), simd.load_at(table, 1, j), simd.load_at(table, 2, j)
+        for member in range(_GROUP):
+            i = unsigned(group + member)
+            dx, dy, dz = x - table[0, i], y - table[1, i], z - table[2, i]
             square = simd.fma(dx, dx, simd.fma(dy, dy, dz * dz))
-            masks[unsigned(count * (_GROUP // 2) + two)] = simd.less_bits(square, limit)
+            masks[unsigned(count * _GROUP + member)] = simd.less_bits(square, reach * reach)
         candidates[unsigned(count)] = j
         allowed[unsigned(count)] = ((1 << min(high - j, WIDTH)) - 1) * _EACH
         count += 1
