@@ -7,5 +7,5 @@ See docs/internals/timestep.md. In reading order:
     Who holds which atoms       placement, tuning, cuts, space, division, domain, mail
     Who moves them              tile, tiling, tile_boxes, shifts, renewal, sorting, matching
     Forces                      anchors, pair_lists, cell_lists, chunks, rounds, sweep, halos
-    Within and between nodes    crew, post, tree, totals, sums
+    Within and between nodes    crew, pages, post, tree, totals, sums
 """

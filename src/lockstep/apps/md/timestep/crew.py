@@ -1,9 +1,7 @@
 """A crew: the ranks on one node that share a domain's arrays. Each is a *worker*."""
 
-import ctypes
 import functools
 import math
-import mmap
 import os
 import pickle
 import typing
@@ -16,6 +14,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from lockstep.apps.kernels import atomics
 from lockstep.apps.kernels.kernel import Indices, Kernel, Reals, inlined
+from lockstep.apps.md.timestep import pages
 
 WORKERS_MAX = 32
 LINE = 16
@@ -32,20 +31,12 @@ WORKER, SIZE, MEETING, ROUND, WAITED = range(5)
 
 _NOTE_BYTES_MIN = 1 << 20
 _VALUES_MAX = 1 << 14
-_LIBC = ctypes.CDLL(None)
 
 
 def fields_of(kind: Any) -> Any:
     """The type in kernels of a named tuple of annotated arrays."""
     hints = typing.get_type_hints(kind, include_extras=True).values()
     return types.BaseTuple.from_types([hint.__metadata__[0] for hint in hints], kind)
-
-
-def release(array: Reals) -> None:
-    """Gives back the whole pages of part of a `Crew.array`, which are zeros from then on."""
-    first = -(-array.ctypes.data // mmap.PAGESIZE) * mmap.PAGESIZE
-    size = max(array.ctypes.data + array.nbytes - first, 0) // mmap.PAGESIZE * mmap.PAGESIZE
-    _LIBC.madvise(ctypes.c_void_p(first), ctypes.c_size_t(size), mmap.MADV_REMOVE)
 
 
 class Crew:
@@ -61,12 +52,14 @@ class Crew:
         self.shown = self.array("values", (2, seats, _VALUES_MAX + LINE))
         """Each worker's values, on the side of the last meeting's parity."""
 
-    def array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike = float) -> Any:
+    def array(
+        self, name: str, shape: tuple[int, ...], dtype: DTypeLike = float, may_be_huge: bool = False
+    ) -> Any:
         """Zeros that all workers see. Only the pages that they touch take memory."""
         fd = os.open(self._folder / name, os.O_RDWR | os.O_CREAT, 0o600)
         try:
-            os.ftruncate(fd, math.prod(shape) * np.dtype(dtype).itemsize)
-            return np.frombuffer(mmap.mmap(fd, 0), dtype).reshape(shape)
+            size = math.prod(shape) * np.dtype(dtype).itemsize
+            return pages.mapped(fd, size, may_be_huge).view(dtype).reshape(shape)
         finally:
             os.close(fd)
 

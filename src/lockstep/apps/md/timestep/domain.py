@@ -19,9 +19,9 @@ from lockstep.apps.kernels.kernel import Reals
 from lockstep.apps.md.forces import FORCES
 from lockstep.apps.md.forces.neighbours import FAR, WIDTH
 from lockstep.apps.md.integrate.course import CLOCK, Course
-from lockstep.apps.md.timestep import anchors, renewal, shifts, sorting, sweep, tile, ulimits
+from lockstep.apps.md.timestep import anchors, pages, renewal, shifts, sorting, sweep, tile, ulimits
 from lockstep.apps.md.timestep.chunks import BLOCK, QUEUE, Lists
-from lockstep.apps.md.timestep.crew import LINE, Crew, release
+from lockstep.apps.md.timestep.crew import LINE, Crew
 from lockstep.apps.md.timestep.division import Layout
 from lockstep.apps.md.timestep.layout import ATOM, POINT
 from lockstep.apps.md.timestep.mail import Mail
@@ -55,10 +55,11 @@ class Domain:
         self.number, self._crew, self._post, self._potential = post.here, crew, post, rounds
         seats = crew.seats
         rows = _rows_for(system, rounds.looks_around, len(post.seated), seats)
-        self._sides = crew.array("atoms", (2, rows, ATOM))
+        self._joins_pages = huge = 8 * POINT * system.atoms > pages.HUGE * len(post.seated)
+        self._sides = crew.array("atoms", (2, rows, ATOM), may_be_huge=huge)
         self._census = crew.array("census", (WITH_ARRIVALS + 2,), np.int64)
         self.shared: Callable[[str, int], Reals] = functools.cache(
-            lambda name, width: crew.array(name, (rows, width))
+            lambda name, width: crew.array(name, (rows, width), may_be_huge=huge)
         )
         """A row for each point."""
         self.points = self.shared("points", POINT)
@@ -179,6 +180,8 @@ class Domain:
             self._mailing = self.mail.to_neighbours(new, new)
         report, shift = (terms.call_of(each, own, tiled) for each in (shifts.report, shifts.shift))
         self.renewal = terms.Terms([report, *self._mailing, shift, *calls])
+        if self._joins_pages and old:
+            self._join_pages()
 
     def part(self, width: int) -> Reals:
         """What this tile's terms add to."""
@@ -229,8 +232,14 @@ class Domain:
             )
         return self._boxes[width]
 
+    def _join_pages(self) -> None:
+        """Of the arrays that every timestep streams through. After a refusal it asks no more."""
+        held, crew = len(self.all_atoms()), self._crew
+        for each in (*self._sides, self.points, self.boxes(FORCES).totals):
+            self._joins_pages &= pages.join(each[:held], crew.worker, crew.size)
+
     def _release(self) -> None:
         """A tile's rows shift with the cuts, so in time a worker would touch all its pages."""
         for boxes in self._boxes.values():
             for each in (boxes.spare, *boxes.parts[self._crew.worker :: self._crew.size]):
-                release(each)
+                pages.release(each)
