@@ -34,6 +34,15 @@ def add(sums: Reals, column: int, term: float) -> None:
 
 
 @inlined
+def add_lanes(limbs: Reals, at: int, terms: Any) -> None:
+    """The same for lanes. `limbs` has a vector for each from `at` on."""
+    for limb in range(ENERGY_LIMBS):
+        part, place = terms + _ROUNDERS[limb] - _ROUNDERS[limb], at + limb * simd.DOUBLES
+        simd.store(limbs, place, simd.load(limbs, place) + part)
+        terms = terms - part
+
+
+@inlined
 def add_finely(sums: Reals, column: int, term: float) -> None:
     for limb in range(LIMBS):
         part = term + _ROUNDERS[limb] - _ROUNDERS[limb]

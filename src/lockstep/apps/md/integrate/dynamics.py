@@ -11,7 +11,7 @@ import numpy as np
 
 from lockstep.apps.atoms.box import DT, Box
 from lockstep.apps.atoms.snapshot import System
-from lockstep.apps.kernels import exact_sums, noise
+from lockstep.apps.kernels import exact_sums, noise, simd
 from lockstep.apps.kernels.kernel import (
     In1,
     In2,
@@ -47,7 +47,6 @@ from lockstep.apps.md.integrate.groups import (
     FELT,
     FRICTION,
     Roles,
-    felt,
     members,
     role_of,
     row_of,
@@ -275,21 +274,27 @@ def _measure_rows(
     kick: float,
     sums: Out2,
 ) -> None:
-    """As if after the kick."""
+    """As if after the kick. Three lanes are the axes, so `forces` needs a spare row after it."""
     for limb in range(len(virial)):
         for axis in range(VIRIAL):
             sums[limb, axis] = virial[limb, axis]
-    kind, mask, role, mass, push, at = -1.0, -1.0, 0, 0.0, 0.0, 0
+    limbs = np.zeros((sums.shape[1] // ROW, exact_sums.ENERGY_LIMBS * simd.DOUBLES))
+    kind, mask, role, mass, push, place = -1.0, -1.0, 0, 0.0, 0.0, 0
     for row in rows:
         i = unsigned(row)
         if (atoms[i, TYPE] != kind) | (atoms[i, GROUPS] != mask):
             kind, mask = atoms[i, TYPE], atoms[i, GROUPS]
             role, mass = role_of(mask, bits), inertia[int(kind)]
-            push, at = kick / mass, VIRIAL + row_of(roles, role) * ROW
-        for axis in range(3):
-            speed = atoms[i, VELOCITY + axis] + felt(forces[i, axis], roles, role, axis) * push
-            exact_sums.add(sums, at + axis, mass * speed * speed)
-        sums[0, at + 3] += roles[role, COUNTS]
+            push, place = kick / mass, row_of(roles, role)
+        force = simd.load_at(forces, i, 0) * simd.load_at(roles, role, FELT)
+        force = force + simd.load_at(roles, role, ADDED)
+        speed = simd.load_at(atoms, i, VELOCITY) + force * push
+        exact_sums.add_lanes(limbs, place * limbs.shape[1], mass * speed * speed)
+        sums[0, unsigned(VIRIAL + place * ROW + 3)] += roles[unsigned(role), COUNTS]
+    for place in range((sums.shape[1] - VIRIAL) // ROW):
+        for limb in range(exact_sums.ENERGY_LIMBS):
+            for axis in range(3):
+                sums[limb, VIRIAL + place * ROW + axis] += limbs[place, limb * simd.DOUBLES + axis]
     exact_sums.carry(sums)
 
 
