@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.apps.md.timestep import legs, placement, tile, tiling
+from lockstep.apps.md.timestep import legs, pages, placement, tile, tiling
 from lockstep.apps.md.timestep.domain import Domain
 from lockstep.apps.md.timestep.placement import Placement
 from lockstep.apps.md.timestep.points import BROKEN
@@ -205,3 +205,12 @@ def test_a_long_stretch_of_an_odd_number_of_atoms_keeps_its_pressure_tensor(tmp_
     [result] = run(tmp_path, **keys, timesteps_per_step=12_000, deform={"x": {"scale": 1.2}})
     trace = sum(result.pressure_tensor[each] for each in ("xx", "yy", "zz"))
     assert trace / 3 == pytest.approx(result.pressure)
+
+
+def test_huge_pages_change_no_byte(tmp_path, monkeypatch):
+    keys = {"lattice": {"cells": 27, "density": 0.8}, "initial_temperature": 1.0}
+    keys |= {"timesteps_per_step": 30}
+    with monkeypatch.context() as patch:
+        patch.setattr(pages, "HUGE", 1 << 40)
+        expected = bytes_of(run(tmp_path, (2, 2), **keys))
+    assert bytes_of(run(tmp_path, (2, 2), **keys)) == expected
