@@ -96,3 +96,57 @@ The warm-up builds them now, in half the time, and a test forbids the compiler t
 | No candidates beyond the same side as their group | LJ's lists 22.3 to 18.8, on two workers |
 | A many-body potential's interior is listed apart, atom by atom | SW's waits 155 before, and not measured alone on a quiet host |
 | The interior's pairs fill the border's last entry | Lanes in use: EAM 0.80 to 0.85, LJ 0.85 to 0.89 |
+
+## A trace of every round
+
+Each rank recorded its clocks in every round, on 2 × 16 threads of an EPYC of family 25, which has no AVX-512. Commit 35ae4788 has the trace. These are µs for a timestep of 1,100 to 1,330 atoms a core.
+
+| | LJ | EAM | Tersoff |
+|---|---|---|---|
+| The mean timestep | 696 | 1,128 | 778 |
+| A calm one: the mean tile's kernels | 210 | 499 | 330 |
+| Its halos, links and moves | 105 | 156 | 129 |
+| Its waits | 68 | 150 | 86 |
+| Renewals add | 156 | 95 | 74 |
+| Stalls of over half a timestep add | 158 | 229 | 157 |
+| The busiest tile over the mean: in one timestep, and over 256 | 1.24, 1.14 | 1.22, 1.16 | 1.22, 1.14 |
+
+**The roofline.** By count, LJ's kernel takes 210 micro-operations for eight pairs with AVX2, and an atom has 6.2 such entries. At four a cycle, with two threads on a core, that is 216 ns. It takes 180 to 200. So the kernels are at this processor's limit for their way of working, and alone would have 3.3 to 4.7 times LAMMPS's speed.
+A calm timestep lasts as long as its busiest tile. The crossing is hidden, so fewer messages would gain only their CPU time.
+
+**What the prototype does not pay:** services that [interrupt its ranks](common-beats.md), the mail and the matching of ids across the link, rows of 144 bytes, and renewals in Python. It was also measured with AVX-512, which favours our kernels more than LAMMPS's.
+
+### Shifting cuts
+
+Cuts by time were made in Python, every 128 timesteps at most, for 7 to 11 ms each. Now every renewal shifts them in compiled code. Each tile counts its atoms in 32 layers behind each face, since one mean density would throw a crystal's planes to and fro.
+
+| Core-ns, in turn | LJ | LJ | EAM | Tersoff | `front` |
+|---|---|---|---|---|---|
+| Before | 630 | 621 | 1,000 | 657 | 1,100 |
+| After | 593 | 573 | 878 | 642 | 929 |
+| The busiest tile over 256 timesteps, before | 1.14 | 1.15 | 1.16 | 1.14 | 1.21 |
+| After | 1.03 | 1.04 | 1.05 | 1.08 | 1.07 |
+| Over 16 timesteps, before | 1.17 | 1.17 | 1.18 | 1.15 | 1.25 |
+| After | 1.12 | 1.13 | 1.15 | 1.21 | 1.13 |
+
+Each is one run, and "after" has the next table's first three changes too. The kernels of EAM and `front` were also 8 and 15% faster in the second run, which is the host's doing or the pauses'.
+A shift then took away 0.6 of a difference. That chased noise under Tersoff, whose lists last 33 timesteps, so it is 0.3 now, without a race of its own. Most of the remaining spread changes within 16 timesteps, and no cut can follow it.
+
+**A mistake.** The help that a tile gets is counted by tile, and its cost by worker. After a muster those differ, and a negative cost failed the main job.
+
+| Change | Its own gain |
+|---|---|
+| A tile begins with its interior while its ghosts are late | Waits for ghosts fall from 30 to 76 µs to under 12. Those for the other domain take up a half or more of that. |
+| All views' lines are asked for at once, and none beyond their ends | None that shows: halos took 41 and 42 µs for LJ, and then 43 and 42. |
+| A wait pauses, for the core's other thread | Not measured alone |
+| Surveys wait for a muster | LJ's renewals in Python: 37 in 6,000 timesteps before. Not timed. |
+| A barostat's virial, its check and the kinetic energies take whole rows | On one core, 46 ns to 41 and then to 36 |
+| LJ with one type keeps no types | 101 to 97 ns with AVX2, and nothing with AVX-512 |
+| Huge pages for a domain of over 65,000 atoms | On one core with 100,000: moves 22 and 26 ns to 13 and 16, kernels 103 to 96 and 99 |
+
+### What failed, or was left
+
+- **Listing with floats** (a5184137) should have halved the comparisons, and took 240 ns an atom as before. So the time is in appending, or in finding the runs.
+- **Helping after 15 µs** fell on an overbooked host. By count, a cheap chunk costs a helper twice what it saves its owner.
+- **Chunks of 128 atoms** make Tersoff's kernel 4% faster, since a chunk costs it 660 ns. They would delay each message by as much.
+- **A second, thinner list** that each tile prunes by itself could gain LJ 12% by count. It doubles the lists' memory.

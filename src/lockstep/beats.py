@@ -9,7 +9,7 @@ import time
 _BEAT_S = 0.102  # So whatever is due some tenths of a second after one beat is due at another.
 
 
-def wait_s(about_s: float = _BEAT_S) -> float:
+def wait_s(about_s: float) -> float:
     """Until the beat that is nearest to so much later. A wait under half a beat stays as it is."""
     if about_s < _BEAT_S / 2:
         return about_s
