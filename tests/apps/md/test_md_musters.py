@@ -1,13 +1,13 @@
 """Cores leave a step of `md` and join it, and no byte changes."""
 
 import random
-import time
 
 import pytest
 
 import lockstep
 from lockstep.apps.md.timestep import chunks, roll, tile
 from lockstep.apps.md.timestep.placement import Placement
+from lockstep.apps.md.timestep.tuning import Times
 from lockstep.apps.md.timestep.worker import Worker
 from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster
@@ -111,13 +111,12 @@ def test_a_blow_up_is_not_lost_with_the_rank_that_has_seen_it(tmp_path, monkeypa
 
 
 def test_a_slow_node_gets_fewer_atoms_within_a_step(tmp_path, monkeypatch):
-    move = Worker._move
-
-    def slowly(self, how, atoms, *rest):
-        if not self._domain.number:
-            time.sleep(2e-5 * len(atoms))
-            (tmp_path / "held").write_text(str(len(atoms)))
-        move(self, how, atoms, *rest)
+    def times(self):
+        """They stand in for the clock's."""
+        if self.domain.number:
+            return Times(all_s=len(self.domain.atoms))
+        (tmp_path / "held").write_text(str(len(self.domain.atoms)))
+        return Times(all_s=4 * len(self.domain.atoms))
 
     def at_once(self, *given):
         note(self, *given)
@@ -125,10 +124,10 @@ def test_a_slow_node_gets_fewer_atoms_within_a_step(tmp_path, monkeypatch):
 
     note, keys = Placement.note_renewals, MELT | {"timesteps_per_step": 200}
     keys["lattice"] = {"cells": [24, 5, 5], "density": 0.8}
-    monkeypatch.setattr(Worker, "_move", slowly)
+    monkeypatch.setattr(Placement, "_times", times)
     monkeypatch.setattr(Placement, "note_renewals", at_once)
     run(tmp_path, (2, 1), **keys)
-    assert int((tmp_path / "held").read_text()) < 0.4 * 24 * 5 * 5 * 4
+    assert int((tmp_path / "held").read_text()) < 0.3 * 24 * 5 * 5 * 4
 
 
 def test_another_run_gets_its_cores_within_a_step_and_gives_them_back(tmp_path):
