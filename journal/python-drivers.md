@@ -18,6 +18,8 @@ What cannot be pickled is refused by name. Treating all such objects as "made an
 A slice of `atoms.positions` is pickled as a view, and what `extract_atom` returns as an address, which the memory image keeps valid.
 
 An edited set-up would be overwritten by saved objects without a word. So its names and constants are in the identity. They are read from the bytecode, since a function that came as a pickle has no source.
+A set's order depends on its past, which no pickle has. So each save lays it out as a restore would. That differs from plain Python, but not after a kill.
+Lists, dicts, arrays and generators that an unsaved calculator also holds are filled in place. Doing so for all would cost a call of Python for each object.
 
 ## Calculators
 
@@ -29,6 +31,7 @@ One that fails starts afresh, and the first forces are compared with the saved o
 `Langevin(trajectory=...)` deletes its file, and `open("w")` empties it. So a later start moves the working folder's files aside, runs the set-up, and puts them back under the open descriptors.
 A local run's folder also has what an unsaved step wrote. Carrying the files in the pieces, as on a cluster, would be exact for any library, but would limit a workstation's trajectory to 256 MiB.
 Instead each step notes the length and both ends of the files that Python or LAMMPS has opened. The head is for `.traj` and `.dcd`, which count their frames there.
+A file that a step replaces or removes is first copied beside the output, for eight steps. Without that, `save(load() + 1)` counted a killed step twice.
 Only the node that wrote a file cuts it back, or two nodes would each claim it.
 
 LAMMPS's files lie in the working folder, unlike a script's, because drivers write data files for LAMMPS and read its dumps.

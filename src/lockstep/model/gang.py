@@ -172,6 +172,8 @@ class Rank(ABC):
     """A folder in memory that those ranks share. It goes when they end."""
     working_folder: Path | None = None
     """Where it begins, if Lockstep keeps what it writes there. An inline rank has none."""
+    notes_folder: Path | None = None
+    """It outlasts the ranks. There is one only where unsaved steps' files do, as in a local run."""
     first_step: int
     """0, or the step after the one that `pieces` are from."""
     pieces: Mapping[int, Mapping[str, Any]]

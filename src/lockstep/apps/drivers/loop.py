@@ -13,7 +13,7 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.drivers import set_up
 from lockstep.apps.drivers.sights import SIGHT, VALUES, Analyses, Sight
-from lockstep.apps.drivers.variables import Reduced, Variables
+from lockstep.apps.drivers.variables import Reduced, Variables, as_loaded
 from lockstep.apps.drivers.written import Saved, Written
 
 FORMAT = 1
@@ -29,8 +29,8 @@ class Engine(ABC):
         """The arrays that the analysis uses."""
 
     @abstractmethod
-    def begin(self, subject: Any) -> None:
-        """Where the set-up ends, with what the driver has given to `steps`."""
+    def begin(self, subject: Any, find: Callable[[], Any]) -> None:
+        """Where the set-up ends. `find` returns what the variable of `subject` has by then."""
 
     @abstractmethod
     def sight(self) -> Sight | None:
@@ -92,6 +92,7 @@ class Driver:
         self._made_anew: list[Any] = [self]
         self._values: dict[str, Any] = {}
         self._main: Any = None
+        self._as_loaded: dict[int, dict[str, Any]] = {}
         self._has_looped = False
         self._left_in: Callable[[], None] | None = None  # Ends the step that it has broken off.
 
@@ -103,7 +104,7 @@ class Driver:
         if frame.f_code is not self._main or not set_up.begins_a_loop(frame):
             raise ProgramError(f"write `{set_up.LOOP}` just so, in the driver's own function")
         self._has_looped = True
-        return self._loop(frame, subject)
+        return self._loop(frame, subject, set_up.finder_of_argument(frame))
 
     def publish(self, **values: Any) -> None:
         """Adds them to the present step's result. They replace values of the same names."""
@@ -121,7 +122,8 @@ class Driver:
         self._rank.keep_open(path)
 
     def run(self, main: Callable[[Any], object]) -> None:
-        self._main = set_up.function_of(main).__code__
+        function = set_up.function_of(main)
+        self._main, self._as_loaded = function.__code__, as_loaded(function)
         if self._rank.first_step:
             self._written.set_aside()
             self._engine.of_all_ranks(None)
@@ -139,11 +141,13 @@ class Driver:
         if self._left_in:
             self._left_in()
 
-    def _loop(self, frame: FrameType, subject: Any) -> Iterator[int]:
+    def _loop(self, frame: FrameType, subject: Any, find: Callable[[], Any]) -> Iterator[int]:
         rank, engine = self._rank, self._engine
-        engine.begin(subject)
+        engine.begin(subject, find)
         anew = [*self._made_anew, *engine.made_anew()]
-        variables = Variables(frame, self._written, anew, engine.calculators(), engine.reduce)
+        variables = Variables(
+            frame, self._written, anew, engine.calculators(), engine.reduce, self._as_loaded
+        )
         if rank.first_step:
             self._restore(variables)
         self._written.is_setting_up = False

@@ -16,6 +16,7 @@ from lockstep import ProgramError
 LOOP = "for step in driver.steps(...):"
 _SCALARS = (int, float, complex, str, bytes, type(None), np.number, PurePath)
 _NAMING = ("LOAD_", "STORE_", "BINARY_OP", "IMPORT_", "KW_NAMES")
+_ATTRIBUTES = ("LOAD_ATTR", "LOAD_METHOD")
 _FILLING = ("CACHE", "EXTENDED_ARG", "SWAP", "NOT_TAKEN")
 
 
@@ -30,13 +31,17 @@ def function_of(main: Callable[..., Any]) -> FunctionType:
 def identity(main: Callable[..., Any]) -> dict[str, str]:
     """What a resume must not change, since saved objects would replace what it makes."""
     function = function_of(main)
-    code, before = function.__code__, []
-    for each in dis.get_instructions(code):
-        if each.opname in ("LOAD_ATTR", "LOAD_METHOD") and each.argval == "steps":
+    code = function.__code__
+    bound = len(main.args) if isinstance(main, functools.partial) else 0
+    driver, before = code.co_varnames[bound : bound + 1], list[dis.Instruction]()
+    for each in _acting(code):
+        if each.opname in _ATTRIBUTES and each.argval == "steps" and _name(before[-1]) in driver:
             break
         before.append(each)
     else:
         raise ProgramError(f"{function.__name__}() needs a loop `{LOOP}`")
+    helpers = _called_by(before, function.__globals__, {code: None})
+    before += [each for helper in helpers for each in _acting(helper)]
     words = [
         each.argval
         for each in before
@@ -44,7 +49,7 @@ def identity(main: Callable[..., Any]) -> dict[str, str]:
         and each.opname != "LOAD_CLOSURE"
         and not isinstance(each.argval, CodeType)  # A resume may mend an observer.
     ]
-    used = names_in(code) & function.__globals__.keys()
+    used = names_in(code).union(*map(names_in, helpers)) & function.__globals__.keys()
     given = {name: function.__globals__[name] for name in used}
     cells = (each.cell_contents for each in function.__closure__ or ())
     arguments = dict(zip(code.co_freevars, cells, strict=True))
@@ -74,6 +79,23 @@ def begins_a_loop(frame: FrameType) -> bool:
     return [*itertools.islice(_names_of(later), 2)] == ["GET_ITER", "FOR_ITER"]
 
 
+def finder_of_argument(frame: FrameType) -> Callable[[], Any]:
+    """If that of the present call is a variable or its attribute, it returns the latest value."""
+    before = [e for e in _acting(frame.f_code) if e.offset < frame.f_lasti]
+    before, path = [each for each in before if "CALL" not in each.opname], list[str]()
+    while before[-1].opname == "LOAD_ATTR":
+        path.insert(0, before.pop().argval)
+    if not any(kind in before[-1].opname for kind in ("_FAST", "_DEREF", "_GLOBAL")):
+        return lambda: None
+    name, is_global = _name(before[-1]), "_GLOBAL" in before[-1].opname
+
+    def find() -> Any:
+        found = (frame.f_globals if is_global else frame.f_locals).get(name)
+        return functools.reduce(lambda owner, each: getattr(owner, each, None), path, found)
+
+    return find
+
+
 def is_breaking(frame: FrameType) -> bool:
     """Whether it drops its loop by `break` or `return`, and not by an exception."""
     present = (each for each in _instructions(frame.f_code) if each.offset == frame.f_lasti)
@@ -83,6 +105,32 @@ def is_breaking(frame: FrameType) -> bool:
 @functools.cache
 def _instructions(code: CodeType) -> list[dis.Instruction]:
     return [*dis.get_instructions(code)]
+
+
+def _acting(code: CodeType) -> list[dis.Instruction]:
+    return [each for each in _instructions(code) if each.opname not in _FILLING]
+
+
+def _name(instruction: dis.Instruction) -> Any:
+    """One instruction may load two variables."""
+    found = instruction.argval
+    return found[-1] if isinstance(found, tuple) and found else found
+
+
+def _called_by(
+    instructions: list[dis.Instruction], named: dict[str, Any], seen: dict[CodeType, None]
+) -> list[CodeType]:
+    """The functions and constructors of the same file, also those that they call."""
+    found = []
+    for each in instructions:
+        if each.opname == "LOAD_GLOBAL" and (each.arg or 0) & 1:  # It is about to be called.
+            called = named.get(each.argval)
+            called = vars(called).get("__init__") if isinstance(called, type) else called
+            is_own = isinstance(called, FunctionType) and called.__globals__ is named
+            if is_own and called and (code := called.__code__) not in seen:
+                seen[code] = None
+                found += [code, *_called_by(_acting(code), named, seen)]
+    return found
 
 
 def _names_of(instructions: Iterator[dis.Instruction]) -> Iterator[str]:

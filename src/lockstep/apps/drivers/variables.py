@@ -7,6 +7,7 @@ calculators and `with` statements refer to it. See journal/python-drivers.md.
 import contextlib
 import copyreg
 import ctypes
+import functools
 import io
 import os
 import pickle
@@ -28,7 +29,7 @@ import cloudpickle
 import numpy as np
 
 from lockstep import ProgramError
-from lockstep.apps.drivers import streams
+from lockstep.apps.drivers import shared, streams
 from lockstep.apps.drivers.set_up import is_constant, names_in
 from lockstep.apps.drivers.written import Written
 
@@ -40,6 +41,7 @@ _WITHOUT_STATE = (
     *(type(threading.Lock()), type(threading.RLock()), threading.Thread, socket.socket),
     *(subprocess.Popen, Executor, Pool, ctypes.CDLL),
 )
+_CACHED: Any = type(functools.cache(print))
 _MODELS = ("torch", "jax", "jaxlib", "tensorflow", "keras")
 """A calculator with objects of these is large to save, and its forces follow from its input."""
 _UNSAVED = (
@@ -60,6 +62,7 @@ class Variables:
         made_anew: list[Any],
         calculators: list[Any],
         reduce: Callable[[Any], Reduced | None],
+        as_loaded: Mapping[int, Mapping[str, Any]],
     ) -> None:
         """Each of the `calculators` is saved if it can be. `reduce` knows the engine's objects."""
         self._frame, self.written, self.reduce = frame, written, reduce
@@ -68,6 +71,9 @@ class Variables:
         self._counts, self._variable = Counter[tuple[str, str]](), ""
         self._fixed: dict[tuple[int, str], Any] = {}  # By owner and name.
         self._home = Path(frame.f_code.co_filename).parent
+        self._as_loaded, self._environment = as_loaded, {**os.environ}
+        self._folder = Path.cwd()
+        self.shared: list[Any] = []
         self.is_setting_up = True
         self.globals = frame.f_globals
         self.made_anew = {id(each) for each in made_anew}
@@ -77,26 +83,55 @@ class Variables:
             self.key_of(each)
         for each in calculators:
             self.changed(each, getattr(each, "__dict__", {}), is_place)
-        self.save()
+        memo = self._dump(io.BytesIO()).memo.copy()
+        self.shared = shared.among(memo, [*made_anew, *calculators])
         self.is_setting_up = False
 
     def save(self) -> bytes:
-        pickler = _Pickler(output := io.BytesIO(), self)
+        self._dump(output := io.BytesIO())
+        return output.getvalue()
+
+    def _dump(self, output: io.BytesIO) -> "_Pickler":
+        pickler = (_SharingPickler if self.shared else _Pickler)(output, self)
         named = self.changed(self._frame, self._frame.f_locals, is_place)
         roots = [*sorted(named.items()), *self.globals_of(self._frame.f_code, self.globals).items()]
-        pickler.dump((_random_states(), len(named), len(roots)))
+        pickler.dump((_random_states(), len(named), len(roots), len(self.shared)))
         for self._variable, value in roots:
             try:
                 pickler.dump((self._variable, value))
             except Exception as error:  # Each library has its own.
                 raise ProgramError(_UNSAVED.format(self._variable, error)) from None
-        return output.getvalue()
+        try:
+            pickler.dump([*map(shared.contents_of, self.shared)])
+        except Exception as error:
+            raise ProgramError(f"what a calculator shares cannot be saved: {error}") from None
+        met = [each for _, each in pickler.memo.copy().values()] + self.shared
+        pickler.dump(sets := [(each, [*each]) for each in met if issubclass(type(each), set)])
+        _lay_out(sets)
+        names = self._environment.keys() | os.environ.keys()
+        found = {name: os.environ.get(name) for name in sorted(names)}
+        changed = {n: each for n, each in found.items() if each != self._environment.get(n)}
+        pickler.dump((Path.cwd() != self._folder and self.written.name_of(Path.cwd()), changed))
+        return pickler
 
     def restore(self, saved: bytes) -> None:
         global _restoring
-        _restoring, unpickler = self, pickle.Unpickler(io.BytesIO(saved))
-        states, own, count = unpickler.load()
+        _restoring, unpickler = self, _Unpickler(io.BytesIO(saved))
+        states, own, count, sharing = unpickler.load()
+        if sharing != len(self.shared):
+            raise ProgramError("the set-up shares other objects with a calculator: undo that")
         roots = [unpickler.load() for _ in range(count)]
+        for each, contents in zip(self.shared, unpickler.load(), strict=True):
+            shared.refill(each, contents)
+        _lay_out(unpickler.load())
+        folder, environment = unpickler.load()
+        if folder:
+            self.written.path_of(folder).mkdir(parents=True, exist_ok=True)
+            os.chdir(self.written.path_of(folder))
+        for name, value in environment.items():
+            os.environ[name] = value or ""
+            if value is None:
+                del os.environ[name]
         self.globals.update(roots[own:])
         self._frame.f_locals.update(roots[:own])
         if sys.version_info < (3, 13):
@@ -117,7 +152,12 @@ class Variables:
     ) -> dict[str, Any]:
         """Without the fixed values that the set-up has given, which each start gives anew."""
         if self.is_setting_up:
-            self._fixed |= {(id(owner), n): each for n, each in named.items() if is_fixed(each)}
+            loaded = self._as_loaded.get(id(owner), named)
+            self._fixed |= {
+                (id(owner), name): each
+                for name, each in named.items()
+                if is_fixed(each) and (is_place(each) or loaded.get(name, self) is each)
+            }
         fixed, at = self._fixed, id(owner)
         return {n: each for n, each in named.items() if fixed.get((at, n), self) is not each}
 
@@ -131,10 +171,36 @@ class Variables:
 
     def is_own(self, file: Any) -> bool:
         """Whether it is the user's code, whose global variables are part of the state."""
-        is_beside = isinstance(file, str) and Path(file).is_relative_to(self._home)
-        return is_beside and not {"site-packages", "lockstep"} & {
-            *Path(file).relative_to(self._home).parts
-        }
+        return _is_own(file, self._home)
+
+
+def as_loaded(main: FunctionType) -> dict[int, dict[str, Any]]:
+    """The variables of the user's modules and classes before the set-up, by their owners' ids."""
+    home = Path(main.__code__.co_filename).parent
+    modules = [e for e in [*sys.modules.values()] if _is_own(_file_of(e), home)]
+    spaces = [main.__globals__, *map(vars, modules)]
+    classes = [each for space in spaces for each in space.values() if issubclass(type(each), type)]
+    return {id(e): {**e} for e in spaces} | {id(e): {**vars(e)} for e in (*modules, *classes)}
+
+
+def _file_of(module: Any) -> Any:
+    """A lazy module must not be woken."""
+    return vars(module).get("__file__") if type(module) is ModuleType else None
+
+
+def _is_own(file: Any, home: Path) -> bool:
+    is_beside = isinstance(file, str) and Path(file).is_relative_to(home)
+    return is_beside and not {"site-packages", "lockstep"} & {*Path(file).relative_to(home).parts}
+
+
+def _lay_out(sets: list[tuple[set[Any], list[Any]]]) -> None:
+    """A set's order depends on its past. So each save and each restore gives it the same one."""
+    for each, items in sets:
+        set.clear(each)
+        set.add(each, 0)
+        set.pop(each)  # It remembers where.
+        set.clear(each)
+        set.update(each, items)
 
 
 def is_place(value: Any) -> bool:
@@ -163,6 +229,9 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             raise TypeError("it has a model")
         if isinstance(value, FunctionType | type | ModuleType):
             return self._own_code(value) or super().reducer_override(value)
+        is_cached = kind is _CACHED and self._is_own(value.__wrapped__)
+        if is_cached and (key := variables.key_of(value, value.__qualname__)):
+            return _made, (key,), ({}, [value.__wrapped__]), None, None, _fill_code
         if kind is weakref.ref:
             return weakref.ref, (value(),)
         if isinstance(value, np.memmap):
@@ -208,14 +277,22 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if not (is_own and (key := variables.key_of(value, value.__name__))):
             return None
         named = {name: each for name, each in vars(value).items() if _is_state(name, each)}
-        methods = [each for each in vars(value).values() if isinstance(each, FunctionType)]
-        contents = variables.changed(value, named, is_constant), methods * is_class
+        methods = [e for each in vars(value).values() for e in _functions_in(each)]
+        others = [*filter(self._is_own, methods), *getattr(value, "__bases__", ())]
+        contents = variables.changed(value, named, is_constant), others
         return _made, (key,), contents, None, None, _fill_code
+
+    def _is_own(self, function: Any) -> bool:
+        variables = self._variables
+        return isinstance(function, FunctionType) and (
+            function.__globals__ is variables.globals
+            or variables.is_own(function.__code__.co_filename)
+        )
 
     def _function(self, value: FunctionType) -> Reduced | None:
         variables, code = self._variables, value.__code__
         is_in_main = value.__globals__ is variables.globals
-        if not (is_in_main or variables.is_own(code.co_filename)):
+        if not self._is_own(value):
             return None
         cells = dict(zip(code.co_freevars, value.__closure__ or (), strict=True))
         keys = [variables.key_of(each, name) for name, each in cells.items()]
@@ -225,6 +302,31 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         defaults = value.__defaults__, value.__kwdefaults__
         contents = closed, variables.globals_of(code, value.__globals__), defaults, {**vars(value)}
         return _function, outline, contents, None, None, _fill_function
+
+
+class _SharingPickler(_Pickler):
+    """Python asks it about every object, which takes time."""
+
+    def __init__(self, output: Any, variables: Variables) -> None:
+        self._numbers = {id(each): number for number, each in enumerate(variables.shared)}
+        super().__init__(output, variables)
+
+    def persistent_id(self, value: Any) -> int | None:
+        return self._numbers.get(id(value))
+
+
+class _Unpickler(pickle.Unpickler):
+    def persistent_load(self, number: int) -> Any:
+        return _restoring.shared[number]
+
+
+def _functions_in(member: Any) -> list[Any]:
+    """Of a class or a module."""
+    if isinstance(member, property):
+        return [member.fget, member.fset, member.fdel]
+    if isinstance(member, staticmethod | classmethod | _CACHED):
+        return _functions_in(member.__wrapped__)
+    return [member.func if isinstance(member, functools.cached_property) else member]
 
 
 def _is_plain(value: Any) -> bool:

@@ -7,15 +7,14 @@ import os
 import socket
 import subprocess
 import sys
-from collections.abc import Iterator, Mapping
-from types import FunctionType, ModuleType
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import msgspec
 import numpy as np
 import threadpoolctl
 from ase import Atoms, units
-from ase.calculators.calculator import BaseCalculator
+from ase.calculators.calculator import BaseCalculator, compare_atoms
 from ase.data import chemical_symbols
 from ase.geometry import wrap_positions
 from ase.md.md import MolecularDynamics
@@ -27,6 +26,7 @@ from lockstep.apps.atoms import snapshot
 from lockstep.apps.atoms.prism import UPRIGHT, is_tilt
 from lockstep.apps.drivers import processes
 from lockstep.apps.drivers.loop import Engine
+from lockstep.apps.drivers.shared import parts_of
 from lockstep.apps.drivers.sights import First, Sight
 from lockstep.apps.kernels.kernel import Array
 from lockstep.apps.lammps.system.atoms import Box
@@ -35,7 +35,6 @@ from lockstep.apps.lammps.system.sample import Sample
 _PS = 1000 * units.fs
 _VACUUM = 2.5  # Å, around atoms that have no cell.
 _MOVE_MAX = 0.5  # Å. An atom that has no other so near has gone.
-_PARTS_DEEP = 6  # Within a calculator: its server's process, or the calculators that it adds up.
 _NOISE_MAX = 0.01  # eV/Å. A self-consistent field that starts afresh changes the forces by less.
 _THREADED = ("OMP", "OPENBLAS", "MKL", "BLIS")
 
@@ -61,10 +60,11 @@ class Ase(Engine):
         self._set_threads()
         sys.addaudithook(_make_way_for_server)
 
-    def begin(self, subject: Any) -> None:
+    def begin(self, subject: Any, find: Callable[[], Any]) -> None:
         if not isinstance(subject, Atoms):
             raise ProgramError(f"driver.steps() takes the Atoms to watch, not {subject!r:.80}")
-        self._atoms, count = subject, len(subject)
+        self._latest, self._find, count = subject, find, len(subject)
+        self._followed = subject, subject.positions
         laps = np.zeros((count, 3), np.int32)
         self._course = _Course(np.arange(1, count + 1), subject.positions.copy(), laps, count)
         self._set_threads()
@@ -73,7 +73,7 @@ class Ase(Engine):
 
         @functools.wraps(call_observers)
         def after_timestep(dynamics: Any) -> None:
-            if dynamics.nsteps and getattr(dynamics.atoms, "atoms", dynamics.atoms) is subject:
+            if dynamics.nsteps and getattr(dynamics.atoms, "atoms", dynamics.atoms) is self._atoms:
                 self._course.timestep += 1
                 is_md = isinstance(dynamics, MolecularDynamics)
                 self._course.time += dynamics.dt / _PS if is_md else 0
@@ -81,6 +81,12 @@ class Ase(Engine):
             call_observers(dynamics)
 
         base.call_observers = after_timestep
+
+    @property
+    def _atoms(self) -> Any:
+        if isinstance(found := self._find(), Atoms):
+            self._latest = found
+        return self._latest
 
     def calculators(self) -> list[Any]:
         return [each for each in gc.get_objects() if issubclass(type(each), BaseCalculator)] + [
@@ -157,6 +163,7 @@ class Ase(Engine):
 
     def go_on(self) -> None:
         """A calculator that could not be saved must still give the saved forces."""
+        self._followed = self._atoms, self._atoms.positions
         if self._forces is None:
             return
         change = float(np.abs(self._atoms.get_forces(apply_constraint=False) - self._forces).max())
@@ -171,9 +178,9 @@ class Ase(Engine):
         """A calculator's programs wait for its next call, and have nothing left to write."""
         if not (children := processes.descendants()):
             return
-        parts = [*_parts_of(self.calculators())]
-        pids = [each.pid for each in parts if isinstance(each, subprocess.Popen)]
-        if any(isinstance(each, socket.socket) for each in parts):
+        parts = [*parts_of(self.calculators())]
+        pids = [each.pid for each in parts if issubclass(type(each), subprocess.Popen)]
+        if any(issubclass(type(each), socket.socket) for each in parts):
             pids += filter(processes.has_socket, children)
         pids = [each for pid in pids for each in (pid, *processes.descendants(pid))]
         pids = [each for each in pids if each in children]
@@ -188,7 +195,8 @@ class Ase(Engine):
     def _follow(self) -> None:
         """Atoms keep their ids when others come or go, and their paths when they are wrapped."""
         atoms, course = self._atoms, self._course
-        if len(atoms) != len(course.ids):
+        (known, rows), self._followed = self._followed, (atoms, atoms.positions)
+        if len(atoms) != len(course.ids) or (atoms is known and atoms.positions is not rows):
             self._match()
         if atoms.pbc.any() and len(atoms):
             moves, cell = course.positions - atoms.positions, atoms.cell
@@ -251,20 +259,7 @@ def box_of(atoms: Any) -> tuple[Box, Array, Array]:
 def _has_moved(atoms: Any) -> bool:
     """Since the last calculation. `check_state` would also say so of any without a cache."""
     last = getattr(atoms.calc, "atoms", None)
-    if last is None:
-        return True
-    return not (np.array_equal(last.positions, atoms.positions) and (last.cell == atoms.cell).all())
-
-
-def _parts_of(objects: list[Any]) -> Iterator[Any]:
-    seen = set[int]()
-    for _ in range(_PARTS_DEEP):
-        found = gc.get_referents(*objects)
-        kinds = type | ModuleType | FunctionType
-        objects = [e for e in found if gc.is_tracked(e) and not isinstance(e, kinds)]
-        objects = [*{id(each): each for each in objects if id(each) not in seen}.values()]
-        seen.update(map(id, objects))
-        yield from objects
+    return last is None or bool(compare_atoms(last, atoms, tol=0))
 
 
 def _make_way_for_server(event: str, arguments: tuple[Any, ...]) -> None:

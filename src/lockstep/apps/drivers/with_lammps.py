@@ -67,7 +67,7 @@ class Lammps(Engine):
         self._attach()
         return self._given
 
-    def begin(self, subject: Any) -> None:
+    def begin(self, subject: Any, find: Callable[[], Any]) -> None:
         if subject is None or subject is not self._given:
             raise ProgramError("driver.steps() takes the LAMMPS that driver.lammps() has returned")
 

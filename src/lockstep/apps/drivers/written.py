@@ -18,10 +18,12 @@ from msgspec import Struct
 
 import lockstep
 from lockstep.apps.drivers import processes
+from lockstep.apps.drivers.overwritten import Overwritten, Stamp, stamp_of
 
 _END_BYTES = 4096
 _CLOSING_BYTES = 32  # A gzip file that grows gets its end again.
 _MARKS_MAX = 256
+_REPLACING = {"open", "os.remove", "os.rename", "os.truncate"}
 
 
 class _Mark(Struct, array_like=True):
@@ -36,6 +38,7 @@ class Saved(Struct):
     names: list[str] = []  # In the working folder.
     elsewhere: list[str] = []  # Those that the set-up begins afresh, and that steps write.
     marks: dict[str, _Mark] = {}
+    stamps: dict[str, Stamp | None] = {}  # Of the names, in a local run.
 
 
 class Written:
@@ -51,6 +54,10 @@ class Written:
         self._begun = set[str]()
         self._aside: dict[str, Path] = {}
         self._spare: Path | None = None
+        notes, self._stamps = rank.notes_folder, own.stamps
+        self._overwritten = notes and Overwritten(notes, rank.number, rank.first_step)
+        unmarked = own.stamps.keys() - {name for each in saved for name in each.marks}
+        self._in_charge = self._marks.keys() | (unmarked if 0 in rank.beside else ())
 
     def name_of(self, path: str | Path) -> str:
         is_inside = self._folder and Path(path).is_relative_to(self._folder)
@@ -68,10 +75,15 @@ class Written:
         own = latest & self._opened.keys() & {*names, *self._elsewhere}
         self._opened = {name: None for name in self._opened if name in own}
         marks = {name: mark for name in self._opened if (mark := _mark_of(self.path_of(name)))}
-        return Saved(names, sorted(self._elsewhere), marks)
+        if self._overwritten:
+            self._overwritten.end_step()
+            self._stamps = {name: stamp_of(self.path_of(name)) for name in names}
+        return Saved(names, sorted(self._elsewhere), marks, self._stamps)
 
     def set_aside(self) -> None:
         """So that the set-up finds what it found at first."""
+        if self._is_first:
+            self._bring_back_overwritten()
         if self._is_first and (names := self._inside()):
             self._spare = Path(tempfile.mkdtemp(prefix=".aside-", dir=self._folder))
             for number, name in enumerate(names):
@@ -103,6 +115,31 @@ class Written:
         if self._spare:
             shutil.rmtree(self._spare)
 
+    def _bring_back_overwritten(self) -> None:
+        for name in self._in_charge & self._stamps.keys():
+            path, stamp = self.path_of(name), self._stamps[name]
+            is_other = stamp_of(path) != stamp and not path.is_dir()
+            if is_other and self._overwritten and (old := self._overwritten.earlier(name, stamp)):
+                path.parent.mkdir(parents=True, exist_ok=True)
+                path.unlink(missing_ok=True)
+                shutil.copy2(old, path)
+
+    def _keep_before(self, event: str, arguments: tuple[Any, ...]) -> None:
+        if event == "open":
+            given = [(arguments[0], None)] * bool(arguments[2] & os.O_TRUNC)
+        elif event == "os.rename":
+            given = [arguments[0::2], arguments[1::2]]
+        else:
+            given = [(arguments[0], arguments[1] if event == "os.remove" else None)]
+        for path, within in given:
+            if isinstance(path, int) or not self._overwritten:
+                continue
+            folder = Path("" if within in (None, -1) else f"/proc/self/fd/{within}")
+            whole = Path(os.path.realpath(folder / os.fsdecode(path)))
+            for each in whole.rglob("*") if whole.is_dir() else [whole]:
+                if (name := self.name_of(each)) in self._stamps:
+                    self._overwritten.keep(name, each)
+
     def _inside(self) -> list[str]:
         """Inputs are links."""
         paths = self._folder.rglob("*") if self._folder else ()
@@ -127,6 +164,8 @@ class Written:
 
     def note(self, event: str, arguments: tuple[Any, ...]) -> None:
         """An audit hook."""
+        if event in _REPLACING and self._stamps and not self.is_setting_up:
+            self._keep_before(event, arguments)
         if event not in ("open", "os.remove"):
             return
         flags = arguments[2] if event == "open" else os.O_WRONLY | os.O_TRUNC
@@ -149,7 +188,7 @@ def _mark_of(path: Path) -> _Mark | None:
 
 
 def _cut_back(path: Path, mark: _Mark) -> None:
-    """A long file that a later step has begun afresh stays, and that step will write it again."""
+    """A long file that a library or a program has begun afresh stays."""
     if _mark_of(path) == mark:
         return
     with path.open("rb+") as file:

@@ -37,8 +37,10 @@ from lockstep.worker import execute, orphans, prints
 from lockstep.worker.gang import baton, executable, probe, proc
 from lockstep.worker.gang.files.descriptors import OpenFile
 from lockstep.worker.gang.files.ending import ExitHandlers
+from lockstep.worker.gang.files.history import notes_of
 from lockstep.worker.gang.files.jobs import Threads, idle_workers
 from lockstep.worker.gang.files.streams import Streams
+from lockstep.worker.gang.files.working_folder import kept_folder
 from lockstep.worker.gang.links.door import Doorway
 from lockstep.worker.gang.links.mesh import Directory, Mesh
 from lockstep.worker.gang.messages import (
@@ -109,6 +111,7 @@ class RankProcess(Rank):
         self.scratch, self._doorway = scratch, doorway
         if any(part.startswith(WORKING_PREFIX) for part in Path.cwd().parts):
             self.working_folder = Path.cwd()
+            self.notes_folder = notes_of(kept) / "ranks" if (kept := kept_folder()) else None
         self._directory: Directory | None = None
         self._child = 0  # A process that runs in this one's place.
         self._child_uses_mpi = self._has_executed = False

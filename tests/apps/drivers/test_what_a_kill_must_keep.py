@@ -1,0 +1,128 @@
+"""State that lies outside a driver's plain variables, and atoms that change under the watch."""
+
+import pytest
+
+from tests.apps.drivers.driving import files_in, lines_of, plain, run, write
+from tests.apps.drivers.test_ase_drivers import ASE, inline
+
+HIDDEN = """
+import functools
+
+moves = looks = 0
+
+class Base:
+    @staticmethod
+    def move():
+        global moves
+        moves += 1
+        return moves
+
+class Mover(Base):
+    @property
+    def look(self):
+        return cached(Mover.move())
+
+@functools.cache
+def cached(_):
+    global looks
+    looks += 2
+    return looks
+
+class Pulled(LennardJones):
+    def __init__(self, *knobs):
+        super().__init__(sigma=2, epsilon=0.01, rc=4)
+        self.knobs, self.handle = knobs, (each for each in ())
+
+    def calculate(self, *given):
+        super().calculate(*given)
+        self.results["forces"] += self.knobs[0]["pull"] + self.knobs[1]
+
+def main(driver):
+    global BEGAN
+    BEGAN = began = os.getpid()
+    atoms, knobs, push, mover = copper(), {"pull": 0.0}, np.zeros(3), Mover()
+    atoms.calc = Pulled(knobs, push)
+    dyn = VelocityVerlet(atoms, 2 * units.fs)
+    np.save("sums.npy", np.zeros(5000))
+    Path("now").write_bytes(bytes(9000))
+    for step in driver.steps(atoms):
+        if step == 1:
+            os.mkdir("later")
+            os.chdir("later")
+            os.environ["STAGE"] = "later"
+        knobs["pull"] += 0.1
+        push += 0.2
+        dyn.run(3)
+        top = Path(".." * (step > 0))
+        np.save(top / "sums.npy", np.load(top / "sums.npy") + atoms.positions.sum())
+        (top / "now").rename(top / f"old {step}")
+        (top / "now").write_bytes(bytes([step + 1]) * 9000)
+        if step > 1:
+            (top / f"old {step - 2}").unlink()
+        Path(f"{step}").write_text(f"{mover.look} {BEGAN == began} {os.environ.get('STAGE')}")
+        step == 3 and die_once()
+"""
+SITES = """
+def main(driver):
+    empty, rng = set(range(0, 500, 7)), random.Random(1)
+    for step in driver.steps(copper(1)):
+        for _ in range(40):
+            empty.remove(site := rng.choice([*empty]))
+            empty.add((site * 13 + empty.pop()) % 500)
+            empty.add(rng.randrange(500))
+        driver.publish(sites=str(empty))
+        step == 2 and die_once()
+"""
+
+
+def test_files_folders_and_hidden_variables(tmp_path):
+    out = run(path := write(tmp_path, ASE + HIDDEN, steps=5, threads=1))
+    assert (tmp_path / "died").exists() and files_in(out / "written") == plain(path)
+
+
+def test_the_order_of_a_set(tmp_path):
+    (calm := tmp_path / "calm").mkdir()
+    (calm / "died").touch()
+    one, other = (lines_of(run(write(each, ASE + SITES))) for each in (tmp_path, calm))
+    assert [each["sites"] for each in one] == [each["sites"] for each in other]
+
+
+def test_atoms_that_are_replaced_or_swapped(tmp_path):
+    code = """
+def main(driver):
+    atoms = copper()
+    for step in driver.steps(atoms):
+        if step == 1:
+            del atoms[0]
+            atoms.append("Cu")
+        if step == 2:
+            atoms.numbers[0] = 79
+            atoms.get_potential_energy()
+            atoms.numbers[0] = 29
+        if step == 3:
+            atoms = atoms.copy()
+            atoms.translate([0.7, 0, 0])
+"""
+    lines = inline(tmp_path, code)
+    assert [each["msd"] for each in lines] == pytest.approx([0, 0, 0, 0.49], abs=1e-5)
+    assert "potential_energy" not in lines[2]
+
+
+@pytest.mark.parametrize(("old", "new"), [("HOT = 600", "HOT = 700"), ("=0.1", "=0.2")])
+def test_a_resume_refuses_a_changed_helper_of_the_set_up(old, new, tmp_path):
+    code = """
+HOT = 600
+given = type("Given", (), {"steps": 3})
+
+def thermostat(atoms):
+    return Langevin(atoms, 5 * units.fs, temperature_K=HOT, friction=0.1, fixcm=False)
+
+def main(driver):
+    length = given.steps
+    dyn = thermostat(atoms := copper(1))
+    for step in driver.steps(atoms):
+        dyn.run(length)
+"""
+    run(write(tmp_path, ASE + code, steps=1))
+    said = run(write(tmp_path, ASE + code.replace(old, new)), check=False)
+    assert ("HOT" if "HOT" in old else "before the loop") in said
