@@ -232,10 +232,11 @@ def refill(steps: int, result_bytes: int) -> None:
         first_at, rows = None, 0
         while rows < steps:
             time.sleep(0.02)
-            path = f"file:{disk}/runs/{run.id}/results/results.db?mode=ro"
+            if not (file := disk / f"runs/{run.id}/results/results.db").exists():
+                continue
+            first_at, path = first_at or time.monotonic(), f"file:{file}?mode=ro"
             with contextlib.suppress(sqlite3.Error), contextlib.closing(_open(path)) as archive:
                 [rows] = archive.execute("SELECT count(*) FROM results").fetchone()
-                first_at = first_at or time.monotonic()
         assert first_at
         print(f"refilled {steps / (time.monotonic() - first_at):.0f} results a second")
 

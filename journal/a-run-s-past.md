@@ -27,3 +27,17 @@ So its history now counts such commands, and between snapshots whose counts diff
 Steering is an order, and applies only to steps that no node can have begun. So what a step keeps is still a function of the record, and no recovery changed.
 One thing did: results come from a vault, and can outrun the status that has the change. A folder would then have lacked a snapshot in silence.
 Its lines now wait for a status that is at most four steps older, which delays only steps of under 50 ms, by at most 0.2 s.
+
+## Beside OVITO
+
+`python -m benchmarks.render.past --cells 40`: 256,000 atoms of hot copper on two cores of a busy machine. Each frame gets structures, g(r) and clusters, and the last frame's counts must agree.
+These are seconds for whole commands. OVITO 3.18 reads the same binary dumps, as two processes, which was faster than one with two threads.
+
+| | Snapshots | Dumps | OVITO | OVITO's time over ours |
+|---|---|---|---|---|
+| 24 frames | 14.6 | 12.8 | 22.5 | 1.5, 1.8 |
+| 64 frames | 22.1 | 25.7 | 62.5 | 2.8, 2.4 |
+| 64 frames, again | 30.2 | 26.8 | 86.9 | 2.9, 3.2 |
+| 2 frames, each with a picture of 1,024 pixels square | 10.1 | 5.5 | 25.9 | 2.6, 4.7 |
+
+The pictures are each program's default, Tachyon's for OVITO, and are not alike. Starting and ending the local cluster takes about 4 s, so a short series misses the goal of 2. Many cores and text dumps have not been timed.

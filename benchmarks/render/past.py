@@ -4,11 +4,13 @@
 
 Copper melts from a hot crystal. Both get its binary dumps, and give each frame's structures, g(r)
 and clusters, with a shaded picture or without. Lockstep also reads the kept snapshots. Times are
-those of whole commands, and OVITO also runs as one process for each core or four.
+those of whole commands, and OVITO also runs as one process for each core or four. Its
+pictures need a Vulkan driver, such as Debian's mesa-vulkan-drivers.
 """
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -59,8 +61,9 @@ def _timed(*commands: tuple[Any, ...], **environment: str) -> float:
 @click.option("--cells", default=50, help="Along each side, with four atoms each.")
 @click.option("--frames", default=64)
 @click.option("--drawn", default=8, help="Of those frames, for the timing with pictures.")
+@click.option("--rounds", default=3)
 @click.pass_context
-def main(context: click.Context, cells: int, frames: int, drawn: int) -> None:
+def main(context: click.Context, cells: int, frames: int, drawn: int, rounds: int) -> None:
     if context.invoked_subcommand:
         return
     cores = len(os.sched_getaffinity(0))
@@ -68,14 +71,14 @@ def main(context: click.Context, cells: int, frames: int, drawn: int) -> None:
         folder = Path(scratch)
         (folder / "run.toml").write_text(_RUN.format(cells=cells, frames=frames))
         _timed((*_LOCKSTEP, "run", folder / "run.toml", "--out", folder / "run"))
-        for draws, count in ((False, frames), (True, drawn)):
+        for draws, count in [(False, frames)] * rounds + [(True, drawn)] * rounds:
             for series in ("snapshots/step-*", "files/dump-*"):
                 for path in sorted(folder.glob(f"run/{series}"))[count:]:
                     path.unlink()
             (table := folder / "table.toml").write_text(_TABLE.format(draws=draws))
             dumps, times = folder / "run/files/dump-*.bin", {}
             for name, past in (("snapshots", folder / "run"), ("dumps", dumps)):
-                out = folder / f"{name}-{draws}"
+                shutil.rmtree(out := folder / "again", ignore_errors=True)
                 times[name] = _timed((*_LOCKSTEP, "analyse", past, table, "--out", out))
             for threads in dict.fromkeys((cores, min(4, cores), 1)):
                 if (shares := cores // threads) <= count:
@@ -86,7 +89,9 @@ def main(context: click.Context, cells: int, frames: int, drawn: int) -> None:
             theirs = json.loads((folder / f"run/ovito-{count - 1}.json").read_text())
             assert [ours["structures"]["fcc"], ours["clusters"]] == theirs, (ours, theirs)
             what = f"{count} frames {'drawn' if draws else 'measured'}"
-            print(f"{what}:", ", ".join(f"{name} {s:.1f} s" for name, s in times.items()))
+            print(
+                f"{what}:", ", ".join(f"{name} {s:.1f} s" for name, s in times.items()), flush=True
+            )
 
 
 @main.command(hidden=True)

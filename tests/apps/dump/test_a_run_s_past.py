@@ -1,5 +1,6 @@
 """`lockstep analyse` gives for kept snapshots and dumps what the run itself would have given."""
 
+import itertools
 import json
 import shutil
 
@@ -9,7 +10,10 @@ from click.testing import CliRunner
 import lockstep
 from lockstep.apps.dump import program
 from lockstep.cli import main
+from lockstep.client.packing import pack
 from lockstep.output import folder
+from tests.client.test_shared_cluster import running
+from tests.waiting import eventually
 
 SMALL = {"nodes": 2, "cores": 1, "virtual_cores": True}
 MD = """app = "md"
@@ -97,6 +101,19 @@ def test_the_same_table_gives_the_same_bytes_as_the_snapshots_come(kept, tmp_pat
     (past / "snapshots/step-000002.snapshot").unlink()
     with pytest.raises(lockstep.LockstepError, match="may only grow at its end"):
         lockstep.analyse(past, kept / "md.toml", out=out, **SMALL).wait()
+
+
+def test_a_cluster_analyses_a_run_that_goes_on_and_names_a_snapshot_that_has_gone(tmp_path):
+    first = write(tmp_path, "md.toml", f"{MD}steps = 1000000\n[analysis]\nframe_every = 0\n")
+    file = write(tmp_path, "again.toml", 'past = "out"\n[analysis]\nframe_every = 0\n')
+    with running(tmp_path / "state", 2), lockstep.run(first, out=tmp_path / "out", **SMALL) as run:
+        eventually(lambda: lockstep.kept_steps(run.out)[1:])
+        found, packed = [*lockstep.connect().submit(file)], pack(file)
+        live = [*itertools.islice(run, found[-1]["kept_step"] + 1)]
+        assert [each["msd"] for each in found] == [each["msd"] for each in live[::2]]
+        (run.out / "snapshots/step-000002.snapshot").unlink()
+        with pytest.raises(lockstep.RunFailed, match=r"000002.* cannot be read here"):
+            lockstep.connect().submit(packed).wait()
 
 
 def test_dumps_are_read_where_they_lie(kept, tmp_path, monkeypatch):

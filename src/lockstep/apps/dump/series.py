@@ -1,6 +1,6 @@
 """A series of files that may grow at its end, and that is read where it lies.
 
-Such files need not travel, so nothing limits their size. Their checksums do. See
+Such files need not travel, so nothing limits their size. Checksums show if they change. See
 journal/a-run-s-past.md.
 """
 
@@ -42,11 +42,13 @@ def find(pattern: str) -> list[Path]:
 
 def require_visible(paths: Iterable[Path]) -> None:
     for path in paths:
-        if not os.access(path, os.R_OK):
+        try:
+            path.open("rb").close()  # `access` knows nothing of confinement.
+        except OSError as error:
             raise ProgramError(
-                f"{path} cannot be read here. It does not travel, so on a cluster it must lie in "
-                "a folder that all nodes share, and that your programs may read"
-            )
+                f"{path} cannot be read here: {error.strerror}. It does not travel, so on a "
+                "cluster it must lie in a folder that all nodes share, and that programs may read"
+            ) from None
 
 
 def identity_of(checksums: Sequence[bytes]) -> dict[str, str]:
