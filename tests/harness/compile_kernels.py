@@ -1,4 +1,4 @@
-"""Fills the cache of kernels, so that no test compiles them while its clock runs."""
+"""Fills the cache of compiled code, so that no test compiles while its clock runs."""
 
 import contextlib
 import importlib
@@ -17,6 +17,22 @@ from lockstep.bundle import loading
 _MD = 'app = "md"\nsteps = 1\nlattice = { cells = 6, density = 0.8 }\n'
 _NPT = """thermostat = { kind = "nose-hoover", temperature = 1, damping = 0.1 }
 barostat = { pressure = 0, damping = 1 }
+"""
+_ADAPTER = """app = "md"
+steps = 1
+lattice = { cells = 6, constant = 3.6 }
+pair_style = "eam"
+pair_coeff = "* * Cu_u3.eam"
+"""
+_PLUGIN = 'app = "lammps"\ninput = "in.copper"\nranks = 1\n'
+_SCRIPT = """units metal
+lattice fcc 3.6
+region box block 0 4 0 4 0 4
+create_box 1 box
+create_atoms 1 box
+pair_style eam
+pair_coeff * * Cu_u3.eam
+run 1
 """
 _MEASURES = """[analysis]
 structures = true
@@ -39,11 +55,13 @@ def all_kernels():
 def program(text):
     with tempfile.TemporaryDirectory() as folder, contextlib.redirect_stderr(io.StringIO()):
         (path := Path(folder, "run.toml")).write_text(text)
+        path.with_name("in.copper").write_text(_SCRIPT)
         loading.load(path).warm_up()
 
 
 def main():
     jobs = [(program, [_MD + more]) for more in ("", _NPT, _MEASURES)]
+    jobs += [(program, [_ADAPTER]), (program, [_PLUGIN])]  # Or many tests would, all at once.
     jobs += [(all_kernels, []), (exact_numpy._loops, [])]
     processes = [multiprocessing.Process(target=job, args=given) for job, given in jobs]
     for process in processes:

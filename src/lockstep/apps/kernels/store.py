@@ -77,8 +77,11 @@ def _copies(name: str) -> Iterator[bytes]:
                 yield archive.read(name)
 
 
-def _folders() -> list[Path]:
-    return [*dict.fromkeys([*_usual_folders(), own_folder()])]
+def _folders() -> Iterator[Path]:
+    """Only a miss tries to write, since a thousand nodes may share the first."""
+    yield from (usual := _usual_folders())
+    if own_folder() not in usual:
+        yield own_folder()
 
 
 def _usual_folders() -> list[Path]:
