@@ -38,6 +38,15 @@ The warm-up of Lennard-Jones with the usual analysis, on one core of a crowded E
 
 The entries add 1.6 MB to a bundle, and each submission pays that second of loading to learn which they are. A list of the clusters that already have them would save it, but would be wrong for each new node.
 
+From `submit` until a one-step run of Tersoff was done, on a new cluster of two stand-in nodes whose cache was not the client's. All had the same three cores, and each is one run.
+
+| | First run | Second | The nodes compiled |
+|---|---|---|---|
+| 0.9.2 | 43 s | 4.0 s | Their kernels, half each, since they share a machine |
+| Now | 34 s | 5.9 s | Nothing. They had no C++ compiler. |
+
+So with few cores the client takes most of the time that the nodes took. Separate machines were not timed.
+
 With empty caches, the first step of YBCO's ACE came after 24, 25 and 26 s on 32 threads of an EPYC. That of a further potential, a NEP of four elements, came after 5, 6 and 6 s.
 
 ## Open

@@ -106,7 +106,13 @@ From `benchmarks.md.learned` on 2 × 16 threads of an EPYC, at 1,200 atoms each,
 The goals were 12 times, and 10 for NEP. grace-runtime was not run.
 
 I first took the factor of 3.5 over the kernels' times above for a loss in `md`. It is not: on that core, `md`'s whole timestep took 15.7 for Cu and 2.94 for C.
-Native code was no faster than Haswell's on the EPYC, so it has no wider multipliers, and two threads probably share them. Our kernels then slow down with the multipliers, and the peers' scalar code far less.
+Native code was no faster than Haswell's on the EPYC, so it probably has no wider multipliers, and two threads share them. Its flags were not recorded. Our kernels then slow down with the multipliers, and the peers' scalar code far less.
+
+With AVX-512, on 2 × 1 cores of the crowded Emerald Rapids, two whole runs of each gave these multiples of the same peers. That is no figure for 32 cores, which wait more.
+
+| Cu | YBCO | Fe, level 16 | C | MoTaVW |
+|---|---|---|---|---|
+| 13.7, 14.0 | 29.5, 24.5 | 82, 73 | 10.6, 12.1 | 16.4, 16.7 |
 
 Under AVX2, the two passes over the bonds are 0.5 to 0.7 of the time. By their instructions and an assumed 2.9 GHz, they keep the multipliers 70 to 90% busy, and each sum needs three operations for each bond.
 So in double precision, tuning cannot reach the goals for Cu and NEP on such a machine. Single precision could double the passes' speed.

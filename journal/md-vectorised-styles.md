@@ -38,6 +38,8 @@ Compiled for AVX2 on the same core, Tersoff takes 0.19 µs, nickel's MEAM 1.3, a
 
 On 2 × 8 cores at 1,200 atoms a core, in one run each, the first version took Tersoff from 0.75 of the ideal peer to 1.62, and SNAP to 5.7.
 
+SNAP and MEAM have since [changed to moments](snap-by-moments.md).
+
 **SNAP.** Scaling each element of the Wigner matrices makes a row its parent times a linear polynomial, with no square roots. A linear model is a cubic in those elements,
 so its slopes are one table of terms, in which equal products from different components merge: 6,300 for `twojmax` 6. The slopes then go back through each neighbour's recursion once,
 where differentiating forwards would take three recursions. ZBL got a kernel only so that the usual overlay needs none of LAMMPS's code, and can add up exactly.

@@ -43,6 +43,16 @@ The passes are generated, so each `twojmax` has its own kernel. The cost that si
 I had expected 15% from the first line alone. It gained that in its own loops, and lost most of it to the clearing and the references. Three or five shells in place of seven gave 0.80 and 0.74, where seven had 0.76.
 The rest is flat: screening has 30%, at one division for two neighbours, and sorting into shells 14%.
 
+## Against tuned LAMMPS
+
+From `benchmarks.md.kernels` with 2,400 atoms on one core, in nanoseconds for an atom and a whole timestep. LAMMPS has its best build and skin. Whole runs on 32 cores were not timed, and will lose their waits.
+
+| | Before | After, twice | LAMMPS | Times |
+|---|---|---|---|---|
+| SNAP with ZBL | 3,221 | 1,912, 1,881 | 12,521, 12,367 | 6.5 |
+| MEAM | 921 | 753, 751 | 5,177, 5,187 | 6.9 |
+| SW | 114 | 114, 117 | 250, 250 | 2.1 |
+
 ## SW
 
 Its forces take 95 ns, and tuned LAMMPS's 224. Lists and distances are nearly half of that, and merging two divisions might save 5%. A whole run is decided by [the timestep](md-tiles.md), so the kernel stays.
