@@ -113,6 +113,16 @@ def test_h5md(conda, tmp_path):
     assert len((ours / "out/results.jsonl").read_bytes()) < (plain / "a.h5").stat().st_size / 4
 
 
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_restart_file_leaves_netcdf_dumps_alone(ranks, conda, tmp_path):
+    dumps = "dump n all netcdf 4 a.nc id x y z; run 15; dump m all netcdf 4 b.nc id; set atom 1 x 0"
+    Case(f"{COPPER}; {EAM}; {dumps}").write(tmp_path)
+    status, said = run(conda, tmp_path, ranks)
+    assert not status, said
+    conda.require("python", "-m", "lockstep", "export", "out", "a.restart", cwd=tmp_path)
+    assert files_in(tmp_path / "out/whole").keys() == {"a.nc", "log.lammps"}
+
+
 def test_deepmd(tmp_path):
     installation, for_plain = library_scripts.deepmd(tmp_path)
     for name in ("deepmd", "deepmd deviations"):

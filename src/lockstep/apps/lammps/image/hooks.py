@@ -77,6 +77,7 @@ _METHODS = {
     "6Modify7min_dofEv": "min_freedoms",
     "6Modify9max_alphaEPd": "max_alpha",
     "6Modify15setup_pre_forceEi": "pre_force",
+    "6Output4initEv": "output_init",
     "6Finish3endEi": "finish",
     "6Thermo6headerEv": "thermo_header",
     "5Timer4initEv": "clear_timers",

@@ -295,6 +295,16 @@ class Instance:
             slot.value = None
             del callback
 
+    @contextlib.contextmanager
+    def without_outputs(self) -> Iterator[None]:
+        """Meanwhile a set-up leaves the script's dumps alone. Its memory must be put back."""
+        flag = ctypes.c_int.in_dll(self._hooked.native, "skips_outputs")
+        flag.value = True
+        try:
+            yield
+        finally:
+            flag.value = False
+
     def take_flips(self) -> list[tuple[int, int, int]]:
         """The box's flips since the last call, as the arguments of `Domain::image_flip`."""
         flips, self._hooked.flips = self._hooked.flips, []

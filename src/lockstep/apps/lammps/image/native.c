@@ -406,6 +406,13 @@ void hook_write_restart(void *self, void *name) {
     if (around_restart) around_restart(1);
 }
 
+// Setting dumps up opens their files, which the libraries of some do not bear twice.
+
+int skips_outputs;
+void (*real_output_init)(void *);
+
+void hook_output_init(void *self) { if (!skips_outputs) real_output_init(self); }
+
 // Between the parts of `run ... every`, LAMMPS counts as running. Its library takes no command
 // in that state, so the flag is raised only once the command has been accepted.
 

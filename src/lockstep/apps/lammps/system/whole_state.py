@@ -49,7 +49,7 @@ def read(instance: Instance, features: Collection[str]) -> dict[str, Any] | None
 def _written(instance: Instance, command: str) -> dict[str, Any]:
     undo = instance.undoer()
     try:
-        with instance.files.unwritten(), instance.files.passing(_NAME):
+        with instance.files.unwritten(), instance.files.passing(_NAME), instance.without_outputs():
             instance.lammps.command(command)
             return {
                 e.name.partition(".")[2]: e.read_bytes() for e in sorted(Path().glob(f"{_NAME}.*"))
@@ -70,6 +70,7 @@ def shrink_wrapped(instance: Instance) -> Iterator[None]:
         with (
             instance.files.unwritten(),
             instance.files.passing(_NAME),
+            instance.without_outputs(),
             contextlib.suppress(Exception),
         ):
             instance.lammps.command(f"write_restart {_NAME}.%")
