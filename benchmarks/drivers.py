@@ -96,7 +96,8 @@ def main(cases: tuple[str, ...], steps: int, repeats: int) -> None:
     import lammps
 
     variables = os.environ | {
-        "LAMMPS_POTENTIALS": str(Path(lammps.__file__).parent / "share/lammps/potentials")
+        "LAMMPS_POTENTIALS": str(Path(lammps.__file__).parent / "share/lammps/potentials"),
+        "LD_LIBRARY_PATH": f"{sys.prefix}/lib",  # The wheel's MPI.
     }
     for case in cases or CASES:
         ranks = len(usable_cpus()) if case.endswith("ranks") else 1

@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 import textwrap
+from concurrent.futures import ThreadPoolExecutor
 
 from tests.cluster import rig
 from tests.cluster.batch import Batch
@@ -59,13 +60,16 @@ def plain(path, *launcher):
     return files_in(folder)
 
 
-def in_a_job(path):
+def in_a_job(path, meanwhile=lambda slurm: None):
     """Returns its output folder."""
     batch = Batch(path.parent)
-    with Site() as slurm:
+    with ThreadPoolExecutor() as pool, Site() as slurm:
         slurm.start()
         command = [batch.script, path, batch.out, "--data", batch.data, "--stand-in"]
-        slurm("sbatch", "--wait", "--nodes=2", f"--output={batch.log}", *command)
+        words = "sbatch", "--wait", "--nodes=2", f"--output={batch.log}", *command
+        job = pool.submit(slurm, *words)
+        meanwhile(slurm)
+        job.result()
     return batch.out
 
 

@@ -245,6 +245,7 @@ def drive(
         LammpsDriver(Lammps(rank, instance), analyses).run(main)
 
 
+@functools.lru_cache(64)
 def _lines(text: str) -> list[script.Line]:
     return script.lines_in(text, _SOURCE)
 

@@ -96,6 +96,8 @@ class BoxWatch(Struct):
 
 def _has_changed(before: atoms.Box, after: atoms.Box) -> bool:
     """Along its periodic axes, so that it would carry some point elsewhere."""
+    if before == after:
+        return False
     corners = before.prism.origin + before.prism.shifts(np.eye(4, 3))
     moves = before.prism.carry(corners, after.prism, before.imaged) - corners
     return bool(np.abs(moves).max() > _ROUNDING * max(before.lengths))
