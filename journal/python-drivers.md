@@ -18,6 +18,7 @@ What cannot be pickled is refused by name. Treating all such objects as "made an
 A slice of `atoms.positions` is pickled as a view, and what `extract_atom` returns as an address, which the memory image keeps valid.
 
 An edited set-up would be overwritten by saved objects without a word. So its names and constants are in the identity. They are read from the bytecode, since a function that came as a pickle has no source.
+That missed defaults, methods and other modules. So a profiler also notes which own code the set-up runs, and the rank compares that and the values that it names. It does so only after an edit, since a value such as the time of day must not fail a recovery.
 A set's order depends on its past, which no pickle has. So each save lays it out as a restore would. That differs from plain Python, but not after a kill.
 Lists, dicts, arrays and generators that an unsaved calculator also holds are filled in place. Doing so for all would cost a call of Python for each object.
 

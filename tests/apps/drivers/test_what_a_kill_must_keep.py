@@ -1,5 +1,7 @@
 """State that lies outside a driver's plain variables, and atoms that change under the watch."""
 
+import re
+
 import pytest
 
 from tests.apps.drivers.driving import files_in, lines_of, plain, run, write
@@ -108,21 +110,38 @@ def main(driver):
     assert "potential_energy" not in lines[2]
 
 
-@pytest.mark.parametrize(("old", "new"), [("HOT = 600", "HOT = 700"), ("=0.1", "=0.2")])
-def test_a_resume_refuses_a_changed_helper_of_the_set_up(old, new, tmp_path):
+def test_a_resume_refuses_an_edit_of_what_the_set_up_has_used(tmp_path):
     code = """
-HOT = 600
-given = type("Given", (), {"steps": 3})
+import dataclasses, time, helper
 
-def thermostat(atoms):
-    return Langevin(atoms, 5 * units.fs, temperature_K=HOT, friction=0.1, fixcm=False)
+HOT, BEGAN = 10@, time.time()
+
+@dataclasses.dataclass
+class Given:
+    steps: int = 3
+    warmer: int = 1@
+
+given = Given()
+
+class Maker:
+    def thermostat(self, atoms, timestep=5@):
+        kelvin = HOT + given.warmer + helper.more() + helper.MORE + 0 * BEGAN
+        return Langevin(atoms, timestep / 500, temperature_K=kelvin, friction=0.1@, fixcm=False)
 
 def main(driver):
     length = given.steps
-    dyn = thermostat(atoms := copper(1))
+    dyn = Maker().thermostat(atoms := copper(1))
     for step in driver.steps(atoms):
         dyn.run(length)
 """
-    run(write(tmp_path, ASE + code, steps=1))
-    said = run(write(tmp_path, ASE + code.replace(old, new)), check=False)
-    assert ("HOT" if "HOT" in old else "before the loop") in said
+
+    def edited(digit, steps):
+        (tmp_path / "helper.py").write_text(f"MORE = {digit}\ndef more(): return {digit}")
+        text = re.sub(r"(?<=\d)@", digit, code + "        step == 1 and die_once()")
+        return write(tmp_path, ASE + text, steps=steps)
+
+    run(edited("1", 2))
+    said = run(edited("22", 3), check=False)
+    names = "HOT", "given.warmer", " Maker.thermostat()", "a default of", "helper.MORE", "more()"
+    assert [each for each in names if each not in said] == []
+    assert len(lines_of(run(edited("1", 2)))) == 2

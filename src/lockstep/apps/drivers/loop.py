@@ -11,9 +11,9 @@ import msgspec
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.drivers import set_up
+from lockstep.apps.drivers import edits, set_up
 from lockstep.apps.drivers.sights import SIGHT, VALUES, Analyses, Sight
-from lockstep.apps.drivers.variables import Reduced, Variables, as_loaded
+from lockstep.apps.drivers.variables import Reduced, Variables, as_loaded, own_owners, variables_of
 from lockstep.apps.drivers.written import Saved, Written
 
 FORMAT = 1
@@ -123,17 +123,21 @@ class Driver:
 
     def run(self, main: Callable[[Any], object]) -> None:
         function = set_up.function_of(main)
-        self._main, self._as_loaded = function.__code__, as_loaded(function)
+        self._main, self._as_loaded = function.__code__, as_loaded(owners := own_owners(function))
+        self._watch = edits.Watch(function, {n: variables_of(each) for n, each in owners.items()})
+        self._names = {each for each in set_up.words_before_loop(main) if isinstance(each, str)}
         if self._rank.first_step:
             self._written.set_aside()
             self._engine.of_all_ranks(None)
         sys.addaudithook(self._written.note)
+        self._watch.begin()
         try:
             main(self)
         except FileNotFoundError as error:
             error.add_note(_NOT_THERE)
             raise
         finally:
+            self._watch.end()
             self._written.put_back()  # If the set-up has failed.
         if not self._has_looped:
             raise ProgramError(f"the driver has ended without reaching `{set_up.LOOP}`")
@@ -143,6 +147,9 @@ class Driver:
 
     def _loop(self, frame: FrameType, subject: Any, find: Callable[[], Any]) -> Iterator[int]:
         rank, engine = self._rank, self._engine
+        self._watch.end()
+        self._set_up = self._watch.found(self._names)
+        edits.require_same(rank.restored.get("set-up", {}), self._set_up)
         engine.begin(subject, find)
         anew = [*self._made_anew, *engine.made_anew()]
         variables = Variables(
@@ -203,6 +210,7 @@ class Driver:
             step.save_state(name, block)
         step.save_state("variables", variables.save())
         step.save_state("files", msgspec.msgpack.encode(self._written.state()))
+        step.save_state("set-up", self._set_up)
         step.save_state("format", FORMAT)
         engine.settle()
 

@@ -14,6 +14,7 @@ import numpy as np
 from lockstep import ProgramError
 
 LOOP = "for step in driver.steps(...):"
+CACHED: Any = type(functools.cache(print))
 _SCALARS = (int, float, complex, str, bytes, type(None), np.number, PurePath)
 _NAMING = ("LOAD_", "STORE_", "BINARY_OP", "IMPORT_", "KW_NAMES")
 _ATTRIBUTES = ("LOAD_ATTR", "LOAD_METHOD")
@@ -30,26 +31,9 @@ def function_of(main: Callable[..., Any]) -> FunctionType:
 
 def identity(main: Callable[..., Any]) -> dict[str, str]:
     """What a resume must not change, since saved objects would replace what it makes."""
-    function = function_of(main)
+    function, words = function_of(main), words_before_loop(main)
     code = function.__code__
-    bound = len(main.args) if isinstance(main, functools.partial) else 0
-    driver, before = code.co_varnames[bound : bound + 1], list[dis.Instruction]()
-    for each in _acting(code):
-        if each.opname in _ATTRIBUTES and each.argval == "steps" and _name(before[-1]) in driver:
-            break
-        before.append(each)
-    else:
-        raise ProgramError(f"{function.__name__}() needs a loop `{LOOP}`")
-    helpers = _called_by(before, function.__globals__, {code: None})
-    before += [each for helper in helpers for each in _acting(helper)]
-    words = [
-        each.argval
-        for each in before
-        if each.opname.startswith(_NAMING)
-        and each.opname != "LOAD_CLOSURE"
-        and not isinstance(each.argval, CodeType)  # A resume may mend an observer.
-    ]
-    used = names_in(code).union(*map(names_in, helpers)) & function.__globals__.keys()
+    used = names_in(code) & function.__globals__.keys()
     given = {name: function.__globals__[name] for name in used}
     cells = (each.cell_contents for each in function.__closure__ or ())
     arguments = dict(zip(code.co_freevars, cells, strict=True))
@@ -57,10 +41,33 @@ def identity(main: Callable[..., Any]) -> dict[str, str]:
     if isinstance(main, functools.partial):
         arguments |= main.keywords | ({"arguments": main.args} if main.args else {})
     given = {n: e for n, e in given.items() if n in words or not is_constant(e)} | arguments
-    found = {name: _short(text) for name, each in given.items() if (text := _as_text(each))}
-    return {"lines before the loop": _short(" ".join(map(_word, words)), 0)} | {
+    found = {name: short(text) for name, each in given.items() if (text := as_text(each))}
+    return {"lines before the loop": short(" ".join(map(_word, words)), 0)} | {
         f"value of {name}": text for name, text in found.items()
     }
+
+
+def words_before_loop(main: Callable[..., Any]) -> list[Any]:
+    code = function_of(main).__code__
+    bound = len(main.args) if isinstance(main, functools.partial) else 0
+    driver, all_ = code.co_varnames[bound : bound + 1], _acting(code)
+    for at, each in enumerate(all_):
+        if each.opname in _ATTRIBUTES and each.argval == "steps" and _name(all_[at - 1]) in driver:
+            return _words_of(all_[:at])
+    raise ProgramError(f"{code.co_name}() needs a loop `{LOOP}`")
+
+
+def digest_of(code: CodeType) -> str:
+    return short(" ".join(map(_word, _words_of(_acting(code)))), 0)
+
+
+def functions_in(member: Any) -> list[Any]:
+    """Of a class or a module."""
+    if isinstance(member, property):
+        return [member.fget, member.fset, member.fdel]
+    if isinstance(member, staticmethod | classmethod | CACHED):
+        return functions_in(member.__wrapped__)
+    return [member.func if isinstance(member, functools.cached_property) else member]
 
 
 def is_constant(value: Any) -> bool:
@@ -111,26 +118,20 @@ def _acting(code: CodeType) -> list[dis.Instruction]:
     return [each for each in _instructions(code) if each.opname not in _FILLING]
 
 
+def _words_of(instructions: list[dis.Instruction]) -> list[Any]:
+    return [
+        each.argval
+        for each in instructions
+        if each.opname.startswith(_NAMING)
+        and each.opname != "LOAD_CLOSURE"
+        and not isinstance(each.argval, CodeType)  # A resume may mend an observer.
+    ]
+
+
 def _name(instruction: dis.Instruction) -> Any:
     """One instruction may load two variables."""
     found = instruction.argval
     return found[-1] if isinstance(found, tuple) and found else found
-
-
-def _called_by(
-    instructions: list[dis.Instruction], named: dict[str, Any], seen: dict[CodeType, None]
-) -> list[CodeType]:
-    """The functions and constructors of the same file, also those that they call."""
-    found = []
-    for each in instructions:
-        if each.opname == "LOAD_GLOBAL" and (each.arg or 0) & 1:  # It is about to be called.
-            called = named.get(each.argval)
-            called = vars(called).get("__init__") if isinstance(called, type) else called
-            is_own = isinstance(called, FunctionType) and called.__globals__ is named
-            if is_own and called and (code := called.__code__) not in seen:
-                seen[code] = None
-                found += [code, *_called_by(_acting(code), named, seen)]
-    return found
 
 
 def _names_of(instructions: Iterator[dis.Instruction]) -> Iterator[str]:
@@ -142,19 +143,19 @@ def _word(value: Any) -> str:
     return repr(sorted(map(repr, value)) if isinstance(value, frozenset) else value)
 
 
-def _as_text(value: Any) -> str:
+def as_text(value: Any) -> str:
     """Empty for what is no plain data, or may be another on each node."""
     if isinstance(value, np.ndarray | np.generic):
         value = value.tolist()
     if isinstance(value, dict):
         value = [*value.items()]
     if isinstance(value, list | tuple):
-        return f"[{', '.join(map(_as_text, value))}]"
+        return f"[{', '.join(map(as_text, value))}]"
     if isinstance(value, float):
         return f"{value:.10g}"
     is_text = isinstance(value, str) and not value.startswith("/")
     return repr(value) if is_text or isinstance(value, int) else ""
 
 
-def _short(text: str, most: int = 60) -> str:
+def short(text: str, most: int = 60) -> str:
     return text if len(text) <= most else hashlib.sha256(text.encode()).hexdigest()[:16]

@@ -7,7 +7,6 @@ calculators and `with` statements refer to it. See journal/python-drivers.md.
 import contextlib
 import copyreg
 import ctypes
-import functools
 import io
 import os
 import pickle
@@ -30,7 +29,7 @@ import numpy as np
 
 from lockstep import ProgramError
 from lockstep.apps.drivers import shared, streams
-from lockstep.apps.drivers.set_up import is_constant, names_in
+from lockstep.apps.drivers.set_up import CACHED, functions_in, is_constant, names_in
 from lockstep.apps.drivers.written import Written
 
 Key = tuple[str, str, int]
@@ -41,7 +40,6 @@ _WITHOUT_STATE = (
     *(type(threading.Lock()), type(threading.RLock()), threading.Thread, socket.socket),
     *(subprocess.Popen, Executor, Pool, ctypes.CDLL),
 )
-_CACHED: Any = type(functools.cache(print))
 _MODELS = ("torch", "jax", "jaxlib", "tensorflow", "keras")
 """A calculator with objects of these is large to save, and its forces follow from its input."""
 _UNSAVED = (
@@ -174,13 +172,26 @@ class Variables:
         return _is_own(file, self._home)
 
 
-def as_loaded(main: FunctionType) -> dict[int, dict[str, Any]]:
-    """The variables of the user's modules and classes before the set-up, by their owners' ids."""
+def own_owners(main: FunctionType) -> dict[str, Any]:
+    """The user's modules and classes, by name. That of the driver's own variables is empty."""
     home = Path(main.__code__.co_filename).parent
-    modules = [e for e in [*sys.modules.values()] if _is_own(_file_of(e), home)]
-    spaces = [main.__globals__, *map(vars, modules)]
+    modules = {name: e for name, e in {**sys.modules}.items() if _is_own(_file_of(e), home)}
+    names = {main.__globals__.get("__name__"), *modules}
+    spaces = [main.__globals__, *map(vars, modules.values())]
     classes = [each for space in spaces for each in space.values() if issubclass(type(each), type)]
-    return {id(e): {**e} for e in spaces} | {id(e): {**vars(e)} for e in (*modules, *classes)}
+    modules = {name: each for name, each in modules.items() if vars(each) is not main.__globals__}
+    own = {each.__qualname__: each for each in classes if each.__module__ in names}
+    return modules | own | {"": main.__globals__}
+
+
+def variables_of(owner: Any) -> dict[str, Any]:
+    return {**(owner if isinstance(owner, dict) else vars(owner))}
+
+
+def as_loaded(owners: Mapping[str, Any]) -> dict[int, dict[str, Any]]:
+    """Their variables before the set-up, by their ids and those of the modules' dicts."""
+    spaces = [vars(each) for each in owners.values() if isinstance(each, ModuleType)]
+    return {id(each): variables_of(each) for each in (*owners.values(), *spaces)}
 
 
 def _file_of(module: Any) -> Any:
@@ -229,7 +240,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             raise TypeError("it has a model")
         if isinstance(value, FunctionType | type | ModuleType):
             return self._own_code(value) or super().reducer_override(value)
-        is_cached = kind is _CACHED and self._is_own(value.__wrapped__)
+        is_cached = kind is CACHED and self._is_own(value.__wrapped__)
         if is_cached and (key := variables.key_of(value, value.__qualname__)):
             return _made, (key,), ({}, [value.__wrapped__]), None, None, _fill_code
         if kind is weakref.ref:
@@ -277,7 +288,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if not (is_own and (key := variables.key_of(value, value.__name__))):
             return None
         named = {name: each for name, each in vars(value).items() if _is_state(name, each)}
-        methods = [e for each in vars(value).values() for e in _functions_in(each)]
+        methods = [e for each in vars(value).values() for e in functions_in(each)]
         others = [*filter(self._is_own, methods), *getattr(value, "__bases__", ())]
         contents = variables.changed(value, named, is_constant), others
         return _made, (key,), contents, None, None, _fill_code
@@ -318,15 +329,6 @@ class _SharingPickler(_Pickler):
 class _Unpickler(pickle.Unpickler):
     def persistent_load(self, number: int) -> Any:
         return _restoring.shared[number]
-
-
-def _functions_in(member: Any) -> list[Any]:
-    """Of a class or a module."""
-    if isinstance(member, property):
-        return [member.fget, member.fset, member.fdel]
-    if isinstance(member, staticmethod | classmethod | _CACHED):
-        return _functions_in(member.__wrapped__)
-    return [member.func if isinstance(member, functools.cached_property) else member]
 
 
 def _is_plain(value: Any) -> bool:
