@@ -1,63 +1,32 @@
-# Ranks that follow the grants, and outlast changes
-
-This is a design. Of its five parts, only [lending](lending-cores.md) is built.
+# Ranks that outlast moves and faults
 
 ## The problem
 
-A gang's ranks, their cores, their partitions and their peers are all fixed at its launch. So any change starts every rank again: 10 s on 420 machines, and 14 s in all for a dead machine in steps of 4 s.
-`md` cannot give a core to the analysis or to another run within a step, and on 128 machines it did not take back a spare core in eight steps.
+A gang's ranks, their partitions and their peers were all fixed at its launch. So any change started every rank again: 10 s on 420 machines, and 14 s in all for a dead machine in steps of 4 s.
+Changes of cores are another matter: see [lending](lending-cores.md), [following the grants](following-the-grants.md) and [suspending tasks](suspending-tasks.md).
 
-**The rule: a rank belongs to a core of a node, for as long as the run is there.** All else comes with each turn.
+## The design
 
-## 1. Single cores come and go
+**Every change is still a launch, which reads the pieces. Only the processes and their connections stay.** So a move, a new node and a recovery take one path, and the leader knows nothing of it.
 
-An elastic gang gets a rank for each of the node's cores, whatever its share. A rank without a core sleeps in `begin_step`, as those beyond `first_on_cores` do today. That ends `Sizing`, the spare core and relaunches for shares.
+| | What happens |
+|---|---|
+| The agent | It sends `Abandon` in place of `Dismiss`, and its next launch names that launcher as the one to inherit. After a move it first waits for the fence that ends the old launch, since a leaving node may still need its bytes. |
+| Getting out of `main` | `begin_step` raises, and `sched_yield` fails. Every wait calls that already, Python raises on its failure, and so does the kernels' `give_way`. No loop of `md` had to change. |
+| The launcher | It truncates the ranks' scratch files, hands over the new board, and wakes them. They call `main` again. |
+| A connection | It stays if it was in use and whole at both ends. Each node publishes by how much its numbers have shifted, and a rank lists the peers whose lines are unfit. Both ends drop all bytes up to a marker, and begin a new TLS session under the new key. |
 
-| | The agent | The launcher | The rank |
-|---|---|---|---|
-| Leaving | sends `Recall(core)` | sets the rank's `step.should_leave` | hands its work over, and ends the step without saving |
-| | frees the core on `Vacated(core)` | sends that once the rank sleeps | |
-| Joining | hosts the core, and sends `Offer(core)` | evicts the guest, and wakes the rank | gets the same step again, with `is_joining`. If the others have finished, it ends it. |
+Whatever is unusual gets new processes, on that node alone: a rank that is not out within 1 s of its own time, a fault during a launch, a failed step, memory in doubt, another number of ranks, a file in the working folder, or `ulimit -v`.
+An error in inherited processes gets a second try in new ones. MPI cannot lose a rank, so scripts launch again. So do translated scripts, whose observer keeps state of its own.
 
-So no call is new, and no fence is needed: other nodes only see a node's speed change. A node's first rank is never recalled. A gang that does not declare that it can follow is never asked.
-In the core table, a turn's `rows` and `hosted` then shrink and grow, and `running` gives the status and the timeline their figures. The launcher's `Vacated` also serves any rank that ends its step early.
+## Not built
 
-**How many cores.** The turn keeps `owned + loan` of `priority.arrange`, as a task program's simulation does, and takes every core for which nobody has a ready task. Taking one back is immediate, since its task becomes a guest.
-The grants must then count a gang's cost without its waits, and the analysis's without what it got in them. Beside other runs, guests remain the gang's own analysis, since another run's workers are confined apart from its ranks.
+- **Moving partitions without leaving `main`,** since `md`'s domains do not depend on them. It would keep the lists and the tuned skin, but is a second path that only moves would test. So a move still has to gain 20%.
+- **Handing atoms over in memory.** Recoveries need the pieces anyway.
+- **Keeping the TLS session.** A record may be half written when a step is abandoned. A new session needs no framing, only the marker.
+- **A process that keeps the connections, and forks a rank for each launch.** It needs no help from the program, but keeps no rank.
+- **A flag that each wait looks at.** A new wait that forgot it would cost 1 s and its processes, unnoticed.
 
-*Rejected:* a call in which a rank sleeps in mid-step. It would need a core again only to end the step.
+## Measured
 
-## 2. Partitions move
-
-`md`'s domains do not depend on its partitions, which only say where atoms are saved. So a `Turn` names the owners whenever they have changed, and `partitions_beside` becomes a value of the step. Nothing is restored.
-A node without a partition keeps its ranks if the layout names it. `gangs._GAIN_MIN` can then fall to the balancer's 3%.
-
-## 3. Nodes come and go
-
-A *view* is the list of a gang's nodes. A new one does not fork: `steps()` ends, and `main` is called again in the same process, with new `nodes` and `pieces`. Compiled kernels and heaps stay.
-`connect` returns the links that it has to the same process, by the node's incarnation and the rank's seat, and dials only new ones. Each link carries a marker for the new view, and a reader drops all that comes before it.
-Launchers then belong to the run on a node and not to an attempt. Only new nodes wait for keys, and no rank lists all ranks: a view has one entry for each node.
-
-*Rejected:* to hand atoms from the old view to the new in memory. Reading the pieces is the path that recoveries need anyway, and it is tested by every change.
-
-## 4. A machine dies
-
-On a new generation the agent sets `should_leave` to *void* instead of dismissing the launcher. Every wait looks at it, the ranks return from `main`, and part 3 follows. A rank that has not returned within 1 s is killed, and its node alone launches again.
-The budget is 2.5 s to notice, 1 s for the inventories and the commit, and 1.5 s to read the pieces and build lists. A step that failed by itself gets new processes everywhere, since their memory is suspect.
-MPI cannot lose a rank, so scripts launch again. Their ranks can be forked during the inventories.
-
-## 5. Task programs
-
-They get the same gates. The host is then the simulation's worker, so a row has two workers. When a simulation task is ready and no row is free, the agent suspends the analysis task that has most left, if that is over 10 ms.
-It goes on when its core would otherwise idle. That replaces `LONG_GUEST_S` and the free core that it keeps, and a healed node no longer waits for a long task. It needs no timer.
-
-## Who builds what
-
-| | Cores: parts 1 and 5 | Views: parts 2 to 4 |
-|---|---|---|
-| `node/core/` | `scheduling/`, `node.py`, `metrics/`, `gang/sharing.py`, `gang/sizing.py` | `gang/gang.py`, `states.py`, `fences.py`, `run.py`, `attempt.py` |
-| `worker/` | `gang/launcher.py`, `baton.py`, `preloaded/`, `worker.py`, with `board/` and `node/pool.py` | `gang/rank.py`, `service.py`, `links/`, `mpi/wiring.py` |
-| `controller/core/` | `grants.py` | `placement/gangs.py` |
-| `tests/simulation/` | `workers.py` | `gangs.py` |
-
-Both need `protocol/work.py` and `model/gang.py`, so their new fields come first, in one commit.
+MEASURED
