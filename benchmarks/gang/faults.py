@@ -57,7 +57,7 @@ def _after_steps(run: lockstep.Run, count: int) -> tuple[float, int]:
 
 
 def _step_s(run: lockstep.Run, steps: int) -> float:
-    (began, first), (ended, last) = _after_steps(run, 2), _after_steps(run, steps)
+    (began, first), (ended, last) = _after_steps(run, 3), _after_steps(run, steps)
     return (ended - began) / (last - first)
 
 

@@ -4,6 +4,7 @@
     python -m benchmarks.lammps.ideal_peer charges --shape 2 2 --repeats 1
 
 Lockstep saves two copies of each step, renders it and measures it. LAMMPS only simulates.
+Both use LAMMPS's own kernels.
 """
 
 import shutil
@@ -94,7 +95,7 @@ def write(job: Job, folder: Path, cores: int, steps: int) -> None:
     end = f"thermo_style custom step temp press etotal; thermo {each}; run {each * steps}"
     (folder / "in.job").write_text(f"{job.script.format(n=cells)}; {end}\n".replace("; ", "\n"))
     keys = {"app": "lammps", "input": "in.job", "timesteps_per_step": each, "ranks": cores}
-    write_toml(folder / "run.toml", keys | {"analysis": job.analysis or {}})
+    write_toml(folder / "run.toml", keys | {"analysis": job.analysis or {}, "vectorised": False})
     water = Path(__file__).parents[2] / "tests/apps/lammps/water.mol"
     for path in (water, *library.shared_folder().glob("bench/POTENTIALS/*.reax")):
         shutil.copy(path, folder)
