@@ -1,9 +1,12 @@
 """P5 where one task fills most of a step of 15 s. Only such a task counts as work here."""
 
 import itertools
+from unittest import mock
 
 import pytest
 
+from lockstep.node.core.stealing.comparisons import Comparisons
+from lockstep.protocol.graph import Side
 from tests.promises.checkers import RESUME_S, p5_cut_off
 from tests.promises.history import Healed
 from tests.simulation import faults, sickness, workers
@@ -139,13 +142,24 @@ def test_two_healed_nodes_both_work_in_time(victims, phase_s, restarts):
     assert misses(healed(victims, phase_s, restarts)) == []
 
 
-def test_two_healed_nodes_that_share_a_task_check_each_other():
-    world = healed([1, 2], 2)
-    world.spawn(sickness.miscompute(world, 1e6, world.hosts[1]))
-    saved = world.audit.records[RUN].saved
+def finds_out_a_sharer(phase_s):
+    """Returns whether the two have shared a task of the simulation."""
+    run_beside = Comparisons.run_beside
+    with mock.patch.object(Comparisons, "run_beside", autospec=True, side_effect=run_beside) as spy:
+        world = healed([1, 2], phase_s)
+        world.spawn(sickness.miscompute(world, 1e6, world.hosts[1]))
+        saved = world.audit.records[RUN].saved
+        world.clock.run_for(10)
+    if not any(each.args[1].lane.side is Side.SIMULATION for each in spy.call_args_list):
+        return False
     world.run_until(lambda: world.audit.records[RUN].doubts, limit_s=900, every_s=1)
     assert world.audit.records[RUN].saved == saved
     assert [each.nodes for each in world.audit.records[RUN].doubts] == [("node-1",)]
+    return True
+
+
+def test_two_healed_nodes_that_share_a_task_check_each_other():
+    assert sum(map(finds_out_a_sharer, range(4))) >= 2
 
 
 @pytest.mark.parametrize(("victims", "phase_s"), [([1, 0], 4), ([2, 1], 10)])
@@ -175,16 +189,19 @@ def test_a_result_comes_in_time_if_both_programs_have_long_tasks_on_all_cores():
 
 
 def test_a_task_that_makes_way_for_that_loses_no_work():
-    world = healed([0], 2, nodes=4, costs_s=(14, 12))
-    table = world.hosts[1].agent.node.table
+    """Whether one must depends on which tasks have just begun, so each victim is tried."""
+    worlds = (healed([victim], 2, nodes=4, costs_s=(14, 12)) for victim in range(4))
+    world, agent = next((w, h.agent) for w in worlds for h in w.hosts if h.agent.node.table.hosts)
+    table = agent.node.table
     [row] = [table.rows[core] for core in table.hosts]
-    task, worker = row.item, world.hosts[1].agent.pools[RUN].workers[row.index]
+    task, worker = row.item, agent.pools[RUN].workers[row.index]
     world.run_until(lambda: row.index not in table.hosts)
     world.clock.run_for(0.01)
     assert task.step == 3 and row.item is task and worker.pace == 1
 
 
 def test_one_that_cannot_be_suspended_runs_on():
-    world = healed([0], 2, nodes=4, costs_s=(14, 12), has_threads=True)
-    assert not any(host.agent.node.table.hosts for host in world.hosts)
-    world.run_until(lambda: world.audit.published[RUN] >= 3, every_s=1)
+    for victim in range(2):
+        world = healed([victim], 2, nodes=4, costs_s=(14, 12), has_threads=True)
+        assert not any(host.agent.node.table.hosts for host in world.hosts)
+        world.run_until(lambda: world.audit.published[RUN] >= 3, every_s=1)  # noqa: B023

@@ -216,7 +216,8 @@ def test_a_task_that_is_merely_long_ends_where_it_began(usual_s, monkeypatch):
 
 def test_a_long_task_of_an_earlier_attempt_gives_its_core_to_the_step_that_is_awaited():
     story = Story(2, steps=1).reach(0)
-    costs_s = {(1, 2, 0): 5, (1, 3, 1): 1e4}  # By side, step and partition.
+    # By side, step and partition. Result 1 is to wait behind the first of the long tasks.
+    costs_s = {(1, 1, 1): 0.3, (1, 2, 0): 5, (1, 3, 1): 1e4}
     long = Program(2, 8, lambda *at: costs_s.get(at, 0.1), tasks=1)
     story.submit("long", long, "static:1", nodes_min=2)
     story.run_until(lambda: "long" in story.audit.records)

@@ -449,7 +449,10 @@ class Run:
             if not isinstance(task, Rerun):
                 self._tell_leader(Mishap(record.id, record.generation, seen.untold_s(), hangs=True))
         elif self._is_in_the_way(task):
-            task.is_moot = not isinstance(task, Rerun)  # Its asker must hear of the end.
+            if self.attempt and isinstance(task, Rerun) and task.is_check:
+                self.attempt.reruns.put_off(task)
+            else:
+                task.is_moot = not isinstance(task, Rerun)  # Its asker must hear of the end.
             self._out.append(EndTask(record.id, seen.row.index))
         elif self.attempt and isinstance(task, OwnTask | StolenTask):
             self.attempt.overdue.on_overdue(task, seen.ran_s)

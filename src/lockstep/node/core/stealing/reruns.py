@@ -1,5 +1,6 @@
 """Runs a task once more, on this node or another, while its first run still counts."""
 
+import copy
 import functools
 import itertools
 from collections.abc import Callable, Iterable, Sequence
@@ -41,6 +42,7 @@ class Reruns:
         self._ids = itertools.count(record.revision << 32)  # Unlike any earlier attempt's.
         self._asked: dict[int, tuple[str, Repeat, Answer]] = {}
         self._guests: dict[tuple[str, int], Rerun] = {}
+        self._put_off: list[Rerun] = []
         self._peers: tuple[int, list[str]] = (-1, [])  # With the plan's serial.
 
     def update(self, record: RunRecord) -> None:
@@ -49,6 +51,17 @@ class Reruns:
             if guest.is_obsolete(record) or self.here not in record.plan.workers:
                 self._drop(guest.asker, guest.id)
                 self._answer(guest, None)
+        for guest in [each for each in self._put_off if each.step <= record.published + 1]:
+            self._put_off.remove(guest)
+            if not guest.is_moot:
+                guest.lane.push(guest)
+
+    def put_off(self, guest: Rerun) -> None:
+        """A check that makes way begins again when its step is next. Its asker would go without."""
+        if self._guests.get(key := (guest.asker, guest.id)) is guest:
+            self._put_off.append(again := copy.copy(guest))
+            self._guests[key] = again
+        guest.is_moot = True
 
     def peers(self) -> list[str]:
         """Some nodes that have the program, each on a machine of its own, and none on this one."""
