@@ -29,4 +29,13 @@ An error in inherited processes gets a second try in new ones. MPI cannot lose a
 
 ## Measured
 
-MEASURED
+**On four nodes of one core it gains nothing that shows.** A death cost 4.3, 4.8 and 4.3 s with it, and 4.1, 4.9 and 2.5 s without, in turn on a busy machine. Of that, 2.3 s went to noticing it.
+Most runs also waited 1.6 s for a spare node to load `md`, and the one of 2.5 s did not. The first step took 0.2 to 1.1 s longer than the next either way, since so few ranks start in 0.1 s.
+
+In the simulation, 12 nodes with steps of 4.9 s had a fault every 12 s. These are shares of the calm speed, for two seeds.
+
+| A node is killed | One falls silent for 5 s | The leader is killed | Those and a killed worker, in turn |
+|---|---|---|---|
+| 0.94, 0.93 | 0.75, 0.66 | 1.0, 1.0 | 0.88, 0.94 |
+
+A silent node costs 2.5 s to notice and half a step, which is 5 s of every 12 whatever the ranks do.
