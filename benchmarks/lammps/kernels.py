@@ -44,7 +44,7 @@ JOBS = {
     "sw": Job("diamond 5.44", 8, _SILICON.format("sw"), 6000, 1500),
     "eam": Job("bcc 2.87", 2, "pair_style eam/fs; pair_coeff * * Fe_mm.eam.fs Fe", 3000, 1500),
 }
-_CHARGED = {"buck": ("charges", 3000, 600), "water": ("shear", 1000, 250)}
+_CHARGED = {"buck": ("charges", 600, 300), "water": ("shear", 500, 250)}
 """Scripts of `ideal_peer`, with their timesteps."""
 _SCRIPT = """units metal; boundary p p m; lattice {lattice}; region box block 0 {n} 0 {n} 0 {n}
 create_box 1 box; create_atoms 1 box; {potential}; velocity all create 1200 1 loop geom
