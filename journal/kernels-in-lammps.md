@@ -42,3 +42,17 @@ Half of all scripts have `lj/cut/coul/long`, `lj/charmm/coul/long` or `buck/coul
 | Rhodopsin, 32,000 atoms, 20 timesteps, of which two are checked or tallied by LAMMPS | 3.11 | 1.77 | 0.23 | 0.22 |
 
 Picking the neighbours in two loops, so that no store waits for a comparison, gained nothing. Within a hybrid the first version found no pair at all, since LAMMPS sets `cutforce` only for the whole. The check divided by that cutoff, and passed.
+
+## Against `mpiexec`
+
+`python -m benchmarks.lammps.kernels --repeats 1 --steps 4`, three times, on 4 × 8 cores of a quiet AMD EPYC with 1,200 atoms a core and steps of 4 to 10 s. The peer is the wheel, and only simulates. Lockstep also saves, renders and measures. The first of the three had a busy host.
+
+| Times as fast | SNAP | MEAM | Tersoff | SW | EAM | Water with PPPM |
+|---|---|---|---|---|---|---|
+| Steady: the median, and the worst | 14.0, 13.7 | 6.1, 5.8 | 5.3, 5.2 | 3.8, 3.3 | 2.7, 2.65 | 1.65, 1.58 |
+| With the start, its kernels compiled | 13.0, 13.0 | 5.7, 5.6 | 5.3, 5.0 | 3.6, 3.2 | 2.6, 2.4 | 1.64, 1.57 |
+| Our share in forces | 0.65 | 0.55 | 0.36 | 0.29 | 0.72 | 0.28 |
+| The goal | 10 | 5 | 5 | 5 | 2.5 | 1.5 |
+
+SW misses its goal. Seven tenths of its time are LAMMPS's messages and fixes, so a kernel that took no time would give 5.4.
+MgO had steps that were too long, and was cut off. On 2 × 2 crowded cores it gave 2.1, once. ACE was not timed, since the wheel lacks it, and neither was AVX2.

@@ -40,6 +40,8 @@ None of these was built.
 - LAMMPS lets PLUMED's exceptions end the process, so a misspelt keyword was only "LAMMPS crashed". The C++ library's last words are now the error.
 - LAMMPS closes a NetCDF file after each frame, so keeping the start of open files was not enough.
 - With DeePMD installed, `import lammps` runs an entry point that imports TensorFlow: 5 s in every process of a cluster. The plugin's folder is now read from the package's list of files.
+- PLUMED opens some files on every rank, so earlier hills came out once for each. Only the first rank now writes, and lends the others what the script has written for PLUMED.
+- On several threads DeePMD adds up its virial in any order, which a test took for a difference from plain LAMMPS.
 - DeePMD's plugin fits one patch of LAMMPS. With the next, plain LAMMPS says "All pair coeffs are not set".
 
 ## What is left

@@ -61,6 +61,7 @@ The scripts of the tests of styles were rehearsed whole, and with a limit of 50 
 
 - **`md`'s set-up is still done by one process.** It takes about 1.1 s for a million atoms there, of which a third copies LAMMPS's memory for the trial. Converting takes about as much again, on all cores. So 19 million should take 25 s. A `run 0` in the set-up computes all forces there.
   A plan holds numbers that only the true set-up gives, such as `$(count(mobile))`, so a miniature cannot make it. The set-up would have to be a short gang of its own, with a number of ranks that follows from the size alone, since ids and velocities depend on it.
+- **Every node still fetches the whole of a converted data file,** since it lies in the bundle. Its records are sorted by place, and a rank reads only its ranges. So it could be a second object with a checksum for each chunk, on three nodes, from which ranks read. That needs its own repair, deletion and way into confined ranks, and was not begun.
 - A restart file is read whole, and a data file is passed over once. `mpiexec` does both on one rank too.
 - The memory of a miniature's missing atoms is a constant for each. Under SNAP that is half the truth, until the first snapshot is measured.
 - A miniature has no whole molecules, so `fix rigid molecule` leaves the length open.

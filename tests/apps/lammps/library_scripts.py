@@ -170,6 +170,7 @@ def deepmd(folder):
     libraries = f"{packages}/tensorflow:{sys.prefix}/lib"
     plain = {"LD_LIBRARY_PATH": libraries, "UCX_TLS": "self,sm"}
     plain |= {"LAMMPS_PLUGIN_PATH": f"{packages}/deepmd/lib", "PATH": f"{packages}/lammps"}
+    plain |= {"OMP_NUM_THREADS": "1"}  # On more, DeePMD adds up its virial in any order.
     plain |= {f"DP_{each}_OP_PARALLELISM_THREADS": "1" for each in ("INTRA", "INTER")}
     ours = wheel().environment | {"PYTHONPATH": linked}
     return Installation(Path(sys.prefix), ours), Installation(Path(sys.prefix), plain)

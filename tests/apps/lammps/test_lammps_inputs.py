@@ -68,10 +68,12 @@ def test_benchmarks_match_every_digit_of_their_logs(name, timesteps):
     assert_same_thermo(results[-1], last_row_of_reference(name), rel=1e-7)
 
 
-def test_rhodopsin_matches_its_log_across_a_step():
+@pytest.mark.parametrize(("vectorised", "rel"), [(False, 3e-6), (True, 3e-5)])
+def test_rhodopsin_matches_its_log_across_a_step(vectorised, rel):
+    """Its pressure is nearly zero, so other rounding shows there."""
     path = library.shared_folder() / "bench" / "in.rhodo"
-    result = run(path, timesteps_per_step=50, analysis={})[-1]
-    assert_same_thermo(result, last_row_of_reference("rhodo"), rel=3e-6)
+    result = run(path, timesteps_per_step=50, analysis={}, vectorised=vectorised)[-1]
+    assert_same_thermo(result, last_row_of_reference("rhodo"), rel=rel)
     assert result["frame"].startswith(b"\x89PNG")
 
 

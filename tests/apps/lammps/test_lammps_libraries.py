@@ -66,8 +66,6 @@ def require_equal(case, plain, ours):
     theirs = files_in(plain)
     for name in ("log.lammps", "end.txt", *case.outputs):
         one, other = (differential.comparable(name, each[name]) for each in (ours, theirs))
-        if name == "devi.out":  # Tallying energies changes how its zeros round.
-            one, other = (re.sub(rb"\S+e-[12]\d", b"0", each) for each in (one, other))
         assert one and one == other, name
     assert ours.keys() == theirs.keys() - files_in(plain.parent / "given").keys() | {*case.outputs}
 

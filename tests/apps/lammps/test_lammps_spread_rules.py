@@ -262,8 +262,8 @@ def test_an_atom_beyond_a_fixed_face_stops_the_run_as_in_lammps(tmp_path):
 
 
 def test_an_earlier_translation_goes_on_and_says_so(tmp_path):
-    def earlier(job, target, make_plan=run.make_plan):
-        plan = make_plan(job, target)
+    def earlier(*given, make_plan=run.make_plan):
+        plan = make_plan(*given)
         plan.format = 1
         return plan
 

@@ -288,6 +288,10 @@ class Interpreter:
     def _parts_for(self, words: list[str]) -> contextlib.AbstractContextManager[None]:
         """After `fileper`, other ranks read a file's parts than wrote them."""
         command, name, *rest = [*map(unquoted, words), ""]
+        if command == "fix" and rest[1:2] == ["plumed"] and ranks.count() > 1:
+            return self.instance.files.lending_named(
+                " ".join([*rest, "HILLS"])
+            )  # All read its input.
         if command not in ("read_dump", "read_restart") or "%" not in name or ranks.count() == 1:
             return contextlib.nullcontext()
         parts = dict(itertools.pairwise(rest)).get("nfile", "")

@@ -445,6 +445,27 @@ class Files:
             finally:
                 self._lent = {}
 
+    @contextlib.contextmanager
+    def lending_named(self, text: str) -> Iterator[None]:
+        """Meanwhile all ranks have the files of the first that the text names, or one of those.
+
+        All ranks call it together.
+        """
+        self.flush()
+        found: dict[str, bytes] = {}
+        left = set() if ranks.number() else {*self.names()} - self._dropped.keys()
+        while named := [each for each in left - found.keys() if PurePath(each).name in text]:
+            found |= {each: Path(each).read_bytes() for each in named}
+            text = " ".join(found[each].decode("latin-1") for each in named)
+        with tempfile.TemporaryDirectory() as folder:
+            try:
+                for name, data in ranks.broadcast(found).items():
+                    self._lent[name] = Path(folder, str(len(self._lent)))
+                    self._lent[name].write_bytes(data)
+                yield
+            finally:
+                self._lent = {}
+
     def misreading(self) -> str | None:
         """Says so if LAMMPS has read something else than it would have by itself."""
         for address, stream in self._streams.items():

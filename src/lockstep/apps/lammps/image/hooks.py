@@ -363,7 +363,7 @@ class Hooked:
             c_void_p.in_dll(self.native, f"real_{hook}").value = real
         return bool(real)
 
-    def _on_files(self, method: Any, names: int, result: Any = c_void_p) -> Any:
+    def on_files(self, method: Any, names: int, result: Any = c_void_p) -> Any:
         """A C function of so many strings."""
 
         def call(*given: bytes) -> int:
@@ -400,15 +400,15 @@ class Hooked:
                 ).items()
             },
             **{name: self._on_descriptor(name) for name in outside.OF_DESCRIPTORS},
-            **dict.fromkeys(("remove", "unlink"), self._on_files(Files.unlink, 1, c_int)),
-            **dict.fromkeys(("gzopen", "gzopen64"), self._on_files(Files.open_gzip, 2)),
-            **dict.fromkeys(("readdir", "readdir64"), self._on_files(Files.next_entry, 0)),
+            **dict.fromkeys(("remove", "unlink"), self.on_files(Files.unlink, 1, c_int)),
+            **dict.fromkeys(("gzopen", "gzopen64"), self.on_files(Files.open_gzip, 2)),
+            **dict.fromkeys(("readdir", "readdir64"), self.on_files(Files.next_entry, 0)),
             **self.libraries.callbacks(),
             **mkl.callbacks(self._original, self.native),
             "dlclose": self.native.hook_nothing,
-            "rename": self._on_files(Files.rename, 2, c_int),
-            "access": self._on_files(Files.access, 1, c_int),
-            "opendir": self._on_files(Files.open_folder, 1),
+            "rename": self.on_files(Files.rename, 2, c_int),
+            "access": self.on_files(Files.access, 1, c_int),
+            "opendir": self.on_files(Files.open_folder, 1),
             "closedir": self.native.hook_nothing,
             "gzclose": self._callbacks["fclose"],
             f"_ZN9LAMMPS_NS8platform17path_is_directoryERK{_STRING}": CFUNCTYPE(
@@ -428,10 +428,10 @@ class Hooked:
         close = CFUNCTYPE(c_int, c_void_p)(lambda stream: self.files.close(stream))
         truncate = CFUNCTYPE(c_int, c_int, c_int64)(lambda *given: self.files.truncate(*given))
         return {
-            **dict.fromkeys(("fopen", "fopen64"), self._on_files(Files.open, 2)),
+            **dict.fromkeys(("fopen", "fopen64"), self.on_files(Files.open, 2)),
             **dict.fromkeys(("fclose", "pclose"), close),
             **dict.fromkeys(("ftruncate", "ftruncate64"), truncate),
-            "popen": self._on_files(Files.open_pipe, 2),
+            "popen": self.on_files(Files.open_pipe, 2),
             "MPI_Comm_dup": same_communicator(),
             "MPI_Comm_create": same_communicator(handle),
             "MPI_Comm_split": same_communicator(c_int, c_int),

@@ -12,8 +12,8 @@ from ctypes import CFUNCTYPE, c_char_p, c_int, c_int64, c_void_p
 from pathlib import Path
 from typing import Any, Protocol
 
-from lockstep.apps.lammps.image import installed, outside, plugins, relocated
-from lockstep.apps.lammps.image.files import PLUMED_KERNEL, STREAM_BYTES
+from lockstep.apps.lammps.image import installed, outside, plugins, ranks, relocated
+from lockstep.apps.lammps.image.files import PLUMED_KERNEL, STREAM_BYTES, Files
 from lockstep.apps.lammps.image.outer import deepmd, hdf5, netcdf, unified
 from lockstep.apps.lammps.image.outer.host import Host, callback
 from lockstep.apps.lammps.image.relocated import Relocated, address_of, libc
@@ -30,6 +30,7 @@ _FORTRAN_NAME_AT = 56  # In the argument of gfortran's `open`: its length, and t
 
 class Hooks(Host, Protocol):
     def refusing(self, name: str, failure: int) -> Any: ...
+    def on_files(self, method: Any, names: int, result: Any = c_void_p) -> Any: ...
 
 
 class Libraries:
@@ -47,6 +48,7 @@ class Libraries:
         ctypes.memmove(_NOWHERE_AT, libc.fopen(os.fsencode(os.devnull), b"we"), STREAM_BYTES)
         self._nowhere = c_void_p(_NOWHERE_AT)
         self._of_installed = self._callbacks_of_installed()
+        self._of_plumed = self._callbacks_of_plumed()
 
     def __bool__(self) -> bool:
         return bool(self.plugins or self.installed)
@@ -116,6 +118,8 @@ class Libraries:
     def _adapt(self, copy: Relocated, foreign: list[str]) -> None:
         """Unlike a script's plugin, an installed library is refused only for what it does call."""
         own = {name: address_of(each) for name, each in self._of_installed.items()}
+        if "plumed" in copy.path.name:
+            own |= {name: address_of(each) for name, each in self._of_plumed.items()}
         own |= dict.fromkeys(("stdout", "stderr"), ctypes.addressof(self._nowhere))
         plugins.redirect_as(self._lammps, copy, own)
         self._lead_outside(copy)
@@ -149,6 +153,28 @@ class Libraries:
             "opendir": callback(hooks, open_folder, 1),
             **{name: of_folder(name) for name in ("readdir", "readdir64", "closedir")},
             "_gfortran_st_open": callback(hooks, self._open_for_fortran, 1),
+        }
+
+    def _callbacks_of_plumed(self) -> dict[str, Any]:
+        """Every rank opens some of its files, and writes the same. Here only the first one does."""
+
+        def opener(method: Callable[[Files, str, str], int]) -> Any:
+            def open_(files: Files, name: str, mode: str) -> int:
+                if not mode.startswith("r") and ranks.number():
+                    return files.open(os.devnull, "w")
+                if mode.startswith("a"):  # So that it travels.
+                    files.find(name)
+                return method(files, name, mode)
+
+            return self._hooks.on_files(open_, 2)
+
+        def rename(files: Files, old: str, new: str) -> int:
+            return 0 if ranks.number() else files.rename(old, new)
+
+        return {
+            **dict.fromkeys(("fopen", "fopen64"), opener(Files.open)),
+            **dict.fromkeys(("gzopen", "gzopen64"), opener(Files.open_gzip)),
+            "rename": self._hooks.on_files(rename, 2, c_int),
         }
 
     def _open_installed(self, name: bytes | None) -> int:
