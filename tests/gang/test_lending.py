@@ -41,7 +41,7 @@ def test_a_task_runs_on_the_core_of_a_rank_that_waits_in_mpi(cluster, tmp_path):
 # A task has a lock from before step 3, or from its first waits, until a rank of the other node
 # wants it. By then no rank waits in a way that lends its core.
 LOCKING = """
-import fcntl
+import contextlib, fcntl
 
 def wait_for(name):
     while not (HERE / name).exists():
@@ -59,6 +59,14 @@ def look(x, partition, step):
 def analyse(step):
     step.publish("x", step.gather(look(step.snapshot("x"), step.partition, step.number)))
 
+def sleep_for(log):
+    fcntl.flock(log, fcntl.LOCK_EX)
+
+def spin_for(log):
+    while True:
+        with contextlib.suppress(BlockingIOError):
+            return fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
 def take_the_lock(rank, world):
     if rank.number == 0:
         while not (HERE / "locked").exists():
@@ -69,7 +77,7 @@ def take_the_lock(rank, world):
         [wait_for(f"busy {each}") for each in range(rank.count)]
         (HERE / "wanted").touch()
         with (HERE / "log").open("a") as log:
-            fcntl.flock(log, fcntl.LOCK_EX)
+            take(log)
         (HERE / "taken").touch()
     while not (HERE / "taken").exists():
         pass
@@ -85,7 +93,8 @@ def main(rank):
 """
 
 
-def test_a_rank_gets_the_lock_that_a_suspended_task_of_another_node_has(cluster, tmp_path):
-    run = cluster.submit(gang(tmp_path, LOCKING, ranks=4, steps=6))
+@pytest.mark.parametrize("how", ["sleep_for", "spin_for"])
+def test_a_rank_gets_the_lock_that_a_suspended_task_of_another_node_has(cluster, tmp_path, how):
+    run = cluster.submit(gang(tmp_path, f"{LOCKING}take = {how}", ranks=4, steps=6))
     assert values(run) == [[4 * step] * 4 for step in range(6)]
     assert run.status().record.totals.recoveries == 0

@@ -2,7 +2,8 @@
 
 In reading order:
 
-    The launcher        service, launcher, seating, scratch, departures, stragglers, relief, lasting
+    The launcher        service, launcher, forking, seating, scratch, departures, stragglers,
+                        relief, lasting
     A rank              rank, messages, baton, executable, probe
     Its connections     mpi/, links/
     Its output          files/

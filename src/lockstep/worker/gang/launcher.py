@@ -3,7 +3,6 @@
 To its agent it is one worker, and each turn is one wide task.
 """
 
-import contextlib
 import functools
 import os
 import selectors
@@ -34,6 +33,7 @@ from lockstep.worker.gang.files.history import notes_of
 from lockstep.worker.gang.files.printed import Printed
 from lockstep.worker.gang.files.streams import Streams
 from lockstep.worker.gang.files.working_folder import Clash, WorkingFolder, kept_folder
+from lockstep.worker.gang.forking import death_of, fork_asleep, has_ended
 from lockstep.worker.gang.links.door import Door, Doorway
 from lockstep.worker.gang.messages import (
     Closing,
@@ -182,6 +182,7 @@ class Launcher:
             self.seating.close()
             self._pass_on()
         turned = self.seating.account_for(reports, self._may_replay)
+        self.relief.usual_s = turned.turn_s
         turned.may_lend &= not self.relief.is_frequent
         return turned
 
@@ -198,7 +199,7 @@ class Launcher:
         fits = self._may_last and len(_ranks_of(launch)[0]) == len(self._ranks)
         is_blank = fits and self._working and self._working.is_blank()
         return bool(
-            is_blank and lasting.has_room_for_two() and not any(map(_has_ended, self._pids()))
+            is_blank and lasting.has_room_for_two() and not any(map(has_ended, self._pids()))
         )
 
     def follow(self, attach: work.Attach) -> None:
@@ -293,7 +294,7 @@ class Launcher:
         (ours, theirs), streams = socket.socketpair(), (Printed(1), Printed(2))
         wire, variables = self._wiring.pmi.connect(rank)
         doorway = self._door.add_way()
-        if not (pid := self._fork_asleep()):
+        if not (pid := fork_asleep(self._batons, len(self._children))):
             ours.close()
             self._become_rank(theirs, streams, doorway, variables)
         for each in (theirs, wire, doorway):
@@ -303,26 +304,6 @@ class Launcher:
             stream.watch(self.selector)
         read = functools.partial(self._read_report, child)
         self.selector.register(ours, selectors.EVENT_READ, read)
-
-    def _fork_asleep(self) -> int:
-        """The child returns with its baton. Until it sleeps, it has this process's core."""
-        parent, (waiting, awake) = os.getpid(), socket.socketpair()
-        with waiting, awake:
-            if pid := os.fork():
-                awake.close()
-                waiting.settimeout(_WATCH_EVERY_S)  # A signal may have stopped the child.
-                with contextlib.suppress(TimeoutError):
-                    waiting.recv(1)
-                return pid
-            try:
-                syscalls.die_with_parent(parent)
-                os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-                baton.join(self._batons.fd, len(self._children))
-            except BaseException:
-                traceback.print_exc()
-                os._exit(1)
-        baton.wait()
-        return 0
 
     def _become_rank(
         self,
@@ -364,7 +345,8 @@ class Launcher:
             os._exit(1)
 
     def _await_reports(self, turn: work.Turn) -> list[RankReport]:
-        look_at, whole_at = time.monotonic() + _WATCH_EVERY_S, time.monotonic()
+        began_at = whole_at = time.monotonic()
+        look_at = began_at + _WATCH_EVERY_S
         stragglers = Stragglers(self._waits(), self._count, self._is_steady, bool(turn.launch))
         while not all(child.report for child in self._children):
             self.relief.freeze_company(cores := self.seating.hosted_cores())
@@ -381,8 +363,7 @@ class Launcher:
                 look_at = time.monotonic() + _WATCH_EVERY_S
                 self._look_for_lost_ranks()
                 self._look_for_late_ranks(stragglers)
-                if stragglers.stands_still:
-                    self.relief.on_standstill(turn)
+                self.relief.look(turn, time.monotonic() - began_at, stragglers.stands_still)
         reports = [child.report for child in self._children if child.report]
         if not all(each.has_left for each in reports):  # MPI_Finalize may reset connections.
             self._look_for_lost_connections()
@@ -467,7 +448,7 @@ class Launcher:
             threads = syscalls.threads_below(child.pid) if waits == child.waits else ()
             stopped, child.waits = any(syscalls.Thread(n).is_stopped() for n in threads), waits
             child.stopped_looks = (child.stopped_looks + 1) * stopped
-            if _has_ended(child.pid) or child.stopped_looks == _STOPPED_LOOKS_MAX:
+            if has_ended(child.pid) or child.stopped_looks == _STOPPED_LOOKS_MAX:
                 self._mourn(child)
 
     def _read_report(self, child: Child) -> None:
@@ -489,7 +470,7 @@ class Launcher:
             self.departures.on_left(complaint, message.has_exited and has_quit)
             return
         if isinstance(message, Exited):
-            self._fail_with(child, _death_of(child.rank, message.code))
+            self._fail_with(child, death_of(child.rank, message.code))
         if isinstance(message, work.Raised):
             message.error += child.errors.last_words() * (message.tries > 1)
             raise _Failed(message, ALL_SEATS)  # An exception closes no connection of the others.
@@ -508,7 +489,7 @@ class Launcher:
         syscalls.signal_trees([child.pid], signal.SIGKILL)
         code, child.pid = os.waitstatus_to_exitcode(os.waitpid(child.pid, 0)[1]), 0
         self.selector.unregister(child.link.socket)
-        self._fail_with(child, _death_of(child.rank, code))
+        self._fail_with(child, death_of(child.rank, code))
 
     def _fail_with(self, child: Child, end: work.Raised) -> NoReturn:
         end.error += self._scratch.shortage() + child.errors.last_words()
@@ -519,14 +500,3 @@ def _ranks_of(launch: Launch) -> tuple[list[int], int]:
     """This node's, and how many there are in all."""
     owners = unpack_indices(launch.owners)
     return [rank for rank, node in enumerate(owners) if node == launch.node], len(owners)
-
-
-def _has_ended(pid: int) -> bool:
-    return bool(os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT))
-
-
-def _death_of(rank: int, code: int) -> work.Raised:
-    tries = work.KILLS_MAX if -code in (signal.SIGKILL, signal.SIGTERM) else work.CRASHES_MAX
-    return work.Raised(
-        f"rank {rank} {syscalls.describe_exit(code)}", tries=tries if code < 0 else 2
-    )

@@ -13,7 +13,8 @@ from lockstep.linux import syscalls
 from lockstep.protocol import work
 
 SLICE_S = 0.02
-_STEPS_MAX = 3  # Each costs up to 2 s.
+_STEPS_MAX = 3  # Each costs some seconds.
+_OVERDUE_S, _OVERDUE_TURNS = 10.0, 3
 _TOPIC, _NAP_S = "stands still", 2e-4
 
 
@@ -23,6 +24,7 @@ def is_a_standstill(notice: work.Fenced) -> bool:
 
 class Relief:
     def __init__(self, gates: Gates | None, tell: Callable[[work.Fenced], None]) -> None:
+        self.usual_s = 0.0  # The length of the last turn.
         self._gates, self._tell = gates, tell
         self._topic = ""  # Of the last standstill.
         self._steps: set[int] = set()  # Those in which it has given slices.
@@ -32,8 +34,10 @@ class Relief:
         """Whether the ranks had better suspend no more tasks."""
         return len(self._steps) >= _STEPS_MAX
 
-    def on_standstill(self, turn: work.Turn) -> None:
-        if self._topic != (topic := _topic_of(turn)):
+    def look(self, turn: work.Turn, age_s: float, stands_still: bool) -> None:
+        """A rank that spins for a lock looks busy, so a turn that is overdue counts too."""
+        is_overdue = age_s > max(_OVERDUE_S, _OVERDUE_TURNS * self.usual_s)
+        if (stands_still or is_overdue) and self._topic != (topic := _topic_of(turn)):
             self._topic = topic
             self._tell(work.Fenced(b"", topic))
 
