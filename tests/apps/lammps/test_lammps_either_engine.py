@@ -59,7 +59,7 @@ SCRIPTS = {
 @pytest.mark.parametrize("name", SCRIPTS)
 def test_it_gives_what_lammps_gives(name, tmp_path, monkeypatch):
     if "type/fraction" in name:  # It draws by the last bits of positions, so no kernel may round.
-        monkeypatch.setattr(Maker, "get_plugin", lambda _: b"")
+        monkeypatch.setattr(Maker, "get_plugin", lambda *_: b"")
     with mock.patch.object(translator, "ATOMS_MIN", 0):
         program = comparing.load(tmp_path, SCRIPTS[name])
     assert comparing.differences(tmp_path, program) == []
