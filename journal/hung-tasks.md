@@ -15,3 +15,8 @@ A test of Slurm's takeover met this once in some ten runs. Two rivals could fill
 Ending every old task at a recovery would be simpler, but the memo reuses those that finish, which matters when all tasks are long.
 
 **Under `turns`, no node took a second run.** A node refused one while any of its tasks waited, also those of the program whose turn it was not (seed 911367 of `--sick`). Only tasks that may start count now.
+
+## A run that leaves a single core
+
+It had the same 30 s turns as the run that takes the node over, although its share lies elsewhere. Over 24 seeds, the new run got 1.6 to 3.0 of its 3 cores, and under 2 in six.
+The leaving run's turn now ends after 10 s if the other's tasks are short, which gives 2.3 to 2.8. Each node counts from the grant that began the turn, so no clocks need agree.

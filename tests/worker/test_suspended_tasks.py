@@ -1,6 +1,8 @@
 """A long task makes way for more urgent ones, on real processes."""
 
 import lockstep
+from benchmarks.sharing.lab import running_lab
+from tests.waiting import eventually
 
 # The first node's only core has a task of step 2, which lasts until result 1 is out. That result
 # needs the same core, once the other node has seen the task begin.
@@ -96,3 +98,23 @@ def test_the_simulation_takes_its_cores_back_from_long_tasks_of_the_analysis(tmp
                 break
         run.stop()
     assert seen
+
+
+SLEEPERS = """app = "synthetic"
+mode = "sleep"
+steps = 100_000
+rounds = 3
+partitions = 2
+sim = { cost = 2.25, tasks = 5 }
+analysis = { cost = 1.5, tasks = 3 }
+"""
+
+
+def test_sleeping_tasks_that_are_suspended_free_their_cores_when_their_run_is_cancelled(tmp_path):
+    (path := tmp_path / "sleepers.toml").write_text(SLEEPERS)
+    with running_lab(2, 4, tmp_path) as lab:
+        for _ in range(3):
+            run = lab.user("ada").submit(path)
+            next(line for line in run if line["step"] == 2)
+            run.cancel()
+            eventually(lambda: not any(node.busy for node in lab.admin.status().nodes))

@@ -57,6 +57,12 @@ class TimerPool(UnpinnedPool):
         if suspended:
             asyncio.get_running_loop().call_soon(self._confirm, row, sleep)
 
+    def stop(self) -> None:
+        """No order comes any more, and only its timer frees a row."""
+        for row in [row for row, sleep in self._sleeps.items() if sleep.suspended_at is not None]:
+            self.suspend_task(row, False)
+        super().stop()
+
     def suspended_s(self) -> dict[tuple[str, int], float]:
         rows = (row for row, sleep in self._sleeps.items() if sleep.suspended_at is not None)
         return {(self._run, row): self._suspended_s(row) for row in rows}

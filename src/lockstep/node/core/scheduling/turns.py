@@ -5,16 +5,19 @@ processes are suspended while another run has its turn. The turn is the first ru
 grant, so that a run on many nodes has it on all of them at once.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 
 from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.ready_queue import ReadyQueue
-from lockstep.protocol.control import LongTask
+from lockstep.protocol.control import LONG_TASK_S, LongTask
 
 _STUCK_S = 30.0
 """The age from which a task can be suspended, and the length of a turn without a grant."""
 
 _OWN_TASKS_MAX = 4
+
+_LEAVING_TURN_S = 10.0
+"""A run that hands a single core over has no share of it, and needs only to finish there."""
 
 
 class Turns:
@@ -23,6 +26,7 @@ class Turns:
         self._table = table
         self._turn: str | None = None
         self._granted_unix_s = 0.0
+        self._first: tuple[str | None, float] = (None, 0.0)  # In the grants, and since when.
 
     def on_grant(self, unix_s: float) -> None:
         self._granted_unix_s = unix_s
@@ -35,7 +39,7 @@ class Turns:
         self,
         lanes: Sequence[ReadyQueue],
         long_tasks: Sequence[LongTask],
-        is_handed_over: bool,
+        leaving: Set[str],
         unix_s: float,
     ) -> Iterator[str]:
         """The runs to suspend. `lanes` are those of every run that has its program here."""
@@ -43,7 +47,11 @@ class Turns:
         is_led = unix_s - self._granted_unix_s < _STUCK_S
         granted = (run for run in table.granted if run in runs and is_led)
         by_clock = runs[int(unix_s / _STUCK_S) % len(runs)] if runs else None
-        self._turn = turn = next(granted, by_clock)
+        if (first := next(granted, by_clock)) != self._first[0]:
+            self._first = first, unix_s
+        is_handed_over = bool(leaving) and len(table.rows) == 1 and len(table.granted) == 2
+        is_over = is_handed_over and first in leaving and unix_s > self._first[1] + _LEAVING_TURN_S
+        self._turn = turn = (is_over and _heir(lanes, leaving)) or first
         if turn is None:
             return
         # A worker between tasks may hold the board's lock, so all of a run's must be in long ones.
@@ -71,6 +79,13 @@ class Turns:
 
         At other times, turns would stop runs with short steps for longer than a heal may take.
         """
-        if not (is_handed_over and len(self._table.rows) == 1 and len(self._table.granted) == 2):
+        if not is_handed_over:
             return _STUCK_S
         return min(_STUCK_S, _OWN_TASKS_MAX * max(each.predictor.longest_s for each in own))
+
+
+def _heir(lanes: Sequence[ReadyQueue], leaving: Set[str]) -> str | None:
+    """The run that stays, unless its own tasks are long enough to hold the other one up."""
+    its = [lane for lane in lanes if lane.tenant[0] not in leaving]
+    is_short = its and all(lane.predictor.longest_s < LONG_TASK_S for lane in its)
+    return its[0].tenant[0] if is_short else None
