@@ -55,7 +55,7 @@ def plain(path, *launcher):
     (folder := path.parent / "plain").mkdir()
     for each in path.parent.glob("*.in*"):
         (folder / each.name).symlink_to(each)
-    variables = os.environ | {"IS_PLAIN": "1", "OMP_NUM_THREADS": "1"}
+    variables = os.environ | {"IS_PLAIN": "1", "OMP_NUM_THREADS": "1", "UCX_TLS": "self,sm"}
     subprocess.run([*launcher, sys.executable, path], cwd=folder, env=variables, check=True)
     return files_in(folder)
 

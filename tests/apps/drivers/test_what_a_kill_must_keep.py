@@ -47,8 +47,10 @@ def main(driver):
     dyn = VelocityVerlet(atoms, 2 * units.fs)
     np.save("sums.npy", np.zeros(5000))
     Path("now").write_bytes(bytes(9000))
+    Path("to do").touch()
     for step in driver.steps(atoms):
         if step == 1:
+            os.remove("to do")
             os.mkdir("later")
             os.chdir("later")
             os.environ["STAGE"] = "later"
@@ -104,9 +106,11 @@ def main(driver):
         if step == 3:
             atoms = atoms.copy()
             atoms.translate([0.7, 0, 0])
+        if step == 4:
+            atoms = atoms[::-1]
 """
-    lines = inline(tmp_path, code)
-    assert [each["msd"] for each in lines] == pytest.approx([0, 0, 0, 0.49], abs=1e-5)
+    lines = inline(tmp_path, code, steps=5)
+    assert [each["msd"] for each in lines] == pytest.approx([0, 0, 0, 0.49, 0.49], abs=1e-5)
     assert "potential_energy" not in lines[2]
 
 

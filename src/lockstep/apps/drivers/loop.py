@@ -155,6 +155,8 @@ class Driver:
         variables = Variables(
             frame, self._written, anew, engine.calculators(), engine.reduce, self._as_loaded
         )
+        engine.of_all_ranks(None)
+        self._written.end_set_up()
         if rank.first_step:
             self._restore(variables)
         self._written.is_setting_up = False

@@ -198,6 +198,10 @@ class Ase(Engine):
         (known, rows), self._followed = self._followed, (atoms, atoms.positions)
         if len(atoms) != len(course.ids) or (atoms is known and atoms.positions is not rows):
             self._match()
+        elif atoms is not known and not np.allclose(
+            atoms.positions, course.positions, 0, _MOVE_MAX
+        ):
+            self._match(only_if_sorted=True)
         if atoms.pbc.any() and len(atoms):
             moves, cell = course.positions - atoms.positions, atoms.cell
             if np.abs(moves).max() > 0.25 * np.abs(cell.array).max(axis=1)[atoms.pbc].min():
@@ -205,7 +209,7 @@ class Ase(Engine):
                 course.laps = course.laps + laps.astype(np.int32)
         course.positions = atoms.positions.copy()
 
-    def _match(self) -> None:
+    def _match(self, only_if_sorted: bool = False) -> None:
         """Each is the one that was nearest, a timestep ago."""
         from scipy.spatial import KDTree
 
@@ -218,6 +222,8 @@ class Ase(Engine):
             for old in np.argsort(-gaps):
                 rows[nearest[old]] = old if gaps[old] < _MOVE_MAX else rows[nearest[old]]
         old, count = rows >= 0, int((rows < 0).sum())
+        if count and only_if_sorted:
+            return
         ids, before = np.empty(len(rows), np.int64), positions.copy()
         laps = np.zeros((len(rows), 3), np.int32)
         ids[~old] = course.last_id + 1 + np.arange(count)

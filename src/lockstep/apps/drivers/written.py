@@ -20,6 +20,7 @@ import lockstep
 from lockstep.apps.drivers import processes
 from lockstep.apps.drivers.overwritten import Overwritten, Stamp, stamp_of
 
+_ASIDE = ".aside-"
 _END_BYTES = 4096
 _CLOSING_BYTES = 32  # A gzip file that grows gets its end again.
 _MARKS_MAX = 256
@@ -38,6 +39,7 @@ class Saved(Struct):
     names: list[str] = []  # In the working folder.
     elsewhere: list[str] = []  # Those that the set-up begins afresh, and that steps write.
     marks: dict[str, _Mark] = {}
+    removed: list[str] = []  # The set-up makes them, and steps have removed them.
     stamps: dict[str, Stamp | None] = {}  # Of the names, in a local run.
 
 
@@ -51,7 +53,7 @@ class Written:
         self._known = self._elsewhere.union(*(each.names for each in saved))
         self._marks = {name: mark for at in rank.beside for name, mark in saved[at].marks.items()}
         self._opened = dict.fromkeys(own.marks)  # By Python, for writing. The latest is last.
-        self._begun = set[str]()
+        self._begun, self._made, self._removed = set[str](), set[str](), {*own.removed}
         self._aside: dict[str, Path] = {}
         self._spare: Path | None = None
         notes, self._stamps = rank.notes_folder, own.stamps
@@ -78,14 +80,16 @@ class Written:
         if self._overwritten:
             self._overwritten.end_step()
             self._stamps = {name: stamp_of(self.path_of(name)) for name in names}
-        return Saved(names, sorted(self._elsewhere), marks, self._stamps)
+        return Saved(
+            names, sorted(self._elsewhere), marks, sorted(self._made - {*names}), self._stamps
+        )
 
     def set_aside(self) -> None:
         """So that the set-up finds what it found at first."""
         if self._is_first:
             self._bring_back_overwritten()
         if self._is_first and (names := self._inside()):
-            self._spare = Path(tempfile.mkdtemp(prefix=".aside-", dir=self._folder))
+            self._spare = Path(tempfile.mkdtemp(prefix=_ASIDE, dir=self._folder))
             for number, name in enumerate(names):
                 self._aside[name] = self.path_of(name).rename(self._spare / str(number))
             for folder in sorted({up for name in names for up in Path(name).parents})[:0:-1]:
@@ -98,6 +102,11 @@ class Written:
             if spare.exists():
                 path.unlink(missing_ok=True)
                 self._aside[name] = spare
+
+    def end_set_up(self) -> None:
+        self._made = {each for each in self._inside() if not each.startswith(_ASIDE)}
+        for name in self._made & self._removed if self._is_first else ():
+            self.path_of(name).unlink()
 
     def put_back(self) -> None:
         """What was set aside. An open file keeps its descriptor."""
