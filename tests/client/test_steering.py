@@ -112,7 +112,9 @@ def test_a_local_run_that_a_result_has_ended_goes_on_with_more_steps(tmp_path):
 
 
 MINE = "def count(ids): return len(ids)\ndef spare(ids): return 1\n"
-ADDED = """import numpy as np
+ADDED = """import dataclasses, numpy as np
+@dataclasses.dataclass
+class Unused: x: "int"
 def height(positions): return positions[:, 2]
 def heights(positions): return positions[:, 2].sum()
 def lowest(positions): return np.min(positions[:, 2]) / {}
@@ -132,6 +134,10 @@ def test_functions_are_added_to_a_running_run(tmp_path, cli, monkeypatch):
         eventually(lambda: run.status().record.published == 0)
         with pytest.raises(lockstep.ProgramError, match="velocitys"):
             run.steer({"measure": "broken.py:f"})
+        for text, said in ("import new", "imports new.py"), ("input_file('x')", "names an input"):
+            Path("broken.py").write_text(f"def f(ids):\n    {text}")
+            with pytest.raises(lockstep.LockstepError, match=said):
+                run.steer({"measure": "broken.py:f"})
         measures = "measure=['mine.py:count', 'mine.py:spare', 'new.py:lowest']"
         cli("steer", run.id, measures, "total=new.py:heights", "colour=new.py:height")
         Path("new.py").write_text(ADDED.format("int('zero')"))

@@ -47,7 +47,10 @@ def with_files(change: Change, packed: Packed, earlier: Steering) -> Change:
     """With the text of each file here whose function it names, unless the run has that text."""
     table, sent = json.loads(change.settings), {}
     had = settings_of(in_force(earlier, change.step)).get(SENT, {})
-    for name in sorted(filter(os.path.isfile, _files_named_in(table))):
+    named = _files_named_in(table)
+    if absent := sorted(named - {*filter(os.path.isfile, named)}):
+        log.warning("This folder lacks %s, so the run keeps what it has.", few(absent))
+    for name in sorted(named - {*absent}):
         own = ""
         if known := packed.manifest.inputs.get(name):
             with zipfile.ZipFile(packed.file) as archive:
@@ -56,6 +59,7 @@ def with_files(change: Change, packed: Packed, earlier: Steering) -> Change:
             text = decode_source(Path(name).read_bytes())
         except (SyntaxError, ValueError) as error:
             raise LockstepError(f"{name} is no file of Python: {error}") from None
+        _require_modules(name, text, packed)
         entry = {"text": text, "replaces": xxh3_128_hexdigest(own.encode()) if known else ""}
         if had.get(name) != entry and (name in had or text != own):
             sent[name] = entry
@@ -63,6 +67,19 @@ def with_files(change: Change, packed: Packed, earlier: Steering) -> Change:
         return change
     log.warning("The run gets %s, as found in this folder.", few([*sent]))
     return structs.replace(change, settings=change_of(change.step, table | {SENT: sent}).settings)
+
+
+def _require_modules(name: str, text: str, packed: Packed) -> None:
+    """Only the file itself is sent."""
+    with zipfile.ZipFile(packed.file) as archive:
+        for module in re.findall(r"(?m)^[ \t]*(?:from|import)[ \t]+(\w+)", text):
+            path = Path(name).with_name(f"{module}.py")
+            copies = (archive.read(e) for e in archive.namelist() if Path(e).name == path.name)
+            if path.is_file() and path.read_bytes() not in copies:
+                raise LockstepError(
+                    f"{name} imports {path}, which the run lacks or has in another version. "
+                    "Move that code into the file, or resume the run with both"
+                )
 
 
 def _files_named_in(value: Any) -> set[str]:

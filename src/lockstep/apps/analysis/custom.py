@@ -4,8 +4,11 @@ import functools
 import importlib.util
 import inspect
 import linecache
+import re
 import runpy
+import sys
 from collections.abc import Callable, Container, Mapping
+from types import ModuleType
 from typing import Any
 
 import numpy as np
@@ -30,6 +33,8 @@ REGION = "region"
 GATHERED_ATOMS_MAX = 10_000_000
 _OFTEN_OWN = (snapshot.CHARGES, snapshot.MOLECULES, "box_vectors")
 """With a default, such a parameter may be a constant, such as the charge of each type."""
+
+_NAMES_INPUTS = re.compile(r"\b(input_file|input_names|prepared_input)\(")
 
 
 class Sent(Struct, forbid_unknown_fields=True):
@@ -76,6 +81,11 @@ class Workshop:
         if self.is_closed and f"{file}:{name}" not in self.tasks:
             if file not in self.texts:
                 raise ProgramError(f"the run has no file {file}, and none lies in this folder")
+            if _NAMES_INPUTS.search(self.texts[file]):
+                raise ProgramError(
+                    f"{file} names an input, which only a loading program can. Resume the run "
+                    f"with {file}:{name} in its run file"
+                )
             return _names_in(file, self.texts[file]).get(name)
         if file not in self.files:
             self.files[file] = runpy.run_path(
@@ -99,8 +109,13 @@ class _InText:
 def _names_in(file: str, text: str) -> dict[str, Any]:
     shown = f"{file}, as steered"  # So that a traceback does not quote the program's own copy.
     linecache.cache[shown] = len(text), None, text.splitlines(keepends=True), shown
-    exec(compile(text, shown, "exec"), names := {"__name__": "<run_path>", "__file__": file})
-    return names
+    module = sys.modules[shown] = ModuleType(shown)  # A dataclass looks for it.
+    module.__file__ = file
+    try:
+        exec(compile(text, shown, "exec"), vars(module))
+    finally:
+        del sys.modules[shown]
+    return vars(module)
 
 
 class UserFunction:
