@@ -142,6 +142,9 @@ def test_functions_are_added_to_a_running_run(tmp_path, cli, monkeypatch):
         cli("steer", run.id, measures, "total=new.py:heights", "colour=new.py:height")
         Path("new.py").write_text(ADDED.format("int('zero')"))
         assert run.steer({"total": "new.py:heights"}, 7) == 7
+        Path("new.py").write_text(ADDED.format(2))
+        with pytest.raises(lockstep.LockstepError, match=r"another new\.py at step 7"):
+            run.steer({"total": "new.py:heights"})
         Path("gate").touch()
         with pytest.raises(lockstep.RunFailed, match=r"(?s)new\.py, as steered.*int\('zero'\)"):
             run.wait()

@@ -63,10 +63,22 @@ def with_files(change: Change, packed: Packed, earlier: Steering) -> Change:
         entry = {"text": text, "replaces": xxh3_128_hexdigest(own.encode()) if known else ""}
         if had.get(name) != entry and (name in had or text != own):
             sent[name] = entry
+        for later in sorted({each.step for each in earlier if each.step > change.step}):
+            then = settings_of(in_force((*earlier, _sending(change, sent)), later))
+            if then.get(SENT, {}).get(name, entry) != entry:
+                raise LockstepError(
+                    f"an earlier change would bring back another {name} at step {later}. "
+                    f"First steer with --from-step {later}"
+                )
     if not sent:
         return change
     log.warning("The run gets %s, as found in this folder.", few([*sent]))
-    return structs.replace(change, settings=change_of(change.step, table | {SENT: sent}).settings)
+    return _sending(change, sent)
+
+
+def _sending(change: Change, sent: Mapping[str, Any]) -> Change:
+    table = json.loads(change.settings) | ({SENT: sent} if sent else {})
+    return structs.replace(change, settings=change_of(change.step, table).settings)
 
 
 def _require_modules(name: str, text: str, packed: Packed) -> None:
