@@ -61,7 +61,7 @@ On 16 nodes, three narrower rules gave these, with the mean seconds from a saved
 
 So results come about 0.4 steps later. A run that shares its node suspends nothing, since a host keeps the core from other runs.
 
-**A wrong alarm.** Eight shapes with one round a step seemed to lose up to 0.055 over 16 steps. A result that slips by a step shifts so short a window by 6%. Over 64 steps they ranged from a loss of 0.008 to a gain of 0.044.
+**A wrong alarm.** Eight shapes with one round a step seemed to lose up to 0.055 over 16 steps. A result that slips by a step shifts so short a window by 6%. Over 64 steps they ranged from a loss of 0.008 to a gain of 0.044. That gain was a lucky draw: six other seeds of its shape took 0.94 to 1.04 times as long. So the rule pays with several rounds a step, and is neutral with one.
 
 ## Open
 

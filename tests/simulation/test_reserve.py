@@ -52,15 +52,20 @@ def test_results_wait_for_the_next_step_only_under_skew(hot, prompt):
     assert judge(world) == []
 
 
-def test_long_tasks_of_the_analysis_do_not_hold_up_the_simulation():
+@pytest.mark.parametrize("can_be_suspended", [True, False])
+def test_the_simulation_does_not_wait_for_its_cores_behind_long_tasks(can_be_suspended):
     def cost_s(side, step, partition):
-        return (2, 1)[side] * random.Random(hash((side, step, partition))).lognormvariate(0, 0.3)
+        return (4, 2)[side] * random.Random(hash((side, step, partition))).lognormvariate(0, 0.3)
 
-    def took_s(can_be_suspended):
-        world = World(0, cores=[2] * 3)
-        world.submit(RUN, Program(3, 200, cost_s, has_threads=not can_be_suspended), nodes_min=3)
-        world.run_until(lambda: world.audit.published[RUN] >= 70, limit_s=600)
-        assert judge(world) == []
-        return world.audit.published_at[RUN][70] - world.audit.published_at[RUN][6]
-
-    assert took_s(can_be_suspended=True) < 0.98 * took_s(can_be_suspended=False)
+    world = World(0, cores=[8] * 2)
+    program = Program(4, 100, cost_s, tasks=5, has_threads=not can_be_suspended)
+    world.submit(RUN, program, nodes_min=2)
+    world.run_until(lambda: world.audit.published[RUN] >= 2)
+    node, looks = world.hosts[0].agent.node, ""
+    while world.audit.published[RUN] < 20:
+        world.clock.run_for(0.01)
+        simulation, analysis = node.runs[RUN].attempt.lanes
+        is_owed = simulation.heap and simulation.loan > 0 and node.table.claim(simulation) > 0
+        looks += "w" if is_owed and node.table.running[analysis.tenant] else "."
+    assert ("w" * 10 not in looks) == can_be_suspended
+    assert judge(world) == []
