@@ -20,7 +20,8 @@ So it resumes, grows, has an output folder and a movie, and runs on a cluster, w
 Each node used to search the whole dump for its frames, and parse the first one twice. That is now done once, where the run is submitted.
 
 A live script follows its atoms through `delete_atoms` and `reset_atoms`, with pairs of ids that lie in one step's snapshot. That step may not be kept.
-So its history now counts such commands, and between snapshots whose counts differ, nothing follows atoms. Snapshots of earlier releases lack the count.
+So its history now counts such commands, and between snapshots whose counts differ, nothing follows atoms. It counts additions too, since a new atom may get a used id, and a snapshot of an earlier release, which has no counts, is never followed.
+At first both gave a wrong `msd` in silence. Additions that reuse no id count as well, which a highest id in the history could avoid.
 
 ## Steering `keep_every`
 

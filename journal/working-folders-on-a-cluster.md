@@ -26,6 +26,7 @@ Now it publishes both files, and stops the run by its result.
 ## The price
 
 Reading and saving the folder takes time in proportion to its size, in every step. A growing dump would slow its run down without end. So one node's ranks may write 256 MiB, and the step that passes that fails with the old remedy, a shared folder.
-Empty folders and symbolic links are not carried, as before. Programs that ran on a cluster may make them at each start.
+At first links and empty folders were not carried, and a program whose `latest` link named its restart file went on from step 0's in silence. They are now in the state, but are not published.
+A start finds those that steps have made. It may make its own again, which then give way to what steps had made of them.
 
 Every partition must take part in a `store`, whether its node has files or not. That is three further sums in each step, so `md` and scripts, which write nothing there, switch it off.

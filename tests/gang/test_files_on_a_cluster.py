@@ -82,6 +82,35 @@ def test_ranks_find_them_on_other_nodes_after_a_kill(tmp_path):
         assert run.status().record.totals.recoveries
 
 
+def test_later_ranks_find_their_links_and_empty_folders(cluster, tmp_path):
+    code = """
+    def main(rank):
+        own, first = Path(f"of-{rank.number}"), rank.first_step
+        latest, again = Path(f"latest-{rank.number}"), Path(f"again-{rank.number}")
+        assert first == (int(latest.read_text()) + 1 if latest.is_symlink() else 0)
+        again.symlink_to("the start's")
+        os.mkdir(f"every-{rank.number}")
+        first or own.mkdir()
+        (scratch := Path(f"scratch-{rank.number}")).symlink_to(rank.scratch)
+        (start := Path(f"start-{rank.number}")).symlink_to(str(first))
+        for step in rank.steps():
+            assert scratch.samefile(rank.scratch) and os.readlink(start) == str(first)
+            assert os.readlink(again) == (f"at-{step.number - 1}" if step.number else "the start's")
+            assert os.listdir(own) == [str(step.number - 1)][: step.number]
+            step.number and (own / str(step.number - 1)).rmdir()
+            (own / str(step.number)).mkdir()
+            Path(name := f"state-{rank.number}-{step.number}").write_text(str(step.number))
+            for link, to in ((latest, Path(name).absolute()), (again, f"at-{step.number}")):
+                link.unlink(missing_ok=True)
+                link.symlink_to(to)
+            step.save("x", 0)
+    """
+    (run := cluster.submit(gang(tmp_path, code, 4, 2, mpi=False), nodes_min=2)).wait()
+    for steps in (4, 5):
+        run.resume(gang(tmp_path, code, 4, steps, mpi=False))
+        assert len(fetched(run, tmp_path / "out")) == 4 * steps
+
+
 def test_a_file_that_later_ranks_begin_afresh_stays(cluster, tmp_path):
     code = """
     def main(rank):

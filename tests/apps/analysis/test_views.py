@@ -9,6 +9,7 @@ from numba.core import event
 import lockstep
 from lockstep.apps.analysis import dump
 from lockstep.apps.analysis.render import legend
+from lockstep.model import storing
 from tests.apps.analysis.scenes import analyse, atoms_of, liquid, pixels_of, program_of, system_of
 
 LENGTH = 12
@@ -90,19 +91,17 @@ def test_any_value_is_a_column(mine, monkeypatch):
     assert set(table["fx"]) == {"nan"}  # These snapshots have no forces.
 
 
-def test_a_large_system_may_dump_a_selection_until_it_outgrows_the_result(monkeypatch):
+def test_a_large_system_may_dump_a_selection():
     large = dataclasses.replace(SYSTEM, atoms=19_000_000)
-    keys = {"frame_every": 0, "dump_every": 1, "show": {"z": [0, 1]}}
-    assert analyse(large, POSITIONS, **keys)["shown"] == (Z <= 1).sum()
-    monkeypatch.setattr(dump, "RESULT_BYTES_MAX", 5000)
-    with pytest.raises(lockstep.ProgramError, match="choose fewer atoms"):
-        analyse(large, POSITIONS, **keys)
+    result = analyse(large, POSITIONS, frame_every=0, dump_every=1, show={"z": [0, 1]})
+    assert result["shown"] == len(table_of(result["dump"])["id"]) == (Z <= 1).sum()
 
 
-@pytest.mark.xfail(strict=True, raises=lockstep.ProgramError, reason="a result has a limit")
-def test_a_selection_of_any_size_is_dumped(monkeypatch):
-    monkeypatch.setattr(dump, "RESULT_BYTES_MAX", 5000)
-    assert analyse(SYSTEM, POSITIONS, frame_every=0, dump_every=1, show={"z": [0, 9]})["dump"]
+def test_a_selection_that_outgrows_the_result_is_dumped_all_the_same(monkeypatch):
+    keys = {"frame_every": 0, "dump_every": 1, "show": {"z": [0, 9]}}
+    within = analyse(SYSTEM, POSITIONS, **keys)["dump"]
+    monkeypatch.setattr(storing, "IN_RESULT_BYTES_MAX", 5000)
+    assert len(within) > 5000 and analyse(SYSTEM, POSITIONS, **keys)["dump"] == within
 
 
 def test_each_view_is_what_a_run_with_its_keys_alone_would_give():

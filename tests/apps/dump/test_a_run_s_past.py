@@ -8,7 +8,9 @@ import pytest
 from click.testing import CliRunner
 
 import lockstep
+from lockstep.apps.atoms.history import NO_FLIPS, History
 from lockstep.apps.dump import program
+from lockstep.apps.lammps.system.boxes import BoxWatch
 from lockstep.cli import main
 from lockstep.client.packing import pack
 from lockstep.output import folder
@@ -149,6 +151,30 @@ def test_dumps_are_read_where_they_lie(kept, tmp_path, monkeypatch):
 def test_what_cannot_be_had_is_refused_before_the_first_step(kept, past, rest, error):
     with pytest.raises(lockstep.ProgramError, match=error):
         again(kept, past, f"[analysis]\n{rest}")
+
+
+@pytest.mark.parametrize(
+    "adding",
+    [
+        "create_atoms 1 single 0.25 0.25 0.25",
+        "fix new all deposit 1 1 5 7 region all near 0.5 attempt 100",
+        "",
+    ],
+)
+def test_no_atom_is_followed_if_its_id_may_have_been_another_s(tmp_path, adding):
+    script = SCRIPT.replace("${heat}", "0").replace("fix 1 all nve", "")
+    write(tmp_path, "in.still", script.replace("delete_atoms region hole", adding))
+    settings = 'app = "lammps"\ninput = "in.still"\nranks = 1\nkeep_every = 1\n'
+    table = "[analysis]\nframe_every = 0\n"
+    inline(
+        write(tmp_path, "s.toml", f"{settings}timesteps_per_step = 40\n{table}"), tmp_path / "out"
+    )
+    assert ("msd" in again(tmp_path, "out", table)[-1]) == (not adding)
+
+
+def test_a_script_s_history_of_an_earlier_release_has_no_count_of_additions():
+    assert History(NO_FLIPS, 0, 0, 0, "").additions is None
+    assert BoxWatch().history.additions == 0
 
 
 def test_a_replica_s_ranks_are_analysed_again_but_not_followed_through_new_ids(tmp_path):

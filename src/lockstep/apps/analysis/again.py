@@ -39,6 +39,7 @@ class Scene(NamedTuple):
     now: Moment
     piece: Callable[[int], Mapping[str, Any]]
     arrays: Container[str] = ()
+    can_follow: bool = True  # Whether its history tells when ids have changed hands.
 
 
 class _RunFile(msgspec.Struct):
@@ -55,7 +56,7 @@ def render_again(scene: Scene, workshop: Workshop | None = None) -> dict[str, An
 
     It measures too, and has a `NAME_not_measured` for what it cannot.
     """
-    (first, settings, shells), now, piece, arrays = scene
+    (first, settings, shells), now, piece, arrays, _ = scene
     left_out = {key: why for key, why in _LEFT_OUT.items() if getattr(settings, key)}
     functions = {key: listed(getattr(settings, key)) for key in ("measure", "total")}
     settings = msgspec.structs.replace(

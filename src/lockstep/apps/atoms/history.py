@@ -24,6 +24,8 @@ class History(Struct, frozen=True):
     reboxed_by: str = ""  # The latest line.
     renumberings: int = 0
     """Commands after which an id may name another atom."""
+    additions: int | None = None
+    """Commands and steps that may have given a new atom a used id. None unless they are counted."""
 
 
 def chained(first: Flips, then: Flips) -> Flips:

@@ -54,4 +54,6 @@ def scene_of(
         own = stored.piece(replica * ranks + partition)
         return {name: own[name] for name in atoms.BLOCKS} | dict(own["per_atom"])
 
-    return Scene(Setup(first, settings, sample.outer_shells), now, piece, {*head["per_atom"]})
+    can_follow = report.history is not None and report.history.additions is not None
+    setup = Setup(first, settings, sample.outer_shells)
+    return Scene(setup, now, piece, {*head["per_atom"]}, can_follow)

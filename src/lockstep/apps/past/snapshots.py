@@ -23,6 +23,10 @@ _ALWAYS = {snapshot.IDS, snapshot.TYPES, snapshot.POSITIONS}
 _OF_THE_START = {snapshot.STARTS, snapshot.FIRST_ATOMS, snapshot.FIRST_BOX}
 _WHEN = "setup and moment"
 _BYTES_PER_ATOM = 64
+_UPSET = (
+    "the script may have renumbered, added or moved atoms (before 0.10.0, no snapshot rules that "
+    "out), and kept snapshots cannot follow them"
+)
 
 _Reader = Callable[[lockstep.Snapshot, AnalysisSettings, int], Scene | str]
 """Given the number of atoms, if that is known. A text says why a snapshot has none."""
@@ -96,7 +100,7 @@ def build(
 
     notes = [f"{len(kept):,} kept snapshots, from step {kept[0].step:,} to {kept[-1].step:,}"]
     if upset:
-        notes.append(f"No msd: the script has renumbered or moved atoms before step {upset.step:,}")
+        notes.append(f"No msd: before step {upset.step:,}, {_UPSET}")
     if follows and snapshot.STARTS not in there:
         notes.append(f"msd and displacement count from timestep {first.now.timestep:,}")
     grid = first.now.system.grid
@@ -148,20 +152,24 @@ def _list(paths: list[Path], read: _Reader, settings: AnalysisSettings) -> list[
         if kept and stored.step <= kept[-1].step:
             raise ProgramError(f"{path} does not come after {kept[-1].path} in its run")
         if not isinstance(scene, str):
-            told = (system := scene.now.system).history
-            upheavals = (told.reboxings, told.reimagings, told.renumberings) if told else ()
-            kept.append(_Kept(str(path), stored.step, stored.digest, system.atoms, upheavals))
+            upheavals = _upheavals(scene) if scene.can_follow else (-1, stored.step)
+            atoms = scene.now.system.atoms
+            kept.append(_Kept(str(path), stored.step, stored.digest, atoms, upheavals))
     if not kept:
         raise ProgramError(f"no kept snapshot has atoms to analyse: {scene}")
     return kept
 
 
+def _upheavals(scene: Scene) -> tuple[int, ...]:
+    told = scene.now.system.history
+    return (told.reboxings, told.reimagings, told.renumberings, told.additions or 0) if told else ()
+
+
 def _check_following(kept: list[_Kept], upset: _Kept | None, settings: AnalysisSettings) -> None:
     if upset:
         raise ProgramError(
-            f"before step {upset.step}, the script has renumbered or moved its atoms, which "
-            "snapshots cannot follow: name those on one side of it by a pattern, or do without "
-            "msd, displacement, strain and vacancies"
+            f"before step {upset.step}, {_UPSET}: name those on one side of it by a pattern, or do "
+            "without msd, displacement, strain and vacancies"
         )
     if settings.reference not in (None, *(each.step for each in kept)):
         raise ProgramError(f"analysis.reference is step {settings.reference}, which was not kept")

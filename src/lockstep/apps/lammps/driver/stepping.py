@@ -394,6 +394,8 @@ def _run_one_step(live: Live, replica: Replica, ahead: list[float] | None) -> No
                 left := begin + replica.timesteps_per_step - live.instance.timestep
             ):
                 live.run(left)
+        if newcomers.may_come(live.features):
+            live.cursor.boxes.note_additions()
         if (ids := watch.stayers) is not None:
             live.changes = live.changes.then(Changes(renumbering.between((ids, ids), (ids, ids))))
         if live.instance.timestep > begin:  # LAMMPS ignores runs after a `fix halt`.

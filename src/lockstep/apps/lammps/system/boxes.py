@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import math
 import re
 from collections.abc import Iterator
 
@@ -23,7 +24,7 @@ _TURNING = re.compile(r"/uef$")  # These turn the box and choose other edges, an
 class BoxWatch(Struct):
     """All ranks make the same calls, and so have the same history."""
 
-    history: History = field(default_factory=History)
+    history: History = field(default_factory=lambda: History(additions=0))
     loose_fixes: set[str] = set()  # If they change the box, they may not remap all atoms.
     turning_fixes: set[str] = set()
     has_run: bool = False  # The present system. Before that, no reference can have been taken.
@@ -41,6 +42,7 @@ class BoxWatch(Struct):
     @contextlib.contextmanager
     def executing(self, instance: Instance, line: Line, words: list[str]) -> Iterator[None]:
         lammps = instance.lammps
+        count = lammps.get_natoms() if self.has_run else math.inf
         if words[0] in ("run", "minimize") and lammps.extract_setting("box_exist"):
             with self.running(instance, line):
                 yield
@@ -56,6 +58,11 @@ class BoxWatch(Struct):
             self._note_command(line, words)
         if self.has_run and words[0] in renumbering.COMMANDS:
             self._set(renumberings=self.history.renumberings + 1)
+        if lammps.get_natoms() > count:
+            self.note_additions()
+
+    def note_additions(self) -> None:
+        self._set(additions=(self.history.additions or 0) + 1)
 
     def _note_command(self, line: Line, words: list[str]) -> None:
         match words:

@@ -20,12 +20,17 @@ from lockstep.protocol.file_changes import Change, Changes, Claim, Files, SavedF
 WRITTEN_BYTES_MAX = 256 << 20
 """Of the files that one node's ranks have changed. Each step reads them all, and saves them."""
 
+Reshaping = dict[str, str | None]
+"""As a `Shape`, with None for what has gone."""
+
 _ROUND_BYTES = 32 << 20  # Of one fence, from all nodes together.
 _PART = struct.Struct("<I?Q")  # The node, whether more follows, and the length.
 _GZIP, _GZIP_END_BYTES = b"\x1f\x8b", 32  # A growing one gets its end again.
 
 
 _GONE = SavedFile(None)
+_OF_SHAPE = b"\0"
+"""Before the name of a link or a folder in a state. It is also the data of one that has gone."""
 
 
 class CarriedFolder:
@@ -36,15 +41,24 @@ class CarriedFolder:
         self._own: Files = {}  # This node's pieces have them.
         self._claims: dict[bytes, Claim] = {}
         self._cleared: set[bytes] = set()  # Of the earlier ones: removed before any step.
+        self._shape: Files = {}  # Links and folders. A `mode` marks those that a start has made.
         self._since: int | None = None
 
     def restore(
-        self, states: list[bytes], node: int, nodes: int, fence: Callable[[bytes], bytes]
+        self,
+        states: list[bytes],
+        node: int,
+        nodes: int,
+        fence: Callable[[bytes], bytes],
+        give: Callable[[Reshaping], None],
     ) -> None:
         """From the `state` that this node's pieces have, and those of all other nodes."""
         own = _merged(states)
         shared = _share(msgspec.msgpack.encode(own), node, nodes, fence)
-        self._earlier = {n: f for n, f in _merged(shared).items() if f.data is not None}
+        found = {n: f for n, f in _merged(shared).items() if f.data is not None}
+        self._shape = {n: f for n, f in found.items() if n.startswith(_OF_SHAPE)}
+        self._earlier = {n: f for n, f in found.items() if n not in self._shape}
+        give(self.shape(is_starting=True))
         self._published = dict(self._earlier)
         self._own = {name: each for name, each in own.items() if self._earlier.get(name) == each}
         for name, each in self._earlier.items():
@@ -53,6 +67,22 @@ class CarriedFolder:
             path.write_bytes(each.data or b"")
             path.chmod(each.mode)
             os.utime(path, ns=(each.changed_ns, each.changed_ns))
+
+    def shape(self, is_starting: bool) -> Reshaping:
+        """A start may make again what an earlier one has made, so it does not find that."""
+        return {
+            os.fsdecode(name[1:]): None if each.data == _OF_SHAPE else os.fsdecode(each.data or b"")
+            for name, each in self._shape.items()
+            if not (is_starting and each.mode)
+        }
+
+    def reshape(self, changes: Reshaping, step: int, is_starting: bool) -> None:
+        for name, to in changes.items():
+            key, data = _OF_SHAPE + os.fsencode(name), _OF_SHAPE if to is None else os.fsencode(to)
+            if not is_starting:
+                self._shape[key] = SavedFile(data, step)
+            elif key not in self._shape or self._shape[key].mode:
+                self._shape[key] = SavedFile(data, -1, mode=1)
 
     def end_start(self, names: Iterable[str]) -> None:
         """The folder has those files. Ranks that have removed one take this for a new run."""
@@ -87,7 +117,8 @@ class CarriedFolder:
         return msgspec.msgpack.encode(Changes(self._claims, *parts))
 
     def state(self) -> bytes:
-        return msgspec.msgpack.encode(self._own) if self._own else b""
+        files = self._own | self._shape
+        return msgspec.msgpack.encode(files) if files else b""
 
     def _claim(
         self, name: bytes, old: SavedFile, new: SavedFile, builds: bool

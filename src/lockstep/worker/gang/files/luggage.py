@@ -21,7 +21,7 @@ def unpack(
     if folder.carried and blobs:
         with contextlib.closing(_Arena(attach)) as arena:
             states = [bytes(arena.heap.read(blob)) for blob in blobs if blob.nbytes]
-        folder.carried.restore(states, launch.node, len(launch.hosts), fence)
+        folder.carried.restore(states, launch.node, len(launch.hosts), fence, folder.give)
 
 
 def pack(

@@ -26,7 +26,7 @@ from lockstep.packed import torn
 from lockstep.protocol.confinement import MEMORY_VARIABLE
 from lockstep.protocol.gang import WORKING_PREFIX, WRITTEN_VARIABLE, Launch
 from lockstep.protocol.work import Turn
-from lockstep.worker.gang.files.carried import CarriedFolder
+from lockstep.worker.gang.files.carried import CarriedFolder, Reshaping
 from lockstep.worker.gang.files.history import (
     FILE,
     FOLDER,
@@ -139,12 +139,36 @@ class WorkingFolder:
             self._keep(step, self._seen, self._shape)
             self._mapped = self._mapped_copies(ranks)
         was_starting, self._is_starting = self._is_starting, False
+        if self.carried and (was_starting or self.is_carried):
+            self._carry_shape(self.carried, step, was_starting)
         if was_starting and self.carried:
             self.carried.end_start(self._seen)
         if was_starting:
             self._restore(step)
         elif turn and turn.is_replay:  # The ranks may have left out what they wrote before.
             self._restore(step + 1)
+
+    def give(self, shape: Reshaping) -> None:
+        """The links and folders that earlier ranks have carried here."""
+        gone = sorted((name for name, to in shape.items() if to is None), reverse=True)
+        for name in (*gone, *sorted(shape.keys() - gone)):
+            with contextlib.suppress(OSError):  # A folder keeps its files.
+                _give(self._path / name, shape[name])
+        self._replaceable |= {str(self._path / name) for name, to in shape.items() if to}
+        self._shape = _shape_of(self._path)
+
+    def _carry_shape(self, carried: CarriedFolder, step: int, is_starting: bool) -> None:
+        before, self._shape = self._shape, _shape_of(self._path)
+        now = {name: self._shape.get(name) for name, _ in before.items() ^ self._shape.items()}
+        lasting = {name: to and self._lasting(name, to) for name, to in sorted(now.items())}
+        passing = {name for name, to in now.items() if to and not lasting[name]}  # Into scratch.
+        carried.reshape({n: to for n, to in lasting.items() if n not in passing}, step, is_starting)
+        if is_starting:  # What it has made again gives way to what the steps had made of that.
+            of_starts = {
+                n: to for n, to in carried.shape(is_starting=False).items() if n not in now
+            }
+            of_steps = carried.shape(is_starting=True).items()
+            self.give(of_starts | {name: to for name, to in of_steps if name not in passing})
 
     def sizes(self) -> dict[str, int]:
         """Of the files that can be carried, as of the last `keep`."""
