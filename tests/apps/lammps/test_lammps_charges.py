@@ -42,6 +42,11 @@ CASES = {
         "fix 1 all npt temp 900 900 1 tri 0 0 1",
         "kernel",
     ),
+    "a part's own weights for bonded pairs": (
+        f"{WATER}; pair_style hybrid lj/cut/coul/long 7; pair_coeff * * lj/cut/coul/long 0.01 0.9; "
+        "pair_modify pair lj/cut/coul/long special lj/coul 0 0.7 1",
+        "kernel",
+    ),
     "mixed": (f"{LJ}; pair_modify shift yes mix sixthpower tail no", "kernel"),
     "charmm": (f"{WATER}; pair_style lj/charmm/coul/long 3.3 6 7; {MIXED} 0.1 1", "kernel"),
     "a coarse table": (f"{LJ}; pair_modify table 8 tabinner 3", "kernel"),

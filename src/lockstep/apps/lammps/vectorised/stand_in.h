@@ -84,10 +84,9 @@ struct StandIn {
     const Atom *atom = lmp->atom;
     if (anywhere(builds != lmp->neighbor->ncalls || owed.size() != 3 * size_t(atom->nlocal + atom->nghost)))
       lmp->error->all(HERE, "Atoms have changed before their stress was read: set vectorised = false");
-    double *x = owed.empty() ? nullptr : atom->x[0];
-    std::swap_ranges(owed.begin(), owed.end(), x);
+    swap_owed();
     tally_by_stock(0, VIRIAL_ATOM);
-    std::swap_ranges(owed.begin(), owed.end(), x);
+    swap_owed();
     Pair *whole = lmp->force->pair;
     for (size_t at = 0; whole != pair && at < 2 * owed.size(); at++) whole->vatom[0][at] += pair->vatom[0][at];
   }
@@ -105,6 +104,7 @@ struct StandIn {
   bigint calls = 0, due = 0, checked = 0, builds = -1, owed_at = -1;
   bool needs_coefficients = true, owes_stress = false, has_warned = false;
   std::vector<double> owed;  // The positions.
+  double owed_lj[4], owed_coulomb[4];  // Bonded pairs' weights, which a hybrid sets only for a part's call.
   std::string said;
 
   // ZBL's kernel takes half of each pair of a full list, and LAMMPS gives it a half list.
@@ -221,7 +221,13 @@ struct StandIn {
   void owe_stress() {
     owed.resize(3 * size_t(kernels.all));
     if (kernels.all) std::copy_n(lmp->atom->x[0], owed.size(), owed.begin());
+    std::copy_n(lmp->force->special_lj, 4, owed_lj), std::copy_n(lmp->force->special_coul, 4, owed_coulomb);
     owes_stress = true, owed_at = lmp->update->ntimestep;
+  }
+
+  void swap_owed() {
+    if (!owed.empty()) std::swap_ranges(owed.begin(), owed.end(), lmp->atom->x[0]);
+    std::swap(owed_lj, lmp->force->special_lj), std::swap(owed_coulomb, lmp->force->special_coul);
   }
 
   void add_results(bool has_energy, bool has_energies, bool has_stresses) {
