@@ -11,6 +11,7 @@ One more vote, between "the lists expire" and "they have broken", halts all doma
 - **Leaving** needs no hand-over of atoms, since a crew shares them. Only a blow-up that the worker has seen is passed on.
 - **Joining.** A rank knocks in shared memory. The first worker takes it in, and tells it the frame, the timestep and the integrator's variables.
 - **Its price is bounded.** No worker votes for its core's sake before ten times the last muster's duration has passed. So on many nodes, all changes of that time share one muster.
+  Ranks that knock wait less, until their idle cores have lost a muster's worth, and a leg lasts about 0.1 s at most. With the same bound for both ways, three cores of four idled for 1 s after the analysis had had them for 0.1 s: with 30,000 atoms a core that step took 1.65 times the one before, and now 1.19 (one run each, on 2 × 4 cores).
 - **A slow node** gets fewer atoms at the musters that follow every second, or every hundred times their duration.
 
 ### Not built

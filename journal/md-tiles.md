@@ -150,3 +150,24 @@ A shift then took away 0.6 of a difference. That chased noise under Tersoff, who
 - **Helping after 15 µs** fell on an overbooked host. By count, a cheap chunk costs a helper twice what it saves its owner.
 - **Chunks of 128 atoms** make Tersoff's kernel 4% faster, since a chunk costs it 660 ns. They would delay each message by as much.
 - **A second, thinner list** that each tile prunes by itself could gain LJ 12% by count. It doubles the lists' memory.
+
+## Against tuned LAMMPS
+
+`benchmarks.md.grain --steps 3 --step-s 2`, on 2 × 16 threads of an EPYC without AVX-512. Steps took 1.8 to 3.5 s, which is shorter than the lab's. *Steady* leaves out the first step and the last analysis.
+
+| Three runs in turn | Whole run | Steady | 0.9.2, whole run | 0.9.2, steady |
+|---|---|---|---|---|
+| LJ | 1.99, 2.14, 2.25 | 2.19, 2.23, 2.35 | 1.60, 1.47, 1.51 | 1.66, 1.54, 1.53 |
+| EAM | 1.61, 1.72, 1.75 | 1.73, 1.87, 1.88 | 1.30, 1.30, 1.38 | 1.41, 1.42, 1.51 |
+| Tersoff | 1.72, 1.76, 1.69 | 1.79, 1.85, 1.81 | 1.13, 1.33, 1.39 | 1.13, 1.38, 1.46 |
+
+| One run | `npt` | SW | MEAM | SNAP | `front` | `film` | `frames` | LJ, 30,000 | EAM | Tersoff |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Whole run | 1.52 | 1.75 | 4.45 | 16.1 | 2.43 | 2.37 | 0.90 | 1.44 | 1.13 | 1.18 |
+| Steady | 1.67 | 1.83 | 4.68 | 17.3 | 2.55 | 2.42 | 1.18 | 1.43 | 1.06 | 1.08 |
+
+LAMMPS's settings were tried anew only for the first table, SW, `front` and `film`. The others have those of the same material, and MEAM and SNAP the first.
+**With 30,000 atoms a core, ranks waited for up to half of the time.** On 2 × 4 cores the cause was [cores that came back late](md-musters.md). That is mended, and has not been measured on 32.
+
+The main job, with `--phase-steps 2`, made 323 and 366 steps an hour under `auto`, with useful shares of 0.85 and 0.87. The first also compiled its kernels. One run of `static:10` made 337, so `auto` has 0.96 to 1.09 times that, where the goal is 1.2.
+Before musters, one run on another such machine had 345 and 0.88. So following the grants has shown no gain here. A perfect use of the cores would give only 1.25 times that split.

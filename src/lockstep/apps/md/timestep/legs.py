@@ -36,6 +36,7 @@ from lockstep.apps.md.timestep.roll import Wishes, WishesIn, compiled_wants_must
 from lockstep.apps.md.timestep.rounds import Rounds
 from lockstep.apps.md.timestep.sums import compiled_add_up
 from lockstep.apps.md.timestep.tile import (
+    COST_NS,
     GHOSTS_END,
     HAS_FAILED,
     LISTING,
@@ -43,6 +44,7 @@ from lockstep.apps.md.timestep.tile import (
     MUST_CAST,
     SINCE,
     SORTING,
+    TIMED,
     VOTE,
     WAITING,
     TileIn,
@@ -53,7 +55,7 @@ from lockstep.apps.md.timestep.tree import BROKEN_LINK, RelayIn
 _END, _AGE, _REACH, _SKIN, _LEEWAY, _ARE_NEW, _RENEWALS, _BOLDNESS = range(8)
 _LEG, _DT, _CUTOFF, _PLAN = range(8, 12)
 FIRST_BOLDNESS, _BOLDER, _BOLDEST, _HUMBLED = 0.75, 1.0005, 0.95, 0.85  # Shares of a forecast.
-_LEG_MAX = 16
+_LEG_MAX, _LEG_NS = 16, 100_000_000  # Cores come and go only between legs.
 _REST = 0.1  # Of their age: lists that have no longer to live are not worth another ballot.
 _KEPT = VELOCITY + 3
 
@@ -290,7 +292,8 @@ def _vote(course: Course, state: Longs, plan: Reals, length: int) -> int:
     if has_broken or course.clock[IS_TROUBLED] or state[HAS_FAILED]:
         return BROKEN
     left = points.timesteps_left(rows_of(course)[0], plan[_DT], plan[_LEEWAY])
-    return -left if left > min(_REST * (plan[_AGE] + length), _LEG_MAX / 4) else EXPIRE
+    most = max(_LEG_NS * state[TIMED] // max(state[COST_NS], 1), 2) if state[TIMED] else left
+    return -min(left, most) if left > min(_REST * (plan[_AGE] + length), _LEG_MAX / 4) else EXPIRE
 
 
 @inlined

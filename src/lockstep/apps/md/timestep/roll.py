@@ -25,7 +25,7 @@ class Wishes(NamedTuple):
     should_leave: IndicesOut
     door: Longs
     due_ns: Longs
-    """From when on cores may come and go, and when costs are compared."""
+    """From when on cores may go and costs are compared, and then if so many ranks knock."""
 
 
 WishesIn = Annotated[Wishes, fields_of(Wishes)]
@@ -37,7 +37,7 @@ class Roll:
     def __init__(self, crew: Crew, seat: int) -> None:
         self._crew, self._seat, self._step, self._price_s = crew, seat, 0, 0.0
         self._door = crew.array("door", (_SEATS + crew.seats,), np.int64)
-        self.wishes = Wishes(np.zeros(1, np.int32), self._door, np.zeros(2, np.int64))
+        self.wishes = Wishes(np.zeros(1, np.int32), self._door, np.zeros(2 + crew.seats, np.int64))
 
     def begin(self, step: lockstep.RankStep, seats: int) -> int:
         """Returns the seats of the crew that this rank works in, or 0."""
@@ -64,7 +64,7 @@ class Roll:
     def note_price(self, seconds: float) -> None:
         """Of the muster that has just ended. One stall must not hold the cores for seconds."""
         self._price_s = min(seconds, _GROWTH_MAX * self._price_s or seconds)
-        self._put_off(_FOR_CORES * self._price_s)
+        self._put_off(self._price_s)
 
     def close(self) -> None:
         """Once the step has no timesteps left."""
@@ -72,8 +72,11 @@ class Roll:
             self._door[_TURN] += 1
             self._door[_ENDED] = self._step + 1
 
-    def _put_off(self, seconds: float) -> None:
-        later_s = seconds, max(_FOR_COSTS * self._price_s, _COSTS_S_MIN)
+    def _put_off(self, price_s: float) -> None:
+        """Ranks that knock wait only until their idle cores have lost as much as a muster takes."""
+        seats = self._crew.seats
+        later_s = [_FOR_CORES * price_s, max(_FOR_COSTS * self._price_s, _COSTS_S_MIN)]
+        later_s += [min(_FOR_CORES, seats / knocks) * price_s for knocks in range(1, seats + 1)]
         self.wishes.due_ns[:] = [time.monotonic_ns() + int(each * 1e9) for each in later_s]
 
     def _knock(self) -> int:
@@ -97,10 +100,11 @@ class Roll:
 
 @also_compiled
 def compiled_wants_muster(wishes: WishesIn) -> bool:
-    now, is_wanted = atomics.now_ns(), wishes.should_leave[0] != 0
+    knocks = 0
     for at in range(_SEATS, len(wishes.door)):
-        is_wanted |= atomics.load(wishes.door, at) == _KNOCKS
-    return bool(now >= wishes.due_ns[0 if is_wanted else 1])
+        knocks += atomics.load(wishes.door, at) == _KNOCKS
+    reason = 0 if wishes.should_leave[0] and not knocks else 1 + knocks
+    return bool(atomics.now_ns() >= wishes.due_ns[reason])
 
 
 wants_muster = Kernel(compiled_wants_muster)
