@@ -111,8 +111,13 @@ class Site:
         program, *flags = command.split()
         ranks = [programs / "mpiexec", "-n", self.cores, "-bind-to", f"user:{self.cpus}"]
         quiet = ["-screen", "none", "-nocite"]
-        call([*ranks, programs / program, *flags, *quiet, "-in", script], script.parent)
-        return loops_in(script.with_name("log.lammps").read_text())
+        log = script.with_name("log.lammps")
+        try:
+            call([*ranks, programs / program, *flags, *quiet, "-in", script], script.parent)
+        except click.ClickException as error:
+            error.message += log.read_text()[-500:] if log.exists() else ""
+            raise
+        return loops_in(log.read_text())
 
 
 class Loop(NamedTuple):
