@@ -15,7 +15,9 @@ In the simulation, comparisons add between 0.1 and 1% to the work of 300 steps w
 
 - **A rerun can wait in its program's queue.** With a light analysis that queue has no core for a whole step, and first results came 10 s late. Reruns now pass for brief.
 - **A node has had a part in a step once it runs a task.** The owner takes a held task back, so a newcomer that was caught in time still put a step in doubt.
-- **Periodic samples are enough.** A node of an `md` run of 19 s went wrong after step 3, and no sample fell due. The last step is now compared too, if that costs under 0.1 s or 0.4% of the run.
+- **Periodic samples are enough.** A node of an `md` run of 19 s went wrong after step 3, and no sample fell due. The last step is now compared too.
+- **A task is too costly to compare if few steps are left.** So no task of over 1 s was ever compared in the last step, however long the run. It is now weighed against the whole run.
+  A run of under 100 steps with one long task in each is still never compared.
 
 ## Leads
 

@@ -16,9 +16,12 @@ from lockstep.protocol.doubts import Doubt
 from lockstep.protocol.graph import START, Side
 from lockstep.protocol.record import Phase, RunRecord, RunSpec
 from tests.simulation import faults, sickness
+from tests.simulation.program import Program
+from tests.simulation.stories import RUN
 from tests.simulation.test_gangs import GangStory
 from tests.simulation.test_sick_nodes import FOR_EVER_S
 from tests.simulation.test_wrong_numbers import first_wrong_step, started
+from tests.simulation.world import World
 
 SPEC = RunSpec(name="run", bundle=b"", partitions=1, steps=1000)
 RECORD = RunRecord(id="run", user="ann", submitted_at=0, spec=SPEC, phase=Phase.RUNNING)
@@ -104,3 +107,15 @@ def test_a_run_from_a_checkpoint_has_the_doubts_about_the_steps_up_to_it():
     early, late = (Doubt(("a",), "task", True, first, None) for first in (20, 50))
     submit = client.Submit("run", SPEC, client.Origin(40, b"", b""), doubts=(early, late))
     assert edits.new_record(submit, "ann", 0).steps_in_doubt == [structs.replace(early, last=40)]
+
+
+@pytest.mark.parametrize(("task_s", "steps"), [(0.6, 12), (3, 120)])
+def test_a_node_that_goes_wrong_late_is_found_in_the_last_step(task_s, steps):
+    world = World(1, [2] * 3, controllers=1)
+    world.submit(RUN, Program(3, steps, lambda side, *_: (task_s, 0.3)[side], tasks=1), nodes_min=3)
+    world.run_until(lambda: world.audit.published[RUN] >= steps - 8, limit_s=900, every_s=0.2)
+    sick = world.hosts[1]
+    sick.ailment = lambda code: "errs" if code.cost_s == task_s else ""
+    world.erring.add(sick.name)
+    world.run_until(lambda: world.audit.records[RUN].phase.stopped, limit_s=900, every_s=1)
+    assert [each.nodes for each in world.audit.records[RUN].doubts] == [(sick.name,)]

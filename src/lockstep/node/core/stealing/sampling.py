@@ -18,7 +18,6 @@ from lockstep.protocol.peer import Signature
 from lockstep.protocol.record import RunRecord
 
 _SHARE = 0.004  # Of the wall time, for each of the two programs, if all cores wait for a sample.
-_SLIGHT_S = 0.1  # Any run can afford a last sample of this length.
 _NAMES_MAX = 32  # After a sample's first step. Names that hold a step's number never repeat.
 _PROBES_DOUBTED = 16  # A fault that comes and goes may pass so many in a row.
 _REMEMBERED_MAX = 1 << 16
@@ -30,7 +29,6 @@ class Sample:
     step: int
     began_at: float
     vouches_before: int  # No task of an earlier step than this ran after it began.
-    joined_at: float
     number: int = 0
     cost_s: float = 0.0
     is_whole: bool = True  # Each of its comparisons had an outcome.
@@ -139,8 +137,8 @@ class Sampling:
         """The node is to work for a step. Returns the sample to which that belongs."""
         last = self.samples.get(side)
         if last is None or _is_due(last, step, record, now):
-            series = (last.joined_at, last.number + 1) if last else (now, 0)
-            self.samples[side] = Sample(step, now, record.published + 1, *series)
+            number = last.number + 1 if last else 0
+            self.samples[side] = Sample(step, now, record.published + 1, number)
         return self.samples[side]
 
     def is_repeatable(self, name: str) -> bool:
@@ -190,7 +188,7 @@ def _is_due(last: Sample, step: int, record: RunRecord, now: float) -> bool:
     if step <= last.step or record.published < max(last.step, 0):
         return False
     if step == record.last_step:
-        return last.cost_s <= max(_SLIGHT_S, _SHARE * (now - last.joined_at))
+        return True
     step_s = max(now - last.began_at, 1e-6) / (step - last.step)
     period = 1 << math.ceil(math.log2(max(1.0, last.cost_s / (_SHARE * step_s))))
     return step - last.step >= period and not step % period
