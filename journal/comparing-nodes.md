@@ -17,7 +17,7 @@ In the simulation, comparisons add between 0.1 and 1% to the work of 300 steps w
 - **A node has had a part in a step once it runs a task.** The owner takes a held task back, so a newcomer that was caught in time still put a step in doubt.
 - **Periodic samples are enough.** A node of an `md` run of 19 s went wrong after step 3, and no sample fell due. The last step is now compared too.
 - **A task is too costly to compare if few steps are left.** So no task of over 1 s was ever compared in the last step, however long the run. It is now weighed against the whole run.
-  A run of under 100 steps with one long task in each is still never compared.
+  There it may cost a tenth of the run, since 58 of 60 results had been wrong with nothing in doubt. Without any limit, a run of one long task would take twice as long.
 
 ## Leads
 

@@ -109,7 +109,7 @@ def test_a_run_from_a_checkpoint_has_the_doubts_about_the_steps_up_to_it():
     assert edits.new_record(submit, "ann", 0).steps_in_doubt == [structs.replace(early, last=40)]
 
 
-@pytest.mark.parametrize(("task_s", "steps"), [(0.6, 12), (3, 120)])
+@pytest.mark.parametrize(("task_s", "steps"), [(0.6, 12), (14, 12)])
 def test_a_node_that_goes_wrong_late_is_found_in_the_last_step(task_s, steps):
     world = World(1, [2] * 3, controllers=1)
     world.submit(RUN, Program(3, steps, lambda side, *_: (task_s, 0.3)[side], tasks=1), nodes_min=3)

@@ -31,6 +31,7 @@ _PATIENCE_S, _PATIENCE_TASKS = 5.0, 5
 _MEMORY_SHARE = 1 / 32
 _BYTES_MAX = 1 << 28  # The agent hashes them.
 _ALWAYS_S, _RUN_SHARE = 1.0, 0.01  # A longer task is compared only if the run is long enough.
+_LAST_SHARE = 0.1  # In the last step, since that one comparison vouches for the whole run.
 _LONG_S = 30.0  # Such a task delays no pause, and is random once three machines differ.
 
 
@@ -116,7 +117,7 @@ class Comparisons:
             if key in self._trials or key in begun or not self._is_possible():
                 continue
             sample = self._sampling.begin(task.lane.side, task.step, record, self._now)
-            is_dear = self._is_dear(task.predicted_s, self._steps_for(task))
+            is_dear = self._is_dear(task, task.predicted_s, self._steps_for(task))
             is_large = sum(blob.nbytes for blob in call.inputs) > self._bytes_max
             is_wanted = not sample.number and self._sampling.wants(sample, task.name, task.step)
             if is_wanted and not (is_dear or is_large):
@@ -167,14 +168,14 @@ class Comparisons:
         call = task.message()
         nbytes = sum(blob.nbytes for blob in (*call.inputs, *reply.outputs))
         cost_s = reply.usage.wall_s + nbytes * SHIP_BYTE_S + _HANDLING_S
-        is_dear = not is_paid_for and self._is_dear(cost_s, record.spec.steps)
+        is_dear = not is_paid_for and self._is_dear(task, cost_s, record.spec.steps)
         is_dear |= nbytes > self._bytes_max
         # The digits of a wide task may depend on its cores.
         if is_dear or task.wide or (isinstance(task, OwnTask) and task.job.builtin):
             sampling.take(sample, side, name, task.step)
             sample.cost_s += _HANDLING_S
             return
-        if cost_s > _LONG_S and self._is_dear(cost_s, self._steps_for(task)):
+        if cost_s > _LONG_S and self._is_dear(task, cost_s, self._steps_for(task)):
             sample.is_whole = False  # The run is about to pause, and is compared when it resumes.
             return
         is_routine = sample.number > 0 and task.step < record.last_step
@@ -215,8 +216,9 @@ class Comparisons:
         is_pausing = record.last_step + 1 < record.spec.steps
         return record.last_step + 1 - task.step if is_pausing else record.spec.steps
 
-    def _is_dear(self, cost_s: float, steps: int) -> bool:
-        return cost_s > max(_ALWAYS_S, _RUN_SHARE * steps * max(cost_s, self._step_s))
+    def _is_dear(self, task: Item, cost_s: float, steps: int) -> bool:
+        share = _LAST_SHARE if task.step == self._reruns.record.spec.steps - 1 else _RUN_SHARE
+        return cost_s > max(_ALWAYS_S, share * steps * max(cost_s, self._step_s))
 
     def _is_possible(self) -> bool:
         return bool(self._reruns.peers()) and not self._reruns.record.spec.sleeping
