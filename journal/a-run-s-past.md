@@ -39,6 +39,8 @@ These are seconds for whole commands. OVITO 3.18 reads the same binary dumps, as
 | 24 frames | 14.6 | 12.8 | 22.5 | 1.5, 1.8 |
 | 64 frames | 22.1 | 25.7 | 62.5 | 2.8, 2.4 |
 | 64 frames, again | 30.2 | 26.8 | 86.9 | 2.9, 3.2 |
+| 64 frames, a third time | 21.1 | 24.0 | 61.5 | 2.9, 2.6 |
 | 2 frames, each with a picture of 1,024 pixels square | 10.1 | 5.5 | 25.9 | 2.6, 4.7 |
+| The same again | 5.8 | 7.2 | 31.0 | 5.3, 4.3 |
 
 The pictures are each program's default, Tachyon's for OVITO, and are not alike. Starting and ending the local cluster takes about 4 s, so a short series misses the goal of 2. Many cores and text dumps have not been timed.
