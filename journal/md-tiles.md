@@ -168,6 +168,7 @@ A shift then took away 0.6 of a difference. That chased noise under Tersoff, who
 
 LAMMPS's settings were tried anew only for the first table, SW, `front` and `film`. The others have those of the same material, and MEAM and SNAP the first.
 **With 30,000 atoms a core, ranks waited for up to half of the time.** On 2 × 4 cores the cause was [cores that came back late](md-musters.md). That is mended, and has not been measured on 32.
+After that fix, on 2 × 4 crowded Intel cores with 30,000 atoms each: LJ 1.35 (worst 1.25), EAM 1.02 (0.95) and Tersoff 2.22 (1.97), in two runs each. In three more turns EAM had 1.23 (0.91), and 0.9.2 1.08 (0.76). Waits were 0.07 to 0.17, so the late cores explain only part of the miss.
 
 The main job, with `--phase-steps 2`, made 323 and 366 steps an hour under `auto`, with useful shares of 0.85 and 0.87. The first also compiled its kernels. One run of `static:10` made 337, so `auto` has 0.96 to 1.09 times that, where the goal is 1.2.
 Before musters, one run on another such machine had 345 and 0.88. So following the grants has shown no gain here. A perfect use of the cores would give only 1.25 times that split.
