@@ -146,7 +146,7 @@ A shift then took away 0.6 of a difference. That chased noise under Tersoff, who
 
 ### What failed, or was left
 
-- **Listing with floats** (a5184137) should have halved the comparisons, which are 54% of a listing with AVX2. Its loop had 167 instructions in place of 208, and gained 0 to 4%. Distances as scalar products gained nothing either, since LLVM spilled the group's 32 numbers.
+- **Listing with floats** (c19e4f91) should have halved the comparisons, which are 54% of a listing with AVX2. Its loop had 167 instructions in place of 208, and gained 0 to 4%. Distances as scalar products gained nothing either, since LLVM spilled the group's 32 numbers.
 - **Helping after 15 µs** fell on an overbooked host. By count, a cheap chunk costs a helper twice what it saves its owner.
 - **Chunks of 128 atoms** make Tersoff's kernel 4% faster, since a chunk costs it 660 ns. They would delay each message by as much.
 - **A second, thinner list** that each tile prunes by itself could gain LJ 12% by count. It doubles the lists' memory.
