@@ -161,6 +161,8 @@ def warn_of_steering(record: RunRecord) -> None:
             {key: [*each] if key == SENT else each for key, each in settings.items()}
         )
         log.warning("The run was steered, so these settings override its program's: %s", table)
+    if sent := [*settings.get(SENT, ())]:
+        log.warning("Restoring %s does not undo the steered text: steer it again.", few(sent))
 
 
 def tables_from(steering: Steering, first: int) -> list[str]:

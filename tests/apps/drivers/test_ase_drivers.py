@@ -12,8 +12,10 @@ import lockstep
 from lockstep.node.cpus import usable_cpus
 from tests.apps.drivers.driving import files_in, in_a_job, lines_of, plain, run, write
 from tests.cluster import rig
+from tests.cluster.batch import lines_in
 from tests.cluster.slurm_site import is_possible
 from tests.docs.pages import ROOT
+from tests.waiting import eventually
 
 ase_io = pytest.importorskip("ase.io")
 
@@ -369,3 +371,30 @@ if __name__ == "__main__":
     (tmp_path / "script.py").write_text(script)
     subprocess.run([sys.executable, "script.py"], cwd=tmp_path, check=True)
     assert lines_of(tmp_path / "whole") == lines_of(tmp_path / "parts")
+
+
+@pytest.mark.skipif(not is_possible(), reason="needs Slurm, munge, root and namespaces")
+@pytest.mark.real_cores
+def test_a_function_that_is_added_in_a_job_goes_on_in_the_next(etcd_program, tmp_path):
+    code = f"""
+import time
+
+def main(driver):
+    for step in driver.steps(copper(1)):
+        while step == 2 and not os.path.exists({str(tmp_path / "gate")!r}):
+            time.sleep(0.05)
+"""
+    (tmp_path / "new.py").write_text("def count(ids): return len(ids)")
+    path, out = write(tmp_path, ASE + code, steps=8), tmp_path / "my out"
+
+    def steer(slurm):
+        eventually(lambda: lines_in(out), 120)
+        words = "-m", "lockstep", "steer", out, "measure=new.py:count", "--from-step", 7
+        slurm("env", "--chdir", tmp_path, sys.executable, *words)
+        (tmp_path / "gate").touch()
+
+    in_a_job(path, steer)
+    (tmp_path / "new.py").unlink()
+    in_a_job(write(tmp_path, ASE + code, steps=9))
+    assert [each.get("count") for each in lines_of(out)] == [None] * 7 + [4, 4]
+    assert (out / "program/driver.py").read_text() == path.read_text()

@@ -149,3 +149,14 @@ def main(driver):
     names = "HOT", "given.warmer", " Maker.thermostat()", "a default of", "helper.MORE", "more()"
     assert [each for each in names if each not in said] == []
     assert len(lines_of(run(edited("1", 2)))) == 2
+
+
+def test_a_deletion_that_the_driver_could_notice_is_refused(tmp_path):
+    code = """
+def main(driver):
+    pending = 1
+    for step in driver.steps(copper(1)):
+        if "pending" in locals():
+            del pending
+"""
+    assert "bring `pending` back" in run(write(tmp_path, ASE + code), check=False)

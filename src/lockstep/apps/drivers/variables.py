@@ -40,6 +40,8 @@ _WITHOUT_STATE = (
     *(type(threading.Lock()), type(threading.RLock()), threading.Thread, socket.socket),
     *(subprocess.Popen, Executor, Pool, ctypes.CDLL),
 )
+_LOOKING = {"locals", "vars", "dir", "NameError", "UnboundLocalError"}
+"""By these, a function can tell whether a variable has been deleted."""
 _MODELS = ("torch", "jax", "jaxlib", "tensorflow", "keras")
 """A calculator with objects of these is large to save, and its forces follow from its input."""
 _UNSAVED = (
@@ -70,7 +72,7 @@ class Variables:
         self._fixed: dict[tuple[int, str], Any] = {}  # By owner and name.
         self._home = Path(frame.f_code.co_filename).parent
         self._as_loaded, self._environment = as_loaded, {**os.environ}
-        self._folder = Path.cwd()
+        self._folder, self._first_names = Path.cwd(), {*frame.f_locals}
         self.shared: list[Any] = []
         self.is_setting_up = True
         self.globals = frame.f_globals
@@ -86,6 +88,9 @@ class Variables:
         self.is_setting_up = False
 
     def save(self) -> bytes:
+        deleted = sorted(self._first_names - self._frame.f_locals.keys())
+        if deleted and _LOOKING & {*self._frame.f_code.co_names}:
+            raise ProgramError(f"a resume would bring `{deleted[0]}` back: set it to None instead")
         self._dump(output := io.BytesIO())
         return output.getvalue()
 
