@@ -84,7 +84,7 @@ class Leader:
         self._census.tick(now)
         self._health.tick(now)
         self._tombstones.tick(now)
-        self._usage.tick(now)
+        self._usage.tick(now, len(self.registry.open))
         self.registry.tick(now)
         self.desk.tick(now)
 

@@ -68,6 +68,7 @@ class Usage:
         self._granted: dict[str, tuple[float, Counter[str]]] = {}  # By node: when, and to whom.
         self._changed, self._written = set[int](), set[int]()  # Days.
         self._written_at, self._wait_s = now - _APART_S, _WRITE_EVERY_S
+        self._open_runs = 0
 
     @property
     def caps(self) -> dict[str, int]:
@@ -100,8 +101,10 @@ class Usage:
                 found[user][day] = core_s
         return dict(found)
 
-    def tick(self, now: float) -> None:
-        if self._changed and now >= self._written_at + self._wait_s:
+    def tick(self, now: float, open_runs: int) -> None:
+        """It writes once a run has ended, since an idle cluster may be stopped without a word."""
+        has_ended, self._open_runs = open_runs < self._open_runs, open_runs
+        if self._changed and (has_ended or now >= self._written_at + self._wait_s):
             self._written_at, self._wait_s = now, _WRITE_EVERY_S
             self.store()
         for key in (self._caps, *map(self._days.__getitem__, sorted(self._written))):
