@@ -41,3 +41,15 @@ Its commands go through the scripts' interpreter, so the same styles are refused
 ## Threads
 
 A rank had one core. An elastic gang whose other ranks sleep would have needed no change, but starts again whenever its share changes. `Gang(threads=N)` gives a lone rank the rows instead.
+
+## Speed
+
+`benchmarks.drivers`, over plain Python, on three cores of a busy machine. All end with the same energy.
+
+| Case | Median of 3 | Worst |
+|---|---|---|
+| EMT, 500 and 32 atoms | 0.91, 0.94 | 0.82, 0.90 |
+| LAMMPS, runs of 100 timesteps | 0.97 | 0.96 |
+| LAMMPS, runs of one timestep of 1 ms | 0.80 | 0.76 |
+
+Each `run` costs about 0.25 ms in the interpreter. A threaded calculator had 0.60 in one run, since a local run's second node takes one of the cores.
