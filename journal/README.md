@@ -6,13 +6,16 @@ The notes on single faults are in [bugs/](bugs/README.md).
 ## Clients and the output folder
 
 - [Fetching a run that has lost results](fetch-with-gaps.md)
+- [Getting snapshots, dumps and checkpoints out](getting-bytes-out.md)
 - [Telling `None` from NaN in results](none-and-nan.md)
 - [The client and its output folder](output-folder.md)
+- [The program in the output folder](program-in-the-output-folder.md)
 - [What a resume may change, and results that are gone](resuming-and-gaps.md)
 - [Checkpoints that the vaults write](shared-checkpoints.md)
 - [Status that does not lie](status.md)
 - [Steering](steering.md)
 - [Sweeps](sweeps.md)
+- [Large files stay with their writers](written-files.md)
 
 ## Files of atoms
 
@@ -25,6 +28,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Compiling in parallel](compiling-in-parallel.md)
 - [Gangs whose ranks follow the cores](elastic-gangs.md)
 - [What a rank may keep open at the end of a step](files-of-ranks.md)
+- [A gang that follows the grants](following-the-grants.md)
 - [How a gang shares cores](gang-cores.md)
 - [Gangs beside sick nodes](gang-health.md)
 - [Links between ranks that outlast their connections](gang-links.md)
@@ -33,26 +37,37 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [How often a gang saves its state](gang-state.md)
 - [LAMMPS's gang on separate machines](gangs-on-machines.md)
 - [Gangs: MPI ranks in the runtime](gangs.md)
+- [Which background jobs a step waits for](jobs-of-ranks.md)
 - [LAMMPS as a gang](lammps-as-a-gang.md)
+- [Ranks that outlast moves and faults](lasting-ranks.md)
+- [Lending a rank's core](lending-cores.md)
+- [A gang's working folder on a cluster](working-folders-on-a-cluster.md)
 
 ## LAMMPS scripts
 
+- [Branching and extending](branching.md)
 - [Correcting a script that has failed](correcting-failed-scripts.md)
+- [Descriptors in an image of LAMMPS](descriptors-in-images.md)
 - [Editing a script between two resumes](editing-scripts.md)
 - [Publishing the step in which a script fails](failed-steps.md)
+- [Our kernels inside LAMMPS's ranks](kernels-in-lammps.md)
 - [Carrying LAMMPS from one step to the next](lammps-restarts.md)
-- [Starting a large script](starting-large-scripts.md)
+- [Scripts that call a library](libraries-in-scripts.md)
 - [Running a LAMMPS script across nodes](spreading-scripts.md)
+- [Starting a large script](starting-large-scripts.md)
 
 ## Molecular dynamics
 
+- [Services wake on common beats](common-beats.md)
 - [Anchors ahead of the atoms, and a thicker skin](md-anchors.md)
 - [What `md` spends between its steps](md-between-steps.md)
 - [MD follows the density](md-following-density.md)
+- [One kernel for ACE, MTP and NEP](md-learned-potentials.md)
 - [Loads: when an atom's sums are exact](md-loads.md)
 - [Many-body potentials, and LAMMPS's pair styles as tasks](md-many-body.md)
 - [The resident timestep on many nodes, and in any box](md-many-domains.md)
 - [Mixed precision](md-mixed-precision.md)
+- [Cores that come and go within a step of `md`](md-musters.md)
 - [Neighbour lists in MD](md-neighbour-lists.md)
 - [`md` on 8 to 64 separate machines](md-on-64-machines.md)
 - [One task and one hop for each timestep](md-one-hop.md)
@@ -65,8 +80,11 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Scenes that show changing costs](md-scenes.md)
 - [Where a step's core time goes](md-step-budget.md)
 - [Every potential on the resident timestep](md-terms.md)
+- [A tile for each core, and timesteps in legs](md-tiles.md)
 - [Kernels of our own for LAMMPS's commonest styles](md-vectorised-styles.md)
 - [Kernels that wait for their own results](md-waiting-kernels.md)
+- [Why `md` has no exchange for each layer of MACE](message-passing-potentials.md)
+- [SNAP and MEAM by moments](snap-by-moments.md)
 - [What a timestep costs the runtime](timestep-overhead.md)
 
 ## Placement and moving cores
@@ -83,7 +101,9 @@ The notes on single faults are in [bugs/](bugs/README.md).
 
 ## Programs and their inputs
 
+- [One cache of compiled code, which travels with a run](compiled-code.md)
 - [Naming code, and the state of a script](naming-code.md)
+- [Python drivers of ASE and LAMMPS](python-drivers.md)
 - [Programs that start threads while they load](threads-and-forks.md)
 
 ## Saving, recovery and sick nodes
@@ -100,10 +120,14 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [After a power cut, a run still waits for a machine that stays off](power-cuts.md)
 - [One path for every recovery](recovery.md)
 - [One loop restores copies](restoring-copies.md)
+- [A result is sealed on every disk of its step](sealing-results.md)
+- [A node with a slow link](slow-links.md)
+- [A copy's states](states-of-a-copy.md)
 - [Only a witness proves that something never happened](witnesses.md)
 
 ## Sharing a cluster
 
+- [Caps on users, and their core-hours](caps-and-usage.md)
 - [Sharing nodes among runs](sharing.md)
 
 ## Slurm jobs
@@ -129,8 +153,10 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [A node's core: events, writers and stories](node-core.md)
 - [The programming model](programming-model.md)
 - [Replaying loops on the board](replay.md)
+- [Running out of memory](running-out-of-memory.md)
 - [Seating runs by memory](seating-by-memory.md)
 - [Which scripts `md` runs, now that LAMMPS can use all nodes](shrinking-the-translator.md)
+- [Suspending a task for a more urgent one](suspending-tasks.md)
 - [Files under their own names](whole-files.md)
 - [Making blocks write-once, and keeping runs apart](write-once.md)
 
@@ -157,7 +183,9 @@ The notes on single faults are in [bugs/](bugs/README.md).
 
 ## The toolkit and the analysis
 
+- [Analysing a run's past](a-run-s-past.md)
 - [Following the reference through flips, slip and changes of the box](following-the-reference.md)
+- [A new function in a running run, and what it costs](functions-in-a-running-run.md)
 - [Surroundings for a researcher's own functions](md-surroundings.md)
 - [Measuring crystals, defects and surfaces](measuring-materials.md)
 - [Ray tracing across partitions](ray-tracing.md)

@@ -57,6 +57,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [An interrupted order could arrive after the next one](interrupted-order-could-arrive-late.md)
 - [A killed sweep went on with its old code](killed-sweep-ran-its-old-code.md)
 - [The last snapshot of a run on many nodes took thousands of connections](last-snapshot-took-thousands-of-connections.md)
+- [Late files left `whole/` short for good](late-files-left-whole-short.md)
 - [Members that were listed but had not begun ran another program](listed-members-ran-another-program.md)
 - [`logs`, `trace` and `costs` ignored a folder's access file](logs-ignore-the-folders-access-file.md)
 - [`logs` was empty for a local run](logs-of-local-run-are-empty.md)
@@ -147,6 +148,8 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Gangs
 
+- [A node that had joined a gang got no ranks in time after a brief cut](a-newcomer-waited-for-a-move.md)
+- [A task that was suspended while it printed held up a rank for ever](a-suspended-print-held-up-a-rank.md)
 - [`partitions = 2 * lockstep.rank_count()` failed the run](arithmetic-on-the-rank-count.md)
 - [A stop lost the file of a background job that was still computing](background-job-lost-its-file.md)
 - [A program's barrier was answered by a rank that had left](barrier-met-the-end-of-a-turn.md)
@@ -171,12 +174,12 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Two threads ran on a node with one core](launcher-runs-beside-a-new-rank.md)
 - [A library's file passed for a flushed one](library-passed-for-a-flushed-file.md)
 - [A link's `send` returned 0 after it had moved bytes](link-miscounts-sent-bytes.md)
+- [A lost link between ranks failed a run whose nodes share a host](lost-link-failed-a-local-run.md)
 - [Behind a firewall with the documented ports, `md` hung in step 0](md-behind-a-firewall.md)
 - [A gang with `replay=True` repeated saved steps when it moved](move-replays-saved-steps.md)
 - [`MPI_Comm_create_from_group` hung with Open MPI, and `MPI_Publish_name` crashed](mpi-calls-that-hung.md)
 - [A node that has just joined a gang gets no rank in time after a brief cut](newcomer-waits-for-ranks-after-a-brief-cut.md)
 - [A stop lost what a Fortran unit of `newunit` held](newunit-was-never-flushed.md)
-- [A lost link between ranks failed a run whose nodes share a host](lost-link-failed-a-local-run.md)
 - [`MPI_Comm_create_from_group` could hang under Open MPI](open-mpi-group-hung.md)
 - [Intel MPI's sums changed after a fault, and MPICH 3.3 crashed](other-mpi-libraries.md)
 - [With its own name as 127.0.1.1, a host failed `md` and hung scripts](own-name-on-loopback.md)
@@ -185,6 +188,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Later ranks found their files with new times, and without their links](ranks-files-lose-times-and-links.md)
 - [What a rank had written to an open file was lost](ranks-files-were-never-flushed.md)
 - [Ranks on two builds of LAMMPS hung](ranks-on-two-builds.md)
+- [Each recovery left a restart file behind](recoveries-leave-restart-files.md)
 - [`render` failed for a whole sweep, and reordered a gang's dump](render-of-sweeps-and-gangs.md)
 - [A result's `run_ended` skipped what follows the ranks' loop](run-ended-skips-the-ranks-end.md)
 - [A gang's saved step had no state, and the run could not go on](saved-step-without-a-state.md)
@@ -196,6 +200,11 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A stop lost what some of a rank's files held](some-files-of-ranks-stayed-in-buffers.md)
 - [A rank could not open `/dev/stderr`, and `> /dev/stdout` erased the log](standard-streams-of-ranks.md)
 - [A stop lost what a rank had sent through a pipe](stop-kills-a-ranks-compressor.md)
+- [A stop lost a sleeping job's file, and a library's bytes above a stream](stop-lost-sleeping-jobs-and-libraries-bytes.md)
+- [A rank waits for ever for the lock of a suspended task](suspended-task-holds-a-lock.md)
+- [Text between a wrapper and its compressor missed the flush](text-between-a-wrapper-and-its-compressor.md)
+- [A thread that waited for a program lost its text](thread-behind-its-program-lost-its-text.md)
+- [A stop lost the file of a job that a timer was to wake](timer-woke-a-resting-job.md)
 - [The trial called replays exact without comparing anything, or failed a healthy run](trial-of-replays-proved-nothing.md)
 - [A resume emptied a rank's open zip archive, or its flushed gzip file](unclosed-archives-lose-saved-steps.md)
 
@@ -218,6 +227,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A step published the thermo columns of an earlier timestep](columns-of-another-timestep.md)
 - [A compressed dump was now and then deleted](compressed-dump-is-deleted.md)
 - [A compute that was defined between two turns of one run was said not to exist](compute-between-two-turns.md)
+- [The stress of single atoms was computed too late](deferred-stress-after-a-change.md)
 - [Under `fix deform`, what LAMMPS wrote on the way had other forces and stresses](deform-values-recomputed.md)
 - [Spread scripts knowingly differed from LAMMPS](documented-differences-of-spread-scripts.md)
 - [Under `dt/reset`, what LAMMPS wrote on the way had another timestep](dt-chosen-again-by-lammps.md)
@@ -251,6 +261,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Killing a script's gzip failed its run](killed-gzip-fails-a-script.md)
 - [`kinetic_energy` failed for a script in `units real`](kinetic-energy-fails-in-real-units.md)
 - [A thermostat on moved atoms got past the trial of a large system](large-late-group-untried.md)
+- [A script with a learned potential did not load from its file](learned-script-did-not-load.md)
 - [A run that had been made longer could not be made shorter](lengthened-run-cannot-be-shortened.md)
 - [A linked script read another folder's files](links-make-a-script-read-another-file.md)
 - [A long scan of `run 0` was taken for an endless loop](long-scan-is-taken-for-endless.md)
@@ -258,6 +269,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A loop after `shell cd` was refused](loop-after-shell-cd.md)
 - [Draws in the order of the atoms differ after a spread run](loop-local-after-a-run.md)
 - [A frame that `maxfiles` removed uncovered an earlier run's file](maxfiles-uncovers-an-old-file.md)
+- [MEAM's kernel differed from LAMMPS with excluded pairs](meam-with-excluded-pairs.md)
 - [A `minimize` was never cut into steps](minimize-is-never-saved.md)
 - [`reset_timestep` under `fix move` could get past the trial](move-and-reset-timestep.md)
 - [A finished script was another program once its folder was renamed](moved-script-is-refused.md)
@@ -267,10 +279,12 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`msd` began again when it was switched on at a resume](msd-restarts-after-a-resume.md)
 - [A script's `msd` began again after `delete_atoms` in a tilted box](msd-restarts-after-a-tilt.md)
 - [A script's neighbour distance was that of its unrelaxed atoms](neighbour-distance-of-unrelaxed-atoms.md)
+- [A NetCDF dump failed its script on several ranks](netcdf-and-restart-files.md)
 - [A file whose name had a number in `%E` did not travel](number-with-a-capital-e.md)
 - [With Open MPI, each start of LAMMPS left a file in shared memory](open-mpi-leaves-segments.md)
 - [`msd` jumped in a branch that opened a face](opened-branch-msd-jumps.md)
 - [A script could not read back files that it wrote with `fileper`](parts-of-other-ranks-cannot-be-read.md)
+- [PLUMED's files came out once for each rank](plumed-on-every-rank.md)
 - [PPPM crashed with conda-forge's LAMMPS](pppm-crashes-with-fftw-threads.md)
 - [What a script printed after `log none` was lost](printed-results-vanish-without-a-log.md)
 - [A dump of `fix property/atom` had only zeros](property-atom-dumped-as-zero.md)
@@ -340,6 +354,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 
 ## Molecular dynamics
 
+- [A long stretch makes the pressure tensor NaN](a-long-stretch-spoiled-the-virial.md)
 - [An added stage could give another run](added-stage-differs-from-the-start.md)
 - [With an `s` or `m` face, a barostat followed `timesteps_per_step`](barostat-ignores-moving-faces.md)
 - [`md` stopped if one side shrank to a seventh within a step](box-shrinks-within-a-step.md)
@@ -358,6 +373,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [One hard collision stopped `md`](hard-collision-stops-md.md)
 - [A kinetic energy beyond the exact sums went unnoticed within a step](huge-kinetic-energy-within-a-step.md)
 - [The Langevin thermostat was too cold](langevin-too-cold.md)
+- [A learned potential that was cut off inside its last number ran](learned-potential-cut-off.md)
 - [`floor(np.log10(1000))` was 2 in users' functions](logarithms-of-powers.md)
 - [The bundled Stillinger-Weber read past its table](md-bundled-potential-read-past-its-table.md)
 - [Small runs of `md` crashed under `ulimit`](md-fails-under-ulimit.md)
@@ -412,6 +428,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [What a pickled factory set went to a copy](factorys-setting-went-to-a-copy.md)
 - [A resume accepted a changed table of a `force` function](force-function-data-is-not-physics.md)
 - [The check of a program's modules emptied a file of the user's](fresh-import-empties-a-file.md)
+- [A program's function reached a library inside a list](function-in-a-list-reached-a-library.md)
 - [What a script set on a module's function, or in a `ContextVar`, was dropped](function-settings-do-not-travel.md)
 - [A further value in a script's sweep failed its finished members](further-values-failed-a-scripts-sweep.md)
 - [Settings that a library hides, and some of the standard library, were lost](hidden-library-settings-were-lost.md)
@@ -453,6 +470,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A script's classes and closures meant something else on the nodes](script-is-rebuilt-differently-on-nodes.md)
 - [A script's own CSV dialect refused its factory](scripts-own-csv-dialect-refused-its-factory.md)
 - [The check's import of a module went otherwise than the user's own](second-import-differs-from-the-first.md)
+- [A setting was lost if the script no longer held what had made it](setting-by-a-spent-value-was-lost.md)
 - [A library's setting came from a file that did not travel](settings-from-a-file-left-behind.md)
 - [A setting in a library's variable, a cached singleton or a view still went to a copy](settings-in-libraries-caches-and-views-went-to-a-copy.md)
 - [Settings that a library's method or property keeps are lost](settings-that-methods-keep-were-lost.md)
@@ -478,6 +496,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A failure of the program pardoned a node's wrong numbers](acquittal-pardoned-wrong-numbers.md)
 - [One bad sector in an archive kept its node down](bad-sector-in-archive-kills-node.md)
 - [A run waited for a link that broke during a repair](broken-link-during-repair.md)
+- [A check that made way for a result counted as done](check-that-made-way-counted-as-done.md)
 - [A checkpoint dropped the steps in doubt](checkpoint-dropped-the-steps-in-doubt.md)
 - [`checkpoint` of a run with two histories hung](checkpoint-of-two-histories-hung.md)
 - [The status was clean while both copies shared a rack](clean-status-with-copies-in-one-rack.md)
@@ -526,6 +545,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [A new run stopped with "result 0 may have been seen"](new-run-stops-after-a-restore.md)
 - [One silent connection made a healthy node unreachable](one-dead-connection-cost-a-recovery.md)
 - [A node behind a firewall forced a recovery every 4 s](one-way-cut-never-set-aside.md)
+- [A node that had been outvoted 13 times was let go](outvoted-node-was-let-go.md)
 - [Sound machines were put in doubt for what a pickle shows of its process](pickles-showed-their-process.md)
 - [A probation of 12 s and a step of 15 s left a gang no slack](probation-left-a-gang-no-slack.md)
 - [A fault that came and went was dated by the last probe that it passed](probe-dated-a-fault-too-late.md)
@@ -726,6 +746,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [The dashboard died when `results.jsonl` was cut](sigbus.md)
 - [A stall also gave memory to a sender that nobody waited for](stall-widens-other-piles.md)
 - [A task's standard output no longer served as a file, and long lines tore](standard-output-is-no-file.md)
+- [A suspended sleeping task kept its core for good](suspended-sleeper-kept-its-core.md)
 - [A sweep stood still for seconds at each partition](sweep-stalls-for-each-partition.md)
 - [A coarse time stamp put a healthy run in doubt](time-stamp-accuses-a-node.md)
 - [Returning free pages made tasks fail for lack of memory](trim-refuses-memory.md)
@@ -777,6 +798,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [The order of a killed command arrived after a later one](killed-cancel-undid-a-resume.md)
 - [After the loss of the ledger, `fetch` went past results on silent nodes](lost-ledger-forgets-silent-homes.md)
 - [A drain after a restore lost to an older order](older-drain-order-wins.md)
+- [An older `steer` overrode a newer one](older-steer-overrode-a-newer-one.md)
 - [A pause during the upload was confirmed and ignored](pause-during-upload-is-ignored.md)
 - [A repeated resume undid a later cancel](repeated-resume-undid-a-cancel.md)
 - [A restored ledger repeated a stop from before its backup](restore-repeats-an-old-stop.md)
@@ -819,10 +841,12 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Far slip shrank the strain](far-slip-shrinks-the-strain.md)
 - [The new reference lacked atoms that a script removed within its first step](first-reference-loses-deleted-atoms.md)
 - [A dump of a two-dimensional run had no neighbours](flat-dump-has-no-neighbours.md)
+- [A function with a period could not be steered off](function-with-a-period-not-steered-off.md)
 - [Strain and vacancies saw gaps where there were none](gaps-are-seen-where-there-are-none.md)
 - [A flat sheet had false defects where tiles meet](graphene-has-defects-at-the-cuts.md)
 - [A small inclusion made most of a crystal `other`](inclusion-hides-the-crystal.md)
 - [In `si` and `nano` units a gas was one cluster, and structures were missing](lengths-ignore-the-units.md)
+- [A reference of 0.9.1 hid a slip by a whole side](old-reference-hides-a-slip.md)
 - [A simulation's own array `starts` stopped the run](own-array-named-starts.md)
 - [A rank hung if its parent had used OVITO](rank-hangs-on-ovitos-exit-handler.md)
 - [g(r) used another volume in an open box](rdf-uses-another-volume-in-open-boxes.md)
