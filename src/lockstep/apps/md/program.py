@@ -169,7 +169,7 @@ def assemble(
             probe=probe,
             steady=observer is None,
             keeps_files=False,
-            malleable=observer is None,
+            malleable=False,
         ),
         analyse=analyse,
         check_steering=analysis.steered if analyses else None,

@@ -86,6 +86,8 @@ class Domain:
             np.zeros((2, rows // BLOCK + 1), np.int32),
             np.zeros((len(post.seated), tile.STRIPE), np.int64),
             post.votes,
+            np.zeros((40000, 16), np.int64),
+            np.zeros((16, 3), np.int64),
         )
         self.tile.state[tile.CHUNK_NS] = 10**9  # Until it is known, any chunk is worth help.
         self.tiling = Tiling(crew, self.tile, rounds.cells, UNITS[system.units].spacing)

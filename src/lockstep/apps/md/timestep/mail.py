@@ -21,6 +21,7 @@ from lockstep.apps.kernels.kernel import (
 from lockstep.apps.kernels.terms import Term, call_of
 from lockstep.apps.md.timestep import anchors, tree
 from lockstep.apps.md.timestep.chunks import BLOCK
+from lockstep.apps.md.timestep.tile import mark
 from lockstep.apps.md.timestep.crew import (
     LINE,
     SIZE,
@@ -166,6 +167,7 @@ def _address(
     periods: In1,
 ) -> None:
     """Copies each owned atom for the views that hold it now, and did not."""
+    mark(tile, 14)
     worker, count, (base, end, first, side) = tile.standing[WORKER], 0, tile.rows
     atoms, mail = room.sides[side, first : first + end - base], sacks.atoms[worker]
     new, old = np.empty((3, _BATCH)), np.empty((3, _BATCH))
@@ -198,6 +200,7 @@ def _address(
                         mail[count, IMAGE + axis] += laps[view, axis]
                     sacks.to[worker, count], count, bits = domains[view], count + 1, bits & bits - 1
     sacks.counts[worker, 0] = count
+    mark(tile, 0)
 
 
 @Kernel
@@ -226,6 +229,7 @@ def _swap(
     _pick(sacks, here, range(worker, size, size), arrived)
     _carry(tile, lanes, parcels, out, arrived, True)
     _compiled_take_in(tile, room, arrived)
+    mark(tile, 1)
 
 
 @inlined

@@ -8,6 +8,7 @@ from lockstep.apps.kernels import terms
 from lockstep.apps.kernels.kernel import In2, Indices, Kernel, Out2
 from lockstep.apps.kernels.terms import Term, Terms, call_of
 from lockstep.apps.md.timestep import matching, sorting
+from lockstep.apps.md.timestep.tile import mark
 from lockstep.apps.md.timestep.crew import Longs2, meet
 from lockstep.apps.md.timestep.division import Tiled
 from lockstep.apps.md.timestep.post import Post
@@ -54,13 +55,17 @@ def calls_for(
 def _deal(
     tile: TileIn, room: RoomIn, moved: In2, seen: In2, bins: In2, lanes: Longs2, opener: terms.Table
 ) -> None:
+    mark(tile, 13)
     table, count = sorting.deal(tile, room, moved, bins)
+    mark(tile, 2)
     heads = sorting.find_views(tile, room, table, count, seen, len(room.seen) + len(lanes))
+    mark(tile, 3)
     sorting.fill_views(tile, room, table)
     while not matching.lay_stripes(tile, room, lanes, heads):
         if not terms.add(opener, heads, heads, table):
             raise ConnectionResetError
     meet(tile.arrivals, tile.standing)
+    mark(tile, 4)
 
 
 @Kernel
@@ -69,11 +74,14 @@ def _list(tile: TileIn, room: RoomIn, bins: In2, ids: Out2, lister: terms.Table)
     for row in range(tile.rows[0], tile.state[GHOSTS_END] * (len(ids) > 0)):
         ids[row, 0] = room.spots[row, IDS]
     places, starts, table = sorting.with_ghosts(tile, room.spots, matching.shared_rows(tile), bins)
+    mark(tile, 5)
     charge(tile, SORTING)
     if not terms.add(lister, places, starts, table):
         raise MemoryError
     charge(tile, LISTING)
+    mark(tile, 6)
     matching.match(tile, room)
+    mark(tile, 7)
     charge(tile, SORTING)
 
 

@@ -95,9 +95,13 @@ def sweep(tile: TileIn, boxes: BoxesIn, job: RoundIn) -> None:
         ballots.cast(tile, standing[ROUND])
     state[MUST_CAST], ghosts = 0, -(-tile.rows[1] // BLOCK) * BLOCK
     halos.clear(part, tile.rows[0], ghosts)
+    tile.trace[0, 0] = min(tile.trace[0, 0] + 1, 39999)
+    row = tile.trace[tile.trace[0, 0]]
     for stage in range(_STAGES):
         charge(tile, ADDING)
+        was = tile.clocks[WAITING]
         _wait(tile, boxes, job, stage)
+        row[9 + stage] = tile.clocks[WAITING] - was
         if stage == _BORDER:
             first, end = ghosts * job.points.shape[1], state[GHOSTS_END] * job.points.shape[1]
             for at in range(first, min(end, first + _FETCHED_MAX), simd.DOUBLES):
@@ -111,7 +115,11 @@ def sweep(tile: TileIn, boxes: BoxesIn, job: RoundIn) -> None:
             halos.add_received(tile, boxes.inbox, boxes.totals)
         if stage < _FINISH:
             charge(tile, ADDING)
+            was = tile.clocks[TERMS]
             _work(tile, boxes, job, BORDER if stage == _BORDER else INTERIOR)
+            row[14 + stage] = tile.clocks[TERMS] - was
+    for at in range(9):
+        row[at] = tile.clocks[at]
 
 
 @inlined

@@ -64,6 +64,8 @@ class Tile(NamedTuple):
     """While it helps: the blocks that it has added to, and for each block whether it is one."""
     stripes: Longs2
     votes: RelayIn
+    trace: Longs2
+    marks: Longs2
 
 
 TileIn = Annotated[Tile, fields_of(Tile)]
@@ -75,6 +77,16 @@ def charge(tile: Tile, phase: int) -> int:
     before, tile.clocks[SINCE] = tile.clocks[SINCE], atomics.now_ns()
     tile.clocks[phase] += tile.clocks[SINCE] - before
     return int(tile.clocks[SINCE] - before)
+
+
+@inlined
+def mark(tile, k):
+    now, w = atomics.now_ns(), tile.standing[4]
+    m = tile.marks
+    m[k, 1] += w - m[15, 1]
+    m[k, 0] += now - m[15, 0] - (w - m[15, 1])
+    m[k, 2] += 1
+    m[15, 0], m[15, 1] = now, w
 
 
 @inlined
