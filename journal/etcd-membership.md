@@ -31,3 +31,23 @@ Lockstep's third member may well live: it is only out of reach.
 The second founder is a voter from the start. An etcd of two commits nothing without both, whereas one voter and a learner would serve from a single disk.
 
 Tests: `tests/ledger/test_etcd_faults.py`. Two members served again 41 to 79 s after the test began, on crowded CPUs, of which 30 s are the wait for the third.
+
+## The rules in full
+
+Nothing on a disk shows that it has been put back to an old copy, and a member with such a disk must not vote. So Lockstep decides how each member starts:
+
+| The other members | This member's disk | What this member does |
+|---|---|---|
+| They are serving. | Any | It is removed from etcd and added again as a learner, which gets a vote only once it has copied the others' state. |
+| They are not serving. | It has data. | It starts with that data. This is the case when the whole cluster restarts. |
+| Those with empty disks make a majority with it. | It is empty. | It founds a new etcd with them, which the third member then joins. |
+| Anything else | It is empty. | It waits. |
+
+A member's disk also counts as empty if the member's own address or port has changed, or those of most members have, as after a start with another `--interface`.
+The old data is then kept in `DATA/NAME/etcd/raft.before`. You can exchange one control host for another without losing the ledger.
+A member that neither serves nor writes to its disk for about 10 s, while the other two serve, is started again. If another dies while it copies their state, the ledger waits about 15 s.
+Two control hosts form a ledger without the third, whatever their disks hold. A member sets its data aside if etcd fails on it while another member's runs, or if for 10 s none of the members that it hears has the same etcd's data. One that has not served since it started waits 30 s, as its disk may be old.
+In the second case it copies its keys into a new etcd, which no former member can join with its old data.
+
+The cluster's own etcd keeps 2 s of history, and no more of its log than a restart needs. The leader compacts it every 30 s, defragments a member that wastes more than 256 MiB, and lifts the alarm of a full database.
+The flags for 3.6 and 3.7 were checked against etcd's source and upgrade guides.
