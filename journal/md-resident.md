@@ -99,3 +99,15 @@ Core-nanoseconds within the last step, on 2 × 3 at 1,200 atoms a core, in turns
 - That all bytes were the same once the atoms were. `msd` and the first velocities were sums in the order of the pieces. Both are exact now.
 
 Numba cannot type `:=` in a loop's condition. An `inlined` function that returns an array corrupts the heap, since it counts no references.
+
+## The blocks of the engine of tasks
+
+While `md` was made of tasks, its neighbour lists were blocks, and the rule for sizing was five snapshots' worth of other blocks, or about 1.2 KB an atom in all. These were the peaks of all blocks on one of two nodes, in snapshots. They have not been measured since the lists became the ranks' own arrays.
+
+| Run | Atoms on the node | Peak |
+|---|---|---|
+| Lennard-Jones at 2.5 σ, one timestep a step | 500,000 | 5.7 |
+| The same or EAM, ten timesteps a step | 500,000 | 9.2 |
+| Tersoff, ten timesteps a step | 150,000 | 7.7 |
+| Lennard-Jones at 4.1 σ | 150,000 | 16.8 |
+| Lennard-Jones at 2.5 σ, held at the lag limit by 4K frames and a g(r) to 6.5 σ | 150,000 | 14.5 |
