@@ -57,3 +57,14 @@ A first version of the scene boiled under a Langevin thermostat with strong damp
   moved 10,000 cores for nothing. Such a program now reports no cost, and the law waits.
 - We expected grants to matter for throughput under `auto`. Lending does that work; `docs/reference/performance.md` has
   the runs with each loop off.
+
+## Who wins a core
+
+Under `auto`, a node shifts the granted split according to how many steps it has simulated and not yet analysed.
+
+| The node's analysis is | What the node does |
+|---|---|
+| not behind | It lends half of the analysis's cores to the simulation. |
+| one step behind | It lends half of the simulation's cores to the analysis, so that the result comes soon. If other nodes are running some of its tasks, it keeps the granted split instead. |
+| one step behind, on a node whose cores have lately been idle or that has shipped many tasks | It lends half of the analysis's cores to the simulation. The analysis that is left over then fills the waits of the next step's simulation. |
+| two steps behind; or one step behind, with no result since the last recovery, within 30 s of a heal, or for 3 s longer than in the step before | It gives the analysis first call on every core. |

@@ -104,3 +104,24 @@ A longer wait before a worker gives its row back (5 ms), or a shorter one for pa
 
 - An extent that was lent to a broken board was dropped at once, though a worker could still write to it. The arena could have given it to another run.
 - A task kept the blocks that it only waited for (`after=`), which defeats the usual reason for such a dependence.
+
+## The board's rules in full
+
+- **Short tasks.** A task that is predicted to take under 0.1 s waits on the board. The agent leases a row of the core table to a worker for any number of such tasks, which the source calls a *shift*.
+  The worker ends one task, fills in its outputs and takes the next task, without any message. A worker that finds no task stays awake for 5 ms, and keeps its row for 20 ms.
+  When there are cores for all ready tasks, each goes to the core that made its first array. An idle worker whose core another thread has taken is passed over (`board/spinning.pxi`).
+- **A task's inputs and outputs.** Compiled code makes the arrays over the arena, calls the task, and describes the arrays that it returns (`board/calls.pxi`, `values.pxi`). A returned array stays where it is if it lies in the task's own memory
+  or in its inputs, begins at a multiple of 64 bytes, and would not keep a much larger array alive. Each row has a few spare extents, so an output seldom takes the lock.
+  Each array from `lockstep.empty` is mapped far from all others, so that a write beside it faults (`board/apart.pxi`).
+- **Who decides.** The agent sets the terms: which tasks are short, in which order they run, and how many rows each program should have. The board applies those terms whenever a task ends, so it does hold some policy.
+  Under a policy that lends, it gives a free worker a task of the program that is further below its share of the rows, unless the other has a very brief task, such as a join (`board/ready.pxi`).
+- **When the agent wakes.** It is woken only for a long task, a finished graph, a link to open, or a queue that could fill another row or is running dry.
+- **Halos.** A link joins the boards of two nodes, in one direction. Its two threads live in the agents' processes, but run compiled code without Python's global lock.
+  A worker that has made a block runs the sending thread on its own core, and an idle worker does the same for a receiving thread whose socket has bytes (`board/bell.h`).
+  A link that falls behind opens extra links to the same node, up to one for every four of its node's cores.
+- **Sums.** The tasks of `allsum` are done under the lock by whoever makes them ready, if their inputs are floats or small arrays of floats (`board/sums.pxi`). A worker does any others, with the same result.
+- **Loops.** The body of a `repeat` is on the board only once. Each turn of the loop is posted from it when a task of the turn before ends, and at most four turns beyond the oldest unfinished task.
+- **Flow control.** The board counts the live blocks of each task name and partition. Where they pile up and memory is short, such tasks start only among their partition's first unfinished ones,
+  and a node stops acknowledging such blocks from another (`board/flow.pxi`). If the whole run then stands still, the leader finds the partitions that wait for each other (`protocol/knots.py`), and has the nodes allow those more.
+- **Links.** A link between two boards or two agents numbers what it sends, and keeps that until a receipt covers it. If its connection ends, or no receipt comes, it dials again and sends the rest (`net/resending.py`, `board/links.pxi`).
+  It *breaks* only if the other process is gone, its machine is silent, or eight connections in a row bring nothing through.

@@ -79,3 +79,12 @@ Sixteen peers at equal steps round the ring fall in with the bricks of a grid, s
 | 1,000 | 0.873 | 0.998 |
 
 Runs on over 100 nodes now have the second. In a prototype's simulation of 0.9.1, one run each, that raised the efficiency on 1,000 nodes from 0.78 over ten steps to 0.83 over six.
+
+## The four mechanisms in full
+
+| Mechanism | Who, and how often | What it does | Source |
+|---|---|---|---|
+| Grant | The leader, at most about once a second for each node | It splits a node's cores between the two programs in proportion to what a step of each costs there, and corrects the split by that node's own lag. | `controller/core/grants.py` |
+| Lend | The node, whenever a task ends | A core whose owner has no ready task runs a task of the other program. Until the analysis is due, the simulation takes its cores back at once, by suspending tasks of over 0.1 s. [The control law](control-law.md#who-wins-a-core) says who wins when both have tasks. | `node/core/scheduling/core_table.py`, `priority.py` |
+| Ship | Two nodes, within milliseconds | A node that is running out of tasks pulls ready tasks from up to 16 peers, or 32 above 100 nodes, if it has less to do in a step than they have and would finish those tasks sooner. Nodes with equal loads therefore keep their tasks, unless their loads have lately differed. It helps with a far busier node's simulation before it turns to its own analysis, and keeps the last inputs that it was sent, so a block that many tasks read travels once. A node that is far slower than its peers pushes its own tasks to them. | `node/core/stealing/shipping.py` |
+| Move | The leader, after each saved step | It cuts the partitions anew in proportion to the nodes' rates, if that would shorten a step by 3% after paying for the bytes that it sends. Nothing moves while the nodes mostly wait. Above 17 nodes, a moving spot is left to shipping while that keeps a step under 1.3 times an even one. A node below 35% of its crew's usual speed keeps no partition until it is back at half. No node is given more partitions than its memory holds six times over, unless all are that full. | `controller/core/placement/balance.py` |
