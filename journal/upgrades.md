@@ -42,3 +42,35 @@ need not have the headers, or the user's `CPATH`. The key is now the library's s
 etcd keeps its members' URLs in its data, and ignores the flags from then on. `--force-new-cluster` could keep that data, but someone would have to choose the most recent member.
 The leader can already rebuild a lost ledger from the nodes, so the members set their data aside and found a new etcd. A second start with `--interface` took 4 s under Slurm 22.05.
 Data from before 0.3.0 does not say which addresses it had, so the first start after an upgrade must keep them.
+
+## What earlier formats lack
+
+[The manual](../docs/internals/formats.md) has today's forms. All of these are still read.
+
+| Data | Earlier forms |
+|---|---|
+| An archive | Format 1 had no partition and no `large/` files. It is upgraded when it is opened, and its rows of any size are read. |
+| A packed result | Format 2 marks NaN and infinity in the line. |
+| A run's record | It is written in the new format when it next changes. Before 3, a run has its id in place of a series. Before 4, the plan lay inside the record. 4 adds the arbiter, `keep_last`, `remedies` and the compressed tables. 5 adds the nodes that are finishing shipped tasks, and the count of users' orders. 7 adds the versions of the orders that it has obeyed, and drops 6's list of stops. 8 adds each leader's last change, and the long tasks that are not compared. 9 and 10 have `in_numbers` in each doubt, as their checkpoints and `steps-in-doubt.json` do, which is ignored. 10 adds `unheard`, `tickets` for the last eight orders, and `plan_digest`. 11 adds `releases`, and the holders of partition 0 in `archives`. 12 adds `excused` to the plan, `writes`, `written`, and `overrides_to` to a change of steering. |
+| `settings` | 3 adds the voters, the ballot and each run's latest orders. 4 keeps those by leader, with whether a later one knew of them. 5 does the same for drains, in `decisions` with their tickets, and adds `lineage`. In a node's copy, `drains` is that of formats 2 to 4. |
+| `nodes` | Format 1 has no racks. |
+| The ledger's values | Those of format 1 are bare, and are wrapped when they next change. A `ledger.sqlite` of format 1 is upgraded when it is opened. |
+| A node's folder | Without `orders.*`, the `drains.0` and `drains.1` of 0.7.0 and earlier are read. Releases up to 0.9.2 wrote no seals. `lockstep unlisted` dates from 0.7.0. |
+| A gang's piece | In 0.9.1, `lockstep gang: unfinished 1` holds pairs of paths: a file that a rank fed through a pipe, and a marker that stays if that was cut off. A bare name lies in the output folder's `.lockstep/`. |
+| A bundle | Before 0.4.0, only one with prepared inputs had `other_files`. `variables` dates from 0.5.0; `unmentioned`, `meaning` and `library_settings` from 0.6.0; `script`, `with_main_part`, `read_by_script` and `copied` from 0.8.1. `imports`, `pickle` and `placeless_pickle` came after 0.9.1, and `findings` after 0.9.2. Up to 0.9.1, `library_settings` had `jax` (which may list the modules to import first), `matplotlib`, `mpmath`, `torch` and `*`, which has literals by JSON lists of a module, a variable and keys. |
+| A snapshot of `md` | The `header` has the time and boundary since 0.3.0, without which the box is periodic, and `first` since 0.4.0. `cell dividers` date from 0.8.0, and `first atoms` and `first box` from 0.8.1. |
+| A cluster's files | `folder` in `launch.json`, and the last snapshot's entry in `job.json`, date from 0.6.0. Without `inode`, as in 0.9.0, a folder whose original is gone counts as renamed. Steering notes of format 1 lack `overrides_to`. Before 0.5.0, `DIR/nodes` was the folder itself, which the next start moves, and one `revoked-SERIAL.serial` can stand for all of a name's serials from that time. |
+| A checkpoint | `checksum` dates from 0.4.0. Format 2 adds the steps in doubt, and 3 `overrides_to`. |
+| An output folder | `gaps.json` dates from 0.3.0, and `steering` in `run.json` from 0.8.1. If `joined.json` has no `format`, a compressed file's streams are merged when the folder is opened. `sweep.json` of format 1 is read. |
+| A translated script | All run unchanged. Format 1 lacks `paths`, `stray`, `Kept`, and a `Handover`'s `stretches` and `witnesses`. 2 to 5 lack `is_triclinic`, 2 to 4 `lacking` and `net forces`, 2 and 3 `Dense`, and 2 `rebuilds`. Only formats up to 5 have a `Handover`: commands that a new LAMMPS carries out on all atoms, as an output or as a run's `opening`, before its first timestep. `rebuilds` says when LAMMPS would rebuild its lists, if one depends on that, and partition 0 then saves blocks named `last rebuild`. |
+
+A snapshot of `lammps` of format 2 to 8 loads unchanged:
+
+- Format 8 lacks the kernels' libraries. Formats before it lack the heap's list of the handlers that `exit` would call, and the box's `History`.
+- Up to 0.9.2, `unpublished bytes` has the size of a backlog of files, which the analysis carried. The next step publishes all of it.
+- Up to 0.9.0 there are no `final` blocks, and a run keeps its neighbour distance. `first box` dates from 0.8.1. Early snapshots have neither `per_atom` nor `sample`.
+- Format 6, that of 0.8.0, lacks the lengths of the headers that fixes wrote, the bytes that closed their files at the script's end, the sample of a system after `clear`, and the changes of ids and images since the last report. Its run does not publish what an appended file held before.
+- Format 5, that of 0.6.0 and 0.7.0, also lacks `whole state`. Its `state` is `None` once the script has ended, and `outputs` and `backlog` have the parts of files that this step and later ones publish.
+- Format 4, that of 0.5.0, also lacks `jumps`. Format 3, that of 0.3.0 and 0.4.0, also cannot stop within a `minimize`. Format 2 also lacks the place within `run ... every` and the folders that the script has made.
+- Format 1 has no block `state`, but a restart file in `restart`, and the commands that had made settings in `cursor`. Its next step converts it, or computes the script again from its start if those lack some of its state.
+- A run without `open length` keeps its rehearsal's steps, and its minimisations are not cut. One without `most atoms rehearsed` is always rehearsed whole.
