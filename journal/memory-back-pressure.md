@@ -46,3 +46,10 @@ A stall takes a task that is declared after its reader, or blocks that are given
 The leader has the second kind widened first, so that feeders elsewhere do not grow with it. Each widening hands out a quarter of the free memory, and lasts for the attempt.
 
 Of the second kind, only the piles in a [knot of waits](bugs/stall-widens-other-piles.md) are widened, if there is one.
+
+## The rule as built
+
+In either kind of loop, tasks cannot fill a node's memory by running ahead of their readers. Once blocks that pile up take an eighth of the free memory,
+a partition starts the tasks that make them in the order in which you declared them. From a fifth on, it also waits while what it has given to other partitions is unread.
+So declare a task near the one that reads it. If the whole run waits for such a task, it gets more memory after about a second. That can happen a few times on each node, and again after a recovery.
+If a node then runs out of memory, the run recovers once, and that node holds tasks back much sooner.
