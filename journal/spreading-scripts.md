@@ -73,3 +73,9 @@ Two more that today's LAMMPS rejects, and one that calls `shell`, were not count
 - LAMMPS's gap between an `s` face and the atoms comes from the box as it was first made. The trial now measures it, and hands it to `md`.
 - The first pass skipped a `minimize` and still tried the timesteps, so atoms that were placed at random blew up, and the script stayed on one node.
 - A `minimize` after the last run was first handed to LAMMPS too (11ddfe7). Its files were right, but the last step's values and export were those from before it. It stays on one node again.
+
+## What the set-up and the translation cost
+
+A copper crystal of 19 million atoms was translated and tried in 35 s, with 4.2 GB in the largest process (one run on idle cores of an AMD EPYC). With three busy processes for each core, it took 128 s.
+
+For 1,000 timesteps of 108,000 copper atoms on 2 nodes of 8 cores, a script took 8.7, 9.8 and 10.5 s, and the same job as an `md` run file 9.3, 9.5 and 10.3 s. The script also takes 3 to 5 s longer to start.
