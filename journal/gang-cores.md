@@ -49,3 +49,12 @@ and the queue gives a gang no more nodes than it needs. A move takes effect two 
 
 With more runs than cores, two gangs each held a row on one node and waited for the other's. On shared nodes a turn now takes a ticket in a second fence, by Skeen's algorithm, and every node gives out rows in the order of the tickets.
 A fair share that is a little below a gang's ranks still halves its speed. The queue could round shares to what gangs can use.
+
+## The rules as built
+
+The ranks have the cores for a step. Under `auto`, on a node that no other run shares, a rank that waits lends its core to the analysis of the step before, and has it back within about 0.25 ms.
+The rest of that analysis gets the cores between two steps, so a result can be a step late. Tasks are suspended by a signal, which can interrupt a system call in compiled code.
+They only take turns once a task has had threads or child processes, or ranks keep sleeping, perhaps for a task's lock. The node's log says so. If the ranks leave a core on each node, steps of under 2 s follow each other without a pause while the analysis keeps up.
+Time in which a rank keeps calling `sched_yield`, as MPI does in all but its shortest waits, does not count as useful.
+Ranks that share a core pass it on when they wait in MPI or `sched_yield`, or else after 10 ms, by a signal.
+With under two ranks a core, all sit out in turn, for 1 ms, which evens out timesteps of 10 ms or more. Otherwise one shared core halves the speed. A gang moves, by starting again, whenever other nodes would make it 20% faster. It takes no more nodes than its ranks need, unless `--nodes-min` or `--nodes-max` asks for them.

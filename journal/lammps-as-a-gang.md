@@ -129,3 +129,8 @@ The two leads are the `pause`, which would spare a hidden second thread of the c
 - A replay after an upgrade keeps its progress in the user's cache. To save it with the run, a turn must be able to replace a step's state without making a step.
 - DeePMD's plugin calls only its C interface, so its models could be recipes, as MKL's plans are. It also needs its libraries' paths, `MPI_Comm_split_type`, an `ofstream`, and `plugin load` of a name on the loader's path.
 - With conda-forge's build, about one start in 80 has been seen to hang before the first step. In 288 starts here none did, nor in 131 later ones on two ranks, inline and on two nodes, four at a time on four crowded cores. So its cause is unknown. Three hangs in `MPI_Init` have been mended since it was seen: [a stale segment](bugs/stale-mpi-segment-hangs-a-start.md), [an inherited PMIx server](bugs/script-hangs-after-an-inline-gang.md) and [an inherited lock](bugs/rehearsal-hung-beside-a-thread.md).
+
+## Comparisons with plain LAMMPS, by release
+
+`python -m benchmarks.lammps.examples FOLDER OUT.jsonl --ranks 2` compares `mpiexec` with a gang that is killed twice. With 0.8.0, of the 280 scripts of Debian's `lammps-examples` that [could be tried](../../journal/lammps-as-a-gang.md#measured), 272 were equal to the last digit, 6 were refused and 2 compute nothing.
+`python -m tests.apps.lammps.random_molecules 930000 930499` does so for random scripts with charges, bonds and tilt. With 0.9.1, all 500 were equal.
