@@ -168,6 +168,7 @@ The notes on single faults are in [bugs/](bugs/README.md).
 - [Faults on real processes: how to judge from outside, and what that found](fault-tests.md)
 - [Power cuts, lost racks and hundreds of machines](hundreds-of-machines.md)
 - [Measurements of releases 0.2.0 to 0.7.0](measurements-until-0.7.md)
+- [Measurements of 0.8 and 0.9](measurements-until-0.9.md)
 - [What we took from OCR-Vx, DLB and TINS](prior-art.md)
 - [The real vault in the simulation](simulated-vault.md)
 - [Testing the promises in a seeded simulation](simulation.md)

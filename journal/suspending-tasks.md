@@ -59,6 +59,8 @@ On 16 nodes, three narrower rules gave these, with the mean seconds from a saved
 | Also when it is due | The same | The same | The same |
 | Never a task that another node has shipped | 0.877, 3.1 | 0.870, 3.3 | 0.890, 2.9 |
 
+On 1,000 nodes over ten steps, with the 32 peers too, a hot spot rose from 0.78 to 0.87, and slow nodes from 0.78 to 0.80. Probing idle nodes before a run changed nothing in the simulation, so it was left out.
+
 So results come about 0.4 steps later. A run that shares its node suspends nothing, since a host keeps the core from other runs.
 
 **A wrong alarm.** Eight shapes with one round a step seemed to lose up to 0.055 over 16 steps. A result that slips by a step shifts so short a window by 6%. Over 64 steps they ranged from a loss of 0.008 to a gain of 0.044. That gain was a lucky draw: six other seeds of its shape took 0.94 to 1.04 times as long. So the rule pays with several rounds a step, and is neutral with one.

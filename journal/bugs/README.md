@@ -261,6 +261,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [Killing a script's gzip failed its run](killed-gzip-fails-a-script.md)
 - [`kinetic_energy` failed for a script in `units real`](kinetic-energy-fails-in-real-units.md)
 - [A thermostat on moved atoms got past the trial of a large system](large-late-group-untried.md)
+- [Late stresses forgot a part's weights for bonded pairs](late-stress-forgot-a-parts-weights.md)
 - [A script with a learned potential did not load from its file](learned-script-did-not-load.md)
 - [A run that had been made longer could not be made shorter](lengthened-run-cannot-be-shortened.md)
 - [A linked script read another folder's files](links-make-a-script-read-another-file.md)
