@@ -34,6 +34,7 @@ So all ranks sit out in turn. Waits still pass the baton within a core, which mo
 | Roaming, where 1.5 is ideal | 1.57 | 1.69 | 2.14 | 2.78 |
 
 These are medians of three steps in one run each. A slice of 0.4 ms gave the same at 10 ms.
+A script of 32 ranks under LAMMPS's SNAP, on 8 × 4 quiet cores, kept 0.86 of its speed without one node, and 0.61 with fixed rings. The ideal is 0.875. That is one run each of `benchmarks.gang.faults script --loss`.
 
 - *Rejected:* LAMMPS's `balance` with weights. It changes the digits, and so the bytes would depend on faults.
 - *Rejected:* to signal the rank that gets the visitor. A script that runs `exec` loses its handler, and would die. Each rank has a timer instead.

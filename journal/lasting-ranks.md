@@ -29,6 +29,16 @@ An error in inherited processes gets a second try in new ones. MPI cannot lose a
 
 ## Measured
 
+On 8 × 4 quiet cores, in turn with a commit that lacks it (`python -m benchmarks.gang.death --shape 8 4 --timesteps 3000`). The lost step, of about 2.2 s, comes on top.
+
+| Seconds | New processes | Lasting ranks |
+|---|---|---|
+| A silent death in all, of which 2.3 go to noticing it | 3.00, 2.77, 2.89 | 2.56, 2.68, 2.60 |
+| The first step, beyond a usual one | 0.55, 0.48, 0.43 | 0.26, 0.34, 0.36 |
+
+**So it gains 0.15 s here.** It was built for hundreds of machines, where it has not been timed.
+With a fault every 12 s on 12 × 2 cores, `md` kept 0.70 of its speed in steps of 4.9 s, in one run of four faults (`benchmarks.gang.faults`). **That misses the goal of 0.8,** and we have not found out why the simulation keeps more.
+
 **On four nodes of one core it gains nothing that shows.** A death cost 4.3, 4.8 and 4.3 s with it, and 4.1, 4.9 and 2.5 s without, in turn on a busy machine. Of that, 2.3 s went to noticing it.
 Most runs also waited 1.6 s for a spare node to load `md`, and the one of 2.5 s did not. The first step took 0.2 to 1.1 s longer than the next either way, since so few ranks start in 0.1 s.
 

@@ -64,6 +64,9 @@ So a message waits about 115 µs on average, and the goal of 100 µs is missed f
 **A wrong guess.** The run file's cores still idle for a task during 0.05 of the time, which is about one core in 16. We blamed the spare core, and launched `md` without one.
 That gave 649, 688 and 698 steps an hour against 638, 668 and 699, on a busier host, and as much idling. So it has no proven gain here. It stays because of [the 128 machines](where-the-time-goes.md), where the spare was one core in seven.
 
+**Against the ideal peer,** with LAMMPS's own kernels on 4 × 8 quiet cores, a script has 0.99, and 1.03 with half its ranks idle, or 0.93 and 0.92 with the start. That is one run of six steps each.
+The second misses its goal of 1.1. Its ranks still wait for 0.49 of the time, and its analysis is only 0.13.
+
 ## Open
 
 - The lengths of the wait and the loan are first guesses. A rank that knew the word or socket that it waits for could let the guest's handler look at it, and spare most switches.

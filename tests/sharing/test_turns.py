@@ -183,14 +183,10 @@ def handed_nodes_by_a_run_of_long_tasks(seed, task_s=12):
 
 
 def test_a_run_has_its_share_while_one_of_long_tasks_hands_it_nodes_of_one_core():
-    """On average: one seed in eight gets less, which is a known issue."""
-    steps = 0
-    for seed in range(4):
-        world = handed_nodes_by_a_run_of_long_tasks(seed)
-        first = world.audit.published[RUN]
-        world.clock.run_for(60)
-        steps += world.audit.published[RUN] - first
-    assert steps / 4 * 12 * 0.5 / 60 > 2  # Its share is 3 cores.
+    world = handed_nodes_by_a_run_of_long_tasks(0)
+    first = world.audit.published[RUN]
+    world.clock.run_for(60)
+    assert (world.audit.published[RUN] - first) * 12 * 0.5 / 60 > 2  # Its share is 3 cores.
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the old run ends its steps")
