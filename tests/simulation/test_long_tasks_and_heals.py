@@ -65,6 +65,16 @@ def test_a_gang_s_first_result_does_not_wait_a_step_for_its_last_tasks():
     assert longest_wait_s(world) < 20
 
 
+def test_an_older_result_does_not_let_a_gang_suspend_a_healed_node_s_first_analysis():
+    world = World(0, [1] * 4, controllers=1)
+    about = (4, 10_000, lambda side, *_: (10.8, 3.5)[side], 1)
+    world.submit(RUN, GangProgram(*about, state_bytes=1000, waits=0.1), nodes_min=4)
+    world.run_until(lambda: world.audit.published[RUN] >= 2, limit_s=300, every_s=0.1)
+    world.clock.run_for(1)
+    cut(world, world.hosts[1])
+    assert longest_wait_s(world) < 26
+
+
 def test_a_node_that_has_its_rank_back_gives_its_first_analysis_to_no_spare_node():
     world = World(0, [1] * 4, controllers=1)
     program = GangProgram(1, 10_000, lambda side, *_: (12, 0.5)[side], 1, state_bytes=1000)

@@ -6,7 +6,6 @@ from lockstep.node.core.effects import Effect, Log, SettleAgain
 from lockstep.node.core.gang import sharing
 from lockstep.node.core.gang.following import Following
 from lockstep.node.core.scheduling.core_table import CoreTable
-from lockstep.node.core.scheduling.priority import is_overdue
 from lockstep.node.core.scheduling.steps import Pipeline
 from lockstep.protocol.gang import Figures
 from lockstep.protocol.graph import Side
@@ -27,6 +26,7 @@ class Division:
     def __init__(self, analysis: Pipeline, out: list[Effect]) -> None:
         self.spare = 0  # Cores that the analysis could have during the turn, and has no task for.
         self.pauses = True  # The analysis gets all cores after the present turn.
+        self.is_overdue = False  # A result is, so the analysis goes first.
         self._analysis, self._out = analysis, out
         self._lane = analysis.lane.siblings[Side.SIMULATION]
         self._may_lend = True  # Until a task could not be suspended.
@@ -39,7 +39,7 @@ class Division:
         lane, may_suspend = self._lane, self._may_suspend(record)
         lane.is_malleable, lane.has_guests = is_malleable, may_suspend and self._waiting > 0
         goes_on = lane.has_guests or is_malleable or self.pauses  # Or else a guest never would.
-        is_due = is_overdue(record) or table.overdue[record.id] > 0
+        is_due = self.is_overdue or table.overdue[record.id] > 0
         lane.hosts = may_suspend and goes_on and table.granted == [record.id] and not is_due
 
     def fit(self, record: RunRecord, table: CoreTable, ranks: int, step: int, now: float) -> None:
@@ -49,7 +49,7 @@ class Division:
         self.spare = 0
         if turn:
             usable = self._allowed(record, table) + int(self._lent())
-            self.spare = max(0, usable - self._tasks(table)) * (not is_overdue(record))
+            self.spare = max(0, usable - self._tasks(table)) * (not self.is_overdue)
         if turn and self._following:
             may_suspend = self._may_suspend(record) and not table.overdue[record.id]
             guests = analysis.tenant if may_suspend else None
@@ -97,7 +97,7 @@ class Division:
         """The cores that the ranks leave to the analysis, if it has tasks for them."""
         if not (self._following and record.spec.policy.lends):
             return 0
-        share = 1.0 if is_overdue(record) else max(0.0, self._share)
+        share = 1.0 if self.is_overdue else max(0.0, self._share)
         return round(share * sharing.cores_for(record, table))
 
     def _tasks(self, table: CoreTable) -> int:

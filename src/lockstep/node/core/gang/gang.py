@@ -60,7 +60,7 @@ class Gang:
         self.failed_steps = Failures(here)  # On this node, in earlier attempts.
         self.turned: list[tuple[GangTurn, work.Turned]] = []  # Until the attempt collects.
         self.loan = 0  # The cores that it has from the analysis for now, or gives to it.
-        self._here = here
+        self._here, self._first_step = here, record.saved + 1
         self._simulation, self._analysis = pipelines
         self._lane = self._simulation.lane
         self.division = Division(self._analysis, out)
@@ -84,6 +84,9 @@ class Gang:
         owned, running = table.owned, table.running
         lane, policy, stint = self._lane, self.record.spec.policy, self._current_stint()
         self._is_lasting = program.is_lasting
+        # A result of an older step is not enough: a node that is back has had no part in it.
+        is_older = self._first_step > 0 and self.record.published < self._first_step
+        self.division.is_overdue = is_older or is_overdue(self.record)
         self.division.arrange(self.record, table, program.is_malleable)
         if stint is not None:
             self.division.fit(self.record, table, len(stint.ranks), stint.step, now)
@@ -213,18 +216,18 @@ class Gang:
         has_own_cores = not policy.lends and owned[analysis.tenant] > 0
         if has_own_cores or self._analysis.computed_through() >= stint.step - 1:
             return True
-        if not (self.division.pauses or is_overdue(self.record)):
+        if not (self.division.pauses or self.division.is_overdue):
             return True
         if policy.name == "turns":
             return False
         cores = sum(owned[tenant] for tenant in analysis.family)
-        shares = self._lane.is_malleable and cores > 1 and not is_overdue(self.record)
+        shares = self._lane.is_malleable and cores > 1 and not self.division.is_overdue
         overlaps = shares or (self._lane.hosts and self._lane.has_guests)
         if overlaps and self._analysis.computed_through() >= stint.step - 2:
             return True
         spare = max(0, cores - rows)
         busy = running[analysis.tenant] - analysis.short.idle - spare
-        limit_s = sharing.patience_s(self.record, stint.figures.turn_s)
+        limit_s = sharing.patience_s(self.division.is_overdue, stint.figures.turn_s)
         wait_s = self._courtesy.wait_s(analysis.waiting, busy, rows, limit_s, now)
         if wait_s:
             self._out.append(SettleAgain(wait_s))

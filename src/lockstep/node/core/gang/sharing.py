@@ -2,7 +2,6 @@
 
 from lockstep.node.core.scheduling.core_table import CoreTable
 from lockstep.node.core.scheduling.costs import LENGTHY_S
-from lockstep.node.core.scheduling.priority import is_overdue
 from lockstep.protocol.gang import Figures, roams
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import RunRecord
@@ -39,9 +38,9 @@ def wants_spare(record: RunRecord, cores: int, step_s: float, has_one: bool) -> 
     return may_spare and (step_s or _FIRST_STEP_S) / (cores - 1) < leeway * _PAUSE_S
 
 
-def patience_s(record: RunRecord, step_s: float) -> float:
+def patience_s(is_overdue: bool, step_s: float) -> float:
     overdue_s = _OVERDUE_LENGTHY_S if step_s > LENGTHY_S else _OVERDUE_S
-    return max(_PATIENCE * step_s, overdue_s * is_overdue(record))
+    return max(_PATIENCE * step_s, overdue_s * is_overdue)
 
 
 def cores_for(record: RunRecord, table: CoreTable) -> int:
