@@ -180,6 +180,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`MPI_Comm_create_from_group` hung with Open MPI, and `MPI_Publish_name` crashed](mpi-calls-that-hung.md)
 - [A node that has just joined a gang gets no rank in time after a brief cut](newcomer-waits-for-ranks-after-a-brief-cut.md)
 - [A stop lost what a Fortran unit of `newunit` held](newunit-was-never-flushed.md)
+- [An older result let a gang suspend a healed node's first analysis](older-result-let-a-gang-suspend-a-healed-node.md)
 - [`MPI_Comm_create_from_group` could hang under Open MPI](open-mpi-group-hung.md)
 - [Intel MPI's sums changed after a fault, and MPICH 3.3 crashed](other-mpi-libraries.md)
 - [With its own name as 127.0.1.1, a host failed `md` and hung scripts](own-name-on-loopback.md)
@@ -511,6 +512,7 @@ Each note says how a fault showed, its cause, its fix and its test. The groups a
 - [`drain` called silent nodes drained that had the only copies of results](drain-of-silent-home.md)
 - [A killed `submit` made drains wait for ever](drain-waits-for-abandoned-upload.md)
 - [A drain waits for a run that only an operator can move](drain-waits-for-an-operator.md)
+- [A node was called drained before the ledger knew that no run needs it](drained-before-the-ledger-knew.md)
 - [A run waited for a node that had been called drained](drained-node-is-awaited.md)
 - [A run that had just ended was called short of copies](ended-run-seems-short-of-copies.md)
 - [Failed automatic checkpoints filled the shared folder](failed-checkpoints-pile-up.md)

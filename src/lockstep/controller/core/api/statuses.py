@@ -130,7 +130,7 @@ def _need(run: Coordinator, membership: Membership, name: str) -> str:
     elif run.mender is None:
         holds = stopped_runs.COPYING
     else:
-        holds = run.mender.need(name) if record.plan.layouts else run.mender.need_vote()
+        holds = run.mender.need(record, name) if record.plan.layouts else run.mender.need_vote()
     reason = retention.need(record, membership, run.accounts.meters, name, holds)
     if record.rivals and name in run.audience.nodes:
         reason = holds  # The record does not name the holders of the other history.

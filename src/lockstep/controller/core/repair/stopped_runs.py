@@ -43,12 +43,14 @@ class Repairer:
             None  # The homes were right for this membership and plan.
         )
 
-    def need(self, holder: str) -> str:
+    def need(self, record: RunRecord, holder: str) -> str:
         """Why a draining holder cannot go yet. After a salvage it can, though it stays listed."""
         current = self._round is not None and self._round[1] == self._membership.changes
         if not current or self._freed is None or self._copying:
             return COPYING
-        return "" if holder in self._freed else self.waiting or COPYING
+        if holder not in self._freed:
+            return self.waiting or COPYING
+        return "" if holder in record.plan.vacated else COPYING  # Or a later leader would wait.
 
     def need_vote(self) -> str:
         """Why a draining arbiter cannot go yet, while the run has no layout."""
