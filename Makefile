@@ -1,7 +1,7 @@
 VENV ?= .venv
 BIN := $(VENV)/bin
-# Most tests start a cluster of a dozen processes, so each gets about two cores.
-JOBS ?= $(shell echo $$(( $$(nproc) / 2 + 1 )))
+# Most tests start a cluster of a dozen processes, so each needs more than one core.
+JOBS ?= $(shell echo $$(( ($$(nproc) * 3 + 3) / 4 )))
 
 .PHONY: setup setup-dev etcd demo check test ready dev-etcd kernels lint durations pins
 

@@ -45,11 +45,12 @@ Tests of faults, vaults and ledgers stay on the disk: in memory, a kill would ha
 - Debian's optimised Python imports 13% faster than the machine's, but it is 3.11.2, which lacks `tarfile`'s filters.
 - An old release's runs on a cluster already share one. Each run that `lockstep run` stopped has its own ledger, so sharing a cluster would test something else.
 
-## Still open
-
-The whole suite has not yet been timed on a quiet machine. The CPU times above suggest 15 to 20 minutes on 32 cores. What is left is mostly the imports of new processes, and the simulation, with some 4,500 CPU seconds.
-
 ## A worker on each core lost
 
 With 32 workers the load stood near 90, and a whole run took 30 minutes beside other work. Two simulations of 512 nodes, which need 3 and 5 minutes of a core, met the limit of 10.
 A test of the status line, which waits for the crowding to pass, never saw it pass. So there are 17 workers again, with the new order.
+
+## Three workers for four cores
+
+On an otherwise quiet machine, all of `.ci/run` took 18 minutes with 24 workers and about 7,500 tests. An earlier commit with fewer tests took 26 with 17 workers, on another such machine.
+What is left is mostly the imports of new processes, and the simulation, with a quarter of the tests' time.
