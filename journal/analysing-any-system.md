@@ -52,3 +52,11 @@ CPU seconds for a step of the default analysis, on 8 partitions in one process, 
 
 Upright boxes keep their bytes. In turn with 0.7.0, 500,000 atoms took 0.363, 0.382 and 0.400 s against 0.408, 0.388 and 0.392 s.
 A full HD frame of 6,912 atoms took 0.169, 0.155 and 0.157 s against 0.149, 0.162 and 0.150 s.
+
+## How users' functions are called and tested
+
+A `total` function is called up to eight times for a partition, on overlapping parts, so that each atom counts once with all its neighbours. Its sums are right to rounding.
+The run tests both kinds on every partition in every step, with up to 18 more calls.
+It stops if a function looks farther than `reach` for even one atom, or if a `total` is no sum, as a mean or a maximum is not.
+A function that does not ask for `positions` gets a partition's own atoms, and is tested on their two halves.
+`reach = 0` asks for one untested call on each partition, with its own atoms.

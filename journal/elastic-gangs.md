@@ -32,3 +32,8 @@ The bound is in the run's spec, and not in its identity, which a resume compares
 
 - Moving a partition between the same nodes starts all ranks again, since a rank's partitions are fixed for its life.
 - A node without a partition could have ranks too, if the layout named it.
+
+## How many ranks
+
+An elastic gang has one rank for each core that the run has on the nodes with its partitions, and at least one on each. If a step takes under 50 ms for each of a node's other cores, it leaves one of four or more to the analysis and to saving.
+New nodes, and those that were slow, wait until they would add a twentieth. A malleable gang holds the simulation's mean share of each node's cores, and any for which its analysis has no task.

@@ -133,3 +133,8 @@ The pool took 25 to 28 ms while each fork's maps were read before its answer had
 - Jobs have [their own rule](jobs-of-ranks.md).
 - A statically linked program that itself opens a torn file adds behind the tear. That is mended only when a later launch opens the file otherwise.
 - A file that another program appends to in each step has a member for each, as it would outside Lockstep.
+
+## What counts as a library's stream
+
+A shared library with a versioned name, such as `libbz2.so.1`, may keep a `FILE` open only as a log: text that ends in a whole line. A package of Python may keep a binary stream open once its file has bytes.
+LAMMPS, ASE and codes that link MPI count as your own code.

@@ -76,3 +76,24 @@ Seconds of one busy core for a step of 108,000 atoms in a box that stretches, in
 |---|---|---|
 | 0.9.1 | 0.45, 0.39 | 0.30, 0.26 |
 | Now | 0.48, 0.41 | 0.36, 0.38 |
+
+## Which reference a run has
+
+A dump counts from its first frame, and a simulation of your own from the atoms that its `start` gives to `save_atoms`. Without any, it counts from the first snapshot that is measured, as does a run that is resumed with these keys added.
+A script takes a new one with its first timesteps, and with the first after each `clear`. Strain follows renumbered atoms.
+
+## When a measurement is withheld
+
+| What happens after the reference | Strain | Vacancies |
+|---|---|---|
+| A command changes the periodic box and leaves any atom behind, as `change_box` without `remap` or `replicate` does. A script that is sure to do so is refused at its start. | none | none |
+| Other axes become periodic, or `fix nvt/uef` turns the box. | none | none |
+| A fix changes the box with `remap v`, `remap none`, `dilate` or for a group. | none if that opens a gap | none while a tenth of the atoms are 0.4 spacings from their sites |
+| The atoms do not keep up with a change of the box, as when a slab springs back, a crack parts them, or a dump gains vacuum. | in a dump, none if a gap opens at the box's face | none |
+| A dump lacks image flags, or a script resets them. | none once an atom moves a third of a side in such a step | measured |
+| A dump's image flags are reset. | none | measured |
+| A dump leaves open whether its box has flipped. | none | none |
+
+A dump does not record flips, and your own code tells none. A tilt that changes by under a quarter of the side that it lies along is taken to do just that, and one beyond 0.6 sides to have no flips, unless the atoms fit another reading better. A larger change counts only if the atoms have kept their places in the box.
+
+A slip by a whole side between two frames changes nothing in a dump, if it is on the box's face or the dump lacks image flags. The strain is then that of the shortest way from frame to frame, and `strain_assumes` says so. Write `ix iy iz`, and several frames for each side that the box shears.

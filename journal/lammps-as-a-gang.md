@@ -134,3 +134,7 @@ The two leads are the `pause`, which would spare a hidden second thread of the c
 
 `python -m benchmarks.lammps.examples FOLDER OUT.jsonl --ranks 2` compares `mpiexec` with a gang that is killed twice. With 0.8.0, of the 280 scripts of Debian's `lammps-examples` that [could be tried](../../journal/lammps-as-a-gang.md#measured), 272 were equal to the last digit, 6 were refused and 2 compute nothing.
 `python -m tests.apps.lammps.random_molecules 930000 930499` does so for random scripts with charges, bonds and tilt. With 0.9.1, all 500 were equal.
+
+## Which outputs and restart files travel
+
+For `read_restart state.*`, the newest file travels, or all if `shell` may remove one. Earlier outputs that the script only overwrites stay at home. One that it appends to travels, so the file in `whole/` begins with it. Of a series with `*`, those files travel whose timesteps may yet come.

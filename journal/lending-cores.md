@@ -71,3 +71,9 @@ The second misses its goal of 1.1. Its ranks still wait for 0.49 of the time, an
 
 - The lengths of the wait and the loan are first guesses. A rank that knew the word or socket that it waits for could let the guest's handler look at it, and spare most switches.
 - Ranks that share a core do not lend, and neither do programs that a rank has started with `execute`.
+
+## What a user sees
+
+Under `auto`, on a node that no other run shares, a rank that waits lends its core to the analysis of the step before, and has it back within about 0.25 ms. The rest of that analysis runs between two steps, so a result can be a step late.
+Lending stops once a task has had threads or child processes, or ranks keep sleeping, and the node's log says so. Time in `sched_yield`, where MPI waits, does not count as useful.
+If the ranks leave a core on each node, steps of under 2 s follow each other without a pause while the analysis keeps up.

@@ -68,3 +68,17 @@ Stored runs keep what 0.9.1 captured: `earlier_settings.py` writes those values 
 Nearly all that scripts set there describes their own process: logging, start methods, signal handlers. Its modules for numbers and text are compared like NumPy's.
 Five other settings change a result without an error, and are listed by name: the `decimal` context, the locale, the time zone, the first weekday and `csv`'s dialects.
 The locale counts only if the user's code names `setlocale`, because window toolkits set it too, and a plot would otherwise make the program another version.
+
+## Environment variables
+
+Environment variables do not travel either. The run fails likewise if your code reads one while it loads, or names one that your script has set, and a node has another value or is alone in having one. To get a node's own value, read it in `warm_up` or in a task.
+Variables that describe a machine may differ, such as `SLURM_*`, `OMP_*`, and paths under names like `SCRATCH` or `*DIR`. So may one that only the nodes have, if you look it up without a default and its name has a word like `HOST`, `NODE`, `RANK`, `CPU`, `GPU`, `CORE`, `THREAD`, `DEVICE`, `JOB`, `PORT` or `MEM`.
+The run also fails if the program names an `input_file` on a node that has not travelled.
+
+## Objects of modules
+
+An object that the script has from a module, as after `from model import SETTINGS`, is the module's own on the nodes too. A view of its array, or the result of its cached function, is a copy, and a factory or `warm_up` that changes one is refused.
+
+## What counts as touching a library
+
+Code touches a library if it names anything of it but a plain constant, itself or through a function that it calls, or if it reads a variable that holds or has held such a thing. A function of the program counts as called once any library gets it, also inside a list. A library counts with those that it builds on. Code that has not run yet does not count, nor does a task, which must [change nothing](../docs/reference/programs.md#tasks-and-blocks).

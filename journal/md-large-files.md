@@ -44,3 +44,8 @@ The first version compressed each batch as a gzip member of its own. Python read
 Batches are now deflated apart and joined into one member, as `pigz` does. `.bz2` and `.xz` have no such trick, and OVITO reads neither, so `export` does not write them.
 
 A snapshot needs its box and masses. The run's identity could not take them, because a new key there would keep stopped runs from resuming. Partition 0 saves them as a small block.
+
+## Files that are cut off
+
+Without a final line end, a file counts as cut off if its last number has fewer decimals than all those above it. In a dump, or a file of `write_data` or `export`, it must have as many as they do.
+Such a data file that ends before its `Velocities` needs an `initial_temperature`. In any other, a cut exactly between two sections cannot be seen.

@@ -43,3 +43,13 @@ analysis, the LAMMPS wrapper and three examples were written against it too.
 
 Left as they are: five verbs for saved and carried state, no way to end a run early, and a mistyped `carried`
 name gives `None`, because that is also what step 0 gets.
+
+## Fine points of the calls
+
+- `lockstep.empty`: the array, its first rows, and large slices that begin at multiples of 64 bytes are returned without a copy. A write past its end fails the task. A task under 0.1 s also returns an input without a copy.
+- Arrays keep their order and alignment between tasks.
+- `allsum` gives a float for numbers, an array of floats for arrays, and 0.0 for empty lists. Floats, and `float64` arrays of up to 512 items, are added without a task.
+- Reading a name that is not carried, while a carried one goes unread, stops the run as a misspelling. So does `carried` after step 0 if no partition has called `carry` in this step or before.
+- A wide task waits for the analysis's cores too, if it ends sooner that way.
+- Workers find tasks and classes by name. If one line makes several, they go by their keys in a dict, their variables, or all that they hold.
+- The bundled programs are compiled again only on nodes whose vector registers have another width.

@@ -68,3 +68,16 @@ The strip takes 6% of the rows from the tracer, and helpers are now always inlin
 
 Numba watches only the file that defines a kernel, so a change in a helper or a constant elsewhere left old code in the cache. A digest of the whole package would recompile
 everything, for 10 s and more, after any edit. Instead a kernel's name carries a digest of what its code refers to, followed through helpers. That takes 10 ms for 15 kernels, and uses no private part of Numba.
+
+## The distances in full
+
+Centrosymmetry looks as far as the cutoff or 1.6 neighbour distances, and for a script that LAMMPS runs at least twice as far as the gap behind the first shell. Structure looks until it has found 14, up to the longest of 9 Å (3 σ), 1.8 mean spacings and 1.6 neighbour distances.
+
+The default `neighbour_distance` is 1.5 σ in reduced units. In other units it is the gap behind the first shell of neighbours, to three digits, around 256 of the first atoms from all over the system.
+That gives 12 neighbours in fcc and hcp, 14 in bcc and 4 in diamond. Of two phases, the one with more atoms decides, unless it is a vapour.
+The default is 3.2 Å if there is no such shell, as in a gas or a molecular liquid, or if the gap lies beyond both 9 Å and 1.5 cutoffs, as in a gas that begins as a lattice.
+In `si`, `cgs`, `micro` and `nano` units, particles that lie over 100 nm apart without a shell have no default, nor have any of which 200 fit into a cube of that distance. Their steps publish `neighbours_not_measured` in place of coordination and clusters.
+
+For a script that LAMMPS runs, *the cutoff* on this page is not the pair style's: it is 2.5 σ, 5 Å in `metal` and `real` units, and otherwise about 2.3 mean spacings. A dump has 2.52 σ, 6 Å or 2.4 mean spacings.
+A script's first atoms are the largest system up to its first `run`. The gap is measured where that run begins. Steps before it, as of a `minimize`, use the gap of the unrelaxed atoms, and so does a script without a `run`.
+The distances then stay the same, however thin the box is: an atom's periodic images count as its neighbours.

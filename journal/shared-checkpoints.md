@@ -30,3 +30,13 @@ With a holder stopped at that moment it took 19 s. An `md` run went on from such
 
 - `submit --from` still sends the whole checkpoint to two keepers. At 1.5 GB for each node, the vaults would have to read it themselves.
 - Results are not in the checkpoint, so those whose two homes died survive only where they were fetched.
+
+## The command's rules in full
+
+`checkpoint` pauses the run, fetches its results into `--out` (by default `DIR/results`), and writes
+the last step's snapshot, the analysis's carried state and the program to `DIR/step-000041/`. That
+folder appears whole or not at all. Older checkpoints stay until you delete them. One of the same step is checked, and if it is damaged or has another program, it is renamed to `damaged-step-...` or `superseded-step-...` and written again. If the cluster was put back to before a checkpoint in `DIR`, the command refuses that folder. If the run was cancelled, the command first resumes it
+until it has published every step that had reached two disks. The run then pauses, even if the command is gone.
+
+With `--no-pause`, the run goes on or stays queued, and its nodes keep its last saved step until that has been copied, for up to four commands at once. If a node's disk runs short meanwhile, the node deletes the step,
+and the checkpoint fails. If two commands write to one `DIR`, the second waits for the first.

@@ -44,3 +44,8 @@ The task is named and never killed. Nothing tells a hang from a minimisation tha
 With near-empty steps on two cores, tasks got about a third of their cores' time, and every verdict said `slow nodes`. The measurement
 was right: the node's own agent and vault share the core, and a task of 100 µs that is preempted once looks very slow. The inference was wrong,
 since those tasks were 3% of the cores' time. A node is now blamed only for the core-seconds that it is [seen to cost](idle-time.md).
+
+## What the dashboard thins out
+
+Beyond 400 steps, or 2,000 numbers of a list, plots draw the lowest and the highest value of each stretch, so no spike or NaN is lost. A cluster's dashboard reads at most 2 GiB of a run's earlier results, from evenly spread steps, and says so. An [output folder's](../docs/reference/output.md) has no such limit.
+Core ownership and the results' delays show at most 400 evenly spaced steps. On a cluster, they go back at most 2,000 steps before the page was opened, and not beyond a change of leader.

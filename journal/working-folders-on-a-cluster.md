@@ -30,3 +30,8 @@ At first links and empty folders were not carried, and a program whose `latest` 
 A start finds those that steps have made. It may make its own again, which then give way to what steps had made of them.
 
 Every partition must take part in a `store`, whether its node has files or not. That is three further sums in each step, so `md` and scripts, which write nothing there, switch it off.
+
+## Folders and links of a local run
+
+Under `lockstep run`, later ranks find the working folder's folders and symbolic links as they were before their first step. So a step that is computed again can make them again.
+A folder into which such a step has moved older files stays, and so do all that were made before one was removed with its files. A link that was made before the steps comes back only with the first step, so each start may make it.

@@ -23,7 +23,6 @@ _BOX = "".join(f"0 6 {axis}lo {axis}hi\n" for axis in "xyz")
 GIVEN = {
     "melt.toml": _SLEEPER.format(3),
     "longer.toml": _SLEEPER.format(5),
-    "settings.toml": "cooling = 0.99\n",
     "profile.txt": "0.1\n0.2\n",
     "start.data": f"A cube\n\n125 atoms\n1 atom types\n{_BOX}\nAtoms\n\n{_ATOMS}",
     "in.melt": """units lj
