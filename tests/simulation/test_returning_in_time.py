@@ -4,7 +4,7 @@ import pytest
 from msgspec import structs
 
 from lockstep.controller.core.placement.planner import Planner
-from lockstep.controller.core.runs.readiness import Muster
+from lockstep.controller.core.runs.readiness import Readiness
 from lockstep.protocol.graph import Side
 from lockstep.protocol.record import Phase
 from tests.promises.checkers import RESUME_S, first_results, p5_cut_off, resumptions
@@ -88,9 +88,9 @@ def test_but_a_new_leader_does_so_only_if_the_others_are_known_to_hold_the_run(u
         node.report = structs.replace(node.report, meters=[])
     spec = structs.replace(record.spec, snapshot_bytes=0)
     record = structs.replace(record, spec=spec, peak_bytes=int(used * node.hello.memory_bytes))
-    muster = Muster(membership, Planner(membership, 4))
-    assert muster.awaited(record, record.plan.crew, False, 0.0)
-    assert bool(muster.awaited(record, record.plan.crew, False, 1000.0)) == waits
+    readiness = Readiness(membership, Planner(membership, 4))
+    assert readiness.awaited(record, record.plan.crew, False, 0.0)
+    assert bool(readiness.awaited(record, record.plan.crew, False, 1000.0)) == waits
 
 
 def test_a_node_whose_loss_costs_no_recovery_keeps_its_program():

@@ -16,7 +16,7 @@ from lockstep.protocol.control import Hello
 from lockstep.protocol.deletions import Deletions
 from lockstep.protocol.record import Key, Kind, Phase
 from lockstep.protocol.written import STRETCHES_MAX, WrittenSteps
-from lockstep.vault.store.run import Run
+from lockstep.vault.store.run import StoredRun
 from tests.simulation import faults, storage
 from tests.simulation.file_system import FileSystem
 from tests.simulation.ordering import call
@@ -83,7 +83,7 @@ def test_the_written_steps_follow_from_the_results_however_often_they_are_publis
 
 
 def test_the_seeds_catch_a_keeper_that_does_not_wait_for_the_homes():
-    with mock.patch.object(Run, "vouch", lambda self, key: True):
+    with mock.patch.object(StoredRun, "vouch", lambda self, key: True):
         assert any("and left" in "".join(storage.store(seed)[1]) for seed in range(10))
 
 

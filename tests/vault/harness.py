@@ -223,7 +223,7 @@ class Node:
         }
 
     def survey(self, generation=1, run=RUN):
-        reply = self.call(v.Survey(run, generation))
+        reply = self.call(v.SurveyCopies(run, generation))
         return set(reply.copies), reply.damaged or reply.unreadable
 
     def client(self, name="ada", role=Role.USER):

@@ -61,7 +61,7 @@ def test_older_generations_are_refused_also_after_a_restart(lab):
         assert there.survey(2) == (set(), False)
         there.restart()
     here.do(v.Send(key(0, generation=3), 3, there.member, blobs))
-    assert there.call(v.Survey(RUN, 1)).cause is v.Cause.FENCED
+    assert there.call(v.SurveyCopies(RUN, 1)).cause is v.Cause.FENCED
 
 
 def test_a_survey_waits_for_a_write_that_passed_the_fence(lab):
@@ -72,7 +72,7 @@ def test_a_survey_waits_for_a_write_that_passed_the_fence(lab):
     write = node.ask(v.Write(key(0), blobs))
     until(node.fault("stalled").exists)
     node.keep(generation=2, attempt=1)
-    survey = node.ask(v.Survey(RUN, 2))
+    survey = node.ask(v.SurveyCopies(RUN, 2))
     with pytest.raises(TimeoutError):
         survey.result(0.3)
     assert not write.done()

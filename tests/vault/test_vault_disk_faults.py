@@ -69,7 +69,7 @@ def test_damage_anywhere_in_a_file_is_reported(lab, how, offset):
 
 def test_a_file_that_is_ruined_at_the_start_is_told_apart_from_a_bad_copy(lab):
     def survey():
-        reply = node.call(v.Survey(RUN, 1))
+        reply = node.call(v.SurveyCopies(RUN, 1))
         return reply.copies, reply.damaged, reply.unreadable
 
     node = lab.node()

@@ -65,7 +65,7 @@ def test_a_survey_lists_a_large_result(lab):
     node = lab.node()
     node.write_result(0, nbytes=3 * MB)
     node.keep()
-    [found] = node.call(v.Survey(RUN, 1)).results
+    [found] = node.call(v.SurveyCopies(RUN, 1)).results
     assert found.receipt.hash == hash_of(packed_result(0, nbytes=3 * MB))
 
 

@@ -144,7 +144,7 @@ def test_a_survey_lists_the_results_that_a_lost_ledger_may_have_published(lab):
         node.write(key(step, 0, generation, Kind.RESULT), result=packed)
     node.keep(1, generation=2, eras=((0, 2),))
     receipt = Receipt(2, b"snapshot", b"previous", hash_of(packed))
-    assert node.call(v.Survey(RUN, 2)).results == [Kept(2, receipt)]
+    assert node.call(v.SurveyCopies(RUN, 2)).results == [Kept(2, receipt)]
 
 
 @pytest.mark.parametrize("restarts", [False, True])

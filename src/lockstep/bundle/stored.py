@@ -24,7 +24,7 @@ from lockstep.bundle.imports import is_program_file, script_name
 from lockstep.errors import ProgramError
 from lockstep.model import class_copies, pickling, symbols
 from lockstep.model.program import Program
-from lockstep.protocol.moved_modules import present_name
+from lockstep.protocol.moved_modules import present_names
 
 MODULE_NAME = "lockstep_program"
 """What a program's file is called once it is loaded."""
@@ -124,7 +124,7 @@ class _Unpickler(pickle.Unpickler):
         super().__init__(io.BytesIO(data), buffers=buffers)
 
     def find_class(self, module: str, name: str) -> Any:
-        return _REPLACED.get((module, name)) or super().find_class(present_name(module), name)
+        return _REPLACED.get((module, name)) or super().find_class(*present_names(module, name))
 
 
 class _ProgramUnpickler(_Unpickler):

@@ -44,11 +44,11 @@ _OF_RUN: dict[str, tuple[str, Callable[[RunStatus], float]]] = {
 def exposition(status: ClusterStatus | None) -> bytes:
     """Without a leader there are no figures, since old ones would hide the outage."""
     registry = CollectorRegistry()
-    registry.register(_Survey(status))
+    registry.register(_StatusCollector(status))
     return generate_latest(registry)
 
 
-class _Survey(Collector):
+class _StatusCollector(Collector):
     def __init__(self, status: ClusterStatus | None) -> None:
         self._status = status
 

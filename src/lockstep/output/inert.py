@@ -13,7 +13,7 @@ from lockstep.bundle import stored
 from lockstep.bundle.imports import own_modules
 from lockstep.errors import LockstepError
 from lockstep.protocol.arena import aligned
-from lockstep.protocol.moved_modules import present_name
+from lockstep.protocol.moved_modules import present_names
 from lockstep.worker import encoding
 
 _PICKLE, _SPLIT = b"p", b"/"
@@ -45,7 +45,8 @@ class _Unpickler(pickle.Unpickler):
         if found := _MAKERS.get((module.replace("numpy.core", "numpy._core"), name)):
             return found
         if module.startswith(_APPS) and "__" not in module:
-            found = getattr(importlib.import_module(present_name(module)), name, None)
+            home, called = present_names(module, name)
+            found = getattr(importlib.import_module(home), called, None)
             is_record = isinstance(found, type) and issubclass(found, msgspec.Struct)
             if is_record and not hasattr(found, "__post_init__"):
                 return found

@@ -1,4 +1,4 @@
-"""Finds the modules that stored pickles name: blocks and programs of earlier releases."""
+"""Finds what stored pickles name: blocks and programs of earlier releases."""
 
 _MOVES = {
     ("apps.md.analysis", "apps.analysis"): (
@@ -48,7 +48,18 @@ _NOW = {
     for (old, new), names in _MOVES.items()
     for name in names.split()
 }
+_RENAMED = {
+    ("apps.analysis.materials.survey", "Survey"): "MaterialSurvey",
+    ("apps.lammps.driver.interpreter", "Run"): "RunCommand",
+    ("apps.lammps.spread.plan", "Run"): "PlannedRun",
+    ("apps.lammps.start.rehearsal", "Survey"): "ScriptSurvey",
+    ("apps.lammps.start.survey", "Survey"): "ScriptSurvey",
+}
+"""By their present modules."""
+_CALLED = {(f"lockstep.{module}", old): new for (module, old), new in _RENAMED.items()}
 
 
-def present_name(module: str) -> str:
-    return _NOW.get(module, module)
+def present_names(module: str, name: str) -> tuple[str, str]:
+    """Of a module, and of a class or function in it."""
+    module = _NOW.get(module, module)
+    return module, _CALLED.get((module, name), name)

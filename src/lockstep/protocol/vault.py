@@ -67,7 +67,7 @@ class Load(Message):
     generation: int = 0  # The one that asks.
 
 
-class Survey(Message):
+class SurveyCopies(Message):
     """Lists a run's copies, each read back and checked, once its kept record is on disk.
 
     Every write that was accepted before has ended by then. A copy that is not listed
@@ -151,7 +151,7 @@ Request = (
     | Write
     | Send
     | Load
-    | Survey
+    | SurveyCopies
     | Unpack
     | Verify
     | Check

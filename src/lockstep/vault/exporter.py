@@ -20,7 +20,7 @@ from lockstep.protocol.checkpoints import Outcome, Wanted
 from lockstep.protocol.client import Origin
 from lockstep.protocol.doubts import Doubt, through
 from lockstep.protocol.record import Key, Kind, RunRecord
-from lockstep.vault.store.run import Run
+from lockstep.vault.store.run import StoredRun
 from lockstep.vault.util import threads
 
 _LOOK_EVERY_S = 0.25
@@ -39,7 +39,7 @@ class Exporter:
         self._busy: set[str] = set()
         self._noted: dict[str, tuple[Doubt, ...]] = {}
 
-    def tick(self, runs: Iterable[Run]) -> bool:
+    def tick(self, runs: Iterable[StoredRun]) -> bool:
         """Returns whether it is at work."""
         for run in (each for each in runs if each.id not in self._busy):
             if (record := run.latest) is None or (wanted := record.checkpoints.wanted) is None:
@@ -61,7 +61,7 @@ class Exporter:
             files.note_doubts(self._folder / record.id, record)
         self._busy.remove(record.id)
 
-    def _write(self, run: Run, record: RunRecord, wanted: Wanted) -> None:
+    def _write(self, run: StoredRun, record: RunRecord, wanted: Wanted) -> None:
         export = _Export(self._folder / run.id, self._node, run, record, wanted)
         try:
             if path := export.write():
@@ -74,7 +74,7 @@ class Exporter:
 
 class _Export:
     def __init__(
-        self, folder: Path, node: str, run: Run, record: RunRecord, wanted: Wanted
+        self, folder: Path, node: str, run: StoredRun, record: RunRecord, wanted: Wanted
     ) -> None:
         self._node, self._run, self._record, self._wanted = node, run, record, wanted
         origin = Origin(wanted.step, wanted.digest, wanted.chain)

@@ -21,7 +21,7 @@ from lockstep.protocol.vault import Cause, Done, Failed, Reply
 from lockstep.vault import rules
 from lockstep.vault.exporter import Exporter
 from lockstep.vault.store.disk import DataFolder
-from lockstep.vault.store.run import FENCED, Respond, Run
+from lockstep.vault.store.run import FENCED, Respond, StoredRun
 from lockstep.vault.store.scrub import Scrubber
 from lockstep.vault.transfer import link_rate
 from lockstep.vault.transfer.dispatch import Dispatcher
@@ -133,7 +133,7 @@ class Service:
             case messages.Load():
                 self._shell.count(request.copy.nbytes)
                 self._loading.put((request, respond, arena))
-            case messages.Survey(name, generation):
+            case messages.SurveyCopies(name, generation):
                 threads.spawn(_survey, run(name), generation, respond)
             case messages.Unpack(name, bundle):
                 threads.spawn(lambda: respond(self._fetcher.unpack(run(name), bundle)))
@@ -163,7 +163,7 @@ class Service:
                 save = functools.partial(self._disk.revoked.save, frozenset(self._revoked), True)
                 self._registering.put((lambda: self._register(save), respond))
 
-    def _mend(self, run: Run) -> None:
+    def _mend(self, run: StoredRun) -> None:
         for repair in self._repairs:
             repair.tend(run)
         self._stir()
@@ -193,7 +193,9 @@ class Service:
                 gone = rules.may_delete(run.kept, load.copy.key)
                 respond(FENCED if gone else Failed(Cause.DAMAGED, str(error)))
 
-    def _load(self, run: Run, copy: Copy, arena: Window | None, offset: int) -> dict[str, Blob]:
+    def _load(
+        self, run: StoredRun, copy: Copy, arena: Window | None, offset: int
+    ) -> dict[str, Blob]:
         with run.stores[copy.key.kind].read(copy.key) as (manifest, chunks):
             if manifest.copy == copy:
                 room = memoryview(arena.fresh(offset, copy.nbytes) if arena else b"")
@@ -266,7 +268,7 @@ class Service:
             self._shell.count(copy.nbytes)
 
 
-def _tidy_in_turn(runs: list[Run]) -> None:
+def _tidy_in_turn(runs: list[StoredRun]) -> None:
     """Each takes a thread or two for a second, and a disk may hold thousands of stopped runs."""
     for run in runs:
         run.tidy()
@@ -281,7 +283,7 @@ def _do_chores(chores: list[Chore]) -> None:
             respond(Failed(Cause.DAMAGED, str(error)))
 
 
-def _survey(run: Run, generation: int, respond: Respond) -> None:
+def _survey(run: StoredRun, generation: int, respond: Respond) -> None:
     try:
         run.survey(generation, respond)
     except OSError as error:
@@ -289,13 +291,13 @@ def _survey(run: Run, generation: int, respond: Respond) -> None:
         respond(FENCED if fenced else Failed(Cause.DAMAGED, str(error)))
 
 
-def _verify(run: Run, request: messages.Verify) -> Reply:
+def _verify(run: StoredRun, request: messages.Verify) -> Reply:
     starting = run.latest is None or run.latest.published < 0
     name = run.bundles.altered(request.bundle, request.unpacking, starting)
     return Failed(Cause.ALTERED, f"{name} of the program changed on its disk") if name else Done()
 
 
-def _append(run: Run, name: str, data: bytes) -> Reply:
+def _append(run: StoredRun, name: str, data: bytes) -> Reply:
     with contextlib.suppress(OSError):  # A log is not worth stopping a run for.
         run.logs.append(name, data)
     return Done()

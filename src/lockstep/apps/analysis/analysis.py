@@ -13,7 +13,7 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.analysis import custom, halo, periods, placing, steered
 from lockstep.apps.analysis.custom import UserFunction, Workshop
-from lockstep.apps.analysis.materials.survey import Survey, Wishes
+from lockstep.apps.analysis.materials.survey import MaterialSurvey, Wishes
 from lockstep.apps.analysis.measures import (
     clusters,
     displacement,
@@ -93,7 +93,7 @@ class Analysis:
 
         if settings.partial_rdf:
             partial_pairs.check(system, settings.rdf_bins)
-        self._survey = Survey(system, settings, distances)
+        self._survey = MaterialSurvey(system, settings, distances)
         measured = {e for key, some in MEASURED_BY.items() if getattr(settings, key) for e in some}
         if taken := sorted(name for name in measured if name in arrays):
             raise ProgramError(f"the analysis measures {taken[0]!r}, so rename your own array")

@@ -29,7 +29,7 @@ from lockstep.apps.lammps.gang.pieces import GRID, IS_IDLE, WAS_SKIPPED
 from lockstep.apps.lammps.single_partition import Solo
 from lockstep.apps.lammps.start import inputs, miniature
 from lockstep.apps.lammps.start.rehearsal import Request, survey_all
-from lockstep.apps.lammps.start.survey import Survey
+from lockstep.apps.lammps.start.survey import ScriptSurvey
 from lockstep.apps.lammps.system import atoms, jumps, newcomers, per_atom, renumbering
 from lockstep.apps.lammps.system.sample import Counted, Sample
 from lockstep.apps.lammps.text.script import read_lines
@@ -338,12 +338,12 @@ def _is_vectorised(settings: Settings) -> bool:
     return settings.vectorised and (_VECTORISED in earlier or not earlier)
 
 
-def _only_appended(surveys: list[Survey]) -> set[str]:
+def _only_appended(surveys: list[ScriptSurvey]) -> set[str]:
     read = (each.files.keys() - each.appended for each in surveys)
     return set[str]().union(*(each.appended for each in surveys)).difference(*read)
 
 
-def _iterations_per_step(survey: Survey, settings: Settings) -> int:
+def _iterations_per_step(survey: ScriptSurvey, settings: Settings) -> int:
     """The fewest, or 0 if its minimisations are too short to be cut."""
     most = _MINIMISED_PER_STEP if survey.is_thinned else survey.atoms  # A rough count may be low.
     pace = stepping.iterations_per_step(most, settings.timesteps_per_step, _MINIMISED_PER_STEP)
@@ -351,7 +351,7 @@ def _iterations_per_step(survey: Survey, settings: Settings) -> int:
     return pace if may_need_more else 0
 
 
-def _most_steps(survey: Survey, iterations_per_step: int, is_open: bool) -> int:
+def _most_steps(survey: ScriptSurvey, iterations_per_step: int, is_open: bool) -> int:
     if is_open and survey.open_at:
         return max(survey.steps, _OPEN_STEPS)
     if iterations_per_step:
@@ -359,7 +359,7 @@ def _most_steps(survey: Survey, iterations_per_step: int, is_open: bool) -> int:
     return max(survey.steps, 1)
 
 
-def _ranks_of_each(settings: Settings, surveys: list[Survey]) -> int:
+def _ranks_of_each(settings: Settings, surveys: list[ScriptSurvey]) -> int:
     if settings.ranks and settings.threads:
         raise ProgramError("each of `ranks` has one thread: remove `threads`")
     if (settings.ranks or 1) > 1 and not image.has_mpi():
@@ -377,7 +377,7 @@ def _ranks_of_each(settings: Settings, surveys: list[Survey]) -> int:
     return max(1, lockstep.rank_count(most * len(surveys), inline=1) // len(surveys))
 
 
-def _check(survey: Survey, settings: Settings) -> None:
+def _check(survey: ScriptSurvey, settings: Settings) -> None:
     """Refuses what the run file asks for, if this script cannot have it."""
     asked, usual = map(msgspec.structs.asdict, (settings.analysis, AnalysisSettings()))
     wishes = [key for key, value in asked.items() if value and value != usual[key]]
@@ -417,7 +417,7 @@ def _variables_of_replicas(settings: Settings) -> list[dict[str, str]]:
 class _Analyses:
     """Those of a replica's systems. Each that follows a `clear` has distances of its own."""
 
-    def __init__(self, survey: Survey, settings: Settings) -> None:
+    def __init__(self, survey: ScriptSurvey, settings: Settings) -> None:
         self._settings = settings
         self._workshop = Workshop(per_atom.AnyName())
         self.first = _analysis_of(survey, settings, self._workshop)
@@ -441,7 +441,7 @@ class _Analyses:
         )
 
 
-def _analysis_of(survey: Survey, settings: Settings, own: Workshop) -> Analysis:
+def _analysis_of(survey: ScriptSurvey, settings: Settings, own: Workshop) -> Analysis:
     assert survey.sample is not None
     system, chosen = analysed_as(
         survey.sample, survey.sampled_atoms, settings.timesteps_per_step, settings.analysis

@@ -91,7 +91,7 @@ _News = Inventory | Fatal | Disagreement | Broken | Duplicated | Recast
 """What is repeated to a new leader."""
 
 
-class Run:
+class NodeRun:
     def __init__(
         self,
         me: Member,
@@ -187,7 +187,7 @@ class Run:
         if fresh:
             self._duplication = None
         if fresh and (record.phase.active or self._is_asked()):
-            self._out.append(AskVault(vault.Survey(record.id, record.generation)))
+            self._out.append(AskVault(vault.SurveyCopies(record.id, record.generation)))
         if record.published != old.published or not record.phase.active:
             self._load_crashes = 0
             self._alterations.clear()

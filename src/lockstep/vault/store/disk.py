@@ -13,7 +13,7 @@ from lockstep.protocol.drains import Drains
 from lockstep.protocol.orders import OrderRegister
 from lockstep.protocol.record import Term
 from lockstep.vault import rules
-from lockstep.vault.store.run import Run
+from lockstep.vault.store.run import StoredRun
 from lockstep.vault.store.space import Space
 from lockstep.vault.util import threads
 from lockstep.vault.util.files import Register, is_full, make_folder
@@ -22,7 +22,9 @@ _LOCK_WAIT_S = 5.0
 
 
 class DataFolder:
-    def __init__(self, fs: FileSystem, root: Path, node: str, mend: Callable[[Run], None]) -> None:
+    def __init__(
+        self, fs: FileSystem, root: Path, node: str, mend: Callable[[StoredRun], None]
+    ) -> None:
         self.node = node
         self._fs = fs
         self._root = root = root.absolute()
@@ -41,7 +43,7 @@ class DataFolder:
         self._deleted: Register[Deletions] = Register(fs, root / "deletions", Deletions)
         self.deletions = self._deleted.load() or Deletions()  # On disk.
         self.forgotten = 0  # Runs, since the service last freed their memory.
-        self._runs: dict[str, Run] = {}
+        self._runs: dict[str, StoredRun] = {}
         self._added = threads.condition()
         for path in (*fs.glob(root / "records", "*"), *fs.glob(root / "runs", "*")):
             if RUN_ID.fullmatch(path.stem):
@@ -81,11 +83,11 @@ class DataFolder:
             done = False
         return done
 
-    def runs(self) -> list[Run]:
+    def runs(self) -> list[StoredRun]:
         with self._added:
             return list(self._runs.values())
 
-    def run(self, name: str) -> Run:
+    def run(self, name: str) -> StoredRun:
         """For nodes, whose copies may come before the run's record does."""
         if run := self._runs.get(name):
             return run
@@ -93,12 +95,12 @@ class DataFolder:
             raise LockstepError(f"{name[:80]!r} is not a run id")
         with self._added:
             if name not in self._runs:
-                run = Run(self._fs, name, self._root, self.node, self.space, self._mend)
+                run = StoredRun(self._fs, name, self._root, self.node, self.space, self._mend)
                 self._runs[name] = run
                 self._added.notify_all()
             return self._runs[name]
 
-    def find(self, name: str, timeout_s: float) -> Run | None:
+    def find(self, name: str, timeout_s: float) -> StoredRun | None:
         """For clients: a run whose record is on disk, or gets there in time."""
         deadline = threads.now() + timeout_s
         with self._added:

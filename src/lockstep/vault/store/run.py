@@ -41,7 +41,7 @@ _IDLE_S = 30.0
 log = logging.getLogger(__name__)
 
 
-class Run:
+class StoredRun:
     def __init__(
         self,
         fs: FileSystem,
@@ -49,7 +49,7 @@ class Run:
         root: Path,
         node: str,
         space: Space,
-        mend: Callable[["Run"], None],
+        mend: Callable[["StoredRun"], None],
     ) -> None:
         """`mend` is called whenever this node may have come to lack something."""
         self.id = run

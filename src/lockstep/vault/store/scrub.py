@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from lockstep.protocol.bulk import CHUNK_BYTES, Damaged
 from lockstep.protocol.record import Phase
 from lockstep.vault import rules
-from lockstep.vault.store.run import Run
+from lockstep.vault.store.run import StoredRun
 from lockstep.vault.store.space import Space
 from lockstep.vault.util import threads
 
@@ -24,7 +24,7 @@ log = logging.getLogger(__name__)
 
 
 class Scrubber:
-    def __init__(self, runs: Callable[[], list[Run]], space: Space) -> None:
+    def __init__(self, runs: Callable[[], list[StoredRun]], space: Space) -> None:
         self._runs, self._space = runs, space
         self._known_bad = 0
         self._due_at: float | None = _soon(FIRST_AFTER_S)  # None during a pass.
@@ -55,7 +55,7 @@ def _soon(within_s: float) -> float:
     return threads.now() + within_s * threads.random().uniform(0.5, 1)
 
 
-def _read_back(run: Run) -> Iterator[int]:
+def _read_back(run: StoredRun) -> Iterator[int]:
     """Yields the size of each read."""
     kept = run.kept
     if kept is None or rules.is_deleted(kept) or kept.phase is Phase.UPLOADING:

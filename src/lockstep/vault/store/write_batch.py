@@ -11,7 +11,7 @@ from lockstep.protocol.record import Copy, Key, Kind
 from lockstep.vault import rules
 from lockstep.vault.store.interface import Slot
 from lockstep.vault.store.piece_store import SplitSlot
-from lockstep.vault.store.run import Run
+from lockstep.vault.store.run import StoredRun
 from lockstep.vault.util import threads
 from lockstep.vault.util.files import is_full
 
@@ -26,7 +26,7 @@ log = logging.getLogger(__name__)
 class WriteBatch:
     """A batch of copies of one run and kind. Their `verdicts` are final after `commit`."""
 
-    def __init__(self, run: Run, generation: int, manifests: list[Manifest]) -> None:
+    def __init__(self, run: StoredRun, generation: int, manifests: list[Manifest]) -> None:
         self.verdicts = [Verdict.STORED] * len(manifests)
         self.writing_s = 0.0
         self._run = run

@@ -13,7 +13,7 @@ from lockstep.protocol.result import RESULT_BYTES_MAX
 from lockstep.vault import rules
 from lockstep.vault.rules import Urgency
 from lockstep.vault.store.disk import DataFolder
-from lockstep.vault.store.run import Run
+from lockstep.vault.store.run import StoredRun
 from lockstep.vault.store.write_batch import Announce, WriteBatch
 from lockstep.vault.transfer import dedup
 from lockstep.vault.transfer.links import Dialer
@@ -47,7 +47,7 @@ class Connection:
         self._disk = disk
         self._announce = announce
         self._relay = Relay(wire, dialer, disk.node)
-        self._streaming: tuple[Run, int] | None = None
+        self._streaming: tuple[StoredRun, int] | None = None
 
     def is_stale(self) -> bool:
         streaming = self._streaming
@@ -86,20 +86,20 @@ class Connection:
             self._relay.close()
         self.wire.flush()
 
-    def _find(self, name: str, wait_s: float = _READ_WAIT_S) -> Run:
+    def _find(self, name: str, wait_s: float = _READ_WAIT_S) -> StoredRun:
         if (run := self._disk.find(name, wait_s)) is None:
             raise _Lacks(f"does not know the run {name[:80]!r}")
         _kept(run)
         return run
 
-    def _find_own(self, name: str) -> Run:
+    def _find_own(self, name: str) -> StoredRun:
         run = self._find(name, _UPLOAD_WAIT_S)
         user, peer = _kept(run).user, self.peer
         if peer.role is not Role.ADMIN and (peer.role, peer.name) != (Role.USER, user):
             raise LockstepError(f"run {name} belongs to {user}, so {peer.name} cannot upload to it")
         return run
 
-    def _find_uploading(self, name: str) -> tuple[Run, RunRecord]:
+    def _find_uploading(self, name: str) -> tuple[StoredRun, RunRecord]:
         run = self._find_own(name)
         if (record := run.latest) is None or record.phase is not Phase.UPLOADING:
             raise LockstepError(f"run {run.id} has started, so it takes no checkpoint")
@@ -123,7 +123,7 @@ class Connection:
             raise LockstepError(f"run {run.id} has no partition {manifest.key.partition}")
         self._take(run, bulk.Offer(record.generation, [manifest], eager=False), None)
 
-    def _take(self, run: Run, offer: bulk.Offer, announce: Announce | None) -> None:
+    def _take(self, run: StoredRun, offer: bulk.Offer, announce: Announce | None) -> None:
         with WriteBatch(run, offer.generation, offer.manifests) as intake:
             wanted = intake.wanted
             if not offer.eager:
@@ -180,7 +180,7 @@ class Connection:
                     except _Lacks as lack:
                         self.wire.write(frame(Lacking(str(lack))))
 
-    def _give_result(self, run: Run, step: int) -> None:
+    def _give_result(self, run: StoredRun, step: int) -> None:
         if (key := rules.result_key(_kept(run), step)) is None:
             raise _Lacks(f"knows of no published result for step {step}")
         try:
@@ -198,7 +198,7 @@ class Connection:
         for key in keys:  # One by one, as reading them all can outlast the asker's patience.
             self.wire.send(bulk.Vouched(run.vouch(key)))
 
-    def _give(self, run: Run, key: Key, with_bytes: bool = True) -> None:
+    def _give(self, run: StoredRun, key: Key, with_bytes: bool = True) -> None:
         """No refusal fits in the middle of a copy, so a small one is checked first.
 
         Checking a large one could outlast the reader's patience. If it is bad, the link ends.
@@ -224,7 +224,7 @@ class Connection:
                 raise ConnectionAbortedError(f"{describe(key)} is damaged") from None
             raise _Lacks(f"has no good copy of {describe(key)}") from None
 
-    def _follow(self, run: Run, step: int) -> None:
+    def _follow(self, run: StoredRun, step: int) -> None:
         def is_due() -> bool:
             return step <= _kept(run).published
 
@@ -241,7 +241,7 @@ class Connection:
             self.wire.flush()
             self._relay.close()
 
-    def _give_bundle(self, run: Run, digest: bytes, patient: bool) -> None:
+    def _give_bundle(self, run: StoredRun, digest: bytes, patient: bool) -> None:
         while patient and run.bundles.is_coming(digest, bulk.ALIVE_EVERY_S):
             self.wire.send(bulk.Alive(_kept(run).published, _kept(run).phase))
         if len(digest) != 16 or not run.bundles.has(digest):
@@ -271,7 +271,7 @@ class Connection:
         self.wire.send(self._find(request.run).logs.read(request.log, request.offset))
 
 
-def _kept(run: Run) -> RunRecord:
+def _kept(run: StoredRun) -> RunRecord:
     kept = run.kept
     if kept is None or rules.is_deleted(kept):
         raise LockstepError(f"run {run.id} has been deleted")

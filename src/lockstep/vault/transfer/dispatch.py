@@ -6,7 +6,7 @@ from lockstep.protocol.bulk import Verdict
 from lockstep.protocol.record import Key, Kind, Member
 from lockstep.protocol.vault import Cause, Done, Failed, Reply
 from lockstep.vault import rules
-from lockstep.vault.store.run import FENCED, Run
+from lockstep.vault.store.run import FENCED, StoredRun
 from lockstep.vault.store.write_batch import WriteBatch
 from lockstep.vault.transfer.group_commit import GroupCommit, share_of
 from lockstep.vault.transfer.job import Job
@@ -30,14 +30,14 @@ class Dispatcher:
         self._node = node
         self._gatherer = GroupCommit()
         self._lock = threads.lock()
-        self._writers: dict[tuple[Run, int, Kind], BatchPool[Job]] = {}
-        self._senders: dict[tuple[Run, int, Kind, Member], Sender] = {}
+        self._writers: dict[tuple[StoredRun, int, Kind], BatchPool[Job]] = {}
+        self._senders: dict[tuple[StoredRun, int, Kind, Member], Sender] = {}
 
-    def write(self, run: Run, job: Job) -> None:
+    def write(self, run: StoredRun, job: Job) -> None:
         share = share_of(run.latest, self._node, self._node, job)
         self._gatherer.add(job, share, None, functools.partial(self._queue_writes, run))
 
-    def send(self, run: Run, generation: int, target: Member, job: Job) -> None:
+    def send(self, run: StoredRun, generation: int, target: Member, job: Job) -> None:
         def then(reply: Reply) -> None:
             if isinstance(reply, Failed) and reply.cause is not Cause.DAMAGED:
                 job.respond(reply)
@@ -47,12 +47,12 @@ class Dispatcher:
         result = rules.result_before(run.latest, job.key) if job.blobs is None else None
         self._send(run, generation, target, Job(result, None, then) if result else job)
 
-    def _send(self, run: Run, generation: int, target: Member, job: Job) -> None:
+    def _send(self, run: StoredRun, generation: int, target: Member, job: Job) -> None:
         deliver = functools.partial(self._queue_sends, run, generation, target)
         share = share_of(run.latest, self._node, target.name, job)
         self._gatherer.add(job, share, target, deliver)
 
-    def obey(self, run: Run) -> None:
+    def obey(self, run: StoredRun) -> None:
         """For a new record. Queued writes need no help: they meet the fence by themselves."""
         latest = run.latest
 
@@ -83,7 +83,7 @@ class Dispatcher:
             sending = any(sender.is_sending for sender in self._senders.values())
         return sending or self._gatherer.is_holding
 
-    def _queue_writes(self, run: Run, jobs: list[Job]) -> None:
+    def _queue_writes(self, run: StoredRun, jobs: list[Job]) -> None:
         key = jobs[0].key
         queue = run, key.generation, key.kind
         with self._lock:
@@ -92,7 +92,9 @@ class Dispatcher:
                 self._writers[queue] = BatchPool(write, BULK_LANES, Job.weigh)
             self._writers[queue].put(*jobs)
 
-    def _queue_sends(self, run: Run, generation: int, target: Member, jobs: list[Job]) -> None:
+    def _queue_sends(
+        self, run: StoredRun, generation: int, target: Member, jobs: list[Job]
+    ) -> None:
         route = run, generation, jobs[0].key.kind, target
         with self._lock:
             if rules.is_fenced(run.latest, generation):
@@ -103,7 +105,7 @@ class Dispatcher:
                 self._senders[route] = Sender(self._outlet, run, generation, target)
             self._senders[route].send(jobs)
 
-    def _write(self, run: Run, generation: int, jobs: list[Job]) -> list[Job]:
+    def _write(self, run: StoredRun, generation: int, jobs: list[Job]) -> list[Job]:
         with WriteBatch(run, generation, [job.manifest for job in jobs if job.manifest]) as intake:
             for index, (job, wanted) in enumerate(zip(jobs, intake.wanted, strict=True)):
                 if wanted:

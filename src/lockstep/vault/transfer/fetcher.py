@@ -14,7 +14,7 @@ from lockstep.vault import rules
 from lockstep.vault.rules import Urgency
 from lockstep.vault.store.archive import ROW_BYTES_MAX
 from lockstep.vault.store.bundles import BadBundle
-from lockstep.vault.store.run import Run
+from lockstep.vault.store.run import StoredRun
 from lockstep.vault.store.write_batch import Announce, WriteBatch
 from lockstep.vault.transfer.links import Dialer, Links
 from lockstep.vault.util import threads
@@ -48,7 +48,7 @@ class Fetcher:
         self._dialer = dialer
         self._node = node
 
-    def unpack(self, run: Run, digest: bytes) -> Reply:
+    def unpack(self, run: StoredRun, digest: bytes) -> Reply:
         for timeout_s, pause_s in rounds():
             record = run.latest
             if record and (record.spec.bundle != digest or rules.is_deleted(record)):
@@ -74,7 +74,7 @@ class Fetcher:
             threads.sleep(pause_s)
         return Failed(Cause.FENCED, "the run no longer needs this bundle")
 
-    def get_bundle(self, run: Run, record: RunRecord, timeout_s: float) -> set[str] | None:
+    def get_bundle(self, run: StoredRun, record: RunRecord, timeout_s: float) -> set[str] | None:
         """None once the program is here. Otherwise the nodes that may have it all the same."""
         digest, failed = record.spec.bundle, set[str]()
         with run.bundles.expecting():
@@ -110,7 +110,7 @@ class Fetcher:
 
 
 def get_copies(
-    run: Run,
+    run: StoredRun,
     generation: int,
     keys: list[Key],
     sources: Iterable[Member],
@@ -148,7 +148,7 @@ def get_copies(
     return all(verdict is Verdict.STORED for verdict in verdicts.values())
 
 
-def _salvaged(run: Run, keys: list[Key]) -> Iterator[Found]:
+def _salvaged(run: StoredRun, keys: list[Key]) -> Iterator[Found]:
     """What can still be read here, although the archive no longer lists it."""
     unlisted = keys
     with contextlib.suppress(OSError):

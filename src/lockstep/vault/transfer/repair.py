@@ -18,7 +18,7 @@ from dataclasses import dataclass, field
 from lockstep.net.vault_client import VaultClient
 from lockstep.protocol import homes, replicas
 from lockstep.protocol.record import Key, Kind, Member, Phase, RunRecord
-from lockstep.vault.store.run import Run
+from lockstep.vault.store.run import StoredRun
 from lockstep.vault.store.write_batch import Announce
 from lockstep.vault.transfer.failed_lookups import Searches, plan_serial
 from lockstep.vault.transfer.fetcher import Fetcher, get_copies, rounds
@@ -48,9 +48,9 @@ class Repair(ABC):
         self._dialer = dialer
         self._node = node
         self._lock = threads.lock()
-        self._works: dict[Run, _Work] = {}
+        self._works: dict[StoredRun, _Work] = {}
 
-    def tend(self, run: Run) -> None:
+    def tend(self, run: StoredRun) -> None:
         """Begins a pass, if the run needs one and the pause after the last is over."""
         with self._lock:
             work, kept = self._works.get(run), run.kept
@@ -77,13 +77,13 @@ class Repair(ABC):
         return bool(self._works)
 
     @abstractmethod
-    def _is_due(self, run: Run, kept: RunRecord) -> bool: ...
+    def _is_due(self, run: StoredRun, kept: RunRecord) -> bool: ...
 
     @abstractmethod
-    def _pass(self, run: Run, kept: RunRecord, links: Links) -> bool:
+    def _pass(self, run: StoredRun, kept: RunRecord, links: Links) -> bool:
         """Tries everything once, so a lost copy holds up no other. True if no more is to do."""
 
-    def _work(self, run: Run, kept: RunRecord, work: _Work) -> None:
+    def _work(self, run: StoredRun, kept: RunRecord, work: _Work) -> None:
         (timeout_s, pause_s), done = next(work.rounds), False
         try:
             with Links(self._dialer, timeout_s) as links:
@@ -97,14 +97,14 @@ class Repair(ABC):
         if done:
             run.tidy()  # More may have come due meanwhile.
 
-    def _end(self, run: Run) -> None:
+    def _end(self, run: StoredRun) -> None:
         self._works.pop(run, None)
         self.missing.pop(run.id, None)
         self.searches.forget(run.id)
 
     def _fetch(
         self,
-        run: Run,
+        run: StoredRun,
         record: RunRecord,
         keys: list[Key],
         sources: Callable[[RunRecord, Key], Sequence[str]],
@@ -134,10 +134,10 @@ class HolderRepair(Repair):
         super().__init__(dialer, node, Searches(plan_serial))
         self._announce = announce  # A recovery may have this node's inventory already.
 
-    def _is_due(self, run: Run, kept: RunRecord) -> bool:
+    def _is_due(self, run: StoredRun, kept: RunRecord) -> bool:
         return bool(run.count_lacking() or run.rotten(kept) or run.lacking_result(kept))
 
-    def _pass(self, run: Run, kept: RunRecord, links: Links) -> bool:
+    def _pass(self, run: StoredRun, kept: RunRecord, links: Links) -> bool:
         before, stored = run.count_lacking(), True
         result = run.lacking_result(kept)
         if result and not self._fetch(run, kept, [result], homes.sources, links):
@@ -158,11 +158,11 @@ class KeeperRepair(Repair):
         super().__init__(dialer, node, Searches())
         self._fetcher = fetcher
 
-    def _is_due(self, run: Run, kept: RunRecord) -> bool:
+    def _is_due(self, run: StoredRun, kept: RunRecord) -> bool:
         whole = run.archive.complete >= kept.published and run.bundles.known(kept.spec.bundle)
         return run.is_keeper and kept.phase is not Phase.UPLOADING and not whole
 
-    def _pass(self, run: Run, kept: RunRecord, links: Links) -> bool:
+    def _pass(self, run: StoredRun, kept: RunRecord, links: Links) -> bool:
         if not run.is_keeper:
             return True
         latest = run.latest or kept
@@ -191,10 +191,10 @@ class HomeRepair(Repair):
     def __init__(self, dialer: Dialer, node: str) -> None:
         super().__init__(dialer, node, Searches())
 
-    def _is_due(self, run: Run, kept: RunRecord) -> bool:
+    def _is_due(self, run: StoredRun, kept: RunRecord) -> bool:
         return any(share.is_due(kept) for share in run.shares.values())
 
-    def _pass(self, run: Run, kept: RunRecord, links: Links) -> bool:
+    def _pass(self, run: StoredRun, kept: RunRecord, links: Links) -> bool:
         stored = True
         for share in run.shares.values():
             for lacking, surplus, obsolete in share.review(kept):
@@ -224,7 +224,9 @@ def _keeper_sources(record: RunRecord, key: Key) -> list[str]:
     return list(dict.fromkeys(names))
 
 
-def _let_go(run: Run, kept: RunRecord, keys: list[Key], pair: list[Member], links: Links) -> None:
+def _let_go(
+    run: StoredRun, kept: RunRecord, keys: list[Key], pair: list[Member], links: Links
+) -> None:
     for home in pair:
         if not (keys := links.ask(home, functools.partial(VaultClient.vouch, keys=keys)) or []):
             return

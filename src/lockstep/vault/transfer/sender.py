@@ -15,7 +15,7 @@ from lockstep.protocol.bulk import Damaged, Manifest, Verdict
 from lockstep.protocol.record import Kind, Member
 from lockstep.protocol.vault import Cause, Done, Failed, Reply
 from lockstep.vault import rules
-from lockstep.vault.store.run import FENCED, Run
+from lockstep.vault.store.run import FENCED, StoredRun
 from lockstep.vault.transfer import dedup
 from lockstep.vault.transfer.job import Job
 from lockstep.vault.transfer.network import Network
@@ -50,7 +50,7 @@ class Outlet:
 
 
 class Sender:
-    def __init__(self, outlet: Outlet, run: Run, generation: int, target: Member) -> None:
+    def __init__(self, outlet: Outlet, run: StoredRun, generation: int, target: Member) -> None:
         self.run = run
         self.generation = generation
         self._outlet = outlet

@@ -45,7 +45,7 @@ class Wishes(NamedTuple):
     has_images: bool
 
 
-class Survey:
+class MaterialSurvey:
     def __init__(self, system: System, settings: AnalysisSettings, distances: Distances) -> None:
         self._settings, self._shell_max = settings, distances.shell_max(distances.neighbour)
         chosen = settings.templates or settings.grains

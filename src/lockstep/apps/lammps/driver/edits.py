@@ -11,7 +11,7 @@ from collections.abc import Iterable, Mapping
 from msgspec import structs
 
 from lockstep.apps.lammps.driver.failures import InDoubt
-from lockstep.apps.lammps.driver.interpreter import Cursor, Run
+from lockstep.apps.lammps.driver.interpreter import Cursor, RunCommand
 from lockstep.apps.lammps.driver.past import Past
 from lockstep.apps.lammps.image import plain_name
 from lockstep.apps.lammps.text.file_names import FileNames
@@ -180,7 +180,7 @@ def _shorten(cursor: Cursor, was: Line, now: Line) -> bool:
     return True
 
 
-def check_cut(run: Run, timestep: int) -> None:
+def check_cut(run: RunCommand, timestep: int) -> None:
     if run.end < timestep:
         raise InDoubt(
             f"{run.line}: this ends at timestep {run.end}, and the run has reached {timestep}. "

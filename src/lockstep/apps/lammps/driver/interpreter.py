@@ -44,7 +44,7 @@ SCREEN = "screen.log"
 """Takes the place of the log after `log none`, since no screen shows what LAMMPS prints."""
 
 
-class Run(Struct, frozen=True):
+class RunCommand(Struct, frozen=True):
     line: Line
     first: int
     last: int
@@ -77,7 +77,7 @@ class Loop(Struct):
 
 class Cursor(Struct):
     pending: list[list[Line]]  # What is left of each open file, the innermost last, in reverse.
-    run: Run | None = None  # One that has timesteps left.
+    run: RunCommand | None = None  # One that has timesteps left.
     skip_jump: bool = False
     columns: Columns = field(default_factory=Columns)
     loops: list[Loop] = []  # The innermost last. Each has a line `_NEXT_TURN` in `pending`.
@@ -132,7 +132,7 @@ class Interpreter:
         self.cursor.pending.append(self.read(name)[::-1])
         self.cursor.past.files.append(name)
 
-    def advance(self) -> Run | None:
+    def advance(self) -> RunCommand | None:
         """Executes commands up to a `run` that has timesteps to do; `None` at the script's end."""
         pending, self._idle_commands = self.cursor.pending, 0
         while True:
@@ -330,7 +330,7 @@ class Interpreter:
         )
         return ascii_name(word) if is_file else word
 
-    def _plan_run(self, line: Line, arguments: list[str]) -> Run:
+    def _plan_run(self, line: Line, arguments: list[str]) -> RunCommand:
         options = [word for word in arguments[1:] if word != "upto"]
         values = dict(zip(options[::2], options[1::2], strict=False))
         now = self.instance.timestep
@@ -342,9 +342,9 @@ class Interpreter:
             raise ProgramError("this is no valid `run` command")
         if last < now:
             raise ProgramError(f"this `run` would end before the present timestep, {now}")
-        return Run(line, now, last, values)
+        return RunCommand(line, now, last, values)
 
-    def begin(self, run: Run) -> None:
+    def begin(self, run: RunCommand) -> None:
         self._leave_runs()
         if run.last > run.first:
             self.cursor.run = run
@@ -380,7 +380,7 @@ class Interpreter:
             options = {key: value for key, value in loop.options.items() if not dropped.get(key)}
             lines.append(mark._replace(text=_AFTER_RUN))
             is_unflagged = bool(loop.turns) and loop.latest is None
-            self.begin(run := Run(loop.line, now, last, options, is_unflagged=is_unflagged))
+            self.begin(run := RunCommand(loop.line, now, last, options, is_unflagged=is_unflagged))
             loop.latest = None if is_unflagged else run.span
             loop.turns += 1
 
@@ -427,7 +427,7 @@ def _after_label(lines: list[Line], label: list[str]) -> list[Line]:
     raise ProgramError(f"there is no label {label[0]}")
 
 
-def _words_of(run: Run, options: dict[str, str]) -> list[str]:
+def _words_of(run: RunCommand, options: dict[str, str]) -> list[str]:
     return ["run", str(run.last - run.first), *itertools.chain(*options.items())]
 
 

@@ -13,7 +13,7 @@ from lockstep.apps.lammps.driver import (
     failures,
     interpreter,
 )
-from lockstep.apps.lammps.driver.interpreter import Cursor, Interpreter, Run
+from lockstep.apps.lammps.driver.interpreter import Cursor, Interpreter, RunCommand
 from lockstep.apps.lammps.driver.replica import Replica, Report
 from lockstep.apps.lammps.driver.single_columns import SingleColumns
 from lockstep.apps.lammps.image import Instance, Span
@@ -45,8 +45,8 @@ class Live(Interpreter):
     remembered: tuple[str, ...] = ()  # Of the `wanted` values.
     may_be_kept = True  # This step's snapshot. So may the one with which a run ends.
     features: Collection[str] = ()
-    halted_run: Run | None = None  # If `fix halt` has ended one in this step.
-    _latest: Run | None = None
+    halted_run: RunCommand | None = None  # If `fix halt` has ended one in this step.
+    _latest: RunCommand | None = None
     _final: Mapping[str, Any] = {}
     _may_have_changed = False  # The system, since it was last read.
     _moving_from: int | None = None  # The timestep at which a run or minimisation is being done.
@@ -68,7 +68,7 @@ class Live(Interpreter):
             return not self.instance.may_use_threads
         return super().heeds_suffix(style)
 
-    def begin(self, run: Run) -> None:
+    def begin(self, run: RunCommand) -> None:
         self._latest = run
         self._note_system(is_dynamics=run.last > run.first and not run.minimize)
         super().begin(run)
@@ -100,7 +100,7 @@ class Live(Interpreter):
         is_ignored = words[0] in ("run", "minimize") and self.has_halted
         if is_cut and words[3].isdecimal() and int(words[3]) and not is_ignored:
             first = self.instance.timestep
-            self.begin(Run(self._line, first, first + int(words[3]), {}, " ".join(words)))
+            self.begin(RunCommand(self._line, first, first + int(words[3]), {}, " ".join(words)))
             return
         self._guard_bonds(words)
         if words[0] == "clear":
@@ -254,7 +254,7 @@ def without_atoms(
     ]
 
 
-def compute_columns(live: Live, run: Run) -> None:
+def compute_columns(live: Live, run: RunCommand) -> None:
     """It prints a line, so the instance must be thrown away afterwards."""
     live.cursor.run = run
     live.lammps.clearstep_compute()

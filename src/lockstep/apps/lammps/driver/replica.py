@@ -12,7 +12,7 @@ from lockstep.apps.lammps.driver import (
     failures,
 )
 from lockstep.apps.lammps.driver.failures import FAILED, QUIT
-from lockstep.apps.lammps.start.survey import Survey
+from lockstep.apps.lammps.start.survey import ScriptSurvey
 from lockstep.apps.lammps.system import (
     atoms,
 )
@@ -28,7 +28,7 @@ class Replica(Struct, frozen=True):
     files: dict[str, Path]
     allowed: list[str]
     replay_may_differ: bool
-    survey: Survey
+    survey: ScriptSurvey
     timesteps_per_step: int
     last_step: int  # In which the script runs.
     may_stop_early: bool

@@ -19,7 +19,7 @@ from lockstep.apps.lammps.driver import (
     upgrade,
 )
 from lockstep.apps.lammps.driver.failures import FAILED, QUIT
-from lockstep.apps.lammps.driver.interpreter import Cursor, Run
+from lockstep.apps.lammps.driver.interpreter import Cursor, RunCommand
 from lockstep.apps.lammps.driver.live import (
     Live,
     compute_columns,
@@ -403,7 +403,7 @@ def _run_one_step(live: Live, replica: Replica, ahead: list[float] | None) -> No
             break
 
 
-def _check_ahead(live: Live, run: Run, ahead: list[float]) -> None:
+def _check_ahead(live: Live, run: RunCommand, ahead: list[float]) -> None:
     live.run(_AHEAD)
     # Other threads round otherwise, and in a crystal at rest all motion is rounding.
     if ranks.anywhere(not np.allclose(fingerprint(live), ahead, rtol=1e-7, atol=1e-14 * ahead[1])):

@@ -8,7 +8,7 @@ import numpy as np
 from lockstep.apps.lammps.image import Piece
 from lockstep.apps.lammps.spread import formulas
 from lockstep.apps.lammps.spread.formulas import Values
-from lockstep.apps.lammps.spread.plan import Average, Formula, Run
+from lockstep.apps.lammps.spread.plan import Average, Formula, PlannedRun
 
 
 class Sum(NamedTuple):
@@ -21,12 +21,12 @@ class Sum(NamedTuple):
 Sums = dict[str, Sum]
 
 
-def begun(sums: Sums, run: Run) -> Sums:
+def begun(sums: Sums, run: PlannedRun) -> Sums:
     fresh = [each for each in run.outputs if isinstance(each, Average) and each.name in run.fresh]
     return sums | {e.name: Sum(0, zeros := [0.0] * len(e.formulas), [zeros], 0) for e in fresh}
 
 
-def are_current(formula: Formula, run: Run, timestep: int) -> bool:
+def are_current(formula: Formula, run: PlannedRun, timestep: int) -> bool:
     """Whether those that it takes have a result then. LAMMPS has none within their periods."""
     taken = formulas.averages_in(formula)
     return not any(

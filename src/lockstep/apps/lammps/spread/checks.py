@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from lockstep.apps.lammps.spread.plan import Data, Formula, Frame, Run, Text
+from lockstep.apps.lammps.spread.plan import Data, Formula, Frame, PlannedRun, Text
 from lockstep.apps.lammps.text.script import Line
 
 
@@ -32,7 +32,7 @@ class Tables(NamedTuple):
 
 
 class Watched(NamedTuple):
-    run: Run
+    run: PlannedRun
     printed: dict[str, Probe]  # By the id of the fix.
     dumps: list[Shot]
     words: list[str]  # Of `thermo_style`.

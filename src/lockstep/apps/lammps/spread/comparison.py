@@ -17,7 +17,7 @@ from lockstep.apps.lammps.spread.plan import (
     Obstacle,
     Periodic,
     Plan,
-    Run,
+    PlannedRun,
     Text,
 )
 from lockstep.apps.lammps.spread.reports import Marks
@@ -45,7 +45,7 @@ def compare(job: Job, plan: Plan, tried: Trial, sample: Path) -> None:
                 raise Obstacle.at(expected.source.line, what)
 
 
-def _writing_all(outcome: Outcome, marks: Marks) -> Run:
+def _writing_all(outcome: Outcome, marks: Marks) -> PlannedRun:
     """Each formula comes with its magnitude."""
     run = outcome.run
     noises, terms = {}, {"sum": len(outcome.positions) / 10}

@@ -32,7 +32,11 @@ _TOO_LATE = "the run before it may have been published. Move it after the next `
 
 class Gap:
     def __init__(
-        self, player: Interpreter, defined: Definitions, runs: list[plan.Run], script: list[Entry]
+        self,
+        player: Interpreter,
+        defined: Definitions,
+        runs: list[plan.PlannedRun],
+        script: list[Entry],
     ) -> None:
         self._player, self._defined, self._runs, self._script = player, defined, runs, script
         self.line = Line("", 0, "")

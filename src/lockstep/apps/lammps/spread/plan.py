@@ -145,7 +145,7 @@ class Rebuilds(Struct):
     forced: list[int]  # The periods of `restart` and `fix balance`, which force a rebuild.
 
 
-class Run(Struct, kw_only=True):
+class PlannedRun(Struct, kw_only=True):
     line: str
     first: int
     last: int
@@ -219,8 +219,8 @@ class Plan(Struct, kw_only=True):
     is_triclinic: bool = False  # Its tilts are zero, and its files say so.
     clearance: tuple[float, float, float]  # Between the atoms and a face that follows them.
     potential: dict[str, Any]  # Keys of md.
-    seed: int = 0  # Of `Run.random`.
-    runs: list[Run]
+    seed: int = 0  # Of `PlannedRun.random`.
+    runs: list[PlannedRun]
     marks: list[tuple[Formula, str]]  # Each with its format.
     files: list[str]  # All that the script may read, by their names as inputs.
     potential_files: dict[str, str]  # By the script's words for them.

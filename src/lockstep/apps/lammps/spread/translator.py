@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from lockstep import ProgramError
 from lockstep.apps.atoms.prism import is_tilt
 from lockstep.apps.lammps.driver import edits
-from lockstep.apps.lammps.driver.interpreter import Cursor, Interpreter, Run, blamed_on
+from lockstep.apps.lammps.driver.interpreter import Cursor, Interpreter, RunCommand, blamed_on
 from lockstep.apps.lammps.image import Image, Instance, Piece, installed_plugins
 from lockstep.apps.lammps.spread import (
     averages,
@@ -75,7 +75,7 @@ class Translator(miniature.Miniature):
 
     def __init__(self, instance: Instance, scouts: bool) -> None:
         super().__init__(instance, (), miniature.WHOLE_MAX if scouts else None)
-        self.runs: list[plan.Run] = []
+        self.runs: list[plan.PlannedRun] = []
         self.script: list[Entry] = []
         self.defined, self.has_minimised = Definitions(instance), False
         self.pieces: list[Piece] = []  # What the set-up wrote.
@@ -181,7 +181,7 @@ class Translator(miniature.Miniature):
         if min(iterations, _ITERATIONS_USUAL) * self.atoms * atom_s > _MINIMIZE_S_MAX:
             raise Unfit("for md it would take one core too long")
 
-    def _add_run(self, run: Run) -> None:
+    def _add_run(self, run: RunCommand) -> None:
         lammps, vocabulary, dt = (
             self.lammps,
             self.defined.vocabulary,
@@ -217,7 +217,7 @@ class Translator(miniature.Miniature):
         box_changes = "barostat" in stage or "deform" in stage or "s" in self.defined.boundary
         vocabulary.has_fixed_box &= not box_changes
         per_atom, lacking = vocabulary.arrays()
-        made = plan.Run(
+        made = plan.PlannedRun(
             line=str(run.line),
             first=run.first,
             last=run.last,
@@ -241,7 +241,7 @@ class Translator(miniature.Miniature):
         for name in (name for name, fix in self.defined.fixes.items() if fix.began is None):
             self.defined.fixes[name] = self.defined.fixes[name]._replace(began=run.first)
 
-    def _add_reports(self, run: plan.Run, box_changes: bool) -> Watched:
+    def _add_reports(self, run: plan.PlannedRun, box_changes: bool) -> Watched:
         vocabulary, thermo, log, line = (
             self.defined.vocabulary,
             self.defined.thermo,

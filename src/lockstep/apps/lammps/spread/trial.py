@@ -24,7 +24,7 @@ from lockstep.apps.lammps.spread.plan import (
     Obstacle,
     Output,
     Periodic,
-    Run,
+    PlannedRun,
     Start,
     Text,
 )
@@ -61,7 +61,7 @@ class Expected(NamedTuple):
 class Outcome(NamedTuple):
     """Of a shortened run. Atoms are in the order of their ids."""
 
-    run: Run
+    run: PlannedRun
     expected: list[Expected]
     positions: NDArray[np.float64]
     velocities: NDArray[np.float64]
@@ -111,7 +111,7 @@ def perform(
     return Trial(begun, outcomes, (x, y, z))
 
 
-def warn_of_densities(instance: Instance, runs: list[Run]) -> None:
+def warn_of_densities(instance: Instance, runs: list[PlannedRun]) -> None:
     """The trial is too short to meet them, so md looks at each thermo line. Ends the instance."""
     interpreter.start(instance, {}, has_omp=False)
     Path(_SHORT_TABLE).write_text("short\n1 1 1 FCC\n5 0.01 5 0.5 2\n" + "1 1 1 1 1\n" * 3)
@@ -225,7 +225,9 @@ def _dumped(player: Interpreter, shot: Shot) -> Expected:
     return Expected(Shot(shot.line, frame, {}), numbers.reshape(-1, len(columns)), False)
 
 
-def _name_columns(player: Interpreter, run: Run, words: list[str], warnings: list[str]) -> None:
+def _name_columns(
+    player: Interpreter, run: PlannedRun, words: list[str], warnings: list[str]
+) -> None:
     found, formulas = player.lammps.last_thermo(), [*run.columns.values()]
     if len(found) != len(formulas):
         raise Obstacle.at(run.line, "md does not know LAMMPS's thermo columns")

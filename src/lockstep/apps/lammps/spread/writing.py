@@ -36,7 +36,7 @@ from lockstep.apps.lammps.spread.plan import (
     Obstacle,
     Output,
     Plan,
-    Run,
+    PlannedRun,
     Text,
 )
 from lockstep.apps.md.config.stages import Stage
@@ -155,7 +155,7 @@ class Writer(Observer):
             for at in self._pauses_of(run, begin, end)
         }
 
-    def _pauses_of(self, run: Run, begin: int, end: int) -> Collection[int]:
+    def _pauses_of(self, run: PlannedRun, begin: int, end: int) -> Collection[int]:
         return run.pauses(begin, end)
 
     def begin(self, peers: Peers, system: System, before: Any) -> dict[str, Any]:
@@ -315,7 +315,7 @@ class Writer(Observer):
             **failures.marked(files),
         }
 
-    def _place(self, step: int) -> tuple[int, Run, int, int]:
+    def _place(self, step: int) -> tuple[int, PlannedRun, int, int]:
         """Its run, and the timesteps between which it lies. A further step lies at the end."""
         number = bisect.bisect(self._firsts, min(step, self.steps - 1)) - 1
         run = self._plan.runs[number]

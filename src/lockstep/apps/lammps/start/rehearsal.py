@@ -22,12 +22,12 @@ import lockstep
 from lockstep import ProgramError
 from lockstep.apps.lammps import children, image
 from lockstep.apps.lammps.driver import interpreter, outputs
-from lockstep.apps.lammps.driver.interpreter import Run, blamed_on
+from lockstep.apps.lammps.driver.interpreter import RunCommand, blamed_on
 from lockstep.apps.lammps.image import gist
 from lockstep.apps.lammps.start import unreached
 from lockstep.apps.lammps.start.inputs import Inputs, has_earlier_inputs
 from lockstep.apps.lammps.start.miniature import Miniature
-from lockstep.apps.lammps.start.survey import Survey
+from lockstep.apps.lammps.start.survey import ScriptSurvey
 from lockstep.apps.lammps.system import atoms, newcomers, per_atom
 from lockstep.apps.lammps.system.sample import Sample
 from lockstep.apps.lammps.text import commands, mistakes
@@ -72,7 +72,7 @@ _NO_SYSTEM = Sample(atoms.Box((0, 0, 0), (9, 9, 9), (True,) * 3), (1.0,), "lj", 
 
 
 class Found(NamedTuple):
-    surveys: list[Survey]
+    surveys: list[ScriptSurvey]
     kernels: Catalogue
 
 
@@ -109,16 +109,16 @@ def _survey_each(request: Request, replicas: list[dict[str, str]]) -> Found:
     return Found(surveys, kernels)
 
 
-def _survey(request: Request, variables: dict[str, str], kernels: Catalogue) -> Survey:
+def _survey(request: Request, variables: dict[str, str], kernels: Catalogue) -> ScriptSurvey:
     try:
         return _survey_of(request, variables, kernels)
     except _NeedsAllAtoms:
         return _survey_of(structs.replace(request, whole_max=None), variables, kernels)
 
 
-def _survey_of(request: Request, variables: dict[str, str], kernels: Catalogue) -> Survey:
+def _survey_of(request: Request, variables: dict[str, str], kernels: Catalogue) -> ScriptSurvey:
     inputs = Inputs(request.script, variables, request.files)
-    survey = Survey(names=inputs.names, paths=outputs.paths_in(inputs.names))
+    survey = ScriptSurvey(names=inputs.names, paths=outputs.paths_in(inputs.names))
     with image.session(inputs) as instance:
         while True:
             try:
@@ -154,7 +154,7 @@ class _NeedsAllAtoms(BaseException):
 
 
 class _Rehearsal(Miniature):
-    def __init__(self, instance: image.Instance, request: Request, survey: Survey) -> None:
+    def __init__(self, instance: image.Instance, request: Request, survey: ScriptSurvey) -> None:
         super().__init__(instance, {*request.allowed, *survey.only_printed}, request.whole_max)
         self._request, self._survey, self._foresight = request, survey, Foresight(True, True)
         self._scripts: dict[str, list[Line]] = {}
@@ -329,7 +329,7 @@ class _Rehearsal(Miniature):
                 if words[0] == "read_restart":
                     self._note_restored_styles()
 
-    def _skip(self, run: Run) -> None:
+    def _skip(self, run: RunCommand) -> None:
         request, survey = self._request, self._survey
         survey.reboxed, self._commands = self._reboxed, 0
         if run.last > run.first:
@@ -471,7 +471,7 @@ class _Rehearsal(Miniature):
         words = message.replace("*", "0").split()
         return any(word.strip(":\"'") in written for word in words)
 
-    def _write_restarts(self, run: Run) -> None:
+    def _write_restarts(self, run: RunCommand) -> None:
         """Those of `restart` that the script may read, since the rest of it needs a system."""
         for every, names in self._restarts.values():
             due = range(run.last - run.last % every, run.first, -every)[:_RESTARTS_MAX]

@@ -12,7 +12,7 @@ from lockstep.apps.lammps.text.file_names import FileNames
 from lockstep.apps.lammps.text.script import Line
 
 
-class Survey(Struct):
+class ScriptSurvey(Struct):
     steps: int = 0
     has_ended: bool = False  # Within them.
     iterations: int = 0  # The most, of all minimisations.

@@ -41,7 +41,7 @@ from lockstep.controller.core.runs import (
 )
 from lockstep.controller.core.runs.broadcast import Broadcaster
 from lockstep.controller.core.runs.failures import Failures
-from lockstep.controller.core.runs.readiness import Muster, can_work
+from lockstep.controller.core.runs.readiness import Readiness, can_work
 from lockstep.controller.core.runs.retrials import Retrials
 from lockstep.controller.core.runs.setbacks import Setbacks
 from lockstep.controller.core.runs.stalls import StallWatch
@@ -76,7 +76,7 @@ class _Generation:
     """What the leader knows of one generation, and forgets with it."""
 
     inquiry: InventoryRound
-    muster: Muster
+    readiness: Readiness
     steps: Steps = field(default_factory=Steps)
     failures: Failures = field(default_factory=Failures)
     inherited: Mark | None = None  # How the ledger had it, if another leader began it.
@@ -328,7 +328,7 @@ class Coordinator:
 
     def _new_generation(self, now: float) -> _Generation:
         inquiry = InventoryRound(self._membership, self._context.term, now)
-        return _Generation(inquiry, Muster(self._membership, self.planner))
+        return _Generation(inquiry, Readiness(self._membership, self.planner))
 
     def _is_ahead(self, theirs: Mark) -> bool:
         """Whether an earlier leader gave a node a record that the ledger has since lost."""
@@ -479,8 +479,8 @@ class Coordinator:
         lack = lack or self._retrials.awaited()
         if not (lack or self._generation.failed_on.isdisjoint(crew)):
             return self._set_back(record, self._generation.trouble, now)
-        muster = self._generation.muster
-        self.waiting = lack or muster.awaited(record, crew, not self.accounts.admitted, now)
+        readiness = self._generation.readiness
+        self.waiting = lack or readiness.awaited(record, crew, not self.accounts.admitted, now)
         if self.waiting or (engine := engines.of_crew(record, crew, membership)) is None:
             return record
         record = structs.replace(record, engine=engine)
@@ -489,7 +489,7 @@ class Coordinator:
         if found.lost:
             error = describe(record, found.lost)
             record = edits.fail(Fatal(record.id, record.generation, found.lost.step, error), record)
-        record = found.applied(self.planner.afresh(record, crew, muster.ready, found.restores))
+        record = found.applied(self.planner.afresh(record, crew, readiness.ready, found.restores))
         record = doubts.closed(record.with_program_noted(engines.release_of(crew, membership)))
         if record.stop_after is not None and not record.error:  # A pause publishes all it saved.
             saved = record.saved if record.degraded else record.reach

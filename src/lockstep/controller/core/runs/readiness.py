@@ -17,8 +17,8 @@ def can_work(name: str, run: str, membership: Membership) -> bool:
     return node is not None and any(m.run == run and m.loaded for m in node.report.meters)
 
 
-class Muster:
-    """For one recovery."""
+class Readiness:
+    """Follows the crew through one recovery."""
 
     def __init__(self, membership: Membership, planner: Planner) -> None:
         self.ready: list[str] = []

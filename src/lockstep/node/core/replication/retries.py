@@ -7,7 +7,7 @@ from lockstep.protocol.vault import Cause, Failed, Reply, Request
 
 _RETRY_S = 0.5
 _Renewed = vault.KeepTerm | vault.KeepDeletions | vault.KeepOrders
-_ESSENTIAL = _Renewed | vault.KeepRecord | vault.Survey | vault.Unpack
+_ESSENTIAL = _Renewed | vault.KeepRecord | vault.SurveyCopies | vault.Unpack
 
 
 def run_of(request: Request) -> str:
@@ -17,7 +17,7 @@ def run_of(request: Request) -> str:
             return key.run
         case vault.Load():
             return request.copy.key.run
-        case vault.Survey(run=run) | vault.Unpack(run=run) | vault.Append(run=run):
+        case vault.SurveyCopies(run=run) | vault.Unpack(run=run) | vault.Append(run=run):
             return run
         case vault.Verify() | vault.KeepSeal():
             return request.run

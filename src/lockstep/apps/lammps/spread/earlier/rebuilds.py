@@ -14,7 +14,7 @@ import lockstep
 from lockstep.apps.atoms import box, snapshot
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.lammps.spread.per_atom import Blocks
-from lockstep.apps.lammps.spread.plan import Rebuilds, Run
+from lockstep.apps.lammps.spread.plan import PlannedRun, Rebuilds
 from lockstep.apps.md.config.conditions import Stretch
 from lockstep.apps.md.timestep.peers import Peers
 
@@ -28,7 +28,12 @@ _BLOCKS = (snapshot.IDS, snapshot.POSITIONS, snapshot.IMAGES)
 
 
 def declare(
-    step: lockstep.Step | Peers, system: System, run: Run, timestep: int, piece: Blocks, held: Any
+    step: lockstep.Step | Peers,
+    system: System,
+    run: PlannedRun,
+    timestep: int,
+    piece: Blocks,
+    held: Any,
 ) -> Any:
     """The last rebuild up to a timestep of the script, from that up to the one before."""
     pieces = step.gather([piece[name] for name in _BLOCKS])

@@ -16,7 +16,7 @@ from lockstep.apps.lammps.spread.plan import (
     Handover,
     Output,
     Plan,
-    Run,
+    PlannedRun,
 )
 from lockstep.apps.lammps.spread.writing import ENDS, MARK, Writer, constants
 from lockstep.apps.md.config.stages import Stage
@@ -67,7 +67,7 @@ class HandingOver(Writer):
 
         return handover.write(output, pieces, values, fill, given, self._files, held)
 
-    def _pauses_of(self, run: Run, begin: int, end: int) -> Collection[int]:
+    def _pauses_of(self, run: PlannedRun, begin: int, end: int) -> Collection[int]:
         return range(begin + (begin > run.first), end) if run.rebuilds else run.pauses(begin, end)
 
     def begin(self, peers: Peers, system: System, before: Any) -> dict[str, Any]:
@@ -125,6 +125,8 @@ class HandingOver(Writer):
         return step.snapshot(name_at(rebuilds.HELD, counted)) if step.partition == 0 else None
 
 
-def _held_after(step: lockstep.Step | Peers, system: System, run: Run, at: int, piece: Any) -> Any:
+def _held_after(
+    step: lockstep.Step | Peers, system: System, run: PlannedRun, at: int, piece: Any
+) -> Any:
     """LAMMPS's last rebuild up to the piece's timestep. It has that up to the one before."""
     return run.rebuilds and rebuilds.declare(step, system, run, at, piece, piece.get(rebuilds.HELD))
