@@ -23,7 +23,7 @@ from lockstep.client.remote import Cluster
 from lockstep.cluster.local.local import LocalCluster
 from lockstep.cluster.slurm.job_monitor import period_s
 from lockstep.cluster.slurm.origins import KEPT
-from lockstep.node.cpus import usable_cpus
+from lockstep.linux.cpus import usable_cpus
 
 
 @click.command(help=__doc__)

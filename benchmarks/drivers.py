@@ -15,7 +15,7 @@ from pathlib import Path
 
 import click
 
-from lockstep.node.cpus import usable_cpus
+from lockstep.linux.cpus import usable_cpus
 
 _ASE = """
 from ase import units

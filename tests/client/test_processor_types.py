@@ -4,7 +4,7 @@ import json
 import platform
 
 from lockstep.controller.core.metrics.totals import Accounts
-from lockstep.node.cpus import processor_type
+from lockstep.linux.cpus import processor_type
 from lockstep.protocol.control import Counters, Gauge, Meter
 from lockstep.protocol.record import Totals
 from tests.client.test_run_command import SMALL

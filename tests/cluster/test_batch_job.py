@@ -16,7 +16,7 @@ import pytest
 from lockstep import connect
 from lockstep.cluster.hosts import probe
 from lockstep.cluster.slurm import ending, job_monitor
-from lockstep.node.cpus import usable_cpus
+from lockstep.linux.cpus import usable_cpus
 from tests.cluster.batch import Batch
 from tests.cluster.rig import lockstep, processes_in, refusal, reserve_ports, words_of
 from tests.gang import rings

@@ -13,10 +13,10 @@ import lockstep as api
 from lockstep.client import access
 from lockstep.client.leader import Leader
 from lockstep.cluster import admin, launch, revocations, stopping
-from lockstep.cluster.machine import machine_name
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.dashboard import passes
 from lockstep.errors import LockstepError
+from lockstep.linux.machine import machine_name
 from lockstep.net.authority import Authority
 from lockstep.net.credentials import Credential
 from lockstep.net.vault_client import VaultClient
@@ -268,6 +268,6 @@ def test_a_container_is_on_the_machine_of_its_host():
     contained = ["unshare", "--uts"] + ["--map-root-user"] * bool(os.geteuid())
     if not shutil.which("unshare") or subprocess.run([*contained, "true"]).returncode:
         pytest.skip("needs namespaces")
-    script = "from lockstep.cluster.machine import machine_name; print(machine_name())"
+    script = "from lockstep.linux.machine import machine_name; print(machine_name())"
     inside = subprocess.check_output([*contained, sys.executable, "-c", script], text=True)
     assert inside.strip() == machine_name()

@@ -15,7 +15,7 @@ from lockstep.cluster.slurm import job_monitor, slurm, starts, takeover
 from lockstep.cluster.slurm.absent_hosts import Elsewhere
 from lockstep.cluster.supervisor import lockstep_command
 from lockstep.errors import LockstepError
-from lockstep.node.cpus import usable_cpus
+from lockstep.linux.cpus import usable_cpus
 from lockstep.protocol.record import Phase
 from tests.client.test_steering import OWN
 from tests.cluster.batch import Batch

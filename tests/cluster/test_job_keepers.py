@@ -9,7 +9,7 @@ import pytest
 from lockstep import connect, verify
 from lockstep.cluster.slurm import starts, takeover
 from lockstep.cluster.supervisor import lockstep_command
-from lockstep.node.cpus import usable_cpus
+from lockstep.linux.cpus import usable_cpus
 from lockstep.output.output import Output
 from tests.cluster.batch import Batch
 from tests.cluster.rig import lockstep, processes_in, words_of

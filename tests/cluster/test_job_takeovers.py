@@ -11,7 +11,7 @@ import pytest
 from lockstep import LockstepError, connect
 from lockstep.cluster.slurm import starts, takeover
 from lockstep.cluster.supervisor import lockstep_command
-from lockstep.node.cpus import usable_cpus
+from lockstep.linux.cpus import usable_cpus
 from lockstep.output import folder
 from lockstep.protocol.record import Phase
 from tests.cluster.batch import Batch

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from lockstep.node.cpus import usable_cpus
+from lockstep.linux.cpus import usable_cpus
 from tests.cluster.batch import Batch
 from tests.cluster.rig import alive, processes_in
 from tests.cluster.slurm_site import Site, is_possible

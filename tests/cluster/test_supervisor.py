@@ -11,7 +11,7 @@ import pytest
 from lockstep.client.leader import Leader
 from lockstep.cluster.local.local import LocalCluster
 from lockstep.errors import LockstepError
-from lockstep.node.cpus import usable_cpus
+from lockstep.linux.cpus import usable_cpus
 from tests.cluster.rig import alive, processes_in, words_of
 from tests.waiting import eventually
 

@@ -13,9 +13,9 @@ import msgspec
 import lockstep
 from lockstep.cluster.hosts.host import folder_of
 from lockstep.cluster.hosts.hosts import read_share
-from lockstep.cluster.machine import machine_name
+from lockstep.linux.cpus import usable_cpus
+from lockstep.linux.machine import machine_name
 from lockstep.net.authority import Authority
-from lockstep.node.cpus import usable_cpus
 from tests.faults.lab import Shape
 from tests.faults.observers import NodeWatch, Observers
 from tests.faults.trial import Trial

@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from lockstep.node.cpus import free_cpus
+from lockstep.linux.cpus import free_cpus
 from tests.faults.lab import Lab, Shape
 from tests.faults.meddler import Meddler
 from tests.faults.trial import Trial

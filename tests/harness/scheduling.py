@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from lockstep.node.cpus import usable_cpus
+from lockstep.linux.cpus import usable_cpus
 from tests.harness import batches, durations
 from tests.harness.early_news import EarlyNews
 

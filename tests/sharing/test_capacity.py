@@ -7,7 +7,7 @@ import pytest
 import lockstep
 from lockstep.controller.core.membership.nodes import NodeState
 from lockstep.controller.core.sharing import queue
-from lockstep.node.cpus import memory_bytes
+from lockstep.linux.cpus import memory_bytes
 from lockstep.protocol.control import Disk, Hello, Report
 from lockstep.protocol.record import Member, Phase, RunRecord, RunSpec
 

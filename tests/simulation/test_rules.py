@@ -10,7 +10,7 @@ from msgspec import structs
 
 from lockstep.controller.core.consensus.election import LEASE_S
 from lockstep.errors import LockstepError
-from lockstep.node import cpus
+from lockstep.linux import cpus
 from lockstep.node.core import events
 from lockstep.node.core.fencing import Follower
 from lockstep.protocol import client

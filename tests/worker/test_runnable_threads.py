@@ -13,7 +13,7 @@ import psutil
 import pytest
 
 import lockstep
-from lockstep.node.cpus import free_cpus, usable_cpus
+from lockstep.linux.cpus import free_cpus, usable_cpus
 from tests.gang.programs import gang
 from tests.waiting import eventually
 

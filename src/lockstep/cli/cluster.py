@@ -93,7 +93,7 @@ def start(
     elif slurm:
         status = launch.start_slurm(state, data, stand_in, interface, warn=_warn)
     else:
-        from lockstep.node.cpus import free_cpus
+        from lockstep.linux.cpus import free_cpus
 
         nodes = 2 if nodes is None else nodes
         cores = max(1, len(free_cpus()) // max(nodes, 1)) if cores is None else cores

@@ -31,8 +31,8 @@ from lockstep.client.packing import run_name
 from lockstep.cluster.local.run import Options, past_parameters, run_local
 from lockstep.errors import ProgramError
 from lockstep.linux import syscalls
+from lockstep.linux.cpus import usable_cpus
 from lockstep.model import tracebacks
-from lockstep.node.cpus import usable_cpus
 from lockstep.output import folder, steering
 from lockstep.protocol.environment import OF_TASKS
 from lockstep.protocol.policy import Policy

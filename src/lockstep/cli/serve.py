@@ -11,7 +11,7 @@ import click
 
 from lockstep import service
 from lockstep.cluster.logs import log_as_json
-from lockstep.cluster.machine import machine_name
+from lockstep.linux.machine import machine_name
 from lockstep.linux.syscalls import die_with_supervisor
 from lockstep.net.credentials import Credential
 from lockstep.net.tls import parse_address

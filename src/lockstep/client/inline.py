@@ -22,13 +22,13 @@ from lockstep.client import rank_count, seeded
 from lockstep.client.packing import Source, factory_of, run_name, with_arguments
 from lockstep.client.steering import tables_from
 from lockstep.errors import Ended, LockstepError, ProgramError
+from lockstep.linux.cpus import memory_bytes
 from lockstep.model import context, symbols, tracebacks
 from lockstep.model.gang import Gang
 from lockstep.model.pairing import check_pairing
 from lockstep.model.program import Program
 from lockstep.node.boards import shared_board
 from lockstep.node.core.scheduling.partition_graph import Flow, Part, waits_on
-from lockstep.node.cpus import memory_bytes
 from lockstep.output import joining, program_files, snapshots
 from lockstep.output import steering as steering_file
 from lockstep.output.folder import INLINE_RUN, SUMMARY, Provenance, Release, values_of

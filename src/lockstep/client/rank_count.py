@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
 from lockstep.errors import ProgramError, whole_number
-from lockstep.node.cpus import usable_cpus
+from lockstep.linux.cpus import usable_cpus
 from lockstep.protocol.client import ClusterStatus
 from lockstep.protocol.gang import RANK_COUNT, RANKS, spares_among
 from lockstep.protocol.policy import Policy

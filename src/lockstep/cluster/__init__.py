@@ -2,7 +2,7 @@
 
 In reading order:
 
-    Processes             supervisor, daemon, logs, machine
+    Processes             supervisor, daemon, logs
     The ways of starting  local, hosts, slurm
     A cluster that stays  launch, launch_record, stopping
     Its ledger            etcd_program, etcd_install, etcd_member

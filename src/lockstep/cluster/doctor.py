@@ -23,11 +23,11 @@ from lockstep.cluster.etcd_program import find_etcd
 from lockstep.cluster.hosts import probe, remote
 from lockstep.cluster.hosts.host import folder_of
 from lockstep.cluster.hosts.hosts import ClusterFile, Share
-from lockstep.cluster.machine import machine_name
 from lockstep.errors import LockstepError
 from lockstep.ledger.interface import Unavailable
 from lockstep.ledger.opening import open_ledger
 from lockstep.linux import memory_folder, syscalls
+from lockstep.linux.machine import machine_name
 from lockstep.net import tls
 from lockstep.net.credentials import Credential, Role
 from lockstep.protocol.drains import dispute
@@ -134,7 +134,7 @@ def examine_cluster(access: Access) -> list[Finding]:
 
 
 def _cores() -> Finding:
-    from lockstep.node.cpus import free_cpus, usable_cpus
+    from lockstep.linux.cpus import free_cpus, usable_cpus
 
     usable, free = len(usable_cpus()), len(free_cpus())
     found = f"{usable} usable, {usable - free} of them held by running nodes"

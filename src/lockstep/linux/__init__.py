@@ -1,4 +1,9 @@
 """What Lockstep asks of Linux beyond Python's library.
 
-In reading order: syscalls, oom, landlock, seccomp, memory_folder, preload.
+In reading order:
+
+    Calls               syscalls
+    The machine         machine, cpus, oom, memory_folder, silent_hosts
+    Starting a process  preload
+    Confining it        landlock, seccomp
 """

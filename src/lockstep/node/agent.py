@@ -15,13 +15,13 @@ from collections.abc import Collection
 from lockstep import beats, service
 from lockstep.board import Board
 from lockstep.errors import LockstepError
-from lockstep.linux import landlock, oom, syscalls
+from lockstep.linux import cpus, landlock, oom, syscalls
 from lockstep.net import dial
 from lockstep.net.credentials import Credential, Role
 from lockstep.net.frames import Codec
 from lockstep.net.link import Link
 from lockstep.net.tls import format_address
-from lockstep.node import confining, cpus, leaving, probe
+from lockstep.node import confining, leaving, probe
 from lockstep.node.boards import Boards
 from lockstep.node.children import Watchdog
 from lockstep.node.config import NodeConfig

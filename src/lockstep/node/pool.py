@@ -16,10 +16,10 @@ from dataclasses import dataclass
 
 from msgspec import structs
 
-from lockstep.linux import oom, preload, syscalls
+from lockstep.linux import oom, preload, silent_hosts, syscalls
 from lockstep.net.frames import Codec, frame
 from lockstep.net.link import Link
-from lockstep.node import children, confining, output_log, silence
+from lockstep.node import children, confining, output_log
 from lockstep.node.config import NodeConfig
 from lockstep.node.core import events
 from lockstep.node.core.effects import Execute, StartProgram, TellLauncher
@@ -251,7 +251,9 @@ class Pool:
             if worker.pid and worker.rows and now - self._row(worker.rows[0]).started_at > 1:
                 yield worker.pid
                 self._relieve_guest_of(worker)
-                if len(set(worker.hosts)) > 1 and self._timeouts < (count := silence.timeouts()):
+                if len(set(worker.hosts)) > 1 and self._timeouts < (
+                    count := silent_hosts.timeouts()
+                ):
                     self._timeouts = count
                     self._host.tasks.create_task(self._look_for_cuts(worker))
 
@@ -262,7 +264,7 @@ class Pool:
             self._keeper.relieve(core, host.pid, guest.pid)
 
     async def _look_for_cuts(self, launcher: Worker) -> None:
-        nodes = await asyncio.to_thread(silence.unanswered, launcher.hosts)
+        nodes = await asyncio.to_thread(silent_hosts.unanswered, launcher.hosts)
         if nodes and launcher.rows:
             self._tell(events.FromLauncher(self._run, launcher.rows[0], work.Unanswered(nodes)))
             self._host.wake()

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import lockstep
-from lockstep.node.cpus import usable_cpus
+from lockstep.linux.cpus import usable_cpus
 from tests.apps.drivers.driving import files_in, in_a_job, lines_of, plain, run, write
 from tests.cluster import rig
 from tests.cluster.batch import lines_in

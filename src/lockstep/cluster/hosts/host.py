@@ -260,7 +260,7 @@ def _services(share: Share, folder: Path, steering_notes: Path | None = None) ->
 
 def _allotted_cores() -> int | None:
     """A node keeps to its CPU mask by itself, but not every site has Slurm set one."""
-    from lockstep.node.cpus import usable_cpus
+    from lockstep.linux.cpus import usable_cpus
 
     allotted = os.environ.get("SLURM_CPUS_ON_NODE")
     return min(int(allotted), len(usable_cpus())) if allotted else None

@@ -21,9 +21,9 @@ from lockstep.cluster.hosts.host import data_folder
 from lockstep.cluster.hosts.hosts import ClusterFile, Host, read_share
 from lockstep.cluster.hosts.left_data import Left, LeftData
 from lockstep.cluster.hosts.remote import Outcome
-from lockstep.cluster.machine import machine_name
 from lockstep.errors import LockstepError
 from lockstep.linux import landlock
+from lockstep.linux.machine import machine_name
 from lockstep.protocol.confinement import NO_LANDLOCK
 from lockstep.words import few
 

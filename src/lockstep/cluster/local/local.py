@@ -15,11 +15,11 @@ from lockstep.controller.core.consensus.election import VACANT_KEY
 from lockstep.errors import LockstepError
 from lockstep.ledger.sqlite import try_to_put
 from lockstep.linux import landlock
+from lockstep.linux.cpus import block_memory_bytes, free_cpus, usable_cpus
 from lockstep.locks import remove_unheld
 from lockstep.net.authority import NAME, Authority
 from lockstep.net.credentials import Credential, Role
 from lockstep.net.tls import Address, format_address
-from lockstep.node.cpus import block_memory_bytes, free_cpus, usable_cpus
 from lockstep.output.folder import LocalShape
 from lockstep.protocol.confinement import NO_LANDLOCK, Allowance
 from lockstep.protocol.gang import WORKING_PREFIX, WRITTEN_VARIABLE

@@ -25,7 +25,7 @@ from lockstep.cluster.admin import ACCESS_FILE, forget_others
 from lockstep.cluster.local.local import LocalCluster
 from lockstep.cluster.local.prints import Listener, Prints
 from lockstep.errors import LockstepError
-from lockstep.node.cpus import usable_cpus
+from lockstep.linux.cpus import usable_cpus
 from lockstep.output import data_link, doubts, folder, losses, ownership
 from lockstep.output.file_errors import own_errors
 from lockstep.output.folder import LocalShape

@@ -23,8 +23,8 @@ from lockstep.cluster.local import run as single
 from lockstep.cluster.local import sweep_members
 from lockstep.cluster.local.local import LocalCluster
 from lockstep.errors import LockstepError, ProgramError
+from lockstep.linux.cpus import usable_cpus
 from lockstep.net.vault_client import Unavailable
-from lockstep.node.cpus import usable_cpus
 from lockstep.output import folder, ownership
 from lockstep.output import sweep as stored
 from lockstep.output.file_errors import own_errors
