@@ -94,7 +94,7 @@ class Gang:
                 if not self.division.pauses:
                     self._keeps_rows_until = now + sharing.FENCE_S
                     self._out.append(SettleAgain(sharing.FENCE_S))
-                self._muster(stint, table)
+                self._declare_ready(stint, table)
         lane.keeps_rows = stint is not None and now < self._keeps_rows_until
         if policy.lends:
             rows = lane.width if lane.waiting or lane.keeps_rows else running[lane.tenant]
@@ -233,7 +233,7 @@ class Gang:
             self._out.append(SettleAgain(wait_s))
         return wait_s == 0
 
-    def _muster(self, stint: Stint, table: CoreTable) -> None:
+    def _declare_ready(self, stint: Stint, table: CoreTable) -> None:
         record, step, cores = self.record, stint.step, sharing.cores_for(self.record, table)
         may_replay = stint.may_replay and not (stint.sizing or self.failed_steps.has_failed_trial)
         must_save = not may_replay or step == record.last_step or record.may_keep(step)
