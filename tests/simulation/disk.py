@@ -31,6 +31,7 @@ class Disk(Volume):
         super().__init__()
         self.files = {}  # By key: the manifest of each good piece or carried state.
         self.results = {}  # And all else that has homes.
+        self.inherited = set()  # Of an image: the copies that its original had yet to sync.
         self._copies = {}  # By file and key.
         self._on_stored = self._on_deleted = lambda _: None
 
@@ -67,6 +68,9 @@ class Disk(Volume):
         twin.unsynced = {path: twins[inode] for path, inode in self.unsynced.items()}
         twin.files, twin.results = self.files.copy(), self.results.copy()
         twin._copies = self._copies.copy()
+        segments = (inode for path, inode in self.inodes.items() if path.endswith(".segment"))
+        written = {each.key for inode in segments for each, _, _ in _entries(bytes(inode.data))}
+        twin.inherited = written - self.files.keys()
         return twin
 
     def lose_power(self, random):

@@ -19,6 +19,9 @@ def check_write(world, old, record, machines, began_at):
 
 def check_company(world, record, host, key):
     """The last result moves with partition 0: no new holder gets the state after it first."""
+    if key in host.disk.inherited:  # It came before the disk was put back, and was checked then.
+        host.disk.inherited.remove(key)
+        return
     result = record.key(Kind.RESULT, key.step, 0)
     if key.step == record.published and key == record.key(Kind.CARRY, key.step, 0):
         others = [each for each in world.hosts if each is not host and key in each.disk.files]

@@ -11,9 +11,10 @@ from lockstep.protocol.record import Phase
 from tests.simulation import faults
 from tests.simulation.faults import FAULTS
 from tests.simulation.program import Program
-from tests.simulation.scenario import play
+from tests.simulation.scenario import malleable_gangs, play, waiting_gangs
+from tests.simulation.sickness import sicken
 from tests.simulation.stories import RUN, Story
-from tests.simulation.verdict import judge
+from tests.simulation.verdict import await_calm, judge
 
 _BATCH = 10
 _FATAL = ("ruin_piece", "lose_last_machine")  # They can destroy every copy of something.
@@ -23,6 +24,29 @@ _FATAL = ("ruin_piece", "lose_last_machine")  # They can destroy every copy of s
 def test_the_promises_hold(first):
     outcomes = {seed: play(seed)[1] for seed in range(first, first + _BATCH)}
     assert {seed: problems for seed, problems in outcomes.items() if problems} == {}
+
+
+def test_the_seeds_that_have_shown_faults_of_the_checks():
+    assert malleable_gangs(7400656)[1] == []
+    assert waiting_gangs(7301531, like=sicken)[1] == []
+
+
+def test_an_order_waits_for_one_of_three_machines_if_another_was_drained_and_silent():
+    story = Story(nodes=3, steps=999, nodes_min=1).reach(2)
+    story.begin(faults.retire_node)
+    story.wait(20)
+    story.begin(faults.cut_from_all, 20, story.retired, "both")
+    story.wait(10)
+    dead, _ = (each for each in story.hosts if each is not story.retired)
+    story.begin(faults.destroy_machine, 0, dead)
+    story.begin(faults.kill_leader, 1)
+    story.wait(20)
+    story.owners[RUN].holds = 1
+    story.begin(faults.cancel_run, 1)
+    story.wait(60)
+    assert story.faults == 1 and story.leader.core.leader.registrar.absent() == [dead.name]
+    await_calm(story)
+    assert story.record.phase is Phase.CANCELLED
 
 
 @pytest.mark.parametrize("name", [name for name in FAULTS if name not in _FATAL])

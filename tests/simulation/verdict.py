@@ -51,11 +51,21 @@ def await_calm(world):
     def is_calm():
         mute = {machine for machine, _ in world.gone}
         mute.update(world.host(name).machine for name in world.replaced_disks)
-        if 2 * len(mute) >= len(world.machines) and world.clock.now - began > _ORDER_S:
+        if world.clock.now - began > _ORDER_S and _lacks_a_quorum(world, mute):
             faults.replace_destroyed_machines(world)
         return not (world.faults or world.brewing)
 
     world.run_until(is_calm, limit_s=1000, every_s=0.25)
+
+
+def _lacks_a_quorum(world, mute):
+    """A machine that is drained for good loses its vote if it falls silent."""
+    groups = [{*world.machines}]
+    if world.retired and world.leader and world.leader.core.leader:
+        voters = {name for each in world.leader.core.leader.registrar._voters() for name in each}
+        if world.retired.name not in voters:
+            groups.append({each.machine for each in world.hosts if each is not world.retired})
+    return any(2 * len(mute & each) >= len(each) for each in groups)
 
 
 def _operate(world, reasons, rather_drains):
