@@ -119,3 +119,43 @@ and two rounds do in place of three. Each round starts one step for each host, b
 | Before 22.05 | `--mem=0` on every step | The manual of 22.05's `srun`, under `--mem`. No older Slurm was run. |
 | GPUs before 22.05 | `--gres=none` on the short steps, only if the job has GPUs | Linaro Forge's notes report errors about GRES specifications in 21.08.0 to 21.08.4, so it is not given always. Not run. |
 | `OOMKillStep` | `--oom-kill-step=0` if `srun --help` lists it, and `SLURM_OOM_KILL_STEP=0` | The help text of a newer `srun`. No such Slurm was run. |
+
+## The takeover's rules in full
+
+If the next job's hosts have a copy of every piece of the snapshot, it *takes over*: it publishes every saved step, writes a checkpoint of the last, and goes on from there.
+For that the earlier run makes a few more steps, with your program if you have changed it. A program that [cannot continue the run](../docs/reference/cli.md#stopping-and-resuming) is refused, as is one with fewer steps than are saved.
+Earlier copies are deleted only once they are in a checkpoint, or the new run has taken over the output folder.
+
+| The job finds | What it does |
+|---|---|
+| Its hosts lack the next result. | It computes that again from the saved step, and goes on unless the output folder has another. |
+| They lack a piece, or their copies are out of date. | It goes back to the newest checkpoint. |
+| A result or kept snapshot is lost. | It goes back only if that brings it back, or if an absent host may have it. A job that ends the run without it exits with 1. |
+| One of its hosts does not answer. | It waits ten minutes. |
+| A killed takeover has left two histories. | It keeps the one that fits the folder and has the other's saved steps, and says so. |
+| The takeover fails otherwise. | It ends with an error, and the copies stay. |
+
+### Copies on other hosts
+
+A job that was not given the hosts with the copies replaces no saved step by another:
+
+1. It requeues itself and asks Slurm for those hosts, once for each run. Lockstep's next requeue drops that wish, and so does `scontrol update JobId=JOBID ReqNodeList=`.
+2. If it cannot ask, it computes again every step after the checkpoint that the earlier job published or saw saved, and compares their hashes. If there is no such step, it begins at the checkpoint before.
+   If all are the same, as with `md`, it goes on, and trusts that any later saved steps repeat too.
+3. If a step differs, or there is none to compare, it ends with an error that names those hosts.
+
+It cannot ask under `--nodelist` or `--no-requeue`, or if it wants other memory, cores, features or devices than the earlier job. Nor can it if those hosts are down, excluded, hidden by `PrivateData`, outside its partition, or more than its own.
+
+If two or more hosts, and at least half of the earlier job's, are absent, they may have gone on alone, so the job asks for them before any takeover. It never takes over that job's first host alone, nor hosts that the others went on without.
+
+After an error, submit the job with `--nodelist`, or add `--give-up-copies`. It then goes back to the checkpoint whenever it cannot take over, even if that is because a simulation has blown up in its saved steps.
+
+## What a job does about its site
+
+| At the site | What Lockstep does |
+|---|---|
+| `PrivateData=nodes` | Each host reports the address from which it reaches the first host. |
+| Slurm before 22.05 | It starts its job steps with `--mem=0`, which leaves the memory to other steps too. |
+| Defaults such as `SRUN_OUTPUT` or `SLURM_EXACT` | Its commands and tasks inherit only those of Slurm's variables that name the site or the job, such as `SLURM_CONF`, `SLURM_NETWORK` and `SLURM_JOB_*`. |
+| `OOMKillStep` | It turns that off for its own job step. |
+| LAMMPS with Open MPI | It hides the job step from MPI, and starts [the ranks](../docs/reference/lammps.md#cores) itself. |

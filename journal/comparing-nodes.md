@@ -46,3 +46,15 @@ Two machines that each repeat their own output, and not the other's, put their s
 
 The cost falls on a task that returns its host's name on exactly two machines, which now needs that word. The warning names it, in the run's first step.
 The worker reports the word with its second run, so graphs and shipped tasks carry nothing new. Such a task runs twice only once on each node.
+
+## The samples in full
+
+When a node joins a run, its first task of each name also runs on another machine, and the step is not saved until the outputs have been compared.
+That is repeated in the run's last step, and in between for under 1% of the time. If the outputs differ, up to five machines vote.
+A node is wrong if it is outvoted 16 times, and no other ever is. A task that is random, or differs everywhere, is not compared again.
+
+A gang's ranks instead all compute one *probe*: when they start, after a replay, after the last step or a node's last, and in between for under 1% of the time. That step is not saved until the machines have voted.
+The probe has the C library's functions, vector arithmetic and the program's own part, which for `md` is its potential.
+
+A node that was wrong from the start has spoilt nothing. Otherwise the steps since the last good comparison are *in doubt*, with all that follows from them. A failed probe also puts the last 16 good ones in doubt.
+If a run has only two machines, and each repeats its own output but not the other's, their steps are in doubt too. The order of a set, the folder of an input and what an object's arrays leave unfilled are no difference.

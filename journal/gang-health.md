@@ -88,3 +88,16 @@ Shorter steps do the same today, and 512 nodes with a loss every 86 hours would 
 - A node that freezes for 1 s in 3 runs up no debt. Its agent could report the gaps between its ticks.
 - `--gangs --sick --seeds 313` waits for a destroyed machine after a power cut, as the guarantees say. Both copies of a piece had rotted, and that keeper may hold the result that stands in for it. The simulation's operator now expects this.
 - Seed 900335 failed a gang as stalled, 7 s after it began behind a cut link. Its fences were not counted among the messages on their way. They are now.
+
+## The rules in full
+
+That includes `md`. Ranks cannot be tried again one by one, so each of these costs a recovery.
+
+| On the node | What happens | First set aside for |
+|---|---|---|
+| A rank is killed or stopped, or raises one of those errors | The gang leaves the node the second time. | 2 min |
+| MPI's connections break | It leaves the third time. | 2 min |
+| A rank hangs | It leaves once others have waited 5 s for a rank that neither computes, reads nor writes, or 30 s for one that sleeps. The limit is at least eight times the longest such wait that has ended. | 2 min |
+
+A rank that waits as long in its second try is left alone, and its first node is taken back. No step is interrupted if ranks on over a third of the machines are late,
+or while a late rank computes, unless the gang is [`steady`](../docs/reference/gangs.md#sick-nodes), as `md` is.

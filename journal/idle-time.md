@@ -112,3 +112,39 @@ real melt of 108,000 atoms on 2 × 2 cores they came to 49.0 of 49.8 core-second
   while a stranger took the busy ones.
 - A wide task that is preempted looks like one that leaves its cores unused. One whose threads spin looks fully busy.
 - When a different node's disk is last in each step, part of the wait stays under `publishing`. With random write times on four simulated nodes, the disk got 66% to 94%.
+
+## The status line in full
+
+The line comes from [what each core-second went to](../docs/reference/output.md#where-the-time-went) in three to six steps, and at least two seconds. *Lost time* is that outside the program's own code. A wait for another node counts under whatever that node was doing.
+
+- Below an efficiency of 80%, it names the largest cause, or waits for saving if they take a fifth of all time. A cause stays until another is 1.4 times as large, or the efficiency reaches 85%.
+- It also names a measurement, view or function that takes a fifth of the computing time.
+- A gain is an estimate, in simulated time an hour. In [trials](idle-time.md#advice-and-following-it) the real one was between half and four times that. `no one change would gain much` means that none is expected to gain a tenth, usually because the system is small for its cores.
+- A remedy names a key of the run file, or has [your program's words](../docs/reference/programs.md#reference). A change outside `[analysis]` needs a new run, which can [start from a kept snapshot](../docs/reference/md.md#exporting-and-branching).
+
+| The line says | It means |
+|---|---|
+| `compute-bound`, `simulation-bound, with`, `analysis-bound, with` | The cores are busy. Only more cores or less work would help. |
+| `too few partitions` | Cores wait, and the run has fewer partitions than nodes. |
+| `small system` | The gang already has all the ranks that it can use. |
+| `too few tasks`, `too many tasks` | With more tasks side by side, cores would wait less. With fewer, the runtime would have less work. |
+| `short tasks`, `short steps` | The runtime's work around each task, or each step, is the limit. |
+| `hot partition` | Cores wait for a partition that costs at least twice the mean of the others. |
+| `serial task` | Cores wait for a task that only one of the node's partitions has. |
+| `wide task` | A [threaded task](../docs/reference/programs.md#threaded-code) leaves cores unused. |
+| `uneven load` | Nodes wait for one that has more work. |
+| `dependences` | Tasks wait for each other, and no single one is to blame. |
+| `analysis-bound: the simulation waits` | It is at the lag limit, or waits for a node that is busy with the analysis. |
+| `memory-bound` | The node has room for only one snapshot, so the simulation and the analysis take turns. |
+| `network-bound` | Cores wait for that node's halos or second copies. |
+| `disk-bound` | The next result waits for that node's disk, or its check of the input files. |
+| `publishing` | The next result waits for a different node in each step, or for the leader. |
+| `unfolding` | The time goes to `simulate` and `analyse`, which declare the tasks. |
+| `halos: sending`, `saving` | That work takes CPU time from the tasks. |
+| `blocked tasks` | Tasks hold their cores while they wait for a file, a lock or `time.sleep`. |
+| `slow node` | The node has under 70% of the others' speed, or under half of their clock. This cause is named at any efficiency. |
+| `other processes`, `overloaded` | Something else uses most nodes' CPUs. With the second, even their reports are late. |
+| `shared cores` | The node has more runs than cores, or another run is slow to give cores back. |
+| `loading the program` | A new node is still loading it. |
+| `policy P leaves cores idle` | The [policy](../docs/internals/architecture.md#moving-cores-and-work) keeps ready tasks from free cores. |
+| `held to its fair share` | It could use more cores, but other runs want them. |

@@ -35,3 +35,30 @@ Real processes, 8 nodes of 2 cores with sleeping tasks, one run each, as a share
 - Two slow disks that are partners accuse nobody.
 - A slow disk is noticed only once the run has used up its lead over the saving.
 - A rack that flaps is set aside node by node. A gang still rolls back twice for a node that flaps more slowly than every 12 s.
+
+## The rules in full
+
+What Lockstep sees for itself counts for all runs. The node then gets no partitions and no copies, but still serves its copies and runs tasks for other nodes.
+
+| The node | First set aside for |
+|---|---|
+| was out of reach, keeps restarting, or keeps losing links | 2 s for each node of the cluster, up to 30 s. To keep P5, a gang waits 12 s at most, and if a step with its launch takes over 9 s, only for a node that keeps going again. |
+| has a disk that keeps failing | 20 s after three errors in 30 s, or 1 min after a second spell without writes |
+| holds a run up with a disk that is three times as busy as all its partners' together | 5 min |
+| holds a run up with a link that carries under 128 Mbit/s, and under a sixth of what two other machines carry between them. It then runs no tasks either. | 5 min |
+
+What a program's tasks show counts only for their run, since the program may be to blame. The node then gets none of that run's tasks.
+If the tasks of two users have failed or gone wrong only there, it gets those of no run.
+
+| On the node | What happens | First set aside for |
+|---|---|---|
+| Workers die | Each task's second try is on another machine. If it fails there too, it comes back. | 2 min |
+| A task kills 4 workers, or raises `OSError` with `EIO`, `ESTALE`, `ENOMEM`, `ENOSPC`, `EROFS` or `ENFILE` | The run recovers without that machine. It fails if the same task fails on a second machine, or three tasks in one step. | 4 min |
+| Memory runs out | The kernel kills tasks and ranks first, the largest of them before the rest. Then comes the node, which is started again, and never its host before that. A task gets two tries on each of two machines, and a gang four in all. | 4 min |
+| The program does not load, whatever the error | The run recovers without that machine, as above. | 4 min |
+| A task hangs | After 1.5 s and eight times the longest of its name (15 s for the first), it also starts on an idle core elsewhere, or a wide one on an idle node. The first run to end counts, and only then may the other be killed. | 2 min |
+| A task gives [other numbers](../docs/operating/health.md#wrong-numbers) | The run recovers without the node. | 24 h |
+
+## Workers that die with one machine left
+
+While only one machine is up, the run waits for a second. If only one has cores, a run whose workers get `SIGKILL` or `SIGTERM` tries again every 10 s, within the limit for recoveries, unless memory has run out.

@@ -24,3 +24,9 @@ A record names the engine with which its run started or resumed. The queue bars 
 
 So a fix to the controller, the vault or the commands rolls through without a recovery. Any other release splits the cluster in two.
 0.7.0 speaks differently, so the step from there needs a stop.
+
+## The rules in full
+
+- A host loads no program between its upgrade and its restart. A new run gets the newest release.
+- A run keeps to nodes with the same last checksum until the new one has more cores, counting hosts that are off unless they are drained. It then goes over in one recovery, at a step that `run.json` names.
+- It goes back to an earlier version only when it is resumed, or all its nodes restart together.

@@ -68,3 +68,22 @@ The first version read the nodes' last reports. They begin at zero and swing wit
 to use more partitions. The verdict now rests on whole published steps. A busy disk is not a bottleneck by itself, and a
 disk that really held the run back read under 80% busy. So the disk, the network and the analysis are blamed only when
 latency ÷ step time shows that the simulation waits at the lag limit.
+
+## The rules in full
+
+| Rule | What the leader does |
+|---|---|
+| Demand | It counts a run's running tasks plus half of its ready ones, over whole steps of at least 4 s in all. At first it assumes four for each partition. The cap is the cores of as many nodes as the run may use. |
+| Fair share | It gives all users equal numbers of cores, and passes on what one cannot use. It splits a user's share among that user's runs in the same way. Past use does not count. |
+| Starting | It starts a user's runs in order: the first as soon as there is room, and a further one while the demand of the others is below 1.5 times the user's share. A user who is alone gets at least two at once. |
+| Packing | It gives a run the fewest nodes that hold its share, so its cores can be off by about one node. It prefers empty nodes, larger ones for a run that is short of cores, and those with the memory that the run has used. It moves a run to less memory only if that is twice its use. |
+| Growing | It gives idle nodes to runs that have shown a use for them, up to one for each partition. |
+| Slow nodes | If the run's [policy](../docs/internals/architecture.md#moving-cores-and-work) moves work, it exchanges a node at under 35% of the median speed for an idle one. If none is idle, the run's other nodes take its partitions, memory permitting. |
+| Giving back | A node's new run works there once its program has loaded. The old run's partitions leave within four steps, or a gang's within five, and nothing is computed twice. |
+| After a fault | It returns a node that comes back to the runs that had lost it. For 30 s, or until the leader changes, it takes no node from them, except to keep `--nodes-max`. |
+| A run that waits | After 30 s of [waiting for silent machines](../docs/reference/guarantees.md#when-a-run-waits-for-you) or a lost program, others get its cores until it goes on. |
+| Within a node | It grants cores in proportion to the runs' shares. A run whose policy lends also borrows idle cores. While their owner is at work there, that excludes tasks that are unmeasured, or take over 0.25 s and over twice as long as the owner's. |
+
+A user's further runs start only while the cluster is within half of both limits, which keeps room for other users. A run overtakes a first run that waits only if that one also fits beside it and all others that have overtaken it, so it is not delayed.
+
+Once they have run for 30 s and keep another run from starting a task, or from half of its cores on a node, the runs take turns of 30 s, on all their nodes at once. While a node of one core changes runs, that begins at 2 s, or four times the other run's tasks if that is more. Suspended tasks lose no work, and the time counts as `blocked tasks`.
