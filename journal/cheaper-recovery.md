@@ -57,3 +57,7 @@ Gangs have no tasks to note. The other design has each node log the halos that i
 
 With one domain for each node, local recovery saves cores and no time. With a domain that can be cut, a log that costs 1% of the speed pays only if a node is lost every 11 minutes.
 Where losses are that frequent, shorter steps do as well: at 2 s, a global restart loses 12%.
+
+## What a node keeps
+
+For that a node keeps the inputs and outputs of tasks of 5 ms or more (16 ms on 32 cores) until their step is safe, up to 20 MB for each second of the task. It also keeps the last inputs that it shipped to each peer, if they are as small.

@@ -58,3 +58,14 @@ its input. One stream writes it in partition order, so equal runs give equal byt
 300 for the lab's 1.5 GB, but too slow to follow 1.5 GB *a node*. Such a fetch falls behind, and does not hold up the run.
 
 A snapshot that is gone from every node leaves a note in its place. The first version stopped the fetch there, which withheld results that were safe.
+
+## How each copy reaches its homes
+
+| Copy | Where it stays | How it gets there |
+|---|---|---|
+| The result of step n | Pair ⌊n / 16⌋ mod P | The two keepers and the holders of partition 0 store it first, and hold it until 16 to 31 later steps are published. |
+| The kept piece of partition p, out of N partitions | Pair ⌊p × P / N⌋ | Its owner sends it after its step is saved, and before it is analysed. |
+| The written copy of partition p in step n | Pair (⌊p × P / N⌋ + ⌊n / 16⌋) mod P | Its owner sends it after the analysis, and the result waits for that. In the steps that the record's `written` names, every partition has one. |
+
+A home or a keeper fetches what it lacks, or finds damaged, from the other nodes that the record names. Any other node deletes its copy
+once both homes have read theirs back. When a reader asks a keeper for an old result, the keeper relays it from the result's homes.

@@ -64,3 +64,26 @@ it asks the leader for the record.
 - **Three writes per copy** (head, data, mark) held near-empty steps to 60 a second at 21 core-ms
   each. Staging small entries for one write before the fsync, and joining replies, gave about 100
   at 11 core-ms.
+
+## The checks at rest in full
+
+A vault reads back its archives, its bundles, and the snapshots and carried state of runs that are stopped or have stood still for an hour. It reads from the disk itself, at up to 16 MiB/s, and logs and replaces a bad copy.
+The first pass is within ten minutes of its start, and each further one after 12 to 24 hours, or at once when any read meets a bad copy.
+A bundle's unpacked files are checked whenever its program starts or fails, and before anything that its tasks made is stored. Prepared inputs leave that last check once a step is published.
+
+A bundle that the record does not name is removed when the run next starts, or after a day if it had come in the last ten minutes. A node keeps copies of a run whose record it lacks, and asks the leader for that.
+
+## When the disk fills
+
+A write that does not fit waits, and the node reports a full disk. Less urgent writes must leave more space free, so that the oldest step can still finish. In this table, the *floor* is 1/16 of the file
+system, and at most 256 MiB.
+
+| Write | What it must leave free |
+|---|---|
+| Records; carried state of the oldest unpublished step | Nothing. They may use the ballast. |
+| A result | An eighth of the run's archive, and as much again up to 8 MiB. It may use the ballast. |
+| A kept piece, or a written copy | The floor, and the same share of its archive |
+| Pieces of the oldest unpublished step, rebuilt copies, later carried state, bundles | The floor |
+| Pieces of later steps | The floor, and the largest step of every active run |
+
+A run needs room for two steps to make any progress.

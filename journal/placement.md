@@ -127,3 +127,18 @@ It still has only one in its first minute, because a step that has begun stays w
 `tests/simulation/test_move_model.py` goes through 240,912 states, and in each runs the real search for every set of silent, restarted and emptied nodes.
 Its first finding was in the old code. A step that had never been computed counted as destroyed, which fails the run, if its holders had restarted and the next step's
 holder was silent after a move. Silence was taken for a sign that the next step was saved. Only two copies of the same partition's next piece count now.
+
+## A move, step by step
+
+A move changes a partition's owner first, and its holders later:
+
+| When | What happens |
+|---|---|
+| Step n is saved. | The leader now knows what each partition cost, and commits the owners of step n + 2. Step n + 1 is running meanwhile, so no node waits for the decision. |
+| The old owner finishes step n + 1. | It sends the piece, and later the carried state, from its memory to the new owner (`node/core/replication/migration.py`). |
+| The new owner finishes a step. | It sends the piece to the old holders. The second holder gets it only once the piece of the step before is on both. |
+| The run reaches the first step that had no credit when the move was decided. | The new owner and its partner become the holders. |
+
+So the holders of a step never change once the step has its credit, and a recovery does not need to know which node computed it.
+If a step has under 2 s of work, the leader commits its owners earlier, together with its credit, which lets the simulation run further ahead of the saving.
+For 16 steps after a move, it does that only for steps of under 0.1 s.

@@ -359,3 +359,8 @@ But a leader cannot tell a backup from an ordinary failover before the nodes hav
 | **Wait for the nodes that are heard, and for their later records to be committed** | Chosen. They answer within a round trip, and the grace period bounds the wait. |
 
 A run whose nodes are all away can still show as the backup had it. Nothing could know better then.
+
+## The voters' quorums
+
+An attempt begins only with a holder of every piece, with voters on two machines, and, if there is an arbiter, with that or both holders of some piece. Each quorum meets one of those.
+Where only a drained node can be a third machine, it votes while it is up. A run that has not started has its keepers and an arbiter as voters, and gets new ones after a search if one goes.
