@@ -6,10 +6,11 @@ import pytest
 
 from lockstep.client import access
 from lockstep.cluster import admin
+from lockstep.durable import replace_file
 from lockstep.errors import LockstepError
 from lockstep.protocol.record import Phase
 from tests.cluster import rig
-from tests.faults import loads
+from tests.faults import disks, loads
 from tests.faults.lab import Lab, Shape
 from tests.waiting import eventually
 
@@ -26,15 +27,31 @@ def when(run, condition):
     return eventually(look, 120)
 
 
-def test_a_run_stops_at_a_fork_and_its_folders_fail_until_it_is_resumed(tmp_path):
+def hold(lab, run, gate, step):
+    """Stops the analysis before a step, so that no result is half stored.
+
+    A result that a disk has without its carried state may have been seen, and stops the run sooner.
+    """
+    replace_file(gate, str(step).encode())
+    record = when(run, lambda status: status.record.published == step - 1).record
+    for disk in map(lab.disk, record.plan.holders):
+        eventually(lambda disk=disk: disks.published(disk, run.id) == step - 1, 120)
+    return record
+
+
+@pytest.mark.parametrize("forgotten", [0, 2])  # Results that all nodes know, and the backup lacks.
+def test_a_run_stops_at_a_fork_and_its_folders_fail_until_it_is_resumed(tmp_path, forgotten):
     with Lab(tmp_path, Shape("sqlite")) as lab, contextlib.ExitStack() as stale_off:
         program = loads.write("gated", tmp_path / "program", 1.0)
+        (gate := program.with_name("analysis")).write_text("2")
         run = lab.cluster.submit(program, policy="lend", nodes_min=4)
-        layout = when(run, lambda status: status.record.published >= 1).record.plan.layouts[-1]
+        hold(lab, run, gate, 2)
+        lab.back_up("m0")
+        layout = hold(lab, run, gate, 2 + forgotten).plan.layouts[-1]
         stale = [node for node, partner in layout.partner_of.items() if node > partner]
         current = sorted(set(lab.nodes) - set(stale))
-        lab.back_up("m0")
         stale_off.enter_context(lab.down(*stale))
+        gate.unlink()
         fork = run.status().record.published + 5  # No earlier step can differ.
         when(run, lambda status: status.record.published > fork)
         seen = next(run.results(fork))
