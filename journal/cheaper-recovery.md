@@ -60,4 +60,4 @@ Where losses are that frequent, shorter steps do as well: at 2 s, a global resta
 
 ## What a node keeps
 
-For that a node keeps the inputs and outputs of tasks of 5 ms or more (16 ms on 32 cores) until their step is safe, up to 20 MB for each second of the task. It also keeps the last inputs that it shipped to each peer, if they are as small.
+In up to a sixteenth of the blocks' memory, which it gives back when a task needs it, a node keeps the inputs and outputs of tasks of 5 ms or more (16 ms on 32 cores) until their step is safe, up to 20 MB for each second of the task. It also keeps the last inputs that it shipped to each peer, if they are as small.

@@ -37,3 +37,8 @@ Such a run held every drain of its nodes until the silent ones returned, althoug
 Copying only the snapshots was the first try, and would have helped for some 16 steps: after that nearly every node is a home of results too.
 Once copies have moved, the inventories are out of date, so any news begins another generation. Otherwise a search could miss the heirs, and call a piece lost.
 A record that a lost ledger has left behind is not touched, since its keepers must first say what they served. After a power cut the drain still waits, because the run needs that node's answer.
+
+## Hosts that leave the cluster file
+
+`cluster stop FILE` also stops hosts that only the file knows, and fails if a node is running that neither it nor the state folder knows. A host that was taken out of the file is not stopped twice.
+If the state folder is a copy, or all data folders have changed, a start forgets such hosts, and until then `stop FILE --erase` is refused. A data folder never goes back to former keys.

@@ -91,11 +91,11 @@ Shorter steps do the same today, and 512 nodes with a loss every 86 hours would 
 
 ## The rules in full
 
-That includes `md`. Ranks cannot be tried again one by one, so each of these costs a recovery.
+Ranks cannot be tried again one by one, so each of these costs a recovery.
 
 | On the node | What happens | First set aside for |
 |---|---|---|
-| A rank is killed or stopped, or raises one of those errors | The gang leaves the node the second time. | 2 min |
+| A rank is killed or stopped, or raises an error of the machine | The gang leaves the node the second time. | 2 min |
 | MPI's connections break | It leaves the third time. | 2 min |
 | A rank hangs | It leaves once others have waited 5 s for a rank that neither computes, reads nor writes, or 30 s for one that sleeps. The limit is at least eight times the longest such wait that has ended. | 2 min |
 

@@ -71,8 +71,8 @@ The medians are 6% and 4% longer, and the ranges overlap. So the fixes cost a fe
 
 Against `mpiexec`, with the start, 0.8.0 had 0.83, 0.77, 0.84 and 0.78 for charges, shear, the indenter and ReaxFF, in one or two runs on another day. The [manual](../docs/reference/performance.md#scripts-as-gangs) has 0.9.1's figures. Its worst runs all fell in one round, in which the CPUs waited 65 s for their host, against 14 and 5 s.
 
-## When a state is wanted all the same
+## When a state is wanted, and the trial
 
 Under `replay=True`, a state is also wanted in kept steps, the last step, the one before a move, and the first after a replay.
 
-A second gang repeats two steps beside the first. If its checked values or its state differ, or it fails, or sets `replay_may_differ`, every step still wants a state. So does a step after one without a checked value. The node's log has the verdict.
+In the trial, a second gang repeats two steps beside the first. If its checked values or its state differ, or it fails, or sets `replay_may_differ`, every step still wants a state. So does a step after one without a checked value. The node's log has the verdict.

@@ -138,3 +138,13 @@ The two leads are the `pause`, which would spare a hidden second thread of the c
 ## Which outputs and restart files travel
 
 For `read_restart state.*`, the newest file travels, or all if `shell` may remove one. Earlier outputs that the script only overwrites stay at home. One that it appends to travels, so the file in `whole/` begins with it. Of a series with `*`, those files travel whose timesteps may yet come.
+
+## Fine points of steps and columns
+
+- A step ends once its minimisations have done `timesteps_per_step` iterations, and 2 million atoms times iterations. Styles that cannot be cut pause only between two commands. After the last run, such a `minimize` is a step of its own if it may be long.
+- If a result can make a script longer, or it has over 100,000 runs, progress is counted against the most steps that its minimisations can take, or else against 1,000,000.
+- The check of the snapshot is made in the first step of each `run`, and then about every 100 timesteps.
+- A column keeps LAMMPS's own name if `colname` gives it that of another value.
+- `msd` does not jump where `change_box`, `read_data` or `set image` changes image flags or the box without moving atoms. An added atom counts as new even if it takes the id of one that has gone.
+- A file's part that is not `continued` starts it afresh, as when `write_restart` uses a name again. An empty file is published too. A snapshot keeps the outputs that the rest of the script can name.
+- A replay compares the thermo columns where a snapshot has no atoms. It cannot arrive at the saved state if the last saved step has none.

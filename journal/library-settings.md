@@ -71,7 +71,7 @@ The locale counts only if the user's code names `setlocale`, because window tool
 
 ## Environment variables
 
-Environment variables do not travel either. The run fails likewise if your code reads one while it loads, or names one that your script has set, and a node has another value or is alone in having one. To get a node's own value, read it in `warm_up` or in a task.
+Environment variables do not travel. A run fails before its first step if your code reads one while it loads, or names one that your script has set, and a node has another value or is alone in having one. To get a node's own value, read it in `warm_up` or in a task.
 Variables that describe a machine may differ, such as `SLURM_*`, `OMP_*`, and paths under names like `SCRATCH` or `*DIR`. So may one that only the nodes have, if you look it up without a default and its name has a word like `HOST`, `NODE`, `RANK`, `CPU`, `GPU`, `CORE`, `THREAD`, `DEVICE`, `JOB`, `PORT` or `MEM`.
 The run also fails if the program names an `input_file` on a node that has not travelled.
 

@@ -87,3 +87,7 @@ system, and at most 256 MiB.
 | Pieces of later steps | The floor, and the largest step of every active run |
 
 A run needs room for two steps to make any progress.
+
+## Who is blamed for a full disk
+
+A task or a gang that fails on a full disk only pauses its run, unless the run's own processes wrote over a quarter of the last room, or started when there was none. A disk counts as hung after 15 s, or later if it has been very slow in the last hour.

@@ -43,3 +43,8 @@ With run-length deflate, the file is also smaller: 2.06 MB against 2.56 MB.
 Mitsuba's LLVM variant is usually its best, and up to about four times as fast as the scalar one. With camera rays alone it takes 1.9 to 3.9 times as long as our
 whole frame, and with one ray to the sky 4.6 to 13 times. It is a general renderer whose sky rays have no length limit, so this compares
 the cost of a picture, not of a ray.
+
+## What a frame shows
+
+Each visible point sends 15 rays to the sky and one to a lamp. Each half of a bond has its atom's colour, and shows if both atoms do. A transparent background has the fog and the letters of white.
+Colour-blind readers can tell the first seven colours of types apart, and also those of the structures.

@@ -20,3 +20,7 @@ A task also had four tries on each of two machines, and each try must fill the m
 ## Not measured
 
 The tests check the scores of real processes, and the tries in the simulation. None has met the kernel's own killer, which needs a memory cgroup.
+
+## Holding back
+
+If a task is refused memory although the simulation already runs fewer steps ahead, the run recovers and holds back further, until it stops. Partitions move to a node only while it can hold six snapshots and carried states of them, and a run gives up no node whose memory it needs.

@@ -78,6 +78,6 @@ That gives 12 neighbours in fcc and hcp, 14 in bcc and 4 in diamond. Of two phas
 The default is 3.2 Å if there is no such shell, as in a gas or a molecular liquid, or if the gap lies beyond both 9 Å and 1.5 cutoffs, as in a gas that begins as a lattice.
 In `si`, `cgs`, `micro` and `nano` units, particles that lie over 100 nm apart without a shell have no default, nor have any of which 200 fit into a cube of that distance. Their steps publish `neighbours_not_measured` in place of coordination and clusters.
 
-For a script that LAMMPS runs, *the cutoff* on this page is not the pair style's: it is 2.5 σ, 5 Å in `metal` and `real` units, and otherwise about 2.3 mean spacings. A dump has 2.52 σ, 6 Å or 2.4 mean spacings.
+For a script that LAMMPS runs, the analysis's *cutoff* is not the pair style's: it is 2.5 σ, 5 Å in `metal` and `real` units, and otherwise about 2.3 mean spacings. A dump has 2.52 σ, 6 Å or 2.4 mean spacings.
 A script's first atoms are the largest system up to its first `run`. The gap is measured where that run begins. Steps before it, as of a `minimize`, use the gap of the unrelaxed atoms, and so does a script without a `run`.
 The distances then stay the same, however thin the box is: an atom's periodic images count as its neighbours.

@@ -84,6 +84,6 @@ latency ÷ step time shows that the simulation waits at the lag limit.
 | A run that waits | After 30 s of [waiting for silent machines](../docs/reference/guarantees.md#when-a-run-waits-for-you) or a lost program, others get its cores until it goes on. |
 | Within a node | It grants cores in proportion to the runs' shares. A run whose policy lends also borrows idle cores. While their owner is at work there, that excludes tasks that are unmeasured, or take over 0.25 s and over twice as long as the owner's. |
 
-A user's further runs start only while the cluster is within half of both limits, which keeps room for other users. A run overtakes a first run that waits only if that one also fits beside it and all others that have overtaken it, so it is not delayed.
+A user's further runs start only while the cluster is within half of its limits on memory and on the number of runs, which keeps room for other users. A run overtakes a first run that waits only if that one also fits beside it and all others that have overtaken it, so it is not delayed.
 
-Once they have run for 30 s and keep another run from starting a task, or from half of its cores on a node, the runs take turns of 30 s, on all their nodes at once. While a node of one core changes runs, that begins at 2 s, or four times the other run's tasks if that is more. Suspended tasks lose no work, and the time counts as `blocked tasks`.
+Once a run's tasks have run for 30 s and keep another run from starting a task, or from half of its cores on a node, the runs take turns of 30 s, on all their nodes at once. While a node of one core changes runs, that begins at 2 s, or four times the other run's tasks if that is more. Suspended tasks lose no work, and the time counts as `blocked tasks`.

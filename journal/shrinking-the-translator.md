@@ -29,3 +29,17 @@ Random scripts of `tests/apps/lammps/random_scripts.py` were compared with plain
 | By `lockstep run` on 2 or 3 nodes | 12 | 23 |
 
 A gang must be compared with as many plain ranks, since `create_atoms` numbers the atoms by rank.
+
+## Fixes on the same atoms
+
+| Fix | It leaves the script to LAMMPS |
+|---|---|
+| Any integrator | On atoms of another |
+| `nvt`, `npt`, `temp/berendsen`, `temp/rescale` | On atoms of another of these, or of `fix move` |
+| `npt`, `nph` | On fewer than all atoms, or in a box with an `s` face |
+| `deform` | Beside `move` or `dt/reset` |
+| `nph` | If the atoms' temperature is changed between a `run 0` and its first run |
+| `move` | If its group changes, a command places atoms anew, or the timestep is reset, while it is defined |
+| `print`, `ave/time` | If a later fix changes their values within the timestep. Define them last. |
+
+Groups that are made after a run count as sharing atoms unless their definitions rule that out, as `subtract` does, or two blocks that are side by side.

@@ -69,6 +69,6 @@ The scripts of the tests of styles were rehearsed whole, and with a limit of 50 
 
 ## What the rehearsal builds
 
-Of a system with over 50,000 atoms, or 5,000 under a costly potential, it builds only a few thousand, so it takes about a second at any size. A length that follows from the atoms or the box is then left open.
+Of a system with over 50,000 atoms, or 5,000 under a costly potential, the rehearsal builds only a few thousand, so it takes about a second at any size. A length that follows from the atoms or the box is then left open.
 An error that only the true atoms show before the first timestep fails the run without a step, so you can correct it and keep the output folder.
 It still reads all atoms of a restart file, a dump, or a data file with sections for fixes or shapes. It builds all of a lattice that fills under a twentieth of the box, or that the script then nearly deletes.
