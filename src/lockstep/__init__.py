@@ -4,7 +4,7 @@ import datetime  # noqa: F401 (msgspec crashes later if Ctrl-C meets its own imp
 import importlib
 from typing import TYPE_CHECKING, Any
 
-__version__ = "0.9.3"
+__version__ = "0.10.0"
 
 if TYPE_CHECKING:
     from lockstep.bundle.findings import computed_once as computed_once

@@ -97,7 +97,7 @@ def first_box(
 ) -> NDArray[np.float64]:
     """Rows of three: the prism, the timestep between zeros, the periodic axes and any history.
 
-    Before 0.9.3 it ended with the timestep, and its atoms may have been wrapped.
+    Before 0.10.0 it ended with the timestep, and its atoms may have been wrapped.
     """
     rows: list[Any] = [*prism, (0, timestep, 0), periodic]
     if history:

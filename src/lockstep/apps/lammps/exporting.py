@@ -109,7 +109,7 @@ def why_no_atoms(report: Report) -> str:
 
 def _restart_file(whole: dict[str, Any], step: int) -> Iterator[bytes]:
     if restart_files.BASE not in whole:
-        why = whole.get(whole_state.FAILURE) or "it has no atoms, or is of a release before 0.9.3"
+        why = whole.get(whole_state.FAILURE) or "it has no atoms, or is of a release before 0.10.0"
         raise LockstepError(f"step {step} has no restart file: {why}")
     return restart_files.joined(whole)
 

@@ -24,7 +24,7 @@ _OF_THE_START = {snapshot.STARTS, snapshot.FIRST_ATOMS, snapshot.FIRST_BOX}
 _WHEN = "setup and moment"
 _BYTES_PER_ATOM = 64
 _UPSET = (
-    "the script may have renumbered, added or moved atoms (before 0.9.3, no snapshot rules that "
+    "the script may have renumbered, added or moved atoms (before 0.10.0, no snapshot rules that "
     "out), and kept snapshots cannot follow them"
 )
 

@@ -38,7 +38,7 @@ CARRIED = (
     *("reference's ids", "reference's positions", PRESENT_IDS, _BOX),
     *("witnesses of flips", "box without flips", "flips to undo", "moves since the reference"),
 )
-"""The order is stored. Before 0.9.3 the last two were absent, and positions may be wrapped."""
+"""The order is stored. Before 0.10.0 the last two were absent, and positions may be wrapped."""
 
 RENEWED = {_BOX: ()}
 """In place of what was carried, this makes the next snapshot the reference."""
@@ -140,7 +140,7 @@ def choose_reference(
         earlier, since = None, [box[:3], None, None]
     is_left = present != GONE
     then = witnesses.chosen(present[is_left], positions[is_left])
-    if isinstance(earlier, np.ndarray):  # Of a release before 0.9.3.
+    if isinstance(earlier, np.ndarray):  # Of a release before 0.10.0.
         earlier = witnesses.chosen(earlier[:, 0], earlier[:, 1:])
     seen = [then, earlier or then, witnesses.chosen(*atoms)]
     since[0] = box[:3] if since[0] is None else since[0]

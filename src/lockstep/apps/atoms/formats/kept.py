@@ -45,7 +45,7 @@ class Header(Struct, frozen=True, kw_only=True):
     gridded: tuple[Vector, Vector] | None = None  # As in `System`.
     faces: tuple[Vector, Vector] | None = None  # Likewise. Not noted before 0.8.0.
     first: tuple[Vector, Vector] | None = None  # The run's first box. Not noted before 0.4.0.
-    held: Held | UnsetType = UNSET  # If there is more than the run's `dt`. Not before 0.9.3.
+    held: Held | UnsetType = UNSET  # If there is more than the run's `dt`. Not before 0.10.0.
 
     @property
     def prism(self) -> Prism:

@@ -55,7 +55,7 @@ def analysis(
 def _earlier_pieces(step: lockstep.AnalysisStep) -> Any:
     """If a corrected script goes on, it takes back what the failed step wrote.
 
-    Releases before 0.9.3 carried a backlog of what had not fitted into their results.
+    Releases before 0.10.0 carried a backlog of what had not fitted into their results.
     """
     backlog = step.carried("backlog")
     step.carry("backlog", None)

@@ -22,7 +22,7 @@ from lockstep.apps.lammps.system import final_state
 
 _LAST = (*stepping.SEEN, *final_state.BLOCKS, "report", "last report")
 _RESTORED = (*stepping.STATE, *_LAST)
-_OWED = "unpublished bytes"  # Before 0.9.3: those of the analysis's backlog.
+_OWED = "unpublished bytes"  # Before 0.10.0: those of the analysis's backlog.
 _OWED_FROM_BYTES = 1 << 16  # A replayed step that writes less on every rank has left none.
 _SKIPPED = ("the box is tilted", "the system has two dimensions")
 """Why a release before 0.8.0 did not analyse a step, nor note where its atoms began."""
