@@ -28,7 +28,26 @@ The rank waits for its own threads, the programs that can wake them and its pool
 | A host that hides `/proc/PID/syscall` | `wchan` still shows a sleep, but no time limit. |
 
 **What no rule can see.** A loop that has looked into a folder each second since the start may be a monitor, or a converter that has yet to find this step's file. Both make the same calls until its next look, and the monitor must be accepted.
-A rank's own pending `alarm` may likewise be a watchdog's, which must be accepted. The same holds for a request to a server outside the ranks. The manual leaves these to the program.
+The same holds for a request to a server outside the ranks. The manual leaves these to the program.
+
+## A rank's own timers
+
+`signal(SIGALRM, f); alarm(20)` in a step may be a writer's or a watchdog's, with the very same calls. So a step that leaves such a timer running fails at once, with both remedies (`files/timers.py`).
+
+| Timer | Verdict |
+|---|---|
+| It is due when it was before the first step, or has the same period | The run's, since each start sets it again. |
+| It counts CPU time | It runs only within steps. Profilers use these. |
+| Its signal is neither caught nor blocked | It can only kill the rank, which is no silent loss. |
+| Any other | The step fails, unless `rank.keep_open` has named the signal. |
+
+Only a timer's own process can read it, so a compiled program answers over the link that reports its streams.
+
+| Option | Why not |
+|---|---|
+| Wait for it, as for a job | That sets the watchdog off. One whose handler only sets a flag would change the results in silence. |
+| Accept any alarm if one was pending at the start | A step may replace the watchdog's with a writer's. |
+| Accept one that its own handler has set | Python runs handlers later, in the main thread, where nothing shows that. |
 
 ## Options
 

@@ -170,12 +170,6 @@ def test_an_alarm_that_is_over_holds_no_step(cluster, tmp_path, before):
     assert sizes(cluster, tmp_path, start, step, steps=2) == [0, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a watchdog's")
-def test_a_step_waits_for_its_ranks_own_alarm(cluster, tmp_path):
-    start = 'signal.signal(signal.SIGALRM, lambda *_: open("log", "ab", 0).write(b"."))'
-    assert sizes(cluster, tmp_path, start, "signal.alarm(20)", steps=2) == [0, 1]
-
-
 def test_one_that_sleeps_on_fails_its_step(cluster, tmp_path):
     step = """os.system("(until [ -e over ]; do sleep 1; done; printf . >> log) &")
 step.number == 1 and Path("over").touch()"""

@@ -110,7 +110,7 @@ class _RankThread(Rank):
     def execute(self, command: Sequence[str | os.PathLike[str]]) -> None:
         raise ProgramError("a gang with ranks_max cannot execute() a program")
 
-    def keep_open(self, path: str | os.PathLike[str]) -> None:
+    def keep_open(self, path: str | os.PathLike[str] | int) -> None:
         """The caller's own process is never killed."""
 
     def _keep(self, partition: int, name: str, value: Any, checked: bool) -> None:

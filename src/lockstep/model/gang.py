@@ -225,10 +225,11 @@ class Rank(ABC):
         """Runs a program in this rank's place. It makes the steps, with `lockstep.h`."""
 
     @abstractmethod
-    def keep_open(self, path: str | os.PathLike[str]) -> None:
+    def keep_open(self, path: str | os.PathLike[str] | int) -> None:
         """Promises that a file that Lockstep cannot flush has all its bytes after each step.
 
         A folder stands for its files, and a program for its work and the pipes that it reads.
+        A signal stands for its timers, whose handler writes nothing of a step.
         """
 
 

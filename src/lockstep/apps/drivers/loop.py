@@ -117,7 +117,7 @@ class Driver:
         self._made_anew.append(value)
         return value
 
-    def keep_open(self, path: str) -> None:
+    def keep_open(self, path: str | int) -> None:
         """As `lockstep.Rank.keep_open`."""
         self._rank.keep_open(path)
 

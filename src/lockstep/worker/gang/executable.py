@@ -18,10 +18,11 @@ from lockstep.model.gang import Rank, RankStep
 from lockstep.worker.gang import baton
 from lockstep.worker.gang.files import descriptors
 from lockstep.worker.gang.files.descriptors import OpenFile, State
+from lockstep.worker.gang.files.timers import Setting
 
 # As in `calls.c` and `lockstep.h`.
 _HEADER, _REQUEST, _ANSWER = struct.Struct("112s8s2q15q"), struct.Struct("4q"), struct.Struct("q")
-_BEGIN = 0
+_BEGIN, _TIMERS = 0, 1 << 32
 _CHECKPOINT, _STOP, _REPLAY = 1, 2, 4
 
 _FILE = "file/"
@@ -36,11 +37,11 @@ def execute(
     command: Sequence[str],
     seat: tuple[int, int],
     seen: Callable[[int, bool, list[OpenFile]], None],
-    settle: Callable[[int], None],
+    settle: Callable[[int, Callable[[int], Setting]], None],
 ) -> None:
     """`seen` learns which process makes the calls, whether it uses MPI, and its open files.
 
-    `settle` waits for that process's threads.
+    `settle` waits for that process's threads, and looks at its timers.
     """
     ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
     exchange = _Exchange(rank)
@@ -60,7 +61,7 @@ def execute(
     while request:
         kind, nbytes, pid, uses_mpi = _REQUEST.unpack(request)
         if kind == _BEGIN:
-            settle(pid)
+            settle(pid, functools.partial(_read_timer, ours))
         seen(pid, bool(uses_mpi), _open_files(pid, ours, rank) if kind == _BEGIN else [])
         if kind == _BEGIN:
             step = rank.begin_step()
@@ -75,6 +76,15 @@ def execute(
             request = ours.recv(_REQUEST.size)
     if code := child.wait():
         raise Died(code)
+
+
+def _read_timer(program: socket.socket, timer: int) -> Setting:
+    """Only a timer's own process can read it."""
+    with baton.kept(), contextlib.suppress(ConnectionError):
+        program.send(_ANSWER.pack(~(_TIMERS + timer)))
+        if reply := program.recv(_REQUEST.size):
+            return Setting(*_REQUEST.unpack(reply)[:3])
+    return Setting(0, 0, 0)
 
 
 def _open_files(pid: int, program: socket.socket, rank: Rank) -> list[OpenFile]:

@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import functools
 import gc
 import os
 import shutil
@@ -40,6 +39,7 @@ from lockstep.worker.gang.files.ending import ExitHandlers
 from lockstep.worker.gang.files.history import notes_of
 from lockstep.worker.gang.files.jobs import Threads, idle_workers
 from lockstep.worker.gang.files.streams import Streams
+from lockstep.worker.gang.files.timers import Setting, Timers, read_own
 from lockstep.worker.gang.files.working_folder import kept_folder
 from lockstep.worker.gang.links.door import Doorway
 from lockstep.worker.gang.links.mesh import Directory, Mesh
@@ -105,6 +105,7 @@ class RankProcess(Rank):
     ) -> None:
         self._batons, self._seat, self._pid = batons, seat, os.getpid()
         self._streams, self._exit_handlers, self._threads = streams, ExitHandlers(), Threads()
+        self._timers = Timers()
         self._open_files: list[OpenFile] = []
         self._child_files: list[OpenFile] = []
         self._kept_open: set[bytes] = set()
@@ -147,6 +148,7 @@ class RankProcess(Rank):
         self.pieces = self._restored = {at: _Restored(self._heap, each) for at, each in states}
         self.all_are_idle, self.is_retry, self.replay_may_differ = False, True, False
         self._is_meshed = False
+        self._timers.forget()
         self._probe_due: int | None = launch.first_step  # Its number, if this turn ends with one.
 
     def run(self, program: Program, wiring: dict[str, str]) -> None:
@@ -246,7 +248,7 @@ class RankProcess(Rank):
         if self._steps_left <= 0:
             return None
         if not self._child:
-            self._threads.wait(os.getpid(), self._kept_open)
+            self._settle(os.getpid(), read_own)
         self._open_files = self._streams.flush()
         if not isinstance(begin := self._park(), Begin):
             raise _Void
@@ -296,13 +298,19 @@ class RankProcess(Rank):
         self._join_pmix(mpi_library.pmix_for(str(program)))
         mpi_library.adapt_to(str(program))
         self._has_executed = True
-        settle = functools.partial(self._threads.wait, kept_open=self._kept_open)
         seat = self._batons.fd, self._seat
-        executable.execute(self, [*map(str, command)], seat, self._on_child, settle)
+        executable.execute(self, [*map(str, command)], seat, self._on_child, self._settle)
 
-    def keep_open(self, path: str | os.PathLike[str]) -> None:
+    def keep_open(self, path: str | os.PathLike[str] | int) -> None:
+        if isinstance(path, int):
+            self._timers.promised.add(path)
+            return
         for each in filter(None, (path, shutil.which(path))):
             self._kept_open.add(os.fsencode(os.path.realpath(each)))
+
+    def _settle(self, program: int, read_timer: Callable[[int], Setting]) -> None:
+        with self._timers.checked(program, read_timer):
+            self._threads.wait(program, self._kept_open)
 
     def _on_child(self, pid: int, uses_mpi: bool, files: list[OpenFile]) -> None:
         self._child, self._child_uses_mpi, self._child_files = pid, uses_mpi, files

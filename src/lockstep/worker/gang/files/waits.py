@@ -54,7 +54,7 @@ _CALLS = {
 _TRANSFERS = ("read", "write", "readv", "writev", "sendto", "recvfrom", "sendmsg", "recvmsg")
 _ACCEPTS = ("accept", "accept4")
 _SIGN_BIT, _POLLED = 1 << 31, struct.Struct("i4x")
-_ALARM_MARK, _BATON_SIGNAL = signal.SIGRTMAX - 4, signal.SIGRTMAX - 2  # As in `preloaded/`.
+_ALARM_MARK, BATON_SIGNAL = signal.SIGRTMAX - 4, signal.SIGRTMAX - 2  # As in `preloaded/`.
 _ALARM_LATE_NS = 10**9  # Its signal may still be on the way.
 
 
@@ -104,7 +104,7 @@ def _may_have_a_timer(thread: int) -> bool:
     timers = {int(number): int(value, 16) for number, value in found}
     is_inline = "LOCKSTEP_GANG_FOLDER" not in os.environ  # It preloads nothing, and never resumes.
     due_ns = timers.pop(_ALARM_MARK, 0 if is_inline else None)
-    timers.pop(_BATON_SIGNAL, None)
+    timers.pop(BATON_SIGNAL, None)
     return bool(timers) or due_ns is None or time.monotonic_ns() < due_ns + _ALARM_LATE_NS
 
 

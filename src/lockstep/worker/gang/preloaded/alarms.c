@@ -27,6 +27,10 @@ static int64_t due_ns(void) {
     return lockstep_now_ns() + left.it_value.tv_sec * 1000000000LL + left.it_value.tv_usec * 1000;
 }
 
+static int64_t ns_of(struct timespec time) {
+    return (time.tv_sec > UINT32_MAX ? UINT32_MAX : time.tv_sec) * 1000000000LL + time.tv_nsec;
+}
+
 static void show(void) {
     struct sigevent event = {.sigev_notify = SIGEV_NONE, .sigev_signo = MARK};
     int made = -1, error = errno;
@@ -40,6 +44,23 @@ static void show(void) {
 // A fork has no timers, and an `exec` keeps only the alarm.
 static void show_anew(void) { shown = -1, show(); }
 __attribute__((constructor)) static void begin(void) { show(), pthread_atfork(NULL, NULL, show_anew); }
+
+// For files/timers.py: the earliest and the latest time at which a timer is due, and its period.
+// The id -1 stands for the alarm.
+void lockstep_read_timer(int id, int64_t found[3]) {
+    struct itimerspec its = {0};
+    struct itimerval real;
+    int64_t before_ns = lockstep_now_ns();
+    if (id >= 0) syscall(SYS_timer_gettime, id, &its);
+    else if (!getitimer(ITIMER_REAL, &real)) {
+        TIMEVAL_TO_TIMESPEC(&real.it_value, &its.it_value);
+        TIMEVAL_TO_TIMESPEC(&real.it_interval, &its.it_interval);
+    }
+    int64_t left_ns = ns_of(its.it_value);
+    found[0] = left_ns ? before_ns + left_ns : 0;
+    found[1] = left_ns ? lockstep_now_ns() + left_ns : 0;
+    found[2] = ns_of(its.it_interval);
+}
 
 #define SHOWN(name, ...) \
     NEXT(name); \

@@ -14,6 +14,7 @@
 #include "native.h"
 
 enum { BEGIN, END, AXES_MAX = 15 };
+#define TIMERS (1LL << 32)
 
 typedef struct {  // In the file of arrays, before each one's bytes.
     char name[112], dtype[8];
@@ -48,7 +49,7 @@ __attribute__((destructor)) static void leave(void) {
     if (has_begun && fflush(NULL)) refuse("fflush", "", strerror(errno));
 }
 
-// A negative answer asks back whether a descriptor has been flushed.
+// A negative answer asks back: about a timer, or whether a descriptor has been flushed.
 static int64_t ask(int64_t request) {
     int64_t answer, words[] = {request, put_bytes, getpid(), lockstep_mpi_is_initialised(RTLD_DEFAULT)};
     if (lockstep_flush()) refuse("fflush", "", strerror(errno));
@@ -58,6 +59,10 @@ static int64_t ask(int64_t request) {
         if (TEMP_FAILURE_RETRY(send(link_fd, words, sizeof words, 0)) < 0 ||
             TEMP_FAILURE_RETRY(recv(link_fd, &answer, sizeof answer, 0)) <= 0)
             refuse("lockstep_begin_step", "", "this process was not started by rank.execute");
+        if (~answer >= TIMERS - 1) {
+            lockstep_read_timer(~answer - TIMERS, words);
+            continue;
+        }
         // Its threads may have written while the rank waited for them.
         if (answer < 0 && !asked++ && lockstep_flush()) refuse("fflush", "", strerror(errno));
         if (answer < 0) *words = lockstep_is_flushed(~answer);

@@ -31,6 +31,7 @@ void lockstep_cpp_watch(void);
 int lockstep_cpp_flush(void);
 int lockstep_cpp_holds(int fd);
 void lockstep_cpp_note_opened(int fd);
+void lockstep_read_timer(int id, int64_t found[3]);
 int lockstep_flush(void);
 int lockstep_is_flushed(int fd);
 int lockstep_library_may_hold(int fd);
