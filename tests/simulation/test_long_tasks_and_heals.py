@@ -215,3 +215,25 @@ def test_one_that_cannot_be_suspended_runs_on():
         world = healed([victim], 2, nodes=4, costs_s=(14, 12), has_threads=True)
         assert not any(host.agent.node.table.hosts for host in world.hosts)
         world.run_until(lambda: world.audit.published[RUN] >= 3, every_s=1)  # noqa: B023
+
+
+@pytest.mark.parametrize("after", [3, 4, 7])
+def test_after_a_cut_that_costs_no_recovery_no_result_waits_for_a_further_turn(after):
+    """In calm, this gang begins some turns just before the last brief tasks of a result."""
+    world = World(0, [1] * 4, controllers=1)
+    about = (4, 10_000, lambda side, step, at: (14.3, 0.6 if at == 1 else 0.3)[side], 1)
+    world.submit(RUN, GangProgram(*about, state_bytes=1000), nodes_min=4)
+    world.run_until(lambda: world.audit.published[RUN] >= after, limit_s=300, every_s=0.05)
+    cut(world, world.hosts[2], 1)
+    assert longest_wait_s(world) < 20
+    assert world.audit.records[RUN].totals.recoveries == 0
+
+
+def test_a_step_without_a_pause_does_not_make_a_lending_gang_seem_to_have_time():
+    world = World(4, [1] * 4, controllers=1)
+    about = (4, 10_000, lambda *_: 7, 1)
+    world.submit(RUN, GangProgram(*about, state_bytes=1000, waits=0.1), nodes_min=4)
+    world.run_until(lambda: world.audit.published[RUN] >= 2, limit_s=300, every_s=0.1)
+    world.clock.run_for(4)
+    cut(world, world.hosts[3], 3)
+    assert longest_wait_s(world) < 26

@@ -371,6 +371,7 @@ class Command(Message, frozen=True):
 class Share(Struct, frozen=True, array_like=True):
     run: str
     cores: tuple[int, int]  # By `Side`.
+    is_urgent: bool = False  # A gang's next result must not wait for a further turn.
 
 
 class Grant(Command, frozen=True):

@@ -135,9 +135,8 @@ class Leader:
         for run, cores in zip(tenants, counts, strict=True) if name in self.membership.up else ():
             split = run.accounts.steer(name, cores, run.record.spec, meters[run.record.id], now)
             by_user[run.record.user] += cores
-            shares.append(
-                control.Share(run.record.id, (split.simulation, cores - split.simulation))
-            )
+            sides = (split.simulation, cores - split.simulation)
+            shares.append(control.Share(run.record.id, sides, run.planner.returns.is_urgent))
         self._usage.granted(name, by_user, now)
         shares.sort(key=lambda share: self.registry.ranks.get(share.run, 0))  # The order of turns.
         may_leave = report.is_leaving and not self.registry.is_moving_off(name)

@@ -214,6 +214,8 @@ class Planner:
         plan, up = record.plan, self._membership.up
         crew, present = [n for n in plan.crew if n in up], plan.placement(record.reach + 1)
         lapsed = {name for name in crew if up[name].lapse > since}
+        if lapsed or any(name in up and up[name].lapse > since for name in plan.away):
+            self.returns.note_lapse()
         if not (lapsed := lapsed.difference(present.nodes, plan.owed)):
             return record
         _, rates = self._measure(record, crew)

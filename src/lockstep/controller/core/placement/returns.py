@@ -17,6 +17,8 @@ _PROBATION_S = 12.0
 _WAIT_S_MAX = 15.0  # A replay may follow.
 _WAIT_AND_TURNS_S_MAX = 21.0  # The rest is for the node's redial, the recovery and the analysis.
 _MOVE_STEPS = 6  # Until a move is decided, takes effect, and has brought a step.
+_RESUME_S = 30.0
+_SLIPPING_S_MAX = 25.0  # Two steps, which is the gap before a result that slips behind a turn.
 _TRIES_MAX = 2  # Returns in a row without a whole step. More would keep the gang from any.
 
 
@@ -36,6 +38,8 @@ class Returns:
         self._now = 0.0
         self._progress = (-1, -1)  # A generation and its last saved step.
         self._saved_at, self._step_s = 0.0, math.inf
+        self._gap_s = 0.0  # Between the last two saved steps.
+        self._lapsed_at = -math.inf
         self._first_step_s = 0.0  # Of the last attempt that saved one. It has a launch and replays.
         self._has_saved = False  # This attempt has.
 
@@ -43,6 +47,15 @@ class Returns:
     def moves_slowly(self) -> bool:
         """Whether a node that gets its ranks by a move would not end a step in time."""
         return _MOVE_STEPS * self._step_s > _WAIT_AND_TURNS_S_MAX
+
+    @property
+    def is_urgent(self) -> bool:
+        """Whether a cut may have just healed, and a result that slips would come too late."""
+        return self._now < self._lapsed_at + _RESUME_S and 2 * self._step_s > _SLIPPING_S_MAX
+
+    def note_lapse(self) -> None:
+        """One of the gang's nodes has been heard from after a silence."""
+        self._lapsed_at = self._now
 
     def trouble(self, record: RunRecord, can_work: Callable[[str], bool], now: float) -> str:
         """Why a running gang should recover now, if so."""
@@ -86,8 +99,11 @@ class Returns:
         before, self._progress = self._progress, (record.generation, record.reach)
         if is_fresh := before != self._progress:
             if before[0] == record.generation:
-                self._step_s = now - self._saved_at
-                self._first_step_s = self._first_step_s if self._has_saved else self._step_s
+                # A gang that lends may make no pause after one step, and a long one after the next.
+                gap_s = now - self._saved_at
+                self._step_s = max(gap_s, (gap_s + self._gap_s) / 2) if self._has_saved else gap_s
+                self._first_step_s = self._first_step_s if self._has_saved else gap_s
+                self._gap_s = gap_s if self._has_saved else 0.0
             self._has_saved = before[0] == record.generation
             self._saved_at = now
         owed = record.plan.owed

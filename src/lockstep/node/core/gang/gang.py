@@ -86,7 +86,8 @@ class Gang:
         self._is_lasting = program.is_lasting
         # A result of an older step is not enough: a node that is back has had no part in it.
         is_older = self._first_step > 0 and self.record.published < self._first_step
-        self.division.is_overdue = is_older or is_overdue(self.record)
+        is_urgent = self.record.id in table.urgent
+        self.division.is_overdue = is_older or is_urgent or is_overdue(self.record)
         self.division.arrange(self.record, table, program.is_malleable)
         if stint is not None:
             self.division.fit(self.record, table, len(stint.ranks), stint.step, now)

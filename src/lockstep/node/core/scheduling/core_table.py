@@ -59,6 +59,7 @@ class CoreTable(Rows):
         super().__init__(cores)
         self.owned: Counter[Tenant] = Counter()
         self.granted: list[str] = []  # The runs, in the grant's order.
+        self.urgent: set[str] = set()  # Those whose next result must not slip.
         self.last_ticket = 0  # The highest that a gang's turn has had here.
         self.overdue = Counter[str]()  # By run: the rows whose tasks may hang.
         self._expecting: set[str] = set()
@@ -76,6 +77,7 @@ class CoreTable(Rows):
 
     def grant(self, shares: Sequence[Share]) -> None:
         self.granted = [share.run for share in shares]
+        self.urgent = {share.run for share in shares if share.is_urgent}
         self.owned = Counter({(s.run, side): s.cores[side] for s in shares for side in Side})
 
     def expect(self, runs: set[str]) -> None:
