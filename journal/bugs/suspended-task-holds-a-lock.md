@@ -5,5 +5,6 @@
 - **Cause.** Only a rank that spins lends its core. One that sleeps lends nothing, and the lock's holder may be the guest of any rank on any node.
 - **Fix.** When a rank has hardly run for a second, or a turn has taken 10 s and three times the last, all nodes give their cores to ranks and guests in turn, for 20 ms each, until the step ends. After three such steps a node suspends no more tasks. A task's guest runs whenever its host sleeps.
 - **Rejected.** To lend from a signal's handler in the sleeping rank: a compiled program, or ranks that share a core, never lend, and the holder may be their guest. To open the gates and let the kernel share the cores breaks P4.
-- **Left.** A task that spins, without any sleep, for the lock of the task that it has suspended.
-- **Test.** `tests/gang/test_lending.py` and `test_gates.py`.
+- **A task that spins** never sleeps, and hung at first. From its second second on, the agent now suspends it for 20 ms a second, and runs its guest. That frees a brief lock at once, and costs an urgent task 2%. After 15 s, which no task under P5 lasts, the two have half the time each.
+  A limit from the task's predicted cost would need a guess for tasks that have none yet.
+- **Test.** `tests/gang/test_lending.py`, `test_gates.py` and `tests/worker/test_suspended_tasks.py`.

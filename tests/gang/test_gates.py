@@ -115,6 +115,64 @@ assert shared[LOOKS]
 
 
 @pytest.mark.parametrize(
+    "habit",
+    [
+        "pass",
+        "signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())",
+        "own = os.getpid(); os.fork() or (syscalls.die_with_parent(own), spin(), os._exit(0))",
+    ],
+    ids=["alone", "deaf", "with a child"],
+)
+def test_one_that_never_sleeps_makes_way_too_and_never_runs_beside_it(habit):
+    run(f"""
+import asyncio, signal
+from lockstep.node.gates import Gatekeeper
+
+gates, RELEASED = (keeper := Gatekeeper(1)).gates, SUSPENDED_MS + 1
+
+def hold_the_lock():
+    shared[BEGUN] = True
+    while not shared[STOP]:
+        pass
+    for _ in range(3):  # Each time the host must get its core back, and lose it again.
+        before_s, looks = suspended_s(), shared[LOOKS]
+        while shared[LOOKS] == looks:
+            pass
+        shared[AWAKE] += suspended_s() == before_s
+    shared[RELEASED] = True
+    while True:
+        pass
+
+def spin():
+    while not shared[RELEASED]:
+        shared[LOOKS] += 1
+
+def spin_for_the_lock():
+    {habit}
+    shared[BEGUN] = shared[STOP] = True
+    spin()
+
+async def serve():
+    while not shared[ENDED]:
+        keeper.relieve(0, host, guest, 1)
+        await asyncio.sleep(0.001)
+        while 1 in keeper.shut:
+            await asyncio.sleep(0.001)
+        await asyncio.sleep(0.02)
+    keeper.end_relief(0)
+
+guest = start(hold_the_lock)
+keeper.close([0])
+while gates.evict(0):
+    time.sleep(0.001)
+shared[BEGUN] = False
+host = start(spin_for_the_lock, 1)
+asyncio.run(serve())
+assert not shared[AWAKE] and keeper.shut == {{0}} and gates.is_suspended(0)
+""")
+
+
+@pytest.mark.parametrize(
     "company", ["threading.Thread(target=work).start()", "os.fork() or (work(), os._exit(0))"]
 )
 def test_a_task_with_a_thread_or_a_child_keeps_the_core_until_it_ends(company):
@@ -238,7 +296,7 @@ def test_a_task_gets_the_lock_of_the_task_that_it_has_suspended():
 import asyncio, fcntl, tempfile
 from lockstep.node.gates import Gatekeeper
 
-keeper, log = Gatekeeper(2), tempfile.NamedTemporaryFile()
+keeper, log = Gatekeeper(1), tempfile.NamedTemporaryFile()
 gates = keeper.gates
 
 def hold_the_lock():
@@ -249,7 +307,9 @@ def hold_the_lock():
         shared[LOOKS] += 1
 
 async def serve():
-    keeper.relieve(0, host, guest)
+    while syscalls.has_runnable_thread(host):
+        await asyncio.sleep(0.001)
+    keeper.relieve(0, host, guest, 1)
     while not shared[ENDED]:
         await asyncio.sleep(0.001)
     keeper.end_relief(0)

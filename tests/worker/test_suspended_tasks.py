@@ -1,5 +1,7 @@
 """A long task makes way for more urgent ones, on real processes."""
 
+import pytest
+
 import lockstep
 from benchmarks.sharing.lab import running_lab
 from tests.waiting import eventually
@@ -37,11 +39,43 @@ program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=2, ste
 """
 
 
-def test_the_first_result_after_a_resume_does_not_wait_for_a_task_of_a_later_step(tmp_path):
+# The same, but the task of step 2 has a lock, for which a task of result 1 spins.
+LOCKING = """
+import contextlib, fcntl
+
+@lockstep.task
+def long_advance():
+    with (HERE / "log").open("a") as log:
+        fcntl.flock(log, fcntl.LOCK_EX)
+        tempfile.mkdtemp(prefix="began", dir=HERE)
+        while not (HERE / "wanted").exists():
+            pass
+    return 2
+
+@lockstep.task
+def take_the_lock(values):
+    (HERE / "wanted").touch()
+    with (HERE / "log").open("a") as log:
+        while True:
+            with contextlib.suppress(BlockingIOError):
+                fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                return values
+
+def analyse(step):
+    values = step.gather(look(step.snapshot("x"), (step.number, step.partition) == (1, 1)))
+    if step.partition == 0:
+        step.publish("x", take_the_lock(values) if step.number == 1 else values)
+
+program = lockstep.Program(simulate=simulate, analyse=analyse, partitions=2, steps={steps})
+"""
+
+
+@pytest.mark.parametrize("code", [PROGRAM, PROGRAM + LOCKING], ids=["plain", "with a lock"])
+def test_the_first_result_after_a_resume_does_not_wait_for_a_task_of_a_later_step(tmp_path, code):
     path, values = tmp_path / "sim.py", []
     options = {"out": tmp_path / "out", "virtual_cores": True, "policy": "auto:no-ship"}
     for steps in (1, 4):
-        path.write_text(PROGRAM.format(folder=str(tmp_path), steps=steps))
+        path.write_text(code.format(folder=str(tmp_path), steps=steps))
         values.clear()
         for line in lockstep.run(path, nodes=2, cores=1, **options):
             values.append(line["x"])

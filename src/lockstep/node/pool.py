@@ -27,7 +27,7 @@ from lockstep.node.core.node import Node
 from lockstep.node.core.scheduling.ready_queue import GangTurn, Item
 from lockstep.node.core.scheduling.rows import Row
 from lockstep.node.disk_use import DiskUse
-from lockstep.node.gates import Gatekeeper
+from lockstep.node.gates import LOOKS_GENTLE, Gatekeeper
 from lockstep.node.replies import answers, claim_pieces
 from lockstep.protocol import work
 from lockstep.protocol.arena import Source
@@ -39,7 +39,7 @@ _FROM_SERVER: Codec[work.FromServer] = Codec(work.FromServer)
 
 TIMER_STEP_S = 0.001  # The loop's timers may be this early, and no task may end early.
 _DOZE_S = 0.0002  # Ample for a worker that has a CPU to get from its reply to sleep.
-_LOOKS_GENTLE, _LOOKS_MAX = 50, 200  # A task that has not slept by then has blocked the signal.
+_LOOKS_MAX = 200  # At a task that is to be suspended.
 _FORKS_ASKED_MAX = 64  # The server's socket holds some 270 requests, fewer than a large node makes.
 
 _ENVIRONMENT = OF_TASKS | {
@@ -133,7 +133,7 @@ class Pool:
         self._server_fate: str | None = None
         self._arrivals = select.epoll()
         inherited = [*host.core_locks, self._arrivals.fileno()]
-        self._keeper = Gatekeeper(2 * len(host.cpus)) if self.mode == "real" else None
+        self._keeper = Gatekeeper(len(host.cpus)) if self.mode == "real" else None
         inherited += [self._keeper.fd] if self._keeper else []
         environment, folder, wrapper = os.environ | _ENVIRONMENT, start.files.folder, []
         environment.setdefault("UCX_MEM_EVENTS", "yes")  # Only a client turns these hooks off.
@@ -229,6 +229,7 @@ class Pool:
     def suspend(self, suspended: bool) -> None:
         self._suspended = suspended
         if self._keeper:
+            self._keeper.end_reliefs()
             self._keeper.bar(suspended)
         if not self._link.closed:  # Or else they are all being killed.
             with contextlib.suppress(ProcessLookupError):
@@ -248,20 +249,21 @@ class Pool:
             yield self._server.pid
         shut = self._keeper.shut if self._keeper else ()  # Those may be frozen.
         for worker in (each for each in self._workers.values() if each.place not in shut):
-            if worker.pid and worker.rows and now - self._row(worker.rows[0]).started_at > 1:
+            ran_s = now - self._row(worker.rows[0]).started_at if worker.rows else 0.0
+            if worker.pid and ran_s > 1:
                 yield worker.pid
-                self._relieve_guest_of(worker)
+                self._relieve_guest_of(worker, ran_s)
                 if len(set(worker.hosts)) > 1 and self._timeouts < (
                     count := silent_hosts.timeouts()
                 ):
                     self._timeouts = count
                     self._host.tasks.create_task(self._look_for_cuts(worker))
 
-    def _relieve_guest_of(self, host: Worker) -> None:
+    def _relieve_guest_of(self, host: Worker, ran_s: float) -> None:
         core = host.place - len(self._host.cpus) if isinstance(host.place, int) else -1
         guest = self._placed.get(core)
-        if self._keeper and guest and guest.rows and not syscalls.has_runnable_thread(host.pid):
-            self._keeper.relieve(core, host.pid, guest.pid)
+        if self._keeper and guest and guest.rows:
+            self._keeper.relieve(core, host.pid, guest.pid, ran_s)
 
     async def _look_for_cuts(self, launcher: Worker) -> None:
         nodes = await asyncio.to_thread(silent_hosts.unanswered, launcher.hosts)
@@ -274,7 +276,7 @@ class Pool:
         worker = self._placed.get(row)
         if not (self._keeper and worker and worker.rows and self._item(row) is item):
             return
-        is_awake = self._keeper.evict(row, worker.pid, looks > _LOOKS_GENTLE) or (
+        is_awake = self._keeper.evict(row, worker.pid, looks > LOOKS_GENTLE) or (
             self._awaits_sleep and not worker.falls_asleep()
         )
         if is_awake and looks < _LOOKS_MAX:
