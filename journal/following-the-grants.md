@@ -21,6 +21,23 @@ A *malleable* gang has a rank for each core of a node. A rank that has ended the
 - **A guest's core is recalled first.** If another core idles, the ranks take that instead, so the analysis's last tasks never wait for waits.
 - **A rank that ends the step unasked** shows that the step is ending, and no more cores are offered.
 
+## A guest on the first core
+
+A turn's first core is never recalled. If the turn begins while the analysis has all cores, the task on that one stays a guest until the turn ends.
+It still counted among the tasks for which cores are left, so another core idled for the whole turn. It no longer counts.
+These are shares of the ideal speed in the simulation, over 20 steps of one seed:
+
+| Nodes × cores, seconds of simulation and analysis, waits | Before | Now | If a turn also waited for one free core |
+|---|---|---|---|
+| 4 × 2, 4.8 and 0.1, none | 0.63 | 0.98 | 0.99 |
+| 2 × 8, 4 and 2, 0.04 | 0.91 | 0.97 | 1.00 |
+| 2 × 8, 3 and 3, 0.04 | 0.95 | 0.98 | 0.97 |
+| 2 × 8, 6 and 1, none | 0.95 | 0.96 | 1.04 |
+| 3 × 4, 5 and 2, 0.04 | 0.92 | 0.98 | 0.98 |
+
+The model's nodes cannot shift work to each other as `md`'s do, so real runs gain less. It may be the core in 16 that [idled in the main job](lending-cores.md#measured), which we have not timed again.
+The last column is not built: it gains little more, and other nodes' ranks would spin meanwhile. Such a guest still makes its result a turn late.
+
 ## One share for all nodes
 
 At first each node followed its own grant. But the node with the fewest cores sets the gang's pace, and that is the one with the most analysis.

@@ -79,6 +79,17 @@ def test_an_analysis_that_fits_the_waits_gets_no_core():
     assert story.step_s(5, 15) < 1.05 * 4
 
 
+def test_no_core_is_left_to_a_task_that_is_suspended_until_the_turn_ends():
+    """Most turns begin while the analysis has both cores of a node."""
+    world = World(1, cores=[2] * 4, controllers=1)
+    options = {"state_bytes": 1000, "ranks_max": 99, "malleable": True}
+    program = GangProgram(8, 99, lambda side, *_: (4.8, 0.1)[side], 1, **options)
+    world.submit(RUN, program, nodes_min=4)
+    world.run_until(lambda: world.audit.published[RUN] >= 24, limit_s=300, every_s=0.5)
+    times = world.audit.published_at[RUN]
+    assert (times[24] - times[4]) / 20 < 1.15 * 4.9
+
+
 @pytest.mark.parametrize(
     "fault", [faults.kill_worker, faults.kill_fork_server, faults.kill_node, faults.pause_node]
 )

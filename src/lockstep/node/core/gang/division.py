@@ -6,6 +6,7 @@ from lockstep.node.core.effects import Effect, Log, SettleAgain
 from lockstep.node.core.gang import sharing
 from lockstep.node.core.gang.following import Following
 from lockstep.node.core.scheduling.core_table import CoreTable
+from lockstep.node.core.scheduling.ready_queue import WorkerLease
 from lockstep.node.core.scheduling.steps import Pipeline
 from lockstep.protocol.gang import Figures
 from lockstep.protocol.graph import Side
@@ -101,9 +102,19 @@ class Division:
         return round(share * sharing.cores_for(record, table))
 
     def _tasks(self, table: CoreTable) -> int:
+        """Those of the analysis that could use a core which the ranks leave."""
         lane = self._analysis.lane
         begun = table.running[lane.tenant] + table.suspended_of(lane.tenant)
-        return max(0, lane.waiting + begun - lane.short.idle)
+        return max(0, lane.waiting + begun - lane.short.idle - self._has_lasting_guest(table))
+
+    def _has_lasting_guest(self, table: CoreTable) -> bool:
+        """Whether a task is suspended on the turn's first core, which is never given back."""
+        turn = table.host_of(self._lane)
+        if not (turn and (row := table.rows[table.cores_of(turn)[0]]).item):
+            return False
+        if isinstance(row.item, WorkerLease) and not row.item.lane.board.running(row.index):
+            return False
+        return row.item.lane is self._analysis.lane
 
     def _wake(self, after_s: float) -> None:
         self._out.append(SettleAgain(after_s))
