@@ -15,7 +15,7 @@ import pytest
 import lockstep
 from lockstep.apps.md.forces import samples
 from lockstep.apps.md.forces.learned import ace as ace_model
-from lockstep.apps.md.forces.learned import harmonics
+from lockstep.apps.md.forces.learned import harmonics, styles
 from tests.apps.md import harness
 from tests.apps.md.harness import INSTANT, error, load, potential_file, run, write_data
 from tests.apps.md.learned_files import (
@@ -147,6 +147,16 @@ def test_bonds_may_differ_in_their_basis(tmp_path, reference):
     for (a, b), bond in model["bonds"].items():
         bond["radbasename"] = ["SBessel", "ChebPow", "ChebExpCos"][(a + b) % 3]
     assert_agree(tmp_path, pace(tmp_path, model))
+
+
+@pytest.mark.parametrize(("scale", "is_reduced"), [(1, True), (1e-12, False), (0, False)])
+def test_radial_functions_are_reduced_only_if_that_keeps_their_digits(tmp_path, scale, is_reduced):
+    """Reading compares the kernel with the plain evaluation."""
+    model = ace(["Cu"], basis="ChebPow")
+    model["bonds"][0, 0]["radcoefficients"][:, :, 0] *= scale
+    path = tmp_path / write_yace(tmp_path / "a.yace", model)
+    [shape] = styles.read("pace", [], [str(path), "Cu"], 1).terms.shapes
+    assert shape.mixed and shape.is_reduced == is_reduced
 
 
 def test_elements_may_differ_in_their_number_of_densities(tmp_path):

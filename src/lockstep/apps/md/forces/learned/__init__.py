@@ -2,7 +2,7 @@
 
 Files and commands   styles, ace_files, b_basis, mtp, nep_files, texts
 What they say        model, ace, nep, grades, harmonics, polynomials
-Computing            tables, layout, kernel, nodes, functions, bond_code
+Computing            tables, blocks, layout, kernel, nodes, functions, bond_code
 Checking             check, plain
 """
 

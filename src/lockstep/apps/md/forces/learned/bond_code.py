@@ -1,11 +1,16 @@
 """Generates the two passes over an atom's bonds, as straight code for each shape of bond.
 
+The first adds R(n) Y(l, m) of each bond to the atom's sums, the "atomic base" of Drautz, Phys. Rev.
+B 99, 014104 (2019). The second gets the energy's fall with each sum, and takes the gradient of the
+same products. The R are Chebyshev's terms or mixtures of them, and the Y are the `harmonics`.
+
 Numba would take ten times as long over the same code as Python text. Every operation is exactly
 rounded and LLVM may not regroup them, so all instruction sets give the same digits.
 """
 
 import ast
 import functools
+import itertools
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
@@ -20,7 +25,9 @@ from lockstep.apps.md.forces.learned import harmonics, layout
 from lockstep.apps.md.forces.vectorised import lanes
 
 _ROW_BYTES = 8 * simd.DOUBLES
-_CHAINS = 8  # So many sums under way at once keep a core's multipliers busy.
+_CHAINS = 10  # So many sums at once keep the multipliers busy, and fit in AVX2's 16 registers.
+
+_Values = dict[int, Any]
 
 
 class Shape(NamedTuple):
@@ -34,6 +41,15 @@ class Shape(NamedTuple):
     mixed: int
     radials: tuple[tuple[int, ...], ...]
     """Those that go with the harmonics of each degree."""
+    is_reduced: bool
+    """Whether a degree's g mixed functions have the identity as their weights on terms 1 to g."""
+
+    def mixing(self, n: int) -> tuple[int | None, list[int]]:
+        """A mixed function's term with a weight of 1, and those whose weights must be read."""
+        if not self.is_reduced:
+            return None, [*range(self.terms)]
+        [some] = (each for each in self.radials if n in each)
+        return 1 + some.index(n), [0, *range(1 + len(some), self.terms)]
 
     def sums(self) -> list[tuple[int, int, int]]:
         """The degree, order and radial function of each."""
@@ -52,10 +68,11 @@ class _Row:
     """Emits the code for one bond of each of `width` atoms."""
 
     def __init__(
-        self, builder: Any, shape: Shape, width: int, kept: Any, sums: Any, weights: Any
+        self, context: Any, builder: Any, shape: Shape, kept: Any, sums: Any, weights: Any
     ) -> None:
         self._builder, self._shape, self._times = builder, shape, builder.fmul
-        self._vector = ir.VectorType(ir.DoubleType(), width)
+        self._vector = ir.VectorType(ir.DoubleType(), _width(context))
+        self._is_x86 = context.codegen().magic_tuple()[0].startswith("x86_64")
         # LLVM drops products with one, and sums with the other.
         self._one, self._nothing = self._vector(1.0), self._vector(-0.0)
         pointer = self._vector.as_pointer()
@@ -65,68 +82,91 @@ class _Row:
         self._unit = [self._get(self._kept, lanes.UNIT + axis) for axis in range(3)]
         self._turns: dict[int, Any] = {0: self._one, 1: self._unit[0], -1: self._unit[1]}
         self._qs: dict[tuple[int, int], Any] = {}
+        self._radials: _Values = {}
 
     def add_to_sums(self, later: "_Row") -> None:
         """Two rows at once, since a core stores only half as fast as it multiplies."""
         shape, rows = self._shape, (self, later)
-        given = [row._terms()[0] for row in rows]
+        given = [row._terms(False) for row in rows]
         radials = dict(enumerate(zip(*given, strict=True)))
         for degree, some in enumerate(shape.radials):
             for n, both in self._mixed([n for n in some if n not in radials], given):
                 radials[n] = both
                 for row, value in zip(rows, both, strict=True):
                     self._put(row._kept, layout.MIXED + n - shape.terms, value)
-            for m in range(-degree, degree + 1) if some else ():
+            orders = range(-degree, degree + 1)
+            for few, m in itertools.product(_in_groups(some, _CHAINS // 2), orders):
                 angular = [self._times(row._q(degree, abs(m)), row._turn(m)) for row in rows]
-                for n in some:
+                for n in few:
                     at = self._slots[degree, m, n]
                     pairs = zip(radials[n], angular, strict=True)
                     self._put(self._sums, at, self._dot(pairs, self._get(self._sums, at)))
 
     def find_force(self) -> None:
-        """The `sums` now hold the energy's fall with each of them."""
-        shape, (values, of_terms) = self._shape, self._terms()
-        slopes, along, by_z = dict(enumerate(of_terms)), self._nothing, self._nothing
-        by_turn: dict[int, Any] = {}
-        for degree, some in enumerate(shape.radials):
-            wanted = [n for n in some if n not in slopes]
-            slopes |= {n: slope for n, (slope,) in self._mixed(wanted, [of_terms])}
-            kept = {n: layout.MIXED + n - shape.terms for n in some if n >= shape.terms}
-            radials = [self._get(self._kept, kept[n]) if n in kept else values[n] for n in some]
-            for size in range(degree + 1) if some else ():
-                orders = [size, -size][: 1 + (size > 0)]
-                across, outward = (
-                    dict.fromkeys(orders, self._nothing),
-                    dict.fromkeys(orders, self._nothing),
-                )
-                for n, radial in zip(some, radials, strict=True):
-                    for m in orders:
-                        fall = self._get(self._sums, self._slots[degree, m, n])
-                        across[m] = self._fma(fall, radial, across[m])
-                        outward[m] = self._fma(fall, slopes[n], outward[m])
-                q = self._q(degree, size)
-                along = self._fma(self._dot((outward[m], self._turn(m)) for m in orders), q, along)
-                if size < degree:
-                    slope = self._times(
-                        self._vector(float(degree - size)), self._q(degree, size + 1)
-                    )
-                    turned = self._dot((across[m], self._turn(m)) for m in orders)
-                    by_z = self._fma(turned, slope, by_z)
-                for m in orders if size else ():
-                    by_turn[m] = self._fma(across[m], q, by_turn.get(m, self._nothing))
-        self._put_force([*self._by_x_and_y(by_turn), by_z], along)
+        """The `sums` now hold the energy's fall with each of them.
 
-    def _by_x_and_y(self, by_turn: dict[int, Any]) -> tuple[Any, Any]:
-        x, y, minus = (
-            by_turn.get(1, self._nothing),
-            by_turn.get(-1, self._nothing),
-            self._builder.fneg,
-        )
-        for m in range(2, len(by_turn) // 2 + 1):
-            cosine, sine, factor = self._turn(m - 1), self._turn(1 - m), self._vector(float(m))
-            x = self._fma(factor, self._dot([(by_turn[m], cosine), (by_turn[-m], sine)]), x)
-            y = self._fma(factor, self._dot([(by_turn[-m], cosine), (by_turn[m], minus(sine))]), y)
-        return x, y
+        It takes one size of order after another, so that few partial results are alive at once.
+        """
+        shape, slopes = self._shape, dict(enumerate(self._terms(True)))
+        wanted = range(shape.terms, shape.terms + shape.mixed)
+        slopes |= {n: slope for n, (slope,) in self._mixed(wanted, [[*slopes.values()]])}
+        x = y = z = along = self._nothing
+        for size in range(len(shape.radials)):
+            orders = [size, -size][: 1 + (size > 0)]
+            by_turn, by_z, by_r = (dict.fromkeys(orders, self._nothing) for _ in range(3))
+            for degree in (each for each in range(size, len(shape.radials)) if shape.radials[each]):
+                across, outward = self._over_radials(degree, orders, slopes)
+                for m in orders:
+                    by_r[m] = self._fma(outward[m], self._q(degree, size), by_r[m])
+                    if size:
+                        by_turn[m] = self._fma(across[m], self._q(degree, size), by_turn[m])
+                    if size < degree:
+                        by_z[m] = self._fma(across[m], self._q(degree, size + 1), by_z[m])
+                self._settle(*by_turn.values(), *by_z.values(), *by_r.values())
+            along = self._dot(((by_r[m], self._turn(m)) for m in orders), along)
+            z = self._dot(((by_z[m], self._turn(m)) for m in orders), z)
+            if size == 1:
+                x, y = by_turn[1], by_turn[-1]
+            elif size:
+                factor, minus = self._vector(float(size)), self._builder.fneg
+                cosine, sine = (self._times(factor, self._turn(m)) for m in (size - 1, 1 - size))
+                x = self._dot([(by_turn[size], cosine), (by_turn[-size], sine)], x)
+                y = self._dot([(by_turn[-size], cosine), (by_turn[size], minus(sine))], y)
+            self._settle(x, y, z, along)
+        self._put_force([x, y, z], along)
+
+    def _over_radials(self, degree: int, orders: list[int], slopes: _Values) -> list[_Values]:
+        """For each order, the falls summed with the radial functions, and with their slopes."""
+        across, outward = (dict.fromkeys(orders, self._nothing) for _ in range(2))
+        for n in self._shape.radials[degree]:
+            radial = self._radial(n) if degree else None
+            for m in orders:
+                fall = self._get(self._sums, self._slots[degree, m, n])
+                outward[m] = self._fma(fall, slopes[n], outward[m])
+                if degree:
+                    across[m] = self._fma(fall, radial, across[m])
+            self._settle(*across.values(), *outward.values())
+        return [across, outward]
+
+    def _radial(self, n: int) -> Any:
+        """A mixed one is kept from the first pass. It stays in a register if all degrees use it."""
+        if n in self._radials:
+            return self._radials[n]
+        value = self._get(self._kept, layout.MIXED + n - self._shape.terms)
+        if sum(n in some for some in self._shape.radials) > 1:
+            self._radials[n] = value
+        return value
+
+    def _settle(self, *values: Any) -> None:
+        """Has them computed by now. LLVM would put that off, and spill all that they need.
+
+        An empty instruction reads one lane of each, which suits registers of any width.
+        """
+        kind = ir.FunctionType(ir.VoidType(), [ir.DoubleType()])
+        for each in values if self._is_x86 else ():
+            if not isinstance(each, ir.Constant):
+                lane = self._builder.extract_element(each, ir.IntType(32)(0))
+                self._builder.asm(kind, "", "v", [lane], side_effect=True)
 
     def _put_force(self, by_unit: list[Any], along: Any) -> None:
         """Only the part of `by_unit` that lies across the bond counts."""
@@ -141,8 +181,8 @@ class _Row:
             force = self._dot([(along, unit), (slope, per_r)], before)
             self._put(self._kept, lanes.FORCE + axis, force)
 
-    def _terms(self) -> tuple[list[Any], list[Any]]:
-        """With their slopes, which LLVM drops where they are not used."""
+    def _terms(self, of_slopes: bool) -> list[Any]:
+        """Or their slopes. LLVM drops what is not used."""
         place = layout.INNER_TWICE if self._shape.is_inner else layout.TWICE
         twice, rate, first, slope = (self._get(self._kept, place + n) for n in range(4))
         share, minus = self._vector(1.0 if self._shape.is_second_kind else 0.5), self._builder.fneg
@@ -152,18 +192,24 @@ class _Row:
             passed = self._fma(rate, values[-1], minus(slopes[-2]))
             slopes.append(self._fma(twice, slopes[-1], passed))
             values.append(self._fma(twice, values[-1], minus(values[-2])))
-        return values[: self._shape.terms], slopes[: self._shape.terms]
+        self._radials = dict(enumerate(values[: self._shape.terms]))
+        return (slopes if of_slopes else values)[: self._shape.terms]
 
     def _mixed(self, wanted: Sequence[int], rows: list[list[Any]]) -> Iterator[tuple[int, Any]]:
         """Each of those radial functions for all rows, given their terms."""
         count = self._shape.terms
-        for first in range(0, len(wanted), _CHAINS):
-            totals = dict.fromkeys(wanted[first : first + _CHAINS], [self._nothing] * len(rows))
+        for few in _in_groups(wanted, _CHAINS // len(rows)):
+            mixings = {n: self._shape.mixing(n) for n in few}
+            totals = {
+                n: [self._nothing if own is None else row[own] for row in rows]
+                for n, (own, _) in mixings.items()
+            }
             for k in range(count):
-                for n, sums in totals.items():
+                for n in (n for n, (_, weighted) in mixings.items() if k in weighted):
                     weight = self._spread(self._get(self._weights, (n - count) * count + k))
-                    both = zip(rows, sums, strict=True)
+                    both = zip(rows, totals[n], strict=True)
                     totals[n] = [self._fma(weight, row[k], total) for row, total in both]
+                self._settle(*itertools.chain(*totals.values()))
             yield from totals.items()
 
     def _turn(self, m: int) -> Any:
@@ -179,9 +225,17 @@ class _Row:
         if degree <= m + 1:
             return self._one if degree == m else self._unit[2]
         if (degree, m) not in self._qs:
-            step = self._vector(-float(harmonics.step(degree, m)))
-            pairs = (step, self._q(degree - 2, m)), (self._unit[2], self._q(degree - 1, m))
-            self._qs[degree, m] = self._dot(pairs)
+            step, before = harmonics.step(degree), self._q(degree - 2, m)
+            if m:
+                q = self._fma(self._vector(step), before, self._q(degree - 1, m - 1))
+            else:
+                z = self._times(self._unit[2], self._vector(1 / degree))
+                pairs = (
+                    (self._vector(step * (1 - degree) / degree), before),
+                    (z, self._q(degree - 1, 0)),
+                )
+                q = self._dot(pairs)
+            self._qs[degree, m] = q
         return self._qs[degree, m]
 
     def _dot(self, pairs: Iterable[tuple[Any, Any]], start: Any = None) -> Any:
@@ -191,6 +245,8 @@ class _Row:
         return start
 
     def _fma(self, a: Any, b: Any, c: Any) -> Any:
+        if a is self._nothing:
+            return c
         if c is self._nothing:
             return self._times(a, b)
         kind = ir.FunctionType(self._vector, [self._vector] * 3)
@@ -214,6 +270,12 @@ class _Row:
         return self._builder.gep(array, [ir.IntType(64)(at * stride)])
 
 
+def _in_groups(numbers: Sequence[int], most: int) -> list[Sequence[int]]:
+    """As few as may be, and of nearly one size."""
+    count, size = -(-len(numbers) // most), len(numbers)
+    return [numbers[n * size // count : (n + 1) * size // count] for n in range(count)]
+
+
 def _width(context: Any) -> int:
     """Without AVX-512, eight lanes would take two registers each, and few would be left."""
     return simd.DOUBLES // (1 if "+avx512f" in context.codegen().magic_tuple()[2] else 2)
@@ -228,9 +290,7 @@ def register_width(_: Any) -> Any:
 def _emit(_: Any, text: Any, is_back: Any, kept: Any, later: Any, sums: Any, weights: Any) -> Any:
     def lower(context: Any, builder: Any, signature: Any, given: Any) -> Any:
         shape = Shape(*ast.literal_eval(text.literal_value))
-        row, following = (
-            _Row(builder, shape, _width(context), each, *given[4:]) for each in given[2:4]
-        )
+        row, following = (_Row(context, builder, shape, each, *given[4:]) for each in given[2:4])
         row.find_force() if is_back.literal_value else row.add_to_sums(following)
         return context.get_dummy_value()
 
@@ -239,19 +299,31 @@ def _emit(_: Any, text: Any, is_back: Any, kept: Any, later: Any, sums: Any, wei
 
 @functools.cache
 def kernel_for(shape: Shape) -> Kernel[..., None]:
-    """It takes addresses, so that one compiled loop can call the code of any shape."""
+    """It takes addresses, so that one compiled loop can call the code of any shape.
+
+    The rows from `first` to `end` lie `step` bytes apart, and one of `zeros` pairs an odd one.
+    """
     text = repr((*shape,))
 
-    def passes(is_back: int, kept: int, end: int, step: int, sums: int, weights: int) -> None:
-        for half in range(0, _ROW_BYTES, 8 * register_width()):
-            for row in range(kept + half, end * is_back, step):
-                _emit(text, True, row, row, sums + half, weights)
-            for row in range(kept + half, end * (1 - is_back), 2 * step):
-                _emit(text, False, row, row + step, sums + half, weights)
+    def passes(
+        is_back: int, first: int, end: int, step: int, sums: int, weights: int, zeros: int
+    ) -> None:
+        row = end if is_back else first  # The caches still hold the last rows.
+        while is_back and row > first:
+            row, half = row - step, 0
+            while half < _ROW_BYTES:
+                _emit(text, True, row + half, row + half, sums + half, weights)
+                half += 8 * register_width()
+        while not is_back and row < end:
+            later, half = row + step if row + step < end else zeros, 0
+            while half < _ROW_BYTES:
+                _emit(text, False, row + half, later + half, sums + half, weights)
+                half += 8 * register_width()
+            row += 2 * step
 
     return Kernel(passes)
 
 
 def address_of(shape: Shape) -> int:
     """Of a C function that takes the kernel's arguments as a row of words."""
-    return terms.of_kernel(kernel_for(shape), 0, 0, 0).address
+    return terms.of_kernel(kernel_for(shape), 0, 0, 0, 0).address

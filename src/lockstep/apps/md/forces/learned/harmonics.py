@@ -1,8 +1,9 @@
 """The real harmonics of the kernels, and how the formats' angular functions are made of them.
 
 The harmonic (l, m) of a direction is q(l, |m|) times the real part of (x + iy)^m, or for a negative
-m the imaginary part of (x + iy)^-m. Here q is the monic multiple of the |m|-th derivative of
-Legendre's polynomial in z. Nothing here depends on a mathematical library's rounding.
+m the imaginary part of (x + iy)^-m. Here q is the |m|-th derivative of Legendre's polynomial in
+z, over (2 l - 1)!!. So the slope of q(l, m) is q(l, m + 1), and q(l, l) is 1. Nothing here depends
+on a mathematical library's rounding.
 """
 
 import collections
@@ -14,16 +15,19 @@ from fractions import Fraction
 from lockstep.apps.md.forces.vectorised import bispectrum
 
 
-def step(degree: int, m: int) -> Fraction:
-    """q(l, m) is z q(l - 1, m), less this times q(l - 2, m)."""
-    return Fraction((degree - 1) ** 2 - m * m, (2 * degree - 1) * (2 * degree - 3))
+def step(degree: int) -> float:
+    """q(l, m) is q(l - 1, m - 1), plus this times q(l - 2, m).
+
+    And l q(l, 0) is z q(l - 1, 0), less l - 1 times this times q(l - 2, 0).
+    """
+    return 1 / ((2 * degree - 1) * (2 * degree - 3))
 
 
 @functools.cache
 def of_complex(degree: int, m: int) -> list[tuple[int, complex]]:
     """The orders and weights that make the usual complex harmonic, with a mean square of 1."""
     f, size = math.factorial, abs(m)
-    lead = f(2 * degree) / (2**degree * f(degree) * f(degree - size))
+    lead = f(2 * degree) / (2**degree * f(degree))
     norm = math.sqrt((2 * degree + 1) * f(degree - size) / f(degree + size)) * lead
     norm *= -1 if m > 0 and m % 2 else 1
     return [(size, norm), (-size, norm * (1j if m > 0 else -1j))][: 1 + (m != 0)]
@@ -47,20 +51,21 @@ def of_powers(x: int, y: int, z: int) -> dict[tuple[int, int], float]:
     for m, left in in_z.items():
         for power in range(max(left), -1, -1):
             if weight := left[power]:
-                weights[power + abs(m), m] = float(weight)
-                for k, each in enumerate(_q(power + abs(m), abs(m))):
+                weights[power + abs(m), m] = float(weight * math.factorial(power))
+                for k, each in enumerate(_monic(power + abs(m), abs(m))):
                     left[k] -= weight * each
     return weights
 
 
 @functools.cache
-def _q(degree: int, m: int) -> list[Fraction]:
-    """Its coefficients, from the constant on."""
+def _monic(degree: int, m: int) -> list[Fraction]:
+    """The coefficients of (l - m)! q(l, m), from the constant on."""
     if degree <= m:
         return [Fraction(1)] * (degree == m)
-    zero = Fraction()
-    both = itertools.zip_longest([zero, *_q(degree - 1, m)], _q(degree - 2, m), fillvalue=zero)
-    return [a - step(degree, m) * b for a, b in both]
+    share = Fraction((degree - 1) ** 2 - m * m, (2 * degree - 1) * (2 * degree - 3))
+    zero, before, earlier = Fraction(), _monic(degree - 1, m), _monic(degree - 2, m)
+    both = itertools.zip_longest([zero, *before], earlier, fillvalue=zero)
+    return [a - share * b for a, b in both]
 
 
 @functools.cache

@@ -2,6 +2,13 @@
 
 One pass over a batch's bonds adds up its variables. Tables of nodes give the energy and, read
 backwards, its fall with each variable. A second pass over the bonds turns those into forces.
+That is the adjoint scheme of Lysogorskiy and others, npj Comput. Mater. 7, 97 (2021).
+
+    near     [type, lane, n]      A batch's neighbours, of which `counts[basis, type, lane]` count.
+    table    [row, lane]          Its atoms, and then a row for each bond, type by type.
+    edges    [type]               Where a type's bonds begin. `ends[basis, type]` is a basis's end.
+    kept     [bond, size, lane]   What the passes need of each bond, at the places in `layout`.
+    values   [place, lane]        As `layout` has them. The `falls` are their last part.
 """
 
 import math
@@ -79,7 +86,7 @@ def _fill_table(table: Indices, filled: int, far: int, lists: Any, edges: Any, e
         for basis in range(len(ends)):
             rows = 0
             for lane in range(filled):
-                rows = max(rows, counts[basis, other, lane] + 1 & ~1)  # They are added up in twos.
+                rows = max(rows, counts[basis, other, lane])
             edges[other + 1] = ends[basis, other] = edges[other] + rows
         for lane in range(WIDTH):  # Any real point is far from a spare atom.
             spare = simd.doubles(far + lane if lane < filled else table[0])
@@ -100,6 +107,8 @@ def _begin(
     for row in range(edges[types]):
         xs, ys, zs, _ = simd.load_rows(points, table, (row + 1) * WIDTH)
         put(kept, row * size + _SQUARE, lanes.keep_bond(kept, row * size, (xs - x, ys - y, zs - z)))
+    for at in range(layout.CORE_SLOPE):  # Rows are added up in twos, and an odd one with this.
+        put(kept, edges[types] * size + at, simd.doubles(0.0))
     for other in range(types):
         for basis in range(bases):
             bond, limit = bonds[basis * types + other], wanted[basis, other]
@@ -116,11 +125,11 @@ def _pass(
     is_back: int, codes: Any, edges: Any, ends: Any, kept: Reals, size: int, sums: Reals,
     weights: Reals,
 ) -> None:  # fmt: skip
-    words, start, step = simd.on_stack(6, np.int64), signed(kept.ctypes.data), size * _BYTES
+    words, start, step = simd.on_stack(7, np.int64), signed(kept.ctypes.data), size * _BYTES
+    words[0], words[3], words[6] = is_back, step, start + edges[-1] * step
     for basis in range(len(ends) - 1, -1, -1):
         for other in range(ends.shape[1]):
             code = codes[basis * ends.shape[1] + other]
-            words[0], words[3] = is_back, step
             words[1], words[2] = start + edges[other] * step, start + ends[basis, other] * step
             words[4] = signed(sums.ctypes.data) + code[layout.FIRST_SUM] * _BYTES
             words[5] = signed(weights.ctypes.data) + code[layout.FIRST_WEIGHT] * 8
@@ -166,13 +175,13 @@ def _add_stresses(
 @inlined
 def _batch(
     edges: Any, ends: Any, kept: Reals, size: int, values: Reals, falls: Reals, bonds: Reals,
-    codes: Any, element: Reals, span: Indices, nodes: Any, coefficients: Reals, is_close: bool,
+    codes: Any, element: Reals, span: Indices, blocks: Any, results: Any, is_close: bool,
 ) -> Any:  # fmt: skip
     """Gives the atoms' grades, or else their energies, and keeps the neighbours' forces."""
     core, zero = int(element[layout.CORE]), simd.doubles(0.0)
     for at in range(span[layout.SUMS]):
         put(values, at, simd.doubles(at < layout.ONES))
-    _pass(0, codes, edges, ends, kept, size, values, nodes[4])
+    _pass(0, codes, edges, ends, kept, size, values, blocks[3])
 
     repulsion, place, above, width = zero, zero, simd.doubles(math.inf), zero
     if is_close:
@@ -185,10 +194,10 @@ def _batch(
         share, slope = functions.switch(repulsion, simd.doubles(limit), width)
         weight = simd.doubles(1.0)
     factor = element[layout.FACTOR]
-    energy = energy_of(values, falls, span, nodes, coefficients, element, share * factor)
+    energy = energy_of(values, falls, span, blocks, results, element, share * factor)
     if element[layout.INVARIANTS]:
         return energy
-    _pass(1, codes, edges, ends, kept, size, falls, nodes[4])
+    _pass(1, codes, edges, ends, kept, size, falls, blocks[3])
 
     by_repulsion, by_nearest = weight + energy * slope, zero
     if core == functions.ZBL:
@@ -204,7 +213,8 @@ def _batch(
 def add(
     firsts: IndicesIn, others: IndicesIn, out: Out2, points: In2, limits: In3, rounder: float,
     size: int, bonds: In3, codes: _Words, elements: In2, spans: IndicesIn, starts: IndicesIn,
-    targets: IndicesIn, ones: IndicesIn, seconds: IndicesIn, weights: In1, coefficients: In2,
+    targets: IndicesIn, factors: IndicesIn, weights: In1, result_starts: IndicesIn,
+    result_targets: IndicesIn, result_factors: IndicesIn, coefficients: In2,
 ) -> None:  # fmt: skip
     types, far, atoms, most, count = len(bonds), len(points) - WIDTH, 0, 0, 0
     entries, bases = np.empty(len(firsts), np.int32), bonds.shape[1] // types
@@ -213,18 +223,17 @@ def add(
             entries[atoms], atoms = entry, atoms + 1
         most = max(most, (entry - entries[atoms - 1] + 2) * WIDTH)
     for kind in range(types):
-        span = spans[kind * layout.SPAN :]
-        later = span[layout.NEURONS] + 2 * (span[layout.LAST] - span[layout.RESULTS])
-        count = max(count, span[layout.VALUES] + later)
+        count = max(count, 2 * spans[kind * layout.SPAN + layout.FALLS])
     near, counts = np.empty((types, WIDTH, most), np.int32), np.empty((2, types, WIDTH), np.int32)
     lists, wanted = (near, counts, np.empty((2, types, most), np.int32)), np.empty((bases, types))
     table, heads = np.empty((types * most + 1) * WIDTH, np.int32), np.empty(2, np.int32)
     edges, ends = np.empty(types + 1, np.int32), np.empty((bases, types), np.int32)
-    values, falls = lanes.uncleared(count, weights), lanes.uncleared(count, weights)
-    kept = lanes.uncleared(most * size + 1, weights)
-    edges[0], heads[0], nodes = 0, 0, (starts, targets, ones, seconds, weights)
+    values, kept = lanes.uncleared(count, weights), lanes.uncleared(most * size + 1, weights)
+    edges[0], heads[0], blocks = 0, 0, (starts, targets, factors, weights)
+    results = result_starts, result_targets, result_factors, coefficients
     for kind in range(types):
         atom, span, core = 0, spans[kind * layout.SPAN :], int(elements[kind, layout.CORE])
+        falls = values[span[layout.FALLS] * WIDTH :]
         for basis in range(bases):
             for other in range(types):
                 cutoff = bonds[kind, basis * types + other, layout.CUTOFF]
@@ -246,7 +255,7 @@ def add(
             is_close = _begin(points, table, edges, ends, wanted, kept, size, bonds[kind], core)
             energy = _batch(
                 edges, ends, kept, size, values, falls, bonds[kind], codes[kind], elements[kind],
-                span, nodes, coefficients, is_close,
+                span, blocks, results, is_close,
             )  # fmt: skip
             if elements[kind, layout.INVARIANTS]:  # Its grade follows the tally.
                 zero, width = simd.doubles(0.0), out.shape[1]

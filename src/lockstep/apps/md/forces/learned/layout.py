@@ -20,10 +20,16 @@ CODE, FIRST_SUM, FIRST_WEIGHT = range(3)
 # If it gives a grade, it has some invariants.
 CONSTANT, IS_SHIFTED, CORE, CORE_LIMIT, CORE_WIDTH, FACTOR, INVARIANTS, EMBEDDINGS = range(8)
 
-# Whole numbers for each type: how many sums and values it has, and where its nodes of each kind
-# begin. The first two kinds are linear: they mix sums, and take slopes back to those.
-SUMS, VALUES, MIXING, UNMIXING, STORED, RESULTS, LAST = range(7)
-INPUTS, NEURONS, NETWORK, SPAN = range(7, 11)  # Its network's sizes, and first weight.
+# Whole numbers for each type. An atom's values lie in one array: `ONES` ones, the other sums over
+# bonds, the nodes' targets, room for the results and a network, and then the energy's fall with
+# each. The first three say where the sums and the targets end, and where the falls begin.
+SUMS, VALUES, FALLS = range(3)
+FORWARD, BACKWARD, LAST_BLOCK = range(3, 6)  # The bounds of its blocks of nodes.
+RESULTS, LAST_RESULT = range(6, 8)  # Those of its nodes that add up to the densities.
+INPUTS, NEURONS, NETWORK, SPAN = range(8, 12)  # Its network's sizes, and first weight.
+
+BLOCK = 4
+"""So many nodes are added up at once, which hides the time that each addition takes."""
 
 TILE = 8
 """A network's matrices lie in strips of so many rows."""

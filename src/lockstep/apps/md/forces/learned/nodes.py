@@ -1,4 +1,16 @@
-"""The kernel's way from eight atoms' sums to their energies, and back, by `tables` of nodes."""
+"""The kernel's way from eight atoms' sums to their energies, and back, by `tables` of nodes.
+
+Places count doubles from the start of the atoms' values. The tables come in two tuples:
+
+    blocks    starts    Block n has the products from `starts[n]` to `starts[n + 1]`.
+              targets   `layout.BLOCK` places for each block.
+              factors   Two places for each product.
+              weights   One for each product. Those for mixing and of the networks follow.
+    results   starts, targets, factors
+                        Likewise, but with one target for each node and one factor for each product.
+              coefficients
+                        For each two densities: both weights of each product.
+"""
 
 from typing import Any
 
@@ -17,46 +29,39 @@ def _range(nodes: Any, node: int) -> tuple[int, int]:
 
 
 @inlined
-def _combine(values: Reals, first: int, last: int, nodes: Any) -> None:
-    """Adds each linear node to its target."""
-    _, targets, ones, _, weights = nodes
-    for node in range(unsigned(first), unsigned(last)):
-        total, (at, end) = simd.load(values, targets[node]), _range(nodes, node)
-        while at != end:
-            total, at = simd.fma(simd.load(values, ones[at]), weights[at], total), at + unsigned(1)
-        simd.store(values, targets[node], total)
+def _plus_product(total: Any, values: Reals, blocks: Any, at: int) -> Any:
+    _, _, factors, weights = blocks
+    one = simd.load(values, factors[at + at]) * weights[at]
+    return simd.fma(one, simd.load(values, factors[at + at + unsigned(1)]), total)
 
 
 @inlined
-def _multiply(values: Reals, first: int, last: int, nodes: Any) -> None:
-    _, targets, ones, others, weights = nodes
-    for node in range(unsigned(first), unsigned(last)):
-        total, (at, end) = simd.doubles(-0.0), _range(nodes, node)
+def _add_up(values: Reals, first: int, last: int, blocks: Any, is_added: int) -> None:
+    """Each node's sum replaces its target, or `is_added` to it."""
+    for block in range(unsigned(first), unsigned(last)):
+        own, (at, end) = blocks[1][signed(block) * layout.BLOCK :], _range(blocks, block)
+        i, j, k, n = own[0], own[1], own[2], own[3]
+        a = b = c = d = simd.doubles(0.0)
+        if is_added:
+            a, b = simd.load(values, i), simd.load(values, j)
+            c, d = simd.load(values, k), simd.load(values, n)
         while at != end:
-            one = simd.load(values, ones[at]) * weights[at]
-            total, at = simd.fma(one, simd.load(values, others[at]), total), at + unsigned(1)
-        simd.store(values, targets[node], total)
-
-
-@inlined
-def _take_back(values: Reals, falls: Reals, first: int, last: int, nodes: Any) -> None:
-    _, targets, ones, others, weights = nodes
-    for node in range(last - 1, first - 1, -1):
-        fall, (at, end) = simd.load(falls, targets[unsigned(node)]), _range(nodes, unsigned(node))
-        while at != end:
-            a, b, given, at = ones[at], others[at], fall * weights[at], at + unsigned(1)
-            one, other = simd.load(values, a), simd.load(values, b)
-            simd.store(falls, a, simd.fma(given, other, simd.load(falls, a)))
-            simd.store(falls, b, simd.fma(given, one, simd.load(falls, b)))
+            a = _plus_product(a, values, blocks, at)
+            b = _plus_product(b, values, blocks, at + unsigned(1))
+            c = _plus_product(c, values, blocks, at + unsigned(2))
+            d = _plus_product(d, values, blocks, at + unsigned(3))
+            at += unsigned(layout.BLOCK)
+        for place, total in ((i, a), (j, b), (k, c), (n, d)):
+            simd.store(values, place, total)
 
 
 @inlined
 def _two_densities(values: Reals, span: Indices, nodes: Any, coefficients: Reals) -> Any:
     """Each node here is its target times a weighted sum, which is kept for the way back."""
-    _, targets, ones, _, _ = nodes
+    _, targets, ones, _ = nodes
     one = other = simd.doubles(0.0)
     kept = signed(span[layout.VALUES])
-    for node in range(unsigned(span[layout.RESULTS]), unsigned(span[layout.LAST])):
+    for node in range(unsigned(span[layout.RESULTS]), unsigned(span[layout.LAST_RESULT])):
         a, b, (at, end) = simd.doubles(-0.0), simd.doubles(-0.0), _range(nodes, node)
         while at != end:
             value = simd.load(values, ones[at])
@@ -73,8 +78,8 @@ def _two_densities(values: Reals, span: Indices, nodes: Any, coefficients: Reals
 def _take_two_back(
     values: Reals, falls: Reals, span: Indices, nodes: Any, coefficients: Reals, by: Any
 ) -> None:
-    (_, targets, ones, _, _), kept = nodes, signed(span[layout.VALUES])
-    for node in range(unsigned(span[layout.RESULTS]), unsigned(span[layout.LAST])):
+    (_, targets, ones, _), kept = nodes, signed(span[layout.VALUES])
+    for node in range(unsigned(span[layout.RESULTS]), unsigned(span[layout.LAST_RESULT])):
         target, (at, end) = targets[node], _range(nodes, node)
         fall = simd.fma(by[0], get(values, kept), by[1] * get(values, kept + 1))
         simd.store(falls, target, simd.load(falls, target) + fall)
@@ -136,20 +141,19 @@ def _grade(values: Reals, spare: Reals, span: Indices, inverse: Reals) -> Any:
 
 @called
 def energy_of(
-    values: Reals, falls: Reals, span: Indices, nodes: Any, coefficients: Reals, element: Reals,
+    values: Reals, falls: Reals, span: Indices, blocks: Any, results: Any, element: Reals,
     share: Any,
 ) -> Any:  # fmt: skip
     """Gives the grade, or the energy, and in `falls` that `share` of its fall with each sum."""
-    energy = simd.doubles(0.0)
+    energy, weights, coefficients = simd.doubles(0.0), blocks[3], results[3]
     for at in range(span[layout.VALUES]):
         put(falls, at, energy)
-    _combine(values, span[layout.MIXING], span[layout.UNMIXING], nodes)
-    _multiply(values, span[layout.STORED], span[layout.RESULTS], nodes)
+    _add_up(values, signed(span[layout.FORWARD]), signed(span[layout.BACKWARD]), blocks, signed(0))
     invariants, end = int(element[layout.INVARIANTS]), signed(span[layout.VALUES])
     if span[layout.NEURONS] and not invariants:
-        energy = _network(values, falls, span, nodes[4][span[layout.NETWORK] :])
+        energy = _network(values, falls, span, weights[span[layout.NETWORK] :])
     for pair in range(len(coefficients)):  # Two densities at a time stay in registers.
-        one, other = _two_densities(values, span, nodes, coefficients[pair])
+        one, other = _two_densities(values, span, results, coefficients[pair])
         one, by_one = functions.embed(one, element, layout.EMBEDDINGS + 8 * pair)
         other, by_other = functions.embed(other, element, layout.EMBEDDINGS + 8 * pair + 4)
         if invariants:
@@ -158,9 +162,9 @@ def energy_of(
                 put(values, at, get(values, at) * (by_one if at < first + invariants else by_other))
             continue
         energy, by = energy + one + other, (0 - by_one * share, 0 - by_other * share)
-        _take_two_back(values, falls, span, nodes, coefficients[pair], by)
+        _take_two_back(values, falls, span, results, coefficients[pair], by)
     if invariants:
-        return _grade(values, falls, span, nodes[4][span[layout.NETWORK] :])
-    _take_back(values, falls, signed(span[layout.STORED]), signed(span[layout.RESULTS]), nodes)
-    _combine(falls, span[layout.UNMIXING], span[layout.STORED], nodes)
+        return _grade(values, falls, span, weights[span[layout.NETWORK] :])
+    first, last = signed(span[layout.BACKWARD]), signed(span[layout.LAST_BLOCK])
+    _add_up(values, first, last, blocks, signed(1))
     return energy

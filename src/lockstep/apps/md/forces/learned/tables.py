@@ -4,16 +4,16 @@ import array
 import collections
 import itertools
 import math
-from collections.abc import Sequence
-from typing import cast
+from collections.abc import Iterable, Sequence, Sized
 
 import numpy as np
 
 from lockstep.apps.atoms import periodic_table
 from lockstep.apps.kernels import elementary
-from lockstep.apps.kernels.kernel import Reals
+from lockstep.apps.kernels.kernel import Indices, Reals
 from lockstep.apps.md.forces import Cost
-from lockstep.apps.md.forces.learned import bond_code, functions, kernel, layout
+from lockstep.apps.md.forces.learned import blocks, bond_code, functions, kernel, layout
+from lockstep.apps.md.forces.learned.blocks import Block, Product
 from lockstep.apps.md.forces.learned.bond_code import Shape
 from lockstep.apps.md.forces.learned.model import (
     COULOMB,
@@ -30,8 +30,8 @@ from lockstep.apps.md.forces.vectorised.lanes import WIDTH
 _ATOMS_PER_VOLUME = 0.075  # In a usual solid.
 _CORE_EXPONENT_MAX = 50.0
 _OPERATION_S, _ROW_OPERATIONS, _PRODUCT_OPERATIONS = 3e-11, 300, 10
-
-_Product = tuple[int, int, float]
+_REDUCED_WEIGHT_MAX = 100.0  # It costs at most two digits.
+_ROWS_PER_REDUCED_ORDER = 4  # With fewer, mixing each order back costs what the bonds save.
 
 
 class Expansion:
@@ -42,15 +42,16 @@ class Expansion:
         self._model, self._present, count = model, sorted({*used.values()}), len(of_types)
         self._densities = max(len(model.elements[each].embeddings) for each in self._present)
         self._densities += self._densities % 2
-        self._nodes: list[tuple[int, list[_Product], Sequence[Reals]]] = []
-        """Each has a target, products, and among the results their weights in every density."""
+        self._blocks: list[Block] = []
+        self._results: list[tuple[int, list[tuple[int, Reals]]]] = []
+        """Each is a target times a sum of values, which have a weight in every density."""
         self._weights = array.array("d")
         """For mixing, and of the networks."""
         self._codes: dict[tuple[int, int, int], tuple[Shape, int, int]] = {}
         self._bases = range(len(model.bonds(0, 0)))
         laid = {each: self._lay_out(each) for each in self._present}
 
-        products = [each for _, some, _ in self._nodes for each in some]
+        products = [each for block in self._blocks for each in block.products]
         kinds = count, len(self._bases) * count
         bonds, codes = np.zeros((*kinds, layout.BOND)), np.zeros((*kinds, 3), np.int64)
         elements = np.zeros((count, layout.EMBEDDINGS + 4 * self._densities))
@@ -68,26 +69,31 @@ class Expansion:
                 )
                 codes[kind, at] = bond_code.address_of(shape), first, len(products) + weight
                 bonds[kind, at] = self._bond(centre, element, basis)
-        starts = np.cumsum([0, *(len(some) for _, some, _ in self._nodes)], dtype=np.int32)
-        targets = np.array([target for target, _, _ in self._nodes], np.int32) * WIDTH
-        factors = [np.array([each[n] for each in products], np.int32) * WIDTH for n in (0, 1)]
         weights = np.concatenate([[each[2] for each in products], self._weights])
-        rows = np.zeros((len(products), self._densities))
-        for first, (_, _, given) in zip(starts, self._nodes, strict=False):
-            for at, row in enumerate(given, first):
-                rows[at, : len(row)] = row
+        terms = [each for _, some in self._results for each in some]
+        rows = np.zeros((len(terms), self._densities))
+        for at, (_, row) in enumerate(terms):
+            rows[at, : len(row)] = row
         twos = rows.reshape(len(rows), self._densities // 2, 2).swapaxes(0, 1)
-        coefficients = twos.copy().reshape(len(twos), 2 * len(rows))
+        nodes = (  # As `nodes` describes them.
+            _starts(block.products for block in self._blocks),
+            _places(target for block in self._blocks for target in block.targets),
+            _places(place for each in products for place in each[:2]),
+            weights,
+            _starts(some for _, some in self._results),
+            _places(target for target, _ in self._results),
+            _places(place for place, _ in terms),
+            twos.copy().reshape(len(twos), 2 * len(rows)),
+        )
 
         shapes = self.shapes = [shape for shape, _, _ in self._codes.values()]
         size = layout.MIXED + max(shape.mixed for shape in shapes)
-        nodes = (starts, targets, *factors, weights, coefficients)
         self.kernel, self.tables = kernel.add, (size, bonds, codes, elements, spans.ravel(), *nodes)
         self.cutoffs: Reals = bonds[:, :, layout.CUTOFF].reshape(count, -1, count).max(axis=1)
         per_pair = (
             2 * sum(shape.operations() + _ROW_OPERATIONS for shape in shapes) / len(laid) ** 2
         )
-        per_atom = _PRODUCT_OPERATIONS * len(products) + len(self._weights)
+        per_atom = _PRODUCT_OPERATIONS * (len(products) // 3 + len(terms)) + len(self._weights)
         self.cost = Cost(_OPERATION_S * per_atom / len(laid), _OPERATION_S * per_pair)
 
     def _lay_out(self, centre: int) -> list[int]:
@@ -96,7 +102,7 @@ class Expansion:
         names = polynomial.factors() | {name for name, _ in polynomial.results}
         variables = sorted(name for name in names if isinstance(name, Variable))
         places: dict[Name, int] = {}
-        mixed: dict[Variable, list[_Product]] = {}
+        mixed: dict[Variable, list[Product]] = {}
         count = first = layout.ONES
         for basis, other in itertools.product(self._bases, self._present):
             own = [x for x in variables if x.basis == basis and x.element in (other, EVERY)]
@@ -107,25 +113,27 @@ class Expansion:
             count = first + len(slots)
             for each in own:
                 degree, _, n, m, _ = each
-                if (degree, n) in radials:
-                    places[each] = slots[degree, m, radials[degree, n]]
+                products = [(slots[degree, m, k], 0, w) for k, w in radials[degree, n] if w]
+                if [weight for *_, weight in products] == [1]:
+                    places[each] = products[0][0]
                 else:
-                    weights = enumerate(self._model.radial(centre, other, each).tolist())
-                    mixed[each] = [(slots[degree, m, k], 0, w) for k, w in weights if w]
+                    mixed[each] = products
         stored = polynomial.stored()
         later: list[Name] = [*mixed, *stored]
         places |= {name: at for at, name in enumerate(later, count)}
-        span = [count + len(mixed), count + len(mixed) + len(stored), len(self._nodes)]
+        nodes = {places[each]: products for each, products in mixed.items()}
+        nodes |= {places[node]: _placed(polynomial, node, places) for node in stored}
 
-        unmixed = collections.defaultdict(list)
-        for each, products in mixed.items():
-            self._nodes.append((places[each], products, ()))
-            for source, _, weight in products:
-                unmixed[source].append((places[each], 0, weight))
-        span.append(len(self._nodes))
-        self._nodes += [(source, products, ()) for source, products in unmixed.items()]
-        span += self._add_products(polynomial, stored, places)
-        return span + self._add_network(self._model.elements[centre])
+        results = [len(self._results)]
+        self._add_results(polynomial, places)
+        results.append(len(self._results))
+        inputs, neurons, weight = self._add_network(self._model.elements[centre])
+        falls = count + len(later) + neurons + 2 * (results[1] - results[0]) + layout.TILE
+        span = [count, count + len(later), falls, len(self._blocks)]
+        for some in (blocks.forward(nodes, falls), blocks.backward(nodes, falls)):
+            self._blocks += some
+            span.append(len(self._blocks))
+        return [*span, *results, inputs, neurons, weight]
 
     def _add_network(self, element: Element) -> list[int]:
         network, first = element.network, len(self._weights)
@@ -142,68 +150,70 @@ class Expansion:
             self._weights.frombytes(part.tobytes())
         return [inputs, neurons + spare, first]
 
-    def _add_products(
-        self, polynomial: Polynomial, stored: list[int], places: dict[Name, int]
-    ) -> list[int]:
-        turns = iter(range(1 << 62))
-
-        def place(name: Name) -> int:
-            return next(turns) % layout.ONES if name is None else places[name]
-
-        def placed(node: int) -> list[_Product]:
-            return [(place(a), place(b), weight) for a, b, weight in polynomial.nodes[node]]
-
-        span = [len(self._nodes)]
-        self._nodes += [(places[node], placed(node), ()) for node in stored]
-        span.append(len(self._nodes))
+    def _add_results(self, polynomial: Polynomial, places: dict[Name, int]) -> None:
+        turns = itertools.cycle(range(layout.ONES))
         totals: dict[tuple[int, int], Reals] = {}
         for name, coefficients in polynomial.results:
-            is_node = isinstance(name, int) and name not in places
-            for a, b, weight in placed(cast(int, name)) if is_node else [(0, place(name), 1.0)]:
+            products = [(0, places.get(name, 0), 1.0)]
+            if isinstance(name, int) and name not in places:
+                products = [
+                    (a or next(turns), b or next(turns), weight)
+                    for a, b, weight in _placed(polynomial, name, places)
+                ]
+            for a, b, weight in products:
                 key = min(a, b), max(a, b)
                 totals[key] = totals.get(key, 0.0) + np.multiply(coefficients, weight)
         uses = collections.Counter(each for pair in totals for each in pair)
         groups = collections.defaultdict(list)
         for pair, row in totals.items():  # The commoner factor is taken out of the sum.
             other, common = sorted(pair, key=lambda each: (uses[each], each))
-            groups[common].append(((other, 0, 1.0), row))
-        for common, group in sorted(groups.items(), key=lambda each: len(each[1])):
-            self._nodes.append((common, [each for each, _ in group], [row for _, row in group]))
-        return [*span, len(self._nodes)]
+            groups[common].append((other, row))
+        self._results += sorted(groups.items(), key=lambda each: len(each[1]))
 
     def _shape(
         self, centre: int, other: int, basis: int, variables: list[Variable], first: int
-    ) -> tuple[Shape, dict[tuple[int, int], int]]:
-        """Also gives the numbers of the radial functions that are mixed for each bond.
+    ) -> tuple[Shape, dict[tuple[int, int], list[tuple[int, float]]]]:
+        """Also gives each degree's radial functions, as weights on those of the shape.
 
-        The others are mixed once for each atom, from sums of all the terms, where that is cheaper.
+        Terms are mixed for each bond, or their sums once for each atom, whichever is cheaper.
         """
         bond, start = self._model.bonds(centre, other)[basis], len(self._weights)
         is_pooled = any(each.element == EVERY for each in variables)
         volume = 4 / 3 * math.pi * bond.cutoff * bond.cutoff * bond.cutoff
         rows, terms = _ATOMS_PER_VOLUME * volume / len(self._present), bond.terms
-        radials: list[tuple[int, ...]] = []
-        numbers: dict[tuple[int, int], int] = {}
-        known: dict[object, int] = {}
-        for degree in range(1 + max((each.degree for each in variables), default=0)):
+        degrees = range(1 + max((each.degree for each in variables), default=0))
+        weights: dict[tuple[int, int], list[tuple[int, float]]] = {}
+        by_bond: dict[int, dict[int, Reals]] = {}
+        for degree in degrees:
             ns = {each.n: each for each in variables if each.degree == degree}
+            own = {n: self._model.radial(centre, other, ns[n]) for n in sorted(ns)}
             orders = 2 * degree + 1
-            by_bond = rows * len(ns) * (2 * terms + 4 * orders + 4)
-            if not is_pooled and by_bond > terms * orders * (4 * rows + 6 * len(ns)):
-                radials.append((*range(terms),))
-                continue
-            for n, variable in sorted(ns.items()):
-                key = n if is_pooled else (degree, n)  # Those serve all degrees.
+            cost = rows * len(ns) * (2 * terms + 4 * orders + 4)
+            if is_pooled or cost <= terms * orders * (4 * rows + 6 * len(ns)):
+                by_bond[degree] = own
+            else:
+                weights |= {(degree, n): [*enumerate(row.tolist())] for n, row in own.items()}
+
+        reduced = {degree: _reduced([*own.values()]) for degree, own in by_bond.items() if own}
+        is_reduced = bool(reduced) and not is_pooled and all(reduced.values())
+        is_reduced &= rows > _ROWS_PER_REDUCED_ORDER * (2 * degrees[-1] + 1)
+        radials: list[tuple[int, ...]] = [(*range(terms),) for _ in degrees]
+        known: dict[object, int] = {}
+        for degree, own in by_bond.items():
+            keys = [n if is_pooled else (degree, n) for n in own]  # Those serve all degrees.
+            mixtures = reduced.get(degree, []) if is_reduced else own.values()
+            for key, row in zip(keys, mixtures, strict=True):
                 if key not in known:
                     known[key] = terms + len(known)
-                    self._weights.extend(self._model.radial(centre, other, variable))
-                numbers[degree, n] = known[key]
-            radials.append((*(numbers[degree, n] for n in sorted(ns)),))
-        shape = Shape(
-            bond.family is Family.BESSEL, basis < self._bases[-1], terms, len(known), (*radials,)
-        )
+                    self._weights.extend(row)
+            radials[degree] = some = (*(known[key] for key in keys),)
+            for number, (n, row) in zip(some, own.items(), strict=True):
+                on_reduced = [*zip(some, row[1:].tolist(), strict=False)]
+                weights[degree, n] = on_reduced if is_reduced else [(number, 1.0)]
+        is_second_kind, is_inner = bond.family is Family.BESSEL, basis < self._bases[-1]
+        shape = Shape(is_second_kind, is_inner, terms, len(known), (*radials,), is_reduced)
         self._codes[centre, other, basis] = shape, first, start
-        return shape, numbers
+        return shape, weights
 
     def _bond(self, centre: int, other: int, basis: int) -> list[float]:
         bond, core = self._model.bonds(centre, other)[basis], self._model.core
@@ -239,6 +249,38 @@ class Expansion:
                 constants = [elementary.power(m, each / (1 - m)) for each in (1, m)]
             numbers += [factor, m, *constants]
         return numbers
+
+
+def _starts(lists: Iterable[Sized]) -> Indices:
+    return np.cumsum([0, *map(len, lists)], dtype=np.int32)
+
+
+def _places(places: Iterable[int]) -> Indices:
+    return np.fromiter(places, np.int32) * WIDTH
+
+
+def _placed(polynomial: Polynomial, node: int, places: dict[Name, int]) -> list[Product]:
+    return [
+        (0 if a is None else places[a], 0 if b is None else places[b], weight)
+        for a, b, weight in polynomial.nodes[node]
+    ]
+
+
+def _reduced(functions: list[Reals]) -> list[Reals]:
+    """Combinations of g functions with the identity on terms 1 to g, by Gauss and Jordan.
+
+    They span the same, with g times g fewer products. There are none if digits would be lost.
+    """
+    matrix = np.array(functions)
+    if len(matrix) >= matrix.shape[1]:
+        return []
+    with np.errstate(all="ignore"):
+        for n in range(len(matrix)):
+            best = n + int(np.abs(matrix[n:, 1 + n]).argmax())
+            pivot, matrix[best] = matrix[best] / matrix[best, 1 + n], matrix[n]
+            matrix -= matrix[:, 1 + n, None] * pivot
+            matrix[n] = pivot
+    return [*matrix] if (np.abs(matrix) <= _REDUCED_WEIGHT_MAX).all() else []
 
 
 def _in_strips(matrix: Reals) -> Reals:
