@@ -14,7 +14,6 @@ from lockstep.node.core.effects import (
     AskVault,
     CarryHalos,
     Effect,
-    EndTask,
     SettleAgain,
     StartProgram,
     StopProgram,
@@ -23,7 +22,6 @@ from lockstep.node.core.gang.failures import Failure, Failures
 from lockstep.node.core.gang.launchers import Launchers
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.metrics.logs import RunLogs
-from lockstep.node.core.metrics.long_tasks import Sighting
 from lockstep.node.core.metrics.story import Story
 from lockstep.node.core.replication.file_checks import FileChecks
 from lockstep.node.core.replication.memory_window import MemoryWindow
@@ -34,10 +32,6 @@ from lockstep.node.core.scheduling.partition_graph import waits_on
 from lockstep.node.core.scheduling.ready_queue import (
     GangTurn,
     Item,
-    OwnTask,
-    Rerun,
-    StolenTask,
-    Unfolding,
 )
 from lockstep.node.core.stealing.rejoin import Healed
 from lockstep.node.core.stealing.sampling import Sampling
@@ -54,7 +48,6 @@ from lockstep.protocol.control import (
     Holding,
     Inspect,
     Inventory,
-    Mishap,
     Recast,
     Straggler,
     Thrift,
@@ -67,9 +60,7 @@ from lockstep.protocol.record import Copy, Key, Member, Phase, RunRecord
 from lockstep.protocol.releases import AWAITS_RESTART, engine_of
 from lockstep.protocol.result import Kept
 from lockstep.protocol.work import (
-    CRASHES_MAX,
     KILLS_MAX,
-    STARVED,
     Fenced,
     Loaded,
     Straggling,
@@ -77,14 +68,12 @@ from lockstep.protocol.work import (
     Vacated,
 )
 
-TRIES_MAX, _STARVED_MAX = 4, 2
+TRIES_MAX = 4
 """How many workers a task, or the loading of a program, may kill."""
+KILLED = re.compile(r"was killed(?! by signal (?!9 |15 )| as memory)")  # Begins an exit's cause.
 
-_FORK_S = 0.02
 _ERROR_END_CHARS = 16_000
 _ALTERATIONS_MAX = 3
-_KILLED = re.compile(r"was killed(?! by signal (?!9 |15 )| as memory)")  # Begins an exit's cause.
-_LESS_MEMORY = ". Use smaller partitions, or fewer cores on each node."
 _READ_ONLY = "A program must not write to its own files: let it copy one, and change the copy."
 
 _News = Inventory | Fatal | Disagreement | Broken | Duplicated | Recast
@@ -221,7 +210,7 @@ class NodeRun:
             while self.attempt.comparisons.found:
                 self._announce(self.attempt.comparisons.found.pop())
             if fault := self.attempt.board.fault:
-                if not (self.attempt.board.is_arena_full and self._retreats()):
+                if not (self.attempt.board.is_arena_full and self.retreats()):
                     self.fail(START, f"the run cannot go on on {self._me.name}: {fault}")
             elif self.attempt.board.broken:
                 cause = "lost a worker in the middle of its bookkeeping"
@@ -413,7 +402,7 @@ class NodeRun:
         self._load_crashes += 1
         if self._load_crashes >= TRIES_MAX:
             self._load_crashes = 0
-            error, is_kill = f"its process {cause}, {TRIES_MAX} times", bool(_KILLED.match(cause))
+            error, is_kill = f"its process {cause}, {TRIES_MAX} times", bool(KILLED.match(cause))
             self.on_program_failed(error, what, "the program", is_kill)
         else:
             self._manage_program()
@@ -438,143 +427,11 @@ class NodeRun:
         elif isinstance(item, GangTurn) and self.attempt and self.attempt.gang:
             self.attempt.gang.on_launcher(item, message)
 
-    def on_overdue(self, seen: Sighting) -> None:
-        """With each report, for as long as the task runs."""
-        record, task = self.record, seen.task()
-        if task is None or not self._has_workers():
-            return
-        is_orphan = isinstance(task, Rerun) and not self.is_current(task)
-        if task.is_beaten or task.is_moot or is_orphan or task.is_obsolete(record):
-            self._out.append(EndTask(record.id, seen.row.index))
-            if not isinstance(task, Rerun):
-                self._tell_leader(Mishap(record.id, record.generation, seen.untold_s(), hangs=True))
-        elif self._is_in_the_way(task):
-            if self.attempt and isinstance(task, Rerun) and task.is_check:
-                self.attempt.reruns.put_off(task)
-            else:
-                task.is_moot = not isinstance(task, Rerun)  # Its asker must hear of the end.
-            self._out.append(EndTask(record.id, seen.row.index))
-        elif self.attempt and isinstance(task, OwnTask | StolenTask):
-            self.attempt.overdue.on_overdue(task, seen.ran_s)
-
-    def on_far_from_done(self, seen: Sighting) -> None:
-        """Frees the core of a task from before a recovery, if nothing can use its outputs."""
-        record, task = self.record, seen.item
-        if self.attempt is None or task.lane in self.attempt.lanes or not self._has_workers():
-            return
-        if isinstance(task, OwnTask) and not task.is_obsolete(record):
-            owner = record.plan.placement(task.step).owner(task.part.partition)
-            if owner == self._me.name:  # The memo will hand them to this attempt.
-                return
-        self._out.append(EndTask(record.id, seen.row.index))
-
-    def on_just_begun(self, seen: Sighting, now: float) -> None:
-        """Shares a task or makes it ready again, lest a healed node wait a step for the next."""
-        attempt = self.attempt
-        if not (attempt and attempt.homecoming.volunteers and self._has_workers()):
-            return
-        is_needed = attempt.homecoming.is_needed_here(seen.item)
-        if not (seen.is_weighty if is_needed else seen.has_far_to_go) or not (task := seen.task()):
-            return
-        is_own = isinstance(task, OwnTask) and task.may_go_to_healed and not task.crashes
-        if not (is_own or isinstance(task, StolenTask)) or task.is_moot:
-            return
-        if (node := attempt.homecoming.claimant(task, now)) is None:
-            return
-        is_urgent = task.step <= self.record.published + 1 and self.is_current(task)
-        if isinstance(task, OwnTask | StolenTask) and (is_needed or (is_urgent and not task.wide)):
-            attempt.comparisons.run_beside(task, node)
-            return
-        self._out.append(EndTask(self.record.id, seen.row.index))
-        task.is_moot = True
-        attempt.overdue.on_ended(task)
-        if isinstance(task, OwnTask) and self.is_current(task):
-            task.inputs = task.message().inputs
-            task.lane.push(OwnTask(task.lane, task.job))
-        elif isinstance(task, StolenTask) and self.is_current(task):
-            attempt.shipping.give_back(task, [], None, is_untried=True)
-
-    def _has_workers(self) -> bool:
-        return not (self._hardware.virtual and self.record.spec.sleeping)
-
-    def _is_in_the_way(self, task: Item) -> bool:
-        """Whether a spare run, wide or of a later step, may keep the next result from a core."""
-        is_spare = isinstance(task, Rerun) or not self.is_current(task)
-        waits = any(lane.waiting for lane in (self.attempt.lanes if self.attempt else ()))
-        is_wide = isinstance(task, Rerun) and task.wide
-        return is_spare and waits and (is_wide or task.step > self.record.published + 1)
-
     def on_ended(self, item: Item | None) -> Item | None:
         """A task has left its row. Returns it, unless its outcome no longer matters."""
         if item is not None and self.attempt:
             self.attempt.overdue.on_ended(item)
         return None if item is None or item.is_moot else item
-
-    def on_crashed(self, item: Item, cause: str | None, now: float) -> None:
-        """`cause` is None for a task that was only waiting in the worker that died."""
-        item.crashed(to_blame=cause is not None)
-        is_starved = cause == STARVED
-        tries = KILLS_MAX if cause is None or _KILLED.match(cause) else CRASHES_MAX
-        most = _STARVED_MAX if is_starved else TRIES_MAX
-        if isinstance(item, GangTurn):
-            self.on_raised(item, f"its launcher {cause or 'has ended'}", tries=tries)
-        elif isinstance(item, StolenTask | Rerun) or item.crashes >= most:
-            error = f"its worker {cause}, {most} times{_LESS_MEMORY * is_starved}"
-            self.on_raised(item, error, False, tries, may_be_local=True)
-        elif cause is None or is_starved or self.attempt is None:
-            item.lane.push(item)
-        else:
-            peers = self.attempt.reruns.peers() if item.crashes == 1 else []  # For its second try.
-            if not self.attempt.shipping.pass_on(item, peers, now):
-                item.lane.push(item)
-            lost_s = min(item.predicted_s / 2 + _FORK_S, 1.0) / len(self._hardware.cpus)
-            self._tell_leader(Mishap(self.record.id, self.record.generation, lost_s, hangs=False))
-
-    def on_raised(
-        self,
-        item: Item,
-        error: str,
-        out_of_memory: bool = False,
-        tries: int = 1,
-        may_be_local: bool = False,
-    ) -> None:
-        """If the cause `may_be_local` to this machine, the task gets another."""
-        assert self.attempt is not None
-        if isinstance(item, Rerun):
-            self.attempt.reruns.on_ended(item, None)
-            return
-        if isinstance(item, StolenTask):
-            self.attempt.shipping.give_back(item, [], None)
-            return
-        if isinstance(item, GangTurn) and self.attempt.gang:
-            if not (out_of_memory and self._retreats()):
-                self.attempt.gang.on_lost(item, error, tries)
-            return
-        if out_of_memory and self.attempt.shipping.let_go():
-            item.lane.push(item)
-            return
-        if out_of_memory and self.memo.nbytes:
-            self.memo.give_up()
-            item.lane.push(item)
-            return
-        if out_of_memory and self._retreats():
-            return
-        if isinstance(item, Unfolding):
-            verb = "simulate" if item.lane.side is Side.SIMULATION else "analyse"
-            what, partition = f"{'start' if item.step == START else verb}()", item.partition
-        else:
-            assert isinstance(item, OwnTask)
-            what, partition = f"{item.lane.side} task {item.name}", item.part.partition
-        when = "at the start" if item.step == START else f"in step {item.step}"
-        where = f"{when}, partition {partition}, on {self._me.name}"
-        retry = f"{what} of partition {partition}" * may_be_local
-        self.fail(
-            item.step,
-            f"{what} failed {where}:\n{error}",
-            has_inputs=True,
-            retry=retry,
-            is_kill=tries == KILLS_MAX,
-        )
 
     def fail(
         self,
@@ -615,6 +472,13 @@ class NodeRun:
             self._distrust_files()
             self._reload()
 
+    def retreats(self) -> bool:
+        """Asks for a recovery that uses less memory. False if there is no way to use less."""
+        if how := self.lookahead.retreat(has_stalled=self._tells_waits):
+            cause, thrift = f"ran out of memory, and {how}", self.lookahead.thrift
+            self._announce(Broken(self.record.id, self.record.generation, "", cause, thrift))
+        return bool(how)
+
     def _on_gang_failed(self, failure: Failure) -> None:
         mishap, outcome = self._gang_failures.judge(failure, self.record)
         if mishap:
@@ -624,12 +488,6 @@ class NodeRun:
         else:
             is_kill = failure.tries == KILLS_MAX
             self.fail(outcome.step, outcome.error, outcome.is_end, True, outcome.retry, is_kill)
-
-    def _retreats(self) -> bool:
-        if how := self.lookahead.retreat(has_stalled=self._tells_waits):
-            cause, thrift = f"ran out of memory, and {how}", self.lookahead.thrift
-            self._announce(Broken(self.record.id, self.record.generation, "", cause, thrift))
-        return bool(how)
 
     def _distrust_files(self, cause: str = "") -> None:
         """All that is in memory may have been computed from a bad file."""

@@ -7,15 +7,14 @@ uploading -> queued -> recovering <-> running -> finished, paused, failed or can
 import functools
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass, field
 
 from msgspec import structs
 
-from lockstep.controller.core.commit import Mismatch, Steps, have_holders_reported
+from lockstep.controller.core.commit import Mismatch
 from lockstep.controller.core.consensus.election import first_generation
 from lockstep.controller.core.consensus.fenced_key import LeaderContext
 from lockstep.controller.core.effects import Note
-from lockstep.controller.core.membership.nodes import Membership, machines
+from lockstep.controller.core.membership.nodes import Membership
 from lockstep.controller.core.metrics.totals import Accounts
 from lockstep.controller.core.placement.planner import Planner
 from lockstep.controller.core.recovery import (
@@ -28,7 +27,7 @@ from lockstep.controller.core.recovery import (
 from lockstep.controller.core.recovery.freshness import Freshness
 from lockstep.controller.core.recovery.round import InventoryRound, describe, is_loss
 from lockstep.controller.core.recovery.suspension import Suspension
-from lockstep.controller.core.repair import checkpoints, retention, shortage
+from lockstep.controller.core.repair import checkpoints, shortage
 from lockstep.controller.core.repair.stopped_runs import Repairer
 from lockstep.controller.core.runs import (
     crews,
@@ -39,8 +38,9 @@ from lockstep.controller.core.runs import (
     missed_changes,
     orders,
 )
+from lockstep.controller.core.runs.advancing import Advance
 from lockstep.controller.core.runs.broadcast import Broadcaster
-from lockstep.controller.core.runs.failures import Failures
+from lockstep.controller.core.runs.generation import Generation, loss
 from lockstep.controller.core.runs.readiness import Readiness, can_work
 from lockstep.controller.core.runs.retrials import Retrials
 from lockstep.controller.core.runs.setbacks import Setbacks
@@ -59,7 +59,6 @@ from lockstep.protocol.control import (
     Progress,
     Straggler,
 )
-from lockstep.protocol.graph import Side
 from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.record import RECORD_FORMAT, Mark, Phase, RunRecord
 from lockstep.words import few
@@ -69,23 +68,6 @@ _OVER = (Phase.FINISHED, Phase.DELETED)
 
 Edit = Callable[[RunRecord], RunRecord | str]
 """A change that a user or a node asks for. It returns the new record, or why not."""
-
-
-@dataclass
-class _Generation:
-    """What the leader knows of one generation, and forgets with it."""
-
-    inquiry: InventoryRound
-    readiness: Readiness
-    steps: Steps = field(default_factory=Steps)
-    failures: Failures = field(default_factory=Failures)
-    inherited: Mark | None = None  # How the ledger had it, if another leader began it.
-    trouble: str = ""  # Why it must end.
-    own_trouble: bool = False  # No fault of a node or a link explains it.
-    failed_on: set[str] = field(default_factory=set)  # They work only for a later one.
-    needs_bytes: int = 0  # What a node has refused it.
-    ends_before: int | None = None  # The step in which the program said that it had ended.
-    followed: Sequence[str] | None = None  # The crew that the plan has caught up with.
 
 
 class Coordinator:
@@ -243,14 +225,14 @@ class Coordinator:
             case Fatal():
                 self._on_fatal(node, message, now)
             case Mishap() if record.phase.active:
-                self._leave(self._retrials.on_mishap(node, message, record))
+                self._generation.leave(self._retrials.on_mishap(node, message, record))
             case Straggler() if record.phase is Phase.RUNNING and not self._generation.trouble:
-                self._leave(self._retrials.on_straggler(node, message, record, now))
+                self._generation.leave(self._retrials.on_straggler(node, message, record, now))
             case Disagreement():
                 self.edit(functools.partial(doubts.noted, message))
                 if message.outvoted:
                     doubts.bar(message, record, self._membership)
-                    self._leave(f"{few(message.nodes)} computed wrong numbers")
+                    self._generation.leave(f"{few(message.nodes)} computed wrong numbers")
             case Broken() if record.phase.active:
                 self._on_broken(node, message, now)
             case control.Recast():
@@ -326,9 +308,9 @@ class Coordinator:
     def _granted(self, node: str) -> int | None:
         return split.cores if (split := self.accounts.splits.get(node)) else None
 
-    def _new_generation(self, now: float) -> _Generation:
+    def _new_generation(self, now: float) -> Generation:
         inquiry = InventoryRound(self._membership, self._context.term, now)
-        return _Generation(inquiry, Readiness(self._membership, self.planner))
+        return Generation(inquiry, Readiness(self._membership, self.planner))
 
     def _is_ahead(self, theirs: Mark) -> bool:
         """Whether an earlier leader gave a node a record that the ledger has since lost."""
@@ -343,37 +325,22 @@ class Coordinator:
             return
         if memory.may_fit_alone(message, node, record, self._membership.workers()):
             self._generation.needs_bytes = max(self._generation.needs_bytes, message.needs_bytes)
-            self._leave(f"{node} has too little memory left for it")
+            self._generation.leave(f"{node} has too little memory left for it")
         elif (failure := self._retrials.judge(node, message, record)) is None:
             self._generation.failed_on.add(node)
-            self._leave(f"a task keeps failing on {node}")
+            self._generation.leave(f"a task keeps failing on {node}")
         elif failure.has_inputs and record.phase.active:
             self._generation.failures.add(failure, record.plan.holders)
             self._generation.failures.ask(now, self._inspect)
         else:
             self._believe(failure)
 
-    def _leave(self, trouble: str) -> None:
-        """If there is any, the run goes on from its last saved step without a sick node."""
-        self._generation.trouble = self._generation.trouble or trouble
-
     def _on_broken(self, node: str, message: Broken, now: float) -> None:
-        generation, membership, peer = self._generation, self._membership, message.peer
-        for name in sorted(self.record.plan.member) if message.thrift else ():
-            order = control.Economise(self._context.term.epoch, self.record.id, message.thrift)
+        record, membership = self.record, self._membership
+        for name in sorted(record.plan.member) if message.thrift else ():
+            order = control.Economise(self._context.term.epoch, record.id, message.thrift)
             membership.tell(name, order)
-        if message.cause:
-            if not generation.trouble:
-                generation.trouble = f"{node} {message.cause}"
-                generation.own_trouble = not message.is_outside
-        elif not peer:
-            generation.trouble = generation.trouble or f"{node} has a bad copy or a failing disk"
-            membership.blame_disk(node, now)
-        elif not generation.trouble:  # One dead node has many accusers.
-            generation.trouble = f"{node} lost its link to {peer}"
-            member = self.record.plan.member.get(peer)
-            if member is not None and not membership.is_lost(member, now):
-                membership.blame_link(node, peer, now)
+        self._generation.on_broken(node, message, record, membership, now)
 
     def _next(self, now: float) -> RunRecord:
         is_unranked = self.orders.cannot_be_ranked and self.record.phase not in _OVER
@@ -503,7 +470,9 @@ class Coordinator:
         if ended := self._end_if_done(record):
             return ended
         if self._checked != self._membership.changes or self._membership.warming_up(now):
-            self._generation.trouble = self._generation.trouble or self._loss(record, now)
+            self._generation.trouble = self._generation.trouble or loss(
+                record, self.crew, self._membership, now
+            )
             self._checked = -1 if self._membership.warming_up(now) else self._membership.changes
             self._generation.followed = None
         is_ready = functools.partial(can_work, run=record.id, membership=self._membership)
@@ -520,8 +489,18 @@ class Coordinator:
         record = crews.let_finish(
             self.record, record, self._membership, self.accounts, self.planner
         )
+        advance = Advance(
+            self.record,
+            self._generation.steps,
+            self._membership,
+            self.planner,
+            self.accounts,
+            self.suspension,
+            self._context.term.epoch,
+            may_plan=self._checked >= 0,
+        )
         try:
-            record = self._advance(record, now)
+            record = advance.record_after(record, now)
         except Mismatch as mismatch:
             self._suspect(str(mismatch))
         record = edits.end(self._generation.ends_before, record)
@@ -534,74 +513,6 @@ class Coordinator:
             return edits.give_up(error, record)
         self._context.out.append(Note(f"run {record.id} recovers: {trouble}"))
         return self._recovering(record)
-
-    def _loss(self, record: RunRecord, now: float) -> str:
-        for name in sorted(record.plan.holders.union(record.writes_to)):
-            if self._membership.is_lost(record.plan.member[name], now):
-                return f"{name} is gone or has restarted"
-        holders = frozenset[str]().union(*(layout.all_holders for layout in record.plan.layouts))
-        for name, case in self._membership.aside.items():
-            if case.is_grave and (name in holders or name in record.writes_to):
-                return f"{name} is set aside"
-        # Partitions leave a draining node between steps, and a full disk lets no step end.
-        for name in self._membership.draining_while_full():
-            if name in holders and name not in self.crew:
-                return f"{name} is draining, and its disk is full"
-        if record.degraded and machines(self._membership.stores().values()) > 1:
-            return "a second machine is there"
-        return ""
-
-    def _advance(self, record: RunRecord, now: float) -> RunRecord:
-        before = record
-        if self._generation.steps.await_homes and not record.writes:
-            record = structs.replace(self.planner.amend(record), writes=True)
-            record = self.planner.with_homes(record)
-        if not retention.needs_fallback(record, self._membership):
-            record = self._generation.steps.confirm(record)
-        if not before.saving:
-            record = self.suspension.withhold_credit(record, now)
-        if saved := self._generation.steps.save_next(record):
-            record, works = saved
-            self.accounts.saved(record.saved, works)
-            self.accounts.saw_lag(record)
-            self.planner.costs.on_saved(now)
-            self.planner.learn(record, Side.SIMULATION, works)
-        # In the same commit if it can, since short steps wait for little but the ledger.
-        unpublished = record
-        if published := self._generation.steps.publish_next(record):
-            record, works = published
-            computed_at = self._generation.steps.computed_at.get(record.published)
-            self.accounts.published(record, works, computed_at, now)
-            self.planner.learn(record, Side.ANALYSIS, works)
-        wall_s = self.accounts.wall_s(now)
-        if record is before:  # A checkpoint may end long before the next step does.
-            return checkpoints.follow(record, record, self._membership, wall_s)
-        record = doubts.with_compared(self._place(record), self.accounts.meters)
-        record = checkpoints.follow(unpublished, record, self._membership, wall_s)
-        if wall_s > memory.MEASURED_AFTER_S:
-            record = memory.with_peak(record, self.accounts.meters.values())
-        if have_holders_reported(record):  # From this attempt, so no later one has fenced them.
-            record = structs.replace(record, confirmed_in=self._context.term.epoch)
-        return retention.release(record, self._membership)
-
-    def _place(self, record: RunRecord) -> RunRecord:
-        up, plan = self._membership.up, record.plan
-        ready = [
-            n
-            for n in plan.crew
-            if (n in plan.owners and n in up) or can_work(n, record.id, self._membership)
-        ]
-        # A new leader plans only once it has heard from every holder.
-        placed = self.planner.after_progress(
-            self.record, record, ready if self._checked >= 0 else []
-        )
-        old, new = plan.layouts[-1], placed.plan.layouts[-1]
-        if new is not old:
-            partitions = range(record.spec.partitions)
-            self.accounts.add(
-                "partitions_moved", sum(old.owner(p) != new.owner(p) for p in partitions)
-            )
-        return placed
 
     def _end_if_done(self, record: RunRecord) -> RunRecord | None:
         if record.published < record.last_step:
