@@ -1,9 +1,7 @@
-"""A run's one ledger record, and the rules that every holder of it applies."""
+"""How far a run has got, and the rules that every holder of its record applies."""
 
 import bisect
-import functools
-import zlib
-from enum import IntEnum, StrEnum
+from enum import StrEnum
 from typing import NamedTuple, TypeVar
 
 from msgspec import Struct, structs
@@ -11,126 +9,18 @@ from msgspec import Struct, structs
 from lockstep.protocol.checkpoints import Checkpoints
 from lockstep.protocol.deletions import Serial
 from lockstep.protocol.doubts import Doubt
-from lockstep.protocol.identity import asks_for_more_steps, has_fixed_ranks
-from lockstep.protocol.layout import Layout, Topology, unpack_indices
 from lockstep.protocol.orders import RunOrders
-from lockstep.protocol.policy import Policy
-from lockstep.protocol.steering import Steering, ever_keeps, keep_every
+from lockstep.protocol.record.names import Key, Kind
+from lockstep.protocol.record.plan import Plan
+from lockstep.protocol.record.spec import (
+    LAG_STEPS_MAX,
+    RunSpec,
+)
+from lockstep.protocol.steering import keep_every
 from lockstep.protocol.written import WrittenSteps
 
 RECORD_FORMAT = 12
 """Earlier formats are the same with fewer fields, whose defaults are right for them."""
-
-PARTITIONS_MAX = 65_536
-
-LAG_STEPS_MAX = 3
-"""How many saved steps the analysis may be behind."""
-
-SNAPSHOTS_IN_MEMORY = LAG_STEPS_MAX + 3
-
-
-def steps_if_ended_by(step: int) -> int:
-    """The last is the first step that must wait for that result, so its nodes know it for that."""
-    return step + LAG_STEPS_MAX + 2
-
-
-class Term(Struct, frozen=True):
-    """One leader's time in office."""
-
-    ledger: str = ""  # The ledger's random id. Another one means that the ledger was lost.
-    epoch: int = 0
-    holder: str = ""  # Random, so that a restored ledger cannot repeat a term.
-    rebuilt_in: int = 0  # The last epoch that began because a node knew of a forgotten one.
-
-
-class Member(Struct, frozen=True, array_like=True, gc=False):
-    """One life of a node process."""
-
-    name: str
-    machine: str
-    incarnation: int
-    host: str
-    port: int  # The agent's, for other agents.
-    vault_port: int
-
-
-class Kind(IntEnum):
-    PIECE = 0  # One partition's part of a snapshot.
-    CARRY = 1  # The state that one partition's analysis hands to the next step.
-    RESULT = 2  # Always of partition 0, with one blob named "result".
-    KEPT = 3  # A piece that stays until the run is deleted. The analysis of its step stores it.
-    WRITTEN = 4  # One partition's share of the files of a step's result. It stays as long.
-
-    @property
-    def has_homes(self) -> bool:
-        return self not in (Kind.PIECE, Kind.CARRY)
-
-
-class Key(Struct, frozen=True, array_like=True, order=True, gc=False):
-    """Names something that is kept on disk. `generation` is the one that made it."""
-
-    run: str
-    step: int
-    kind: Kind
-    partition: int
-    generation: int
-
-
-class Copy(Struct, frozen=True, array_like=True, gc=False):
-    """A checksummed, fsynced copy on one node."""
-
-    key: Key
-    digest: bytes  # `graph.digest_of` its blobs.
-    nbytes: int  # The room that its blobs need in an arena, each aligned.
-
-
-class RunSpec(Struct, frozen=True, kw_only=True):
-    name: str
-    bundle: bytes  # xxh3-128 of the zip file with the program and its inputs.
-    partitions: int
-    steps: int
-    policy: Policy = Policy()
-    identity: dict[str, str] = {}
-    snapshot_bytes: int = 0
-    keep_every: int = 0
-    keep_last: bool = False
-    remedies: dict[str, str] = {}  # Those that differ from `remedies.DEFAULTS`.
-    sleeping: bool = False
-    trace: bool = False
-    nodes_min: int = 1  # The run waits for this many before it starts or resumes.
-    nodes_max: int = 0  # 0 means as many as it can use.
-    ranks_max: int = 0  # Of an elastic gang.
-    independent: bool = False  # Of a gang: no rank waits for another within a step.
-    keep_on_request: int = 0
-    steering: Steering = ()
-    cut_from: int = 0  # The steps that it had before its analysis asked for the end.
-    parameters: str | None = None  # What a sweep gave its file, as JSON. None if that is unknown.
-    threads: int = 1  # The most cores of a gang's only rank.
-
-    @property
-    def keeps_any(self) -> bool:
-        return bool(self.keep_every or self.keep_on_request or ever_keeps(self.steering))
-
-    def ended_by(self, step: int) -> "RunSpec":
-        """For when that step's result asks for the end."""
-        steps = min(self.steps, steps_if_ended_by(step))
-        return structs.replace(self, steps=steps, cut_from=self.cut_from or self.steps)
-
-    def after(self, old: "RunSpec") -> "RunSpec":
-        """A run that goes on keeps its steering, and its early end unless it gets more steps."""
-        spec = structs.replace(self, steering=old.steering)
-        if self.steps > old.cut_from or asks_for_more_steps(old.identity, self.identity):
-            return spec
-        return structs.replace(spec, steps=min(self.steps, old.steps), cut_from=old.cut_from)
-
-    @property
-    def ranks(self) -> int:
-        """The most that its gang may have, or 0."""
-        return self.partitions if has_fixed_ranks(self.identity) else self.ranks_max
-
-    @property
-    def is_gang(self) -> bool:
-        return self.ranks > 0
 
 
 class Phase(StrEnum):
@@ -151,109 +41,6 @@ class Phase(StrEnum):
     @property
     def stopped(self) -> bool:
         return not self.active and self not in (Phase.UPLOADING, Phase.QUEUED)
-
-
-class Restore(Struct, frozen=True, dict=True):
-    """Where a recovery found one step's pieces, or its carried state."""
-
-    kind: Kind
-    step: int
-    nodes: tuple[str, ...]
-    sources: bytes  # For each partition, an index into `nodes`.
-    silent: tuple[str, ...] = ()  # The other nodes, heard or not, that may have or have had copies.
-    deflated: bool = False  # `sources` is, from format 4 on. Every node is sent several.
-
-    @functools.cached_property
-    def table(self) -> bytes:
-        return zlib.decompress(self.sources) if self.deflated else self.sources
-
-    def source(self, partition: int) -> str:
-        return self.nodes[unpack_indices(self.table)[partition]]
-
-
-class Homes(Struct, frozen=True, dict=True):
-    """The nodes that hold results, their files and kept snapshots for good: `protocol.homes`."""
-
-    serial: int = 0  # It changes with the pairs, and with the keepers.
-    pairs: tuple[tuple[str, str], ...] = ()
-    stripe: int = 1  # So many consecutive results have the same pair.
-    former: tuple[str, ...] = ()  # They were homes once, and may still have copies.
-    filling: int | None = None  # After a change: until the homes have all up to this step.
-
-    @functools.cached_property
-    def nodes(self) -> tuple[str, ...]:
-        return tuple(dict.fromkeys(name for pair in self.pairs for name in pair))
-
-
-class Extent(Struct, frozen=True, array_like=True):
-    """The last snapshot and the last result of an attempt that the run knows of, or -1."""
-
-    generation: int
-    saved: int
-    published: int
-
-
-class Plan(Struct, frozen=True, dict=True):
-    """The large part of a record. It travels only when its serial changes."""
-
-    serial: int = 0
-    members: tuple[Member, ...] = ()  # Every node that the record names, as last seen.
-    crew: tuple[str, ...] = ()  # The nodes whose cores work for the run.
-    layouts: tuple[Layout, ...] = ()  # Oldest first.
-    restores: tuple[Restore, ...] = ()
-    away: tuple[str, ...] = ()  # Faults took them from the crew, and their seats are kept.
-    homes: Homes = Homes()
-    past: tuple[Extent, ...] = ()  # The attempts that have ended. See `protocol.lineage`.
-    topology: Topology = Topology()
-    heirs: tuple[str, ...] = ()  # They took copies off draining nodes, outside of any layout.
-    arbiter: str = ""  # Until there is a layout: it votes beside the keepers.
-    # They have left the crew, and finish the tasks that were shipped to them. With the revision
-    # that told them so, and the last step to which such a task can belong.
-    finishing: dict[str, tuple[int, int]] = {}
-    vacated: tuple[str, ...] = ()  # Drained holders whose copies have all reached other nodes.
-    owed: tuple[str, ...] = ()  # They have been away from a gang, and have yet to get ranks again.
-    excused: tuple[str, ...] = ()  # Drained from the crew before any layout. They keep their seats.
-
-    @functools.cached_property
-    def member(self) -> dict[str, Member]:
-        return {member.name: member for member in self.members}
-
-    @functools.cached_property
-    def owners(self) -> frozenset[str]:
-        return frozenset(name for layout in self.layouts for name in layout.nodes)
-
-    @functools.cached_property
-    def workers(self) -> frozenset[str]:
-        """The nodes that run the program."""
-        return self.owners.union(self.crew, self.finishing)
-
-    @functools.cached_property
-    def holders(self) -> frozenset[str]:
-        """The nodes that the run cannot lose without a recovery."""
-        sources = (restore.nodes for restore in self.restores)
-        placed = (layout.voters - {layout.reserve} for layout in self.layouts)
-        return self.owners.union(*placed, *sources, self.heirs)
-
-    @functools.cached_property
-    def voters(self) -> frozenset[str]:
-        """The nodes that a recovery asks whether the run has gone on since."""
-        return self.holders.union(*(layout.voters for layout in self.layouts))
-
-    def layout(self, step: int) -> Layout:
-        for layout in reversed(self.layouts):
-            if layout.first_step <= step:
-                return layout
-        return self.layouts[0]
-
-    def placement(self, step: int) -> Layout:
-        """The layout whose owners compute a step. `layout` gives its holders."""
-        for layout in reversed(self.layouts):
-            if layout.first_step - layout.early_steps <= step:
-                return layout
-        return self.layouts[0]
-
-    def restore(self, kind: Kind, step: int) -> Restore | None:
-        return next((r for r in self.restores if r.kind == kind and r.step == step), None)
 
 
 class SavedStep(Struct, frozen=True, array_like=True):
