@@ -18,8 +18,8 @@ from lockstep.client import (
     collect,
     inline,
     leader,
-    remote,
     results_first,
+    resuming,
     stores,
 )
 from lockstep.client.checkpoint import Checkpoint
@@ -342,7 +342,7 @@ def test_a_resume_that_fails_leaves_a_running_run_going(cluster, tmp_path, monke
 def test_a_resume_that_fails_undoes_no_order_that_came_while_it_packed(
     cluster, tmp_path, monkeypatch, is_resumed
 ):
-    run, pack = at_gate(cluster, tmp_path, 5), remote.pack
+    run, pack = at_gate(cluster, tmp_path, 5), resuming.pack
     if is_resumed:
         run.cancel()
 
@@ -353,7 +353,7 @@ def test_a_resume_that_fails_undoes_no_order_that_came_while_it_packed(
     def fail(*_):
         raise lockstep.LockstepError("the program could not be stored")
 
-    monkeypatch.setattr(remote, "pack", packing)
+    monkeypatch.setattr(resuming, "pack", packing)
     monkeypatch.setattr(stores, "upload", fail)
     with pytest.raises(lockstep.LockstepError, match="could not be stored"):
         run.resume(model(tmp_path, 2, 5))

@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 import lockstep
-from lockstep.client import remote
+from lockstep.client import resuming
 from lockstep.client.leader import Leader
 from lockstep.protocol import client as ask
 from lockstep.protocol.policy import Policy
@@ -42,8 +42,8 @@ def test_a_new_policy_leaves_the_program_that_came_meanwhile(cluster, tmp_path, 
 
 
 def test_a_new_program_leaves_the_policy_that_came_meanwhile(cluster, tmp_path, monkeypatch):
-    run, pack = at_gate(cluster, tmp_path, 5), remote.pack
-    monkeypatch.setattr(remote, "pack", lambda *each: run.resume(policy="turns") and pack(*each))
+    run, pack = at_gate(cluster, tmp_path, 5), resuming.pack
+    monkeypatch.setattr(resuming, "pack", lambda *each: run.resume(policy="turns") and pack(*each))
     spec = run.resume(model(tmp_path, 2, 7, gated=3)).record.spec
     assert (spec.steps, spec.policy) == (7, TURNS)
 

@@ -22,8 +22,8 @@ from lockstep.cli.readout import loading
 from lockstep.client import access, rewind
 from lockstep.client.checkpoint import Checkpoint
 from lockstep.client.collect import require_finished
-from lockstep.client.leader import Leader
-from lockstep.client.remote import Run, connect, find_run
+from lockstep.client.leader import Leader, find_run
+from lockstep.client.remote import Run, connect
 from lockstep.cluster import daemon
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.slurm import job_lock

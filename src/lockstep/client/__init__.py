@@ -4,8 +4,8 @@ In reading order:
 
     The API             remote, outline
     Reaching a cluster  access, leader
-    Submitting          packing, stores, continuing, rewind
-    Fetching results    feed, gaps, claiming, collect, interrupts
+    Submitting          submitting, resuming, packing, stores, continuing, rewind
+    Fetching results    fetching, feed, gaps, claiming, collect, interrupts
     Fetching bulk       links, copies, written, kept, backlog, checkpoint
     Fetching logs       logs, exports
     Without a cluster   inline, seeded

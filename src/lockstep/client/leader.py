@@ -26,6 +26,7 @@ from lockstep.protocol.client import (
     ClusterStatus,
     Drain,
     FromJob,
+    Inspect,
     JobsOwn,
     NotNow,
     Pause,
@@ -238,3 +239,15 @@ class _Race:
                 self._unanswered.remove(link)
         link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _CLOSE_IN_ORDER)
         return reply
+
+
+def find_run(leader: Leader, id: str) -> RunStatus | None:
+    """None only if there is no such run. Unlike the list, this waits for the nodes to tell."""
+    try:
+        return leader.ask(Inspect(id))
+    except Unreachable:
+        raise
+    except LockstepError:
+        if any(each.record.id == id for each in leader.survey().runs):
+            raise
+        return None

@@ -1,11 +1,9 @@
 """A running cluster and its runs, from Python. The command line is a thin layer over this."""
 
 import functools
-import json
 import logging
 import math
 import operator
-import os
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Mapping
@@ -19,53 +17,43 @@ from msgspec import structs
 from lockstep.client import (
     access,
     checkpoint,
-    claiming,
     collect,
-    continuing,
     exports,
+    fetching,
     results_first,
     stores,
+    submitting,
     usage,
 )
 from lockstep.client.checkpoint import Checkpoint
-from lockstep.client.collect import Collector, Incomplete, Observer
-from lockstep.client.continuing import Verdict
-from lockstep.client.feed import TICK_S, Feed, Unconfirmed
-from lockstep.client.leader import Leader, Unreachable, warn_of_wait
+from lockstep.client.collect import Observer
+from lockstep.client.feed import TICK_S, Feed
+from lockstep.client.leader import Leader, Unreachable, find_run, warn_of_wait
 from lockstep.client.logs import read_log, save_logs
-from lockstep.client.packing import Packed, Source, pack, with_arguments
-from lockstep.client.rank_count import Offer
-from lockstep.client.steering import (
-    change_of,
-    require_known_resets,
-    require_no_code,
-    warn_of_steering,
-    with_files,
-)
+from lockstep.client.packing import Packed, Source, with_arguments
+from lockstep.client.resuming import Resumption
+from lockstep.client.steering import change_of, require_known_resets, with_files
 from lockstep.client.steering import check as check_steering
 from lockstep.client.steering import note as note_steering
+from lockstep.client.submitting import Place
 from lockstep.client.written import Files
 from lockstep.errors import LockstepError, whole_number
 from lockstep.net.authority import read_identity
-from lockstep.net.vault_client import Unavailable
-from lockstep.output import doubts, folder, joining, versions
+from lockstep.output import doubts, folder, joining
 from lockstep.output.file_errors import own_errors
-from lockstep.output.output import Output
 from lockstep.output.steering import read as read_steering
 from lockstep.protocol import client as ask
 from lockstep.protocol.bulk import TRACE_LOGS
 from lockstep.protocol.client import ClusterStatus, RunStatus
 from lockstep.protocol.policy import Policy
-from lockstep.protocol.record import Phase, RunRecord, RunSpec, steps_if_ended_by
+from lockstep.protocol.record import Phase, RunRecord, RunSpec
 from lockstep.protocol.steering import at_once
-from lockstep.words import count, few, span
+from lockstep.words import few
 
 log = logging.getLogger(__name__)
 
-Place = str | os.PathLike[str]
 
 _SETTLE_S = 30.0  # Longer than the leader waits for a holder that it can do without.
-_UNDO_S = 5.0
 
 
 @own_errors()
@@ -141,36 +129,16 @@ class Cluster:
             raise LockstepError(f"a run cannot have from {nodes_min} to {nodes_max} nodes")
         chosen = Policy.parse(policy)
         origin = None if checkpoint is None else Checkpoint.find(Path(checkpoint))
-        if program is not None:
-            status, user = self.status(), read_identity(self._leader.access.credential.path).name
-            offer = Offer.of_cluster(status, chosen, nodes_max)._replace(is_remote=True)
-            if cap := status.caps.get(user):
-                offer = offer._replace(ranks=min(offer.ranks, usage.cores_within(cap, status)))
-            packed = pack(program, origin.program().manifest if origin else None, offer)
-        elif origin:
-            packed = origin.program() if self._is_own(origin) else origin.program().as_foreign()
-        else:
-            raise LockstepError("give a program, a checkpoint, or both")
+        packed = submitting.packed_for(self._leader, program, origin, chosen, nodes_max)
         spec = packed.spec(
             policy=chosen, trace=bool(trace), nodes_min=nodes_min, nodes_max=nodes_max
         )
         spec = structs.replace(spec, name=name or spec.name, steering=read_steering(steering))
         if origin:
-            given, spec = len(spec.steering), _going_on(origin, packed, spec, accept_changed_inputs)
-            if steering is not None and (rest := spec.steering[given:]):
-                raise LockstepError(
-                    f"{steering} lacks the checkpoint's change from step {rest[0].step} on: "
-                    "keep it, and add one that takes it back"
-                )
-        if program is not None or not (origin and self._is_checked(origin, spec, steering)):
-            if packed.is_foreign:
-                raise LockstepError(
-                    "to check further steering would load the checkpoint's program on this "
-                    "machine, and it may be another user's: if you trust it, name its file"
-                )
-            if origin and steering is None and not self._is_own(origin):
-                require_no_code(spec.steering, "the checkpoint")
-            check_steering(packed, spec.steering, origin.head.origin.step + 1 if origin else 0)
+            spec = submitting.going_on(origin, packed, spec, steering, accept_changed_inputs)
+        unchanged = origin if program is None else None
+        if not (unchanged and submitting.is_checked(self._leader, unchanged, spec, steering)):
+            submitting.check(self._leader, origin, packed, spec, steering)
         run = Run(self._leader, stores.new_run_id(spec.name))
         try:
             run.begin(packed, spec, origin, is_new=True)
@@ -183,22 +151,6 @@ class Cluster:
                     hasty.call(ask.Delete(run.id))
             raise
         return run
-
-    def _is_checked(self, origin: Checkpoint, spec: RunSpec, steering: Place | None) -> bool:
-        """Whether the checkpoint's run has had those changes. A check would load its program."""
-        head, status = origin.head, find_run(self._leader, origin.head.run)
-        had = [head.spec.steering, status.record.spec.steering if status else ()]
-        beside = folder.read_provenance(Path(steering).parent) if steering else None
-        had += [beside.steering or ()] if beside and beside.run == head.run else []
-        return any(each[: len(spec.steering)] == spec.steering for each in had)
-
-    def _is_own(self, origin: Checkpoint) -> bool:
-        """Anybody can write a checkpoint, so only the cluster can say whose program it has."""
-        if not (status := find_run(self._leader, origin.head.run)):
-            return False
-        record, user = status.record, read_identity(self._leader.access.credential.path).name
-        bundles = {record.spec.bundle, *(each.bundle for each in record.programs)}
-        return record.user == user and origin.head.spec.bundle in bundles
 
 
 class Run:
@@ -268,52 +220,19 @@ class Run:
         finished, and with `snapshot_of_stop` also if it is paused, cancelled or failed.
         Steps in doubt are written too, and then raise `RunFailed` unless it may `allow_doubts`.
         """
-        summary = self._fetch(Path(out), follow, observe, start, allow_gaps, snapshot_of_stop)
+        summary = fetching.fetch(
+            self._leader,
+            self.status(),
+            Path(out),
+            follow,
+            observe,
+            start,
+            allow_gaps,
+            snapshot_of_stop,
+        )
         if not allow_doubts:
             doubts.require_none(Path(out))
         return summary
-
-    def _fetch(
-        self,
-        out: Path,
-        follow: bool,
-        observe: Observer,
-        start: int | None,
-        allow_gaps: bool,
-        snapshot_of_stop: bool,
-    ) -> dict[str, Any]:
-        status = self.status()
-        if start is not None:
-            _check_start(start := whole_number("start", start), status.record, follow)
-        with Output(out) as output:
-            try:
-                claiming.adopt(self._leader, output, status, start)
-            except LockstepError:
-                collector = Collector(self._leader, status, output, follow=False)
-                if not collector.fill_in_for_successor(observe):
-                    raise
-                collector.require_all()
-                return folder.read_summary(output.path) or collector.summary()
-            collector = Collector(self._leader, status, output, follow, allow_gaps)
-
-            def keep_last() -> None:
-                if snapshot_of_stop or collector.phase is Phase.FINISHED:
-                    collector.keep_last(collector.leader)
-
-            try:
-                collector.collect(observe, stop=lambda: False)
-            except Unconfirmed as doubt:
-                with suppress(Incomplete):  # This may be the last chance, on a last machine.
-                    keep_last()
-                raise LockstepError(f"{doubt}. All that the ledger knows is in {out}") from None
-            try:
-                keep_last()
-            except Incomplete:
-                collector.summarise()
-                raise
-            summary = collector.summarise()
-            collector.require_all()
-            return summary
 
     @own_errors()
     def steer(
@@ -390,43 +309,7 @@ class Run:
         accept_changed_inputs: bool = False,
     ) -> RunStatus:
         """Queues a stopped run, if you like with a corrected program or one with more steps."""
-        changes = program is not None or policy is not None
-        record = self._leader.ask(ask.Inspect(self.id, to_change=changes)).record
-        if program is None or record.first_result:
-            self._require_uploaded(record)
-        if not changes:
-            return self._resume_unchanged(record)
-        chosen, packed = Policy.parse(policy) if policy else None, None
-        if program is not None:
-            packed = self._next_program(program, record, accept_changed_inputs)
-        # Packing takes time, in which someone else may have stopped, resumed or changed the run.
-        found = self._leader.ask(ask.Inspect(self.id, to_change=True)).record
-        was_under_way, halted = not found.phase.stopped, None
-        try:
-            # Whatever the record shows, since a later one may have another program or policy.
-            halted = self._leader.ask(ask.Cancel(self.id, to_change=True)).record
-            was_under_way |= halted.obeyed.resumed != found.obeyed.resumed
-            was_under_way &= halted.phase is Phase.CANCELLED
-            old = halted.spec
-            spec = structs.replace(old, policy=chosen or old.policy)
-            if packed:
-                kept = ("policy", "trace", "nodes_min", "nodes_max")
-                spec = packed.spec(**{name: getattr(spec, name) for name in kept})
-                spec = structs.replace(spec, name=old.name)
-            bundle = record.spec.bundle if packed else old.bundle  # It was checked against that.
-            return self._go_on(
-                halted, packed, ask.Resume(self.id, spec, replaces=(bundle, old.policy))
-            )
-        except BaseException as error:
-            is_refusal = isinstance(error, LockstepError) and not isinstance(error, Unreachable)
-            leader = self._leader if is_refusal else Leader(self._leader.access, _UNDO_S)
-            may_be_halted = halted is not None or isinstance(error, KeyboardInterrupt)
-            if was_under_way and may_be_halted:  # No refusal or Ctrl-C leaves the run cancelled.
-                with suppress(LockstepError):
-                    now = leader.ask(ask.Inspect(self.id)).record
-                    if halted is None or now.obeyed.resumed <= halted.obeyed.resumed:
-                        leader.ask(ask.Resume(self.id))
-            raise
+        return self._resumption().resume(program, policy, accept_changed_inputs)
 
     def delete(self) -> None:
         """Deletes the run's results and snapshots from every node."""
@@ -520,70 +403,10 @@ class Run:
 
     def restart(self, packed: Packed | None, spec: RunSpec) -> RunStatus:
         """The steps of `resume`, for a program that is already packed."""
-        if not (record := self.status().record).phase.stopped:
-            self._leader.ask(ask.Cancel(self.id, to_change=spec.after(record.spec) != record.spec))
-        return self._go_on(record, packed, ask.Resume(self.id, spec))
+        return self._resumption().restart(packed, spec)
 
-    def _go_on(self, record: RunRecord, packed: Packed | None, order: ask.Resume) -> RunStatus:
-        if packed:
-            warn_of_steering(record)
-            stores.upload(self._leader, self._leader.ask(ask.Prepare(self.id)), packed)
-            order = structs.replace(order, topology=packed.topology)
-        return self._leader.ask(order)
-
-    def _resume_unchanged(self, record: RunRecord) -> RunStatus:
-        """A run that is about to stop ignores a resume. A restored ledger shows that only late."""
-        if record.phase.stopped or record.stop_after is None:
-            record = (status := self._leader.ask(ask.Resume(self.id))).record
-            is_paused_since = record.obeyed.paused > record.obeyed.resumed
-            if record.stop_after is None or record.error or is_paused_since:
-                return status
-        self._await_stop(record)
-        return self._leader.ask(ask.Resume(self.id))
-
-    def _await_stop(self, seen: RunRecord) -> None:
-        """For a resume, which must undo no cancel or failure that its user has not seen."""
-        log.warning("Run %s is about to stop, and is resumed once it has.", self.id)
-        now = self._until(lambda it: it.record.stop_after is None or it.record.phase.stopped).record
-        if now.phase is Phase.CANCELLED or now.error not in ("", seen.error):
-            raise LockstepError(f"run {self.id} is {now.phase} now, so it was not resumed")
-
-    def _require_uploaded(self, record: RunRecord) -> None:
-        never_began = record.phase is Phase.CANCELLED and not record.attempt
-        if record.phase is Phase.UPLOADING or (never_began and self._program() is None):
-            raise LockstepError(
-                f"the upload of run {self.id} has not ended, or its nodes do not answer: "
-                "if its `submit` was stopped, delete the run and submit it again"
-            )
-
-    def _program(self) -> Packed | None:
-        with suppress(Unavailable):
-            return stores.download_bundle(self._leader, self.id)
-        return None
-
-    def _next_program(self, program: Source, record: RunRecord, accept: bool) -> Packed | None:
-        """The bundle to resume with. None if this very program has made all the steps."""
-        old, before = record.spec, self._program()
-        manifest = before.manifest if before and record.published >= 0 else None
-        swept = before.manifest.parameters if before else json.loads(old.parameters or "{}")
-        if callable(program) and not before:
-            swept = {}  # A factory brings its own.
-        offer = Offer(old.partitions, is_final=True, is_remote=True)
-        packed = pack(program, manifest, offer, swept)
-        before = before or (packed if packed.digest == old.bundle else None)
-        record = self.status().record  # Packing takes time.
-        accept |= record.reach < 0 and record.phase.stopped and record.settled
-        if before is None and not accept:
-            _require_comparable(record, packed)
-        made = versions.updated((), 0, record, (before.manifests if before else {}).get)
-        earlier = continuing.in_record(record, made)
-        verdict = continuing.verdict_on(earlier, packed, accept)
-        if verdict is Verdict.COMPLETE and earlier.published == old.steps:  # Or it cuts the run.
-            return None
-        if before and before.is_foreign:
-            require_no_code(old.steering, f"run {self.id}")
-        check_steering(packed, old.steering, record.published + 1)
-        return packed.after(before) if before else packed
+    def _resumption(self) -> Resumption:
+        return Resumption(self._leader, self.id, self._until)
 
     def _halt(self) -> RunRecord:
         """Pauses. A run that had been cut short may have saved steps that only its disks know."""
@@ -615,18 +438,6 @@ class Run:
             yield Path(logs)
 
 
-def find_run(leader: Leader, id: str) -> RunStatus | None:
-    """None only if there is no such run. Unlike the list, this waits for the nodes to tell."""
-    try:
-        return leader.ask(ask.Inspect(id))
-    except Unreachable:
-        raise
-    except LockstepError:
-        if any(each.record.id == id for each in leader.survey().runs):
-            raise
-        return None
-
-
 def _warn_of_doubt() -> Callable[[RunStatus], None]:
     """Says once why a run that seems to have stopped is still waited for."""
     warn = functools.cache(warn_of_wait)
@@ -636,40 +447,3 @@ def _warn_of_doubt() -> Callable[[RunStatus], None]:
             warn(status.incomplete)
 
     return hear
-
-
-def _check_start(start: int, record: RunRecord, follow: bool) -> None:
-    steps = range(record.first_result, record.spec.steps)
-    if start not in steps:
-        raise LockstepError(f"run {record.id} has {span(steps)}, and no step {start}")
-    if start > record.published + 1 and (record.phase.stopped or not follow):
-        raise LockstepError(
-            f"run {record.id} has published {count(record.published + 1, 'step')}, "
-            f"so a folder cannot begin at step {start} yet"
-        )
-
-
-def _going_on(origin: Checkpoint, packed: Packed, spec: RunSpec, accept: bool) -> RunSpec:
-    """For a run from a checkpoint. Steering that it is given may go beyond the checkpoint's."""
-    old, step = origin.head.spec, origin.head.origin.step
-    if old.cut_from and old.steps > steps_if_ended_by(step):  # A later result has asked for that.
-        old = structs.replace(old, steps=old.cut_from, cut_from=0)
-    made = folder.Version(0, old.bundle.hex(), origin.program().manifest)
-    earlier = continuing.after_step(old, step, (made,))
-    if continuing.verdict_on(earlier, packed, accept, spec.steering) is Verdict.COMPLETE:
-        raise LockstepError(f"all {step + 1:,} steps are published, so the program has none left")
-    return structs.replace(spec.after(old), steering=max(old.steering, spec.steering, key=len))
-
-
-def _require_comparable(record: RunRecord, packed: Packed) -> None:
-    """For a run whose program no node can give: its record must tell enough."""
-    if record.spec.parameters is None:
-        unknown = "the values that a sweep may have given it are not known"
-    elif not all(each.may_change for each in packed.manifest.inputs.values()):
-        unknown = "its input files cannot be compared with these"
-    else:
-        return
-    raise LockstepError(
-        f"cannot get the program of run {record.id}. So {unknown}: try again when its nodes are "
-        f"back, or go on regardless with {continuing.HOW_TO_ACCEPT}"
-    )

@@ -15,11 +15,11 @@ from msgspec import structs
 from lockstep.client import access, claiming, collect, continuing, steering, stores
 from lockstep.client.collect import Collector, Observer, Progress
 from lockstep.client.continuing import Earlier, Verdict
-from lockstep.client.leader import Leader
+from lockstep.client.leader import Leader, find_run
 from lockstep.client.logs import save_logs
 from lockstep.client.packing import Captured, Packed, Source, capture, packing
 from lockstep.client.rank_count import Offer
-from lockstep.client.remote import Run, find_run
+from lockstep.client.remote import Run
 from lockstep.cluster import daemon
 from lockstep.cluster.admin import ACCESS_FILE, forget_others
 from lockstep.cluster.local.local import LocalCluster

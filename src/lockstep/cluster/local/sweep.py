@@ -14,10 +14,9 @@ from lockstep.bundle.parameters import decoded
 from lockstep.client import access, collect, continuing, stores
 from lockstep.client.collect import Collector
 from lockstep.client.continuing import Verdict
-from lockstep.client.leader import Leader
+from lockstep.client.leader import Leader, find_run
 from lockstep.client.packing import Captured, Packed, Source, factory_of, pack, with_arguments
 from lockstep.client.rank_count import Offer
-from lockstep.client.remote import find_run
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.local import run as single
 from lockstep.cluster.local import sweep_members

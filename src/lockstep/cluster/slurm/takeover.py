@@ -18,9 +18,9 @@ from lockstep.client.access import Access
 from lockstep.client.collect import Incomplete
 from lockstep.client.feed import result_at
 from lockstep.client.gaps import Missing
-from lockstep.client.leader import Leader
+from lockstep.client.leader import Leader, find_run
 from lockstep.client.packing import Packed
-from lockstep.client.remote import Cluster, Run, find_run
+from lockstep.client.remote import Cluster, Run
 from lockstep.cluster import admin
 from lockstep.cluster.hosts import remote
 from lockstep.cluster.slurm import job_monitor

@@ -2,23 +2,12 @@
 
 from collections.abc import Callable
 
-from lockstep.node.core.effects import (
-    Effect,
-    EndTask,
-)
+from lockstep.node.core.effects import Effect, EndTask
 from lockstep.node.core.hardware import Hardware
 from lockstep.node.core.metrics.long_tasks import Sighting
 from lockstep.node.core.run import NodeRun
-from lockstep.node.core.scheduling.ready_queue import (
-    Item,
-    OwnTask,
-    Rerun,
-    StolenTask,
-)
-from lockstep.protocol.control import (
-    FromNode,
-    Mishap,
-)
+from lockstep.node.core.scheduling.ready_queue import Item, OwnTask, Rerun, StolenTask
+from lockstep.protocol.control import FromNode, Mishap
 
 
 class Overruns:

@@ -29,10 +29,7 @@ from lockstep.node.core.replication.repair import Duplication, Rebuild
 from lockstep.node.core.scheduling.costs import Predictor
 from lockstep.node.core.scheduling.memo import Memo
 from lockstep.node.core.scheduling.partition_graph import waits_on
-from lockstep.node.core.scheduling.ready_queue import (
-    GangTurn,
-    Item,
-)
+from lockstep.node.core.scheduling.ready_queue import GangTurn, Item
 from lockstep.node.core.stealing.rejoin import Healed
 from lockstep.node.core.stealing.sampling import Sampling
 from lockstep.node.core.stealing.shipping import Ring
@@ -59,14 +56,7 @@ from lockstep.protocol.peer import PeerMessage, Returned
 from lockstep.protocol.record import Copy, Key, Member, Phase, RunRecord
 from lockstep.protocol.releases import AWAITS_RESTART, engine_of
 from lockstep.protocol.result import Kept
-from lockstep.protocol.work import (
-    KILLS_MAX,
-    Fenced,
-    Loaded,
-    Straggling,
-    Unanswered,
-    Vacated,
-)
+from lockstep.protocol.work import KILLS_MAX, Fenced, Loaded, Straggling, Unanswered, Vacated
 
 TRIES_MAX = 4
 """How many workers a task, or the loading of a program, may kill."""

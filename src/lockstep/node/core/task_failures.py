@@ -11,16 +11,9 @@ from lockstep.node.core.scheduling.ready_queue import (
     StolenTask,
     Unfolding,
 )
-from lockstep.protocol.control import (
-    FromNode,
-    Mishap,
-)
+from lockstep.protocol.control import FromNode, Mishap
 from lockstep.protocol.graph import START, Side
-from lockstep.protocol.work import (
-    CRASHES_MAX,
-    KILLS_MAX,
-    STARVED,
-)
+from lockstep.protocol.work import CRASHES_MAX, KILLS_MAX, STARVED
 
 _STARVED_MAX = 2  # Like `TRIES_MAX`, for workers that ran out of memory.
 _FORK_S = 0.02

@@ -12,10 +12,7 @@ from lockstep.protocol.doubts import Doubt
 from lockstep.protocol.orders import RunOrders
 from lockstep.protocol.record.names import Key, Kind
 from lockstep.protocol.record.plan import Plan
-from lockstep.protocol.record.spec import (
-    LAG_STEPS_MAX,
-    RunSpec,
-)
+from lockstep.protocol.record.spec import LAG_STEPS_MAX, RunSpec
 from lockstep.protocol.steering import keep_every
 from lockstep.protocol.written import WrittenSteps
 

@@ -10,9 +10,7 @@ from lockstep.controller.core.metrics.totals import Accounts
 from lockstep.controller.core.placement.planner import Planner
 from lockstep.controller.core.recovery.suspension import Suspension
 from lockstep.controller.core.repair import checkpoints, retention
-from lockstep.controller.core.runs import (
-    doubts,
-)
+from lockstep.controller.core.runs import doubts
 from lockstep.controller.core.runs.readiness import can_work
 from lockstep.controller.core.sharing import memory
 from lockstep.protocol.graph import Side

@@ -8,9 +8,7 @@ from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.recovery.round import InventoryRound
 from lockstep.controller.core.runs.failures import Failures
 from lockstep.controller.core.runs.readiness import Readiness
-from lockstep.protocol.control import (
-    Broken,
-)
+from lockstep.protocol.control import Broken
 from lockstep.protocol.record import Mark, RunRecord
 
 
