@@ -3,6 +3,7 @@
 import pytest
 
 from lockstep.apps.analysis.materials.survey import MaterialSurvey
+from lockstep.apps.lammps import analysing
 from lockstep.apps.lammps.driver.interpreter import RunCommand
 from lockstep.apps.lammps.spread.plan import PlannedRun
 from lockstep.apps.lammps.start.survey import ScriptSurvey
@@ -15,7 +16,11 @@ RECORDS = [
     ("lammps.spread.plan", "Run", PlannedRun),
     ("lammps.start.rehearsal", "Survey", ScriptSurvey),
 ]
-OTHERS = [("analysis.materials.survey", "Survey", MaterialSurvey)]
+OTHERS = [
+    ("analysis.materials.survey", "Survey", MaterialSurvey),
+    ("lammps.program", "_Analyses", analysing.Analyses),
+    ("lammps.program", "_analyse", analysing.declare),
+]
 
 
 def pickle_of(module, name):

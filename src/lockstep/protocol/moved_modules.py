@@ -49,17 +49,21 @@ _NOW = {
     for name in names.split()
 }
 _RENAMED = {
-    ("apps.analysis.materials.survey", "Survey"): "MaterialSurvey",
-    ("apps.lammps.driver.interpreter", "Run"): "RunCommand",
-    ("apps.lammps.spread.plan", "Run"): "PlannedRun",
-    ("apps.lammps.start.rehearsal", "Survey"): "ScriptSurvey",
-    ("apps.lammps.start.survey", "Survey"): "ScriptSurvey",
+    "analysis.materials.survey:Survey": "analysis.materials.survey:MaterialSurvey",
+    "lammps.driver.interpreter:Run": "lammps.driver.interpreter:RunCommand",
+    "lammps.program:_Analyses": "lammps.analysing:Analyses",
+    "lammps.program:_analyse": "lammps.analysing:declare",
+    "lammps.spread.plan:Run": "lammps.spread.plan:PlannedRun",
+    "lammps.start.rehearsal:Survey": "lammps.start.survey:ScriptSurvey",
+    "lammps.start.survey:Survey": "lammps.start.survey:ScriptSurvey",
 }
-"""By their present modules."""
-_CALLED = {(f"lockstep.{module}", old): new for (module, old), new in _RENAMED.items()}
+"""Classes and functions of the apps, as they were called after the moves above."""
+_APPS = "lockstep.apps."
+_CALLED = {_APPS + old: _APPS + new for old, new in _RENAMED.items()}
 
 
 def present_names(module: str, name: str) -> tuple[str, str]:
     """Of a module, and of a class or function in it."""
-    module = _NOW.get(module, module)
-    return module, _CALLED.get((module, name), name)
+    whole = f"{_NOW.get(module, module)}:{name}"
+    module, _, name = _CALLED.get(whole, whole).partition(":")
+    return module, name

@@ -1,42 +1,32 @@
 """Makes a program of a run file. Its script is `spread` by md, or runs as a `gang`."""
 
-import dataclasses
 import hashlib
 import json
-import math
 import os
 from collections.abc import Mapping
 from pathlib import Path, PurePath
-from typing import Annotated, Any, cast
+from typing import Any
 
 import msgspec
-from msgspec import Meta, Struct, field
 
 import lockstep
 from lockstep import ProgramError
-from lockstep.apps.analysis import Analysis, AnalysisSettings
-from lockstep.apps.analysis.custom import Workshop
-from lockstep.apps.analysis.materials import reference
-from lockstep.apps.analysis.measures.displacement import CHANGES, ORIGINS, carried_origins
-from lockstep.apps.analysis.measures.shells import with_gap
-from lockstep.apps.atoms.snapshot import ENERGIES, STARTS, VELOCITIES, VIRIALS, System
+from lockstep.apps.analysis import AnalysisSettings
 from lockstep.apps.kernels import compiling
-from lockstep.apps.lammps import image, spread
+from lockstep.apps.lammps import analysing, image, spread
 from lockstep.apps.lammps.driver import columns, edits, failures, stepping
-from lockstep.apps.lammps.driver.replica import Replica, Report, failure_of
+from lockstep.apps.lammps.driver.replica import Replica
 from lockstep.apps.lammps.gang import program as gang
-from lockstep.apps.lammps.gang.pieces import GRID, IS_IDLE, WAS_SKIPPED
+from lockstep.apps.lammps.run_file import Settings, variables_of_replicas
 from lockstep.apps.lammps.single_partition import Solo
 from lockstep.apps.lammps.start import inputs, miniature
 from lockstep.apps.lammps.start.rehearsal import Request, survey_all
 from lockstep.apps.lammps.start.survey import ScriptSurvey
-from lockstep.apps.lammps.system import atoms, jumps, newcomers, per_atom, renumbering
-from lockstep.apps.lammps.system.sample import Counted, Sample
+from lockstep.apps.lammps.system import newcomers, per_atom
 from lockstep.apps.lammps.text.script import read_lines
 from lockstep.apps.lammps.vectorised.bindings import LEARNED
 from lockstep.apps.md import remedies
 
-Value = str | int | float
 _BYTES_PER_ATOM = 80  # The analysis's arrays.
 _ATOMS_PER_RANK, _ATOMS_TO_DIVIDE_MIN = 250, 1000
 _COSTLY = [f"pair_style {e}" for e in (*LEARNED, "hdnnp", "mliap", "pod", "quip", "reaxff", "snap")]
@@ -56,25 +46,9 @@ _MORE_RANKS = "start a new run with more `ranks`"
 _MORE_REPLICAS = "run more replicas at once, in [variables]"
 
 
-class Settings(Struct, forbid_unknown_fields=True):
-    input: str
-    timesteps_per_step: Annotated[int, Meta(ge=1, lt=2**31)] = 100
-    steps: Annotated[int, Meta(ge=1)] | None = None
-    keep_every: Annotated[int, Meta(ge=0, le=2**40)] = 0
-    keep_on_request: Annotated[int, Meta(ge=0, le=1000)] = 0
-    threads: Annotated[int, Meta(ge=1, le=1024)] | None = None  # The most ranks.
-    ranks: Annotated[int, Meta(ge=1, le=2**16)] | None = None
-    variables: dict[str, Value | Annotated[list[Value], Meta(min_length=1, max_length=1024)]] = {}
-    files: list[str] = []
-    allow: list[str] = []
-    replay_may_differ: bool = False
-    vectorised: bool = True
-    analysis: AnalysisSettings = field(default_factory=AnalysisSettings)
-
-
 def build(table: Mapping[str, Any]) -> lockstep.Program:
     settings = lockstep.read_settings(table, Settings)
-    variables, earlier = _variables_of_replicas(settings), lockstep.earlier_identity()
+    variables, earlier = variables_of_replicas(settings), lockstep.earlier_identity()
     if earlier and not spread.is_spread(earlier):  # A run goes on where it began.
         return _on_lammps(settings, variables, "")
     try:
@@ -136,7 +110,7 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
         description += suspicion
     if kernels := replicas[0].kernels:
         description = "\n".join(filter(None, [description, *kernels.notes()]))
-    of_systems = [_Analyses(survey, settings) for survey in surveys]
+    of_systems = [analysing.Analyses(survey, settings) for survey in surveys]
     analyses = [each.first for each in of_systems]
     analyses[0].check_length(replicas[0].steps)
     wanted = per_atom.among(analyses[0].needs)
@@ -155,7 +129,7 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
     wider = _MORE_REPLICAS if len(replicas) > 1 else _MORE_RANKS
 
     def analyse(step: lockstep.AnalysisStep, solo: Solo, replica: int) -> None:
-        _analyse(step, solo, of_systems[replica], replicas, replica)
+        analysing.declare(step, solo, of_systems[replica], replicas, replica)
 
     return lockstep.Program(
         simulate=gang.simulation(replicas, ranks),
@@ -189,84 +163,6 @@ def _on_lammps(settings: Settings, variables: list[dict[str, str]], why: str) ->
         },
         snapshot_bytes=sum(each.memory_bytes + each.atoms * _BYTES_PER_ATOM for each in surveys),
     )
-
-
-def _analyse(
-    step: lockstep.AnalysisStep,
-    solo: Solo,
-    analyses: "_Analyses",
-    replicas: list[Replica],
-    number: int,
-) -> None:
-    report: Report = step.snapshot("report").value
-    files, follows_atoms = solo.snapshot("outputs"), replicas[number].follows_atoms
-    if failures.FAILED in report.values:  # Its atoms are of an earlier timestep.
-        report, files = report.idle(), failures.mark(files)
-    try:
-        analysis = analyses.of(report.sample)
-    except ProgramError as error:  # Its settings suit only an earlier system.
-        values = report.values | {"not_analysed": str(error)}
-        analysis, report = analyses.first, msgspec.structs.replace(report, box=None, values=values)
-    failure = failure_of(replicas, number, report)
-    is_last = step.number == replicas[number].steps - 1
-    solo.outlook = not (is_last or (IS_IDLE in step.names and step.snapshot(IS_IDLE).value)), []
-    if failure:
-        solo.outlook = failures.outlook(solo.snapshot("backlog"), failure)
-    alone = cast(lockstep.AnalysisStep, solo)
-    gang.undo_following(step, solo, (ORIGINS, CHANGES, *reference.CARRIED))
-    if STARTS in step.names and step.snapshot(STARTS).value is None:
-        solo.hide(STARTS)
-    elif STARTS in step.names:  # The first run has not begun before this step.
-        for name, block in {ORIGINS: None, CHANGES: None, **reference.RENEWED}.items():
-            solo.replace_carried(name, block)
-    if WAS_SKIPPED in step.names:
-        solo.replace_carried(ORIGINS, _unless_empty(carried_origins(alone)))
-        solo.replace_carried(CHANGES, None)
-    solo.original_names = report.original_names
-    solo.publish_all(({} if report.time is None else {"time": report.time}) | report.values)
-    for name, follow in (("renumbered", renumbering.renumber), ("jumps", jumps.move_origins)):
-        if follows_atoms and name in step.names and step.snapshot(name).value is not None:
-            changes = solo.broadcast(step.snapshot(name))
-            solo.replace_carried(ORIGINS, follow(carried_origins(alone), changes))
-            solo.replace_carried(CHANGES, None)
-            if name == "renumbered" and analysis.has_reference:
-                ids = renumbering.present_ids(solo.carried(reference.PRESENT_IDS), changes)
-                solo.replace_carried(reference.PRESENT_IDS, ids)
-    if box := report.box:
-        system = as_reported(analysis.system, box, report)
-        if "per_atom" in step.names:
-            found, ids = solo.snapshot("per_atom"), solo.snapshot("ids")
-            names = per_atom.among(analysis.needs)
-            if any(map(math.isnan, system.masses)):
-                names += (per_atom.MASSES,)  # Steering may ask for them.
-            solo.add_to_snapshot({name: per_atom.pick(found, name, ids) for name in names})
-        declare = analysis.declare_in
-        if solo.partitions > 1:
-            grid = lockstep.Grid(step.snapshot(GRID).value)
-            declare, system = analysis.declare_anywhere, dataclasses.replace(system, grid=grid)
-        declare(alone, system, report.timestep, report.time)
-    else:
-        step.carry(ORIGINS, carried_origins(alone))
-        if analysis.has_reference:
-            reference.keep(alone)
-    solo.publish_all(files)
-    solo.finish()
-
-
-@lockstep.task
-def _unless_empty(origins: Any) -> Any:
-    """Without any, `msd` is NaN. With an empty list it would count from this step."""
-    return origins if origins is not None and len(origins) else None
-
-
-def as_reported(first: System, box: atoms.Box, report: Report) -> System:
-    """A script may change its atoms and masses between runs, and with `clear` its units too."""
-    count = report.values.get("atoms", first.atoms)
-    system = dataclasses.replace(first, **box.as_of_system(), atoms=count, history=report.history)
-    if (kinds := report.kinds) is None:
-        return system
-    masses = kinds.masses + first.masses[len(kinds.masses) :]
-    return dataclasses.replace(system, masses=masses, units=kinds.units)
 
 
 def _replicas(settings: Settings, variables: list[dict[str, str]], is_open: bool) -> list[Replica]:
@@ -399,98 +295,6 @@ def _check(survey: ScriptSurvey, settings: Settings) -> None:
             f"{survey.reboxed[0]}: this changes the periodic box without its atoms, so strain and "
             f"vacancies need a reference after it. Set reference = {survey.reboxed[1]} or later"
         )
-
-
-def _variables_of_replicas(settings: Settings) -> list[dict[str, str]]:
-    lengths = {name: len(each) for name, each in settings.variables.items() if type(each) is list}
-    if len(set(lengths.values())) > 1:
-        raise ProgramError(f"a list in [variables] has one value per replica, but {lengths} differ")
-    return [
-        {
-            name: str(value[replica] if isinstance(value, list) else value)
-            for name, value in settings.variables.items()
-        }
-        for replica in range(max(lengths.values(), default=1))
-    ]
-
-
-class _Analyses:
-    """Those of a replica's systems. Each that follows a `clear` has distances of its own."""
-
-    def __init__(self, survey: ScriptSurvey, settings: Settings) -> None:
-        self._settings = settings
-        self._workshop = Workshop(per_atom.AnyName())
-        self.first = _analysis_of(survey, settings, self._workshop)
-        self._latest = repr(None), self.first
-
-    def of(self, later: Counted | None) -> Analysis:
-        if later is None:
-            return self.first
-        if self._latest[0] != repr(later):  # Masses may be NaN.
-            self._latest = repr(later), self._made_for(*later)
-        return self._latest[1]
-
-    def _made_for(self, sample: Sample, count: int) -> Analysis:
-        masses = sample.masses + self.first.system.masses[len(sample.masses) :]
-        sample, settings = msgspec.structs.replace(sample, masses=masses), self._settings
-        return Analysis(
-            *analysed_as(sample, count, settings.timesteps_per_step, settings.analysis),
-            shells=sample.outer_shells,
-            saved=(VELOCITIES, ENERGIES),
-            workshop=self._workshop.closed(),
-        )
-
-
-def _analysis_of(survey: ScriptSurvey, settings: Settings, own: Workshop) -> Analysis:
-    assert survey.sample is not None
-    system, chosen = analysed_as(
-        survey.sample, survey.sampled_atoms, settings.timesteps_per_step, settings.analysis
-    )
-    analysis = Analysis(
-        system,
-        chosen,
-        workshop=own,
-        shells=survey.sample.outer_shells,
-        saved=(VELOCITIES, ENERGIES),
-        atoms_max=survey.atoms,
-    )
-    if VIRIALS in analysis.needs:
-        raise ProgramError(
-            f"{settings.input} runs on LAMMPS, where [analysis] has no stresses of its own. "
-            "Define a `compute stress/atom`, and name its columns, such as c_stress[1]"
-        )
-    if ENERGIES in analysis.needs and survey.lacks_atom_energies_at:
-        raise ProgramError(
-            f"{survey.lacks_atom_energies_at}: its styles give no energies of single atoms, "
-            "which [analysis] needs"
-        )
-    if survey.may_tilt:
-        analysis.check_for_tilts()
-    for name in per_atom.among(analysis.needs):
-        if name in per_atom.AnyName() and name not in survey.defined and survey.knows_all_runs:
-            what = "any" if name in per_atom.OF_SOME_SYSTEMS else "such a compute, fix or variable"
-            raise ProgramError(
-                f"[analysis] names {name}, but no run of {settings.input} has {what}"
-            )
-    return analysis
-
-
-def analysed_as(
-    sample: Sample, count: int, timesteps_per_step: int, settings: AnalysisSettings
-) -> tuple[System, AnalysisSettings]:
-    system = System(
-        **sample.box.as_of_system(),
-        grid=lockstep.Grid((1, 1, 1)),
-        atoms=count,
-        masses=sample.masses,
-        type_names=tuple(str(kind + 1) for kind in range(len(sample.masses))),
-        bonded_types=sample.bonded_types,
-        units=sample.units,
-        cutoff=sample.short_range(count, settings.neighbour_distance),
-        dt=sample.dt,
-        timesteps_per_step=timesteps_per_step,
-    )
-    return system, with_gap(settings, system, sample.gap)
 
 
 def _identity_of_files(replicas: list[Replica]) -> dict[str, str]:

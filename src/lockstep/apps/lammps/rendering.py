@@ -10,11 +10,11 @@ import lockstep
 from lockstep.apps.analysis.again import Scene, Setup, read_table, render_again
 from lockstep.apps.analysis.settings import AnalysisSettings
 from lockstep.apps.analysis.view import Moment
+from lockstep.apps.lammps.analysing import analysed_as, as_reported
 from lockstep.apps.lammps.driver.replica import Report
 from lockstep.apps.lammps.exporting import why_no_atoms
 from lockstep.apps.lammps.gang import pieces
 from lockstep.apps.lammps.gang.pieces import replicas_in as replicas_in
-from lockstep.apps.lammps.program import analysed_as, as_reported
 from lockstep.apps.lammps.system import atoms
 from lockstep.apps.lammps.system.sample import Sample
 
