@@ -38,7 +38,7 @@ class FilesInPlace(Files):
 
     def save(self, read_later: ReadLater) -> SavedFiles:
         self.flush()
-        streams = {address: self._as_it_stands(address) for address in self._streams}
+        streams = {address: self.streams.as_it_stands(address) for address in self.streams}
         private = self._as_named.private
         contents = {
             str(path).removeprefix(private): (path.read_bytes(), path.stat().st_size)
@@ -68,7 +68,7 @@ class FilesInPlace(Files):
 
     def to_keep_open(self) -> list[str]:
         """What `flush` has emptied: the open files, and the programs that compress them."""
-        streams = self._streams.values()
+        streams = self.streams.values()
         programs = [word for each in streams if each.program for word in each.program.split()[:1]]
         names = [self._places.of(each.name) for each in streams if each.writes]
         return names + programs + ["sh"] * bool(programs)

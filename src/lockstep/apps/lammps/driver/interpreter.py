@@ -187,7 +187,7 @@ class Interpreter:
         atoms.ask_for_energies(self.lammps, timestep, self.has_atom_energies)
 
     def _integrate_by(self, name: str) -> None:
-        with self.instance.files.unwritten():  # Its echo would lie within the log's table.
+        with self.instance.files.streams.unwritten():  # Its echo would lie within the log's table.
             self.instance.command(f"min_modify integrator {name}")
 
     def interpret(self, line: Line) -> None:
@@ -273,7 +273,7 @@ class Interpreter:
         plain = [unquoted(word) for word in words]
         with (
             self.cursor.boxes.executing(self.instance, self._line, plain),
-            self.instance.files.noting_headers(words[0] == "fix"),
+            self.instance.files.streams.noting_headers(words[0] == "fix"),
             self._parts_for(words),
             self.stand_ins.executing(plain),
         ):
@@ -318,7 +318,7 @@ class Interpreter:
         is_garbled = any(not c.isascii() and c not in self._line.code for c in "".join(words))
         if all(map(survives_parsing, words)) and not is_garbled:
             return words
-        with self.instance.files.unwritten():
+        with self.instance.files.streams.unwritten():
             self.lammps.command(f"variable {_VERBATIM} string none")
         self.lammps.set_string_variable(_VERBATIM, " ".join(words))
         return [f"${{{_VERBATIM}}}"]

@@ -8,11 +8,7 @@ from typing import Any
 import numpy as np
 
 from lockstep import ProgramError
-from lockstep.apps.lammps.driver import (
-    edits,
-    failures,
-    interpreter,
-)
+from lockstep.apps.lammps.driver import edits, failures, interpreter
 from lockstep.apps.lammps.driver.interpreter import Cursor, Interpreter, RunCommand
 from lockstep.apps.lammps.driver.replica import Replica, Report
 from lockstep.apps.lammps.driver.single_columns import SingleColumns
@@ -289,7 +285,7 @@ def _of_biases(live: Live, replica: Replica, written: list[str]) -> set[str]:
     own = {name for name in written if name not in names.written()}
     if names.may_use(live.cursor.lines_left(), ("plumed", "colvars", "fix_modify")):
         return own
-    long = live.instance.files.being_written(_LONG_BYTES)
+    long = live.instance.files.streams.being_written(_LONG_BYTES)
     return own - {e for e in long if not any(PurePath(e).name in other for other in own - {e})}
 
 

@@ -41,7 +41,7 @@ def has_pair_thermostat(instance: Instance) -> bool:
     """Whether the present pair style is one that ends in `tstat`, or a hybrid with one."""
     undo, styles = instance.undoer(), ""
     try:
-        with instance.files.unwritten(), instance.files.passing(_INFO):
+        with instance.files.streams.unwritten(), instance.files.passing(_INFO):
             instance.lammps.command(f"info system out overwrite {_INFO}")
             styles = "" if ranks.number() else Path(_INFO).read_text(errors="replace")
     finally:

@@ -7,27 +7,23 @@ import errno
 import itertools
 import os
 import re
-import shlex
 import shutil
-import signal
-import tempfile
 from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path, PurePath
 
-from msgspec import Struct, structs
+from msgspec import Struct
 
 from lockstep import ProgramError, Stored
 from lockstep.apps.lammps.image import ranks
-from lockstep.apps.lammps.image.descriptors import number_of, numbers
+from lockstep.apps.lammps.image.other_ranks import OtherRanks
 from lockstep.apps.lammps.image.patched import Patch, Patched
 from lockstep.apps.lammps.image.places import Places, ascii_name, plain_name, true_name
 from lockstep.apps.lammps.image.relocated import libc
+from lockstep.apps.lammps.image.streams import STREAMS_MAX, Stream, Streams, descriptor_of
 
 ReadLater = Callable[[list[str]], Collection[str]]
 """Chooses, among the files that the script has written, those that it may yet read."""
 
-STREAM_BYTES = 224  # A FILE of glibc, with its table of functions.
-STREAMS_MAX = 4096
 LAB = "LAMMPS_POTENTIALS"
 """The folder, among the inputs, in which LAMMPS finds the potentials of a lab."""
 PLUMED_KERNEL = "PLUMED_KERNEL"
@@ -35,17 +31,12 @@ SHORTAGES = (errno.ENOMEM, errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EMFILE, 
 """The errors for which a machine is to blame, and not the script."""
 
 _HEAD_BYTES = 4096  # Of an open file, in which `dump dcd` counts its frames.
-_UNJOINABLE = re.compile("lzma|brotli|7z")  # Their formats hold only one stream.
-_UNBUFFERED = 2
 _DEVICES = ("/dev/null", "/dev/stdout", "/dev/stderr")
 _SYSTEM = ("/proc/", "/sys/", "/etc/os-release")  # LAMMPS describes the machine from these.
 _OF_KIM = re.compile(r"/.*/\.kim-api/.*")  # Its settings, which say where a machine has models.
 _HEADER_BYTES_MAX = 1 << 16  # Of a file that a library writes by itself.
 _ENTRY_NAME_AT = 19  # In glibc's `dirent`.
 _PIPE = re.compile(r'(?P<program>[^"]*?)(?P<writes>> *)?"(?P<name>.*)"')
-
-for _name in ("fopen", "popen", "ftell"):
-    getattr(libc, _name).restype = ctypes.c_int64
 
 
 class Piece(Struct):
@@ -63,18 +54,6 @@ class Piece(Struct):
         """Where it was written, before it is stored."""
         assert isinstance(self.data, bytes)
         return self.data
-
-
-class Stream(Struct):
-    name: str
-    mode: str
-    program: str | None = None  # That compresses or expands the file.
-    position: int = 0
-    header_bytes: int | None = None  # If a fix has opened it. `overwrite` replaces all but those.
-
-    @property
-    def writes(self) -> bool:
-        return self.mode not in ("r", "rb")
 
 
 class SavedFiles(Struct):
@@ -99,25 +78,22 @@ class Files:
     """
 
     def __init__(self, base: int, inputs: Mapping[str, Path], potentials: Path) -> None:
-        self._base, self._inputs, self._potentials = base, inputs, potentials
+        self._inputs, self._potentials = inputs, potentials
         self._entries: Iterator[str] = iter(())  # Of the folder that is being listed.
         self._entry = ctypes.create_string_buffer(_ENTRY_NAME_AT + 256)
         self._places = Places()
-        self._streams: dict[int, Stream] = {}
-        self._originals: dict[int, int] = {}
+        self.streams = Streams(base)
         self._taken: dict[str, int] = {}  # Of files that go on: the bytes that are in pieces.
         self._heads: dict[str, bytes] = {}  # How those pieces begin.
         self._entered = ""  # The folder at which the script's names start.
         self._forgotten: set[str] = set()  # Deleted files, even if published or among the inputs.
         self._dropped: dict[str, None] = {}  # What an image has left out, in order.
-        self._told: list[str] = []  # The names that the other ranks know of.
-        self._elsewhere: set[str] = set()  # Those that they have told.
+        self._others = OtherRanks()
         self._has_news = False
         self._publishes_appended = True
         self.inherited: dict[str, int] = {}  # So many bytes of an appended file are the input's.
         self.continued: set[str] = set()  # The names that were first opened to append.
         self.visited: set[str] = set()  # The folders that have been entered.
-        self._lent: dict[str, Path] = {}  # Copies of other ranks' files, within `lending`.
         self.wanted: set[str] = set()  # Those that LAMMPS has tried to read.
         self._passing: str | None = None  # How the names of the files of `passing` begin.
         self._passed: set[str] = set()
@@ -131,9 +107,7 @@ class Files:
         self._closers: dict[int | str, Callable[[], bool]] = {}  # By their streams or files.
 
     def open(self, name: str, mode: str, program: str | None = None) -> int:
-        free = (self._base + STREAM_BYTES * slot for slot in range(STREAMS_MAX))
-        address = next((each for each in free if each not in self._streams), 0)
-        if not address:
+        if not (address := self.streams.free_address()):
             return 0
         name = self.full_name(name)
         if mode.startswith("r"):
@@ -182,7 +156,7 @@ class Files:
         """Returns the slot of a stream that stands for a file which the library writes itself."""
         if not (address := self.open(name, mode)):
             raise OSError(f"cannot write {name}")
-        return self._slot_of(address)
+        return self.streams.slot_of(address)
 
     def keep_header(self, name: str) -> None:
         """Of a file that a library closes after each frame, and opens again to add the next."""
@@ -190,8 +164,8 @@ class Files:
 
     def lend_to_library(self, slot: int, close: Callable[[], bool]) -> Path:
         """Its file, until `close` is called. That returns whether all has been written."""
-        self._closers[address := self._base + STREAM_BYTES * slot] = close
-        return Path(self._places.of(self._streams[address].name)).absolute()
+        self._closers[address := self.streams.address_of(slot)] = close
+        return Path(self._places.of(self.streams[address].name)).absolute()
 
     def begin_patched(self, full_name: str) -> None:
         self._take_back_lent()
@@ -212,7 +186,7 @@ class Files:
                 self._note_failure(name, None)
 
     def close_slot(self, slot: int) -> int:
-        return self.close(self._base + STREAM_BYTES * slot)
+        return self.close(self.streams.address_of(slot))
 
     def make_temporary(self, template: str) -> str:
         """For `mkdtemp`. Every machine gives it the same name."""
@@ -267,7 +241,7 @@ class Files:
         old, new = self._local(old), self._places.claim(self.full_name(new))
         if old in self._dropped:
             self._lost = self._lost or old
-        if source and not os.path.lexists(old) and old not in self._elsewhere:  # An input.
+        if source and not os.path.lexists(old) and old not in self._others.names:  # An input.
             shutil.copyfile(source, new)
             self._forgotten.add(old)
         else:
@@ -288,7 +262,7 @@ class Files:
     def forget(self, name: str) -> None:
         """Like `unlink`, also for an input that only a later line would take on."""
         local = self._local(name)
-        if any(self._places.of(each.name) == local for each in self._streams.values()):
+        if any(self._places.of(each.name) == local for each in self.streams.values()):
             raise ranks.own_error(
                 f"{name} is still open. Close it first, as with `undump` or `log`"
             )
@@ -304,7 +278,7 @@ class Files:
         local = self._places.claim(self.full_name(new))
         self.forget(new)
         self._forgotten.remove(local)
-        if Path(own).exists() or not (ranks.number() or own in self._elsewhere):
+        if Path(own).exists() or not (ranks.number() or own in self._others.names):
             Path(local).parent.mkdir(parents=True, exist_ok=True)
             shutil.copyfile(source, local)
         return True
@@ -326,7 +300,7 @@ class Files:
     def paths_in(self, folder: str) -> list[str]:
         """Of the files at any depth, from that folder on."""
         inputs = {*map(self._places.of, self._inputs)} - self._forgotten
-        paths = map(PurePath, [*inputs, *self.names(), *self._elsewhere])
+        paths = map(PurePath, [*inputs, *self.names(), *self._others.names])
         local = PurePath(self._local(folder))
         return sorted({str(path.relative_to(local)) for path in paths if local in path.parents})
 
@@ -340,39 +314,23 @@ class Files:
                 Path(folder).rmdir()
 
     def close(self, address: int) -> int:
-        stream, handle = self._streams.pop(address, None), ctypes.c_void_p(address)
+        stream, handle = self.streams.take(address), ctypes.c_void_p(address)
         if stream is None:  # It is from `tmpfile`, or LAMMPS closes it for the second time.
-            is_ours = 0 <= address - self._base < STREAM_BYTES * STREAMS_MAX
+            is_ours = 0 <= self.streams.slot_of(address) < STREAMS_MAX
             return -1 if is_ours else int(libc.fclose(handle))
         self._note_misreading(address, stream)
         if stream.writes:
             self._write_out(address, stream)
-        libc.setvbuf(handle, None, _UNBUFFERED, 0)  # Frees its buffer.
-        close = libc.pclose if stream.program else libc.fclose
-        status = int(close(ctypes.c_void_p(self._originals.pop(address))))
-        numbers().reserve(self._slot_of(address))
-        if stream.program:
-            _share_fate(os.waitstatus_to_exitcode(status) if status > 0 else 0)
+        status = self.streams.release(address, stream)
         if status and stream.writes:
             why = f"`{stream.program.strip()}` has failed" if stream.program else None
             self._note_failure(stream.name, why)
         return status
 
     def truncate(self, descriptor: int, length: int) -> int:
-        if address := self.stream_with(descriptor):
-            self._taken.pop(self._places.of(self._streams[address].name), None)
+        if address := self.streams.with_descriptor(descriptor):
+            self._taken.pop(self._places.of(self.streams[address].name), None)
         return int(libc.ftruncate(descriptor, ctypes.c_int64(length)))
-
-    def stream_with(self, descriptor: int) -> int | None:
-        return next((at for at in self._streams if _descriptor_of(at) == descriptor), None)
-
-    def displaced(self) -> int | None:
-        """A stream's number that it could not get."""
-        due = {at: number_of(self._slot_of(at)) for at in self._streams}
-        return next((number for at, number in due.items() if _descriptor_of(at) != number), None)
-
-    def _slot_of(self, address: int) -> int:
-        return (address - self._base) // STREAM_BYTES
 
     def find(self, name: str) -> Path | None:
         """What the script has written under a name, or else its input file."""
@@ -410,16 +368,15 @@ class Files:
         local = self._places.of(name)
         if name in _DEVICES or os.path.lexists(local):
             return Path(name if name in _DEVICES else local)
-        if local in self._elsewhere:
-            return self._lent.get(local, Path(os.devnull))
+        if local in self._others.names:
+            return self._others.lent.get(local, Path(os.devnull))
         return None if local in self._forgotten else self._input(name)
 
     def share_names(self) -> None:
         """All ranks call it together, and learn which files the others have."""
-        names = self.names() if self._has_news and ranks.count() > 1 else self._told
-        if ranks.anywhere(names != self._told):
-            self._elsewhere = ranks.broadcast(set[str]().union(*ranks.gather(names))) - {*names}
-        self._told, self._has_news = names, False
+        has_news = self._has_news and ranks.count() > 1
+        self._others.share(self.names() if has_news else self._others.told)
+        self._has_news = False
 
     @contextlib.contextmanager
     def lending(self, name: str, parts: int | None) -> Iterator[None]:
@@ -427,23 +384,8 @@ class Files:
 
         All ranks call it together. Without a number of `parts`, all that exist count.
         """
-        form = re.escape(self._local(name)).replace("%", r"(\d+)", 1).replace(r"\*", r"\d+", 1)
-        found = (re.fullmatch(form, each) for each in (*self.names(), *self._elsewhere))
-        numbers = {each.string: int(each[1]) for each in found if each}
-        count = parts or len({*numbers.values()})
-        before, own = ((ranks.number() + at) * count // ranks.count() for at in (-1, 0))
-        wanted = {e for e, at in numbers.items() if at == own != before and e in self._elsewhere}
-        with tempfile.TemporaryDirectory() as folder:
-            try:
-                for each in ranks.broadcast(sorted(set[str]().union(*ranks.gather(wanted)))):
-                    data = Path(each).read_bytes() if Path(each).is_file() else b""
-                    data = ranks.broadcast(max(ranks.gather(data), key=len, default=b""))
-                    if each in wanted:
-                        self._lent[each] = Path(folder, str(len(self._lent)))
-                        self._lent[each].write_bytes(data)
-                yield
-            finally:
-                self._lent = {}
+        with self._others.lending_parts(self._local(name), parts, self.names()):
+            yield
 
     @contextlib.contextmanager
     def lending_named(self, text: str) -> Iterator[None]:
@@ -452,23 +394,13 @@ class Files:
         All ranks call it together.
         """
         self.flush()
-        found: dict[str, bytes] = {}
-        left = set() if ranks.number() else {*self.names()} - self._dropped.keys()
-        while named := [each for each in left - found.keys() if PurePath(each).name in text]:
-            found |= {each: Path(each).read_bytes() for each in named}
-            text = " ".join(found[each].decode("latin-1") for each in named)
-        with tempfile.TemporaryDirectory() as folder:
-            try:
-                for name, data in ranks.broadcast(found).items():
-                    self._lent[name] = Path(folder, str(len(self._lent)))
-                    self._lent[name].write_bytes(data)
-                yield
-            finally:
-                self._lent = {}
+        own = set() if ranks.number() else {*self.names()} - self._dropped.keys()
+        with self._others.lending_named(text, own):
+            yield
 
     def misreading(self) -> str | None:
         """Says so if LAMMPS has read something else than it would have by itself."""
-        for address, stream in self._streams.items():
+        for address, stream in self.streams.items():
             self._note_misreading(address, stream)
         if self._misread:
             return f"one rank reads {self._misread}, which another wrote: set ranks = 1"
@@ -505,7 +437,7 @@ class Files:
         contents, names = {}, self.names()
         whole = self._chosen(read_later, names) | {*filter(self._is_temporary, names)}
         kept: dict[str, int] = dict.fromkeys(whole, -1)  # So many bytes of each.
-        for each in self._streams.values():
+        for each in self.streams.values():
             local, start = self._places.of(each.name), max(_HEAD_BYTES, each.header_bytes or 0)
             if not each.writes:
                 whole.add(local)
@@ -516,7 +448,7 @@ class Files:
             if os.path.isfile(name):  # noqa: PTH113 (a Path raises on a name that is too long)
                 with Path(name).open("rb") as file:
                     contents[name] = (file.read(size), file.seek(0, os.SEEK_END))
-        streams = {address: self._as_it_stands(address) for address in self._streams}
+        streams = {address: self.streams.as_it_stands(address) for address in self.streams}
         made = sorted(str(path) for path in Path().rglob("*") if path.is_dir())
         whole.update(folders := sorted(read_later(made)))
         dropped = self._dropped | {name: None for name in (*names, *made) if name not in whole}
@@ -541,10 +473,6 @@ class Files:
 
     def _chosen(self, read_later: ReadLater, names: list[str]) -> set[str]:
         return {*map(self._places.of, read_later([*map(self._places.name_at, names)]))}
-
-    def _as_it_stands(self, address: int) -> Stream:
-        position = libc.ftell(ctypes.c_void_p(address))
-        return structs.replace(self._streams[address], position=position)
 
     def load(self, saved: SavedFiles) -> None:
         self.close_all()
@@ -573,8 +501,8 @@ class Files:
 
     def undoer(self) -> Callable[[], None]:
         """A function that puts each file that is being read back to its present place."""
-        read = (at for at, each in self._streams.items() if not (each.writes or each.program))
-        streams = {address: self._as_it_stands(address) for address in read}
+        read = (at for at, each in self.streams.items() if not (each.writes or each.program))
+        streams = {address: self.streams.as_it_stands(address) for address in read}
 
         def undo() -> None:
             for address, stream in streams.items():
@@ -583,43 +511,9 @@ class Files:
 
         return undo
 
-    @contextlib.contextmanager
-    def noting_headers(self, is_of_a_fix: bool) -> Iterator[None]:
-        """What a fix writes while it is defined is its file's header."""
-        before = dict(self._streams)
-        yield
-        for address, stream in self._streams.items() if is_of_a_fix else ():
-            if stream.writes and stream is not before.get(address):
-                stream.header_bytes = max(0, libc.ftell(ctypes.c_void_p(address)))
-
-    def being_written(self, bytes_min: int) -> set[str]:
-        """The open files that have reached that size."""
-        writing = ((at, each) for at, each in self._streams.items() if each.writes)
-        large = (each for at, each in writing if libc.ftell(ctypes.c_void_p(at)) >= bytes_min)
-        return {os.path.normpath(each.name) for each in large}
-
     def compressed(self) -> set[str]:
         """The open files to which each `flush` adds an empty stream."""
-        return {self._places.of(each.name) for each in self._streams.values() if each.program}
-
-    def unjoinable(self) -> list[str]:
-        """The open files whose pieces would not make one file."""
-        streams = (each for each in self._streams.values() if each.writes)
-        return [each.name for each in streams if _UNJOINABLE.search(each.program or "")]
-
-    @contextlib.contextmanager
-    def unwritten(self) -> Iterator[None]:
-        """Takes back what is added to the open files meanwhile, such as an error in the log."""
-        plain = (at for at, each in self._streams.items() if each.writes and not each.program)
-        places = [(handle, libc.ftell(handle)) for handle in map(ctypes.c_void_p, plain)]
-        try:
-            yield
-        finally:
-            for handle, place in places:
-                if libc.ftell(handle) > place >= 0:
-                    libc.fflush(handle)
-                    libc.lseek(libc.fileno(handle), ctypes.c_int64(place), os.SEEK_SET)
-                    libc.ftruncate(libc.fileno(handle), ctypes.c_int64(place))
+        return {self._places.of(each.name) for each in self.streams.values() if each.program}
 
     @contextlib.contextmanager
     def passing(self, prefix: str) -> Iterator[None]:
@@ -627,12 +521,12 @@ class Files:
 
         Any other that is opened, as by a dump that LAMMPS sets up, stays as it is.
         """
-        streams, self._passing, self._passed = {*self._streams}, prefix, set()
+        streams, self._passing, self._passed = {*self.streams}, prefix, set()
         with self.at_home():
             try:
                 yield
             finally:
-                for address in self._streams.keys() - streams:
+                for address in self.streams.keys() - streams:
                     self.close(address)
                 for name in self._passed:
                     self.remove(name)
@@ -649,18 +543,18 @@ class Files:
 
     def close_all(self) -> None:
         self._take_back_lent()
-        for address in list(self._streams):
+        for address in list(self.streams):
             self.close(address)
 
     def _note_misreading(self, address: int, stream: Stream) -> None:
-        is_foreign = self._elsewhere and self._places.of(stream.name) in self._elsewhere
+        is_foreign = self._others.names and self._places.of(stream.name) in self._others.names
         if is_foreign and not stream.writes and libc.ferror(ctypes.c_void_p(address)):
             self._misread = stream.name
 
     def flush(self) -> None:
         """Raises if any write has failed. LAMMPS itself checks only a few of them."""
         self._take_back_lent()
-        for address, stream in list(self._streams.items()):
+        for address, stream in list(self.streams.items()):
             if stream.program and stream.writes:  # Compressed files can be joined.
                 self.close(address)
                 self._reopen(address, stream)
@@ -692,7 +586,7 @@ class Files:
         if not self._open_at(address, stream, mode):
             raise OSError(ctypes.get_errno(), f"cannot open {stream.name} again")
         if not stream.program:  # After `fseek`, `ftell` would miss what passes the stream by.
-            libc.lseek(_descriptor_of(address), ctypes.c_int64(stream.position), os.SEEK_SET)
+            libc.lseek(descriptor_of(address), ctypes.c_int64(stream.position), os.SEEK_SET)
 
     def _open_at(self, address: int, stream: Stream, mode: str) -> int:
         path: Path | None = Path(stream.name)
@@ -701,32 +595,9 @@ class Files:
         elif stream.name not in _DEVICES:
             path = Path(self._places.of(stream.name))
             path.parent.mkdir(parents=True, exist_ok=True)
-        if path == Path(os.devnull) and self._places.of(stream.name) in self._elsewhere:
+        if path == Path(os.devnull) and self._places.of(stream.name) in self._others.names:
             mode = "w"
-        if stream.program and path:
-            arrow = {"r": "<", "w": ">", "a": ">>"}[mode[0]]
-            command = f"{stream.program} {arrow} {shlex.quote(str(path))}"
-            original = libc.popen(os.fsencode(command), b"r" if arrow == "<" else b"w")
-        else:
-            original = libc.fopen(os.fsencode(path or ""), mode.encode())
-        if not original:
-            return 0
-        numbers().give(self._slot_of(address), original)
-        # LAMMPS keeps this pointer, so it gets a copy at an address that any process can give it.
-        ctypes.memmove(address, original, STREAM_BYTES)
-        self._streams[address], self._originals[address] = stream, original
-        return address
-
-
-def _descriptor_of(address: int) -> int:
-    return int(libc.fileno(ctypes.c_void_p(address)))
-
-
-def _share_fate(code: int) -> None:
-    """If something has killed a rank's gzip, the step is tried again, as if it had hit the rank."""
-    killer = -code if code < 0 else code - 128  # The shell adds that.
-    if killer in (signal.SIGKILL, signal.SIGTERM) and "LOCKSTEP_GANG_FOLDER" in os.environ:
-        os.kill(os.getpid(), signal.SIGKILL)
+        return self.streams.open(address, stream, path, mode)
 
 
 def _changed_start(before: bytes, now: bytes) -> bytes:

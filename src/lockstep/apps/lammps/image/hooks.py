@@ -17,11 +17,12 @@ from lockstep import ProgramError
 from lockstep.apps.lammps import library
 from lockstep.apps.lammps.image import descriptors, mkl, outside, ranks, relocated
 from lockstep.apps.lammps.image.carried import Carried
-from lockstep.apps.lammps.image.files import STREAM_BYTES, STREAMS_MAX, Files
+from lockstep.apps.lammps.image.files import Files
 from lockstep.apps.lammps.image.handles import Handles
 from lockstep.apps.lammps.image.libraries import Libraries
 from lockstep.apps.lammps.image.mpi import Mpi
 from lockstep.apps.lammps.image.relocated import Relocated, address_of, libc
+from lockstep.apps.lammps.image.streams import STREAM_BYTES, STREAMS_MAX
 
 # A stored format. Linux puts nothing at 2 TiB, whatever the stack limit and the randomisation.
 STREAMS_AT = 0x200_0000_0000
@@ -280,7 +281,7 @@ class Hooked:
         """Any other number than a stream's would mean another file once an image is loaded."""
 
         def call(descriptor: int, *rest: int) -> int:
-            stream = self.files.stream_with(descriptor)
+            stream = self.files.streams.with_descriptor(descriptor)
             if stream and name == "close":
                 return self.files.close(stream)
             if stream or descriptor <= 2:
@@ -296,7 +297,7 @@ class Hooked:
 
     def require_numbers(self) -> None:
         """LAMMPS itself keeps none, so without a plugin any will do."""
-        if self.libraries and (number := self.files.displaced()):
+        if self.libraries and (number := self.files.streams.displaced()):
             raise ranks.own_error(_NUMBER_IS_TAKEN.format(number))
 
     def _redirect(self, copy: Relocated) -> None:

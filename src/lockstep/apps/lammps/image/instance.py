@@ -178,7 +178,7 @@ class Instance:
 
     def load_plugins(self, names: Sequence[str]) -> None:
         """Some of `installed_plugins`, as LAMMPS does at its start."""
-        with self.files.unwritten():
+        with self.files.streams.unwritten():
             for name in names:
                 self.command(f'plugin load "{installed.path_of(name)}"')
 

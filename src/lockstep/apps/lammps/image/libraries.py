@@ -13,10 +13,11 @@ from pathlib import Path
 from typing import Any, Protocol
 
 from lockstep.apps.lammps.image import installed, outside, plugins, ranks, relocated
-from lockstep.apps.lammps.image.files import PLUMED_KERNEL, STREAM_BYTES, Files
+from lockstep.apps.lammps.image.files import PLUMED_KERNEL, Files
 from lockstep.apps.lammps.image.outer import deepmd, hdf5, netcdf, unified
 from lockstep.apps.lammps.image.outer.host import Host, callback
 from lockstep.apps.lammps.image.relocated import Relocated, address_of, libc
+from lockstep.apps.lammps.image.streams import STREAM_BYTES
 
 # A stored format, with those of hooks.py.
 _NOWHERE_AT = 0x200_0800_0000  # The stream that installed libraries take for `stdout`.

@@ -116,7 +116,7 @@ class Miniature(Interpreter):
         """If it does not work, the script's own command follows, with its own error."""
         undo, factor = self.instance.undoer(), None  # `load` would take the log for published.
         try:
-            with self.instance.files.unwritten():
+            with self.instance.files.streams.unwritten():
                 factor = shortcut()
         except Exception as error:
             if not is_from_lammps(error):
@@ -185,7 +185,7 @@ class Miniature(Interpreter):
         ids = lammps.numpy.extract_atom("id")[:count]
         ids[np.argsort(is_surplus, kind="stable")] = np.arange(1, count + 1)
         self._drop_bonds()
-        with self.instance.files.unwritten():
+        with self.instance.files.streams.unwritten():
             lammps.command(f"group {_SURPLUS} id > {self._kept}")
             lammps.command(f"delete_atoms group {_SURPLUS} compress no")
             lammps.command(f"group {_SURPLUS} delete")
@@ -205,6 +205,6 @@ class Miniature(Interpreter):
         """Their usual number would grow with the box."""
         if self.lammps.extract_setting("box_exist"):
             width = max(atoms.read_box(self.lammps).lengths) / 32
-            with self.instance.files.unwritten():
+            with self.instance.files.streams.unwritten():
                 self.lammps.command(f"neigh_modify binsize {width!r}")
                 self.lammps.command(f"atom_modify sort 1000 {width!r}")

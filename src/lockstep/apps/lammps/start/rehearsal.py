@@ -343,7 +343,7 @@ class _Rehearsal(Miniature):
             survey.defined |= per_atom.named_in(self.lammps)
             survey.may_tilt |= any(atoms.read_box(self.lammps).tilts)
             self._write_restarts(run)
-            if (names := self.instance.files.unjoinable()) and not has_earlier_inputs():
+            if (names := self.instance.files.streams.unjoinable()) and not has_earlier_inputs():
                 raise ProgramError(
                     f"{names[0]} would be written over several steps, and its format cannot be "
                     "continued. End its name in .xz or .gz"

@@ -69,7 +69,7 @@ def _evaluate(
 ) -> dict[str, NDArray[Any]]:
     found = {}
     undo = instance.undoer()
-    with instance.files.unwritten():
+    with instance.files.streams.unwritten():
         for name in own:
             if remembers:  # What an earlier name has stored must outlast this one's failure.
                 del undo  # Or there would be two copies of LAMMPS's memory at once.

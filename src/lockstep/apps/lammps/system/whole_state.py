@@ -49,7 +49,11 @@ def read(instance: Instance, features: Collection[str]) -> dict[str, Any] | None
 def _written(instance: Instance, command: str) -> dict[str, Any]:
     undo = instance.undoer()
     try:
-        with instance.files.unwritten(), instance.files.passing(_NAME), instance.without_outputs():
+        with (
+            instance.files.streams.unwritten(),
+            instance.files.passing(_NAME),
+            instance.without_outputs(),
+        ):
             instance.lammps.command(command)
             return {
                 e.name.partition(".")[2]: e.read_bytes() for e in sorted(Path().glob(f"{_NAME}.*"))
@@ -68,7 +72,7 @@ def shrink_wrapped(instance: Instance) -> Iterator[None]:
     undo = instance.undoer()
     try:
         with (
-            instance.files.unwritten(),
+            instance.files.streams.unwritten(),
             instance.files.passing(_NAME),
             instance.without_outputs(),
             contextlib.suppress(Exception),
