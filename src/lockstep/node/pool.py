@@ -390,6 +390,8 @@ class Pool:
         self._host.tasks.create_task(self._bury_server())
 
     async def _bury_server(self) -> None:
+        # While it lives, it leads to the processes that have left its group, perhaps frozen.
+        syscalls.signal_trees([self._server.pid], signal.SIGKILL)
         self._forks.close()
         self._ask_for_forks()  # In vain, which closes their sockets.
         self._server_fate = self._describe_exit(await children.reap(self._server))

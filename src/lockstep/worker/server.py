@@ -130,7 +130,7 @@ class _Server:
         self._folder = folder.absolute()
         self._timers = timers
         self._launchers: set[int] = set()
-        self._orphans: orphans.Orphans | None = None  # Once it has had a launcher.
+        self._orphans = orphans.Orphans()
         self._workers: dict[int, int] = {}
         self._signals, self._signal_sink = socket.socketpair()
 
@@ -159,7 +159,6 @@ class _Server:
         server = os.getpid()
         if request.is_launcher:
             self._launchers.add(request.worker)
-            self._orphans = self._orphans or orphans.Orphans()
         if pid := os.fork():
             link.close()
             memory.close()
@@ -204,9 +203,10 @@ class _Server:
             if ended:
                 code = os.waitstatus_to_exitcode(status)
                 worker = self._workers.pop(pid)
-                if self._orphans and worker in self._launchers and code < 0:
+                if worker not in self._launchers:  # Its task may have been frozen with them.
+                    syscalls.signal_trees(self._orphans.beside(self._workers), signal.SIGCONT)
+                elif code < 0:
                     self._orphans.kill(self._workers)  # Its ranks, and what those have started.
                 self._launchers.discard(worker)
                 self._agent.sendall(frame(Exited(worker, code)))
-        if self._orphans:
-            self._orphans.beside(self._workers)
+        self._orphans.beside(self._workers)
