@@ -91,6 +91,21 @@ def test_a_run_that_fills_the_disk_itself_fails_with_its_error(tmp_path, simulat
         assert "No space left" in eventually(lambda: run.status().record.error, 100)
 
 
+@pytest.mark.parametrize(
+    "simulate", ["tasks", "lockstep.Gang(main, mpi=False)"], ids=["tasks", "gang"]
+)
+def test_so_does_one_whose_next_machine_has_no_room_to_load_it(tmp_path, simulate):
+    sandbox.mount_small_disk(disk := tmp_path / "disk", 128 << 20)
+    runaway = "while number == 2: (folder / 'disk/log').open('ab', 0).write(bytes(1 << 20))"
+    program = PROGRAM.format(folder=str(tmp_path), simulate=simulate)
+    (path := tmp_path / "sim.py").write_text(re.sub(r"np\.save.*", runaway, program))
+    with LocalCluster(tmp_path / "state", 2, 1, virtual=True, data=disk) as local:
+        run = lockstep.Cluster(Leader(local.access, 120)).submit(path, nodes_max=1)
+        eventually(lambda: run.status().record.saved == 1)
+        (tmp_path / "full").touch()
+        assert "No space left" in eventually(lambda: run.status().record.error, 100)
+
+
 def test_a_keeper_with_no_room_for_the_record_does_not_refuse_a_submit(tmp_path):
     (data := tmp_path / "data/nodes").mkdir(parents=True)
     sandbox.mount_small_disk(disk := data / "node-000", 64 << 20)

@@ -12,6 +12,8 @@ import socket
 import time
 from collections.abc import Collection
 
+from msgspec import structs
+
 from lockstep import beats, service
 from lockstep.board import Board
 from lockstep.errors import LockstepError
@@ -201,6 +203,10 @@ class Agent:
                 self._vault.ask(check)
             case effects.AskVault():
                 self._vault.ask(effect.request)
+            case effects.ToController(to, control.Mishap() as death) if death.tries:
+                pool = self._pools.get(death.run)
+                is_heavy = pool is not None and not pool.disk_use.is_slight()
+                self._controllers[to].send(structs.replace(death, may_have_filled_disk=is_heavy))
             case effects.ToController():
                 self._controllers[effect.controller].send(effect.message)
             case effects.ProbePeer():

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+from collections import deque
 from pathlib import Path
 
 from lockstep.linux import syscalls
@@ -15,20 +16,20 @@ class DiskUse:
 
     def __init__(self, folder: Path, pid: int) -> None:
         self._folder, self._pid = folder, pid
-        self._had_room: tuple[int, int] | None = None  # The bytes free and written at that time.
+        # The bytes free and written. The last look may have come while the run filled the disk.
+        self._had_room = deque[tuple[int, int]](maxlen=2)
 
     def look(self) -> None:
         with contextlib.suppress(OSError):
+            written = syscalls.written_bytes(self._pid)
             total, _, free = shutil.disk_usage(self._folder)
             if free >= floor_bytes(total):
-                self._had_room = free, syscalls.written_bytes(self._pid)
+                self._had_room.append((free, written))
 
     def is_slight(self) -> bool:
         """Whether they are known to have taken little of the last room that the disk had."""
-        if self._had_room is None:
-            return False
-        free, written = self._had_room
         try:
-            return 0 <= syscalls.written_bytes(self._pid) - written < _SHARE_MAX * free
+            looks, now = [*self._had_room], syscalls.written_bytes(self._pid)
         except OSError:
             return False
+        return bool(looks) and all(0 <= now - then < _SHARE_MAX * free for free, then in looks)

@@ -266,6 +266,7 @@ class Mishap(Message, frozen=True):
     why: str = ""  # For a gang: a clause about the node.
     step: int = 0  # If a rank has died: in which step, and how many tries that gets in all.
     tries: int = 0
+    may_have_filled_disk: bool = False
 
 
 class Straggler(Message, frozen=True):

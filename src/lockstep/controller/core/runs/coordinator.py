@@ -250,6 +250,8 @@ class Coordinator:
 
     def tick(self, now: float) -> None:
         self._entry.tick(now)
+        if failure := self._retrials.lacks_room_to_repeat(self.record):
+            self._believe(failure)
         working = self.record.phase is Phase.RUNNING and not self.record.quiescent
         if self.record.phase.active and self._generation.failures.in_doubt:
             self._generation.failures.ask(now, self._inspect)

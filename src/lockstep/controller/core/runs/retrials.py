@@ -1,18 +1,22 @@
 """Takes a run off a node on which its tasks die or hang. Only a second machine can fail the run."""
 
+import errno
+
 from msgspec import structs
 
 from lockstep.controller.core.membership.health import Symptom
 from lockstep.controller.core.membership.nodes import Membership, machines
 from lockstep.controller.core.runs.hung_ranks import HungRanks
+from lockstep.controller.core.runs.readiness import can_work
 from lockstep.protocol.control import Fatal, Mishap, Straggler
-from lockstep.protocol.record import Member, RunRecord
+from lockstep.protocol.record import Member, Phase, RunRecord
 from lockstep.protocol.releases import AWAITS_RESTART
 from lockstep.words import few
 
 _FAILURES_MAX = 3  # In one step. A program may kill its workers in every partition.
 _TERM_S = 120.0
 _RELIEF = 2
+_NO_ROOM = f"[Errno {errno.ENOSPC}]"
 _REST_S = 10.0  # Between two attempts on a machine where something kills the run's processes.
 
 
@@ -24,6 +28,7 @@ class Retrials:
         self._failures: dict[tuple[int, str], Fatal] = {}  # By generation and machine.
         self._barred: dict[str, int] = {}  # By node: the step in which it failed.
         self._deaths: dict[int, Mishap] = {}  # Of ranks, by generation.
+        self._heavy_step: int | None = None  # Ranks died in it that may have filled their disk.
         self._hung = HungRanks()
         self._untried: Fatal | None = None  # It came while no other machine was up.
         self._killed: tuple[Fatal, float] | None = None  # With the time for the next attempt.
@@ -44,9 +49,21 @@ class Retrials:
         what = self._untried.error.partition("\n")[0].rstrip(":")
         return f"waiting for a second machine to try again, since {what}"
 
+    def lacks_room_to_repeat(self, record: RunRecord) -> Fatal | None:
+        """A step that may have filled the disks, if its next try has no room to load."""
+        failures = [each for each in self._failures.values() if _NO_ROOM in each.error]
+        if not failures or record.error:
+            return None
+        membership, plan = self._membership, record.plan
+        full = (name for name, each in membership.up.items() if each.stays_full)
+        stuck = {name for name in full if not can_work(name, record.id, membership)}
+        is_needed = record.phase is Phase.RUNNING and not stuck.isdisjoint(plan.owners)
+        return failures[-1] if is_needed or (plan.crew and stuck >= {*plan.crew}) else None
+
     def excuses(self, failure: Fatal) -> bool:
         """Not if the step has failed without an excuse: it may have filled a shared disk."""
-        return failure.lacks_room and all(e.step != failure.step for e in self._failures.values())
+        unexcused = {self._heavy_step, *(each.step for each in self._failures.values())}
+        return failure.lacks_room and failure.step not in unexcused
 
     def judge(self, node: str, failure: Fatal, record: RunRecord) -> Fatal | None:
         """Returns the failure if it counts. Otherwise the run must recover without the machine."""
@@ -89,6 +106,8 @@ class Retrials:
         membership, plan = self._membership, record.plan
         if mishap.tries:
             self._deaths[mishap.generation] = mishap
+        if mishap.may_have_filled_disk:
+            self._heavy_step = mishap.step
         is_leaving = node in plan.owners and node not in plan.crew
         is_urgent = mishap.hangs and is_leaving and node in membership.barred(record.id)
         why = mishap.why or ("tasks hang there" if mishap.hangs else "its workers keep dying")
@@ -117,6 +136,7 @@ class Retrials:
             self._acquit(record)
             self._failures.clear()
             self._deaths.clear()
+            self._heavy_step = None
         if not record.phase.active:
             self._untried = self._outdated = None
         if self._killed and not (record.phase.active and self._killed[0].step > record.published):
