@@ -79,6 +79,12 @@ def test_an_analysis_that_fits_the_waits_gets_no_core():
     assert story.step_s(5, 15) < 1.05 * 4
 
 
+def test_ranks_that_leave_a_guest_its_core_get_an_idle_one_at_once():
+    story = Malleable(lambda _: (3, 1), waits=0.1, steps=10)
+    story.finish()
+    assert min(count for step, count in story.program.moves if step > 1) == 6
+
+
 def test_no_core_is_left_to_a_task_that_is_suspended_until_the_turn_ends():
     """Most turns begin while the analysis has both cores of a node."""
     world = World(1, cores=[2] * 4, controllers=1)

@@ -47,10 +47,13 @@ class Following:
         is_due = self._due_at is not None and now >= self._due_at
         if is_due:
             target, self._target, self._due_at = wanted, wanted, None
-        for core in table.cores_for(guests)[: max(0, target - len(held))]:
+        # Both halves of a swap go out together, so that the ranks divide their work only once.
+        lacking = target - len(held)
+        swaps = is_due * min(len(stuck), max(0, len(table.free) - max(0, lacking)))
+        for core in table.cores_for(guests)[: max(0, lacking + swaps)]:
             table.grow(turn, core, now)
             self._tell(Offer(core))
-        surplus = max(1 + len(movable) - target, is_due * min(len(stuck), len(table.free)))
+        surplus = max(1 + len(movable) - target, swaps)
         for core in sorted(movable, key=lambda core: not table.rows[core].item)[:surplus]:
             self._recalled.add(core)
             self._tell(Recall(core))
