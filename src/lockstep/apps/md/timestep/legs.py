@@ -15,7 +15,17 @@ import numpy as np
 
 from lockstep.apps.atoms.snapshot import TENSOR
 from lockstep.apps.kernels import atomics, exact_sums, simd, terms
-from lockstep.apps.kernels.kernel import In1, In2, Indices, Kernel, Out1, Out2, Reals, inlined
+from lockstep.apps.kernels.kernel import (
+    In1,
+    In2,
+    Indices,
+    Kernel,
+    Out1,
+    Out2,
+    Reals,
+    inlined,
+    signed,
+)
 from lockstep.apps.kernels.terms import Terms, call_of
 from lockstep.apps.md.forces import FORCES
 from lockstep.apps.md.integrate.course import (
@@ -58,6 +68,7 @@ FIRST_BOLDNESS, _BOLDER, _BOLDEST, _HUMBLED = 0.75, 1.0005, 0.95, 0.85  # Shares
 _LEG_MAX, _LEG_NS = 16, 100_000_000  # Cores come and go only between legs.
 _REST = 0.1  # Of their age: lists that have no longer to live are not worth another ballot.
 _KEPT = VELOCITY + 3
+_CACHED = 256  # So many atoms.
 
 
 class Standing(NamedTuple):
@@ -222,15 +233,16 @@ def _run(
     renewal: terms.Table,
 ) -> None:
     clock, state, tile.clocks[SINCE] = course.clock, tile.state, atomics.now_ns()
+    half, is_kept = signed(0), False
     while state[VOTE] < MUSTER and clock[TIMESTEP] < plan[_END] and not state[HAS_FAILED]:
         if state[VOTE] == EXPIRE:
             if not (plan[_RENEWALS] and clock[TIMESTEP] + 1 < plan[_END]):
                 return
-            _keep(course, variables)
+            _keep(course, variables, half, is_kept)
             plan[_LEEWAY] = (plan[_REACH] - plan[_CUTOFF]) / 2
             _call(moves)
             if clock[IS_TROUBLED] or not points.suits(plan[_LEEWAY], plan[_SKIN]):
-                _go_back(course, variables)
+                _go_back(course, variables, half)
                 return
             anchors.note_life(trial, plan[_AGE] + 1)
             charge(tile, MOVING)
@@ -238,27 +250,28 @@ def _run(
             if len(owned):
                 clock[OWNED] = sorting.find_owned(rows_of(course)[0], owned, course.owned)
             plan[_AGE], plan[_ARE_NEW], plan[_RENEWALS] = 0, True, plan[_RENEWALS] - 1
-            clock[TIMESTEP] += 1
+            clock[TIMESTEP], is_kept = clock[TIMESTEP] + 1, False
         forecast = anchors.expected_life(trial) - 1 if plan[_ARE_NEW] else -state[VOTE]
         wanted = max(int(forecast * plan[_BOLDNESS] + 0.5), 1 - int(plan[_ARE_NEW]))
         plan[_LEG] = length = min(wanted, _LEG_MAX, int(plan[_END]) - clock[TIMESTEP])
-        _keep(course, variables)
+        _keep(course, variables, half, is_kept)
         course.strays[0] = 0.0
         for left in range(length - 1 + int(plan[_ARE_NEW]), -1, -1):
             _call(moves[int(left == length) :])
             if not left:
-                state[VOTE], state[MUST_CAST] = _vote(course, state, plan, length), True
+                state[VOTE], state[MUST_CAST] = _vote(course, state, plan, length, 1 - half), True
                 if compiled_wants_muster(wishes):
                     state[VOTE] = max(state[VOTE], MUSTER)
             _call(passes)
             clock[TIMESTEP] += left < length
         if state[VOTE] == BROKEN or course.sums[0] != 0:
-            _go_back(course, variables)
+            _go_back(course, variables, half)
             clock[TIMESTEP], state[HAS_FAILED] = clock[TIMESTEP] - length, False
             plan[_BOLDNESS], state[VOTE] = plan[_BOLDNESS] * _HUMBLED, BROKEN
         else:
             plan[_BOLDNESS] = min(plan[_BOLDNESS] * _BOLDER, _BOLDEST)
             plan[_AGE], plan[_ARE_NEW] = plan[_AGE] + length, False
+            half, is_kept = 1 - half, True
 
 
 @inlined
@@ -268,39 +281,50 @@ def _call(calls: terms.Table) -> None:
 
 
 @inlined
-def _keep(course: Course, variables: Reals) -> None:
-    """On the side that only renewals use."""
-    atoms, kept = rows_of(course)[0], course.sides[1 - course.rows[3], course.rows[2] :]
-    _copy(kept, _KEPT, atoms, ATOM, len(atoms))
+def _keep(course: Course, variables: Reals, half: int, has_atoms: bool) -> None:
+    _keep_atoms(course, half, signed(0), 0 if has_atoms else len(rows_of(course)[0]))
     for at in range(len(variables)):
         variables[at] = course.variables[at]
 
 
 @inlined
-def _go_back(course: Course, variables: Reals) -> None:
-    (atoms, _, own), kept = rows_of(course), course.sides[1 - course.rows[3], course.rows[2] :]
-    _copy(atoms, ATOM, kept, _KEPT, len(atoms))
+def _keep_atoms(course: Course, half: int, first: int, end: int) -> None:
+    """Their first `_KEPT` columns, which are one vector and all that a move changes."""
+    atoms, (kept, start) = rows_of(course)[0], _way_back(course, half)
+    for i in range(first, end):
+        simd.store(kept, start + i * _KEPT, simd.load(atoms, i * ATOM))
+
+
+@inlined
+def _way_back(course: Course, half: int) -> tuple[Reals, int]:
+    """The side that only renewals use has room for two: this leg's, and the next one's."""
+    base, end, first, side = course.rows[0], course.rows[1], course.rows[2], course.rows[3]
+    return course.sides[1 - side, first:], half * (end - base) * _KEPT
+
+
+@inlined
+def _go_back(course: Course, variables: Reals, half: int) -> None:
+    (atoms, _, own), (kept, start) = rows_of(course), _way_back(course, half)
     for i in range(len(atoms)):
+        simd.store(atoms, i * ATOM, simd.load(kept, start + i * _KEPT))
         own[i, 0], own[i, 1], own[i, 2] = atoms[i, 0], atoms[i, 1], atoms[i, 2]
     for at in range(len(variables)):
         course.variables[at] = variables[at]
 
 
 @inlined
-def _vote(course: Course, state: Longs, plan: Reals, length: int) -> int:
+def _vote(course: Course, state: Longs, plan: Reals, length: int, half: int) -> int:
+    """It also keeps the atoms for the next leg. The last that have moved are still in the cache."""
     has_broken = points.have_broken(course.strays[0], plan[_LEEWAY])
     if has_broken or course.clock[IS_TROUBLED] or state[HAS_FAILED]:
         return BROKEN
-    left = points.timesteps_left(rows_of(course)[0], plan[_DT], plan[_LEEWAY])
+    atoms, left = rows_of(course)[0], points.FORECAST_MAX
+    for end in range(len(atoms), 0, -_CACHED):
+        first = max(end - _CACHED, 0)
+        left = min(left, points.timesteps_left(atoms[first:end], plan[_DT], plan[_LEEWAY]))
+        _keep_atoms(course, half, first, end)
     most = max(_LEG_NS * state[TIMED] // max(state[COST_NS], 1), 2) if state[TIMED] else left
     return -min(left, most) if left > min(_REST * (plan[_AGE] + length), _LEG_MAX / 4) else EXPIRE
-
-
-@inlined
-def _copy(target: Reals, stride: int, source: Reals, source_stride: int, count: int) -> None:
-    """The first `_KEPT` columns, which are one vector and all that a move changes."""
-    for i in range(count):
-        simd.store(target, i * stride, simd.load(source, i * source_stride))
 
 
 CALLS = (_run, _stretch, _weigh, _add_up)

@@ -19,7 +19,7 @@ New lists follow a muster too. The highest counts. One below `HOLD` is the negat
 """
 
 _CAUTION = 0.98  # Of the skin. The rest is for what the next kick adds to a move.
-_FORECAST_MAX = 64
+FORECAST_MAX = 64
 _CUTOFF_STEPS = 512  # In the frame it grows by such shares, since each new one costs a `Layout`.
 SCALE_MIN = 0.5
 """Of the box in its frame, where the lists reach so much farther along all axes."""
@@ -58,7 +58,7 @@ def forecast(atoms: In2, dt: float, leeway: float) -> int:
 
 @inlined
 def timesteps_left(atoms: Reals, dt: float, leeway: float) -> int:
-    time, limit = _FORECAST_MAX * dt, (_CAUTION * leeway) ** 2
+    time, limit = FORECAST_MAX * dt, (_CAUTION * leeway) ** 2
     for i in range(len(atoms)):
         then = 0.0
         for axis in range(3):
