@@ -51,13 +51,13 @@ def open_queue(
 
 
 @inlined
-def take(queues: Longs2, tile: int) -> int:
-    """The place of its worker's next chunk, or -1."""
-    taken = atomics.add(queues[tile], _TAKEN, 1)
-    if taken & _MASK < taken >> _BITS & _MASK:
-        return int(taken & _MASK)
-    unlock(queues, tile, 0)
-    return -1
+def take(queues: Longs2, tile: int, most: int) -> tuple[int, int]:
+    """The place of its worker's next chunk, and how many it has got from there on."""
+    taken = atomics.add(queues[tile], _TAKEN, most)
+    first, end = taken & _MASK, taken >> _BITS & _MASK
+    if first >= end:
+        unlock(queues, tile, 0)
+    return first, max(min(most, end - first), 0)
 
 
 @inlined

@@ -28,7 +28,6 @@ from lockstep.apps.md.timestep.tile import (
     MOVING,
     MUST_CAST,
     PACKED,
-    POLL_DUE,
     POSTING,
     PROGRESS,
     RECEIVED,
@@ -49,7 +48,7 @@ from lockstep.apps.md.timestep.tree import BROKEN_LINK
 _BORDER, _INTERIOR, _FINISH, _RECEIVE, _CLOSE, _STAGES = range(6)
 _PACKS, _IS_PACKED, _SENDS, _RECEIVES = range(1, 5)
 
-_POLL_NS = 20_000
+_CALL_NS, _CALL_CHUNKS = 100_000, 16  # Cheap chunks share a call of the terms, and a poll of links.
 _PATIENCE_NS, _COSTLY_NS = 500_000, 30_000  # Cheap chunks are not worth moving in a usual wait.
 _FETCHED_MAX = 1 << 14  # More doubles would only push each other out of the cache.
 
@@ -140,7 +139,7 @@ def _wait(tile: Tile, boxes: Boxes, job: Round, stage: int) -> None:
             tile.standing[WAITED] += charge(tile, WAITING)
             return
         if stage == _BORDER and state[EARLY] < tile.lists.queues[worker, LISTED + INTERIOR]:
-            _add(tile, job, worker, INTERIOR, state[EARLY], boxes.parts[worker])
+            _add(tile, job, worker, INTERIOR, state[EARLY], signed(1), boxes.parts[worker])
             state[EARLY] += 1
             charge(tile, TERMS)
             continue
@@ -156,30 +155,34 @@ def _work(tile: Tile, boxes: Boxes, job: Round, kind: int) -> None:
     state, worker, queues, count = tile.state, tile.standing[WORKER], tile.lists.queues, 0
     done, stamp = state[EARLY] * (kind == INTERIOR), tile.standing[ROUND]
     chunks.open_queue(queues, worker, kind, done, stamp, job.notes[NAME], state[CHUNK_NS])
-    place, before = chunks.take(queues, worker), tile.clocks[TERMS]
-    while place >= 0:
-        _add(tile, job, worker, kind, place, boxes.parts[worker])
-        place, count = chunks.take(queues, worker), count + 1
+    before, most = tile.clocks[TERMS], min(1 + _CALL_NS // (1 + state[CHUNK_NS]), _CALL_CHUNKS)
+    most = most if job.notes[HAS_CENTRES] else 1  # A call takes only one cell.
+    while True:
+        has_to_send = kind == INTERIOR and 0 < state[POSTING] < _SENDS
+        place, some = chunks.take(queues, worker, 1 if has_to_send else most)
+        if not some:
+            break
+        _add(tile, job, worker, kind, place, some, boxes.parts[worker])
+        count += some
         if state[COUNTING] or (kind == INTERIOR and state[POSTING]):
-            state[POLL_DUE] -= charge(tile, TERMS)
-            if state[POLL_DUE] < 0 or state[POSTING] < _SENDS:
-                _keep_going(tile, boxes)
+            charge(tile, TERMS)
+            _keep_going(tile, boxes)
     charge(tile, TERMS)
     if count:
         state[CHUNK_NS] = (tile.clocks[TERMS] - before) // count
 
 
 @inlined
-def _chunk(tile: Tile, owner: int, kind: int, place: int) -> tuple[Indices, Indices]:
-    lists, chunk = tile.lists, tile.lists.chunks[owner, kind, place]
-    first, end = signed(chunk[0]), signed(chunk[1])
+def _chunks(tile: Tile, owner: int, kind: int, place: int, count: int) -> tuple[Indices, Indices]:
+    lists, bounds = tile.lists, tile.lists.chunks[owner, kind]
+    first, end = signed(bounds[place, 0]), signed(bounds[place + count - 1, 1])
     return lists.firsts[owner, first:end], lists.others[owner, first * WIDTH : end * WIDTH]
 
 
 @inlined
-def _add(tile: Tile, job: Round, owner: int, kind: int, place: int, out: Reals) -> None:
+def _add(tile: Tile, job: Round, owner: int, kind: int, place: int, count: int, out: Reals) -> None:
     """If a term fails, the round goes on without terms, since the fault may lie in broken lists."""
-    firsts, others = _chunk(tile, owner, kind, place)
+    firsts, others = _chunks(tile, owner, kind, place, count)
     if not (tile.state[HAS_FAILED] or terms.add(job.table, firsts, others, out)):
         tile.state[HAS_FAILED] = True
 
@@ -198,8 +201,8 @@ def _help(tile: Tile, boxes: Boxes, job: Round) -> bool:
         return False
     count = looted = 0
     while place >= 0:
-        _add(tile, job, owner, kind, place, boxes.spare)
-        firsts, others = _chunk(tile, owner, kind, place)
+        _add(tile, job, owner, kind, place, signed(1), boxes.spare)
+        firsts, others = _chunks(tile, owner, kind, place, signed(1))
         for rows in (firsts[: len(firsts) * job.notes[HAS_CENTRES]], others):
             for row in rows:
                 block = unsigned(row) // unsigned(BLOCK)
@@ -225,7 +228,6 @@ def _help(tile: Tile, boxes: Boxes, job: Round) -> bool:
 def _keep_going(tile: Tile, boxes: Boxes) -> None:
     """The ballot and the stripes, as far as they go without waiting."""
     state, stamp, stripes = tile.state, tile.standing[ROUND], tile.stripes[: tile.state[STRIPES]]
-    state[POLL_DUE] = _POLL_NS
     if state[COUNTING] and not ballots.count(tile):
         raise ConnectionResetError(BROKEN_LINK)
     if state[POSTING] == _PACKS and have_raised(tile, state[TAKERS], PROGRESS, stamp + _INTERIOR):

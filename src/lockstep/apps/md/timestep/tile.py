@@ -25,9 +25,9 @@ GHOSTS_END, GHOST_VIEWS, VIEWS, RECEIPTS, STRIPES = range(4, 9)
 """Where its rows end, and how much of the tile's arrays is in use."""
 ARRIVED = 9
 """In a renewal: the bounds of the atoms that this worker has taken in."""
-VOTE, MUST_CAST, BALLOT, COUNTING, POSTING, POLL_DUE, CHUNK_NS, HAS_FAILED, EARLY = range(11, 20)
+VOTE, MUST_CAST, BALLOT, COUNTING, POSTING, CHUNK_NS, HAS_FAILED, EARLY = range(11, 19)
 """The last counts the interior's chunks that were done before the border's."""
-BUSY_NS, COST_NS, TIMED, COST_MAX_NS, STATE = range(20, 25)
+BUSY_NS, COST_NS, TIMED, COST_MAX_NS, STATE = range(19, 24)
 """See `shifts.note_cost`."""
 
 TERMS, HELPING, ADDING, LINKS, MOVING, WAITING, SORTING, LISTING, SINCE, CLOCKS = range(10)
