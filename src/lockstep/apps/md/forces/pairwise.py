@@ -21,6 +21,7 @@ _X, _Y, _Z, SQUARE, FOURTH, PUSH, PAIR_ENERGY, SPARE = map(signed, range(KEPT :=
 ROOM = BATCH * KEPT * WIDTH
 UNROUNDED = -1.0
 """In place of the energies' rounder: `out` has four columns, and the last gets the energies."""
+_AHEAD = 2 * BATCH  # The processor would fetch no entries during a batch's later loops.
 _STEEPNESS = 8  # A hard collision's virial is some such multiple of its energy.
 
 
@@ -56,6 +57,7 @@ def put(kept: Reals, n: int, what: int, lanes: Any) -> None:
 def gather(points: Reals, firsts: Indices, others: Indices, n: int, kept: Reals) -> tuple[Any, Any]:
     """Keeps an entry's vectors and their squares. Gives those, and the others' fourth column."""
     (x, y, z, fourth), i = simd.load_rows(points, others, n * WIDTH), unsigned(firsts[unsigned(n)])
+    simd.prefetch(others, (n + _AHEAD) * WIDTH)
     dx, dy, dz = x - points[i, 0], y - points[i, 1], z - points[i, 2]
     square = simd.fma(dx, dx, simd.fma(dy, dy, dz * dz))
     for what, lanes in enumerate((dx, dy, dz, square)):

@@ -14,6 +14,7 @@ import numpy as np
 
 from lockstep.apps.kernels import elementary, simd
 from lockstep.apps.kernels.kernel import (
+    Array,
     Indices,
     Kernel,
     Reals,
@@ -25,7 +26,7 @@ from lockstep.apps.kernels.kernel import (
 )
 from lockstep.apps.kernels.terms import Term, of_kernel
 from lockstep.apps.md.forces import Cost, loads
-from lockstep.apps.md.forces.by_type import look_up, row_of
+from lockstep.apps.md.forces.by_type import look_up
 from lockstep.apps.md.forces.neighbours import FAR
 from lockstep.apps.md.forces.pair_style.engine import Part
 from lockstep.apps.md.forces.pairwise import is_tallying
@@ -191,14 +192,26 @@ def _depths(firsts: Indices, others: Indices, points: Reals, limits: Reals, shel
 
     Also how many neighbours all earlier entries have.
     """
-    depths, share = np.empty(len(firsts), np.int64), 1 / shells
-    totals, total = np.empty(len(firsts) + 1, np.int32), 0
+    depths, totals = np.empty(len(firsts), np.int64), np.empty(len(firsts) + 1, np.int32)
+    if len(limits) == 1:  # A loop of its own reads no types.
+        _find_depths(firsts, others, points, limits, False, shells, depths, totals)
+    else:
+        _find_depths(firsts, others, points, limits, True, shells, depths, totals)
+    return depths, totals
+
+
+@inlined
+def _find_depths(
+    firsts: Indices, others: Indices, points: Reals, limits: Reals, has_types: bool, shells: int,
+    depths: Array, totals: Indices,
+) -> None:  # fmt: skip
+    limit, share, total = simd.doubles(limits[0, 0, 0]), 1 / shells, 0
     for entry in range(len(firsts)):
         i = unsigned(firsts[entry])
         x, y, z, types = simd.load_rows(points, others, entry * WIDTH)
         apart = x - points[i, 0], y - points[i, 1], z - points[i, 2]
-        kind = row_of(limits, int(points[i, TYPE]))
-        limit = look_up(limits, kind * len(limits) * 4, types, 4)[0]
+        if has_types:
+            limit = look_up(limits, int(points[i, TYPE]) * len(limits) * 4, types, 4)[0]
         square = dot(apart, apart)
         bits = simd.less_bits(square, limit)
         totals[entry], total = total, total + simd.count_less(square, limit)
@@ -207,7 +220,6 @@ def _depths(firsts: Indices, others: Indices, points: Reals, limits: Reals, shel
             bits = (bits ^ inner) << WIDTH | inner
         depths[entry] = bits
     totals[len(firsts)] = total
-    return depths, totals
 
 
 @also_compiled

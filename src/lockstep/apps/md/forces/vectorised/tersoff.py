@@ -81,13 +81,33 @@ def _bond_orders(kept: Reals, end: int, parameters: Reals, first: int) -> None:
 
 
 @inlined
+def _weigh(kept: Reals, end: int, parameters: Reals, first: int, slopes: Reals) -> None:
+    """For each bond and each other neighbour: the weight by their lengths, and its rate."""
+    at = 0
+    for j in range(0, end, _KEPT):
+        for each in range(0, end - _KEPT, _KEPT):
+            k = each + _KEPT * (each >= j)
+            types = get(kept, j + KIND), get(kept, k + KIND), _PARAMETERS
+            rate, m, _, _ = look_up_both(parameters, first + _THIRD, *types)
+            lead = rate * (get(kept, j + R) - get(kept, k + R))
+            lower = simd.if_less(m, 2.0, 1.0, lead * lead)
+            put(slopes, at, simd.clamp(lower * lead, -_EXPONENT_MAX, _EXPONENT_MAX))
+            put(slopes, at + 1, m * lower * rate)
+            at += 2
+    for each in range(0, at, 2):
+        put(slopes, each, lanes.exp(get(slopes, each)))
+
+
+@inlined
 def _crowd(
     kept: Reals, end: int, parameters: Reals, first: int, options: tuple[int, ...], slopes: Reals
 ) -> None:
     """For each bond and each other neighbour, `slopes` gets those with a cosine and a length."""
     (are_fades_of_bonds, is_weighted, is_modified), at = options, 0
+    if is_weighted:
+        _weigh(kept, end, parameters, first, slopes)
     for j in range(0, end, _KEPT):
-        unit, r = get_three(kept, j + UNIT), get(kept, j + R)
+        unit = get_three(kept, j + UNIT)
         total = by_length = simd.like(kept, 0.0)
         for each in range(0, end - _KEPT, _KEPT):
             k = each + _KEPT * (each >= j)
@@ -107,12 +127,9 @@ def _crowd(
                 _, _, middle, half = look_up_both(parameters, first + _THIRD, *types)
                 fade, fading = _fade(kept, k, middle, half, is_modified)
             if is_weighted:
-                rate, m, _, _ = look_up_both(parameters, first + _THIRD, *types)
-                lead = rate * (r - get(kept, k + R))
-                lower = simd.if_less(m, 2.0, 1.0, lead * lead)
-                weight = lanes.exp(simd.clamp(lower * lead, -_EXPONENT_MAX, _EXPONENT_MAX))
+                weight = get(slopes, at)
                 fade = fade * weight
-                rise = fade * (m * lower * rate)
+                rise = fade * get(slopes, at + 1)
                 fading, by_length = fading * weight - rise, simd.fma(rise, angle, by_length)
             total = simd.fma(fade, angle, total)
             put(slopes, at, fade * turning)
