@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 import lockstep
+from lockstep.apps.md.forces import splines
 from lockstep.apps.md.timestep import legs, pages, placement, tile, tiling
 from lockstep.apps.md.timestep.domain import Domain
 from lockstep.apps.md.timestep.placement import Placement
@@ -205,6 +206,22 @@ def test_a_long_stretch_of_an_odd_number_of_atoms_keeps_its_pressure_tensor(tmp_
     [result] = run(tmp_path, **keys, timesteps_per_step=12_000, deform={"x": {"scale": 1.2}})
     trace = sum(result.pressure_tensor[each] for each in ("xx", "yy", "zz"))
     assert trace / 3 == pytest.approx(result.pressure)
+
+
+@pytest.mark.parametrize("name", ["Cu_u3.eam", "CuNi.eam.alloy"])
+def test_tables_of_knots_and_of_cubics_give_the_same_bytes(tmp_path, monkeypatch, name):
+    positions, lengths = harness.jostled((5, 6, 4), 3.6)
+    keys = {"eam": potential_file(name), "dt": 0.002, "timesteps_per_step": 30}
+    types, masses = np.ones(len(positions), int), (63.5,)
+    if name.endswith("alloy"):
+        types[::3], masses, keys["type_names"] = 2, (58.7, 63.5), ["Ni", "Cu"]
+    keys["input"] = write_data(tmp_path / "a.data", positions % lengths, lengths, types, masses)
+    found = []
+    for room, width in ((0, 2), (1 << 30, 4)):
+        monkeypatch.setattr(splines, "_CACHED_BYTES", room)
+        assert splines.knots(np.arange(9.0)).shape == (9, width)
+        found.append(bytes_of(run(tmp_path, **keys)))
+    assert found[0] == found[1]
 
 
 def test_huge_pages_change_no_byte(tmp_path, monkeypatch):

@@ -73,6 +73,7 @@ class EmbeddedAtom(pairwise.Pairwise):
             self._deficits = splines.knots(np.minimum(self._pairs[..., 0], 0)).copy()
 
     def load(self) -> None:
+        self._pairs = splines.aligned(self._pairs)
         _embed.load()
         load_calls(_densities, _embed_rows, _forces)
 
@@ -144,13 +145,13 @@ def _locate(
     kept: Reals,
     places: Indices,
 ) -> None:
-    _, kinds, samples, _ = knots.shape
-    table, row = 2.0 * samples, 2.0 * samples * kinds
+    _, kinds, samples, width = knots.shape
+    table, row = float(width * samples), float(width * samples * kinds)
     per_feeler = row * (len(knots) > kinds + 1)
     for n in range(len(firsts)):
         (number, t), at = splines.interval(get(kept, n, _DISTANCE) * per_dr, samples - 1), n * WIDTH
         put(kept, n, _INTO, t)
-        pair = number + number
+        pair = number * float(width)
         felt = pair + row * kinds
         if kinds > 1:
             kind = points[unsigned(firsts[n]), TYPE]

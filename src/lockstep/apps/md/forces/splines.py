@@ -7,6 +7,8 @@ import numpy as np
 from lockstep.apps.kernels import simd
 from lockstep.apps.kernels.kernel import Indices, Reals, inlined
 
+_CACHED_BYTES, _LINE_BYTES = 1 << 19, 64
+
 
 def through(values: Reals) -> Reals:
     """Hermite cubics for each interval of the last axis, with the constant term first."""
@@ -14,8 +16,22 @@ def through(values: Reals) -> Reals:
 
 
 def knots(values: Reals) -> Reals:
-    """The same spline in half the memory: each sample, and the slope there."""
-    return np.stack([values, _slopes(values)], -1)
+    """The same spline in half the memory: each sample, and the slope there.
+
+    If the cache has room, each also gets its cubic's other two terms, which spares `between` those.
+    """
+    slopes = _slopes(values)
+    if 4 * values.nbytes > _CACHED_BYTES:
+        return np.stack([values, slopes], -1)
+    return with_slopes(*(np.concatenate([each, each[..., -1:]], -1) for each in (values, slopes)))
+
+
+def aligned(table: Reals) -> Reals:
+    """A copy in which no cubic lies in two cache lines."""
+    room = np.empty(table.size + _LINE_BYTES // table.itemsize)
+    copy = room[-room.ctypes.data % _LINE_BYTES // table.itemsize :][: table.size]
+    copy[:] = table.ravel()
+    return copy.reshape(table.shape)
 
 
 def _slopes(values: Reals) -> Reals:
@@ -56,10 +72,11 @@ def value(cubics: Reals, first: int, rows: Any, t: Any) -> tuple[Any, Any]:
 
 @inlined
 def between(table: Reals, places: Indices, at: int, t: Any) -> tuple[Any, Any]:
-    """As `value`, from the two `knots` at each of `places[at : at + 8]`."""
-    start, left, end, right = simd.load_at_places(table, places, at)
-    rise = end - start
-    square, cube = simd.fma(-2.0, left, 3 * rise) - right, simd.fma(-2.0, rise, left + right)
+    """As `value`, from the `knots` at each of `places[at : at + 8]`."""
+    start, left, square, cube = simd.load_at_places(table, places, at)
+    if table.shape[-1] == 2:
+        rise, right = square - start, cube
+        square, cube = simd.fma(-2.0, left, 3 * rise) - right, simd.fma(-2.0, rise, left + right)
     return _cubic((start, left, square, cube), t)
 
 
