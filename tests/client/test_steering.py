@@ -1,15 +1,19 @@
 """Steering as users do it: of a program of their own, of md and of scripts."""
 
+import functools
+import json
 import math
 from pathlib import Path
 
 import pytest
+from xxhash import xxh3_128_hexdigest
 
 import lockstep
 from lockstep.client.inline import inline_results
 from lockstep.client.steering import change_of
 from lockstep.output.folder import last_step, values_of
 from lockstep.output.steering import read as read_steering
+from lockstep.output.steering import write as write_steering
 from lockstep.protocol.steering import Change, in_force, settings_of
 from tests.client.test_shared_cluster import running
 from tests.waiting import eventually
@@ -166,6 +170,62 @@ def test_functions_are_added_to_a_running_run(tmp_path, cli, monkeypatch):
         lowest = each["colour_range"][0] / (1500 if each["step"] < 7 else 1)
         assert each["lowest"] == pytest.approx(lowest, abs=1e-2 * (each["step"] > 6) + 1e-5)
         assert each["heights"] == pytest.approx(500 * 4.27, rel=0.1)
+
+
+def _write_job(steps, value):
+    Path("mine.py").write_text(f"def value(ids): return {value}\n")
+    table = "[analysis]\nwidth = 48\nheight = 48\nmeasure = 'mine.py:value'\n"
+    Path("run.toml").write_text(MD.replace("steps = 5", f"steps = {steps}", 1) + table)
+
+
+def test_a_resume_refuses_a_restored_file_whose_steered_text_would_run(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    refusal = functools.partial(pytest.raises, lockstep.LockstepError, match="another text of mine")
+    _write_job(2, 1)
+    with running(tmp_path / "state", 2):
+        (run := lockstep.connect().submit("run.toml")).wait()
+        _write_job(10_000, 1)
+        run.resume("run.toml"), run.pause()
+        _write_job(10_000, 2)
+        steered = run.steer({"measure": "mine.py:value"})
+        run.checkpoint("saved", "out")
+        _write_job(steered + 1, 1)
+        with refusal():
+            run.resume("run.toml")
+        with refusal():
+            lockstep.connect().submit("run.toml", checkpoint="saved")
+        _write_job(steered + 1, 2)
+        run.resume("run.toml"), run.wait()
+        _write_job(steered + 2, 1)
+        with refusal():
+            run.resume("run.toml")
+        _write_job(steered + 2, "1  # As at first.")
+        run.resume("run.toml")
+        values = [each["value"] for each in run]
+    assert (values[0], *values[steered:]) == (1, 2, 1)
+
+
+def test_a_local_run_keeps_a_steered_text_if_it_is_given_again(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    _write_job(2, 2)
+    Path("new.py").write_text("def more(ids): return 3")
+    texts = {name: Path(name).read_text() for name in ("mine.py", "new.py")}
+    _write_job(2, 1)
+    own = {"mine.py": xxh3_128_hexdigest(Path("mine.py").read_bytes())}
+    sent = {name: {"text": text, "replaces": own.get(name, "")} for name, text in texts.items()}
+    write_steering(tmp_path, (change_of(1, {"total": "new.py:more", "sent_files": sent}),))
+    start = functools.partial(lockstep.run, "run.toml", out="out", cores=1, virtual_cores=True)
+    start(steering="steering.json").wait()
+    _write_job(3, 1)
+    with pytest.raises(lockstep.LockstepError, match=r"text of mine\.py.*by a comment"):
+        start().wait()
+    start(steering="steering.json").wait()
+    _write_job(4, 2)
+    Path("new.py").write_text("def more(ids): return 4")
+    with pytest.raises(lockstep.LockstepError, match=r"text of new\.py.*in the program"):
+        start().wait()
+    lines = map(json.loads, Path("out/results.jsonl").read_text().splitlines())
+    assert [each["value"] for each in lines] == [1, 2, 2]
 
 
 def results(folder, head, table, *changes):

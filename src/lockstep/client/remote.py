@@ -32,7 +32,12 @@ from lockstep.client.leader import Leader, Unreachable, find_run, warn_of_wait
 from lockstep.client.logs import read_log, save_logs
 from lockstep.client.packing import Packed, Source, with_arguments
 from lockstep.client.resuming import Resumption
-from lockstep.client.steering import change_of, require_known_resets, with_files
+from lockstep.client.steering import (
+    change_of,
+    require_known_resets,
+    require_no_other_text,
+    with_files,
+)
 from lockstep.client.steering import check as check_steering
 from lockstep.client.steering import note as note_steering
 from lockstep.client.submitting import Place
@@ -139,6 +144,8 @@ class Cluster:
         unchanged = origin if program is None else None
         if not (unchanged and submitting.is_checked(self._leader, unchanged, spec, steering)):
             submitting.check(self._leader, origin, packed, spec, steering)
+        if origin and not unchanged:
+            require_no_other_text(packed, spec.steering, origin.head.origin.step + 1)
         run = Run(self._leader, stores.new_run_id(spec.name))
         try:
             run.begin(packed, spec, origin, is_new=True)

@@ -13,7 +13,7 @@ from lockstep.client.leader import Leader, Unreachable
 from lockstep.client.packing import Packed, Source, pack
 from lockstep.client.rank_count import Offer
 from lockstep.client.steering import check as check_steering
-from lockstep.client.steering import require_no_code, warn_of_steering
+from lockstep.client.steering import require_no_code, require_no_other_text, warn_of_steering
 from lockstep.errors import LockstepError
 from lockstep.net.vault_client import Unavailable
 from lockstep.output import versions
@@ -143,6 +143,7 @@ class Resumption:
             return None
         if before and before.is_foreign:
             require_no_code(old.steering, f"run {self._id}")
+        require_no_other_text(packed, old.steering, record.published + 1)
         check_steering(packed, old.steering, record.published + 1)
         return packed.after(before) if before else packed
 

@@ -51,17 +51,10 @@ def with_files(change: Change, packed: Packed, earlier: Steering) -> Change:
     if absent := sorted(named - {*filter(os.path.isfile, named)}):
         log.warning("This folder lacks %s, so the run keeps what it has.", few(absent))
     for name in sorted(named - {*absent}):
-        own = ""
-        if known := packed.manifest.inputs.get(name):
-            with zipfile.ZipFile(packed.file) as archive:
-                own = decode_source(archive.read(known.path))
-        try:
-            text = decode_source(Path(name).read_bytes())
-        except (SyntaxError, ValueError) as error:
-            raise LockstepError(f"{name} is no file of Python: {error}") from None
+        own, text = _own_text(packed, name), _text_here(name)
         _require_modules(name, text, packed)
-        entry = {"text": text, "replaces": xxh3_128_hexdigest(own.encode()) if known else ""}
-        if had.get(name) != entry and (name in had or text != own):
+        entry = {"text": text, "replaces": _digest_of(own)}
+        if had.get(name) != entry and (name in had or text != (own or "")):
             sent[name] = entry
         for later in sorted({each.step for each in earlier if each.step > change.step}):
             then = settings_of(in_force((*earlier, _sending(change, sent)), later))
@@ -74,6 +67,59 @@ def with_files(change: Change, packed: Packed, earlier: Steering) -> Change:
         return change
     log.warning("The run gets %s, as found in this folder.", few([*sent]))
     return _sending(change, sent)
+
+
+def require_no_other_text(
+    packed: Packed, steering: Steering, first: int, repeated: Steering = ()
+) -> None:
+    """For a resume with a program. Refuses a file in whose place a steered text would run.
+
+    Its user may have restored that file, or have steered from another folder. Only the changes
+    that are `repeated` with the resume show that their texts are still wanted.
+    """
+    wanted = [entry for each in repeated for entry in _sent_in(json.loads(each.settings)).items()]
+    last = packed.manifest.steps - 1
+    settings = settings_of(in_force(steering, last) if first <= last else "")
+    used = _files_named_in({key: each for key, each in settings.items() if key != SENT})
+    for name, entry in _sent_in(settings).items():
+        own, text = _own_text(packed, name), entry.get("text")
+        if entry.get("replaces") != _digest_of(own) or (name, entry) in wanted:
+            continue
+        if own not in (None, text):
+            remedy = "change it in any way, as by a comment"
+        elif own is None and name in used and Path(name).is_file() and _text_here(name) != text:
+            remedy = "name one of its functions in the program, or steer it again"
+        else:
+            continue
+        raise LockstepError(
+            f"the run was steered to another text of {name}, which would override this file. To "
+            f"use the file, {remedy}. To keep that text, copy it from the run's steering.json "
+            "into the file, or give that steering.json to `lockstep run --steering`"
+        )
+
+
+def _sent_in(table: Mapping[str, Any]) -> dict[str, dict[str, Any]]:
+    """The program itself refuses what is malformed."""
+    sent = table.get(SENT)
+    return {n: e for n, e in sent.items() if isinstance(e, dict)} if isinstance(sent, dict) else {}
+
+
+def _own_text(packed: Packed, name: str) -> str | None:
+    if not (known := packed.manifest.inputs.get(name)):
+        return None
+    with zipfile.ZipFile(packed.file) as archive:
+        return decode_source(archive.read(known.path))
+
+
+def _text_here(name: str) -> str:
+    try:
+        return decode_source(Path(name).read_bytes())
+    except (SyntaxError, ValueError) as error:
+        raise LockstepError(f"{name} is no file of Python: {error}") from None
+
+
+def _digest_of(text: str | None) -> str:
+    return "" if text is None else xxh3_128_hexdigest(text.encode())
 
 
 def _sending(change: Change, sent: Mapping[str, Any]) -> Change:
@@ -137,6 +183,7 @@ def extend(leader: Leader, record: RunRecord, packed: Packed, wanted: Steering, 
     The leader takes one at a time, so `continuing.decide` must have accepted all of them.
     """
     known = record.spec.steering
+    require_no_other_text(packed, known, record.published + 1, wanted)
     check(packed, max(known, wanted, key=len), record.published + 1)
     for after, change in enumerate(wanted[len(known) :], len(known)):
         leader.ask(Cancel(record.id, to_change=True))
@@ -161,8 +208,6 @@ def warn_of_steering(record: RunRecord) -> None:
             {key: [*each] if key == SENT else each for key, each in settings.items()}
         )
         log.warning("The run was steered, so these settings override its program's: %s", table)
-    if sent := [*settings.get(SENT, ())]:
-        log.warning("Restoring %s does not undo the steered text: steer it again.", few(sent))
 
 
 def tables_from(steering: Steering, first: int) -> list[str]:

@@ -25,6 +25,7 @@ from lockstep.client.continuing import Verdict
 from lockstep.client.leader import Leader, Unreachable
 from lockstep.client.packing import Packed, pack
 from lockstep.client.remote import Cluster, Run
+from lockstep.client.steering import require_no_other_text
 from lockstep.cluster import launch
 from lockstep.cluster.admin import ACCESS_FILE
 from lockstep.cluster.hosts import remote
@@ -290,7 +291,10 @@ class Job:
             require_unowned(self.out)
             unseen = replace(earlier, saved=1)  # Only the hosts can tell that they have no step.
             packed = continuing.with_ranks_of(unseen, packed, self.file, self.accept_changed_inputs)
-        return packed, "" if self._verdict(packed) is Verdict.NEW else before.run
+        if self._verdict(packed) is Verdict.NEW:
+            return packed, ""
+        require_no_other_text(packed, steering.in_folder(self.out), earlier.published)
+        return packed, before.run
 
     def _verdict(self, packed: Packed) -> Verdict:
         if (earlier := continuing.in_folder(self.out)) is None:
