@@ -15,7 +15,7 @@ Getting files out is easy since [they can be stored](written-files.md). The hard
 | **The folder is part of the state** | Chosen. Moves, recoveries, checkpoints and Slurm's takeovers all carry pieces already, so none of them changed. |
 
 A node saves the files that its own ranks have written. At a start the nodes exchange theirs in a fence, in rounds of 32 MiB, and the later launch's version of a name counts.
-So the files are exactly those of the last saved step, and a step that is computed again does not write twice, as it does under `lockstep run`.
+So the files are exactly those of the last saved step, and a step that is computed again does not write twice. `lockstep run` has [its own way](files-of-unsaved-steps.md).
 
 Each step reads every file, since neither a size nor a time shows a write through `mmap`. It publishes the pages that differ, so a header that is rewritten costs 4 KiB.
 The changes are sorted by name and have no times, and so do not depend on the nodes.

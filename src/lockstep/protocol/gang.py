@@ -143,6 +143,8 @@ class Launch(Struct, array_like=True):
     ports: list[int] = []  # Each node's own.
     is_trial: bool = False
     is_lasting: bool = False  # Its ranks may have served the last launch, and may serve the next.
+    first_new: int = 0  # The steps from `first_step` up to this one are replayed.
+    generation: int = 0
 
 
 class Probed(Struct, frozen=True, array_like=True):

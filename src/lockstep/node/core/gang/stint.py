@@ -73,7 +73,9 @@ class Stint:
         if self.sizing:
             owners = b"".join(pack_indices([at]) * n for at, n in enumerate(self.sizing.counts))
         start = (order.step, self.replay.states, partitions)
-        return Launch(owners, hosts, self._node, *start, ports, order.is_trial, is_lasting)
+        launch = Launch(owners, hosts, self._node, *start, ports, order.is_trial, is_lasting)
+        launch.first_new, launch.generation = self.step, record.generation
+        return launch
 
     def on_turned(self, order: Order, reply: Turned, pieces: Pieces) -> None:
         reports = dict(zip(self.ranks, reply.reports, strict=True))

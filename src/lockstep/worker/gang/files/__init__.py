@@ -1,5 +1,5 @@
 """What ranks write and print.
 
 In reading order: jobs, timers, streams, descriptors, audit, compressed, mending, working_folder,
-history, carried, luggage.
+history, lengths, carried, luggage.
 """

@@ -5,6 +5,7 @@ analysis publishes those changes. Later ranks get the files of all nodes, wherev
 See journal/working-folders-on-a-cluster.md.
 """
 
+import io
 import os
 import stat
 import struct
@@ -16,6 +17,7 @@ import msgspec
 
 from lockstep.errors import ProgramError
 from lockstep.protocol.file_changes import Change, Changes, Claim, Files, SavedFile, between
+from lockstep.worker.gang.files.lengths import has_grown_from
 
 WRITTEN_BYTES_MAX = 256 << 20
 """Of the files that one node's ranks have changed. Each step reads them all, and saves them."""
@@ -176,4 +178,5 @@ def _share(own: bytes, node: int, nodes: int, fence: Callable[[bytes], bytes]) -
 
 
 def _continues(new: bytes, old: bytes) -> bool:
-    return new.startswith(old[:-_GZIP_END_BYTES] if old.startswith(_GZIP) else old)
+    start = old[:-_GZIP_END_BYTES] if old.startswith(_GZIP) else old
+    return new.startswith(start) or has_grown_from(io.BytesIO(new), io.BytesIO(old))

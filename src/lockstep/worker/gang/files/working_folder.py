@@ -36,6 +36,7 @@ from lockstep.worker.gang.files.history import (
     has_notes,
     notes_of,
 )
+from lockstep.worker.gang.files.lengths import Lengths, has_grown_from
 
 _ADVICE = (
     "Let main() change to a folder that all nodes share, with os.chdir(), or to rank.scratch for "
@@ -66,23 +67,27 @@ class WorkingFolder:
         self._scratch = scratch.parent
         self._program = entry_of(self._bundle).parent
         self._kept = kept_folder()
+        # Tasks may write to a log too, so it must not fail a run that cannot keep it.
+        self.printed = [] if self._kept else [fd for fd in opened if self._is_log(fd, opened[fd])]
+        open_files = {path for fd, path in opened.items() if fd not in self.printed}
+        self._logs = {os.path.relpath(each, self._program) for each in open_files}
         self._history: History | None = None
+        self._lengths: Lengths | None = None
         self._earlier: dict[str, _Version] = {}  # The kept files of other launches.
         self._is_locked = self._has_gone_on = False
         if self._kept:
             with self.locked():
                 self._earlier = _versions(self._kept)
                 self._history = History(self._kept, _shape_of(self._kept))
+                names = {name for name in self._earlier if not self._is_of_a_log(name)}
+                self._lengths = Lengths(self._kept, launch, names)
         self._awaited = {*self._earlier}  # Those that are not in this folder yet.
+        self._awaited -= self._lengths.unsaved if self._lengths else set()
         for name in self._history.files_of(gang) if self._history else ():
             self._earlier.pop(name, None)
         self._own: dict[str, int] = {}  # The inodes of the kept files that this node has written.
         self._kept_as: dict[str, str] = {}  # For those whose own name another node has taken.
         self._mapped: set[str] = set()
-        # Tasks may write to a log too, so it must not fail a run that cannot keep it.
-        self.printed = [] if self._kept else [fd for fd in opened if self._is_log(fd, opened[fd])]
-        open_files = {path for fd, path in opened.items() if fd not in self.printed}
-        self._logs = {os.path.relpath(each, self._program) for each in open_files}
         self._top = top_of(bundle, gang)
         locks.remove_unheld({*self._top.parent.glob(f"{WORKING_PREFIX}*")} - {self._top})
         try:
@@ -114,6 +119,9 @@ class WorkingFolder:
     def begin_again(self, gang: str, launch: Launch) -> None:
         """For such a launch, if it `is_blank`."""
         self._gang, self._launch, self._is_starting, self._has_gone_on = gang, launch, True, False
+        if self._kept:
+            with self.locked():
+                self._lengths = Lengths(self._kept, launch, set())
 
     def enter(self) -> None:
         """In a rank."""
@@ -235,7 +243,7 @@ class WorkingFolder:
         ]
         lost = (n for n in changed if n.startswith("../") or not (self._kept or self._can_carry(n)))
         unkept = next((n for n in lost if n in self._seen and self._seen[n].nbytes), None)
-        if self._kept and self._history:
+        if self._kept and self._history and self._lengths:
             self._shape = _shape_of(self._path)
             reshaped = sorted({name for name, _ in shape.items() ^ self._shape.items()})
             files = [name for name in changed if not name.startswith("../")]
@@ -246,9 +254,14 @@ class WorkingFolder:
                             (self._kept / name).unlink()
                     for name in (each for each in files if each not in self._seen):
                         self._update(name, self._kept)
+                    noted = [name for name in files if not self._is_of_a_log(name)]
+                    absent = [name for name in noted if not (self._kept / name).exists()]
+                    self._lengths.add_new(name for name in absent if name in self._seen)
                     self._history.add(self._remove_folders(reshaped, shape, step, before))
                     files = [name for name in files if name in self._seen]
                     self._keep_changed(files, before, self._kept, self._history)
+                    own = {name: self._path / name for name in noted if name in self._own}
+                    self._lengths.add(step, (n for n in absent if n not in self._seen), own)
                     self._history.add(self._reshape(reshaped, step, before, self._kept))
         if unkept:
             raise ProgramError(
@@ -279,6 +292,10 @@ class WorkingFolder:
     def _is_log(self, fd: int, path: Path) -> bool:
         appends = bool(fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND)
         return appends and path.is_relative_to(self._bundle)
+
+    def _is_of_a_log(self, name: str) -> bool:
+        """One that the program has opened while it loaded, or such a log's further file."""
+        return any(f"{name}.".startswith(f"{each}.") for each in self._logs)
 
     def _look(self) -> dict[str, _Version]:
         found = _versions(self._top).items()
@@ -320,13 +337,14 @@ class WorkingFolder:
             if not is_earlier:
                 if _starts_with(target, source):
                     return
-                is_log = any(f"{name}.".startswith(f"{each}.") for each in self._logs)
-                if is_log and name == kept_name:
+                if self._is_of_a_log(name) and name == kept_name:
                     self._kept_as[name] = f"{name}.from-node-{self._launch.node}"
                     self._update(name, kept)
                     return
                 raise Clash(f"ranks on two nodes have each written a {name}. {_ADVICE}")
-            if not _starts_with(source, target):
+            if self._lengths:
+                self._lengths.take_back(name, target, keeps_rest=True)
+            if not _continues(source, target):
                 self._set_aside(target)
         target.parent.mkdir(parents=True, exist_ok=True)
         if not (target.exists() and target.samefile(source)):
@@ -379,7 +397,7 @@ class WorkingFolder:
 
     def _restore(self, step: int) -> None:
         """Adds what earlier launches had made before that step, and these ranks have not."""
-        if not (self._kept and self._history and self._launch.first_step):
+        if not (self._kept and self._history and self._lengths and self._launch.first_step):
             return
         shape = self._history.shape_before(step, self._is_starting)
         given, self._given = self._given, {}
@@ -396,7 +414,7 @@ class WorkingFolder:
         self._awaited -= due
         for name in due:
             if not (name in self._own or (name in self._seen and self._seen[name].nbytes)):
-                _copy_over(self._kept / name, self._path / name)
+                _copy_over(self._kept, name, self._path / name, self._lengths)
         if due or given != self._given:
             self._seen, self._shape = self._look(), _shape_of(self._path)
 
@@ -530,15 +548,18 @@ def _put(source: Path, target: Path) -> None:
     draft.replace(target)
 
 
-def _copy_over(source: Path, target: Path) -> None:
+def _copy_over(kept: Path, name: str, target: Path, lengths: Lengths) -> None:
     """Not through a link to one of the program's files."""
     target.parent.mkdir(parents=True, exist_ok=True)
     if target.is_symlink():
         target.unlink()
     with contextlib.suppress(FileNotFoundError):  # Another node has just moved it.
-        shutil.copyfile(source, target)
+        shutil.copyfile(kept / name, target)
+        is_cut = lengths.take_back(name, target)
+        times = target.stat() if is_cut else (kept / name).stat()
         torn.mend(target)
-        shutil.copystat(source, target)
+        shutil.copystat(kept / name, target)
+        os.utime(target, ns=(times.st_atime_ns, times.st_mtime_ns))
 
 
 def _starts_with(path: Path, start: Path) -> bool:
@@ -551,6 +572,11 @@ def _starts_with(path: Path, start: Path) -> bool:
                 return False
             left -= len(chunk)
     return True
+
+
+def _continues(new: Path, old: Path) -> bool:
+    with new.open("rb") as one, old.open("rb") as other:
+        return has_grown_from(one, other) or _starts_with(new, old)
 
 
 def _unused(name: str) -> Path:
