@@ -11,3 +11,13 @@
 A cap counts whole nodes. A run borrows the idle cores of every node that it is on, so a cap on its share alone would not hold.
 A cap by single cores needs a ceiling in each node's scheduler, for tasks and for ranks. That is the next step if nodes are large beside the caps.
 A cap below the smallest node is refused, and it yields to the memory that a running run needs.
+
+**Usage was once 16% above its runs' totals.** No core counts twice. A run has its grants while its program loads, and its totals begin afterwards, so the gap is the same for a run of any length. On three virtual cores:
+
+| Steps | Usage, in core-seconds | The run's totals | Cores times the wait for its start |
+|---|---|---|---|
+| 20 | 11.5 | 7.5 | 3.9 |
+| 200 | 72.3 | 69.4 | 2.4 |
+| 600 | 211.3 | 208.7 | 2.7 |
+
+Nobody else could have those cores, so usage keeps them. It adds up grants, so a lent core counts only for its owner. A simulated test holds it below the cluster's capacity through recoveries and changes of the leader.

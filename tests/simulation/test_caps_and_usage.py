@@ -60,3 +60,23 @@ def test_a_cap_holds_and_the_others_get_the_rest():
 
     ask(world, client.Cap(user, 0))
     world.run_until(lambda: cores_of(world, "a") > 3)
+
+
+def test_no_core_counts_twice_through_recoveries_and_changes_of_the_leader():
+    world = World(0, [2, 2, 4, 2])
+    began = world.clock.now
+    for run in "ab":
+        world.submit(run, Program(10, 10_000, lambda *_: 1.0))
+    for host in world.hosts[:2]:
+        world.clock.run_for(35)
+        replace_the_leader(world)
+        world.spawn(faults.kill_node(world, 3, host))
+    world.clock.run_for(35)
+    records = [ask(world, client.Inspect(run)).record for run in "ab"]
+    assert all(each.totals.recoveries for each in records)
+    used = [core_s(world, each.user) for each in records]
+    assert 0.7 < sum(used) / (10 * (world.clock.now - began)) <= 1
+    for its, record in zip(used, records, strict=True):  # The totals begin once it has loaded.
+        assert its <= record.totals.core_s + 10 * (
+            record.totals.admitted_at - record.submitted_at + 2
+        )
