@@ -99,11 +99,14 @@ def test_steps_that_are_computed_again_leave_it(tmp_path):
     assert (moved.path / "whole/r/sub/a.txt").read_bytes() == b"onetwothree"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a crash leaves such files too")
-def test_a_users_file_that_is_named_like_a_later_steps_stays(tmp_path):
+UNSEALED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a crash leaves such files")
+
+
+@pytest.mark.parametrize("step", [1, pytest.param(2, marks=UNSEALED)])
+def test_a_users_file_that_is_named_like_a_later_steps_stays(tmp_path, step):
     for data in (b"one", b"two"):
         append(tmp_path, data)
-    (own := tmp_path / "files/mine-000001.txt").touch()
+    (own := tmp_path / f"files/mine-{step:06}.txt").touch()
     with Output(tmp_path) as output:
         output.move_aside(1)
     assert own.exists()

@@ -6,6 +6,7 @@ That is an output folder of its own. It is filled as a draft, which counts from 
 has its lines: whoever next opens OUT finishes the move, so two trajectories never share a folder.
 """
 
+import contextlib
 import itertools
 import os
 import re
@@ -19,7 +20,7 @@ from msgspec import structs
 
 from lockstep import durable
 from lockstep.output import doubts, folder, losses, steering, whole_files
-from lockstep.output.folder import Provenance
+from lockstep.output.folder import Provenance, Seal
 from lockstep.output.table import Table
 
 DRAFT = f"{folder.HIDDEN}/superseded"
@@ -79,8 +80,10 @@ def finish(out: Path) -> Aside | None:
             _move([joined], (draft / folder.WHOLE / path).parent)
     for name in (folder.RESULTS, folder.SEALS):
         _cut(out / name, first)
+    sealed = _sealed_names(draft)
     for name in folder.FILE_FOLDERS:
-        _move(list(_files_from(out, name, first)), draft / name)
+        files = _files_from(out, name, first).items()
+        _move([path for path, step in files if not _is_users(path, sealed.get(step))], draft / name)
     notes = [out / folder.LOST / str(step) for step in losses.of_files(out) if step >= first]
     _move(notes, draft / folder.LOST)
     doubts.move(out, draft, first)
@@ -105,6 +108,22 @@ def _files_from(out: Path, name: str, first: int) -> dict[Path, int]:
     ours = "step-*" if name == folder.SNAPSHOTS else "*"
     numbered = ((path, _STEP_OF_FILE.fullmatch(path.name)) for path in (out / name).glob(ours))
     return {path: int(step[1]) for path, step in numbered if step and int(step[1]) >= first}
+
+
+def _sealed_names(out: Path) -> dict[int, set[str]]:
+    """Of each step's files."""
+    names = {}
+    for line in folder.whole_lines(out / folder.SEALS):
+        with contextlib.suppress(msgspec.DecodeError):
+            seal = msgspec.json.decode(line, type=Seal)
+            names[seal.step] = {*seal.files}
+    return names
+
+
+def _is_users(path: Path, sealed: set[str] | None) -> bool:
+    """Only its step's seal can tell. A crash leaves files of steps that have none."""
+    name = f"{path.parent.name}/{path.name}"
+    return sealed is not None and path.parent.name != folder.SNAPSHOTS and name not in sealed
 
 
 def _offset(path: Path, first: int) -> int:
