@@ -47,7 +47,7 @@ class Outcome:
         self.results: list[dict[str, Any]] = [*map(json.loads, self.lines.splitlines())]
         self.timings = [*read_timings(out)]
         self.visible_s = np.array([each.visible_s for each in self.timings])
-        self.simulated_s = self.visible_s - [each.latency_s for each in self.timings]
+        self.simulated_s = self.visible_s - [each.latency_s or 0 for each in self.timings]
         self.launched_at = launched_at
         self.start_s = self.summary["admitted_at"] - launched_at + self.simulated_s[0]
         """From the command until the first step is simulated."""

@@ -43,3 +43,9 @@ but needs more of Numba's internals, and was dropped: most of the time is Numba'
 
 That check compiled on one core. Helpers now compile its kernels first, with the sweep. On four crowded cores, a whole first run of one step of Tersoff took 20, 27 and 24 s, in place of 26, 29 and 28. The README's melt took 15 s.
 The C++ adapter and the analysis's kernels still come afterwards, one after the other.
+
+## One wave in place of two
+
+On eight cores, a first run of SNAP waited 15 s for the sweep before the check, with most helpers idle, and 14 s for one kernel of the renewal after it. The analysis's chain takes 12 s.
+Now all kernels that do not depend on the run begin before the check, the slowest first. The analysis's come from a stand-in for the system, since the real one needs the potential's cutoff.
+An inline run of one timestep took 25, 24 and 24 s in place of 33, 34 and 32, in turn. The adapter's 4 s still come alone, and then 2 s for the integrator.

@@ -2,7 +2,7 @@
 
 In reading order:
 
-    From a run file to a program  program, config
+    From a run file to a program  program, config, first_run
     A step and its timesteps      timestep, forces, integrate
     For other programs            toolkit, observer
     Outside a run                 exporting, rendering, remedies, upgrade

@@ -19,18 +19,16 @@ from lockstep.apps.atoms.formats.source import Source
 from lockstep.apps.atoms.snapshot import System
 from lockstep.apps.atoms.units import UNITS
 from lockstep.apps.kernels import compiling
-from lockstep.apps.md import remedies, upgrade
+from lockstep.apps.md import first_run, remedies, upgrade
 from lockstep.apps.md.config import dividers, elements, first_shell, potentials, sizing, stages
 from lockstep.apps.md.config.lattice import Lattice
 from lockstep.apps.md.config.settings import Settings
 from lockstep.apps.md.config.stages import Stage
-from lockstep.apps.md.forces import neighbours
 from lockstep.apps.md.forces.pair_style.commands import note_folders
 from lockstep.apps.md.forces.samples import probe_of
-from lockstep.apps.md.forces.vectorised import stand_ins
 from lockstep.apps.md.integrate import groups, thermo
 from lockstep.apps.md.observer import Observer
-from lockstep.apps.md.timestep import layout, rounds
+from lockstep.apps.md.timestep import layout
 from lockstep.apps.md.timestep.job import Job
 from lockstep.apps.md.timestep.rounds import Rounds
 from lockstep.apps.md.timestep.simulation import Simulation
@@ -61,9 +59,9 @@ def assemble(
                 f"{settings.input} may be cut off: it ends before the Velocities that its writer "
                 "always adds. If they were removed on purpose, set initial_temperature"
             )
-    if settings.pair_style and not neighbours.within.is_cached():  # Its check has only one core.
-        kernels = [*stand_ins.kernels_for(settings.pair_style), *rounds.KERNELS]
-        compiling.fill_cache(*(each.load for each in kernels))
+    is_first = first_run.is_first_of_installation()
+    if settings.pair_style:
+        first_run.compile_ahead(settings.pair_style)
     choice = potentials.choose(settings, source, units)
     names, masses = elements.settle(settings, source, choice.claims, units)
     potential, cost_s = choice.potential, sizing.timestep_s(source, choice.potential, units)
@@ -146,7 +144,7 @@ def assemble(
             analysis.declare_in(step, found.enclosing(system), timestep, time + found.ahead)
 
     warming = (*[analysis.warm_up] * analyses, job.load, lambda: probe(0))
-    if job.is_first_of_installation():
+    if is_first:
         compiling.fill_cache(*warming)
 
     description = _describe(system, source, choice.description, cores, schedule)

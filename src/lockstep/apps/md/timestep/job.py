@@ -59,18 +59,20 @@ class Job(NamedTuple):
             piece[snapshot.FIRST_ATOMS] = np.column_stack([atoms.ids, unwrapped])
         return piece
 
-    def is_first_of_installation(self) -> bool:
-        return not points.stretch.is_cached()
-
     def load(self) -> None:
         """Compiles its kernels."""
         self.rounds.load()
-        placement.load()
-        exact_sums.of_columns.load()
-        terms.load_calls(*legs.CALLS, *mail.CALLS, *renewal.CALLS)
-        for module in (cells, crew, legs, pieces, points, totals):
-            for each in vars(module).values():
-                if isinstance(each, Kernel):
-                    each.load()
+        load_common_kernels()
         for staging in self.stagings:
             staging.integrator.load()
+
+
+def load_common_kernels() -> None:
+    """Those of any potential and integrator."""
+    placement.load()
+    exact_sums.of_columns.load()
+    terms.load_calls(*legs.CALLS, *mail.CALLS, *renewal.CALLS)
+    for module in (cells, crew, legs, pieces, points, totals):
+        for each in vars(module).values():
+            if isinstance(each, Kernel):
+                each.load()
